@@ -1,0 +1,72 @@
+//! Who a node is, and how it behaves.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{DiskId, NodeId};
+
+/// What the other nodes know about this one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// Drawn at random at every start.
+    pub id: NodeId,
+    /// Stays the same across restarts.
+    pub name: String,
+    /// The data folder's id.
+    pub disk: DiskId,
+    /// The failure zone. Copies of a log spread over zones.
+    pub zone: Option<String>,
+    /// Where peers connect.
+    pub peer_address: String,
+    /// Where the admin API listens.
+    pub admin_address: String,
+    /// Where clients can connect to this very node, whichever doors it has.
+    pub client_url: String,
+    /// The most actors that it takes from others.
+    pub max_actors: u64,
+    /// The version of the game. A node reads the states of its own version and of older ones.
+    pub game_version: u32,
+}
+
+/// The settings of the protocol.
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// How many nodes keep a copy of each log: 3, or 1 for development.
+    pub copies: usize,
+    /// The least time between two batches of the log. Longer saves CPU and adds delay.
+    pub commit_interval: Duration,
+    /// How long a node may start turns after its last commit.
+    pub lease: Duration,
+    /// How long a node may be silent before its peers give it up. Longer than `lease`.
+    pub failure_timeout: Duration,
+    /// How long a client may stay away before its sessions expire.
+    pub session_timeout: Duration,
+    /// The bytes that an actor keeps for a client that doesn't read, before it ends the session.
+    pub session_backlog_bytes: usize,
+    /// The pace of copying state ahead of a move, and of checkpoints.
+    pub bulk_bytes_per_second: u64,
+    /// The least size at which a log is trimmed.
+    pub log_trim_bytes: u64,
+    /// Whether nodes even out their shares by themselves.
+    pub rebalance: bool,
+    /// Whether tests may park moves with [`Command::Park`](super::operator::Command::Park).
+    pub hold_points: bool,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            copies: 3,
+            commit_interval: Duration::from_millis(1),
+            lease: Duration::from_millis(1200),
+            failure_timeout: Duration::from_millis(1500),
+            session_timeout: Duration::from_secs(120),
+            session_backlog_bytes: 4 << 20,
+            bulk_bytes_per_second: 32 << 20,
+            log_trim_bytes: 64 << 20,
+            rebalance: true,
+            hold_points: false,
+        }
+    }
+}

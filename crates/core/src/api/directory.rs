@@ -1,0 +1,43 @@
+//! The directory, as the protocol sees it: keys, values, transactions and a watch.
+
+/// A key and its value; `None` means that the key is absent. Values are JSON, for operators' sake.
+pub type Entry = (String, Option<String>);
+
+/// Matches an outcome with its transaction.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TxnId(pub u64);
+
+/// A conditional write: all of `write` happens if all of `expect` holds, or none of it.
+///
+/// It has at most 100 entries of each, and writes no key twice.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Txn {
+    /// The values that these keys must have.
+    pub expect: Vec<Entry>,
+    /// The values that these keys then get.
+    pub write: Vec<Entry>,
+}
+
+/// How a transaction ended.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Outcome {
+    /// It was applied.
+    Won,
+    /// It was not. These were the values, at that moment, of every key that it names.
+    Lost(Vec<Entry>),
+    /// No answer came. It may have been applied, or may be at any later time.
+    Unknown,
+}
+
+/// What the directory reports.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum DirectoryEvent {
+    /// All keys, as of one moment. It replaces what was known, and is never older than that.
+    Snapshot(Vec<(String, String)>),
+    /// The writes of the next one or more whole transactions, in order.
+    Changed(Vec<Entry>),
+    /// The directory stopped or started answering. It starts out unreachable.
+    Reachable(bool),
+    /// A transaction ended.
+    Outcome(TxnId, Outcome),
+}

@@ -1,0 +1,113 @@
+//! The game, as the protocol sees it: actors without their types.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use decant_wire::{Address, Failure, Message};
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{EffectId, Generation, SessionId, TimerId};
+use crate::time::WallTime;
+
+/// Makes and loads the game's actors.
+pub trait Game {
+    /// The actor as it is before its first message. Fails if the game has no such kind.
+    fn create(&self, address: &Address) -> Result<Box<dyn Instance>, Failure>;
+
+    /// The actor whose state [`Instance::save`] wrote, in this or an older version of the game.
+    fn load(&self, address: &Address, state: &[u8]) -> Result<Box<dyn Instance>, String>;
+}
+
+/// The state and the handlers of one actor.
+pub trait Instance {
+    /// Runs a turn, and returns the answer as MessagePack if the call asks for one.
+    ///
+    /// An `Err` promises that the state is untouched. After a panic the runtime rebuilds it. Either
+    /// way the turn's outputs are dropped.
+    fn turn(&mut self, call: Call<'_>, turn: &mut Turn<'_>) -> Result<Option<Bytes>, Failure>;
+
+    /// Appends the state to `out`.
+    fn save(&self, out: &mut Vec<u8>) -> Result<(), String>;
+}
+
+/// The client behind a session.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Client {
+    /// The subject of its token.
+    pub subject: String,
+    /// Whether its token is a backend's.
+    pub backend: bool,
+    /// Whether it gets the actor's broadcasts.
+    pub subscribed: bool,
+}
+
+/// Who sent a message.
+#[derive(Debug, Clone, Copy)]
+pub enum Sender<'a> {
+    /// A client or a backend.
+    Session(SessionId, &'a Client),
+    /// Another actor.
+    Actor(&'a Address),
+    /// One of this actor's timers.
+    Timer(TimerId),
+    /// One of this actor's effects, with its result.
+    Effect(EffectId),
+}
+
+/// What a turn is about.
+#[derive(Debug, Clone, Copy)]
+#[allow(missing_docs, reason = "the fields are described with their variants")]
+pub enum Call<'a> {
+    /// A message to handle; `ask` says that the sender wants the answer.
+    Message { from: Sender<'a>, message: &'a Message, ask: bool },
+    /// A client wants a session. An `Err` refuses it.
+    Join { session: SessionId, client: &'a Client },
+    /// A session is over: it left, expired or was too slow. Not called for one that a turn closed.
+    Leave { session: SessionId, client: &'a Client, why: &'a Failure },
+    /// The answer to an [`Output::Ask`], with the `then` given there.
+    Answer { from: &'a Address, then: &'a Message, answer: Result<&'a Bytes, &'a Failure> },
+    /// An [`Output::Tell`] of the message called `name` failed at its receiver.
+    Undelivered { to: &'a Address, name: &'a str, why: &'a Failure },
+}
+
+/// All that a handler may know of the world, and all that it may do to it.
+#[derive(Debug)]
+pub struct Turn<'a> {
+    /// The actor's own address.
+    pub address: &'a Address,
+    /// The time of the turn. It never goes back for one actor.
+    pub time: WallTime,
+    /// The name of the node that first ran the turn.
+    pub node: &'a str,
+    /// The generation at which it first ran.
+    pub generation: Generation,
+    /// The turn's only source of randomness, ids of timers and effects included.
+    pub random: fastrand::Rng,
+    /// What the turn does, in order, once it is committed.
+    pub outputs: Vec<Output>,
+}
+
+/// Something that a turn does.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+#[allow(missing_docs, reason = "the fields are described with their variants")]
+pub enum Output {
+    /// A message to another actor, or to this one.
+    Tell { to: Address, message: Message },
+    /// The same, and the answer comes back as [`Call::Answer`], along with `then`.
+    Ask { to: Address, message: Message, then: Message },
+    /// A message to one session, if it is still open.
+    Push { session: SessionId, message: Message },
+    /// A message to every subscribed session.
+    Broadcast(Message),
+    /// Closes a session once it has all that was sent to it.
+    Close { session: SessionId, reason: String },
+    /// Sends `message` to this actor `after` a while, and then again `every` so often.
+    SetTimer { id: TimerId, after: Duration, every: Option<Duration>, message: Message },
+    /// Stops a timer.
+    CancelTimer(TimerId),
+    /// Starts outside work.
+    Effect { id: EffectId, work: Message },
+    /// Drops the state, the timers and the effects, and closes every session. What was sent is
+    /// still delivered, and a later message starts the actor anew.
+    End,
+}

@@ -1,0 +1,72 @@
+//! Everything that crosses the boundary between the protocol and what drives it.
+//!
+//! The driver feeds [`Event`]s in and carries [`Action`]s out. It owes the protocol this:
+//!
+//! 1. A link delivers a prefix of what was sent on it, in order. When it is made again, both ends
+//!    get [`Event::LinkUp`]. Messages for a node with no link may be dropped.
+//! 2. The disk works through its requests in order, and reports `Synced` only after a real sync.
+//! 3. Every directory transaction gets exactly one outcome, within a second or so.
+//! 4. After [`Action::Restart`] the node is dropped, and a new one starts with a new id.
+
+pub mod client;
+pub mod config;
+pub mod directory;
+pub mod disk;
+pub mod game;
+pub mod operator;
+
+use decant_wire::{Address, Message};
+
+use crate::ids::{ActorId, ConnectionId, EffectId, NodeId};
+
+/// A message between nodes. The driver only encodes it, with serde.
+#[derive(Debug, Clone, serde::Serialize, serde::Deserialize)]
+pub enum PeerMessage {}
+
+/// Something that happened outside.
+#[derive(Debug)]
+#[allow(missing_docs, reason = "the fields are described with their variants")]
+pub enum Event {
+    /// A message came from another node.
+    Peer { from: NodeId, message: PeerMessage },
+    /// A link to this node was made, or made again. Messages before it may have been lost.
+    LinkUp(NodeId),
+    /// The directory changed or answered.
+    Directory(directory::DirectoryEvent),
+    /// The disk finished something.
+    Disk(disk::DiskEvent),
+    /// A client connection did something.
+    Client(ConnectionId, client::ClientEvent),
+    /// An effect finished, and `result` is the message for its actor.
+    EffectDone { actor: ActorId, effect: EffectId, result: Message },
+    /// An operator asked for something. One [`Action::Reply`] will carry the same ticket.
+    Command(operator::Ticket, operator::Command),
+}
+
+/// Something for the driver to do.
+#[derive(Debug)]
+#[allow(missing_docs, reason = "the fields are described with their variants")]
+pub enum Action {
+    /// Send a message to another node.
+    Send { to: NodeId, message: PeerMessage },
+    /// Keep a link to this node, whose peers' port is at `address`, from now on.
+    Link { node: NodeId, address: String },
+    /// This node is dead: drop its link, and accept no other from it.
+    Unlink(NodeId),
+    /// Run a transaction on the directory.
+    Directory(directory::TxnId, directory::Txn),
+    /// Read the whole directory afresh, and report it as a snapshot.
+    ReloadDirectory,
+    /// Use the disk.
+    Disk(disk::DiskRequest),
+    /// Use a client connection.
+    Client(ConnectionId, client::ClientAction),
+    /// Start outside work, and report it with [`Event::EffectDone`].
+    RunEffect { actor: ActorId, address: Address, effect: EffectId, work: Message },
+    /// Answer an operator.
+    Reply(operator::Ticket, Result<operator::Reply, operator::Refusal>),
+    /// Tell the logs and the metrics.
+    Notice(operator::Notice),
+    /// The cluster has given this node up. Start again under a new id, with the same disk.
+    Restart { reason: String },
+}

@@ -1,0 +1,259 @@
+//! What operators can ask of a node, and what it tells them.
+
+use std::time::Duration;
+
+use decant_wire::Address;
+use serde::{Deserialize, Serialize};
+
+use super::config::Identity;
+use crate::ids::{Generation, MoveId, NodeId, Range};
+
+/// Matches a reply with its command.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+/// An order or a question for this node.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the fields are described with their variants")]
+pub enum Command {
+    /// Replies with [`NodeStatus`].
+    Status,
+    /// Replies with [`ClusterStatus`].
+    Cluster,
+    /// Replies with the [`Location`] of each actor, as far as this node knows it.
+    Where(Vec<Address>),
+    /// Starts to drain this node, and replies at once. Follow it with `Status`.
+    Drain,
+    /// Cancels or ends a drain, so that the node takes its share again.
+    Uncordon,
+    /// Moves one actor of this node to the node named `to`, and replies with its new [`Location`].
+    /// `hold_ms` keeps it fenced for that much longer.
+    Move { actor: Address, to: String, hold_ms: u64 },
+    /// For tests: parks the next move that reaches this phase here. See [`NodeStatus::parked`].
+    Park(Phase),
+    /// For tests: lets a parked move go on, and parks no other.
+    Unpark,
+}
+
+/// A step of a move at which a test can park it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// At the source: the target has the state, and the actors still run.
+    Prepared,
+    /// At the source: the actors are stopped, and the target doesn't know yet.
+    Fenced,
+    /// At the target: everything is here, and the claim is not sent.
+    Transferred,
+    /// At the target: the claim is sent, and its answer will be lost.
+    Claiming,
+    /// At the target: the claim won, and nothing has run.
+    Claimed,
+    /// At the source: a batch of sockets is frozen and sent, but not released.
+    Sockets,
+}
+
+/// The answer to a [`Command`].
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant is named after what it holds")]
+pub enum Reply {
+    Done,
+    Status(Box<NodeStatus>),
+    Cluster(ClusterStatus),
+    Locations(Vec<Location>),
+}
+
+/// Why a [`Command`] was not carried out.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case", tag = "refusal", content = "detail")]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum Refusal {
+    #[error("the directory is unreachable, so moves are refused; messaging goes on")]
+    DirectoryUnreachable,
+    #[error("the rest of the cluster lacks room: {0}")]
+    NoRoom(String),
+    #[error("this node doesn't own that actor; ask {0}")]
+    NotOwner(String),
+    #[error("{0} is not a live node that takes actors")]
+    BadTarget(String),
+    #[error("the move was aborted, and the actor runs where it did: {0}")]
+    Aborted(String),
+    #[error("this node has not joined the cluster yet")]
+    NotReady,
+    #[error("hold points are for tests; set hold_points = true to use them")]
+    HoldPointsOff,
+}
+
+/// Where an actor runs, or would if it were sent a message.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Location {
+    /// The actor.
+    pub actor: Address,
+    /// The name of its owner.
+    pub node: String,
+    /// The owner's generation.
+    pub generation: Generation,
+}
+
+/// What a node is doing, as far as placement cares.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// It takes actors.
+    Active,
+    /// It is cordoned, and gives away what it has.
+    Draining,
+    /// It has nothing left.
+    Drained,
+    /// It was given up, and is listed until its actors are recovered.
+    Dead,
+}
+
+/// The cluster, as one node sees it in the directory.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// Whether the directory answers this node.
+    pub directory_reachable: bool,
+    /// How many copies of each log are wanted.
+    pub copies: usize,
+    /// Whether every actor has a live owner, every log its copies, and every node its share.
+    pub settled: bool,
+    /// Every node.
+    pub members: Vec<MemberStatus>,
+}
+
+/// One node in [`ClusterStatus`].
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    /// Who it is.
+    pub identity: Identity,
+    /// What it is doing.
+    pub standing: Standing,
+    /// How many shards it owns.
+    pub shards: usize,
+    /// The part of all actor ids that it owns, from 0 to 1.
+    pub share: f64,
+    /// The names of the nodes that keep the newest segment of its log.
+    pub keepers: Vec<String>,
+    /// How many copies its worst segment lacks.
+    pub copies_short: usize,
+}
+
+/// One node, in its own words.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// Its name.
+    pub name: String,
+    /// Its id.
+    pub id: NodeId,
+    /// Whether it has joined a founded cluster, and can take clients.
+    pub ready: bool,
+    /// How many actors it has.
+    pub actors: u64,
+    /// The size of their last snapshots.
+    pub state_bytes: u64,
+    /// How many client connections it holds.
+    pub connections: u64,
+    /// Messages that wait for a turn.
+    pub backlog: u64,
+    /// The drain, while the node is cordoned.
+    pub drain: Option<DrainStatus>,
+    /// Moves under way, in or out.
+    pub moves: Vec<MoveStatus>,
+    /// The move that a test has parked.
+    pub parked: Option<Parked>,
+    /// The busiest actors, with their turns a second.
+    pub hottest: Vec<(Address, u64)>,
+    /// What needs an operator, each as a sentence that says what to do.
+    pub problems: Vec<String>,
+    /// Totals since the node started.
+    pub counters: Counters,
+}
+
+/// How far a drain has come.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct DrainStatus {
+    /// Whether the machine can be switched off.
+    pub safe: bool,
+    /// Since the order, until now or until it was safe.
+    pub elapsed_ms: u64,
+    /// Actors at the order.
+    pub actors_at_start: u64,
+    /// Actors still here.
+    pub actors_left: u64,
+    /// Connections at the order.
+    pub connections_at_start: u64,
+    /// Connections still here.
+    pub connections_left: u64,
+    /// Segments of logs that still count on this node's disk.
+    pub copies_left: u64,
+    /// Why it can't go on just now.
+    pub blocked: Option<String>,
+}
+
+/// A move under way.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct MoveStatus {
+    /// The same on both nodes, and in their logs.
+    pub id: MoveId,
+    /// The name of the other node.
+    pub peer: String,
+    /// The step that it is at.
+    pub step: String,
+    /// Since it began.
+    pub age_ms: u64,
+}
+
+/// A move that waits at a hold point.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parked {
+    /// Where it waits.
+    pub phase: Phase,
+    /// The name of its source.
+    pub source: String,
+    /// The name of its target.
+    pub target: String,
+}
+
+/// Totals since a node started.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Turns run, replays aside.
+    pub turns: u64,
+    /// Actors handed to other nodes.
+    pub actors_moved: u64,
+    /// Moves of shards that were undone.
+    pub moves_aborted: u64,
+    /// Orders to move that were refused for want of the directory.
+    pub moves_refused: u64,
+    /// Claims whose outcome stayed unknown, and that were renounced.
+    pub claims_in_doubt: u64,
+    /// Connections handed to other nodes with their sockets.
+    pub sockets_moved: u64,
+    /// Redirects received.
+    pub redirects: u64,
+    /// The most redirects that one message got while its sender knew of no newer move.
+    pub max_redirects_per_move: u64,
+    /// Questions to peers about an owner that didn't answer.
+    pub lookups: u64,
+    /// Transactions sent to the directory.
+    pub directory_writes: u64,
+}
+
+/// Something for the logs and the metrics.
+#[derive(Debug, Clone, PartialEq)]
+#[allow(missing_docs, reason = "the fields are described with their variants")]
+pub enum Notice {
+    /// A move reached a step on this node. The id follows it across nodes.
+    Move { id: MoveId, range: Range, peer: NodeId, step: &'static str },
+    /// A shard was fenced for this long, as its source saw it.
+    Pause(Duration),
+    /// A batch took this long from being sent until it was committed.
+    Commit(Duration),
+    /// Something ordinary and rare happened.
+    Info(String),
+    /// Something went wrong.
+    Warning(String),
+}

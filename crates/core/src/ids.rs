@@ -1,0 +1,228 @@
+//! The names of things, each with a type of its own.
+
+use std::{fmt, ops::RangeInclusive, str::FromStr};
+
+use decant_wire::{Address, Channel};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+
+/// An id that looks random: hexadecimal for people, and fixed in width on the wire.
+macro_rules! opaque_id {
+    ($(#[$doc:meta])* $name:ident($int:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub $int);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "{:01$x}", self.0, size_of::<$int>() * 2)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, f)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = std::num::ParseIntError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                <$int>::from_str_radix(text, 16).map(Self)
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+                if to.is_human_readable() {
+                    to.collect_str(self)
+                } else {
+                    self.0.to_le_bytes().serialize(to)
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+                if from.is_human_readable() {
+                    String::deserialize(from)?.parse().map_err(D::Error::custom)
+                } else {
+                    Deserialize::deserialize(from).map(<$int>::from_le_bytes).map(Self)
+                }
+            }
+        }
+    };
+}
+
+opaque_id! {
+    /// One run of one node's process. A node that restarts keeps its name and draws a new id.
+    NodeId(u64)
+}
+opaque_id! {
+    /// Drawn when a data folder is made, so that an emptied disk is known to be another one.
+    DiskId(u64)
+}
+opaque_id! {
+    /// The hash of an actor's address, and so its place among the shards.
+    ActorId(u128)
+}
+opaque_id! {
+    /// One client's channel to one actor.
+    SessionId(u128)
+}
+opaque_id! {
+    /// One numbered run of letters from one actor to another.
+    StreamId(u64)
+}
+opaque_id! {
+    /// One attempt to move a shard or a door.
+    MoveId(u64)
+}
+opaque_id! {
+    /// A timer, within its actor.
+    TimerId(u64)
+}
+opaque_id! {
+    /// A piece of outside work, and its idempotency key.
+    EffectId(u128)
+}
+
+fn hash(parts: &[&str]) -> u128 {
+    let mut hasher = blake3::Hasher::new();
+    for part in parts {
+        hasher.update(&(part.len() as u64).to_le_bytes()).update(part.as_bytes());
+    }
+    let mut head = [0; 16];
+    hasher.finalize_xof().fill(&mut head);
+    u128::from_le_bytes(head)
+}
+
+impl ActorId {
+    /// The id of the actor at `address`. The hash is cryptographic because clients pick keys.
+    pub fn of(address: &Address) -> Self {
+        Self(hash(&[address.as_str()]))
+    }
+}
+
+impl SessionId {
+    /// The id shared by all channels of a session, with channel 0. It depends on the token's
+    /// subject, so nobody can name, and so resume, the session of another.
+    pub fn of(subject: &str, session_name: &str) -> Self {
+        Self(hash(&[subject, session_name])).with_channel(Channel(0))
+    }
+
+    /// The id of another channel of the same client.
+    pub fn with_channel(self, channel: Channel) -> Self {
+        Self(self.0 >> 32 << 32 | u128::from(channel.0))
+    }
+
+    /// The client's number for this channel.
+    pub fn channel(self) -> Channel {
+        Channel(self.0 as u32)
+    }
+}
+
+/// A client connection, numbered by the driver and meaningful on one node only.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// The position of a batch in a node's log, from 1. It keeps rising across segments.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Index(pub u64);
+
+impl Index {
+    /// The position after this one.
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+
+    /// The position before this one.
+    pub fn previous(self) -> Self {
+        Self(self.0.saturating_sub(1))
+    }
+}
+
+/// A stretch of one node's log whose copies are kept by one fixed set of nodes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SegmentId {
+    /// Whose log it is. Nobody else ever appends to it.
+    pub writer: NodeId,
+    /// Counts that node's segments.
+    pub number: u32,
+}
+
+/// The fencing token of a shard or a door. For any one actor it only rises.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Generation(pub u64);
+
+impl Generation {
+    /// What the target of a move claims. It skips the number that the last move reserved.
+    pub fn claimed(self) -> Self {
+        Self(self.0.saturating_add(2))
+    }
+
+    /// What the source goes on at if the move that claims `self` is undone.
+    pub fn reserved(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+
+    /// What is claimed from a dead owner: above all that it may have run at without telling the
+    /// directory.
+    pub fn recovered(self) -> Self {
+        self.claimed().claimed()
+    }
+}
+
+impl fmt::Display for Generation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// The actor ids from `first` to `last`, both included.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Range {
+    /// The lowest id.
+    pub first: ActorId,
+    /// The highest id.
+    pub last: ActorId,
+}
+
+impl Range {
+    /// Every actor.
+    pub const ALL: Self = Self { first: ActorId(0), last: ActorId(u128::MAX) };
+
+    /// Just this actor.
+    pub fn only(actor: ActorId) -> Self {
+        Self { first: actor, last: actor }
+    }
+
+    /// Whether the actor is inside.
+    pub fn contains(self, actor: ActorId) -> bool {
+        self.first <= actor && actor <= self.last
+    }
+
+    /// Whether any id is in both.
+    pub fn overlaps(self, other: Self) -> bool {
+        self.first <= other.last && other.first <= self.last
+    }
+
+    /// Whether `next` begins right where this ends.
+    pub fn precedes(self, next: Self) -> bool {
+        self.last.0.checked_add(1) == Some(next.first.0)
+    }
+
+    /// The part of all ids that is inside, from 0 to 1.
+    pub fn share(self) -> f64 {
+        (self.last.0 - self.first.0) as f64 / u128::MAX as f64
+    }
+
+    /// The same ids, for looking them up in a map.
+    pub fn ids(self) -> RangeInclusive<ActorId> {
+        self.first..=self.last
+    }
+}

@@ -1,0 +1,138 @@
+//! What the frames mean, apart from how they are encoded.
+//!
+//! A client opens one *channel* to each actor that it talks to. Both directions of a channel are
+//! numbered from 1. `ack` is always the last of the client's messages whose turn is committed, and
+//! `received` the last of the actor's deliveries that the client has.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Address;
+
+/// The client's own number for a channel. It never uses one twice in a session.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Channel(pub u32);
+
+/// The actor's proof that it admitted a channel. It fits in 53 bits, for JavaScript's sake.
+///
+/// A channel that expired and was joined again gets another, so an old resend can't run twice.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Binding(pub u64);
+
+/// A message of the game: the name of its type, and its fields as one MessagePack value.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Message {
+    /// Picks the handler.
+    pub name: String,
+    /// One MessagePack value.
+    pub body: Bytes,
+}
+
+/// What a client sends.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the fields are described with their frames")]
+pub enum ClientFrame {
+    /// The first frame. A client that means to resume names its `session` with a random string, and
+    /// counts its connections in `epoch`. Without a name the session is *plain*: the door numbers
+    /// and acknowledges for it, and it ends with the connection.
+    Hello { token: String, session: Option<String>, epoch: u32 },
+    /// Opens a channel; with `subscribe` it also gets the actor's broadcasts. A client that means to
+    /// resume sends nothing else on the channel until it has seen `Joined`, and repeats this frame
+    /// on a new connection if it hasn't.
+    Join { channel: Channel, actor: Address, subscribe: bool },
+    /// Continues a joined channel on a new connection. The messages after `ack` follow, resent.
+    Resume { channel: Channel, actor: Address, binding: Binding, ack: u64, received: u64 },
+    /// A message for the actor; an `ask` gets an answer. A plain session leaves `seq` out.
+    Send { channel: Channel, seq: Option<u64>, received: u64, ask: bool, message: Message },
+    /// Lets the actor forget its deliveries up to `received`.
+    Ack { channel: Channel, received: u64 },
+    /// Closes a channel once all that was sent on it has run. `Closed` confirms it.
+    Leave { channel: Channel },
+    /// Asks for a `Pong`.
+    Ping,
+}
+
+/// What a door sends.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the fields are described with their frames")]
+pub enum DoorFrame {
+    /// Answers `Hello`. `doors` are some other URLs to resume at. The door stops reading while more
+    /// than `window` messages are unacknowledged.
+    Welcome { node: String, doors: Vec<String>, window: u32 },
+    /// The actor admitted the channel. Comes before any delivery, and is not repeated for `Resume`.
+    Joined { channel: Channel, binding: Binding },
+    /// Messages were committed and caused no delivery to carry that news.
+    Ack { channel: Channel, ack: u64 },
+    /// The next delivery of the channel: never a gap, never a repeat.
+    Deliver { channel: Channel, seq: u64, ack: u64, delivery: Delivery },
+    /// The channel is over. Messages after `ack` never ran, unless the code is `Expired`, when
+    /// that is no longer known.
+    Closed { channel: Channel, ack: u64, why: Failure },
+    /// This connection is now held by `node`. Only for display.
+    Moved { node: String },
+    /// This node is leaving and can't take the socket along: resume at one of `doors`, then close.
+    Handover { doors: Vec<String> },
+    /// Answers `Ping`.
+    Pong,
+    /// The connection is about to be closed.
+    Error { why: Failure },
+}
+
+/// What an actor sends to a client.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are described with their variants")]
+pub enum Delivery {
+    /// The answer, as one MessagePack value, to the ask numbered `to`.
+    Answer { to: u64, body: Bytes },
+    /// The tell or ask numbered `to` failed, and changed nothing.
+    Failed { to: u64, why: Failure },
+    /// A push or a broadcast.
+    Push(Message),
+}
+
+/// Why a message, a channel or a connection failed or ended.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{code:?}: {reason}")]
+pub struct Failure {
+    /// For programs.
+    pub code: Code,
+    /// For people.
+    pub reason: String,
+}
+
+impl Failure {
+    /// A failure with this code and reason.
+    pub fn new(code: Code, reason: impl Into<String>) -> Self {
+        Self { code, reason: reason.into() }
+    }
+}
+
+/// The kinds of [`Failure`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    /// A frame or a message's body can't be read, or breaks the protocol.
+    Malformed,
+    /// A frame or a count is over its limit.
+    TooLarge,
+    /// The game has no such kind of actor, or the actor no such message.
+    Unknown,
+    /// The token is bad, doesn't cover the actor, or the actor refused the session.
+    Denied,
+    /// The handler panicked.
+    Panicked,
+    /// The actor, or this handler of it, is stopped until an operator looks at it.
+    Halted,
+    /// The client left the channel.
+    Left,
+    /// The actor ended itself, or closed the channel.
+    Ended,
+    /// The client left too much unread.
+    TooSlow,
+    /// The client stayed away for too long.
+    Expired,
+    /// The session went on over a newer connection.
+    Superseded,
+    /// This node can't take the connection now; try another door.
+    Unavailable,
+}
