@@ -2,6 +2,7 @@
 
 mod address;
 mod frame;
+pub mod typed;
 
 pub use address::{Address, AddressError};
 pub use frame::{Binding, Channel, ClientFrame, Code, Delivery, DoorFrame, Failure, Message};

@@ -1,0 +1,123 @@
+//! The game's messages as Rust types, shared by its actors and its Rust clients.
+
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+
+/// A type that can be sent to an actor, or by an actor to its clients.
+///
+/// [`message!`](crate::message) implements it in one line.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` is not a message",
+    note = "derive `Serialize` and `Deserialize` for it, and name it: `message!({Self}, \"name\")`"
+)]
+pub trait Message: Serialize + DeserializeOwned + 'static {
+    /// Its name on the wire and in the log. The type can be renamed, but this must stay.
+    const NAME: &'static str;
+
+    /// What an ask of it is answered with.
+    type Reply: Serialize + DeserializeOwned + 'static;
+}
+
+/// Implements [`Message`](crate::typed::Message): the type, its name, and its reply if it has one.
+///
+/// ```
+/// # use decant_wire::message;
+/// # use serde::{Deserialize, Serialize};
+/// #[derive(Serialize, Deserialize)]
+/// struct Add { amount: u64 }
+/// message!(Add, "add" => u64);
+///
+/// #[derive(Serialize, Deserialize)]
+/// struct Reset {}
+/// message!(Reset, "reset");
+/// ```
+#[macro_export]
+macro_rules! message {
+    ($type:ty, $name:literal) => {
+        $crate::message!($type, $name => ());
+    };
+    ($type:ty, $name:literal => $reply:ty) => {
+        impl $crate::typed::Message for $type {
+            const NAME: &'static str = $name;
+            type Reply = $reply;
+        }
+    };
+}
+
+/// A value can't be written as MessagePack, or a body is not the value that was expected.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct BodyError(String);
+
+const NULL: &[u8] = &[0xc0];
+const EMPTY_MAP: &[u8] = &[0x80];
+
+/// Bodies come from clients, and each level of nesting takes stack.
+const MAX_DEPTH: usize = 64;
+
+/// The message as it travels: its name and its body.
+pub fn pack<M: Message>(message: &M) -> Result<crate::Message, BodyError> {
+    Ok(crate::Message { name: M::NAME.into(), body: encode(message)? })
+}
+
+/// Writes a body: MessagePack, with named fields.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, BodyError> {
+    let mut body = Vec::with_capacity(128);
+    rmp_serde::encode::write_named(&mut body, value).map_err(|e| BodyError(e.to_string()))?;
+    Ok(body.into())
+}
+
+/// Reads a body. For a type that needs no fields, `null` and `{}` mean the same.
+pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, BodyError> {
+    let read = |body| {
+        let mut reader = rmp_serde::Deserializer::from_read_ref(body);
+        reader.set_max_depth(MAX_DEPTH);
+        T::deserialize(&mut reader)
+    };
+    read(body)
+        .or_else(|error| match body {
+            NULL => read(EMPTY_MAP),
+            EMPTY_MAP => read(NULL).map_err(|_| error),
+            _ => Err(error),
+        })
+        .map_err(|error| BodyError(error.to_string()))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde::Deserialize;
+
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Unit;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Empty {}
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Add {
+        amount: u8,
+    }
+
+    #[test]
+    fn a_message_without_fields_reads_from_null_and_from_an_empty_map() {
+        for body in [NULL, EMPTY_MAP] {
+            assert_eq!(decode(body), Ok(Unit));
+            assert_eq!(decode(body), Ok(Empty {}));
+            assert!(decode::<Add>(body).unwrap_err().to_string().contains("`amount`"));
+        }
+        assert_eq!(decode(&encode(&Unit).unwrap()), Ok(Unit));
+    }
+
+    #[test]
+    fn fields_are_named() {
+        assert_eq!(encode(&Add { amount: 3 }).unwrap(), b"\x81\xa6amount\x03"[..]);
+    }
+
+    #[test]
+    fn deep_nesting_in_an_unknown_field_is_an_error() {
+        let body = [b"\x81\xa1x".as_slice(), &[0x91; 100_000], NULL].concat();
+        assert!(decode::<Empty>(&body).is_err());
+    }
+}
