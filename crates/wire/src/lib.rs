@@ -1,8 +1,27 @@
 //! The frames that clients and doors exchange. `docs/client-protocol.md` describes them in prose.
 
 mod address;
+pub mod binary;
+mod error;
 mod frame;
+pub mod json;
 pub mod typed;
 
 pub use address::{Address, AddressError};
+pub use error::DecodeError;
 pub use frame::{Binding, Channel, ClientFrame, Code, Delivery, DoorFrame, Failure, Message};
+
+/// The largest WebSocket message that a client may send.
+pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
+
+/// How many levels of arrays and objects a body may have. Each takes stack to read.
+pub const MAX_DEPTH: usize = 64;
+
+/// How a connection's frames are written. The door answers in the encoding of the `Hello`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Encoding {
+    /// [`binary`], in WebSocket binary messages.
+    Binary,
+    /// [`json`], in WebSocket text messages.
+    Json,
+}

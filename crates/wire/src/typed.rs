@@ -3,6 +3,8 @@
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
+use crate::MAX_DEPTH;
+
 /// A type that can be sent to an actor, or by an actor to its clients.
 ///
 /// [`message!`](crate::message) implements it in one line.
@@ -51,9 +53,6 @@ pub struct BodyError(String);
 
 const NULL: &[u8] = &[0xc0];
 const EMPTY_MAP: &[u8] = &[0x80];
-
-/// Bodies come from clients, and each level of nesting takes stack.
-const MAX_DEPTH: usize = 64;
 
 /// The message as it travels: its name and its body.
 pub fn pack<M: Message>(message: &M) -> Result<crate::Message, BodyError> {

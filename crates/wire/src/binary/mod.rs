@@ -1,0 +1,170 @@
+//! The binary encoding: a tag byte, then the fields in order. A WebSocket binary message holds one
+//! or more whole frames.
+//!
+//! ```
+//! use decant_wire::{Channel, ClientFrame, binary};
+//!
+//! let mut message = Vec::new();
+//! binary::encode_client(&ClientFrame::Leave { channel: Channel(3) }, &mut message);
+//! binary::encode_client(&ClientFrame::Ping, &mut message);
+//!
+//! let mut message = bytes::Bytes::from(message);
+//! while !message.is_empty() {
+//!     println!("{:?}", binary::decode_client(&mut message)?);
+//! }
+//! # Ok::<(), decant_wire::DecodeError>(())
+//! ```
+
+mod field;
+
+use bytes::Bytes;
+
+use self::field::{Reader, Writer};
+use crate::{ClientFrame, DecodeError, Delivery, DoorFrame};
+
+const HELLO: u8 = 0x01;
+const JOIN: u8 = 0x02;
+const RESUME: u8 = 0x03;
+const TELL: u8 = 0x04;
+const ASK: u8 = 0x05;
+const CLIENT_ACK: u8 = 0x06;
+const LEAVE: u8 = 0x07;
+const PING: u8 = 0x08;
+
+const WELCOME: u8 = 0x81;
+const JOINED: u8 = 0x82;
+const DOOR_ACK: u8 = 0x83;
+const ANSWER: u8 = 0x84;
+const FAILED: u8 = 0x85;
+const PUSH: u8 = 0x86;
+const CLOSED: u8 = 0x87;
+const MOVED: u8 = 0x88;
+const HANDOVER: u8 = 0x89;
+const PONG: u8 = 0x8a;
+const ERROR: u8 = 0x8b;
+
+/// Appends a client's frame.
+pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
+    let out = Writer(out);
+    match frame {
+        ClientFrame::Hello { token, session, epoch } => {
+            out.byte(HELLO).text(token).text(session.as_deref().unwrap_or("")).number(*epoch)
+        }
+        ClientFrame::Join { channel, actor, subscribe } => {
+            out.byte(JOIN).number(channel.0).text(actor.as_str()).byte(u8::from(*subscribe))
+        }
+        ClientFrame::Resume { channel, actor, binding, ack, received } => {
+            let out = out.byte(RESUME).number(channel.0).text(actor.as_str());
+            out.number(binding.0).number(*ack).number(*received)
+        }
+        ClientFrame::Send { channel, seq, received, ask, message } => {
+            let out = out.byte(if *ask { ASK } else { TELL }).number(channel.0);
+            out.number(seq.unwrap_or(0)).number(*received).message(message)
+        }
+        ClientFrame::Ack { channel, received } => {
+            out.byte(CLIENT_ACK).number(channel.0).number(*received)
+        }
+        ClientFrame::Leave { channel } => out.byte(LEAVE).number(channel.0),
+        ClientFrame::Ping => out.byte(PING),
+    };
+}
+
+/// Takes a client's frame off the front of `input`. A body shares the input's memory.
+pub fn decode_client(input: &mut Bytes) -> Result<ClientFrame, DecodeError> {
+    let mut input = Reader(input);
+    Ok(match input.byte("tag")? {
+        HELLO => ClientFrame::Hello {
+            token: input.text("token")?,
+            session: Some(input.text("session")?).filter(|name| !name.is_empty()),
+            epoch: input.small_number("epoch")?,
+        },
+        JOIN => ClientFrame::Join {
+            channel: input.channel()?,
+            actor: input.actor()?,
+            subscribe: input.flag("subscribe")?,
+        },
+        RESUME => ClientFrame::Resume {
+            channel: input.channel()?,
+            actor: input.actor()?,
+            binding: input.binding()?,
+            ack: input.number("ack")?,
+            received: input.number("received")?,
+        },
+        tag @ (TELL | ASK) => ClientFrame::Send {
+            channel: input.channel()?,
+            seq: Some(input.number("seq")?).filter(|seq| *seq != 0),
+            received: input.number("received")?,
+            ask: tag == ASK,
+            message: input.message()?,
+        },
+        CLIENT_ACK => {
+            ClientFrame::Ack { channel: input.channel()?, received: input.number("received")? }
+        }
+        LEAVE => ClientFrame::Leave { channel: input.channel()? },
+        PING => ClientFrame::Ping,
+        tag => return Err(DecodeError::UnknownTag(tag)),
+    })
+}
+
+/// Appends a door's frame.
+pub fn encode_door(frame: &DoorFrame, out: &mut Vec<u8>) {
+    let out = Writer(out);
+    match frame {
+        DoorFrame::Welcome { node, doors, window } => {
+            out.byte(WELCOME).text(node).texts(doors).number(*window)
+        }
+        DoorFrame::Joined { channel, binding } => {
+            out.byte(JOINED).number(channel.0).number(binding.0)
+        }
+        DoorFrame::Ack { channel, ack } => out.byte(DOOR_ACK).number(channel.0).number(*ack),
+        DoorFrame::Deliver { channel, seq, ack, delivery } => {
+            let start = |tag| out.byte(tag).number(channel.0).number(*seq).number(*ack);
+            match delivery {
+                Delivery::Answer { to, body } => start(ANSWER).number(*to).bytes(body),
+                Delivery::Failed { to, why } => start(FAILED).number(*to).failure(why),
+                Delivery::Push(message) => start(PUSH).message(message),
+            }
+        }
+        DoorFrame::Closed { channel, ack, why } => {
+            out.byte(CLOSED).number(channel.0).number(*ack).failure(why)
+        }
+        DoorFrame::Moved { node } => out.byte(MOVED).text(node),
+        DoorFrame::Handover { doors } => out.byte(HANDOVER).texts(doors),
+        DoorFrame::Pong => out.byte(PONG),
+        DoorFrame::Error { why } => out.byte(ERROR).failure(why),
+    };
+}
+
+/// Takes a door's frame off the front of `input`. A body shares the input's memory.
+pub fn decode_door(input: &mut Bytes) -> Result<DoorFrame, DecodeError> {
+    let mut input = Reader(input);
+    Ok(match input.byte("tag")? {
+        WELCOME => DoorFrame::Welcome {
+            node: input.text("node")?,
+            doors: input.texts("doors")?,
+            window: input.small_number("window")?,
+        },
+        JOINED => DoorFrame::Joined { channel: input.channel()?, binding: input.binding()? },
+        DOOR_ACK => DoorFrame::Ack { channel: input.channel()?, ack: input.number("ack")? },
+        tag @ (ANSWER | FAILED | PUSH) => DoorFrame::Deliver {
+            channel: input.channel()?,
+            seq: input.number("seq")?,
+            ack: input.number("ack")?,
+            delivery: match tag {
+                ANSWER => Delivery::Answer { to: input.number("to")?, body: input.bytes("body")? },
+                FAILED => Delivery::Failed { to: input.number("to")?, why: input.failure()? },
+                _ => Delivery::Push(input.message()?),
+            },
+        },
+        CLOSED => DoorFrame::Closed {
+            channel: input.channel()?,
+            ack: input.number("ack")?,
+            why: input.failure()?,
+        },
+        MOVED => DoorFrame::Moved { node: input.text("node")? },
+        HANDOVER => DoorFrame::Handover { doors: input.texts("doors")? },
+        PONG => DoorFrame::Pong,
+        ERROR => DoorFrame::Error { why: input.failure()? },
+        tag => return Err(DecodeError::UnknownTag(tag)),
+    })
+}

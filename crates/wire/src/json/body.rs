@@ -1,0 +1,60 @@
+//! Bodies: plain JSON on a JSON connection, MessagePack everywhere else.
+
+use bytes::Bytes;
+use rmpv::Value as Packed;
+use serde_json::Value;
+
+use crate::{DecodeError, MAX_DEPTH};
+
+pub(super) fn pack(body: &Value) -> Result<Bytes, DecodeError> {
+    if nests_deeper(body, MAX_DEPTH) {
+        return Err(DecodeError::TooDeep);
+    }
+    Ok(rmp_serde::to_vec(body).expect("MessagePack holds every JSON value").into())
+}
+
+fn nests_deeper(value: &Value, levels: usize) -> bool {
+    match value {
+        Value::Array(items) => levels == 0 || items.iter().any(|v| nests_deeper(v, levels - 1)),
+        Value::Object(fields) => {
+            levels == 0 || fields.values().any(|v| nests_deeper(v, levels - 1))
+        }
+        _ => false,
+    }
+}
+
+/// A delivery can't be skipped, so a body that JSON can't show arrives as `{"$bytes": [...]}`.
+pub(super) fn unpack(body: &[u8]) -> Value {
+    let mut rest = body;
+    // The library counts two levels for each array or map, and three for a string.
+    let packed = rmpv::decode::read_value_with_max_depth(&mut rest, 2 * MAX_DEPTH + 3);
+    match packed.ok().filter(|_| rest.is_empty()).map(to_json) {
+        Some(value) if !nests_deeper(&value, MAX_DEPTH) => value,
+        _ => serde_json::json!({ "$bytes": body }),
+    }
+}
+
+fn to_json(packed: Packed) -> Value {
+    match packed {
+        Packed::Nil => Value::Null,
+        Packed::Boolean(flag) => flag.into(),
+        Packed::Integer(n) => n.as_u64().map_or_else(|| n.as_i64().into(), Value::from),
+        Packed::F32(number) => number.into(),
+        Packed::F64(number) => number.into(),
+        Packed::String(text) => String::from_utf8_lossy(text.as_bytes()).into(),
+        Packed::Binary(bytes) | Packed::Ext(_, bytes) => bytes.into(),
+        Packed::Array(items) => items.into_iter().map(to_json).collect(),
+        Packed::Map(fields) => fields.into_iter().map(|(k, v)| (to_key(k), to_json(v))).collect(),
+    }
+}
+
+fn to_key(key: Packed) -> String {
+    match key {
+        // Quoting a key inside a key doubles its length, so these are not written as JSON.
+        Packed::Array(_) | Packed::Map(_) => key.to_string(),
+        _ => match to_json(key) {
+            Value::String(text) => text,
+            other => other.to_string(),
+        },
+    }
+}

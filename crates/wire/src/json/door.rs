@@ -1,0 +1,82 @@
+//! A door's frames as JSON objects.
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use super::body;
+use crate::{Binding, Channel, Code, DecodeError, Delivery, DoorFrame, Failure, Message};
+
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub(super) enum Object {
+    Welcome { node: String, doors: Vec<String>, window: u32 },
+    Joined { channel: Channel, binding: Binding },
+    Ack { channel: Channel, ack: u64 },
+    Answer { channel: Channel, seq: u64, ack: u64, to: u64, body: Value },
+    Failed { channel: Channel, seq: u64, ack: u64, to: u64, code: Code, reason: String },
+    Push { channel: Channel, seq: u64, ack: u64, name: String, body: Value },
+    Closed { channel: Channel, ack: u64, code: Code, reason: String },
+    Moved { node: String },
+    Handover { doors: Vec<String> },
+    Pong,
+    Error { code: Code, reason: String },
+}
+
+impl From<DoorFrame> for Object {
+    fn from(frame: DoorFrame) -> Self {
+        match frame {
+            DoorFrame::Welcome { node, doors, window } => Self::Welcome { node, doors, window },
+            DoorFrame::Joined { channel, binding } => Self::Joined { channel, binding },
+            DoorFrame::Ack { channel, ack } => Self::Ack { channel, ack },
+            DoorFrame::Deliver { channel, seq, ack, delivery } => match delivery {
+                Delivery::Answer { to, body } => {
+                    Self::Answer { channel, seq, ack, to, body: body::unpack(&body) }
+                }
+                Delivery::Failed { to, why: Failure { code, reason } } => {
+                    Self::Failed { channel, seq, ack, to, code, reason }
+                }
+                Delivery::Push(Message { name, body }) => {
+                    Self::Push { channel, seq, ack, name, body: body::unpack(&body) }
+                }
+            },
+            DoorFrame::Closed { channel, ack, why: Failure { code, reason } } => {
+                Self::Closed { channel, ack, code, reason }
+            }
+            DoorFrame::Moved { node } => Self::Moved { node },
+            DoorFrame::Handover { doors } => Self::Handover { doors },
+            DoorFrame::Pong => Self::Pong,
+            DoorFrame::Error { why: Failure { code, reason } } => Self::Error { code, reason },
+        }
+    }
+}
+
+impl TryFrom<Object> for DoorFrame {
+    type Error = DecodeError;
+
+    fn try_from(object: Object) -> Result<Self, DecodeError> {
+        Ok(match object {
+            Object::Welcome { node, doors, window } => Self::Welcome { node, doors, window },
+            Object::Joined { channel, binding } => Self::Joined { channel, binding },
+            Object::Ack { channel, ack } => Self::Ack { channel, ack },
+            Object::Answer { channel, seq, ack, to, body } => {
+                let delivery = Delivery::Answer { to, body: body::pack(&body)? };
+                Self::Deliver { channel, seq, ack, delivery }
+            }
+            Object::Failed { channel, seq, ack, to, code, reason } => {
+                let delivery = Delivery::Failed { to, why: Failure { code, reason } };
+                Self::Deliver { channel, seq, ack, delivery }
+            }
+            Object::Push { channel, seq, ack, name, body } => {
+                let delivery = Delivery::Push(Message { name, body: body::pack(&body)? });
+                Self::Deliver { channel, seq, ack, delivery }
+            }
+            Object::Closed { channel, ack, code, reason } => {
+                Self::Closed { channel, ack, why: Failure { code, reason } }
+            }
+            Object::Moved { node } => Self::Moved { node },
+            Object::Handover { doors } => Self::Handover { doors },
+            Object::Pong => Self::Pong,
+            Object::Error { code, reason } => Self::Error { why: Failure { code, reason } },
+        })
+    }
+}

@@ -1,0 +1,179 @@
+//! Both encodings against the shared conformance frames, and against bad input.
+
+use bytes::Bytes;
+use decant_wire::{
+    Channel, ClientFrame, DecodeError, Delivery, DoorFrame, MAX_DEPTH, Message, binary, json,
+};
+use serde_json::{Value, json};
+
+/// The bytes and the JSON of each case in one list of `frames.json`.
+fn cases(list: &str) -> Vec<(Bytes, Value)> {
+    let file = parse(include_str!("../../../clients/conformance/frames.json"));
+    let bytes = |case: &Value| hex::decode(case["hex"].as_str().unwrap().replace(' ', "")).unwrap();
+    let cases = file[list].as_array().unwrap();
+    cases.iter().map(|case| (bytes(case).into(), case["frame"].clone())).collect()
+}
+
+fn parse(text: &str) -> Value {
+    serde_json::from_str(text).unwrap()
+}
+
+fn written<F>(encode: fn(&F, &mut Vec<u8>), frame: &F) -> Bytes {
+    let mut out = Vec::new();
+    encode(frame, &mut out);
+    out.into()
+}
+
+#[test]
+fn client_frames_match_the_conformance_data() {
+    for (bytes, object) in cases("client") {
+        let frame = json::decode_client(&object.to_string()).unwrap();
+        assert_eq!(written(binary::encode_client, &frame), bytes, "{object}");
+        assert_eq!(binary::decode_client(&mut bytes.clone()).unwrap(), frame);
+        assert_eq!(parse(&json::encode_client(&frame)), object);
+    }
+}
+
+#[test]
+fn door_frames_match_the_conformance_data() {
+    for (bytes, object) in cases("door") {
+        let frame = json::decode_door(&object.to_string()).unwrap();
+        assert_eq!(written(binary::encode_door, &frame), bytes, "{object}");
+        assert_eq!(binary::decode_door(&mut bytes.clone()).unwrap(), frame);
+        assert_eq!(parse(&json::encode_door(&frame)), object);
+    }
+    for (mut bytes, _) in cases("malformed_door") {
+        assert!(binary::decode_door(&mut bytes).is_err());
+    }
+}
+
+#[test]
+fn one_message_carries_several_frames_but_never_part_of_one() {
+    let cases = cases("client");
+    let mut message: Bytes = cases.iter().flat_map(|(bytes, _)| bytes.to_vec()).collect();
+    for (bytes, object) in cases {
+        let frame = binary::decode_client(&mut message).unwrap();
+        assert_eq!(parse(&json::encode_client(&frame)), object);
+        for length in 0..bytes.len() {
+            let cut = binary::decode_client(&mut bytes.slice(..length));
+            assert!(matches!(cut, Err(DecodeError::Truncated(_))), "{cut:?}");
+        }
+    }
+    assert!(message.is_empty());
+}
+
+#[test]
+fn a_console_may_leave_out_what_it_does_not_need() {
+    let full = |text| parse(&json::encode_client(&json::decode_client(text).unwrap()));
+    assert_eq!(
+        full(r#"{"type":"hello","token":"t"}"#),
+        json!({"type": "hello", "token": "t", "epoch": 0})
+    );
+    assert_eq!(
+        full(r#"{"type":"join","actor":"room/7"}"#),
+        json!({"type": "join", "channel": 0, "actor": "room/7", "subscribe": true})
+    );
+    assert_eq!(
+        full(r#"{"type":"ask","name":"look"}"#),
+        json!({"type": "ask", "channel": 0, "received": 0, "name": "look", "body": {}})
+    );
+}
+
+#[test]
+fn errors_name_the_mistake() {
+    for (text, hint) in [
+        (r#"{"type":"shout"}"#, "expected one of `hello`, `join`"),
+        (r#"{"type":"join"}"#, "missing field `actor`"),
+        (r#"{"type":"join","actor":"room"}"#, "KIND/KEY"),
+        (r#"{"type":"ask","name":"look","chanel":2}"#, "unknown field `chanel`"),
+        (r#""ping""#, "an object such as"),
+        ("[object Object]", "line 1 column 2"),
+    ] {
+        let error = json::decode_client(text).unwrap_err().to_string();
+        assert!(error.contains(hint), "{text}: {error}");
+    }
+    let long = format!(r#"{{"type":"{}"}}"#, "x".repeat(100_000));
+    assert!(json::decode_client(&long).unwrap_err().to_string().len() < 400);
+}
+
+#[test]
+fn bodies_nest_only_so_deep() {
+    let ask = |depth| {
+        let (open, close) = ("[".repeat(depth), "]".repeat(depth));
+        format!(r#"{{"type":"ask","channel":0,"received":0,"name":"n","body":{open}"x"{close}}}"#)
+    };
+    let deepest = ask(MAX_DEPTH);
+    assert_eq!(json::encode_client(&json::decode_client(&deepest).unwrap()), deepest);
+    assert_eq!(json::decode_client(&ask(MAX_DEPTH + 1)), Err(DecodeError::TooDeep));
+    assert!(json::decode_client(&ask(500_000)).is_err());
+}
+
+#[test]
+fn every_body_reaches_a_json_client_in_some_form() {
+    let shown = |body: &[u8]| {
+        let message = Message { name: "n".into(), body: Bytes::copy_from_slice(body) };
+        let delivery = Delivery::Push(message);
+        let frame = DoorFrame::Deliver { channel: Channel(0), seq: 1, ack: 0, delivery };
+        parse(&json::encode_door(&frame))["body"].take()
+    };
+    assert_eq!(shown(&[0xc4, 2, 7, 8]), json!([7, 8]));
+    assert_eq!(shown(&[0x81, 5, 0xc3]), json!({"5": true}));
+    assert_eq!(shown(&[0xca, 0x7f, 0xc0, 0, 0]), Value::Null);
+    assert_eq!(shown(&[0x92, 1]), json!({"$bytes": [0x92, 1]}));
+    assert!(shown(&[0x91; 100_000])["$bytes"].is_array());
+}
+
+fn mutate(random: &mut fastrand::Rng, seeds: &[Vec<u8>]) -> Vec<u8> {
+    let mut input = seeds[random.usize(..seeds.len())].clone();
+    for _ in 0..random.u8(1..4) {
+        let at = random.usize(..=input.len());
+        let other = &seeds[random.usize(..seeds.len())];
+        match random.u8(..6) {
+            0 => input.truncate(at),
+            1 => input.insert(at, random.u8(..)),
+            2 => drop(input.splice(at..at, other[random.usize(..other.len())..].to_vec())),
+            _ if at == input.len() => input.push(0xff),
+            3 => drop(input.remove(at)),
+            4 => input[at] ^= 1 << random.u8(..8),
+            _ => input[at] = random.u8(..),
+        }
+    }
+    input
+}
+
+fn check_client(frame: ClientFrame) {
+    let again = binary::decode_client(&mut written(binary::encode_client, &frame));
+    assert_eq!(again.as_ref(), Ok(&frame));
+    json::decode_client(&json::encode_client(&frame)).unwrap();
+}
+
+fn check_door(frame: DoorFrame) {
+    let again = binary::decode_door(&mut written(binary::encode_door, &frame));
+    assert_eq!(again.as_ref(), Ok(&frame));
+    json::decode_door(&json::encode_door(&frame)).unwrap();
+}
+
+/// `DECANT_FUZZ_INPUTS` and `DECANT_FUZZ_SEED` make a longer or another run.
+#[test]
+fn mutated_input_never_panics_and_what_decodes_encodes_again() {
+    let setting = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    let (inputs, seed) = (setting("DECANT_FUZZ_INPUTS", 500_000), setting("DECANT_FUZZ_SEED", 1));
+    let valid = cases("client").into_iter().chain(cases("door"));
+    let seeds: Vec<_> =
+        valid.flat_map(|(bytes, object)| [bytes.to_vec(), object.to_string().into()]).collect();
+    let mut random = fastrand::Rng::with_seed(seed);
+    let mut decoded = 0;
+    for _ in 0..inputs {
+        let input = Bytes::from(mutate(&mut random, &seeds));
+        let text = String::from_utf8_lossy(&input);
+        let outcomes = [
+            binary::decode_client(&mut input.clone()).map(check_client),
+            binary::decode_door(&mut input.clone()).map(check_door),
+            json::decode_client(&text).map(check_client),
+            json::decode_door(&text).map(check_door),
+        ];
+        decoded += u64::from(outcomes.iter().any(Result::is_ok));
+    }
+    println!("fuzzed {inputs} client protocol inputs from seed {seed}; {decoded} still decoded");
+    assert!(decoded > inputs / 20, "the mutations are too wild to get past the first field");
+}
