@@ -2,4 +2,5 @@
 
 pub mod api;
 pub mod ids;
+pub mod log;
 pub mod time;

@@ -1,0 +1,3 @@
+//! The turn log.
+
+pub mod replication;

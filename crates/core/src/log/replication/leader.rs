@@ -1,0 +1,184 @@
+//! The writer's side.
+
+use std::{collections::VecDeque, fmt};
+
+use bytes::Bytes;
+use raft::{
+    Progress, RawNode,
+    eraftpb::{Entry, Message, MessageType},
+};
+
+use super::{
+    ToFollower, ToLeader,
+    group::{Group, OPENING, Window, message},
+};
+use crate::ids::{Index, NodeId};
+
+/// Sends a segment's batches to its other keepers, and works out what is committed.
+pub struct Leader {
+    group: Group,
+    raft: RawNode<Window>,
+    /// Raft's rounds of work that wait for the local disk: the last position, and the number.
+    unsynced: VecDeque<(u64, u64)>,
+    /// The keepers that were behind at the last tick, with what they had stored then.
+    behind: Vec<(u64, u64)>,
+    outbox: VecDeque<(NodeId, ToFollower)>,
+}
+
+impl Leader {
+    /// Leads at once. The first proposal gets the index `first`.
+    ///
+    /// # Panics
+    /// If `writer` is not among `keepers`.
+    pub fn new(writer: NodeId, keepers: &[NodeId], first: Index) -> Self {
+        let group = Group::new(keepers, first);
+        let me = group.id(writer).expect("a segment's writer is one of its keepers");
+        let mut raft = group.start(me, OPENING - 1);
+        raft.raft.become_candidate();
+        raft.raft.become_leader();
+        for (_, progress) in raft.raft.mut_prs().iter_mut().filter(|(id, _)| **id != me) {
+            progress.maybe_update(OPENING);
+            progress.become_replicate();
+        }
+        let mut leader = Self {
+            group,
+            raft,
+            unsynced: VecDeque::new(),
+            behind: Vec::new(),
+            outbox: VecDeque::new(),
+        };
+        leader.advance();
+        leader.synced(first.previous());
+        leader
+    }
+
+    /// Adds a batch at the next index. The caller writes it to the local disk.
+    pub fn propose(&mut self, batch: Bytes) {
+        // `RawNode::propose` would need a copy of the batch.
+        let mut proposal = message(MessageType::MsgPropose, self.raft.raft.id);
+        proposal.entries.push(Entry { data: batch, ..Entry::default() });
+        self.step(proposal);
+    }
+
+    /// The local disk has everything up to `upto`.
+    pub fn synced(&mut self, upto: Index) {
+        let Some(upto) = self.group.position(upto) else { return };
+        let done = self.unsynced.partition_point(|&(last, _)| last <= upto);
+        let newest = self.unsynced.drain(..done).next_back();
+        if let Some((_, number)) = newest {
+            self.raft.on_persist_ready(number);
+            self.advance();
+        }
+    }
+
+    /// Takes a keeper's message. One that no working keeper could have sent is ignored.
+    pub fn handle(&mut self, from: NodeId, message: ToLeader) {
+        if let Some(message) = self.decode(from, message) {
+            self.step(message);
+        }
+    }
+
+    /// Messages to or from `keeper` may have been lost.
+    pub fn link_reset(&mut self, keeper: NodeId) {
+        let Some(id) = self.follower(keeper) else { return };
+        if self.progress(id).matched < self.raft.store().last() {
+            self.raft.report_unreachable(id);
+            self.outbox.push_back((keeper, ToFollower::Ping));
+        }
+    }
+
+    /// Call every 100 ms. Pings the keepers that are stuck; Raft resends when they answer.
+    pub fn tick(&mut self) {
+        let behind: Vec<_> = (self.group.ids().filter(|&id| id != self.raft.raft.id))
+            .map(|id| (id, self.progress(id).matched))
+            .filter(|&(_, stored)| stored < self.raft.store().last())
+            .collect();
+        for (id, _) in behind.iter().filter(|keeper| self.behind.contains(keeper)) {
+            self.outbox.push_back((self.group.keeper(*id), ToFollower::Ping));
+        }
+        self.behind = behind;
+    }
+
+    /// The last batch that most keepers have synced, or the index before the first.
+    pub fn committed(&self) -> Index {
+        self.group.index(self.raft.raft.raft_log.committed)
+    }
+
+    /// The last batch that `keeper` is known to have synced, or the index before the first.
+    pub fn stored_by(&self, keeper: NodeId) -> Index {
+        self.group.index(self.group.id(keeper).map_or(OPENING, |id| self.progress(id).matched))
+    }
+
+    /// The size of the batches that are kept in memory because some keeper lacks them.
+    pub fn retained_bytes(&self) -> usize {
+        self.raft.store().bytes()
+    }
+
+    /// The next message to send, and to whom.
+    pub fn poll_message(&mut self) -> Option<(NodeId, ToFollower)> {
+        self.outbox.pop_front()
+    }
+
+    fn follower(&self, keeper: NodeId) -> Option<u64> {
+        self.group.id(keeper).filter(|&id| id != self.raft.raft.id)
+    }
+
+    fn progress(&self, id: u64) -> &Progress {
+        self.raft.raft.prs().get(id).expect("every keeper is a voter")
+    }
+
+    /// Raft trusts its peers, so positions are checked here.
+    fn decode(&self, from: NodeId, answer: ToLeader) -> Option<Message> {
+        let from = self.follower(from)?;
+        let proposed =
+            |index| self.group.position(index).filter(|&at| at <= self.raft.store().last());
+        let response = message(MessageType::MsgAppendResponse, from);
+        match answer {
+            ToLeader::Stored(index) => Some(Message { index: proposed(index)?, ..response }),
+            ToLeader::Gap { after, last } => {
+                let (index, reject_hint) = (proposed(after)?, proposed(last)?);
+                // A gap that was filled since would send Raft back to batches that are released.
+                let open = (self.progress(from).matched..index).contains(&reject_hint);
+                open.then_some(Message { index, reject: true, reject_hint, ..response })
+            }
+            ToLeader::Pong => Some(message(MessageType::MsgHeartbeatResponse, from)),
+        }
+    }
+
+    fn step(&mut self, message: Message) {
+        self.raft.step(message).expect("the writer always leads, and hears only from voters");
+        self.advance();
+    }
+
+    /// Does the work that Raft has ready, and releases the batches that every keeper has.
+    fn advance(&mut self) {
+        let mut ready = self.raft.ready();
+        for append in ready.take_messages() {
+            assert_eq!(append.msg_type, MessageType::MsgAppend, "nothing else can be pending");
+            let after = self.group.index(append.index);
+            let batches = append.entries.into_iter().map(|entry| entry.data).collect();
+            let to = self.group.keeper(append.to);
+            self.outbox.push_back((to, ToFollower::Append { after, batches }));
+        }
+        for entry in ready.take_entries() {
+            self.raft.mut_store().push(entry);
+        }
+        // Rounds with nothing to write are covered by the next one that has something.
+        let last = self.raft.store().last();
+        if last > self.unsynced.back().map_or(self.raft.raft.raft_log.persisted, |round| round.0) {
+            self.unsynced.push_back((last, ready.number()));
+        }
+        self.raft.advance_append_async(ready);
+        let everywhere = self.group.ids().map(|id| self.progress(id).matched).min().unwrap_or(0);
+        while self.raft.mut_store().release(everywhere).is_some() {}
+    }
+}
+
+impl fmt::Debug for Leader {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Leader")
+            .field("group", &self.group)
+            .field("committed", &self.committed())
+            .finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,44 @@
+//! Copies one segment from its writer to its other keepers, with raft-rs.
+//!
+//! A segment is a Raft group that lives for one term. Its keepers never change and only its
+//! writer ever leads, so there are no elections, snapshots or changes of configuration: a keeper
+//! that restarts or is sealed drops its [`Follower`], and the writer opens a new segment.
+//! `journal/replication.md` says why.
+//!
+//! A batch is committed once most keepers have synced it. Messages may be lost, repeated and
+//! reordered.
+
+mod follower;
+mod group;
+mod leader;
+#[cfg(test)]
+mod tests;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub use self::{follower::Follower, leader::Leader};
+use crate::ids::Index;
+
+/// From the writer of a segment to another keeper.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are described with their variants")]
+pub enum ToFollower {
+    /// Keep these batches, which follow the one at `after`. With none, it asks whether `after`
+    /// arrived.
+    Append { after: Index, batches: Vec<Bytes> },
+    /// The writer has waited a whole tick for this keeper.
+    Ping,
+}
+
+/// From a keeper of a segment to its writer.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are described with their variants")]
+pub enum ToLeader {
+    /// The copy is synced up to here.
+    Stored(Index),
+    /// An append that followed `after` was dropped, because the copy ends at `last`.
+    Gap { after: Index, last: Index },
+    /// Answers a ping, once all that came before it is synced.
+    Pong,
+}
