@@ -1,0 +1,167 @@
+//! One segment of a log: a writer that may not know that it is dead, three keepers that restart
+//! with good, old or empty disks, and an executor that seals their copies.
+
+use stateright::{Model, Property};
+
+use crate::Recovers;
+
+/// The size of the model.
+#[derive(Debug, Clone, Copy)]
+pub struct Sealing {
+    /// How many batches the writer appends.
+    pub batches: u8,
+    /// The rule that is broken, if any.
+    pub flaw: Option<Flaw>,
+}
+
+/// A rule of the design, or its assumption, broken.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Flaw {
+    /// A keeper acknowledges what it has not synced.
+    NoSync,
+    /// A sealed keeper takes more batches.
+    AppendAfterSeal,
+    /// A keeper answers with what it has synced, and goes on to acknowledge what it had written.
+    AnswerBeforeSync,
+    /// Any two answers are enough, even from keepers that restarted.
+    TrustRestarted,
+    /// Two disks lose what they had synced.
+    TwoBadDisks,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct Keeper {
+    written: u8,
+    synced: u8,
+    /// What the writer has heard from it.
+    acknowledged: u8,
+    /// The newest acknowledgement on its way, which outlives a restart.
+    sent: u8,
+    restarted: bool,
+    sealed: bool,
+    /// The length that the executor heard, and whether the keeper had restarted by then.
+    answer: Option<(u8, bool)>,
+}
+
+/// The keepers, of which the first is the writer, and the executor.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    keepers: [Keeper; 3],
+    appended: u8,
+    committed: u8,
+    bad_disks: u8,
+    recovered: Option<u8>,
+}
+
+/// One step, of the keeper with this number.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Step {
+    /// The writer makes a batch.
+    Append,
+    /// The keeper writes the next batch.
+    Write(usize),
+    /// The keeper syncs, and acknowledges.
+    Sync(usize),
+    /// The writer hears the keeper's acknowledgement.
+    Hear(usize),
+    /// The keeper restarts, and finds this many batches on its disk.
+    Restart(usize, u8),
+    /// The keeper is sealed, and answers the executor.
+    Seal(usize),
+    /// The executor reads the longest copy, from this keeper.
+    Read(usize),
+}
+
+impl Sealing {
+    fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+
+    fn apply(&self, state: &mut State, step: Step) -> Option<()> {
+        let writer_runs = !state.keepers[0].restarted && !state.keepers[0].sealed;
+        match step {
+            Step::Append if writer_runs && state.appended < self.batches => state.appended += 1,
+            Step::Append => return None,
+            Step::Write(number) => {
+                let keeper = &mut state.keepers[number];
+                let open = !keeper.restarted && (!keeper.sealed || self.has(Flaw::AppendAfterSeal));
+                (open && keeper.written < state.appended).then(|| keeper.written += 1)?;
+                if self.has(Flaw::NoSync) {
+                    keeper.sent = keeper.written;
+                }
+            }
+            Step::Sync(number) => {
+                let keeper = Some(&mut state.keepers[number]).filter(|keeper| !keeper.restarted)?;
+                (keeper.synced, keeper.sent) = (keeper.written, keeper.written);
+            }
+            Step::Hear(number) => {
+                writer_runs.then_some(())?;
+                state.keepers[number].acknowledged = state.keepers[number].sent;
+                let mut heard = state.keepers.map(|keeper| keeper.acknowledged);
+                heard.sort_unstable();
+                state.committed = heard[1];
+            }
+            Step::Restart(number, found) => {
+                let keeper = &mut state.keepers[number];
+                state.bad_disks += u8::from(found < keeper.synced);
+                (state.bad_disks <= 1 + u8::from(self.has(Flaw::TwoBadDisks))).then_some(())?;
+                (keeper.written, keeper.synced) = (found, found);
+                (keeper.restarted, keeper.sealed) = (true, false);
+            }
+            Step::Seal(number) => {
+                let keeper = &mut state.keepers[number];
+                (keeper.synced == keeper.written || self.has(Flaw::AnswerBeforeSync))
+                    .then_some(())?;
+                (keeper.sealed, keeper.answer) = (true, Some((keeper.synced, keeper.restarted)));
+            }
+            Step::Read(number) => {
+                let answers: Vec<_> = state.keepers.iter().filter_map(|k| k.answer).collect();
+                let trusted = answers.iter().filter(|a| !a.1 || self.has(Flaw::TrustRestarted));
+                (trusted.count() >= 2 || answers.len() == 3).then_some(())?;
+                let longest = answers.iter().map(|answer| answer.0).max()?;
+                (state.keepers[number].written >= longest).then_some(())?;
+                state.recovered.get_or_insert(longest);
+            }
+        }
+        Some(())
+    }
+}
+
+impl Model for Sealing {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        steps.push(Step::Append);
+        for (number, keeper) in state.keepers.iter().enumerate() {
+            let own = [Step::Write, Step::Sync, Step::Hear, Step::Seal, Step::Read];
+            steps.extend(own.map(|step| step(number)));
+            steps.extend((0..=keeper.written).map(|found| Step::Restart(number, found)));
+        }
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut next = state.clone();
+        self.apply(&mut next, step).map(|()| next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![Property::always("nothing acknowledged is lost", |_, state: &State| {
+            state.recovered.is_none_or(|recovered| recovered >= state.committed)
+        })]
+    }
+}
+
+impl Recovers for Sealing {
+    fn is_repair(step: &Step) -> bool {
+        matches!(step, Step::Sync(_) | Step::Seal(_) | Step::Read(_))
+    }
+
+    fn is_healthy(&self, state: &State) -> bool {
+        state.recovered.is_some()
+    }
+}

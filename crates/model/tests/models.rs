@@ -1,0 +1,93 @@
+//! The design keeps its promises, and needs each of its rules for that.
+//!
+//! `cargo test -p decant-model -- --nocapture` prints the counts and the counterexamples.
+
+use decant_model::handoff::{self, Handoff};
+use decant_model::sealing::{self, Sealing};
+use decant_model::sockets::{self, Sockets};
+use decant_model::{Counterexample, PROGRESS, check};
+
+const ONE_MOVE: Handoff =
+    Handoff { nodes: 3, moves: 1, deaths: 2, turns: 2, reshapes: 0, flaw: None };
+const TWO_MOVES: Handoff = Handoff { moves: 2, deaths: 1, turns: 1, ..ONE_MOVE };
+const RESHAPED: Handoff = Handoff { deaths: 1, turns: 1, reshapes: 2, ..ONE_MOVE };
+const LOST: &str = "nothing acknowledged is lost";
+
+#[track_caller]
+fn holds(name: &str, result: Result<usize, Counterexample>) {
+    println!("{name}: {} states", result.unwrap());
+}
+
+#[track_caller]
+fn breaks(flaw: impl std::fmt::Debug, promise: &str, result: Result<usize, Counterexample>) {
+    println!("{flaw:?}: {result:?}");
+    assert_eq!(result.map_err(|found| found.promise), Err(promise), "{flaw:?}");
+}
+
+#[test]
+fn a_move_survives_the_death_of_any_two_nodes() {
+    holds("one move", check(ONE_MOVE));
+}
+
+#[test]
+fn a_move_survives_what_an_earlier_one_left_behind() {
+    holds("two moves", check(TWO_MOVES));
+}
+
+#[test]
+fn generations_rise_across_splits_and_merges() {
+    holds("split and merge", check(RESHAPED));
+}
+
+#[test]
+fn the_handoff_needs_each_of_its_rules() {
+    use handoff::Flaw::*;
+    for (flaw, size, promise) in [
+        (NoFence, ONE_MOVE, LOST),
+        (OpenUnclaimed, ONE_MOVE, "one owner"),
+        (ResumeOnTimeout, ONE_MOVE, "one owner"),
+        (RenounceUncommitted, ONE_MOVE, "one owner"),
+        (SettleUncommitted, ONE_MOVE, LOST),
+        (MoveUnrepaired, TWO_MOVES, "rising generations"),
+        (MoveWhileReshaping, RESHAPED, "rising generations"),
+        (RecoverTooLow, ONE_MOVE, "rising generations"),
+        (InheritUncommitted, ONE_MOVE, LOST),
+        (SourceInherits, Handoff { deaths: 1, turns: 0, ..ONE_MOVE }, PROGRESS),
+        (HandBackBlindly, ONE_MOVE, LOST),
+        (TrustOldHold, TWO_MOVES, LOST),
+        (DeleteSourceLog, ONE_MOVE, LOST),
+    ] {
+        breaks(flaw, promise, check(Handoff { flaw: Some(flaw), ..size }));
+    }
+}
+
+#[test]
+fn sealing_finds_every_committed_batch() {
+    holds("sealing", check(Sealing { batches: 2, flaw: None }));
+}
+
+#[test]
+fn sealing_needs_each_of_its_rules() {
+    use sealing::Flaw::*;
+    for flaw in [NoSync, AppendAfterSeal, AnswerBeforeSync, TrustRestarted, TwoBadDisks] {
+        breaks(flaw, LOST, check(Sealing { batches: 1, flaw: Some(flaw) }));
+    }
+}
+
+#[test]
+fn only_one_copy_of_a_socket_ever_sends() {
+    holds("sockets", check(Sockets { attempts: 4, records: 4, flaw: None }));
+}
+
+#[test]
+fn the_release_of_sockets_needs_each_of_its_rules() {
+    use sockets::Flaw::*;
+    for (flaw, promise) in [
+        (WakeOnTimeout, "no nonce repeats"),
+        (TakeBackReleased, "no nonce repeats"),
+        (DropOnTimeout, PROGRESS),
+        (UnnumberedAttempts, "no nonce repeats"),
+    ] {
+        breaks(flaw, promise, check(Sockets { attempts: 2, records: 2, flaw: Some(flaw) }));
+    }
+}
