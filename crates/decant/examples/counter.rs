@@ -1,0 +1,35 @@
+//! A whole game: one kind of actor, with one message.
+
+use decant::{Actor, Context, Game, Handle, Inbox, message};
+use serde::{Deserialize, Serialize};
+
+#[derive(Default, Serialize, Deserialize)]
+struct Counter {
+    total: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Add {
+    amount: u64,
+}
+message!(Add, "add" => u64);
+
+impl Actor for Counter {
+    const KIND: &str = "counter";
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.public::<Add>();
+    }
+}
+
+impl Handle<Add> for Counter {
+    fn handle(&mut self, add: Add, cx: &mut Context<Self>) -> u64 {
+        self.total = self.total.saturating_add(add.amount);
+        cx.broadcast(&add);
+        self.total
+    }
+}
+
+fn main() -> std::process::ExitCode {
+    Game::new(1).actor::<Counter>().main()
+}

@@ -1,0 +1,134 @@
+//! The traits that a game implements.
+
+use std::fmt::Display;
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{Address, Client, Context, Failure, Inbox, Message, Ref, Saved, SessionId};
+
+/// A kind of actor. The type is its state, and [`Default`] is the state before its first turn.
+///
+/// Only [`KIND`](Self::KIND) and [`register`](Self::register) are required.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` is not an actor",
+    note = "derive `Default`, `Serialize` and `Deserialize` for it, and implement `decant::Actor`"
+)]
+#[allow(unused_variables, reason = "the defaults name their parameters for the documentation")]
+pub trait Actor: Default + Serialize + DeserializeOwned + 'static {
+    /// The first part of its addresses: `room` in `room/7`.
+    const KIND: &'static str;
+
+    /// The [version of the game](crate::Game::new) that last changed the shape of this state.
+    ///
+    /// Older states go through [`migrate`](Self::migrate). A newer one is never loaded, because the
+    /// fields that this version doesn't know would be lost.
+    const VERSION: u32 = 1;
+
+    /// Lists the messages that it handles, and who may send each.
+    fn register(inbox: &mut Inbox<Self>);
+
+    /// Names the actor of this kind with this key. It needn't have started.
+    ///
+    /// # Panics
+    ///
+    /// If the key is empty or too long for an [`Address`]. For a key that a client chose, see
+    /// [`Ref::new`].
+    #[track_caller]
+    fn at(key: impl Display) -> Ref<Self> {
+        match Ref::new(key) {
+            Some(actor) => actor,
+            None => panic!("bad key for a {}: {}", Self::KIND, decant_wire::AddressError),
+        }
+    }
+
+    /// Reads a state of an older [`VERSION`](Self::VERSION). An error aborts the actor's move to
+    /// this node, and is shown to the operator.
+    ///
+    /// By default the old fields are read by name, which suits new ones with `#[serde(default)]`.
+    ///
+    /// ```
+    /// # use decant::{Actor, Inbox, Saved};
+    /// # use serde::{Deserialize, Serialize};
+    /// #[derive(Default, Serialize, Deserialize)]
+    /// struct Wallet { cents: u64 }
+    ///
+    /// #[derive(Deserialize)]
+    /// struct WalletV1 { dollars: u64 }
+    ///
+    /// impl Actor for Wallet {
+    ///     const KIND: &str = "wallet";
+    ///     const VERSION: u32 = 2;
+    /// #   fn register(_: &mut Inbox<Self>) {}
+    ///
+    ///     fn migrate(saved: Saved) -> Result<Self, String> {
+    ///         let old: WalletV1 = saved.decode()?;
+    ///         Ok(Self { cents: old.dollars * 100 })
+    ///     }
+    /// }
+    /// ```
+    fn migrate(saved: Saved) -> Result<Self, String> {
+        saved.decode()
+    }
+
+    /// Runs at the start of its first turn. It doesn't run again after a move or a recovery.
+    fn on_start(&mut self, cx: &mut Context<Self>) {}
+
+    /// Decides whether a client may open a session. The client is told the reason of a refusal.
+    ///
+    /// Its token already covers `address`, and by default that is enough. A refused client starts
+    /// nothing, so this can be asked before [`on_start`](Self::on_start).
+    fn admit(&self, address: &Address, client: &Client) -> Result<(), String> {
+        Ok(())
+    }
+
+    /// A client was admitted.
+    fn on_join(&mut self, session: SessionId, client: &Client, cx: &mut Context<Self>) {}
+
+    /// A client left, stayed away too long or read too slowly; `why` says which.
+    ///
+    /// It is not called when a client resumes in time, nor for a session that the actor
+    /// [closed](Context::close).
+    fn on_leave(
+        &mut self,
+        session: SessionId,
+        client: &Client,
+        why: &Failure,
+        cx: &mut Context<Self>,
+    ) {
+    }
+
+    /// A [`tell`](Context::tell) of the message called `name` failed at `to`, and changed nothing
+    /// there: its handler panicked, or it has none. By default this is logged.
+    fn on_undelivered(&mut self, to: &Address, name: &str, why: &Failure, cx: &mut Context<Self>) {
+        tracing::warn!(from = %cx.address(), %to, name, %why, "a message between actors failed");
+    }
+}
+
+/// An actor's handler for one type of message. List it in [`Actor::register`] too.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` has no handler for `{M}`",
+    note = "implement `Handle<{M}>` for `{Self}`, and list `{M}` in its `Actor::register`"
+)]
+pub trait Handle<M: Message>: Actor {
+    /// Runs one turn. The reply is sent only if the sender asked for it.
+    fn handle(&mut self, message: M, cx: &mut Context<Self>) -> M::Reply;
+}
+
+/// An actor's handler for the answers to its [asks](Context::ask) of one type of message. List it
+/// with [`Inbox::answer`] too.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` has no handler for the answer to `{M}`",
+    note = "implement `HandleAnswer<{M}>` for `{Self}`, or use `tell`, which has no answer"
+)]
+pub trait HandleAnswer<M: Message>: Actor {
+    /// What the asking turn leaves for this one, such as the session that waits, or `()`.
+    type Then: Serialize + DeserializeOwned;
+
+    /// Runs one turn, once for each ask. Other turns may have run since the ask.
+    fn handle_answer(
+        &mut self,
+        answer: Result<M::Reply, Failure>,
+        then: Self::Then,
+        cx: &mut Context<Self>,
+    );
+}

@@ -1,0 +1,268 @@
+//! What a turn can know and do.
+
+use std::time::{Duration, SystemTime};
+
+use decant_core::api::game::{Output, Turn};
+use decant_core::time::WallTime;
+use decant_wire::typed;
+use serde::Serialize;
+
+use crate::{
+    Actor, Address, Client, EffectId, Handle, HandleAnswer, Inbox, Message, Ref, Rng, Sender,
+    SessionId, TimerId,
+};
+
+/// All that a turn of the actor `A` may know of the world, and all that it may do to it.
+///
+/// What a turn does happens in order, and only once the turn is committed.
+///
+/// # Panics
+///
+/// A method panics, and so fails the turn, if its message can't be serialized, or if the message
+/// that it would bring back to this actor is not listed in [`Actor::register`].
+pub struct Context<'a, A: Actor> {
+    address: &'a Address,
+    time: WallTime,
+    node: &'a str,
+    generation: u64,
+    sender: Sender<'a>,
+    random: &'a mut Rng,
+    outputs: &'a mut Vec<Output>,
+    inbox: &'a Inbox<A>,
+}
+
+/// What a turn knows. A replay of the turn sees the same values.
+impl<'a, A: Actor> Context<'a, A> {
+    pub(crate) fn new(turn: &'a mut Turn<'_>, inbox: &'a Inbox<A>, sender: Sender<'a>) -> Self {
+        Self {
+            address: turn.address,
+            time: turn.time,
+            node: turn.node,
+            generation: turn.generation.0,
+            sender,
+            random: &mut turn.random,
+            outputs: &mut turn.outputs,
+            inbox,
+        }
+    }
+
+    /// This actor's address, such as `room/7`.
+    pub fn address(&self) -> &'a Address {
+        self.address
+    }
+
+    /// This actor's key, such as `7`.
+    pub fn key(&self) -> &'a str {
+        self.address.key()
+    }
+
+    /// The time of the turn. It never goes back for one actor, even if a node's clock is wrong.
+    pub fn now(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_micros(self.time.0)
+    }
+
+    /// The turn's randomness. It is fit for dice, but not for secrets.
+    pub fn random(&mut self) -> &mut Rng {
+        self.random
+    }
+
+    /// The name of the node that runs the turn.
+    pub fn node(&self) -> &'a str {
+        self.node
+    }
+
+    /// The generation at which that node owns the actor. It rises with every move and recovery.
+    pub fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    /// Who caused the turn.
+    pub fn sender(&self) -> Sender<'a> {
+        self.sender
+    }
+
+    /// The session that caused the turn, if a client or a backend did.
+    pub fn session(&self) -> Option<SessionId> {
+        match self.sender {
+            Sender::Session(session, _) => Some(session),
+            _ => None,
+        }
+    }
+
+    /// The client or backend that caused the turn, if one did, as its token names it.
+    pub fn client(&self) -> Option<&'a Client> {
+        match self.sender {
+            Sender::Session(_, client) => Some(client),
+            _ => None,
+        }
+    }
+}
+
+/// What a turn does.
+impl<A: Actor> Context<'_, A> {
+    /// Sends a message to an actor, starting it if need be. It runs there exactly once, after all
+    /// that this actor sent there before. If it fails, [`Actor::on_undelivered`] is called.
+    #[track_caller]
+    pub fn tell<B: Handle<M>, M: Message>(&mut self, to: &Ref<B>, message: M) {
+        self.outputs.push(Output::Tell { to: to.address().clone(), message: pack(&message) });
+    }
+
+    /// Like [`tell`](Self::tell), and the answer comes back in a later turn, along with `then`.
+    ///
+    /// The actor runs other turns meanwhile, so two actors that ask each other don't deadlock.
+    ///
+    /// ```
+    /// # use decant::*;
+    /// # use serde::{Deserialize, Serialize};
+    /// # #[derive(Default, Serialize, Deserialize)] struct Bank;
+    /// # #[derive(Default, Serialize, Deserialize)] struct Hero { items: Vec<String> }
+    /// # #[derive(Serialize, Deserialize)] struct Buy { item: String }
+    /// # #[derive(Serialize, Deserialize)] struct Pay { coins: u64 }
+    /// # message!(Buy, "buy");
+    /// # impl Actor for Bank { const KIND: &str = "bank"; fn register(_: &mut Inbox<Self>) {} }
+    /// # impl Handle<Pay> for Bank { fn handle(&mut self, _: Pay, _: &mut Context<Self>) -> bool { true } }
+    /// message!(Pay, "pay" => bool);
+    ///
+    /// impl Actor for Hero {
+    ///     const KIND: &str = "hero";
+    ///
+    ///     fn register(inbox: &mut Inbox<Self>) {
+    ///         inbox.public::<Buy>().answer::<Pay>();
+    ///     }
+    /// }
+    ///
+    /// impl Handle<Buy> for Hero {
+    ///     fn handle(&mut self, buy: Buy, cx: &mut Context<Self>) {
+    ///         cx.ask(&Bank::at(cx.key()), Pay { coins: 10 }, buy.item);
+    ///     }
+    /// }
+    ///
+    /// impl HandleAnswer<Pay> for Hero {
+    ///     type Then = String;
+    ///
+    ///     fn handle_answer(&mut self, paid: Result<bool, Failure>, item: String, _: &mut Context<Self>) {
+    ///         if paid == Ok(true) {
+    ///             self.items.push(item);
+    ///         }
+    ///     }
+    /// }
+    /// ```
+    #[track_caller]
+    pub fn ask<B: Handle<M>, M: Message>(&mut self, to: &Ref<B>, message: M, then: A::Then)
+    where
+        A: HandleAnswer<M>,
+    {
+        assert!(
+            self.inbox.takes_answer(M::NAME),
+            "a {} asks {:?}, so list it in `register` with `inbox.answer`",
+            A::KIND,
+            M::NAME
+        );
+        let (message, then) = (pack(&message), named(M::NAME, &then));
+        self.outputs.push(Output::Ask { to: to.address().clone(), message, then });
+    }
+
+    /// Sends a message to one session, if it is still open.
+    #[track_caller]
+    pub fn push<M: Message>(&mut self, session: SessionId, message: &M) {
+        self.outputs.push(Output::Push { session, message: pack(message) });
+    }
+
+    /// Sends a message to every session that subscribed when it joined.
+    #[track_caller]
+    pub fn broadcast<M: Message>(&mut self, message: &M) {
+        self.outputs.push(Output::Broadcast(pack(message)));
+    }
+
+    /// Closes a session, once it has all that was sent to it. The client is told the reason.
+    pub fn close(&mut self, session: SessionId, reason: impl Into<String>) {
+        self.outputs.push(Output::Close { session, reason: reason.into() });
+    }
+
+    /// Sends a message to this actor once, after a delay. Timers move with their actor.
+    #[track_caller]
+    pub fn after<M: Message>(&mut self, delay: Duration, message: M) -> TimerId
+    where
+        A: Handle<M>,
+    {
+        self.set_timer(delay, None, &message)
+    }
+
+    /// Sends a message to this actor at the end of every period, until it is cancelled.
+    ///
+    /// # Panics
+    ///
+    /// If the period is under a millisecond.
+    #[track_caller]
+    pub fn every<M: Message>(&mut self, period: Duration, message: M) -> TimerId
+    where
+        A: Handle<M>,
+    {
+        assert!(period >= Duration::from_millis(1), "a timer's period must be at least 1 ms");
+        self.set_timer(period, Some(period), &message)
+    }
+
+    /// Stops a timer, if it is still set.
+    pub fn cancel(&mut self, timer: TimerId) {
+        self.outputs.push(Output::CancelTimer(timer));
+    }
+
+    /// Starts slow or outside work, which the function given to [`Game::effect`](crate::Game::effect)
+    /// carries out after the turn. Its reply comes back to this actor as a message, exactly once.
+    ///
+    /// The work itself runs *at least* once: a move or a crash can start it again, with the same id.
+    #[track_caller]
+    pub fn effect<E: Message<Reply: Message>>(&mut self, work: E) -> EffectId
+    where
+        A: Handle<E::Reply>,
+    {
+        self.expect::<E::Reply>();
+        // The generator has only 64 bits of state, too few for a key that must never repeat.
+        let id = EffectId(u128::from(self.time.0) << 64 | u128::from(self.random.u64(..)));
+        self.outputs.push(Output::Effect { id, work: pack(&work) });
+        id
+    }
+
+    /// Ends this actor after the turn. Its state, timers and effects are dropped, and its sessions
+    /// closed. What it sent is still delivered, and a later message starts it anew.
+    pub fn end(&mut self) {
+        self.outputs.push(Output::End);
+    }
+
+    #[track_caller]
+    fn set_timer<M: Message>(
+        &mut self,
+        after: Duration,
+        every: Option<Duration>,
+        message: &M,
+    ) -> TimerId {
+        self.expect::<M>();
+        let id = TimerId(self.random.u64(..));
+        self.outputs.push(Output::SetTimer { id, after, every, message: pack(message) });
+        id
+    }
+
+    /// Fails now, at the line to blame, what would otherwise fail in a turn that nobody waits for.
+    #[track_caller]
+    fn expect<M: Message>(&self) {
+        assert!(
+            self.inbox.takes(M::NAME),
+            "a {} expects {:?}, so list it in `register` with `inbox.internal`",
+            A::KIND,
+            M::NAME
+        );
+    }
+}
+
+#[track_caller]
+pub(crate) fn pack<M: Message>(message: &M) -> decant_wire::Message {
+    named(M::NAME, message)
+}
+
+#[track_caller]
+fn named(name: &str, value: &impl Serialize) -> decant_wire::Message {
+    match typed::encode(value) {
+        Ok(body) => decant_wire::Message { name: name.into(), body },
+        Err(error) => panic!("{name:?} can't be serialized: {error}"),
+    }
+}

@@ -1,0 +1,57 @@
+//! Outside work.
+
+use std::{collections::BTreeMap, pin::Pin, sync::Arc};
+
+use decant_wire::typed;
+
+use crate::context::pack;
+use crate::{Address, EffectId, Message};
+
+/// Which piece of outside work this is.
+#[derive(Debug, Clone)]
+#[non_exhaustive]
+pub struct Job {
+    /// The actor that started it.
+    pub actor: Address,
+    /// The same each time that this work is run. Give it to the outside service as the idempotency
+    /// key, and the work takes effect once.
+    pub id: EffectId,
+}
+
+type Attempt = Pin<Box<dyn Future<Output = decant_wire::Message> + Send>>;
+type Worker = Arc<dyn Fn(&[u8], Job) -> Result<Attempt, typed::BodyError> + Send + Sync>;
+
+/// The game's functions for outside work, by the name of the work.
+#[derive(Clone, Default)]
+pub(crate) struct Effects(BTreeMap<&'static str, Worker>);
+
+impl Effects {
+    #[track_caller]
+    pub(crate) fn add<E, F>(&mut self, run: impl Fn(E, Job) -> F + Send + Sync + 'static)
+    where
+        E: Message<Reply: Message>,
+        F: Future<Output = E::Reply> + Send + 'static,
+    {
+        let worker: Worker = Arc::new(move |body, job| {
+            let reply = run(typed::decode(body)?, job);
+            Ok(Box::pin(async move { pack(&reply.await) }))
+        });
+        assert!(self.0.insert(E::NAME, worker).is_none(), "two effects are named {:?}", E::NAME);
+    }
+
+    /// Runs the work once. Every failure is a panic inside the future, which a node answers by
+    /// running it again: giving up would leave its actor waiting for ever.
+    pub(crate) fn attempt(&self, job: Job, work: decant_wire::Message) -> Attempt {
+        let worker = self.0.get(&*work.name).cloned();
+        Box::pin(async move {
+            let name = work.name;
+            let Some(worker) = worker else {
+                panic!("the game has no effect {name:?}; add it with `Game::effect`");
+            };
+            let running = worker(&work.body, job);
+            running
+                .unwrap_or_else(|error| panic!("the effect {name:?} can't be read: {error}"))
+                .await
+        })
+    }
+}

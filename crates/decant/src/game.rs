@@ -1,0 +1,122 @@
+//! A game: its kinds of actor, its effects and its version.
+
+use std::{collections::BTreeMap, process::ExitCode, sync::Arc};
+
+use decant_core::api::game::{self as protocol, Instance};
+
+use crate::effect::Effects;
+use crate::instance::Kind;
+use crate::{Actor, Address, Code, Failure, Inbox, Job, Message};
+
+/// Everything that a node runs. Build it in `main`, or hand it to a [`World`](crate::testing::World).
+#[derive(Clone)]
+#[must_use = "a game does nothing until `main` is called"]
+pub struct Game {
+    version: u32,
+    pub(crate) kinds: Kinds,
+    pub(crate) effects: Effects,
+}
+
+impl Game {
+    /// A game with no actors yet.
+    ///
+    /// Raise `version` with each release that changes a state or what a handler does. A drain moves
+    /// actors only to nodes of the same version or a newer one.
+    pub fn new(version: u32) -> Self {
+        Self { version, kinds: Kinds::default(), effects: Effects::default() }
+    }
+
+    /// Adds a kind of actor.
+    ///
+    /// # Panics
+    ///
+    /// If its [`KIND`](Actor::KIND) is taken, empty or has a slash, if two of its messages share a
+    /// name, or if its [`VERSION`](Actor::VERSION) is above the game's.
+    #[track_caller]
+    pub fn actor<A: Actor>(mut self) -> Self {
+        let kind = A::KIND;
+        assert!(!kind.is_empty() && !kind.contains('/'), "{kind:?} is empty or has a slash");
+        assert!(
+            A::VERSION <= self.version,
+            "the state of a {kind} is at version {}, so raise the version in `Game::new`",
+            A::VERSION
+        );
+        let taken = self.kinds.0.insert(kind, Arc::new(Inbox::<A>::of_kind()));
+        assert!(taken.is_none(), "two kinds of actor are named {kind:?}");
+        self
+    }
+
+    /// Adds the function that carries out [`Context::effect`](crate::Context::effect) for one type
+    /// of work. It runs on Tokio, away from the turns.
+    ///
+    /// If it panics it is run again, after ever longer pauses, until it returns. Put a
+    /// failure that the actor should know about in the reply.
+    ///
+    /// ```
+    /// # use decant::{Game, Job, message};
+    /// # use serde::{Deserialize, Serialize};
+    /// # async fn charge_card(cents: u64, idempotency_key: String) -> bool { true }
+    /// #[derive(Serialize, Deserialize)]
+    /// struct Charge { cents: u64 }
+    /// message!(Charge, "charge" => Charged);
+    ///
+    /// #[derive(Serialize, Deserialize)]
+    /// struct Charged { paid: bool }
+    /// message!(Charged, "charged");
+    ///
+    /// let game = Game::new(1).effect(|charge: Charge, job: Job| async move {
+    ///     Charged { paid: charge_card(charge.cents, job.id.to_string()).await }
+    /// });
+    /// ```
+    ///
+    /// # Panics
+    ///
+    /// If the game already has an effect of this name.
+    #[track_caller]
+    pub fn effect<E, F>(mut self, run: impl Fn(E, Job) -> F + Send + Sync + 'static) -> Self
+    where
+        E: Message<Reply: Message>,
+        F: Future<Output = E::Reply> + Send + 'static,
+    {
+        self.effects.add(run);
+        self
+    }
+
+    /// Runs a node until it is told to stop.
+    pub fn main(self) -> ExitCode {
+        eprintln!("version {}: no driver is linked yet", self.version);
+        ExitCode::FAILURE
+    }
+}
+
+/// The game's kinds of actor, by name.
+#[derive(Clone, Default)]
+pub(crate) struct Kinds(BTreeMap<&'static str, Arc<dyn Kind>>);
+
+impl Kinds {
+    fn of(&self, address: &Address) -> Result<Arc<dyn Kind>, String> {
+        let kind = address.kind();
+        self.0.get(kind).cloned().ok_or_else(|| format!("the game has no actors of kind {kind:?}"))
+    }
+}
+
+impl protocol::Game for Kinds {
+    fn create(&self, address: &Address) -> Result<Box<dyn Instance>, Failure> {
+        Ok(self.of(address).map_err(|reason| Failure::new(Code::Unknown, reason))?.create())
+    }
+
+    fn load(&self, address: &Address, state: &[u8]) -> Result<Box<dyn Instance>, String> {
+        let kind = self.of(address)?;
+        // A migration is the game's code, and its panic must abort one move, not end the node.
+        caught(|| kind.load(state))
+            .unwrap_or_else(|panic| Err(format!("loading {address} panicked: {panic}")))
+    }
+}
+
+/// Runs the game's code, and gives the text of its panic as an error.
+pub(crate) fn caught<T>(run: impl FnOnce() -> T) -> Result<T, String> {
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(run)).map_err(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no message").into()
+    })
+}

@@ -1,0 +1,161 @@
+//! Which messages an actor takes, and from whom.
+
+use bytes::Bytes;
+use decant_wire::typed;
+
+use crate::state::State;
+use crate::{Actor, Code, Context, Failure, Handle, HandleAnswer, Message, Sender};
+
+/// The messages that the actors of one kind take, filled in by [`Actor::register`].
+///
+/// A client can send only what is [`public`](Self::public), so it can't forge a timer, the result
+/// of an effect or a word from another actor.
+pub struct Inbox<A: Actor> {
+    // An actor has a handful of messages, and comparing that many names is cheaper than hashing one.
+    handlers: Vec<Handler<A>>,
+    answers: Vec<(&'static str, RunAnswer<A>)>,
+}
+
+struct Handler<A: Actor> {
+    name: &'static str,
+    audience: Audience,
+    run: Run<A>,
+}
+
+/// Each audience includes those before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Audience {
+    Actors,
+    Backends,
+    Clients,
+}
+
+type Run<A> = fn(&mut State<A>, &[u8], bool, &mut Context<A>) -> Result<Option<Bytes>, Failure>;
+type RunAnswer<A> =
+    fn(&mut A, Result<&Bytes, &Failure>, &[u8], &mut Context<A>) -> Result<(), Failure>;
+
+impl<A: Actor> Inbox<A> {
+    /// Takes `M` from every client with a session, and from backends and actors.
+    #[track_caller]
+    pub fn public<M: Message>(&mut self) -> &mut Self
+    where
+        A: Handle<M>,
+    {
+        self.add::<M>(Audience::Clients)
+    }
+
+    /// Takes `M` from clients with a backend's token, and from actors.
+    #[track_caller]
+    pub fn backend<M: Message>(&mut self) -> &mut Self
+    where
+        A: Handle<M>,
+    {
+        self.add::<M>(Audience::Backends)
+    }
+
+    /// Takes `M` only from actors, and from this actor's timers and effects.
+    #[track_caller]
+    pub fn internal<M: Message>(&mut self) -> &mut Self
+    where
+        A: Handle<M>,
+    {
+        self.add::<M>(Audience::Actors)
+    }
+
+    /// Takes the answers to this actor's [asks](Context::ask) of `M`.
+    #[track_caller]
+    pub fn answer<M: Message>(&mut self) -> &mut Self
+    where
+        A: HandleAnswer<M>,
+    {
+        assert!(!self.takes_answer(M::NAME), "{} lists two answers to {:?}", A::KIND, M::NAME);
+        self.answers.push((M::NAME, run_answer::<A, M>));
+        self
+    }
+
+    #[track_caller]
+    fn add<M: Message>(&mut self, audience: Audience) -> &mut Self
+    where
+        A: Handle<M>,
+    {
+        assert!(!self.takes(M::NAME), "{} lists two messages named {:?}", A::KIND, M::NAME);
+        self.handlers.push(Handler { name: M::NAME, audience, run: run::<A, M> });
+        self
+    }
+
+    pub(crate) fn of_kind() -> Self {
+        let mut inbox = Self { handlers: Vec::new(), answers: Vec::new() };
+        A::register(&mut inbox);
+        inbox
+    }
+
+    pub(crate) fn takes(&self, name: &str) -> bool {
+        self.handlers.iter().any(|handler| handler.name == name)
+    }
+
+    pub(crate) fn takes_answer(&self, name: &str) -> bool {
+        self.answer_handler(name).is_ok()
+    }
+
+    pub(crate) fn handler(&self, name: &str, from: Sender) -> Result<Run<A>, Failure> {
+        let needed = match from {
+            Sender::Session(_, client) if client.backend => Audience::Backends,
+            Sender::Session(..) => Audience::Clients,
+            Sender::Actor(_) | Sender::Timer(_) | Sender::Effect(_) => Audience::Actors,
+        };
+        match self.handlers.iter().find(|handler| handler.name == name) {
+            Some(handler) if handler.audience >= needed => Ok(handler.run),
+            Some(_) => Err(Failure::new(
+                Code::Denied,
+                format!("a {} doesn't take {name:?} from this client", A::KIND),
+            )),
+            None => Err(Failure::new(
+                Code::Unknown,
+                format!("a {} has no message named \"{name:.64}\"", A::KIND),
+            )),
+        }
+    }
+
+    pub(crate) fn answer_handler(&self, name: &str) -> Result<RunAnswer<A>, Failure> {
+        let found = self.answers.iter().find(|(asked, _)| *asked == name);
+        found.map(|(_, run)| *run).ok_or_else(|| {
+            Failure::new(Code::Unknown, format!("a {} takes no answer to {name:?}", A::KIND))
+        })
+    }
+}
+
+fn run<A: Handle<M>, M: Message>(
+    state: &mut State<A>,
+    body: &[u8],
+    ask: bool,
+    cx: &mut Context<A>,
+) -> Result<Option<Bytes>, Failure> {
+    // An error promises an untouched state, so the body is read before the actor starts.
+    let message = typed::decode(body).map_err(|error| malformed("body of", M::NAME, error))?;
+    let reply = state.start(cx).handle(message, cx);
+    Ok(ask.then(|| match typed::encode(&reply) {
+        Ok(body) => body,
+        // The handler has run, and only a panic takes that back.
+        Err(error) => panic!("the reply to {:?} can't be serialized: {error}", M::NAME),
+    }))
+}
+
+fn run_answer<A: HandleAnswer<M>, M: Message>(
+    actor: &mut A,
+    answer: Result<&Bytes, &Failure>,
+    then: &[u8],
+    cx: &mut Context<A>,
+) -> Result<(), Failure> {
+    let then = typed::decode(then).map_err(|error| malformed("`Then` of", M::NAME, error))?;
+    let answer = answer.map_err(Failure::clone).and_then(|body| {
+        typed::decode(body).map_err(|error| malformed("answer to", M::NAME, error))
+    });
+    actor.handle_answer(answer, then, cx);
+    Ok(())
+}
+
+fn malformed(part: &str, name: &str, error: typed::BodyError) -> Failure {
+    // The error can quote the body, which may be large.
+    let error = error.to_string();
+    Failure::new(Code::Malformed, format!("the {part} {name:?} can't be read: {error:.200}"))
+}

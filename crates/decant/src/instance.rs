@@ -1,0 +1,71 @@
+//! A typed actor, as the untyped [`Instance`] that the protocol runs.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use decant_core::api::game::{Call, Instance, Turn};
+
+use crate::state::State;
+use crate::{Actor, Code, Context, Failure, Inbox, Sender};
+
+/// Makes and loads the actors of one kind.
+pub(crate) trait Kind: Send + Sync {
+    fn create(self: Arc<Self>) -> Box<dyn Instance>;
+    fn load(self: Arc<Self>, state: &[u8]) -> Result<Box<dyn Instance>, String>;
+}
+
+impl<A: Actor> Kind for Inbox<A> {
+    fn create(self: Arc<Self>) -> Box<dyn Instance> {
+        Box::new(Typed { state: State::default(), inbox: self })
+    }
+
+    fn load(self: Arc<Self>, state: &[u8]) -> Result<Box<dyn Instance>, String> {
+        Ok(Box::new(Typed { state: State::load(state)?, inbox: self }))
+    }
+}
+
+struct Typed<A: Actor> {
+    state: State<A>,
+    inbox: Arc<Inbox<A>>,
+}
+
+impl<A: Actor> Instance for Typed<A> {
+    fn turn(&mut self, call: Call<'_>, turn: &mut Turn<'_>) -> Result<Option<Bytes>, Failure> {
+        let Self { state, inbox } = self;
+        let cx = &mut Context::new(turn, inbox, sender_of(call));
+        match call {
+            Call::Message { from, message, ask } => {
+                return inbox.handler(&message.name, from)?(state, &message.body, ask, cx);
+            }
+            Call::Join { session, client } => {
+                let admitted = state.actor.admit(cx.address(), client);
+                admitted.map_err(|reason| Failure::new(Code::Denied, reason))?;
+                state.start(cx).on_join(session, client, cx);
+            }
+            // The rest follow from earlier turns. With none, they are for a life that has ended.
+            _ if !state.started => {}
+            Call::Leave { session, client, why } => state.actor.on_leave(session, client, why, cx),
+            Call::Answer { then, answer, .. } => {
+                inbox.answer_handler(&then.name)?(&mut state.actor, answer, &then.body, cx)?;
+            }
+            Call::Undelivered { to, name, why } => state.actor.on_undelivered(to, name, why, cx),
+        }
+        Ok(None)
+    }
+
+    fn save(&self, out: &mut Vec<u8>) -> Result<(), String> {
+        self.state.save(out)
+    }
+}
+
+fn sender_of(call: Call<'_>) -> Sender<'_> {
+    match call {
+        Call::Message { from, .. } => from,
+        Call::Join { session, client } | Call::Leave { session, client, .. } => {
+            Sender::Session(session, client)
+        }
+        Call::Answer { from: actor, .. } | Call::Undelivered { to: actor, .. } => {
+            Sender::Actor(actor)
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Typed names of actors.
+
+use std::{cmp::Ordering, fmt, marker::PhantomData};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+
+use crate::{Actor, Address};
+
+/// The name of an actor of the kind `A`, wherever it runs. [`Actor::at`] makes one.
+///
+/// It can be kept in a state or sent in a message, where it is written as its key.
+pub struct Ref<A> {
+    address: Address,
+    kind: PhantomData<fn() -> A>,
+}
+
+impl<A: Actor> Ref<A> {
+    /// Names an actor, unless the key is empty or too long for an [`Address`].
+    pub fn new(key: impl fmt::Display) -> Option<Self> {
+        let address = format!("{}/{key}", A::KIND).parse().ok()?;
+        Some(Self { address, kind: PhantomData })
+    }
+}
+
+impl<A> Ref<A> {
+    /// Its address, such as `room/7`.
+    pub fn address(&self) -> &Address {
+        &self.address
+    }
+
+    /// Its key, such as `7`.
+    pub fn key(&self) -> &str {
+        self.address.key()
+    }
+}
+
+// These are written out because deriving them would ask the same of `A`.
+
+impl<A> Clone for Ref<A> {
+    fn clone(&self) -> Self {
+        Self { address: self.address.clone(), kind: PhantomData }
+    }
+}
+
+impl<A> PartialEq for Ref<A> {
+    fn eq(&self, other: &Self) -> bool {
+        self.address == other.address
+    }
+}
+
+impl<A> Eq for Ref<A> {}
+
+impl<A> PartialOrd for Ref<A> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl<A> Ord for Ref<A> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.address.cmp(&other.address)
+    }
+}
+
+impl<A> fmt::Debug for Ref<A> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.address.fmt(f)
+    }
+}
+
+impl<A> Serialize for Ref<A> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(self.key())
+    }
+}
+
+impl<'de, A: Actor> Deserialize<'de> for Ref<A> {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Self::new(String::deserialize(from)?)
+            .ok_or_else(|| D::Error::custom(decant_wire::AddressError))
+    }
+}

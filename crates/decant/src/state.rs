@@ -1,0 +1,70 @@
+//! An actor's state as bytes: its version, whether it has started, then MessagePack.
+
+use serde::de::DeserializeOwned;
+
+use crate::{Actor, Context};
+
+/// A state that an older version of the game saved, for [`Actor::migrate`].
+#[derive(Debug, Clone, Copy)]
+pub struct Saved<'a> {
+    version: u32,
+    fields: &'a [u8],
+}
+
+impl Saved<'_> {
+    /// The [`Actor::VERSION`] that saved it.
+    pub fn version(&self) -> u32 {
+        self.version
+    }
+
+    /// Reads it as a `T`, matching fields by name.
+    pub fn decode<T: DeserializeOwned>(&self) -> Result<T, String> {
+        rmp_serde::from_slice(self.fields).map_err(|error| error.to_string())
+    }
+}
+
+/// The game's state, with the little that the library adds to it.
+#[derive(Default)]
+pub(crate) struct State<A> {
+    pub(crate) actor: A,
+    /// Whether [`Actor::on_start`] has run.
+    pub(crate) started: bool,
+}
+
+impl<A: Actor> State<A> {
+    /// The actor, started if this is its first turn.
+    pub(crate) fn start(&mut self, cx: &mut Context<A>) -> &mut A {
+        if !self.started {
+            self.started = true;
+            self.actor.on_start(cx);
+        }
+        &mut self.actor
+    }
+
+    pub(crate) fn save(&self, out: &mut Vec<u8>) -> Result<(), String> {
+        out.extend(A::VERSION.to_le_bytes());
+        out.push(self.started.into());
+        rmp_serde::encode::write_named(out, &self.actor)
+            .map_err(|error| format!("the state of a {} can't be saved: {error}", A::KIND))
+    }
+
+    pub(crate) fn load(bytes: &[u8]) -> Result<Self, String> {
+        let Some((&[a, b, c, d, started], fields)) = bytes.split_first_chunk() else {
+            return Err(format!("the state of a {} is cut short", A::KIND));
+        };
+        let saved = Saved { version: u32::from_le_bytes([a, b, c, d]), fields };
+        let actor = match saved.version {
+            version if version < A::VERSION => A::migrate(saved),
+            version if version == A::VERSION => saved.decode(),
+            _ => Err(format!("this node knows only version {}; upgrade it", A::VERSION)),
+        };
+        let actor = actor.map_err(|why| {
+            format!(
+                "the state of a {} at version {} can't be loaded: {why}",
+                A::KIND,
+                saved.version
+            )
+        })?;
+        Ok(Self { actor, started: started != 0 })
+    }
+}

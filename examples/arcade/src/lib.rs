@@ -1,0 +1,36 @@
+//! A small game on Decant's public API: race the other players to the coins on a board.
+//!
+//! A client joins its own [`Player`] and asks to [play](player::Play). A [`Lobby`] gathers the
+//! players who wait and sends them to a new [`Room`], which runs the match, reports the scores to
+//! the players and ends. Lobbies and rooms both have [`chat`].
+
+#![allow(missing_docs, reason = "the fields of messages are described with their types")]
+
+pub mod chat;
+pub mod lobby;
+pub mod player;
+pub mod room;
+
+use decant::{Actor, Context, Game};
+use serde::{Deserialize, Serialize};
+
+pub use crate::{lobby::Lobby, player::Player, room::Room};
+
+/// The whole game.
+pub fn game() -> Game {
+    Game::new(1).actor::<Player>().actor::<Lobby>().actor::<Room>()
+}
+
+/// Where a turn ran. A real game has no use for it, but it lets a player watch a drain go by.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct At {
+    pub node: String,
+    pub generation: u64,
+}
+
+impl At {
+    /// Where this turn runs.
+    pub fn turn(cx: &Context<impl Actor>) -> Self {
+        Self { node: cx.node().into(), generation: cx.generation() }
+    }
+}

@@ -1,0 +1,241 @@
+//! One match: players step around a board and pick up coins until the time is up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use decant::{Actor, Address, Client, Context, Failure, Handle, Inbox, Ref, SessionId, message};
+use serde::{Deserialize, Serialize};
+
+use crate::chat::{self, Say};
+use crate::player::Award;
+use crate::{At, Player};
+
+pub const WIDTH: u8 = 16;
+pub const HEIGHT: u8 = 12;
+pub const MATCH_SECONDS: u32 = 120;
+const MOST_COINS: usize = 8;
+
+/// The actor `room/KEY`.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Room {
+    sessions: BTreeMap<SessionId, Ref<Player>>,
+    pieces: BTreeMap<Ref<Player>, Piece>,
+    coins: BTreeSet<Cell>,
+    seconds_left: u32,
+}
+
+/// A place on the board, counted from its top left.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cell {
+    pub x: u8,
+    pub y: u8,
+}
+
+/// A player on the board.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    #[serde(flatten)]
+    pub cell: Cell,
+    pub score: u64,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    Up,
+    Down,
+    Left,
+    Right,
+}
+
+/// Moves the sender by one cell. A sender who isn't on the board gets no [`Position`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Step {
+    pub direction: Direction,
+}
+message!(Step, "step" => Option<Position>);
+
+/// Where a [`Step`] led.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Position {
+    #[serde(flatten)]
+    pub piece: Piece,
+    pub at: At,
+}
+
+/// Asks for the [`Board`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Look {}
+message!(Look, "look" => Board);
+
+/// The whole match. Pushed to a client that joins; the broadcasts below keep it up to date.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Board {
+    pub width: u8,
+    pub height: u8,
+    pub players: BTreeMap<Ref<Player>, Piece>,
+    pub coins: BTreeSet<Cell>,
+    pub seconds_left: u32,
+    pub at: At,
+}
+message!(Board, "board");
+
+/// Broadcast when a player arrives or steps. A coin in its cell is gone.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Stepped {
+    pub player: Ref<Player>,
+    #[serde(flatten)]
+    pub piece: Piece,
+}
+message!(Stepped, "stepped");
+
+/// Broadcast when a player leaves, and so gives up its score.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Left {
+    pub player: Ref<Player>,
+}
+message!(Left, "left");
+
+/// Broadcast each second, with the coin that appeared, if one did.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Tick {
+    pub seconds_left: u32,
+    pub coin: Option<Cell>,
+    pub at: At,
+}
+message!(Tick, "tick");
+
+/// The last broadcast.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Over {
+    pub scores: BTreeMap<Ref<Player>, u64>,
+}
+message!(Over, "over");
+
+#[derive(Serialize, Deserialize)]
+struct Second;
+message!(Second, "second");
+
+impl Actor for Room {
+    const KIND: &str = "room";
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.public::<Step>().public::<Look>().public::<Say>().internal::<Second>();
+    }
+
+    fn on_start(&mut self, cx: &mut Context<Self>) {
+        self.seconds_left = MATCH_SECONDS;
+        self.coins = (0..MOST_COINS / 2).map(|_| Cell::random(cx)).collect();
+        cx.every(Duration::from_secs(1), Second);
+    }
+
+    fn admit(&self, _: &Address, client: &Client) -> Result<(), String> {
+        Ref::<Player>::new(&client.subject).map(drop).ok_or("that can't be a player's name".into())
+    }
+
+    fn on_join(&mut self, session: SessionId, client: &Client, cx: &mut Context<Self>) {
+        let player = Player::at(&client.subject);
+        if !client.backend {
+            let newcomer = Piece { cell: Cell::random(cx), score: 0 };
+            self.pieces.entry(player.clone()).or_insert(newcomer);
+            self.sessions.insert(session, player.clone());
+        }
+        cx.push(session, &self.board(cx));
+        self.walk(player, |cell| cell, cx);
+    }
+
+    fn on_leave(&mut self, session: SessionId, _: &Client, _: &Failure, cx: &mut Context<Self>) {
+        let Some(player) = self.sessions.remove(&session) else { return };
+        if !self.sessions.values().any(|other| *other == player) {
+            self.pieces.remove(&player);
+            cx.broadcast(&Left { player });
+        }
+    }
+}
+
+impl Handle<Step> for Room {
+    fn handle(&mut self, step: Step, cx: &mut Context<Self>) -> Option<Position> {
+        let player = self.sessions.get(&cx.session()?)?.clone();
+        let piece = self.walk(player, |cell| cell.next(step.direction), cx)?;
+        Some(Position { piece, at: At::turn(cx) })
+    }
+}
+
+impl Handle<Look> for Room {
+    fn handle(&mut self, _: Look, cx: &mut Context<Self>) -> Board {
+        self.board(cx)
+    }
+}
+
+impl Handle<Say> for Room {
+    fn handle(&mut self, say: Say, cx: &mut Context<Self>) -> At {
+        chat::relay(say, cx)
+    }
+}
+
+impl Handle<Second> for Room {
+    fn handle(&mut self, _: Second, cx: &mut Context<Self>) {
+        self.seconds_left -= 1;
+        let coin = (self.coins.len() < MOST_COINS).then(|| Cell::random(cx));
+        let coin = coin.filter(|&cell| self.coins.insert(cell));
+        cx.broadcast(&Tick { seconds_left: self.seconds_left, coin, at: At::turn(cx) });
+        if self.seconds_left == 0 {
+            self.finish(cx);
+        }
+    }
+}
+
+impl Room {
+    fn board(&self, cx: &Context<Self>) -> Board {
+        Board {
+            width: WIDTH,
+            height: HEIGHT,
+            players: self.pieces.clone(),
+            coins: self.coins.clone(),
+            seconds_left: self.seconds_left,
+            at: At::turn(cx),
+        }
+    }
+
+    /// Moves a player's piece, if it has one, and picks up the coin where it lands.
+    fn walk(
+        &mut self,
+        player: Ref<Player>,
+        to: impl Fn(Cell) -> Cell,
+        cx: &mut Context<Self>,
+    ) -> Option<Piece> {
+        let piece = self.pieces.get_mut(&player)?;
+        piece.cell = to(piece.cell);
+        piece.score += u64::from(self.coins.remove(&piece.cell));
+        cx.broadcast(&Stepped { player, piece: *piece });
+        Some(*piece)
+    }
+
+    fn finish(&self, cx: &mut Context<Self>) {
+        let scores: BTreeMap<_, _> =
+            self.pieces.iter().map(|(player, piece)| (player.clone(), piece.score)).collect();
+        let best = scores.values().copied().max();
+        for (player, &coins) in &scores {
+            cx.tell(player, Award { coins, won: coins > 0 && Some(coins) == best });
+        }
+        cx.broadcast(&Over { scores });
+        cx.end();
+    }
+}
+
+impl Cell {
+    fn random(cx: &mut Context<Room>) -> Self {
+        Self { x: cx.random().u8(..WIDTH), y: cx.random().u8(..HEIGHT) }
+    }
+
+    /// The neighbour in that direction, or this cell at the edge of the board.
+    pub fn next(self, direction: Direction) -> Self {
+        let Self { x, y } = self;
+        match direction {
+            Direction::Up => Self { x, y: y.saturating_sub(1) },
+            Direction::Down => Self { x, y: (y + 1).min(HEIGHT - 1) },
+            Direction::Left => Self { x: x.saturating_sub(1), y },
+            Direction::Right => Self { x: (x + 1).min(WIDTH - 1), y },
+        }
+    }
+}

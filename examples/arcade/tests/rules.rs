@@ -1,0 +1,98 @@
+//! The game's rules, on the test kit, which also saves, loads and replays the actor at every turn.
+
+use std::{cmp::Ordering, time::Duration};
+
+use arcade::chat::{LONGEST_LINE, Said, Say};
+use arcade::lobby::{FULL_MATCH, LONGEST_WAIT};
+use arcade::player::{Award, GetProfile, Matched, Play, Profile};
+use arcade::room::{Board, Cell, Direction, Left, Look, MATCH_SECONDS, Over, Step};
+use arcade::{Lobby, Player, Room};
+use decant::testing::{Session, World};
+use decant::{Actor, Code};
+
+fn queue_up(world: &mut World, name: &str) -> Session<Player> {
+    let session = world.join(&Player::at(name), name).unwrap();
+    world.ask(&session, Play { lobby: Lobby::at("main") }).unwrap();
+    session
+}
+
+fn towards(from: Cell, to: Cell) -> Option<Direction> {
+    match (from.x.cmp(&to.x), from.y.cmp(&to.y)) {
+        (Ordering::Less, _) => Some(Direction::Right),
+        (Ordering::Greater, _) => Some(Direction::Left),
+        (_, Ordering::Less) => Some(Direction::Down),
+        (_, Ordering::Greater) => Some(Direction::Up),
+        _ => None,
+    }
+}
+
+#[test]
+fn a_full_lobby_starts_a_match_at_once_and_a_latecomer_waits_its_own_time() {
+    let mut world = World::new(arcade::game());
+    let four: Vec<_> = (0..FULL_MATCH).map(|n| queue_up(&mut world, &format!("p{n}"))).collect();
+    let rooms: Vec<_> = four.iter().map(|p| world.received::<Matched>(p).remove(0).room).collect();
+    assert!(rooms.iter().all(|room| *room == rooms[0]));
+
+    world.advance(LONGEST_WAIT / 2);
+    let late = queue_up(&mut world, "late");
+    world.advance(LONGEST_WAIT / 2);
+    assert!(world.received::<Matched>(&late).is_empty());
+    world.advance(LONGEST_WAIT / 2);
+    assert_ne!(world.received::<Matched>(&late)[0].room, rooms[0]);
+}
+
+#[test]
+fn coins_from_a_match_reach_the_player_and_the_room_ends() {
+    let mut world = World::new(arcade::game());
+    let ann = queue_up(&mut world, "ann");
+    world.advance(LONGEST_WAIT);
+    let room = world.ask(&ann, GetProfile {}).unwrap().room.unwrap();
+    let seat = world.join(&room, "ann").unwrap();
+
+    let board = world.received::<Board>(&seat).remove(0);
+    let mut piece = board.players[&Player::at("ann")];
+    for &coin in &board.coins {
+        while let Some(direction) = towards(piece.cell, coin) {
+            piece = world.ask(&seat, Step { direction }).unwrap().unwrap().piece;
+        }
+    }
+    let coins = board.coins.len() as u64;
+    assert!(coins > 0);
+    assert_eq!(piece.score, coins);
+
+    world.advance(Duration::from_secs(MATCH_SECONDS.into()));
+    assert_eq!(world.received::<Over>(&seat)[0].scores[&Player::at("ann")], coins);
+    assert!(world.state(&room).is_none());
+    let profile = world.received::<Profile>(&ann).remove(0);
+    assert_eq!((profile.coins, profile.matches, profile.wins, profile.room), (coins, 1, 1, None));
+}
+
+#[test]
+fn a_piece_stays_until_its_players_last_session_leaves() {
+    let mut world = World::new(arcade::game());
+    let room = Room::at(1);
+    let [phone, laptop, bob] = ["ann", "ann", "bob"].map(|name| world.join(&room, name).unwrap());
+    world.leave(phone);
+    assert_eq!(world.ask(&bob, Look {}).unwrap().players.len(), 2);
+    world.leave(laptop);
+    assert_eq!(world.received::<Left>(&bob)[0].player.key(), "ann");
+    assert_eq!(world.ask(&bob, Look {}).unwrap().players.len(), 1);
+}
+
+#[test]
+fn chat_is_signed_by_the_token_and_cut_to_length() {
+    let mut world = World::new(arcade::game());
+    let [ann, bob] = ["ann", "bob"].map(|name| world.join(&Lobby::at("main"), name).unwrap());
+    world.ask(&ann, Say { text: "é".repeat(1000) }).unwrap();
+    let said = world.received::<Said>(&bob).remove(0);
+    assert_eq!((said.from.as_str(), said.text), ("ann", "é".repeat(LONGEST_LINE)));
+}
+
+#[test]
+fn a_client_can_neither_be_another_player_nor_award_itself_coins() {
+    let mut world = World::new(arcade::game());
+    assert_eq!(world.join(&Player::at("ann"), "bob").err().unwrap().code, Code::Denied);
+    let bob = world.join(&Player::at("bob"), "bob").unwrap();
+    let refusal = world.ask(&bob, Award { coins: 1000, won: true }).unwrap_err();
+    assert_eq!(refusal.code, Code::Denied);
+}
