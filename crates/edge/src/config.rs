@@ -1,0 +1,70 @@
+//! The settings of an [`Edge`](crate::Edge), and why one may not start.
+
+use std::{io, net::SocketAddr, time::Duration};
+
+/// Where clients connect, and on what terms.
+#[derive(Debug, Clone)]
+pub struct EdgeConfig {
+    /// The node's own address for clients. Connections made to it can't move.
+    pub listen: SocketAddr,
+    /// `None` serves plain `ws://`.
+    pub tls: Option<TlsIdentity>,
+    /// What one client may cost.
+    pub limits: Limits,
+}
+
+/// What the node shows to clients.
+#[derive(Clone)]
+pub struct TlsIdentity {
+    /// The certificate, followed by its chain.
+    pub certificate_pem: Vec<u8>,
+    /// Its private key.
+    pub key_pem: Vec<u8>,
+}
+
+impl std::fmt::Debug for TlsIdentity {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("TlsIdentity").finish_non_exhaustive()
+    }
+}
+
+/// What clients may cost.
+#[derive(Debug, Clone)]
+pub struct Limits {
+    /// More connections than this are turned away. Keep it below the limit on open files.
+    pub max_connections: usize,
+    /// The largest message that a client may send.
+    pub max_message_bytes: usize,
+    /// How long a connection may take from being accepted until it has a tag.
+    pub handshake_timeout: Duration,
+    /// A connection is congested when more output than this is left after a write.
+    pub congested_bytes: usize,
+    /// How long a client's machine may be silent, or may refuse all output, before it is dropped.
+    pub dead_peer_timeout: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_connections: 18_000,
+            max_message_bytes: 1 << 20,
+            handshake_timeout: Duration::from_secs(10),
+            congested_bytes: 64 << 10,
+            dead_peer_timeout: Duration::from_secs(90),
+        }
+    }
+}
+
+/// Why an [`Edge`](crate::Edge) could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The address is in use, or is not this machine's.
+    #[error("can't listen for clients on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    /// The certificate or the key is unreadable, or they don't match.
+    #[error("can't use the clients' certificate and key: {0}")]
+    Tls(String),
+    /// The event loop's registry could not be shared.
+    #[error("can't join the event loop: {0}")]
+    Registry(io::Error),
+}

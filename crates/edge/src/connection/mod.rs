@@ -1,0 +1,182 @@
+//! One client's connection, and the table of all of them.
+
+mod stream;
+mod table;
+
+use std::{
+    io::{self, ErrorKind, Read, Write},
+    net::Shutdown,
+};
+
+use bytes::{Buf, Bytes};
+use mio::net::TcpStream;
+
+use self::stream::Stream;
+pub(crate) use self::table::Table;
+use crate::{
+    Kind,
+    tls::{Acceptor, TlsError},
+    websocket::Step,
+};
+
+/// The most frames and records that one connection has handled before the others have their turns.
+const STEPS_PER_TURN: usize = 32;
+/// A client with this much unsent output is not read, so that it can't ask for more.
+const STOP_READING_BYTES: usize = 2 << 20;
+
+/// What reading needs, and all connections share.
+struct Reader {
+    acceptor: Option<Acceptor>,
+    max_message_bytes: usize,
+    buffer: Vec<u8>,
+}
+
+/// Why a connection is over.
+#[derive(Debug, thiserror::Error)]
+enum End {
+    /// The WebSocket ended, and its last frame has yet to be written.
+    #[error("the WebSocket was closed")]
+    Goodbye,
+    #[error("the socket was closed")]
+    Hangup,
+    #[error(transparent)]
+    Tls(#[from] TlsError),
+    #[error(transparent)]
+    Socket(#[from] io::Error),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Live,
+    /// The owner knows it as closed. What is left is written, and what comes is thrown away: to
+    /// close with unread input would send a reset, which may overtake our last words.
+    Closing,
+}
+
+/// What the kernel may have for us. The event loop reports only changes, so we must remember.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Unread {
+    Nothing,
+    /// A short read takes it all, which saves the read that would only fail.
+    Bytes,
+    /// Bytes perhaps, and behind them the end.
+    End,
+}
+
+struct Connection {
+    socket: TcpStream,
+    stream: Stream,
+    stage: Stage,
+    tag: u32,
+    unread: Unread,
+    /// Whether the socket refused output, and hasn't reported room since.
+    full: bool,
+    paused: bool,
+    congested: bool,
+    /// Whether it is in a queue for a turn to read.
+    awaits_turn: bool,
+    /// Whether it is in the list of connections to write to.
+    awaits_write: bool,
+}
+
+impl Connection {
+    fn new(socket: TcpStream, stream: Stream, tag: u32) -> Self {
+        Self {
+            socket,
+            stream,
+            stage: Stage::Live,
+            tag,
+            unread: Unread::Nothing,
+            full: false,
+            paused: false,
+            congested: false,
+            awaits_turn: false,
+            awaits_write: false,
+        }
+    }
+
+    fn may_read(&self) -> bool {
+        match self.stage {
+            // A client that is gone must be noticed, and has only so much left to say.
+            Stage::Live => {
+                self.unread == Unread::End
+                    || !self.paused && self.stream.unsent_bytes() < STOP_READING_BYTES
+            }
+            Stage::Closing => true,
+        }
+    }
+
+    /// Reads once at most, and says whether there is more to do.
+    fn take_turn(
+        &mut self,
+        reader: &mut Reader,
+        mut deliver: impl FnMut(Kind, Bytes),
+    ) -> Result<bool, End> {
+        if self.stage == Stage::Closing {
+            self.read(&mut reader.buffer)?;
+            return Ok(self.unread != Unread::Nothing);
+        }
+        let mut has_read = false;
+        for _ in 0..STEPS_PER_TURN {
+            match self.stream.step(reader.acceptor.as_ref(), reader.max_message_bytes)? {
+                Step::Message(kind, payload) => {
+                    deliver(kind, payload);
+                    // The owner may answer this message with a tag, which the next must carry.
+                    if self.tag == 0 {
+                        break;
+                    }
+                }
+                Step::Progress => {}
+                Step::Ended => return Err(End::Goodbye),
+                Step::Starved if has_read || self.unread == Unread::Nothing => {
+                    self.stream.shrink();
+                    return Ok(self.unread != Unread::Nothing);
+                }
+                Step::Starved => {
+                    let length = self.read(&mut reader.buffer)?;
+                    self.stream.input.extend_from_slice(&reader.buffer[..length]);
+                    has_read = true;
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    fn read(&mut self, buffer: &mut [u8]) -> Result<usize, End> {
+        match self.socket.read(buffer) {
+            Ok(0) => Err(End::Hangup),
+            Ok(length) => {
+                if length < buffer.len() && self.unread == Unread::Bytes {
+                    self.unread = Unread::Nothing;
+                }
+                Ok(length)
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                self.unread = Unread::Nothing;
+                Ok(0)
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Writes once at most.
+    fn write(&mut self) -> Result<(), End> {
+        if self.full {
+            return Ok(());
+        }
+        self.stream.seal()?;
+        if !self.stream.output.is_empty() {
+            match self.socket.write(&self.stream.output) {
+                Ok(length) => self.stream.output.advance(length),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                Err(error) => return Err(error.into()),
+            }
+            self.full = !self.stream.output.is_empty();
+            self.stream.shrink();
+        }
+        if self.stage == Stage::Closing && !self.full {
+            self.socket.shutdown(Shutdown::Write)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,80 @@
+//! TLS and WebSocket, stacked between the bytes of a socket and whole messages.
+
+use std::mem;
+
+use bytes::BytesMut;
+
+use crate::{
+    tls::{Acceptor, Tls, TlsError},
+    websocket::{Step, WebSocket},
+};
+
+#[derive(Default)]
+pub(super) struct Stream {
+    /// As read from the socket.
+    pub(super) input: BytesMut,
+    /// Ready for the socket.
+    pub(super) output: BytesMut,
+    pub(super) websocket: WebSocket,
+    /// `None` without TLS, and until the client's first bytes.
+    pub(super) tls: Option<Tls>,
+}
+
+impl Stream {
+    /// Handles one frame or one record.
+    pub(super) fn step(
+        &mut self,
+        acceptor: Option<&Acceptor>,
+        max_message_bytes: usize,
+    ) -> Result<Step, TlsError> {
+        let step = self.websocket.step(max_message_bytes);
+        if step != Step::Starved || self.input.is_empty() {
+            return Ok(step);
+        }
+        let tls = match (&mut self.tls, acceptor) {
+            (Some(tls), _) => tls,
+            (fresh, Some(acceptor)) => fresh.insert(acceptor.accept()?),
+            (None, None) => {
+                self.websocket.input.unsplit(mem::take(&mut self.input));
+                return Ok(Step::Progress);
+            }
+        };
+        let opened =
+            tls.open_record(&mut self.input, &mut self.websocket.input, &mut self.output)?;
+        Ok(if opened { Step::Progress } else { Step::Starved })
+    }
+
+    /// Turns all frames that wait into output, in as few records as they fit.
+    pub(super) fn seal(&mut self) -> Result<(), TlsError> {
+        let plaintext = mem::take(&mut self.websocket.output);
+        match &mut self.tls {
+            _ if plaintext.is_empty() => {}
+            Some(tls) => tls.seal(&plaintext, &mut self.output)?,
+            None => self.output.unsplit(plaintext),
+        }
+        Ok(())
+    }
+
+    /// Adds the goodbyes of both layers to the output.
+    pub(super) fn end(&mut self) {
+        self.websocket.close();
+        if let (Ok(()), Some(tls)) = (self.seal(), &mut self.tls) {
+            tls.end(&mut self.output);
+        }
+        self.tls = None;
+        self.input = BytesMut::new();
+    }
+
+    pub(super) fn unsent_bytes(&self) -> usize {
+        self.output.len() + self.websocket.output.len()
+    }
+
+    /// Frees the buffers that are empty, so that an idle connection has none.
+    pub(super) fn shrink(&mut self) {
+        for buffer in [&mut self.input, &mut self.websocket.input, &mut self.output] {
+            if buffer.is_empty() {
+                *buffer = BytesMut::new();
+            }
+        }
+    }
+}

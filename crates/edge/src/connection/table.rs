@@ -1,0 +1,313 @@
+//! All connections of a node, and whose turn it is.
+
+use std::{
+    collections::VecDeque,
+    io, mem,
+    time::{Duration, Instant},
+};
+
+use decant_core::ids::ConnectionId;
+use mio::{Interest, Registry, Token, net::TcpStream};
+
+use super::{Connection, End, Reader, Stage, Unread, stream::Stream};
+use crate::{EdgeEvent, Kind, Limits, tls::Acceptor};
+
+/// The most connections that are read in one pass of the event loop.
+const TURNS_PER_PASS: usize = 256;
+/// The time that one pass may spend on newcomers. It is overrun by one signature at most.
+const NEWCOMER_TIME_PER_PASS: Duration = Duration::from_micros(300);
+const READ_BYTES: usize = 32 << 10;
+/// How long a client has to take our last words and hang up.
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A place in the table. Its id has the index in the low half, and counts its uses in the high.
+struct Slot {
+    id: ConnectionId,
+    connection: Option<Connection>,
+}
+
+fn index(id: ConnectionId) -> usize {
+    id.0 as u32 as usize
+}
+
+fn find(slots: &mut [Slot], id: ConnectionId) -> Option<&mut Connection> {
+    slots.get_mut(index(id)).filter(|slot| slot.id == id)?.connection.as_mut()
+}
+
+pub(crate) struct Table {
+    registry: Registry,
+    first_token: usize,
+    limits: Limits,
+    reader: Reader,
+    slots: Vec<Slot>,
+    free: Vec<usize>,
+    closing_count: usize,
+    /// Waiting for a turn to read: those with a tag, and those without.
+    players: VecDeque<ConnectionId>,
+    newcomers: VecDeque<ConnectionId>,
+    /// Had a turn in this pass, and want one in the next.
+    unfinished: Vec<ConnectionId>,
+    turns_left: usize,
+    newcomer_time_left: Duration,
+    to_write: Vec<ConnectionId>,
+    handshake_deadlines: VecDeque<(Instant, ConnectionId)>,
+    closing_deadlines: VecDeque<(Instant, ConnectionId)>,
+    /// When this pass began to write, or the last one did.
+    now: Instant,
+    pub(crate) events: VecDeque<EdgeEvent>,
+}
+
+impl Table {
+    pub(crate) fn new(
+        registry: Registry,
+        first_token: usize,
+        acceptor: Option<Acceptor>,
+        limits: Limits,
+    ) -> Self {
+        let max_message_bytes = limits.max_message_bytes;
+        Self {
+            registry,
+            first_token,
+            limits,
+            reader: Reader { acceptor, max_message_bytes, buffer: vec![0; READ_BYTES] },
+            slots: Vec::new(),
+            free: Vec::new(),
+            closing_count: 0,
+            players: VecDeque::new(),
+            newcomers: VecDeque::new(),
+            unfinished: Vec::new(),
+            turns_left: TURNS_PER_PASS,
+            newcomer_time_left: NEWCOMER_TIME_PER_PASS,
+            to_write: Vec::new(),
+            handshake_deadlines: VecDeque::new(),
+            closing_deadlines: VecDeque::new(),
+            now: Instant::now(),
+            events: VecDeque::new(),
+        }
+    }
+
+    /// How many connections the owner has not seen close.
+    pub(crate) fn live_count(&self) -> usize {
+        self.slots.len() - self.free.len() - self.closing_count
+    }
+
+    /// How many more connections fit.
+    pub(crate) fn room(&self) -> usize {
+        self.limits.max_connections.saturating_sub(self.slots.len() - self.free.len())
+    }
+
+    pub(crate) fn accept(&mut self, socket: TcpStream, now: Instant) -> io::Result<ConnectionId> {
+        self.insert(Connection::new(socket, Stream::default(), 0), now)
+    }
+
+    fn insert(&mut self, mut connection: Connection, now: Instant) -> io::Result<ConnectionId> {
+        let index = self.free.last().copied().unwrap_or(self.slots.len());
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.registry.register(
+            &mut connection.socket,
+            Token(self.first_token + index),
+            interest,
+        )?;
+        if self.free.pop().is_none() {
+            self.slots.push(Slot { id: ConnectionId(index as u64), connection: None });
+        }
+        let slot = &mut self.slots[index];
+        slot.id.0 = slot.id.0.wrapping_add(1 << 32);
+        if connection.tag == 0 {
+            self.handshake_deadlines.push_back((now + self.limits.handshake_timeout, slot.id));
+        }
+        slot.connection = Some(connection);
+        Ok(slot.id)
+    }
+
+    fn remove(&mut self, id: ConnectionId) -> Option<Connection> {
+        let slot = self.slots.get_mut(index(id)).filter(|slot| slot.id == id)?;
+        let connection = slot.connection.take()?;
+        self.free.push(index(id));
+        self.closing_count -= usize::from(connection.stage == Stage::Closing);
+        Some(connection)
+    }
+
+    pub(crate) fn note(&mut self, event: &mio::event::Event) {
+        let slot = self.slots.get_mut(event.token().0 - self.first_token);
+        let Some(&mut Slot { id, connection: Some(ref mut connection) }) = slot else { return };
+        let over = event.is_read_closed() || event.is_error();
+        let has_room = event.is_writable() && mem::take(&mut connection.full);
+        if over || event.is_readable() {
+            connection.unread =
+                connection.unread.max(if over { Unread::End } else { Unread::Bytes });
+            self.want_turn(id);
+        }
+        if has_room {
+            self.want_write(id);
+        }
+    }
+
+    fn want_turn(&mut self, id: ConnectionId) {
+        let Some(connection) = find(&mut self.slots, id) else { return };
+        if !mem::replace(&mut connection.awaits_turn, true) {
+            if connection.tag == 0 { &mut self.newcomers } else { &mut self.players }.push_back(id);
+        }
+    }
+
+    fn want_write(&mut self, id: ConnectionId) {
+        let Some(connection) = find(&mut self.slots, id) else { return };
+        if !mem::replace(&mut connection.awaits_write, true) {
+            self.to_write.push(id);
+        }
+    }
+
+    /// Lets the next connection read. Returns false when none is left for this pass.
+    pub(crate) fn give_turn(&mut self) -> bool {
+        if self.turns_left > 0
+            && let Some(id) = self.players.pop_front()
+        {
+            self.turns_left -= 1;
+            self.read(id);
+        } else if !self.newcomer_time_left.is_zero()
+            && let Some(id) = self.newcomers.pop_front()
+        {
+            let start = Instant::now();
+            self.read(id);
+            self.newcomer_time_left = self.newcomer_time_left.saturating_sub(start.elapsed());
+        } else {
+            return false;
+        }
+        true
+    }
+
+    fn read(&mut self, id: ConnectionId) {
+        let Some(connection) = find(&mut self.slots, id) else { return };
+        connection.awaits_turn = false;
+        if !connection.may_read() {
+            return;
+        }
+        let (tag, events) = (connection.tag, &mut self.events);
+        let turn = connection.take_turn(&mut self.reader, |kind, payload| {
+            events.push_back(EdgeEvent::Message { connection: id, tag, kind, payload });
+        });
+        if connection.stream.unsent_bytes() > 0 {
+            self.want_write(id);
+        }
+        match turn {
+            Ok(true) => self.unfinished.push(id),
+            Ok(false) => {}
+            Err(end) => self.end(id, &end),
+        }
+    }
+
+    /// Ends a connection that the owner has not closed.
+    fn end(&mut self, id: ConnectionId, end: &End) {
+        let Some(connection) = find(&mut self.slots, id) else { return };
+        if connection.stage != Stage::Closing {
+            tracing::debug!(connection = id.0, "a connection ended: {end}");
+            self.events.push_back(EdgeEvent::Closed(id));
+        }
+        match end {
+            End::Goodbye => self.close(id),
+            _ => drop(self.remove(id)),
+        }
+    }
+
+    pub(crate) fn close(&mut self, id: ConnectionId) {
+        let Some(connection) = find(&mut self.slots, id) else { return };
+        if mem::replace(&mut connection.stage, Stage::Closing) != Stage::Closing {
+            connection.stream.end();
+            self.closing_count += 1;
+            self.closing_deadlines.push_back((self.now + CLOSING_TIMEOUT, id));
+            self.want_write(id);
+            self.want_turn(id);
+        }
+    }
+
+    pub(crate) fn send(&mut self, id: ConnectionId, kind: Kind, payload: &[u8]) {
+        if let Some(connection) = find(&mut self.slots, id) {
+            connection.stream.websocket.send(kind, payload);
+            self.want_write(id);
+        }
+    }
+
+    pub(crate) fn tag(&self, id: ConnectionId) -> Option<u32> {
+        let slot = self.slots.get(index(id)).filter(|slot| slot.id == id)?;
+        slot.connection.as_ref().filter(|c| c.stage != Stage::Closing).map(|c| c.tag)
+    }
+
+    pub(crate) fn set_tag(&mut self, id: ConnectionId, tag: u32) {
+        if let Some(connection) = find(&mut self.slots, id) {
+            connection.tag = tag;
+        }
+    }
+
+    pub(crate) fn set_paused(&mut self, id: ConnectionId, paused: bool) {
+        let Some(connection) = find(&mut self.slots, id) else { return };
+        if mem::replace(&mut connection.paused, paused) && !paused {
+            self.want_turn(id);
+        }
+    }
+
+    /// Writes all that this pass has produced, and begins the next.
+    pub(crate) fn flush(&mut self, now: Instant) {
+        self.now = now;
+        self.expire(now);
+        while let Some(id) = self.to_write.pop() {
+            self.write(id);
+        }
+        while let Some(id) = self.unfinished.pop() {
+            self.want_turn(id);
+        }
+        self.turns_left = TURNS_PER_PASS;
+        self.newcomer_time_left = NEWCOMER_TIME_PER_PASS;
+    }
+
+    fn write(&mut self, id: ConnectionId) {
+        let Some(connection) = find(&mut self.slots, id) else { return };
+        connection.awaits_write = false;
+        let could_read = connection.may_read();
+        if let Err(end) = connection.write() {
+            // The client's last messages may still be there to read, and then the end shows again.
+            if matches!(end, End::Socket(_)) && connection.stage != Stage::Closing {
+                (connection.full, connection.unread) = (true, Unread::End);
+                return self.want_turn(id);
+            }
+            return self.end(id, &end);
+        }
+        let unsent = connection.stream.unsent_bytes();
+        let limit = if connection.congested { 0 } else { self.limits.congested_bytes };
+        let congested = unsent > limit;
+        if mem::replace(&mut connection.congested, congested) != congested
+            && connection.stage != Stage::Closing
+        {
+            let event = if congested { EdgeEvent::Congested } else { EdgeEvent::Writable };
+            self.events.push_back(event(id));
+        }
+        if !could_read && connection.may_read() {
+            self.want_turn(id);
+        }
+    }
+
+    fn expire(&mut self, now: Instant) {
+        let due = |deadlines: &mut VecDeque<(Instant, ConnectionId)>| {
+            let &(_, id) = deadlines.front().filter(|(deadline, _)| *deadline <= now)?;
+            deadlines.pop_front();
+            Some(id)
+        };
+        while let Some(id) = due(&mut self.handshake_deadlines) {
+            if self.tag(id) == Some(0) {
+                self.end(id, &End::Hangup);
+            }
+        }
+        while let Some(id) = due(&mut self.closing_deadlines) {
+            self.remove(id);
+        }
+    }
+
+    /// When there is next something to do, unless a socket reports first.
+    pub(crate) fn deadline(&self, now: Instant) -> Option<Instant> {
+        let waiting = self.events.len() + self.players.len() + self.newcomers.len();
+        if waiting + self.unfinished.len() + self.to_write.len() > 0 {
+            return Some(now);
+        }
+        let fronts = [self.handshake_deadlines.front(), self.closing_deadlines.front()];
+        fronts.into_iter().flatten().map(|&(deadline, _)| deadline).min()
+    }
+}

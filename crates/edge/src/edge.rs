@@ -1,0 +1,145 @@
+//! What an event loop sees of its clients.
+
+use std::{
+    net::SocketAddr,
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use decant_core::ids::ConnectionId;
+use mio::{Registry, Token};
+
+use crate::{
+    EdgeConfig, Kind, StartError,
+    connection::Table,
+    listener::{self, Listener},
+    tls::Acceptor,
+};
+
+/// Tokens at the start of the range that are not for connections.
+const RESERVED_TOKENS: usize = 1 << 16;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Something that clients did.
+#[derive(Debug)]
+#[allow(missing_docs, reason = "the fields are described with their variants")]
+pub enum EdgeEvent {
+    /// A whole message. `tag` is the connection's, which is 0 until [`Edge::set_tag`].
+    Message { connection: ConnectionId, tag: u32, kind: Kind, payload: Bytes },
+    /// More output than the limit waits for this client.
+    Congested(ConnectionId),
+    /// The output of a congested connection is gone.
+    Writable(ConnectionId),
+    /// The connection broke, or the client closed it. It may never have sent a message.
+    Closed(ConnectionId),
+}
+
+/// The client connections of one event loop.
+///
+/// In each pass the loop calls [`note`](Self::note) for every event with one of the edge's tokens,
+/// [`poll`](Self::poll) until it returns `None`, and last [`flush`](Self::flush). It then sleeps for
+/// [`timeout`](Self::timeout) at most. Calls that name a connection that is gone do nothing.
+pub struct Edge {
+    table: Table,
+    listener: Listener,
+    local_address: SocketAddr,
+    first_token: usize,
+}
+
+impl Edge {
+    /// Starts to listen. `tokens` needs room for 65,536 more than the most connections.
+    pub fn new(
+        config: EdgeConfig,
+        registry: &Registry,
+        tokens: Range<usize>,
+    ) -> Result<Self, StartError> {
+        let EdgeConfig { listen, tls, limits } = config;
+        assert!(tokens.len() >= RESERVED_TOKENS + limits.max_connections, "too few tokens");
+        let acceptor = tls.as_ref().map(Acceptor::new).transpose();
+        let acceptor = acceptor.map_err(|error| StartError::Tls(error.to_string()))?;
+        let (local_address, listener) = listener::tcp_socket(listen)
+            .and_then(|socket| {
+                Listener::new(socket, listen, &limits, registry, Token(tokens.start))
+            })
+            .and_then(|listener| Ok((listener.address()?, listener)))
+            .map_err(|error| StartError::Listen(listen, error))?;
+        let registry = registry.try_clone().map_err(StartError::Registry)?;
+        let table = Table::new(registry, tokens.start + RESERVED_TOKENS, acceptor, limits);
+        Ok(Self { table, listener, local_address, first_token: tokens.start })
+    }
+
+    /// Where it listens, with the port that the kernel chose if the configured one was 0.
+    pub fn local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// How many connections are open, with those that have no tag yet.
+    pub fn connections(&self) -> usize {
+        self.table.live_count()
+    }
+
+    /// Takes note of a socket that is ready.
+    pub fn note(&mut self, event: &mio::event::Event) {
+        match event.token().0 - self.first_token {
+            0 => self.listener.note(),
+            _ => self.table.note(event),
+        }
+    }
+
+    /// The next event of this pass. A pass is bounded, and what is left waits for the next.
+    pub fn poll(&mut self, _now: Instant) -> Option<EdgeEvent> {
+        while self.table.events.is_empty() && self.table.give_turn() {}
+        self.table.events.pop_front()
+    }
+
+    /// Ends a pass: writes once to each connection that has output, and accepts some new ones.
+    pub fn flush(&mut self, now: Instant) {
+        self.table.flush(now);
+        self.listener.accept(&mut self.table, now, |_, _| {});
+    }
+
+    /// How long the loop may sleep.
+    pub fn timeout(&self, now: Instant) -> Duration {
+        let deadline = [self.table.deadline(now), self.listener.due].into_iter().flatten().min();
+        deadline.map_or(IDLE_TIMEOUT, |deadline| deadline.saturating_duration_since(now))
+    }
+
+    /// Queues a message. It is never dropped, so heed [`EdgeEvent::Congested`].
+    pub fn send(&mut self, connection: ConnectionId, kind: Kind, payload: &[u8]) {
+        self.table.send(connection, kind, payload);
+    }
+
+    /// The connection's tag, if it is open.
+    pub fn tag(&self, connection: ConnectionId) -> Option<u32> {
+        self.table.tag(connection)
+    }
+
+    /// Gives the connection a number that moves with it. One that still has 0 after
+    /// [`Limits::handshake_timeout`](crate::Limits::handshake_timeout) is closed.
+    pub fn set_tag(&mut self, connection: ConnectionId, tag: u32) {
+        self.table.set_tag(connection, tag);
+    }
+
+    /// Stops reading. A few messages that were read already may still come, and so do the last
+    /// ones of a client that hangs up.
+    pub fn pause(&mut self, connection: ConnectionId) {
+        self.table.set_paused(connection, true);
+    }
+
+    /// Reads again.
+    pub fn resume(&mut self, connection: ConnectionId) {
+        self.table.set_paused(connection, false);
+    }
+
+    /// Writes what is queued, and closes. No more events come for this connection.
+    pub fn close(&mut self, connection: ConnectionId) {
+        self.table.close(connection);
+        self.table.events.retain(|event| match *event {
+            EdgeEvent::Message { connection: other, .. }
+            | EdgeEvent::Congested(other)
+            | EdgeEvent::Writable(other)
+            | EdgeEvent::Closed(other) => other != connection,
+        });
+    }
+}

@@ -1,0 +1,16 @@
+//! Client connections for a single-threaded `mio` event loop, built so that they can move.
+//!
+//! Every layer keeps its state where it can be taken out: TCP in a socket that `TCP_REPAIR` reads,
+//! TLS in s2n-tls, which only ever sees whole records, and WebSocket in a plain struct.
+//! [`Edge`] is the whole interface.
+
+mod config;
+mod connection;
+mod edge;
+mod listener;
+mod tls;
+mod websocket;
+
+pub use config::{EdgeConfig, Limits, StartError, TlsIdentity};
+pub use edge::{Edge, EdgeEvent};
+pub use websocket::Kind;

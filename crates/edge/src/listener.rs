@@ -1,0 +1,98 @@
+//! Listening sockets.
+
+use std::{
+    io::{self, ErrorKind},
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
+
+use decant_core::ids::ConnectionId;
+use mio::{Interest, Registry, Token, net::TcpListener};
+use socket2::{Domain, Socket, TcpKeepalive, Type};
+
+use crate::{Limits, connection::Table};
+
+const BACKLOG: i32 = 8192;
+const ACCEPTS_PER_PASS: usize = 16;
+/// How long to wait when accepting fails, as it does when the process is out of files.
+const BACKOFF: Duration = Duration::from_millis(100);
+const KEEPALIVE_PROBES: u32 = 3;
+/// These two bound what the kernel holds for a connection, and so what a move must carry.
+const RECEIVE_BUFFER_BYTES: usize = 128 << 10;
+const UNSENT_BYTES: u32 = 64 << 10;
+
+/// Sets the options of a client's socket. Accepted sockets inherit them from their listener.
+pub(crate) fn tune(socket: &Socket, limits: &Limits) -> io::Result<()> {
+    let interval = (limits.dead_peer_timeout / (2 * KEEPALIVE_PROBES)).max(Duration::from_secs(1));
+    let keepalive = TcpKeepalive::new().with_time(interval * KEEPALIVE_PROBES);
+    socket.set_tcp_keepalive(&keepalive.with_interval(interval))?;
+    socket.set_tcp_user_timeout(Some(limits.dead_peer_timeout))?;
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
+    socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)
+}
+
+pub(crate) fn tcp_socket(address: SocketAddr) -> io::Result<Socket> {
+    Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)
+}
+
+pub(crate) struct Listener {
+    socket: TcpListener,
+    /// When to accept next; `None` while nobody waits.
+    pub(crate) due: Option<Instant>,
+}
+
+impl Listener {
+    pub(crate) fn new(
+        socket: Socket,
+        address: SocketAddr,
+        limits: &Limits,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
+        tune(&socket, limits)?;
+        socket.set_reuse_address(true)?;
+        socket.bind(&address.into())?;
+        socket.listen(BACKLOG)?;
+        let mut socket = TcpListener::from_std(socket.into());
+        registry.register(&mut socket, token, Interest::READABLE)?;
+        Ok(Self { socket, due: None })
+    }
+
+    pub(crate) fn address(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    pub(crate) fn note(&mut self) {
+        self.due.get_or_insert_with(Instant::now);
+    }
+
+    /// Moves some of those who wait into the table.
+    pub(crate) fn accept(
+        &mut self,
+        table: &mut Table,
+        now: Instant,
+        mut accepted: impl FnMut(ConnectionId, SocketAddr),
+    ) {
+        if self.due.is_none_or(|due| due > now) {
+            return;
+        }
+        for _ in 0..ACCEPTS_PER_PASS {
+            let result = self.socket.accept().and_then(|(socket, client)| {
+                if table.room() > 0 {
+                    accepted(table.accept(socket, now)?, client);
+                }
+                Ok(())
+            });
+            match result {
+                Ok(()) => {}
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return self.due = None,
+                Err(error) => {
+                    tracing::warn!("can't accept clients; check the limit on open files: {error}");
+                    return self.due = Some(now + BACKOFF);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! The server's side of WebSocket, as a plain struct that can move at any byte.
+
+mod frame;
+#[cfg(test)]
+mod tests;
+mod upgrade;
+
+use bytes::{Bytes, BytesMut};
+use serde::{Deserialize, Serialize};
+
+use self::frame::{Frame, Opcode};
+
+/// The two kinds of WebSocket message.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// Valid UTF-8.
+    Text,
+    /// Any bytes.
+    Binary,
+}
+
+/// How a client broke the rules.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Violation {
+    Protocol(&'static str),
+    BadText,
+    TooLarge,
+}
+
+/// What one [`WebSocket::step`] came to.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Step {
+    /// Nothing can be done without more input.
+    Starved,
+    /// Input was used, and completed no message.
+    Progress,
+    Message(Kind, Bytes),
+    /// The conversation is over, and its last words are in the output.
+    Ended,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Stage {
+    #[default]
+    Upgrading,
+    Open,
+    Ended,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct WebSocket {
+    /// From the client, and not yet parsed.
+    pub(crate) input: BytesMut,
+    /// For the client.
+    pub(crate) output: BytesMut,
+    stage: Stage,
+    /// A message whose last fragment has not come.
+    unfinished: Option<(Kind, BytesMut)>,
+}
+
+const NORMAL_CLOSURE: u16 = 1000;
+
+impl WebSocket {
+    /// Handles the request, or one frame.
+    pub(crate) fn step(&mut self, max_message_bytes: usize) -> Step {
+        let step = match self.stage {
+            Stage::Upgrading => self.upgrade(),
+            Stage::Open => self.read_frame(max_message_bytes),
+            Stage::Ended => Ok(Step::Ended),
+        };
+        step.unwrap_or_else(|violation| {
+            match violation {
+                Violation::Protocol(reason) => self.end(1002, reason),
+                Violation::BadText => self.end(1007, "text must be UTF-8"),
+                Violation::TooLarge => self.end(1009, "the message is over the limit"),
+            }
+            Step::Ended
+        })
+    }
+
+    pub(crate) fn send(&mut self, kind: Kind, payload: &[u8]) {
+        let opcode = match kind {
+            Kind::Text => Opcode::Text,
+            Kind::Binary => Opcode::Binary,
+        };
+        if self.stage == Stage::Open {
+            frame::put(&mut self.output, opcode, payload);
+        }
+    }
+
+    pub(crate) fn close(&mut self) {
+        self.end(NORMAL_CLOSURE, "");
+    }
+
+    fn end(&mut self, code: u16, reason: &str) {
+        match self.stage {
+            Stage::Upgrading => self.output.extend_from_slice(upgrade::REFUSAL),
+            Stage::Open => {
+                let payload = [&code.to_be_bytes(), reason.as_bytes()].concat();
+                frame::put(&mut self.output, Opcode::Close, &payload);
+            }
+            Stage::Ended => {}
+        }
+        self.stage = Stage::Ended;
+        self.unfinished = None;
+        self.input = BytesMut::new();
+    }
+
+    fn upgrade(&mut self) -> Result<Step, Violation> {
+        let Some(answer) = upgrade::take(&mut self.input)? else { return Ok(Step::Starved) };
+        self.output.extend_from_slice(answer.as_bytes());
+        self.stage = Stage::Open;
+        Ok(Step::Progress)
+    }
+
+    fn read_frame(&mut self, max_message_bytes: usize) -> Result<Step, Violation> {
+        let so_far = self.unfinished.as_ref().map_or(0, |(_, bytes)| bytes.len());
+        let room = max_message_bytes.saturating_sub(so_far);
+        let Some(Frame { opcode, is_final, payload }) = frame::take(&mut self.input, room)? else {
+            return Ok(Step::Starved);
+        };
+        let (kind, message) = match opcode {
+            Opcode::Pong => return Ok(Step::Progress),
+            Opcode::Ping => {
+                frame::put(&mut self.output, Opcode::Pong, &payload);
+                return Ok(Step::Progress);
+            }
+            Opcode::Close => {
+                self.end(close_code(&payload)?, "");
+                return Ok(Step::Ended);
+            }
+            Opcode::Text | Opcode::Binary if self.unfinished.is_some() => {
+                return Err(Violation::Protocol("the last message is unfinished"));
+            }
+            Opcode::Text => (Kind::Text, payload),
+            Opcode::Binary => (Kind::Binary, payload),
+            Opcode::Continuation => {
+                let (kind, mut message) =
+                    self.unfinished.take().ok_or(Violation::Protocol("nothing to continue"))?;
+                message.extend_from_slice(&payload);
+                (kind, message)
+            }
+        };
+        if !is_final {
+            self.unfinished = Some((kind, message));
+            return Ok(Step::Progress);
+        }
+        if kind == Kind::Text && str::from_utf8(&message).is_err() {
+            return Err(Violation::BadText);
+        }
+        Ok(Step::Message(kind, message.freeze()))
+    }
+}
+
+/// The code to echo for a client's close frame.
+fn close_code(payload: &[u8]) -> Result<u16, Violation> {
+    match payload {
+        [] => Ok(NORMAL_CLOSURE),
+        [_] => Err(Violation::Protocol("half a close code")),
+        [_, _, reason @ ..] if str::from_utf8(reason).is_err() => Err(Violation::BadText),
+        [high, low, ..] => match u16::from_be_bytes([*high, *low]) {
+            code @ (1000..=1003 | 1007..=1014 | 3000..=4999) => Ok(code),
+            _ => Err(Violation::Protocol("reserved close code")),
+        },
+    }
+}

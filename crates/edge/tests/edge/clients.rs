@@ -1,0 +1,57 @@
+//! Clients that share no code with the edge: tungstenite over rustls.
+
+use std::{
+    net::{SocketAddr, TcpStream},
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+use decant_edge::TlsIdentity;
+use rustls::{ClientConfig, ClientConnection, StreamOwned, SupportedProtocolVersion, version};
+use tungstenite::{Message, WebSocket};
+
+pub(crate) type Client = WebSocket<StreamOwned<ClientConnection, TcpStream>>;
+
+/// How long a test waits for what must happen.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
+
+static CERTIFICATE: LazyLock<rcgen::CertifiedKey<rcgen::KeyPair>> =
+    LazyLock::new(|| rcgen::generate_simple_self_signed(["door".to_owned()]).unwrap());
+
+pub(crate) fn identity() -> TlsIdentity {
+    TlsIdentity {
+        certificate_pem: CERTIFICATE.cert.pem().into(),
+        key_pem: CERTIFICATE.signing_key.serialize_pem().into(),
+    }
+}
+
+pub(crate) fn dial(address: SocketAddr) -> TcpStream {
+    let socket = TcpStream::connect_timeout(&address, PATIENCE).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.set_nodelay(true).unwrap();
+    socket
+}
+
+pub(crate) fn tls(version: &'static SupportedProtocolVersion) -> ClientConnection {
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CERTIFICATE.cert.der().clone()).unwrap();
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let config =
+        ClientConfig::builder_with_provider(provider).with_protocol_versions(&[version]).unwrap();
+    let config = config.with_root_certificates(roots).with_no_client_auth();
+    ClientConnection::new(Arc::new(config), "door".try_into().unwrap()).unwrap()
+}
+
+pub(crate) fn upgrade(tls: ClientConnection, socket: TcpStream) -> Client {
+    tungstenite::client("ws://door/", StreamOwned::new(tls, socket)).unwrap().0
+}
+
+pub(crate) fn connect(address: SocketAddr) -> Client {
+    upgrade(tls(&version::TLS13), dial(address))
+}
+
+pub(crate) fn assert_echoes(client: &mut Client, message: impl Into<Message>) {
+    let message = message.into();
+    client.send(message.clone()).unwrap();
+    assert!(client.read().unwrap() == message, "the echo differs");
+}

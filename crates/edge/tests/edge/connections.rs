@@ -1,0 +1,150 @@
+//! Connections that stay where they are.
+
+use std::{
+    io::{Read, Write},
+    net::Shutdown,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
+
+use decant_edge::{EdgeConfig, EdgeEvent, Kind, Limits};
+use rustls::version::{TLS12, TLS13};
+use tungstenite::{Message, protocol::frame::coding::CloseCode};
+
+use crate::{
+    clients::{self, assert_echoes},
+    server::{Server, config},
+};
+
+fn server() -> Server {
+    Server::start(config(Limits::default()))
+}
+
+#[test]
+fn messages_of_every_size_come_back_over_both_versions_of_tls() {
+    let server = server();
+    for version in [&TLS12, &TLS13] {
+        let mut client = clients::upgrade(clients::tls(version), clients::dial(server.address));
+        assert_echoes(&mut client, "text");
+        for length in [0, 1, 126, 16_384, 32_768, 70_000, 1 << 20] {
+            assert_echoes(&mut client, (0..length).map(|_| fastrand::u8(..)).collect::<Vec<_>>());
+        }
+    }
+}
+
+#[test]
+fn without_tls_it_serves_plain_websocket() {
+    let server = Server::start(EdgeConfig { tls: None, ..config(Limits::default()) });
+    let (mut client, _) = tungstenite::client("ws://door/", clients::dial(server.address)).unwrap();
+    client.send("plain".into()).unwrap();
+    assert_eq!(client.read().unwrap(), "plain".into());
+}
+
+#[test]
+fn a_message_over_the_limit_closes_the_connection_with_its_code() {
+    let server = Server::start(config(Limits { max_message_bytes: 100, ..Limits::default() }));
+    let (mut client, id) = server.connect();
+    client.send(vec![0; 101].into()).unwrap();
+    let Message::Close(Some(close)) = client.read().unwrap() else { panic!("expected a close") };
+    assert_eq!(close.code, CloseCode::Size);
+    assert!(matches!(server.next(), EdgeEvent::Closed(closed) if closed == id));
+}
+
+#[test]
+fn close_writes_everything_first_even_with_unread_input() {
+    let server = server();
+    let (mut client, id) = server.connect();
+    server.with(move |edge| edge.pause(id));
+    client.send("never read".into()).unwrap();
+    server.with(move |edge| {
+        edge.send(id, Kind::Binary, &vec![1; 500_000]);
+        edge.close(id);
+    });
+    assert_eq!(client.read().unwrap().len(), 500_000);
+    assert!(client.read().unwrap().is_close());
+    assert_eq!(server.with(|edge| edge.connections()), 0);
+    assert!(server.events.try_recv().is_err());
+}
+
+#[test]
+fn a_message_that_arrives_with_the_hangup_is_read_before_it() {
+    let server = server();
+    let mut client = clients::connect(server.address);
+    client.send("last words".into()).unwrap();
+    client.get_ref().sock.shutdown(Shutdown::Write).unwrap();
+    assert!(matches!(server.next(), EdgeEvent::Message { payload, .. } if payload == "last words"));
+    assert!(matches!(server.next(), EdgeEvent::Closed(_)));
+}
+
+#[test]
+fn a_paused_connection_is_not_read_until_it_is_resumed() {
+    let server = server();
+    let (mut client, id) = server.connect();
+    server.with(move |edge| edge.pause(id));
+    client.send("second".into()).unwrap();
+    server.connect();
+    server.with(move |edge| {
+        edge.send(id, Kind::Text, b"first");
+        edge.resume(id);
+    });
+    assert_eq!(client.read().unwrap(), "first".into());
+    assert_eq!(client.read().unwrap(), "second".into());
+}
+
+#[test]
+fn a_client_that_does_not_read_is_congested_until_it_does() {
+    let server = server();
+    let (mut client, id) = server.connect();
+    server.with(move |edge| (0..200).for_each(|n| edge.send(id, Kind::Binary, &[n; 100_000])));
+    assert!(matches!(server.next(), EdgeEvent::Congested(which) if which == id));
+    client.send("read once there is room".into()).unwrap();
+    (0..200).for_each(|n| assert!(client.read().unwrap().into_data() == [n; 100_000][..]));
+    assert!(matches!(server.next(), EdgeEvent::Writable(which) if which == id));
+    assert_eq!(client.read().unwrap(), "read once there is room".into());
+}
+
+#[test]
+fn a_connection_that_gets_no_tag_in_time_is_dropped() {
+    let limits = Limits { handshake_timeout: Duration::from_secs(2), ..Limits::default() };
+    let server = Server::start(config(limits));
+    let (mut player, _) = server.connect();
+    let mut silent = clients::dial(server.address);
+    assert_eq!(silent.read(&mut [0]).unwrap(), 0);
+    assert_echoes(&mut player, "still here");
+}
+
+#[test]
+fn a_forged_record_ends_its_connection_and_no_other() {
+    let server = server();
+    let ((mut player, _), (mut forger, id)) = (server.connect(), server.connect());
+    forger.get_mut().sock.write_all(&[&[23, 3, 3, 0, 32][..], &[0; 32]].concat()).unwrap();
+    assert!(matches!(server.next(), EdgeEvent::Closed(closed) if closed == id));
+    assert_echoes(&mut player, "still here");
+}
+
+#[test]
+fn connections_over_the_limit_are_turned_away() {
+    let server = Server::start(config(Limits { max_connections: 1, ..Limits::default() }));
+    let (mut player, _) = server.connect();
+    assert_eq!(clients::dial(server.address).read(&mut [0]).unwrap(), 0);
+    assert_echoes(&mut player, "still here");
+}
+
+#[test]
+fn a_player_is_served_during_an_endless_flood_of_control_frames() {
+    let server = server();
+    let ((mut player, _), (mut flooder, _)) = (server.connect(), server.connect());
+    let done = AtomicBool::new(false);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let pongs = [0x8a, 0x80, 0, 0, 0, 0].repeat(10_000);
+            while !done.load(Relaxed) {
+                flooder.get_mut().write_all(&pongs).unwrap();
+            }
+        });
+        (0..200).for_each(|n| assert_echoes(&mut player, n.to_string()));
+        done.store(true, Relaxed);
+    });
+    assert_echoes(&mut flooder, "and so is the flooder");
+}

@@ -1,0 +1,104 @@
+//! An edge on a thread of its own, which echoes every message.
+
+use std::{
+    net::SocketAddr,
+    sync::{Arc, mpsc},
+    thread,
+    time::Instant,
+};
+
+use decant_core::ids::ConnectionId;
+use decant_edge::{Edge, EdgeConfig, EdgeEvent, Limits};
+use mio::{Events, Poll, Token, Waker};
+
+use crate::clients::{self, PATIENCE};
+
+const WAKER: Token = Token(0);
+
+type Order = Box<dyn FnOnce(&mut Edge) + Send>;
+
+pub(crate) struct Server {
+    pub(crate) address: SocketAddr,
+    orders: mpsc::Sender<Option<Order>>,
+    waker: Arc<Waker>,
+    /// Every event but the messages of connections that have a tag.
+    pub(crate) events: mpsc::Receiver<EdgeEvent>,
+    thread: Option<thread::JoinHandle<()>>,
+}
+
+pub(crate) fn config(limits: Limits) -> EdgeConfig {
+    EdgeConfig { listen: "127.0.0.1:0".parse().unwrap(), tls: Some(clients::identity()), limits }
+}
+
+impl Server {
+    pub(crate) fn start(config: EdgeConfig) -> Self {
+        let poll = Poll::new().unwrap();
+        let waker = Arc::new(Waker::new(poll.registry(), WAKER).unwrap());
+        let edge = Edge::new(config, poll.registry(), 1..1 << 20).unwrap();
+        let address = edge.local_address();
+        let ((orders, inbox), (outbox, events)) = (mpsc::channel(), mpsc::channel());
+        let thread = Some(thread::spawn(move || run(poll, edge, &inbox, &outbox)));
+        Self { address, orders, waker, events, thread }
+    }
+
+    /// Runs `order` on the edge's thread.
+    pub(crate) fn with<T: Send + 'static>(
+        &self,
+        order: impl FnOnce(&mut Edge) -> T + Send + 'static,
+    ) -> T {
+        let (reply, result) = mpsc::channel();
+        self.orders.send(Some(Box::new(move |edge| reply.send(order(edge)).unwrap()))).unwrap();
+        self.waker.wake().unwrap();
+        result.recv().unwrap()
+    }
+
+    pub(crate) fn next(&self) -> EdgeEvent {
+        self.events.recv_timeout(PATIENCE).expect("an event")
+    }
+
+    /// Connects a client, and learns its id from its first message.
+    pub(crate) fn connect(&self) -> (clients::Client, ConnectionId) {
+        let mut client = clients::connect(self.address);
+        clients::assert_echoes(&mut client, "hello");
+        match self.next() {
+            EdgeEvent::Message { connection, .. } => (client, connection),
+            other => panic!("expected a first message, got {other:?}"),
+        }
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        let _ = self.orders.send(None);
+        let _ = self.waker.wake();
+        let _ = self.thread.take().map(thread::JoinHandle::join);
+    }
+}
+
+fn run(
+    mut poll: Poll,
+    mut edge: Edge,
+    orders: &mpsc::Receiver<Option<Order>>,
+    outbox: &mpsc::Sender<EdgeEvent>,
+) {
+    let mut ready = Events::with_capacity(256);
+    loop {
+        poll.poll(&mut ready, Some(edge.timeout(Instant::now()))).unwrap();
+        ready.iter().filter(|event| event.token() != WAKER).for_each(|event| edge.note(event));
+        for order in orders.try_iter() {
+            let Some(order) = order else { return };
+            order(&mut edge);
+        }
+        while let Some(event) = edge.poll(Instant::now()) {
+            if let EdgeEvent::Message { connection, tag, kind, ref payload } = event {
+                edge.send(connection, kind, payload);
+                if tag != 0 {
+                    continue;
+                }
+                edge.set_tag(connection, 1);
+            }
+            let _ = outbox.send(event);
+        }
+        edge.flush(Instant::now());
+    }
+}
