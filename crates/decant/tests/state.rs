@@ -12,7 +12,7 @@ message!(Poke, "poke" => u64);
 
 /// An actor of the kind `thing` with one handler.
 macro_rules! thing {
-    ($name:ident { $($fields:tt)* }, |$this:ident| $handler:expr $(, $($more:tt)*)?) => {
+    ($name:ident { $($fields:tt)* }, |$this:ident| $handler:expr $(, { $($more:tt)* })?) => {
         #[derive(Default, Serialize, Deserialize)]
         struct $name { $($fields)* }
 
@@ -50,16 +50,15 @@ fn bump(count: &mut u64) -> u64 {
 
 thing!(Dollars { dollars: u64 }, |this| bump(&mut this.dollars));
 
-thing!(
-    Cents { cents: u64 },
-    |this| this.cents,
-    const VERSION: u32 = 2;,
+thing!(Cents { cents: u64 }, |this| this.cents, {
+    const VERSION: u32 = 2;
+
     fn migrate(saved: Saved) -> Result<Self, String> {
         let old: Dollars = saved.decode()?;
         assert!(old.dollars < 5, "too rich");
         Ok(Self { cents: old.dollars * 100 })
     }
-);
+});
 
 #[test]
 fn an_old_state_is_migrated_once_and_a_newer_one_is_refused() {
