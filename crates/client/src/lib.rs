@@ -1,0 +1,3 @@
+//! A Rust client for Decant, for players and backends.
+
+pub mod session;

@@ -1,0 +1,95 @@
+//! What goes into a [`Session`](super::Session) and what comes out.
+
+use std::{sync::Arc, time::Duration};
+
+use decant_wire::{Channel, Delivery, Failure};
+
+/// How to start a session.
+pub struct Options {
+    /// A random string that no other session of this subject has.
+    pub name: String,
+    /// The signed token.
+    pub token: String,
+    /// WebSocket URLs, at least one. The first is dialled first.
+    pub doors: Arc<[Arc<str>]>,
+    /// Seeds the choice of doors and the jitter.
+    pub seed: u64,
+    /// How quickly to notice a dead connection.
+    pub timing: Timing,
+}
+
+/// How quickly to notice a dead connection. The kernel of a dead node sends no reset.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Timing {
+    /// Silence before a ping, while something is unacknowledged or unanswered.
+    pub busy: Duration,
+    /// Silence before a ping otherwise. A client that only listens notices a dead door this late.
+    pub idle: Duration,
+    /// Silence after a ping before the connection is given up. It grows while that doesn't help.
+    pub patience: Duration,
+    /// How long a door has to welcome a new connection. It grows likewise.
+    pub dial: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            busy: Duration::from_millis(700),
+            idle: Duration::from_secs(30),
+            patience: Duration::from_millis(1500),
+            dial: Duration::from_secs(3),
+        }
+    }
+}
+
+/// One connection of a session. The number is its epoch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Link(pub u32);
+
+/// Why a connection was made.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Cause {
+    /// The session had none yet.
+    First,
+    /// The door asked for it, and the old connection worked to the end.
+    Handover,
+    /// The last one was lost.
+    Resume,
+}
+
+/// A duty of the driver, or news for the application.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the fields are described with their variants")]
+pub enum Event {
+    /// Open a WebSocket, then call `handle_connected` or `handle_broken`.
+    Dial { link: Link, url: Arc<str> },
+    /// Close this WebSocket, or stop opening it.
+    Hangup { link: Link },
+    /// The session now runs over `link`, which `node` holds.
+    Connected { link: Link, node: String, cause: Cause },
+    /// The connection in use broke, or was given up as `silent`. The session will resume.
+    Disconnected { link: Link, silent: bool },
+    /// The same connection is now held by `node`.
+    Moved { node: String },
+    /// The actor admitted the channel.
+    Joined { channel: Channel },
+    /// The turns of all messages up to `ack` are committed. The answer to an ask may follow.
+    Acked { channel: Channel, ack: u64 },
+    /// The channel's next delivery.
+    Delivered { channel: Channel, seq: u64, delivery: Delivery },
+    /// The channel is over. Messages after `ack` never ran, unless the code is `Expired`.
+    Closed { channel: Channel, ack: u64, why: Failure },
+    /// The session is over, and with it every channel. Unacknowledged messages may have run.
+    Failed(Failure),
+}
+
+/// A message was not accepted, and will never run.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum SendError {
+    /// The channel was left or closed.
+    #[error("the channel is closed; join the actor again")]
+    Closed,
+    /// The door would close the connection over it.
+    #[error("a message may have {max} bytes, and this one has {0}", max = super::MAX_SEND_BYTES)]
+    TooLarge(usize),
+}

@@ -1,0 +1,218 @@
+//! One channel's counters and unacknowledged messages.
+
+use std::{
+    collections::VecDeque,
+    ops::{AddAssign, SubAssign},
+};
+
+use decant_wire::{Address, Binding, Channel, ClientFrame, Delivery, Message};
+
+/// Deliveries are acknowledged at once after this many, or this many bytes.
+const ACK_DELIVERIES: u64 = 64;
+const ACK_BYTES: usize = 256 << 10;
+
+/// An amount of messages.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Amount {
+    pub(super) messages: usize,
+    pub(super) bytes: usize,
+}
+
+impl Amount {
+    pub(super) fn of(message: &Message) -> Self {
+        Self { messages: 1, bytes: message.name.len() + message.body.len() }
+    }
+
+    /// One message always fits an empty window, so that nothing waits for ever.
+    pub(super) fn has_room(self, more: Self, limit: Self) -> bool {
+        self.messages == 0
+            || (self.messages + more.messages <= limit.messages
+                && self.bytes + more.bytes <= limit.bytes)
+    }
+}
+
+impl AddAssign for Amount {
+    fn add_assign(&mut self, other: Self) {
+        self.messages += other.messages;
+        self.bytes += other.bytes;
+    }
+}
+
+impl SubAssign for Amount {
+    fn sub_assign(&mut self, other: Self) {
+        self.messages -= other.messages;
+        self.bytes -= other.bytes;
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Leave {
+    No,
+    Wanted,
+    Sent,
+}
+
+pub(super) struct ChannelState {
+    pub(super) channel: Channel,
+    actor: Address,
+    subscribe: bool,
+    binding: Option<Binding>,
+    leave: Leave,
+    /// The messages after `ack`, each with whether it is an ask.
+    unacknowledged: VecDeque<(Message, bool)>,
+    pub(super) ack: u64,
+    /// All of `unacknowledged`.
+    pub(super) held: Amount,
+    /// The front part of `unacknowledged`, which went out on the present connection.
+    pub(super) in_flight: Amount,
+    last_ask: u64,
+    last_answered: u64,
+    pub(super) received: u64,
+    reported: u64,
+    unreported_bytes: usize,
+    /// Whether it waits for a turn at the session's window.
+    pub(super) in_line: bool,
+}
+
+impl ChannelState {
+    pub(super) fn new(channel: Channel, actor: Address, subscribe: bool) -> Self {
+        Self {
+            channel,
+            actor,
+            subscribe,
+            binding: None,
+            leave: Leave::No,
+            unacknowledged: VecDeque::new(),
+            ack: 0,
+            held: Amount::default(),
+            in_flight: Amount::default(),
+            last_ask: 0,
+            last_answered: 0,
+            received: 0,
+            reported: 0,
+            unreported_bytes: 0,
+            in_line: false,
+        }
+    }
+
+    /// Whether the door owes this channel a frame.
+    pub(super) fn is_expecting(&self) -> bool {
+        self.binding.is_none()
+            || self.leave != Leave::No
+            || self.held.messages > 0
+            || self.last_answered < self.last_ask
+    }
+
+    pub(super) fn last_seq(&self) -> u64 {
+        self.ack + self.held.messages as u64
+    }
+
+    /// The first frame on a new connection. All that is unacknowledged goes out again after it.
+    pub(super) fn open(&mut self) -> ClientFrame {
+        self.in_flight = Amount::default();
+        if self.leave == Leave::Sent {
+            self.leave = Leave::Wanted;
+        }
+        let (channel, actor) = (self.channel, self.actor.clone());
+        match self.binding {
+            None => ClientFrame::Join { channel, actor, subscribe: self.subscribe },
+            Some(binding) => {
+                let received = self.report();
+                ClientFrame::Resume { channel, actor, binding, ack: self.ack, received }
+            }
+        }
+    }
+
+    /// Returns whether this is news.
+    pub(super) fn bind(&mut self, binding: Binding) -> bool {
+        let first = self.binding.is_none();
+        self.binding.get_or_insert(binding);
+        first
+    }
+
+    /// Numbers a message, unless the channel is being left.
+    pub(super) fn push(&mut self, message: Message, ask: bool) -> Option<u64> {
+        if self.leave != Leave::No {
+            return None;
+        }
+        self.held += Amount::of(&message);
+        self.unacknowledged.push_back((message, ask));
+        if ask {
+            self.last_ask = self.last_seq();
+        }
+        Some(self.last_seq())
+    }
+
+    pub(super) fn leave(&mut self) {
+        if self.leave == Leave::No {
+            self.leave = Leave::Wanted;
+        }
+    }
+
+    /// What the next frame would take of the window, if there is one to send.
+    pub(super) fn next_amount(&self) -> Option<Amount> {
+        self.binding?;
+        match self.unacknowledged.get(self.in_flight.messages) {
+            Some((message, _)) => Some(Amount::of(message)),
+            None => (self.leave == Leave::Wanted).then(Amount::default),
+        }
+    }
+
+    /// The frame that `next_amount` announced.
+    pub(super) fn next_frame(&mut self) -> ClientFrame {
+        let channel = self.channel;
+        let Some((message, ask)) = self.unacknowledged.get(self.in_flight.messages).cloned() else {
+            self.leave = Leave::Sent;
+            return ClientFrame::Leave { channel };
+        };
+        self.in_flight += Amount::of(&message);
+        let seq = Some(self.ack + self.in_flight.messages as u64);
+        ClientFrame::Send { channel, seq, received: self.report(), ask, message }
+    }
+
+    /// Forgets the messages up to `ack`, and returns whether there were any. After a resume, they
+    /// may include some that haven't been sent again yet.
+    pub(super) fn acknowledge(&mut self, ack: u64) -> bool {
+        let count = ack.saturating_sub(self.ack) as usize;
+        for (message, _) in self.unacknowledged.drain(..count) {
+            self.held -= Amount::of(&message);
+            if self.in_flight.messages > 0 {
+                self.in_flight -= Amount::of(&message);
+            }
+        }
+        self.ack += count as u64;
+        count > 0
+    }
+
+    /// Counts the next delivery.
+    pub(super) fn receive(&mut self, delivery: &Delivery) {
+        self.received += 1;
+        self.unreported_bytes += match delivery {
+            Delivery::Answer { body, .. } => body.len(),
+            Delivery::Failed { why, .. } => why.reason.len(),
+            Delivery::Push(message) => Amount::of(message).bytes,
+        };
+        if let Delivery::Answer { to, .. } | Delivery::Failed { to, .. } = delivery {
+            self.last_answered = self.last_answered.max(*to);
+        }
+    }
+
+    /// Whether the acknowledgement shouldn't wait for a message to carry it.
+    pub(super) fn is_ack_urgent(&self) -> bool {
+        self.received - self.reported >= ACK_DELIVERIES || self.unreported_bytes >= ACK_BYTES
+    }
+
+    pub(super) fn has_unreported(&self) -> bool {
+        self.received > self.reported
+    }
+
+    pub(super) fn ack_frame(&mut self) -> ClientFrame {
+        ClientFrame::Ack { channel: self.channel, received: self.report() }
+    }
+
+    fn report(&mut self) -> u64 {
+        self.reported = self.received;
+        self.unreported_bytes = 0;
+        self.received
+    }
+}

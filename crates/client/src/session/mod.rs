@@ -1,0 +1,246 @@
+//! The client's side of the protocol, as a state machine with no IO or clock of its own.
+//!
+//! After every call that takes `&mut self`, a driver empties [`Session::poll_event`] and
+//! [`Session::poll_frame`], and then sets its timer to [`Session::deadline`]. When that fires, it
+//! first hands in what its sockets have received, and then calls [`Session::handle_timeout`].
+
+mod api;
+mod channel;
+mod channels;
+mod dialer;
+mod heartbeat;
+mod receive;
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use decant_wire::{Address, Channel, ClientFrame, MAX_MESSAGE_BYTES, Message};
+
+pub use self::api::{Cause, Event, Link, Options, SendError, Timing};
+use self::{
+    channel::{Amount, ChannelState},
+    channels::Channels,
+    dialer::Dialer,
+    heartbeat::{Heartbeat, Verdict},
+};
+
+/// The most bytes that a message's name and body may have together.
+pub const MAX_SEND_BYTES: usize = MAX_MESSAGE_BYTES - 64;
+
+/// How long deliveries wait for a message to carry their acknowledgement.
+const ACK_DELAY: Duration = Duration::from_secs(1);
+
+/// A connection that lasts less than this counts as a failed dial, so that retries back off.
+const STABLE: Duration = Duration::from_secs(1);
+
+/// The connection in use.
+struct Current {
+    link: Link,
+    opened_at: Instant,
+    heartbeat: Heartbeat,
+}
+
+/// One client's channels, kept whole across any number of connections.
+pub struct Session {
+    name: String,
+    token: String,
+    timing: Timing,
+    channels: Channels,
+    dialer: Dialer,
+    current: Option<Current>,
+    was_connected: bool,
+    failed: bool,
+    reading: bool,
+    /// Connections given up as silent since the last progress. A slow network can take longer than
+    /// `patience` over one large message, so each doubles it.
+    silences: u8,
+    ack_at: Option<Instant>,
+    /// Frames that don't count against the window.
+    frames: VecDeque<(Link, ClientFrame)>,
+    events: VecDeque<Event>,
+}
+
+impl Session {
+    /// Starts a session. Its first event is a [`Event::Dial`].
+    ///
+    /// # Panics
+    /// If `options.doors` is empty.
+    pub fn new(now: Instant, options: Options) -> Self {
+        let mut session = Self {
+            name: options.name,
+            token: options.token,
+            timing: options.timing,
+            channels: Channels::new(),
+            dialer: Dialer::new(options.doors, options.seed),
+            current: None,
+            was_connected: false,
+            failed: false,
+            reading: true,
+            silences: 0,
+            ack_at: None,
+            frames: VecDeque::new(),
+            events: VecDeque::new(),
+        };
+        session.set_online(now, true);
+        session
+    }
+
+    /// Opens a channel. Messages may be sent on it at once.
+    pub fn join(&mut self, actor: Address, subscribe: bool) -> Channel {
+        let channel = self.channels.add(actor, subscribe);
+        if let Some(link) = self.link() {
+            let join = self.channels.update(channel, ChannelState::open);
+            self.frames.extend(join.map(|frame| (link, frame)));
+        }
+        channel
+    }
+
+    /// Queues a message, and returns its number. It is kept until it is acknowledged, so a caller
+    /// bounds its memory by waiting while [`Self::is_full`].
+    pub fn send(
+        &mut self,
+        channel: Channel,
+        message: Message,
+        ask: bool,
+    ) -> Result<u64, SendError> {
+        let bytes = Amount::of(&message).bytes;
+        if bytes > MAX_SEND_BYTES {
+            return Err(SendError::TooLarge(bytes));
+        }
+        let seq = self.channels.update(channel, |state| state.push(message, ask));
+        seq.flatten().filter(|_| !self.failed).ok_or(SendError::Closed)
+    }
+
+    /// Whether another message on this channel would have to wait for an acknowledgement.
+    pub fn is_full(&self, channel: Channel) -> bool {
+        self.channels.is_full(channel)
+    }
+
+    /// Closes a channel once all that was sent on it has run. [`Event::Closed`] confirms it.
+    pub fn leave(&mut self, channel: Channel) {
+        self.channels.update(channel, ChannelState::leave);
+    }
+
+    /// Replaces the token for later connections. Call it before the old one expires.
+    pub fn set_token(&mut self, token: String) {
+        self.token = token;
+    }
+
+    /// Says whether the driver reads its sockets. While it doesn't, silence means nothing.
+    pub fn set_reading(&mut self, now: Instant, reading: bool) {
+        self.reading = reading;
+        if let Some(current) = &mut self.current {
+            current.heartbeat.hear(now);
+        }
+    }
+
+    /// Says whether there is a network. Going offline forgets every link without an event, and
+    /// nothing is dialled until the session is online again.
+    pub fn set_online(&mut self, now: Instant, online: bool) {
+        if !online {
+            self.current = None;
+            self.frames.clear();
+            drop(self.dialer.stop());
+        } else if self.current.is_none() && !self.failed {
+            self.dialer.start(now);
+            self.dial(now);
+        }
+    }
+
+    /// The connection in use.
+    pub fn link(&self) -> Option<Link> {
+        self.current.as_ref().map(|current| current.link)
+    }
+
+    /// The WebSocket of a [`Event::Dial`] is open.
+    pub fn handle_connected(&mut self, _now: Instant, link: Link) {
+        if self.dialer.is_dialling(link) {
+            let (token, session) = (self.token.clone(), Some(self.name.clone()));
+            self.frames.push_back((link, ClientFrame::Hello { token, session, epoch: link.0 }));
+        }
+    }
+
+    /// A dial failed, or a socket broke or was closed. No [`Event::Hangup`] follows for it.
+    pub fn handle_broken(&mut self, now: Instant, link: Link) {
+        self.lose(now, link, false);
+    }
+
+    /// When to call [`Self::handle_timeout`]. Calling it early does no harm.
+    pub fn deadline(&self) -> Option<Instant> {
+        let current = self.current.as_ref();
+        let heartbeat =
+            current.filter(|_| self.reading).map(|c| c.heartbeat.deadline(&self.timing));
+        [heartbeat, current.and(self.ack_at), self.dialer.deadline()].into_iter().flatten().min()
+    }
+
+    /// Does what is due: acknowledges, pings, gives a connection up, or dials.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if let Some(current) = &mut self.current {
+            let link = current.link;
+            if self.ack_at.take_if(|at| *at <= now).is_some() {
+                self.channels.acknowledge_all(|frame| self.frames.push_back((link, frame)));
+            }
+            let patience = self.timing.patience * (1 << self.silences);
+            match self.reading.then(|| current.heartbeat.check(now, &self.timing, patience)) {
+                Some(Verdict::Ping) => self.frames.push_back((link, ClientFrame::Ping)),
+                Some(Verdict::Dead) => {
+                    self.events.push_back(Event::Hangup { link });
+                    self.lose(now, link, true);
+                }
+                Some(Verdict::Wait) | None => {}
+            }
+        }
+        while let Some(link) = self.dialer.overdue(now) {
+            self.hang_up(now, link);
+        }
+        self.dial(now);
+    }
+
+    /// The next frame to write. A WebSocket message may carry several, up to [`MAX_MESSAGE_BYTES`].
+    pub fn poll_frame(&mut self, now: Instant) -> Option<(Link, ClientFrame)> {
+        let frame =
+            self.frames.pop_front().or_else(|| Some((self.link()?, self.channels.next_frame()?)));
+        if let Some(current) = &mut self.current {
+            current.heartbeat.expect(now, self.channels.is_expecting());
+        }
+        if !self.channels.has_unreported() {
+            self.ack_at = None;
+        }
+        frame
+    }
+
+    /// The next duty or piece of news.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    fn dial(&mut self, now: Instant) {
+        let urgent = self.was_connected && self.current.is_none();
+        if let Some((link, url)) = self.dialer.dial(now, self.timing.dial, urgent) {
+            self.events.push_back(Event::Dial { link, url });
+        }
+    }
+
+    fn hang_up(&mut self, now: Instant, link: Link) {
+        self.events.push_back(Event::Hangup { link });
+        self.lose(now, link, false);
+    }
+
+    fn lose(&mut self, now: Instant, link: Link, silent: bool) {
+        self.frames.retain(|(to, _)| *to != link);
+        if self.dialer.is_dialling(link) {
+            self.dialer.fail(now, link);
+        } else if let Some(lost) = self.current.take_if(|current| current.link == link) {
+            self.events.push_back(Event::Disconnected { link, silent });
+            self.silences = (self.silences + u8::from(silent)).min(5);
+            if now < lost.opened_at + STABLE {
+                self.dialer.retry(now);
+            } else {
+                self.dialer.start(now);
+            }
+            self.dial(now);
+        }
+    }
+}

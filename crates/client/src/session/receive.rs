@@ -1,0 +1,138 @@
+//! What a door's frames do to the session.
+
+use std::time::Instant;
+
+use decant_wire::{Channel, Code, Delivery, DoorFrame, Failure};
+
+use super::{ACK_DELAY, Cause, Current, Event, Link, Session, heartbeat::Heartbeat};
+
+impl Session {
+    /// A frame arrived. Those of a link that was hung up are ignored, and will come again.
+    pub fn handle_frame(&mut self, now: Instant, link: Link, frame: DoorFrame) {
+        if self.dialer.is_dialling(link) {
+            return self.handle_greeting(now, link, frame);
+        }
+        let Some(current) = self.current.as_mut().filter(|current| current.link == link) else {
+            return;
+        };
+        current.heartbeat.hear(now);
+        if self.contradicts(&frame) {
+            return self.hang_up(now, link);
+        }
+        match frame {
+            DoorFrame::Joined { channel, binding } => {
+                if self.channels.update(channel, |state| state.bind(binding)) == Some(true) {
+                    self.events.push_back(Event::Joined { channel });
+                }
+            }
+            DoorFrame::Ack { channel, ack } => self.acknowledge(channel, ack),
+            DoorFrame::Deliver { channel, seq, ack, delivery } => {
+                self.deliver(now, link, channel, seq, delivery);
+                self.acknowledge(channel, ack);
+            }
+            DoorFrame::Closed { channel, ack, why } => {
+                self.acknowledge(channel, ack);
+                let known = self.channels.remove(channel).map(|state| state.ack);
+                self.events.extend(known.map(|ack| Event::Closed { channel, ack, why }));
+            }
+            DoorFrame::Moved { node } => self.events.push_back(Event::Moved { node }),
+            DoorFrame::Handover { doors } => {
+                self.dialer.offer(doors);
+                if self.dialer.deadline().is_none() {
+                    self.dialer.start(now);
+                    self.dial(now);
+                }
+            }
+            DoorFrame::Pong if !self.channels.is_expecting() => self.silences = 0,
+            DoorFrame::Pong => {}
+            // The same frames would be sent again, and refused again.
+            DoorFrame::Error { why } if matches!(why.code, Code::Malformed | Code::TooLarge) => {
+                self.fail(why);
+            }
+            DoorFrame::Error { .. } | DoorFrame::Welcome { .. } => self.hang_up(now, link),
+        }
+    }
+
+    fn handle_greeting(&mut self, now: Instant, link: Link, frame: DoorFrame) {
+        match frame {
+            DoorFrame::Welcome { node, doors, window } => {
+                let cause = match (&self.current, self.was_connected) {
+                    (Some(_), _) => Cause::Handover,
+                    (None, true) => Cause::Resume,
+                    (None, false) => Cause::First,
+                };
+                self.dialer.succeed(link);
+                self.dialer.offer(doors);
+                self.hang_up_all();
+                self.was_connected = true;
+                self.current =
+                    Some(Current { link, opened_at: now, heartbeat: Heartbeat::new(now) });
+                self.channels.open_all(window, |frame| self.frames.push_back((link, frame)));
+                self.events.push_back(Event::Connected { link, node, cause });
+            }
+            // A refused handover leaves the old connection, which still works.
+            DoorFrame::Error { why }
+                if self.current.is_none()
+                    && matches!(why.code, Code::Denied | Code::Malformed | Code::TooLarge) =>
+            {
+                self.fail(why);
+            }
+            _ => self.hang_up(now, link),
+        }
+    }
+
+    /// Whether the frame skips a delivery, or acknowledges what was never sent.
+    fn contradicts(&self, frame: &DoorFrame) -> bool {
+        let (channel, seq, ack) = match *frame {
+            DoorFrame::Deliver { channel, seq, ack, .. } => (channel, seq, ack),
+            DoorFrame::Ack { channel, ack } | DoorFrame::Closed { channel, ack, .. } => {
+                (channel, 0, ack)
+            }
+            _ => return false,
+        };
+        let state = self.channels.get(channel);
+        state.is_some_and(|state| seq > state.received + 1 || ack > state.last_seq())
+    }
+
+    fn acknowledge(&mut self, channel: Channel, ack: u64) {
+        if self.channels.update(channel, |state| state.acknowledge(ack)) == Some(true) {
+            self.silences = 0;
+            self.events.push_back(Event::Acked { channel, ack });
+        }
+    }
+
+    fn deliver(
+        &mut self,
+        now: Instant,
+        link: Link,
+        channel: Channel,
+        seq: u64,
+        delivery: Delivery,
+    ) {
+        self.channels.update(channel, |state| {
+            if seq <= state.received {
+                return;
+            }
+            state.receive(&delivery);
+            self.silences = 0;
+            self.events.push_back(Event::Delivered { channel, seq, delivery });
+            if state.is_ack_urgent() {
+                self.frames.push_back((link, state.ack_frame()));
+            } else {
+                self.ack_at.get_or_insert(now + ACK_DELAY);
+            }
+        });
+    }
+
+    fn fail(&mut self, why: Failure) {
+        self.hang_up_all();
+        self.failed = true;
+        self.events.push_back(Event::Failed(why));
+    }
+
+    fn hang_up_all(&mut self) {
+        self.frames.clear();
+        let links = self.current.take().map(|old| old.link).into_iter().chain(self.dialer.stop());
+        self.events.extend(links.map(|link| Event::Hangup { link }));
+    }
+}
