@@ -1,0 +1,67 @@
+//! Gives each transaction exactly one outcome.
+
+use std::{sync::Arc, time::Duration};
+
+use decant_core::api::directory::{DirectoryEvent, Outcome, Txn};
+use tokio::time::{Instant, sleep_until};
+
+use super::{Asker, Shared};
+use crate::{
+    Error,
+    memory::Glimpse,
+    store::{LINEAGE_KEY, Store, Write, within},
+};
+
+const DEADLINE: Duration = Duration::from_millis(700);
+/// A failure is reported no sooner than this, so that whoever tries again at once doesn't spin.
+const LEAST_FAILURE: Duration = Duration::from_millis(50);
+
+pub(super) async fn run<S: Store>(store: Arc<S>, shared: Arc<Shared>, txn: Txn, asker: Asker) {
+    let started = Instant::now();
+    let outcome = match within(DEADLINE, commit(&*store, &shared, txn)).await {
+        Ok(outcome) => outcome,
+        Err(error) => {
+            if shared.memory().reachable {
+                tracing::warn!(%error, "a directory transaction has no known outcome");
+                shared.probe_now.notify_one();
+            }
+            sleep_until(started + LEAST_FAILURE).await;
+            Outcome::Unknown
+        }
+    };
+    match asker {
+        Asker::Protocol(id) => shared.emit(DirectoryEvent::Outcome(id, outcome)),
+        Asker::Other(asker) => drop(asker.send(outcome)),
+    }
+}
+
+/// The store itself checks that it is the one we knew, and has not gone back. A check by the probe
+/// alone would leave a moment in which a restored backup could let a stale claim win.
+async fn commit<S: Store>(store: &S, shared: &Shared, txn: Txn) -> Result<Outcome, Error> {
+    let unsound = || Error::Unreachable("it is not known to be the one that this node used".into());
+    let mark = shared.trusted.borrow().clone().ok_or_else(unsound)?;
+    let lineage = (LINEAGE_KEY.to_owned(), Some(mark.lineage.encode()));
+    let mut write = Write { at_least: mark.count, expect: txn.expect, write: txn.write };
+    write.expect.push(lineage.clone());
+
+    let committed = store.commit(&write).await?;
+    if committed.store != mark.lineage.store || committed.count < mark.count {
+        return Err(unsound());
+    }
+    let whole = committed.lost.is_none();
+    let (outcome, entries) = match committed.lost {
+        None => {
+            write.expect.pop();
+            (Outcome::Won, [write.expect, write.write].concat())
+        }
+        Some(mut values) => {
+            values.remove(values.iter().position(|entry| *entry == lineage).ok_or_else(unsound)?);
+            (Outcome::Lost(values.clone()), values)
+        }
+    };
+    let glimpse = Glimpse { count: committed.count, whole, entries };
+    shared
+        .learn(&mark, |memory| memory.note_glimpse(glimpse))
+        .then_some(outcome)
+        .ok_or_else(unsound)
+}

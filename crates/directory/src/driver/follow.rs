@@ -1,0 +1,140 @@
+//! Delivers a snapshot and then every change after it, though the store's watch may fail to.
+
+use std::{sync::Arc, time::Duration};
+
+use decant_core::api::directory::DirectoryEvent;
+use tokio::{sync::watch, time::sleep};
+
+use super::Shared;
+use crate::{
+    Error,
+    lineage::{Mark, judge},
+    memory::View,
+    store::{Change, LINEAGE_KEY, Store, Watch, within},
+};
+
+const SNAPSHOT_DEADLINE: Duration = Duration::from_secs(10);
+/// How long a watch may say nothing while the store is known to be ahead of it.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// After this many such watches in a row, the directory is read afresh.
+const MOST_STALLS: u32 = 3;
+const RETRY: Duration = Duration::from_millis(100);
+
+/// What has been delivered.
+struct Cursor {
+    mark: Mark,
+    revision: u64,
+    stalls: u32,
+}
+
+pub(super) async fn run<S: Store>(store: Arc<S>, shared: Arc<Shared>, loaded: watch::Sender<bool>) {
+    let mut trusted = shared.trusted.subscribe();
+    loop {
+        let Ok(Some(mark)) = trusted.wait_for(Option::is_some).await.map(|m| m.clone()) else {
+            return;
+        };
+        match load(&*store, &shared, mark).await {
+            Ok(mut cursor) => {
+                if !loaded.send_replace(true) {
+                    shared.probe_now.notify_one();
+                }
+                tokio::select! {
+                    () = shared.reload.notified() => {}
+                    why = follow(&*store, &shared, &mut cursor) => {
+                        tracing::info!("reading the directory afresh, because {why}");
+                    }
+                }
+            }
+            Err(error) => {
+                tracing::debug!(%error, "no snapshot of the directory");
+                sleep(RETRY).await;
+            }
+        }
+    }
+}
+
+/// `mark` covers all that was delivered, so a snapshot that passes it is never older than that.
+async fn load<S: Store>(store: &S, shared: &Shared, mark: Mark) -> Result<Cursor, Error> {
+    let snapshot = within(SNAPSHOT_DEADLINE, store.snapshot()).await?;
+    let stale = || Error::Unreachable("it gave a snapshot of another time".into());
+    if judge(Some(&mark), &snapshot.head).ok().flatten().as_ref() != Some(&mark.lineage) {
+        return Err(stale());
+    }
+    let view = View { count: snapshot.head.count, entries: snapshot.entries.clone() };
+    if !shared.learn(&mark, |memory| memory.note_view(view)) {
+        return Err(stale());
+    }
+    shared.emit(DirectoryEvent::Snapshot(snapshot.entries.into_iter().collect()));
+    let mark = Mark { count: snapshot.head.count, ..mark };
+    Ok(Cursor { mark, revision: snapshot.revision, stalls: 0 })
+}
+
+/// Opens one watch after another, until only a snapshot can help.
+async fn follow<S: Store>(store: &S, shared: &Shared, cursor: &mut Cursor) -> Error {
+    let mut trusted = shared.trusted.subscribe();
+    loop {
+        let same_era = |now: &Option<Mark>| now.as_ref().map(|n| n.lineage == cursor.mark.lineage);
+        let now = trusted.wait_for(Option::is_some).await.ok().and_then(|now| same_era(&now));
+        if now != Some(true) {
+            return Error::Gap("the directory was recovered".into());
+        }
+        match watch_once(store, shared, cursor).await {
+            Err(gap @ Error::Gap(_)) => return gap,
+            Err(_) => {
+                // The store may have been replaced, so let the probe look at it first.
+                shared.probe_now.notify_one();
+                sleep(RETRY).await;
+            }
+            Ok(()) if cursor.stalls >= MOST_STALLS => return Error::Gap("it is stuck".into()),
+            Ok(()) => {}
+        }
+    }
+}
+
+/// Returns `Ok` when the watch stalls, or the store is no longer trusted.
+async fn watch_once<S: Store>(
+    store: &S,
+    shared: &Shared,
+    cursor: &mut Cursor,
+) -> Result<(), Error> {
+    let mut watch = within(PATIENCE, store.watch(cursor.revision)).await?;
+    let mut trusted = shared.trusted.subscribe();
+    loop {
+        let stalled = async {
+            let _ = trusted.wait_for(|now| now.as_ref() != Some(&cursor.mark)).await;
+            if trusted.borrow().is_some() {
+                sleep(PATIENCE * (1 + cursor.stalls)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            changes = watch.next() => deliver(shared, cursor, changes?)?,
+            () = stalled => {
+                cursor.stalls += 1;
+                return Ok(());
+            }
+        }
+    }
+}
+
+fn deliver(shared: &Shared, cursor: &mut Cursor, mut changes: Vec<Change>) -> Result<(), Error> {
+    changes.retain(|change| change.count > cursor.mark.count);
+    for (change, due) in changes.iter().zip(cursor.mark.count + 1..) {
+        if change.count != due {
+            return Err(Error::Gap(format!("transaction {} came before {due}", change.count)));
+        }
+        if change.write.iter().any(|(key, _)| key == LINEAGE_KEY) {
+            return Err(Error::Gap("the directory was closed".into()));
+        }
+    }
+    let Some(last) = changes.last() else { return Ok(()) };
+    if !shared.learn(&cursor.mark, |memory| changes.iter().for_each(|c| memory.note_change(c))) {
+        return Err(Error::Gap("the directory was recovered".into()));
+    }
+    (cursor.mark.count, cursor.revision, cursor.stalls) = (last.count, last.revision, 0);
+    let writes: Vec<_> = changes.into_iter().flat_map(|change| change.write).collect();
+    if !writes.is_empty() {
+        shared.emit(DirectoryEvent::Changed(writes));
+    }
+    Ok(())
+}

@@ -1,0 +1,160 @@
+//! The tasks that turn a store into the protocol's events.
+
+mod commit;
+mod follow;
+mod probe;
+mod save;
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use decant_core::api::directory::{DirectoryEvent, Outcome, Txn, TxnId};
+use tokio::{
+    sync::{Notify, mpsc, oneshot, watch},
+    task::JoinSet,
+};
+
+use crate::{
+    Backend, Error, Memory, Options, embedded::Embedded, etcd::Etcd, lineage::Mark, store::Store,
+};
+
+/// A node's handle on the directory. Any thread may use it. Dropping the last clone stops it.
+#[derive(Clone)]
+pub struct Directory {
+    txns: mpsc::UnboundedSender<(Txn, Asker)>,
+    shared: Arc<Shared>,
+}
+
+impl Directory {
+    /// Starts to follow the directory, on the current tokio runtime. `on_event` must not block.
+    ///
+    /// The first `Reachable(true)` comes after the first snapshot.
+    pub fn start(
+        options: Options,
+        on_event: impl FnMut(DirectoryEvent) + Send + 'static,
+    ) -> Result<Self, Error> {
+        let memory = options.data_folder.as_deref().map(Memory::load).transpose()?;
+        let shared = Arc::new(Shared {
+            memory: Mutex::new(memory.unwrap_or_default()),
+            on_event: Mutex::new(Box::new(on_event)),
+            trusted: watch::Sender::new(None),
+            problem: Mutex::new(Some("the directory has not answered yet".into())),
+            probe_now: Notify::new(),
+            reload: Notify::new(),
+            outage: Notify::new(),
+        });
+        let mut tasks = JoinSet::new();
+        if let Some(folder) = options.data_folder {
+            tasks.spawn(save::run(shared.clone(), folder));
+        }
+        let (txns, queue) = mpsc::unbounded_channel();
+        match options.backend {
+            Backend::Etcd(etcd) => {
+                tokio::spawn(run(Etcd::new(&etcd)?, shared.clone(), queue, tasks))
+            }
+            Backend::Embedded(at) => {
+                tokio::spawn(run(Embedded::new(at), shared.clone(), queue, tasks))
+            }
+        };
+        Ok(Self { txns, shared })
+    }
+
+    /// Runs a transaction. Exactly one outcome follows, within 700 ms.
+    pub fn submit(&self, id: TxnId, txn: Txn) {
+        // This fails only once the runtime is gone, and then nobody waits for the outcome.
+        let _ = self.txns.send((txn, Asker::Protocol(id)));
+    }
+
+    /// Runs a transaction that is not the protocol's, such as an operator's.
+    pub async fn transact(&self, txn: Txn) -> Outcome {
+        let (asker, outcome) = oneshot::channel();
+        let _ = self.txns.send((txn, Asker::Other(asker)));
+        outcome.await.unwrap_or(Outcome::Unknown)
+    }
+
+    /// The keys that start with `prefix`, as of the last event.
+    pub fn entries(&self, prefix: &str) -> Vec<(String, String)> {
+        let memory = self.shared.memory();
+        let from = memory.view.iter().flat_map(|view| view.entries.range(prefix.to_owned()..));
+        let found = from.take_while(|(key, _)| key.starts_with(prefix));
+        found.map(|(key, value)| (key.clone(), value.clone())).collect()
+    }
+
+    /// Asks for a fresh snapshot, which follows as soon as the directory answers.
+    pub fn reload(&self) {
+        self.shared.reload.notify_one();
+    }
+
+    /// Why the directory can't be used just now, as a sentence for an operator.
+    pub fn problem(&self) -> Option<String> {
+        lock(&self.shared.problem).clone()
+    }
+
+    /// What this node knows, for [`recover`](crate::recover).
+    pub fn memory(&self) -> Memory {
+        self.shared.memory().clone()
+    }
+}
+
+/// Who gets a transaction's outcome.
+enum Asker {
+    Protocol(TxnId),
+    Other(oneshot::Sender<Outcome>),
+}
+
+struct Shared {
+    memory: Mutex<Memory>,
+    on_event: Mutex<Box<dyn FnMut(DirectoryEvent) + Send>>,
+    /// The mark, unless the store has not been judged yet, or was found unsound.
+    trusted: watch::Sender<Option<Mark>>,
+    problem: Mutex<Option<String>>,
+    probe_now: Notify,
+    reload: Notify,
+    outage: Notify,
+}
+
+impl Shared {
+    fn memory(&self) -> MutexGuard<'_, Memory> {
+        lock(&self.memory)
+    }
+
+    fn emit(&self, event: DirectoryEvent) {
+        lock(&self.on_event)(event);
+    }
+
+    /// Notes something learnt under `mark`, unless a recovery has ended that era meanwhile.
+    fn learn(&self, mark: &Mark, note: impl FnOnce(&mut Memory)) -> bool {
+        let mut memory = self.memory();
+        if !memory.follows(&mark.lineage) {
+            return false;
+        }
+        note(&mut memory);
+        self.trusted.send_if_modified(|trusted| {
+            let risen = trusted.is_some() && *trusted != memory.mark;
+            if risen {
+                trusted.clone_from(&memory.mark);
+            }
+            risen
+        });
+        true
+    }
+}
+
+async fn run<S: Store>(
+    store: S,
+    shared: Arc<Shared>,
+    mut queue: mpsc::UnboundedReceiver<(Txn, Asker)>,
+    mut tasks: JoinSet<()>,
+) {
+    let store = Arc::new(store);
+    let (loaded, first_snapshot) = watch::channel(false);
+    tasks.spawn(probe::run(store.clone(), shared.clone(), first_snapshot));
+    tasks.spawn(follow::run(store.clone(), shared.clone(), loaded));
+    while let Some((txn, asker)) = queue.recv().await {
+        tasks.spawn(commit::run(store.clone(), shared.clone(), txn, asker));
+        while tasks.try_join_next().is_some() {}
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

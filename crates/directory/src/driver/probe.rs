@@ -1,0 +1,108 @@
+//! Decides whether the directory is reachable, and whether it is the one that the node knew.
+
+use std::{sync::Arc, time::Duration};
+
+use decant_core::api::directory::DirectoryEvent;
+use tokio::{sync::watch, time::sleep};
+
+use super::{Shared, lock};
+use crate::{
+    Error,
+    lineage::{Distrust, Lineage, Mark, judge},
+    store::{Head, LINEAGE_KEY, Store, Write, within},
+};
+
+/// With 1,000 nodes this is 2,500 small reads a second, which etcd serves in batches.
+const INTERVAL: Duration = Duration::from_millis(400);
+const LEAST_INTERVAL: Duration = Duration::from_millis(20);
+const WRITE_DEADLINE: Duration = Duration::from_secs(1);
+
+pub(super) async fn run<S: Store>(
+    store: Arc<S>,
+    shared: Arc<Shared>,
+    first_snapshot: watch::Receiver<bool>,
+) {
+    loop {
+        match probe(&*store, &shared).await {
+            Ok(Some(distrust)) => {
+                shared.trusted.send_replace(None);
+                report(&shared, Some(format!("the directory can't be trusted: {distrust}")));
+            }
+            Ok(None) if *first_snapshot.borrow() => report(&shared, None),
+            Ok(None) => {}
+            Err(error) => report(&shared, Some(error.to_string())),
+        }
+        sleep(LEAST_INTERVAL).await;
+        tokio::select! {
+            () = sleep(INTERVAL - LEAST_INTERVAL) => {}
+            () = shared.probe_now.notified() => {}
+        }
+    }
+}
+
+async fn probe<S: Store>(store: &S, shared: &Shared) -> Result<Option<Distrust>, Error> {
+    loop {
+        let mark = shared.memory().mark.clone();
+        let head = store.head().await?;
+        match (judge(mark.as_ref(), &head), mark) {
+            (Ok(Some(lineage)), _) => {
+                trust(shared, lineage, head.count);
+                return Ok(None);
+            }
+            (Ok(None), _) => {
+                let first = Write::lineage(&head, Lineage::new(head.store).encode());
+                within(WRITE_DEADLINE, store.commit(&first)).await?;
+            }
+            (
+                Err(distrust @ (Distrust::Empty | Distrust::WentBack { .. } | Distrust::OldEra)),
+                Some(mark),
+            ) => {
+                if within(WRITE_DEADLINE, close(store, &head, mark, &distrust)).await? {
+                    return Ok(Some(distrust));
+                }
+            }
+            (Err(distrust), _) => return Ok(Some(distrust)),
+        }
+    }
+}
+
+fn trust(shared: &Shared, lineage: Lineage, count: u64) {
+    let mut memory = shared.memory();
+    memory.adopt(lineage, count);
+    memory.first_hand = true;
+    if *shared.trusted.borrow() != memory.mark {
+        shared.trusted.send_replace(memory.mark.clone());
+    }
+}
+
+/// Closes a store that went back, for the sake of nodes that have seen too little to tell.
+/// Returns false if `head` was merely a stale read, which etcd 3.4 can give after a pause.
+async fn close<S: Store>(
+    store: &S,
+    head: &Head,
+    mark: Mark,
+    why: &Distrust,
+) -> Result<bool, Error> {
+    let expect = vec![(LINEAGE_KEY.into(), Some(mark.lineage.encode()))];
+    let check = Write { at_least: mark.count, expect, write: Vec::new() };
+    if store.commit(&check).await?.lost.is_none() {
+        return Ok(false);
+    }
+    let closed = Lineage { closed: Some(why.to_string()), ..mark.lineage };
+    store.commit(&Write::lineage(head, closed.encode())).await?;
+    Ok(true)
+}
+
+fn report(shared: &Shared, problem: Option<String>) {
+    let reachable = problem.is_none();
+    let before = std::mem::replace(&mut *lock(&shared.problem), problem.clone());
+    if let Some(problem) = problem.filter(|problem| Some(problem) != before.as_ref()) {
+        tracing::warn!("{problem}");
+    }
+    if std::mem::replace(&mut shared.memory().reachable, reachable) != reachable {
+        shared.emit(DirectoryEvent::Reachable(reachable));
+        if !reachable {
+            shared.outage.notify_one();
+        }
+    }
+}

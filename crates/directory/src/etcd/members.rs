@@ -1,0 +1,190 @@
+//! A connection to each member of etcd, and the choice among them.
+//!
+//! The client library's own balancer would send every third request to a paused member.
+
+use std::{
+    fs,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use etcd_client::{Channel, Client, ConnectOptions, GetOptions, GetResponse};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep},
+};
+use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
+
+use super::unreachable;
+use crate::{Error, EtcdOptions, EtcdTls, store::within};
+
+/// How long the preferred member has a read to itself, before the others are asked too.
+const HEAD_START: Duration = Duration::from_millis(200);
+const READ_DEADLINE: Duration = Duration::from_millis(700);
+/// A silent connection is replaced this often: after a cut, TCP's back-off outlasts the cut.
+const RECONNECT_INTERVAL: Duration = Duration::from_secs(2);
+const SEARCH_INTERVAL: Duration = Duration::from_secs(2);
+
+pub(super) struct Members {
+    all: Vec<Arc<Member>>,
+    /// The leader if it is known and answers: through a follower a commit takes a hop more.
+    preferred: Arc<AtomicUsize>,
+    /// The member for the next watch. Nodes start at random, which spreads their watches.
+    turn: AtomicUsize,
+    search: Arc<Mutex<Search>>,
+}
+
+#[derive(Default)]
+struct Search {
+    started: Option<Instant>,
+    /// The leader that was found, and its term.
+    found: Option<(usize, u64)>,
+}
+
+struct Member {
+    endpoint: Endpoint,
+    connection: tokio::sync::Mutex<Option<(Client, Instant)>>,
+}
+
+impl Member {
+    async fn client(&self) -> Result<Client, Error> {
+        let mut connection = self.connection.lock().await;
+        if let Some((client, _)) = &*connection {
+            return Ok(client.clone());
+        }
+        let options = ConnectOptions::new().with_require_leader(true);
+        let channel = Channel::Tonic(self.endpoint.connect_lazy());
+        let client = Client::from_channel(channel, Some(options)).await.map_err(unreachable)?;
+        Ok(connection.insert((client, Instant::now())).0.clone())
+    }
+
+    async fn call<T>(
+        &self,
+        request: impl AsyncFnOnce(Client) -> Result<T, etcd_client::Error>,
+        deadline: Duration,
+    ) -> Result<T, Error> {
+        let client = self.client().await?;
+        let answer = within(deadline, async { Ok(request(client).await) }).await;
+        if answer.is_err() {
+            self.connection.lock().await.take_if(|(_, made)| made.elapsed() > RECONNECT_INTERVAL);
+        }
+        answer?.map_err(unreachable)
+    }
+}
+
+impl Members {
+    pub(super) fn new(options: &EtcdOptions) -> Result<Self, Error> {
+        if options.endpoints.is_empty() {
+            return Err(Error::Options("etcd needs at least one endpoint".into()));
+        }
+        let tls = options.tls.as_ref().map(tls_config).transpose()?;
+        let member = |url: &String| {
+            Ok(Arc::new(Member { endpoint: endpoint(url, tls.clone())?, connection: None.into() }))
+        };
+        let all: Vec<_> = options.endpoints.iter().map(member).collect::<Result<_, Error>>()?;
+        let turn = fastrand::usize(..all.len()).into();
+        Ok(Self { all, preferred: Arc::default(), turn, search: Arc::default() })
+    }
+
+    pub(super) async fn preferred(&self) -> Result<Client, Error> {
+        self.all[self.preferred.load(Relaxed)].client().await
+    }
+
+    pub(super) async fn next(&self) -> Result<Client, Error> {
+        self.all[self.turn.fetch_add(1, Relaxed) % self.all.len()].client().await
+    }
+
+    /// A linearizable read from whichever member gives it, which is then preferred.
+    pub(super) async fn read_anywhere(
+        &self,
+        key: String,
+        options: GetOptions,
+    ) -> Result<GetResponse, Error> {
+        let deadline = Instant::now() + READ_DEADLINE;
+        let ask = |index: usize| {
+            let (member, key, options) = (self.all[index].clone(), key.clone(), options.clone());
+            let get = async move |mut client: Client| client.get(key, Some(options)).await;
+            async move { (index, member.call(get, deadline - Instant::now()).await) }
+        };
+        let first = self.preferred.load(Relaxed);
+        let mut reads = JoinSet::new();
+        reads.spawn(ask(first));
+        let mut ended = tokio::select! {
+            ended = reads.join_next() => ended,
+            () = sleep(HEAD_START) => None,
+        };
+        if !matches!(ended, Some(Ok((_, Ok(_))))) {
+            reads.extend((0..self.all.len()).filter(|index| *index != first).map(ask));
+        }
+        let mut failure = Error::Unreachable("no member was asked".into());
+        loop {
+            match ended {
+                Some(Ok((index, Ok(read)))) => {
+                    if index != first {
+                        self.preferred.store(index, Relaxed);
+                    }
+                    self.seek_leader(index, read.header().map_or(0, |header| header.raft_term()));
+                    return Ok(read);
+                }
+                Some(Ok((_, Err(error)))) => failure = error,
+                Some(Err(_)) | None => {}
+            }
+            ended = reads.join_next().await;
+            if ended.is_none() {
+                return Err(failure);
+            }
+        }
+    }
+
+    /// Asks every member whether it leads, unless the one that just answered is known to.
+    fn seek_leader(&self, answered: usize, term: u64) {
+        let mut search = self.search.lock().expect("nothing panics under this lock");
+        let too_soon = search.started.is_some_and(|at| at.elapsed() < SEARCH_INTERVAL);
+        if too_soon || search.found == Some((answered, term)) || self.all.len() == 1 {
+            return;
+        }
+        search.started = Some(Instant::now());
+        for (index, member) in self.all.iter().cloned().enumerate() {
+            let (preferred, search) = (self.preferred.clone(), self.search.clone());
+            tokio::spawn(async move {
+                let status = async |mut client: Client| client.status().await;
+                if let Ok(status) = member.call(status, READ_DEADLINE).await
+                    && status.header().is_some_and(|header| header.member_id() == status.leader())
+                    && status.raft_term() >= term
+                {
+                    preferred.store(index, Relaxed);
+                    let mut search = search.lock().expect("nothing panics under this lock");
+                    search.found = Some((index, status.raft_term()));
+                }
+            });
+        }
+    }
+}
+
+fn endpoint(url: &str, tls: Option<ClientTlsConfig>) -> Result<Endpoint, Error> {
+    let bad = |why: &dyn std::fmt::Display| Error::Options(format!("etcd endpoint {url}: {why}"));
+    let scheme = if tls.is_some() { "https" } else { "http" };
+    let address = match url.split_once("://") {
+        None => url,
+        Some((given, address)) if given == scheme => address,
+        Some(_) => return Err(bad(&"use https with certificates, and http without")),
+    };
+    let endpoint = Endpoint::from_shared(format!("{scheme}://{address}")).map_err(|e| bad(&e))?;
+    let endpoint = endpoint.tcp_nodelay(true).connect_timeout(RECONNECT_INTERVAL);
+    match tls {
+        Some(tls) => endpoint
+            .tls_config(tls)
+            .map_err(|_| bad(&"the certificates or the key are not valid PEM")),
+        None => Ok(endpoint),
+    }
+}
+
+fn tls_config(files: &EtcdTls) -> Result<ClientTlsConfig, Error> {
+    let read = |path| fs::read(path).map_err(Error::file(path));
+    Ok(ClientTlsConfig::new()
+        .ca_certificate(Certificate::from_pem(read(&files.ca)?))
+        .identity(Identity::from_pem(read(&files.certificate)?, read(&files.key)?)))
+}

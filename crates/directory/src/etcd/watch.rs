@@ -1,0 +1,82 @@
+//! etcd's watch, cut into whole transactions.
+
+use etcd_client::{Client, Event, EventType, WatchOptions, WatchStream};
+use serde::{Deserialize, Serialize};
+
+use super::{COUNT_KEY, Prefix, unreachable};
+use crate::{
+    Error,
+    store::{Change, Watch, Write},
+};
+
+/// The value of the count's key: enough to tell that a transaction's events are all there.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Manifest {
+    puts: usize,
+    /// Named in full, because etcd 3.4 can drop a deletion that meets a compaction.
+    deletes: Vec<String>,
+}
+
+impl Manifest {
+    pub(super) fn of(write: &Write) -> Self {
+        let deleted = write.write.iter().filter(|(_, value)| value.is_none());
+        let deletes: Vec<_> = deleted.map(|(key, _)| key.clone()).collect();
+        Self { puts: write.write.len() - deletes.len(), deletes }
+    }
+
+    pub(super) fn encode(&self) -> String {
+        serde_json::to_string(self).expect("a manifest is plain data")
+    }
+}
+
+pub(crate) struct EtcdWatch {
+    stream: WatchStream,
+    prefix: Prefix,
+}
+
+impl EtcdWatch {
+    pub(super) async fn open(client: Client, prefix: Prefix, after: u64) -> Result<Self, Error> {
+        let options =
+            WatchOptions::new().with_prefix().with_start_revision(after.cast_signed() + 1);
+        let mut client = client.watch_client().max_decoding_message_size(usize::MAX);
+        let stream = client.watch(prefix.key(""), Some(options)).await.map_err(unreachable)?;
+        Ok(Self { stream, prefix })
+    }
+
+    /// `None` for a revision that is incomplete, or that someone wrote by hand.
+    fn change(&self, events: &[Event]) -> Option<Change> {
+        let (mut write, mut stamp) = (Vec::new(), None);
+        for event in events.iter().filter(|event| event.event_type() == EventType::Put) {
+            let pair = event.kv()?;
+            match self.prefix.strip(pair) {
+                (key, manifest) if key == COUNT_KEY => stamp = Some((pair, manifest)),
+                (key, value) => write.push((key, Some(value))),
+            }
+        }
+        let (pair, manifest) = stamp?;
+        let manifest: Manifest = serde_json::from_str(&manifest).ok()?;
+        if manifest.puts != write.len() {
+            return None;
+        }
+        write.extend(manifest.deletes.into_iter().map(|key| (key, None)));
+        let (count, revision) = (pair.version(), pair.mod_revision());
+        Some(Change { count: count.cast_unsigned(), revision: revision.cast_unsigned(), write })
+    }
+}
+
+impl Watch for EtcdWatch {
+    async fn next(&mut self) -> Result<Vec<Change>, Error> {
+        let message = self.stream.message().await.map_err(unreachable)?;
+        let message = message.ok_or_else(|| Error::Unreachable("the watch ended".into()))?;
+        if message.compact_revision() > 0 {
+            return Err(Error::Gap("etcd has compacted them".into()));
+        }
+        if message.canceled() {
+            return Err(Error::Unreachable(message.cancel_reason().into()));
+        }
+        let revision = |event: &Event| event.kv().map(|pair| pair.mod_revision());
+        let revisions = message.events().chunk_by(|a, b| revision(a) == revision(b));
+        let changes: Option<_> = revisions.map(|events| self.change(events)).collect();
+        changes.ok_or_else(|| Error::Gap("a revision was incomplete, or written by hand".into()))
+    }
+}

@@ -1,0 +1,31 @@
+//! Small files that are replaced whole.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::Path,
+};
+
+use crate::Error;
+
+/// Replaces a file so that a crash leaves either the old contents or the new.
+pub(crate) fn replace(path: &Path, contents: &[u8]) -> Result<(), Error> {
+    let draft = path.with_extension(format!("{:08x}.draft", fastrand::u32(..)));
+    let write = || -> io::Result<()> {
+        let mut file = File::create(&draft)?;
+        file.write_all(contents)?;
+        file.sync_all()?;
+        fs::rename(&draft, path)?;
+        path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+    };
+    write().map_err(Error::file(path)).inspect_err(|_| drop(fs::remove_file(&draft)))
+}
+
+/// Reads a file that need not exist.
+pub(crate) fn read(path: &Path) -> Result<Option<Vec<u8>>, Error> {
+    match fs::read(path) {
+        Ok(contents) => Ok(Some(contents)),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(Error::file(path)(error)),
+    }
+}
