@@ -1,0 +1,146 @@
+//! Where each batch of each copy is, and so which files are still needed.
+
+use std::collections::BTreeMap;
+
+use decant_core::ids::{Index, SegmentId};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    folder::FileId,
+    frame::{Holding, RECORD_BYTES},
+};
+
+/// A batch on the disk.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Place {
+    pub(crate) file: FileId,
+    pub(crate) offset: usize,
+    pub(crate) length: usize,
+    /// Lets the batch be checked without reading the rest of its frame.
+    checksum: u64,
+}
+
+impl Place {
+    pub(crate) fn new(file: FileId, offset: usize, batch: &[u8]) -> Self {
+        Self { file, offset, length: batch.len(), checksum: xxh3_64(batch) }
+    }
+
+    pub(crate) fn holds(&self, batch: &[u8]) -> bool {
+        xxh3_64(batch) == self.checksum
+    }
+
+    pub(crate) fn end(&self) -> usize {
+        self.offset + self.length
+    }
+
+    /// Never zero, so that an empty batch keeps its file too.
+    pub(crate) fn weight(&self) -> usize {
+        self.length + RECORD_BYTES
+    }
+}
+
+struct Kept {
+    first: Index,
+    places: Vec<Place>,
+    damaged: bool,
+}
+
+impl Kept {
+    fn position(&self, index: Index) -> Option<usize> {
+        index.0.checked_sub(self.first.0).map(|position| position as usize)
+    }
+}
+
+/// The synced batches of all copies that are not forgotten.
+#[derive(Default)]
+pub(crate) struct Catalog {
+    copies: BTreeMap<SegmentId, Kept>,
+    needed: Needed,
+}
+
+impl Catalog {
+    /// Adds a copy that was found at the start.
+    pub(crate) fn restore(&mut self, segment: SegmentId, held: Holding, places: Vec<Place>) {
+        places.iter().for_each(|place| self.needed.add(place));
+        let damaged = held.damaged || (places.len() as u64) < held.count;
+        self.copies.insert(segment, Kept { first: held.first, places, damaged });
+    }
+
+    /// Returns false, and does nothing, unless `index` is the copy's next.
+    pub(crate) fn append(&mut self, segment: SegmentId, index: Index, place: Place) -> bool {
+        let new = Kept { first: index, places: Vec::new(), damaged: false };
+        let copy = self.copies.entry(segment).or_insert(new);
+        let is_next = copy.position(index) == Some(copy.places.len());
+        if is_next {
+            copy.places.push(place);
+            self.needed.add(&place);
+        }
+        is_next
+    }
+
+    /// Notes a batch's new place, unless its copy has been forgotten meanwhile.
+    pub(crate) fn rewrite(&mut self, segment: SegmentId, index: Index, place: Place) {
+        let Some(copy) = self.copies.get_mut(&segment) else { return };
+        let Some(old) = copy.position(index).and_then(|at| copy.places.get_mut(at)) else { return };
+        self.needed.remove(old);
+        self.needed.add(&place);
+        *old = place;
+    }
+
+    pub(crate) fn forget(&mut self, segment: SegmentId) {
+        if let Some(copy) = self.copies.remove(&segment) {
+            copy.places.iter().for_each(|place| self.needed.remove(place));
+        }
+    }
+
+    /// Consecutive batches starting at `from`: one if it exists, and then up to `max_bytes`.
+    pub(crate) fn page(&self, segment: SegmentId, from: Index, max_bytes: usize) -> &[Place] {
+        let copy = self.copies.get(&segment);
+        let rest = copy.and_then(|copy| copy.places.get(copy.position(from)?..)).unwrap_or(&[]);
+        let mut bytes = 0;
+        let fitting = rest.iter().take_while(|place| {
+            bytes += place.length;
+            bytes <= max_bytes
+        });
+        &rest[..fitting.count().max(1).min(rest.len())]
+    }
+
+    pub(crate) fn holdings(&self) -> impl ExactSizeIterator<Item = (SegmentId, Holding)> {
+        self.copies.iter().map(|(&segment, copy)| {
+            let count = copy.places.len() as u64;
+            (segment, Holding { first: copy.first, count, damaged: copy.damaged })
+        })
+    }
+
+    /// The batches that are in `file`.
+    pub(crate) fn within(&self, file: FileId) -> Vec<(SegmentId, Index, Place)> {
+        let all = self.copies.iter().flat_map(|(&segment, copy)| {
+            let index = |at| Index(copy.first.0 + at as u64);
+            copy.places.iter().enumerate().map(move |(at, &place)| (segment, index(at), place))
+        });
+        all.filter(|(_, _, place)| place.file == file).collect()
+    }
+
+    /// The weight of the batches that are in `file`.
+    pub(crate) fn needed_bytes(&self, file: FileId) -> usize {
+        self.needed.0.get(&file).copied().unwrap_or(0)
+    }
+}
+
+/// The weight of the batches in each file that has any.
+#[derive(Default)]
+struct Needed(BTreeMap<FileId, usize>);
+
+impl Needed {
+    fn add(&mut self, place: &Place) {
+        *self.0.entry(place.file).or_default() += place.weight();
+    }
+
+    fn remove(&mut self, place: &Place) {
+        let bytes = self.0.get_mut(&place.file).expect("every place was added");
+        *bytes -= place.weight();
+        if *bytes == 0 {
+            self.0.remove(&place.file);
+        }
+    }
+}

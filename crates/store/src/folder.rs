@@ -1,0 +1,152 @@
+//! The data folder and its files, with IO that bypasses the page cache.
+
+use std::{
+    fmt,
+    fs::{self, File, OpenOptions, TryLockError},
+    io,
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use crate::OpenError;
+
+/// Every write covers whole blocks, and no block is written again while it is needed. So a torn
+/// write can't harm an earlier one.
+pub(crate) const BLOCK: usize = 4096;
+
+/// Names a file. It says nothing about the age of what is inside, because files are reused.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct FileId(pub(crate) u32);
+
+impl fmt::Display for FileId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "log-{:06}", self.0)
+    }
+}
+
+impl FileId {
+    fn parse(name: &str) -> Option<Self> {
+        let id = Self(name.strip_prefix("log-")?.parse().ok()?);
+        (id.to_string() == name).then_some(id)
+    }
+}
+
+/// A data folder that this process has locked. Other files in it are left alone.
+pub(crate) struct Folder {
+    path: PathBuf,
+    handle: File,
+}
+
+impl Folder {
+    pub(crate) fn lock(path: &Path) -> Result<Self, OpenError> {
+        let refused = |source| OpenError::Io { path: path.into(), source };
+        make_durably(path).map_err(refused)?;
+        let handle = File::open(path).map_err(refused)?;
+        match handle.try_lock() {
+            Ok(()) => Ok(Self { path: path.into(), handle }),
+            Err(TryLockError::WouldBlock) => Err(OpenError::Locked(path.into())),
+            Err(TryLockError::Error(error)) => Err(refused(error)),
+        }
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Every file of the store, with its size.
+    pub(crate) fn open_all(&self) -> Result<Vec<(Arc<LogFile>, usize)>, OpenError> {
+        let refused = |source| OpenError::Io { path: self.path.clone(), source };
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path).map_err(refused)? {
+            let entry = entry.map_err(refused)?;
+            let Some(id) = entry.file_name().to_str().and_then(FileId::parse) else { continue };
+            let refused = |source| OpenError::Io { path: entry.path(), source };
+            let file = self.open(id, false).map_err(refused)?;
+            let size = file.handle.metadata().map_err(refused)?.len() as usize;
+            files.push((file, size / BLOCK * BLOCK));
+        }
+        Ok(files)
+    }
+
+    /// Makes an empty file whose name survives a loss of power.
+    pub(crate) fn create(&self, id: FileId) -> io::Result<Arc<LogFile>> {
+        let file = self.open(id, true)?;
+        file.handle.sync_all()?;
+        self.handle.sync_all()?;
+        Ok(file)
+    }
+
+    pub(crate) fn delete(&self, id: FileId) -> io::Result<()> {
+        fs::remove_file(self.path.join(id.to_string()))
+    }
+
+    fn open(&self, id: FileId, create: bool) -> io::Result<Arc<LogFile>> {
+        let path = self.path.join(id.to_string());
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create(create).mode(0o600);
+        let handle = match options.custom_flags(libc::O_DSYNC | libc::O_DIRECT).open(&path) {
+            // Some file systems have no direct IO. Writes are just as durable without it.
+            Err(error) if error.raw_os_error() == Some(libc::EINVAL) => {
+                options.custom_flags(libc::O_DSYNC).open(&path)
+            }
+            other => other,
+        }?;
+        Ok(Arc::new(LogFile { id, path, handle }))
+    }
+}
+
+impl Drop for Folder {
+    /// Closing would not be enough: a child that is just being started shares the descriptor.
+    fn drop(&mut self) {
+        let _ = self.handle.unlock();
+    }
+}
+
+fn make_durably(folder: &Path) -> io::Result<()> {
+    let folder = std::path::absolute(folder)?;
+    let missing = folder.ancestors().take_while(|folder| !folder.exists()).count();
+    fs::create_dir_all(&folder)?;
+    folder.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
+}
+
+/// One open file. It is not reused while anyone but its [`Space`](crate::space::Space) holds it.
+#[derive(Debug)]
+pub(crate) struct LogFile {
+    pub(crate) id: FileId,
+    pub(crate) path: PathBuf,
+    handle: File,
+}
+
+impl LogFile {
+    /// Returns once the blocks are durable. They must come from a [`Buffer`].
+    pub(crate) fn write(&self, offset: usize, blocks: &[u8]) -> io::Result<()> {
+        self.handle.write_all_at(blocks, offset as u64)
+    }
+
+    /// Fills `blocks`, which must come from a [`Buffer`].
+    pub(crate) fn read(&self, offset: usize, blocks: &mut [u8]) -> io::Result<()> {
+        self.handle.read_exact_at(blocks, offset as u64)
+    }
+
+    /// Makes durable what a process wrote just before it was killed.
+    pub(crate) fn sync(&self) -> io::Result<()> {
+        self.handle.sync_data()
+    }
+}
+
+/// Memory that starts on a block boundary, as direct IO needs.
+#[derive(Default)]
+pub(crate) struct Buffer(Vec<u8>);
+
+impl Buffer {
+    /// Enough whole blocks for `bytes`, with whatever they held before.
+    pub(crate) fn blocks(&mut self, bytes: usize) -> &mut [u8] {
+        let length = bytes.next_multiple_of(BLOCK);
+        if self.0.len() < length + BLOCK {
+            self.0 = vec![0; length.next_power_of_two() + BLOCK];
+        }
+        let address = self.0.as_ptr().addr();
+        &mut self.0[address.next_multiple_of(BLOCK) - address..][..length]
+    }
+}

@@ -1,0 +1,210 @@
+//! Keeps a node's copies of log segments on disk.
+//!
+//! All copies share one sequence of files, so that one sync serves every log that the node keeps.
+//! Whatever arrives during one write goes into the next, as one checksummed *frame*. Files are
+//! reused, because overwriting costs half of what growing a file does (`journal/store.md`).
+//!
+//! | module | what it does |
+//! | --- | --- |
+//! | `frame` | The format on disk. |
+//! | `folder` | Files, and direct IO on them. |
+//! | `catalog` | Where each batch is. |
+//! | `space` | Which file to write, reuse, empty or delete. |
+//! | `recovery` | Rebuilds the catalog at the start, and finds damage. |
+//! | `writer` | The thread that takes requests in order, and syncs. |
+//! | `reader`, `janitor` | The threads that do what would delay a sync. |
+
+mod catalog;
+mod folder;
+mod frame;
+mod janitor;
+mod reader;
+mod recovery;
+mod space;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        mpsc,
+    },
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use decant_core::{
+    api::disk::{DiskEvent, DiskRequest, Inventory},
+    ids::DiskId,
+};
+
+use crate::{
+    folder::Folder,
+    space::{Limits, Space},
+    writer::{Input, Writer},
+};
+
+/// Why a data folder can't be used. Damage is no such reason: see [`Inventory::damaged`].
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// Another node has the folder open.
+    #[error("the data folder {0} is in use; stop the node that has it, or give this one its own")]
+    Locked(PathBuf),
+    /// Another release of Decant wrote the file.
+    #[error(
+        "{path} is in format {found}, and this release reads only format {}; run the release \
+         that wrote it, or drain the node and empty its data folder",
+        frame::VERSION
+    )]
+    Version {
+        /// The file.
+        path: PathBuf,
+        /// Its format.
+        found: u32,
+    },
+    /// The operating system refused.
+    #[error("can't open {path}: {source}; check that it is on a mounted disk and writable")]
+    Io {
+        /// The folder, or a file in it.
+        path: PathBuf,
+        /// The refusal.
+        source: io::Error,
+    },
+}
+
+/// Figures for metrics.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// The size of all files, spare ones included.
+    pub disk_bytes: u64,
+    /// The size of the batches that wait to be synced.
+    pub queued_bytes: u64,
+    /// How many syncs there have been.
+    pub syncs: u64,
+    /// What they wrote, padding included.
+    pub written_bytes: u64,
+    /// How long they took together.
+    pub sync_time: Duration,
+}
+
+/// What the handle and all threads have in common.
+struct Shared {
+    folder: Folder,
+    on_event: Box<dyn Fn(DiskEvent) + Send + Sync>,
+    closing: AtomicBool,
+    disk_bytes: AtomicU64,
+    queued_bytes: AtomicU64,
+    syncs: AtomicU64,
+    written_bytes: AtomicU64,
+    sync_nanos: AtomicU64,
+}
+
+/// An open data folder. Dropping it finishes the submitted work, and unlocks the folder.
+pub struct Store {
+    shared: Arc<Shared>,
+    writer: mpsc::Sender<Input>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Store {
+    /// Makes or locks the folder `dir`, and reads all of it.
+    ///
+    /// `on_event` is called from the store's threads, and must not block. A disk that is already
+    /// full opens for reading, and reports [`DiskEvent::Failed`] before this returns.
+    pub fn open(
+        dir: &Path,
+        on_event: impl Fn(DiskEvent) + Send + Sync + 'static,
+    ) -> Result<(Self, DiskId, Inventory), OpenError> {
+        Self::open_with(dir, Limits::default(), Box::new(on_event))
+    }
+
+    fn open_with(
+        dir: &Path,
+        limits: Limits,
+        on_event: Box<dyn Fn(DiskEvent) + Send + Sync>,
+    ) -> Result<(Self, DiskId, Inventory), OpenError> {
+        let folder = Folder::lock(dir)?;
+        let files = folder.open_all()?;
+        let found = recovery::recover(&files)?;
+        let (disk, inventory) = (found.disk, found.inventory());
+        let shared = Arc::new(Shared {
+            folder,
+            on_event,
+            closing: AtomicBool::default(),
+            disk_bytes: AtomicU64::default(),
+            queued_bytes: AtomicU64::default(),
+            syncs: AtomicU64::default(),
+            written_bytes: AtomicU64::default(),
+            sync_nanos: AtomicU64::default(),
+        });
+        let (to_writer, inputs) = mpsc::channel();
+        let (to_reader, reads) = mpsc::channel();
+        let (to_janitor, chores) = mpsc::channel();
+        let space = Space::new(limits, files, to_janitor);
+        let writer = Writer::start(shared.clone(), found, space, to_reader);
+
+        let mut store = Self { shared, writer: to_writer.clone(), threads: Vec::new() };
+        store.spawn("store-writer", move |_| writer.run(&inputs))?;
+        store.spawn("store-reader", move |shared| reader::run(shared, reads))?;
+        store.spawn("store-janitor", move |shared| janitor::run(shared, chores, &to_writer))?;
+        Ok((store, disk, inventory))
+    }
+
+    fn spawn(
+        &mut self,
+        name: &str,
+        work: impl FnOnce(&Shared) + Send + 'static,
+    ) -> Result<(), OpenError> {
+        let shared = self.shared.clone();
+        let thread = thread::Builder::new().name(name.into()).spawn(move || work(&shared));
+        let path = self.shared.folder.path().into();
+        self.threads.push(thread.map_err(|source| OpenError::Io { path, source })?);
+        Ok(())
+    }
+
+    /// Queues work, and never blocks. Appends that are submitted together share a sync, unless they
+    /// are very large. The caller bounds the queue, by waiting for [`DiskEvent::Synced`].
+    ///
+    /// # Panics
+    /// If the store's own thread has panicked.
+    pub fn submit(&self, requests: Vec<DiskRequest>) {
+        let bytes = requests.iter().map(|request| match request {
+            DiskRequest::Append { batch, .. } => batch.len() as u64,
+            DiskRequest::Read { .. } | DiskRequest::Forget(_) => 0,
+        });
+        self.shared.queued_bytes.fetch_add(bytes.sum(), Relaxed);
+        self.writer.send(Input::Requests(requests)).expect("the store's writer has panicked");
+    }
+
+    /// The figures as of now.
+    pub fn stats(&self) -> Stats {
+        Stats {
+            disk_bytes: self.shared.disk_bytes.load(Relaxed),
+            queued_bytes: self.shared.queued_bytes.load(Relaxed),
+            syncs: self.shared.syncs.load(Relaxed),
+            written_bytes: self.shared.written_bytes.load(Relaxed),
+            sync_time: Duration::from_nanos(self.shared.sync_nanos.load(Relaxed)),
+        }
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.shared.closing.store(true, Relaxed);
+        // Both fail only after a thread's panic, which has been printed already.
+        let _ = self.writer.send(Input::Close);
+        for thread in self.threads.drain(..) {
+            let _ = thread.join();
+        }
+    }
+}
+
+impl std::fmt::Debug for Store {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Store").field(&self.shared.folder.path()).finish()
+    }
+}

@@ -1,0 +1,189 @@
+//! Decides which file to write, and what to do with the others.
+//!
+//! A file is *spare*, then the *head*, then *filled*, and spare again once no copy needs it. The
+//! batches of a quiet log could keep every file that a busy one has filled, so the emptiest file is
+//! rewritten when too much is wasted.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+    sync::{Arc, mpsc::Sender},
+};
+
+use crate::{
+    catalog::Catalog,
+    folder::{FileId, Folder, LogFile},
+    janitor::Chore,
+};
+
+/// Filled files take at most this many times what is needed of them, plus the slack.
+const WASTE_FACTOR: usize = 4;
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Limits {
+    pub(crate) file_bytes: usize,
+    /// More spare files than this are deleted.
+    pub(crate) spare_files: usize,
+    /// Waste that is never worth a rewrite.
+    pub(crate) slack_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { file_bytes: 8 << 20, spare_files: 32, slack_bytes: 64 << 20 }
+    }
+}
+
+struct Slot {
+    file: Arc<LogFile>,
+    /// How much has been written at some time, and so is quick to write again.
+    size: usize,
+    /// Rewriting is tried once. What is left after that can't be read.
+    rewritten: bool,
+}
+
+impl Slot {
+    fn new(file: Arc<LogFile>, size: usize) -> Self {
+        Self { file, size, rewritten: false }
+    }
+}
+
+struct Head {
+    slot: Slot,
+    used: usize,
+    spare_ordered: bool,
+}
+
+pub(crate) struct Space {
+    limits: Limits,
+    head: Option<Head>,
+    filled: BTreeMap<FileId, Slot>,
+    spare: VecDeque<Slot>,
+    last_id: FileId,
+    janitor: Sender<Chore>,
+    preparing: bool,
+    rewriting: bool,
+}
+
+impl Space {
+    pub(crate) fn new(
+        limits: Limits,
+        files: Vec<(Arc<LogFile>, usize)>,
+        janitor: Sender<Chore>,
+    ) -> Self {
+        let filled: BTreeMap<_, _> =
+            files.into_iter().map(|(file, size)| (file.id, Slot::new(file, size))).collect();
+        Self {
+            limits,
+            head: None,
+            last_id: filled.keys().next_back().copied().unwrap_or_default(),
+            filled,
+            spare: VecDeque::new(),
+            janitor,
+            preparing: false,
+            rewriting: false,
+        }
+    }
+
+    /// The file and offset for a frame of at most `bytes`. A file grows only if none is spare.
+    pub(crate) fn place(
+        &mut self,
+        bytes: usize,
+        folder: &Folder,
+    ) -> io::Result<(Arc<LogFile>, usize)> {
+        if let Some(head) = &self.head {
+            let grows_to = if self.spare.is_empty() { self.limits.file_bytes } else { 0 };
+            if head.used + bytes <= head.slot.size.max(grows_to) {
+                return Ok((head.slot.file.clone(), head.used));
+            }
+        }
+        let slot = match self.spare.pop_front() {
+            Some(slot) => slot,
+            None => Slot::new(folder.create(self.new_id())?, 0),
+        };
+        let file = slot.file.clone();
+        if let Some(old) = self.head.replace(Head { slot, used: 0, spare_ordered: false }) {
+            self.filled.insert(old.slot.file.id, old.slot);
+        }
+        Ok((file, 0))
+    }
+
+    /// A frame of `bytes` was written where [`Self::place`] said.
+    pub(crate) fn wrote(&mut self, bytes: usize) {
+        let head = self.head.as_mut().expect("a frame is placed before it is written");
+        head.used += bytes;
+        head.slot.size = head.slot.size.max(head.used);
+        // Not sooner, so that idle nodes, and many that start at once, write no zeros.
+        let due = head.used >= (head.slot.size / 2).max(self.limits.file_bytes / 32);
+        if due && self.spare.is_empty() && !self.preparing && !head.spare_ordered {
+            (self.preparing, head.spare_ordered) = (true, true);
+            let chore = Chore::Prepare(self.new_id(), self.limits.file_bytes);
+            self.order(chore);
+        }
+    }
+
+    /// The janitor has made a spare file, or failed to.
+    pub(crate) fn prepared(&mut self, file: Option<Arc<LogFile>>) {
+        self.preparing = false;
+        self.spare.extend(file.map(|file| Slot::new(file, self.limits.file_bytes)));
+    }
+
+    /// The janitor has handed over all that it could read of a file.
+    pub(crate) fn rewritten(&mut self) {
+        self.rewriting = false;
+    }
+
+    /// Frees the filled files that nobody needs, except `keep`.
+    pub(crate) fn reclaim(&mut self, catalog: &Catalog, keep: Option<FileId>) {
+        let unneeded = |&id: &FileId, slot: &mut Slot| {
+            catalog.needed_bytes(id) == 0 && Arc::strong_count(&slot.file) == 1 && Some(id) != keep
+        };
+        for (id, slot) in self.filled.extract_if(.., unneeded).collect::<Vec<_>>() {
+            let usual = self.limits.file_bytes / 2..=self.limits.file_bytes * 2;
+            if usual.contains(&slot.size) && self.spare.len() < self.limits.spare_files {
+                self.spare.push_back(Slot::new(slot.file, slot.size));
+            } else {
+                drop(slot);
+                self.order(Chore::Delete(id));
+            }
+        }
+    }
+
+    /// Has the emptiest file rewritten, if the filled ones waste too much.
+    pub(crate) fn compact(&mut self, catalog: &Catalog) {
+        let size: usize = self.filled.values().map(|slot| slot.size).sum();
+        let needed: usize = self.filled.keys().map(|&id| catalog.needed_bytes(id)).sum();
+        if self.rewriting || size <= needed * WASTE_FACTOR + self.limits.slack_bytes {
+            return;
+        }
+        let needed = |slot: &Slot| catalog.needed_bytes(slot.file.id);
+        let sparse = |slot: &Slot| !slot.rewritten && needed(slot) * WASTE_FACTOR < slot.size;
+        let candidates = self.filled.values_mut().filter(|slot| sparse(slot));
+        if let Some(slot) = candidates.min_by_key(|slot| needed(slot)) {
+            (self.rewriting, slot.rewritten) = (true, true);
+            let chore = Chore::Rewrite(slot.file.clone(), catalog.within(slot.file.id));
+            self.order(chore);
+        }
+    }
+
+    /// A file that holds needed batches.
+    pub(crate) fn file(&self, id: FileId) -> Arc<LogFile> {
+        let head = self.head.as_ref().map(|head| &head.slot).filter(|slot| slot.file.id == id);
+        head.or_else(|| self.filled.get(&id)).expect("needed files are kept").file.clone()
+    }
+
+    pub(crate) fn disk_bytes(&self) -> usize {
+        let head = self.head.iter().map(|head| &head.slot);
+        head.chain(self.filled.values()).chain(&self.spare).map(|slot| slot.size).sum()
+    }
+
+    fn new_id(&mut self) -> FileId {
+        self.last_id.0 += 1;
+        self.last_id
+    }
+
+    fn order(&self, chore: Chore) {
+        // The janitor is gone only when the store is closing.
+        let _ = self.janitor.send(chore);
+    }
+}

@@ -1,0 +1,178 @@
+//! Torn writes, rot, and disks that refuse.
+
+use std::process::Command;
+
+use tempfile::{TempDir, tempdir};
+
+use super::*;
+use crate::{folder::BLOCK, frame};
+
+const SIZE: usize = 10_000;
+
+/// A closed store with `count` batches in one copy, each in a frame of its own.
+fn written(count: u64) -> TempDir {
+    let folder = tempdir().unwrap();
+    let mut disk = Disk::open(folder.path());
+    assert!((FIRST..FIRST + count).all(|index| disk.write(1, index, SIZE)));
+    folder
+}
+
+/// The file that holds a batch, its contents, and where the batch starts.
+fn find(folder: &Path, index: u64) -> (PathBuf, Vec<u8>, usize) {
+    let start = batch(segment(1), index, 32);
+    let search = |file: PathBuf| {
+        let contents = fs::read(&file).ok()?;
+        let at = contents.windows(start.len()).position(|window| window == start)?;
+        Some((file, contents, at))
+    };
+    files(folder).into_iter().find_map(search).unwrap()
+}
+
+fn flip(folder: &Path, index: u64) {
+    let (file, mut contents, at) = find(folder, index);
+    contents[at + SIZE / 2] ^= 1;
+    fs::write(file, contents).unwrap();
+}
+
+fn holding(last: u64, damaged: bool) -> Inventory {
+    Inventory { copies: vec![(segment(1), Index(last))], damaged }
+}
+
+#[test]
+fn a_torn_last_write_is_dropped_and_is_not_damage() {
+    // The counts put the last frame at the start of a file, and at each place after that.
+    for count in 2..9 {
+        for lost_blocks in 1..8 {
+            let folder = written(count);
+            let last = FIRST + count - 1;
+            let (file, mut contents, at) = find(folder.path(), last);
+            for block in (0..3).filter(|block| lost_blocks >> block & 1 == 1) {
+                contents[(at / BLOCK + block) * BLOCK..][..512].fill(0);
+            }
+            fs::write(file, contents).unwrap();
+
+            let mut disk = Disk::open(folder.path());
+            assert_eq!(disk.inventory, holding(last - 1, false));
+            assert!(disk.write(1, last, 5));
+            drop(disk);
+            assert_eq!(Disk::open(folder.path()).inventory, holding(last, false));
+        }
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_any_earlier_write_is_damage() {
+    for index in FIRST + 1..FIRST + 13 {
+        let folder = written(14);
+        flip(folder.path(), index);
+        let mut disk = Disk::open(folder.path());
+        assert_eq!(disk.inventory, holding(index - 1, true));
+        assert_eq!(disk.verify(1, FIRST), index);
+    }
+}
+
+#[test]
+fn damage_is_reported_at_every_start_until_the_copy_is_forgotten() {
+    let folder = written(20);
+    fs::remove_file(find(folder.path(), FIRST).0).unwrap();
+    assert_eq!(Disk::open(folder.path()).inventory, holding(FIRST - 1, true));
+    let disk = Disk::open(folder.path());
+    assert_eq!(disk.inventory, holding(FIRST - 1, true));
+    disk.store.submit(vec![DiskRequest::Forget(segment(1))]);
+    drop(disk);
+    assert_eq!(Disk::open(folder.path()).inventory, Inventory::default());
+}
+
+#[test]
+fn a_folder_of_garbage_is_another_disk() {
+    let folder = written(3);
+    let id = Disk::open(folder.path()).id;
+    files(folder.path()).iter().for_each(|file| fs::write(file, [0xAB; 50_000]).unwrap());
+    let mut disk = Disk::open(folder.path());
+    assert_eq!(disk.inventory, Inventory { copies: vec![], damaged: true });
+    assert!(disk.id != id && disk.write(1, 1, 10));
+}
+
+#[test]
+fn a_page_ends_before_a_batch_that_has_rotted() {
+    let folder = written(12);
+    let mut disk = Disk::open(folder.path());
+    flip(folder.path(), FIRST + 7);
+    assert_eq!(disk.verify(1, FIRST), FIRST + 7);
+    assert_eq!(disk.verify(1, FIRST + 8), FIRST + 12);
+}
+
+#[test]
+fn a_file_in_another_format_is_refused_and_left_alone() {
+    let folder = written(1);
+    let (file, mut contents, _) = find(folder.path(), FIRST);
+    contents[20] = 2;
+    frame::seal(&mut contents[..frame::HEADER_BYTES]);
+    fs::write(&file, &contents).unwrap();
+    let opened = Disk::open_with(folder.path(), SMALL);
+    assert!(matches!(opened, Err(OpenError::Version { found: 2, .. })));
+    assert!(fs::read(file).unwrap() == contents);
+}
+
+/// Writes until the disk fails, and checks what follows. Returns the first index that was refused.
+fn write_until_failure(disk: &mut Disk, advice: &str, repair: impl FnOnce()) -> u64 {
+    let refused = (FIRST..FIRST + 1000).find(|&index| !disk.write(1, index, SIZE)).unwrap();
+    assert!(disk.failures[0].contains(advice), "{}", disk.failures[0]);
+    repair();
+    disk.store.submit(vec![append(1, refused + 1, 1), append(2, 1, 1)]);
+    assert_eq!(disk.verify(1, FIRST), refused);
+    assert_eq!(disk.failures.len(), 1);
+    refused
+}
+
+#[test]
+fn a_failure_is_reported_once_and_only_reads_go_on() {
+    let folder = tempdir().unwrap();
+    let (path, away) = (folder.path().join("data"), folder.path().join("away"));
+    let mut disk = Disk::open(&path);
+    fs::rename(&path, &away).unwrap();
+    write_until_failure(&mut disk, "replace the disk", || fs::rename(&away, &path).unwrap());
+}
+
+/// A file system of 1 MB.
+struct Tiny(TempDir);
+
+impl Tiny {
+    fn mount() -> Option<Self> {
+        let folder = tempdir().unwrap();
+        let arguments = ["-t", "tmpfs", "-o", "size=1m", "tmpfs"];
+        let output = Command::new("mount").args(arguments).arg(folder.path()).output().ok()?;
+        output.status.success().then(|| Self(folder))
+    }
+}
+
+impl Drop for Tiny {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").arg(self.0.path()).status();
+    }
+}
+
+#[test]
+fn a_full_disk_keeps_what_it_synced_and_works_again_with_room() {
+    let Some(tiny) = Tiny::mount() else {
+        return eprintln!("skipped: mounting a small file system needs root");
+    };
+    let (path, ballast) = (tiny.0.path().join("data"), tiny.0.path().join("ballast"));
+    fs::write(&ballast, vec![1; 300_000]).unwrap();
+    let mut disk = Disk::open(&path);
+    let refused = write_until_failure(&mut disk, "free some space", || {
+        fs::remove_file(&ballast).unwrap();
+    });
+    drop(disk);
+
+    fs::write(&ballast, vec![1; 1 << 20]).unwrap_err();
+    let mut still_full = Disk::open(&path);
+    assert_eq!(still_full.inventory, holding(refused - 1, false));
+    assert_eq!(still_full.verify(1, FIRST), refused);
+    drop(still_full);
+
+    fs::remove_file(&ballast).unwrap();
+    let mut disk = Disk::open(&path);
+    assert_eq!(disk.inventory, holding(refused - 1, false));
+    assert!(disk.write(1, refused, SIZE));
+}
