@@ -1,0 +1,229 @@
+//! The typed client of the admin API.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use decant_core::api::operator::{ClusterStatus, Command, Location, NodeStatus, Phase, Reply};
+use decant_directory::Memory;
+use decant_wire::Address;
+use http_body_util::{BodyExt, Full};
+use hyper::{Method, Request, StatusCode, header};
+use hyper_rustls::{FixedServerNameResolver, HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::{
+    client::legacy::{self, connect::HttpConnector},
+    rt::{TokioExecutor, TokioTimer},
+};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    ClientError, Credential, Error, Fleet, Quarantined,
+    messages::{
+        CommandRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, WhereRequest,
+    },
+    server::{IDLE_TIMEOUT, move_time},
+    tls,
+};
+
+type Answer<T> = Result<T, ClientError>;
+
+/// Talks to one node, and through it to the whole cluster. Clones share their connections.
+#[derive(Debug, Clone)]
+pub struct Client {
+    http: legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    scheme: &'static str,
+    address: String,
+    credential: Credential,
+    timeout: Duration,
+}
+
+impl Client {
+    /// A client of the node at `host:port`. With the cluster's authority, as PEM, it uses TLS.
+    pub fn new(address: &str, credential: Credential, ca: Option<&[u8]>) -> Result<Self, Error> {
+        let mut tcp = HttpConnector::new();
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        let name = tls::SERVER_NAME.try_into().expect("a valid DNS name");
+        let connector = HttpsConnectorBuilder::new()
+            .with_tls_config(tls::client_config(ca)?)
+            .https_or_http()
+            .with_server_name_resolver(FixedServerNameResolver::new(name))
+            .enable_http1()
+            .wrap_connector(tcp);
+        let http = legacy::Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(IDLE_TIMEOUT / 2)
+            .build(connector);
+        let scheme = if ca.is_some() { "https" } else { "http" };
+        let timeout = Duration::from_secs(10);
+        Ok(Self { http, scheme, address: address.into(), credential, timeout })
+    }
+
+    /// The same client, of the node at another address.
+    pub fn at(&self, address: &str) -> Self {
+        Self { address: address.into(), ..self.clone() }
+    }
+
+    /// Sets how long a request may take; 10 s at first. A move gets its own time on top.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// The node's `host:port`.
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
+    /// The cluster, as this node sees it.
+    pub async fn cluster(&self) -> Answer<ClusterStatus> {
+        self.get("/v1/cluster").await
+    }
+
+    /// The cluster and every node's own status, gathered by this node.
+    pub async fn fleet(&self) -> Answer<Fleet> {
+        self.get("/v1/fleet").await
+    }
+
+    /// This node's status.
+    pub async fn status(&self) -> Answer<NodeStatus> {
+        self.get("/v1/status").await
+    }
+
+    /// The status of the node with this name.
+    pub async fn node_status(&self, node: &str) -> Answer<NodeStatus> {
+        self.get(&node_path(node, "status")).await
+    }
+
+    /// Whether this node takes clients.
+    pub async fn ready(&self) -> Answer<bool> {
+        Ok(self.exchange(Method::GET, "/readyz", Bytes::new()).await?.0.is_success())
+    }
+
+    /// Where each actor is, in the same order. There may be any number.
+    pub async fn locate(&self, actors: &[Address]) -> Answer<Vec<Location>> {
+        let mut locations = Vec::with_capacity(actors.len());
+        for page in actors.chunks(MOST_ACTORS) {
+            let request = WhereRequest { actors: page.to_vec() };
+            locations.extend(self.post::<Vec<Location>>("/v1/where", &request).await?);
+        }
+        Ok(locations)
+    }
+
+    /// Moves an actor to the node named `to`, and keeps it fenced for `hold_ms` on the way.
+    pub async fn move_actor(&self, actor: &Address, to: &str, hold_ms: u64) -> Answer<Location> {
+        let request = MoveRequest { actor: actor.clone(), to: to.into(), hold_ms };
+        self.allowing(move_time(hold_ms)).post("/v1/move", &request).await
+    }
+
+    /// Starts a drain. Follow it with [`node_status`](Self::node_status).
+    pub async fn drain(&self, node: &str) -> Answer<()> {
+        self.post(&node_path(node, "drain"), &()).await
+    }
+
+    /// Cancels or ends a drain.
+    pub async fn uncordon(&self, node: &str) -> Answer<()> {
+        self.post(&node_path(node, "uncordon"), &()).await
+    }
+
+    /// For tests: parks the next move that reaches `phase` on that node.
+    pub async fn park(&self, node: &str, phase: Phase) -> Answer<()> {
+        self.post(&node_path(node, "park"), &ParkRequest { phase }).await
+    }
+
+    /// For tests: lets a parked move go on.
+    pub async fn unpark(&self, node: &str) -> Answer<()> {
+        self.post(&node_path(node, "unpark"), &()).await
+    }
+
+    /// The actors that are kept from running.
+    pub async fn quarantined(&self) -> Answer<Vec<Quarantined>> {
+        self.get("/v1/quarantine").await
+    }
+
+    /// Ends an actor's quarantine.
+    pub async fn lift_quarantine(&self, actor: &Address) -> Answer<()> {
+        self.post("/v1/quarantine/lift", &LiftRequest { actor: actor.clone() }).await
+    }
+
+    /// What this node remembers of the directory.
+    pub async fn directory_memory(&self) -> Answer<Memory> {
+        self.get("/v1/directory/memory").await
+    }
+
+    /// Gives this very node any command.
+    pub async fn command(&self, command: Command) -> Answer<Reply> {
+        self.send_command(CommandRequest { node: None, command }).await
+    }
+
+    pub(crate) async fn send_command(&self, request: CommandRequest) -> Answer<Reply> {
+        let extra = match request.command {
+            Command::Move { hold_ms, .. } => move_time(hold_ms),
+            _ => Duration::ZERO,
+        };
+        self.allowing(extra).post("/v1/command", &request).await
+    }
+
+    pub(crate) async fn own_report(&self, seconds: u64) -> Answer<OwnReport> {
+        self.get(&format!("/v1/report?seconds={seconds}")).await
+    }
+
+    fn allowing(&self, extra: Duration) -> Self {
+        self.clone().with_timeout(self.timeout.saturating_add(extra))
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str) -> Answer<T> {
+        decode(self.exchange(Method::GET, path, Bytes::new()).await?)
+    }
+
+    async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Answer<T> {
+        let body = serde_json::to_vec(body).expect("a request is plain data");
+        decode(self.exchange(Method::POST, path, body.into()).await?)
+    }
+
+    async fn exchange(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Answer<(StatusCode, Bytes)> {
+        let request = Request::builder()
+            .method(method)
+            .uri(format!("{}://{}{path}", self.scheme, self.address))
+            .header(header::AUTHORIZATION, self.credential.header())
+            .header(header::CONTENT_TYPE, "application/json")
+            .body(Full::new(body))
+            .map_err(|_| ClientError::BadRequest(format!("{} is not host:port", self.address)))?;
+        let exchange = async {
+            let response = self.http.request(request).await.map_err(|error| cause(&error))?;
+            let status = response.status();
+            let body = response.into_body().collect().await.map_err(|error| cause(&error))?;
+            Ok((status, body.to_bytes()))
+        };
+        let late = |_| Err(format!("it was silent for {:?}", self.timeout));
+        let answer = tokio::time::timeout(self.timeout, exchange).await.unwrap_or_else(late);
+        answer.map_err(|why| ClientError::Unreachable { address: self.address.clone(), why })
+    }
+}
+
+fn node_path(node: &str, verb: &str) -> String {
+    let escape = |byte: u8| match byte {
+        b'-' | b'_' | b'0'..=b'9' | b'a'..=b'z' | b'A'..=b'Z' => char::from(byte).to_string(),
+        _ => format!("%{byte:02X}"),
+    };
+    format!("/v1/nodes/{}/{verb}", node.bytes().map(escape).collect::<String>())
+}
+
+fn decode<T: DeserializeOwned>((status, body): (StatusCode, Bytes)) -> Answer<T> {
+    if status.is_success() {
+        return serde_json::from_slice(&body).map_err(|e| ClientError::BadAnswer(e.to_string()));
+    }
+    let other = |_| ClientError::BadAnswer(format!("{status} {}", String::from_utf8_lossy(&body)));
+    Err(serde_json::from_slice(&body).unwrap_or_else(other))
+}
+
+/// The innermost cause, since the outer ones only say "client error".
+fn cause(mut error: &dyn std::error::Error) -> String {
+    while let Some(inner) = error.source() {
+        error = inner;
+    }
+    error.to_string()
+}

@@ -1,0 +1,42 @@
+//! What can go wrong, at the start and in a request.
+
+use std::{io, net::SocketAddr};
+
+use decant_core::api::operator::Refusal;
+use serde::{Deserialize, Serialize};
+
+/// Why a server or a client could not be made.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The token is too short, or can't go in a header.
+    #[error("the admin token must be at least 16 visible ASCII characters")]
+    WeakCredential,
+    /// A certificate or a key is not valid.
+    #[error("the admin API's certificates can't be used: {0}")]
+    Tls(String),
+    /// The address is taken, or not one of this machine's.
+    #[error("the admin API can't listen at {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+}
+
+/// Why a request failed. This is also the body of an answer that is not a success.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case", tag = "kind", content = "detail")]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum ClientError {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("the admin token is missing or wrong")]
+    Unauthorized,
+    #[error("the cluster has no node named {0}")]
+    UnknownNode(String),
+    #[error("the node's event loop doesn't answer: {0}")]
+    Stuck(String),
+    /// An order may have been carried out all the same.
+    #[error("no answer from {address}: {why}")]
+    Unreachable { address: String, why: String },
+    #[error("bad request: {0}")]
+    BadRequest(String),
+    #[error("the answer was not understood: {0}")]
+    BadAnswer(String),
+}

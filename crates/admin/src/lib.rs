@@ -1,0 +1,20 @@
+//! A node's HTTP API for operators, and a typed [`Client`] for it. See `docs/admin-api.md`.
+//!
+//! Any node serves any request: it passes one that concerns another node on to that node. The
+//! [`Server`] starts no threads, and keeps answering while the node's event loop is stuck.
+
+mod client;
+mod credential;
+mod error;
+mod messages;
+mod metrics;
+mod server;
+mod tls;
+
+pub use client::Client;
+pub use credential::Credential;
+pub use error::{ClientError, Error};
+pub use messages::{Delay, Fleet, Quarantined, Report};
+pub use metrics::Metrics;
+pub use server::{NodeHandle, Options, Server};
+pub use tls::Tls;

@@ -1,0 +1,100 @@
+//! The bodies of requests and answers, beyond those that the protocol defines.
+
+use decant_core::api::operator::{ClusterStatus, Command, NodeStatus, Phase};
+use decant_wire::Address;
+use serde::{Deserialize, Serialize};
+
+/// The most actors in one request for locations, so that the node's turns hardly wait for it.
+pub(crate) const MOST_ACTORS: usize = 2_000;
+
+/// A whole cluster, as each node tells of itself.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Fleet {
+    /// The cluster, as the node that was asked sees it.
+    pub cluster: ClusterStatus,
+    /// One for each of `cluster.members`, in the same order.
+    pub nodes: Vec<Report>,
+    /// The delays of all nodes together, oldest first.
+    pub delays: Vec<Delay>,
+}
+
+/// One node of a [`Fleet`].
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// Its name.
+    pub name: String,
+    /// Its own account, if it gave one.
+    pub status: Option<NodeStatus>,
+    /// Why it gave none.
+    pub error: Option<String>,
+}
+
+/// What players waited for in one second.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delay {
+    /// Since 1970.
+    pub second: u64,
+    /// How many batches were committed.
+    pub commits: u64,
+    /// Their latencies, added up.
+    pub commit_total_us: u64,
+    /// The slowest of them.
+    pub commit_max_us: u64,
+    /// The longest time that a shard was fenced for a move.
+    pub pause_max_us: u64,
+}
+
+impl Delay {
+    pub(crate) fn absorb(&mut self, other: &Self) {
+        self.commits += other.commits;
+        self.commit_total_us += other.commit_total_us;
+        self.commit_max_us = self.commit_max_us.max(other.commit_max_us);
+        self.pause_max_us = self.pause_max_us.max(other.pause_max_us);
+    }
+}
+
+/// An actor that is kept from running, because one of its turns never ended.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quarantined {
+    /// The actor.
+    pub actor: String,
+    /// The name of the message that it was handling.
+    pub message: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OwnReport {
+    pub(crate) status: NodeStatus,
+    pub(crate) delays: Vec<Delay>,
+}
+
+/// A command that is never passed on, which is why requests can't go round in circles.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CommandRequest {
+    /// Whom it is meant for, in case another node has since taken that one's address.
+    pub(crate) node: Option<String>,
+    pub(crate) command: Command,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WhereRequest {
+    pub(crate) actors: Vec<Address>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct MoveRequest {
+    pub(crate) actor: Address,
+    pub(crate) to: String,
+    #[serde(default)]
+    pub(crate) hold_ms: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ParkRequest {
+    pub(crate) phase: Phase,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LiftRequest {
+    pub(crate) actor: Address,
+}

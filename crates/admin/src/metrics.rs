@@ -1,0 +1,144 @@
+//! A node's figures, for Prometheus and for the dashboard.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::{Duration, SystemTime},
+};
+
+use decant_core::api::operator::{ClusterStatus, NodeStatus, Notice, Standing};
+use prometheus_client::{
+    encoding::text,
+    metrics::{counter::ConstCounter, gauge::ConstGauge, histogram::Histogram},
+    registry::Registry,
+};
+
+use crate::Delay;
+
+/// In seconds. One bound is a frame at 60 Hz.
+const BUCKETS: [f64; 14] =
+    [0.0005, 0.001, 0.002, 0.004, 0.008, 0.016, 0.032, 0.064, 0.125, 0.25, 0.5, 1.0, 2.5, 5.0];
+const HISTORY_SECONDS: usize = 300;
+
+/// Gathers what the node's notices say. Clones share the figures, and any thread may use one.
+#[derive(Debug, Clone)]
+pub struct Metrics {
+    pause: Histogram,
+    commit: Histogram,
+    history: Arc<Mutex<VecDeque<Delay>>>,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        let (pause, commit) = (Histogram::new(BUCKETS), Histogram::new(BUCKETS));
+        Self { pause, commit, history: Arc::default() }
+    }
+}
+
+impl Metrics {
+    /// Counts a notice, if it carries a figure.
+    pub fn observe(&self, notice: &Notice) {
+        let micros = |time: &Duration| u64::try_from(time.as_micros()).unwrap_or(u64::MAX);
+        let mut delay = Delay::default();
+        match notice {
+            Notice::Pause(time) => {
+                self.pause.observe(time.as_secs_f64());
+                delay.pause_max_us = micros(time);
+            }
+            Notice::Commit(time) => {
+                self.commit.observe(time.as_secs_f64());
+                (delay.commits, delay.commit_total_us, delay.commit_max_us) =
+                    (1, micros(time), micros(time));
+            }
+            _ => return,
+        }
+        delay.second = this_second();
+        let mut history = self.history();
+        match history.back_mut() {
+            Some(last) if last.second == delay.second => last.absorb(&delay),
+            _ => history.push_back(delay),
+        }
+        if history.len() > HISTORY_SECONDS {
+            history.pop_front();
+        }
+    }
+
+    pub(crate) fn recent(&self, seconds: u64) -> Vec<Delay> {
+        let after = this_second().saturating_sub(seconds);
+        self.history().iter().filter(|delay| delay.second > after).cloned().collect()
+    }
+
+    /// The OpenMetrics text. `state` is `None` while the event loop doesn't answer.
+    pub(crate) fn render(&self, state: Option<(NodeStatus, ClusterStatus)>) -> String {
+        let mut registry = Registry::with_prefix("decant");
+        registry.register("pause_seconds", "How long a move fenced a shard", self.pause.clone());
+        registry.register("commit_seconds", "How long a batch took to commit", self.commit.clone());
+        let stuck = ConstGauge::new(i64::from(state.is_none()));
+        registry.register("stuck", "1 while the event loop doesn't answer", stuck);
+        if let Some((node, cluster)) = state {
+            for (name, help, value) in gauges(&node, &cluster) {
+                registry.register(name, help, ConstGauge::new(value));
+            }
+            for (name, help, value) in counters(&node) {
+                registry.register(name, help, ConstCounter::new(value));
+            }
+        }
+        let mut out = String::new();
+        text::encode(&mut out, &registry).expect("a string takes all that is written");
+        out
+    }
+
+    fn history(&self) -> MutexGuard<'_, VecDeque<Delay>> {
+        self.history.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn this_second() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
+type Figure<T> = (&'static str, &'static str, T);
+
+fn gauges(node: &NodeStatus, cluster: &ClusterStatus) -> Vec<Figure<f64>> {
+    let me = cluster.members.iter().find(|member| member.identity.id == node.id);
+    let dead = cluster.members.iter().filter(|member| member.standing == Standing::Dead).count();
+    let oldest_move_ms = node.moves.iter().map(|one| one.age_ms).max().unwrap_or(0);
+    let drain = node.drain.as_ref();
+    let drain_ms = drain.filter(|drain| !drain.safe).map_or(0, |drain| drain.elapsed_ms);
+    let copies_short = me.map_or(0, |me| me.copies_short);
+    vec![
+        ("ready", "1 once the node has joined", node.ready.into()),
+        (
+            "directory_reachable",
+            "1 while the directory answers",
+            cluster.directory_reachable.into(),
+        ),
+        ("actors", "Actors on this node", node.actors as f64),
+        ("shards", "Shards that this node owns", me.map_or(0, |me| me.shards) as f64),
+        ("state_bytes", "The size of the actors' last snapshots", node.state_bytes as f64),
+        ("connections", "Client connections on this node", node.connections as f64),
+        ("backlog", "Messages that wait for a turn", node.backlog as f64),
+        ("moves", "Moves under way, in or out", node.moves.len() as f64),
+        ("oldest_move_seconds", "The age of the oldest of them", oldest_move_ms as f64 / 1e3),
+        ("drain_seconds", "The age of an unfinished drain", drain_ms as f64 / 1e3),
+        ("drained", "1 if it is safe to switch off", drain.is_some_and(|drain| drain.safe).into()),
+        ("copies_short", "How many copies this node's log lacks", copies_short as f64),
+        ("dead_nodes", "Nodes that were given up and are not yet recovered", dead as f64),
+        ("problems", "Things that need an operator", node.problems.len() as f64),
+    ]
+}
+
+fn counters(node: &NodeStatus) -> Vec<Figure<u64>> {
+    let all = &node.counters;
+    vec![
+        ("turns", "Turns run", all.turns),
+        ("actors_moved", "Actors handed to other nodes", all.actors_moved),
+        ("sockets_moved", "Sockets handed to other nodes", all.sockets_moved),
+        ("moves_aborted", "Moves that were undone", all.moves_aborted),
+        ("moves_refused", "Moves refused for want of the directory", all.moves_refused),
+        ("claims_in_doubt", "Claims whose outcome stayed unknown", all.claims_in_doubt),
+        ("redirects", "Redirects received", all.redirects),
+        ("lookups", "Questions to peers about a silent owner", all.lookups),
+        ("directory_writes", "Transactions sent to the directory", all.directory_writes),
+    ]
+}

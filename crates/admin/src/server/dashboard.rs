@@ -1,0 +1,21 @@
+//! The dashboard's files. They hold no data: the page asks for the credential, and uses the API.
+
+use axum::{Router, http::header, routing::get};
+
+const HTML: &str = "text/html; charset=utf-8";
+
+const FILES: [(&str, &str, &str); 1] = [("/", HTML, include_str!("../../dashboard/index.html"))];
+
+/// Actors' names come from players, so the page may run and load nothing but its own files.
+const POLICY: &str = "default-src 'self'; frame-ancestors 'none'; form-action 'none'";
+
+pub(super) fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
+    FILES.into_iter().fold(Router::new(), |router, (path, kind, text)| {
+        let headers = [
+            (header::CONTENT_TYPE, kind),
+            (header::CONTENT_SECURITY_POLICY, POLICY),
+            (header::CACHE_CONTROL, "no-cache"),
+        ];
+        router.route(path, get((headers, text)))
+    })
+}

@@ -1,0 +1,188 @@
+//! Carries commands to this node's event loop, or to the node that they concern.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use decant_core::api::operator::{
+    ClusterStatus, Command, Location, MemberStatus, NodeStatus, Refusal, Reply, Standing,
+};
+use decant_directory::Directory;
+use decant_wire::Address;
+use futures_util::future::join_all;
+use tokio::{
+    sync::OnceCell,
+    time::{Instant, timeout},
+};
+
+use super::{NodeHandle, move_time};
+use crate::{
+    Client, ClientError, Delay, Fleet, Metrics, Report,
+    messages::{CommandRequest, MoveRequest, OwnReport},
+};
+
+const COMMAND_TIME: Duration = Duration::from_secs(3);
+const STUCK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// One silent node holds up the account of all the others for this long.
+const REPORT_TIME: Duration = Duration::from_secs(2);
+/// How many owners a move is offered to, while the actor keeps moving ahead of the order.
+const MOST_OWNERS: usize = 3;
+
+pub(super) type Answer<T> = Result<T, ClientError>;
+
+pub(super) struct Node {
+    handle: Box<dyn NodeHandle>,
+    pub(super) metrics: Metrics,
+    peers: Client,
+    name: OnceCell<String>,
+}
+
+impl Node {
+    pub(super) fn new(handle: Box<dyn NodeHandle>, metrics: Metrics, peers: Client) -> Self {
+        Self { handle, metrics, peers: peers.with_timeout(COMMAND_TIME * 2), name: OnceCell::new() }
+    }
+
+    pub(super) fn check_loop(&self) -> Answer<()> {
+        self.handle.stuck().map_or(Ok(()), |what| Err(ClientError::Stuck(what)))
+    }
+
+    pub(super) fn directory(&self) -> Answer<Directory> {
+        self.handle.directory().ok_or(Refusal::NotReady.into())
+    }
+
+    /// Runs a command here. A loop known to be stuck gets none, or it would obey long afterwards.
+    pub(super) async fn ask(&self, command: Command) -> Answer<Reply> {
+        self.check_loop()?;
+        let limit = match command {
+            Command::Move { hold_ms, .. } => move_time(hold_ms),
+            _ => COMMAND_TIME,
+        };
+        let (started, mut reply) = (Instant::now(), self.handle.submit(command));
+        while started.elapsed() < limit {
+            match timeout(STUCK_CHECK_INTERVAL, &mut reply).await {
+                Ok(Ok(reply)) => return Ok(self.complete(reply?)),
+                Ok(Err(_)) => return Err(Refusal::NotReady.into()),
+                Err(_) => self.check_loop()?,
+            }
+        }
+        Err(ClientError::Stuck(format!("no reply in {limit:?}; an order may yet be carried out")))
+    }
+
+    fn complete(&self, mut reply: Reply) -> Reply {
+        if let Reply::Status(status) = &mut reply {
+            status.problems.extend(self.handle.problems());
+            status.problems.extend(self.handle.directory().and_then(|d| d.problem()));
+        }
+        reply
+    }
+
+    pub(super) async fn status(&self) -> Answer<NodeStatus> {
+        as_status(self.ask(Command::Status).await?)
+    }
+
+    pub(super) async fn cluster(&self) -> Answer<ClusterStatus> {
+        match self.ask(Command::Cluster).await? {
+            Reply::Cluster(cluster) => Ok(cluster),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    pub(super) async fn locate(&self, actors: Vec<Address>) -> Answer<Vec<Location>> {
+        match self.ask(Command::Where(actors)).await? {
+            Reply::Locations(locations) => Ok(locations),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    pub(super) async fn name(&self) -> Answer<&str> {
+        Ok(self
+            .name
+            .get_or_try_init(async || self.status().await.map(|status| status.name))
+            .await?)
+    }
+
+    /// Runs a command on the node with this name.
+    pub(super) async fn ask_node(&self, name: &str, command: Command) -> Answer<Reply> {
+        if self.name().await? == name {
+            return self.ask(command).await;
+        }
+        let members = self.cluster().await?.members.into_iter();
+        let runs = members.filter(|member| member.identity.name == name);
+        let member = runs.min_by_key(|member| member.standing == Standing::Dead);
+        let member = member.ok_or_else(|| ClientError::UnknownNode(name.into()))?;
+        let request = CommandRequest { node: Some(name.into()), command };
+        self.peers.at(&member.identity.admin_address).send_command(request).await
+    }
+
+    pub(super) async fn move_actor(&self, request: MoveRequest) -> Answer<Location> {
+        let MoveRequest { actor, to, hold_ms } = request;
+        let mut owner = only(self.locate(vec![actor.clone()]).await?)?.node;
+        let command = Command::Move { actor, to, hold_ms };
+        for _ in 0..MOST_OWNERS {
+            match self.ask_node(&owner, command.clone()).await {
+                Ok(Reply::Locations(locations)) => return only(locations),
+                Ok(other) => return Err(unexpected(&other)),
+                Err(ClientError::Refused(Refusal::NotOwner(next))) => owner = next,
+                Err(error) => return Err(error),
+            }
+        }
+        Err(Refusal::NotOwner(owner).into())
+    }
+
+    pub(super) async fn own_report(&self, seconds: u64) -> Answer<OwnReport> {
+        Ok(OwnReport { status: self.status().await?, delays: self.metrics.recent(seconds) })
+    }
+
+    pub(super) async fn fleet(&self, seconds: u64) -> Answer<Fleet> {
+        let (cluster, me) = (self.cluster().await?, self.name().await?);
+        let reports = cluster.members.iter().map(|member| self.report_of(member, me, seconds));
+        let reports = join_all(reports).await;
+
+        let mut delays = BTreeMap::<u64, Delay>::new();
+        for delay in reports.iter().flatten().flat_map(|report| &report.delays) {
+            let empty = || Delay { second: delay.second, ..Delay::default() };
+            delays.entry(delay.second).or_insert_with(empty).absorb(delay);
+        }
+        let nodes = cluster.members.iter().zip(reports).map(|(member, report)| Report {
+            name: member.identity.name.clone(),
+            error: report.as_ref().err().cloned(),
+            status: report.ok().map(|report| report.status),
+        });
+        Ok(Fleet { nodes: nodes.collect(), delays: delays.into_values().collect(), cluster })
+    }
+
+    async fn report_of(
+        &self,
+        MemberStatus { identity, standing, .. }: &MemberStatus,
+        me: &str,
+        seconds: u64,
+    ) -> Result<OwnReport, String> {
+        if *standing == Standing::Dead {
+            return Err("it was given up, and its actors wait to be recovered".into());
+        }
+        let report = if identity.name == me {
+            self.own_report(seconds).await
+        } else {
+            let peer = self.peers.at(&identity.admin_address).with_timeout(REPORT_TIME);
+            peer.own_report(seconds).await
+        };
+        let report = report.map_err(|error| error.to_string())?;
+        if report.status.name != identity.name {
+            return Err(format!("{} answers at its address", report.status.name));
+        }
+        Ok(report)
+    }
+}
+
+pub(super) fn as_status(reply: Reply) -> Answer<NodeStatus> {
+    match reply {
+        Reply::Status(status) => Ok(*status),
+        other => Err(unexpected(&other)),
+    }
+}
+
+fn only(mut locations: Vec<Location>) -> Answer<Location> {
+    locations.pop().ok_or(Refusal::NotReady.into())
+}
+
+fn unexpected(reply: &Reply) -> ClientError {
+    ClientError::BadAnswer(format!("the node replied {reply:?}"))
+}

@@ -1,0 +1,199 @@
+//! The paths of the API, as `docs/admin-api.md` lists them.
+
+use std::sync::Arc;
+
+use axum::{
+    Json, Router,
+    extract::{FromRequest, Path, Query, Request, State},
+    http::{StatusCode, header},
+    middleware::{self, Next},
+    response::{IntoResponse, Response},
+    routing::{get, post},
+};
+use decant_core::api::{
+    directory::{Outcome, Txn},
+    operator::{ClusterStatus, Command, Location, NodeStatus, Refusal, Reply},
+};
+use decant_directory::Memory;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{
+    dashboard,
+    node::{Answer, Node, as_status},
+};
+use crate::{
+    ClientError, Credential, Fleet, Quarantined,
+    messages::{
+        CommandRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, WhereRequest,
+    },
+};
+
+const QUARANTINE_PREFIX: &str = "quarantine/";
+
+type Here = State<Arc<Node>>;
+
+pub(super) fn router(node: Node, credential: Credential) -> Router {
+    let guarded = Router::new()
+        .route("/metrics", get(metrics))
+        .route("/v1/cluster", get(cluster))
+        .route("/v1/fleet", get(fleet))
+        .route("/v1/status", get(status))
+        .route("/v1/report", get(report))
+        .route("/v1/where", post(locate))
+        .route("/v1/move", post(move_actor))
+        .route("/v1/command", post(command))
+        .route("/v1/nodes/{name}/status", get(node_status))
+        .route("/v1/nodes/{name}/drain", post(|here, name| order(here, name, Command::Drain)))
+        .route("/v1/nodes/{name}/uncordon", post(|here, name| order(here, name, Command::Uncordon)))
+        .route("/v1/nodes/{name}/park", post(park))
+        .route("/v1/nodes/{name}/unpark", post(|here, name| order(here, name, Command::Unpark)))
+        .route("/v1/quarantine", get(quarantined))
+        .route("/v1/quarantine/lift", post(lift))
+        .route("/v1/directory/memory", get(memory))
+        .layer(middleware::from_fn_with_state(credential, guard));
+    let open = dashboard::router().route("/healthz", get(health)).route("/readyz", get(readiness));
+    open.merge(guarded).with_state(Arc::new(node))
+}
+
+async fn guard(State(credential): State<Credential>, request: Request, next: Next) -> Response {
+    if request.headers().get(header::AUTHORIZATION).is_some_and(|given| credential.admits(given)) {
+        return next.run(request).await;
+    }
+    let headers = [(header::WWW_AUTHENTICATE, "Bearer"), (header::CONNECTION, "close")];
+    (headers, ClientError::Unauthorized).into_response()
+}
+
+/// These two need no credential, so they give no detail.
+async fn health(State(node): Here) -> (StatusCode, &'static str) {
+    match node.check_loop() {
+        Ok(()) => (StatusCode::OK, "ok\n"),
+        Err(_) => (StatusCode::SERVICE_UNAVAILABLE, "stuck\n"),
+    }
+}
+
+async fn readiness(State(node): Here) -> (StatusCode, &'static str) {
+    let why_not = match node.status().await {
+        Ok(NodeStatus { drain: Some(_), .. }) => "cordoned\n",
+        Ok(NodeStatus { ready: true, .. }) => return (StatusCode::OK, "ready\n"),
+        Err(ClientError::Stuck(_)) => "stuck\n",
+        Ok(_) | Err(_) => "joining\n",
+    };
+    (StatusCode::SERVICE_UNAVAILABLE, why_not)
+}
+
+async fn metrics(State(node): Here) -> impl IntoResponse {
+    let state = tokio::try_join!(node.status(), node.cluster()).ok();
+    let open_metrics = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    ([(header::CONTENT_TYPE, open_metrics)], node.metrics.render(state))
+}
+
+#[derive(Deserialize)]
+struct History {
+    #[serde(default)]
+    seconds: u64,
+}
+
+async fn cluster(State(node): Here) -> Answer<Json<ClusterStatus>> {
+    node.cluster().await.map(Json)
+}
+
+async fn fleet(State(node): Here, Query(history): Query<History>) -> Answer<Json<Fleet>> {
+    node.fleet(history.seconds).await.map(Json)
+}
+
+async fn status(State(node): Here) -> Answer<Json<NodeStatus>> {
+    node.status().await.map(Json)
+}
+
+async fn report(State(node): Here, Query(history): Query<History>) -> Answer<Json<OwnReport>> {
+    node.own_report(history.seconds).await.map(Json)
+}
+
+async fn locate(State(node): Here, Body(body): Body<WhereRequest>) -> Answer<Json<Vec<Location>>> {
+    if body.actors.len() > MOST_ACTORS {
+        return Err(ClientError::BadRequest(format!(
+            "ask for at most {MOST_ACTORS} actors at once"
+        )));
+    }
+    node.locate(body.actors).await.map(Json)
+}
+
+async fn move_actor(State(node): Here, Body(body): Body<MoveRequest>) -> Answer<Json<Location>> {
+    tracing::info!(actor = %body.actor, to = body.to, "an operator ordered a move");
+    node.move_actor(body).await.map(Json)
+}
+
+async fn command(State(node): Here, Body(body): Body<CommandRequest>) -> Answer<Json<Reply>> {
+    match body.node {
+        Some(meant) if meant != node.name().await? => Err(ClientError::UnknownNode(meant)),
+        _ => node.ask(body.command).await.map(Json),
+    }
+}
+
+async fn node_status(State(node): Here, Path(name): Path<String>) -> Answer<Json<NodeStatus>> {
+    as_status(node.ask_node(&name, Command::Status).await?).map(Json)
+}
+
+async fn order(State(node): Here, Path(name): Path<String>, command: Command) -> Answer<Json<()>> {
+    tracing::info!(node = name, ?command, "an operator gave an order");
+    node.ask_node(&name, command).await.map(|_| Json(()))
+}
+
+async fn park(here: Here, name: Path<String>, Body(body): Body<ParkRequest>) -> Answer<Json<()>> {
+    order(here, name, Command::Park(body.phase)).await
+}
+
+async fn quarantined(State(node): Here) -> Answer<Json<Vec<Quarantined>>> {
+    let entries = node.directory()?.entries(QUARANTINE_PREFIX).into_iter();
+    let all = entries.map(|(key, value)| Quarantined {
+        actor: key[QUARANTINE_PREFIX.len()..].into(),
+        message: serde_json::from_str(&value).unwrap_or(value),
+    });
+    Ok(Json(all.collect()))
+}
+
+async fn lift(State(node): Here, Body(body): Body<LiftRequest>) -> Answer<Json<()>> {
+    tracing::info!(actor = %body.actor, "an operator lifted a quarantine");
+    let write = vec![(format!("{QUARANTINE_PREFIX}{}", body.actor), None)];
+    match node.directory()?.transact(Txn { expect: Vec::new(), write }).await {
+        Outcome::Won => Ok(Json(())),
+        Outcome::Lost(_) | Outcome::Unknown => Err(Refusal::DirectoryUnreachable.into()),
+    }
+}
+
+async fn memory(State(node): Here) -> Answer<Json<Memory>> {
+    Ok(Json(node.directory()?.memory()))
+}
+
+/// A JSON body, whatever its content type, whose rejection reads like every other error.
+struct Body<T>(T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
+    type Rejection = ClientError;
+
+    async fn from_request(request: Request, state: &S) -> Answer<Self> {
+        let bytes = bytes::Bytes::from_request(request, state).await;
+        let bytes = bytes.map_err(|error| ClientError::BadRequest(error.body_text()))?;
+        serde_json::from_slice(&bytes).map(Self).map_err(|e| ClientError::BadRequest(e.to_string()))
+    }
+}
+
+impl IntoResponse for ClientError {
+    fn into_response(self) -> Response {
+        #[derive(Serialize)]
+        struct Explained {
+            error: String,
+            #[serde(flatten)]
+            typed: ClientError,
+        }
+        let status = match self {
+            Self::Refused(_) => StatusCode::CONFLICT,
+            Self::Unauthorized => StatusCode::UNAUTHORIZED,
+            Self::UnknownNode(_) => StatusCode::NOT_FOUND,
+            Self::Stuck(_) => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Unreachable { .. } | Self::BadAnswer(_) => StatusCode::BAD_GATEWAY,
+            Self::BadRequest(_) => StatusCode::BAD_REQUEST,
+        };
+        (status, Json(Explained { error: self.to_string(), typed: self })).into_response()
+    }
+}
