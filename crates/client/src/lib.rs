@@ -1,3 +1,33 @@
 //! A Rust client for Decant, for players and backends.
+//!
+//! Each message runs once and in order, and each delivery arrives once and in order, through
+//! drains and crashes. The caller sees only a delay.
+//!
+//! ```no_run
+//! use decant_client::{Client, Config, message};
+//! use serde::{Deserialize, Serialize};
+//!
+//! #[derive(Serialize, Deserialize)]
+//! struct Add { amount: u64 }
+//! message!(Add, "add" => u64);
+//!
+//! # async fn play(token: String) -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::connect(Config::new(["wss://play.example.com"], token)).await?;
+//! let counter = client.subscribe("counter/7".parse()?).await?;
+//! println!("the total is {}", counter.ask(&Add { amount: 2 }).await?);
+//! if let Some(add) = counter.next_push().await?.read::<Add>()? {
+//!     println!("someone added {}", add.amount);
+//! }
+//! client.close().await;
+//! # Ok(()) }
+//! ```
+//!
+//! [`session`] holds all of the protocol, for those who bring their own sockets.
 
+#[cfg(feature = "tokio")]
+mod client;
 pub mod session;
+
+#[cfg(feature = "tokio")]
+pub use client::{Actor, Answer, Client, Config, Error, Push, Status};
+pub use decant_wire::{Address, Code, Failure, message, typed::Message};

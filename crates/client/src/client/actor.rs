@@ -1,0 +1,173 @@
+//! A channel to one actor, with typed calls.
+
+use std::{
+    marker::PhantomData,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
+
+use bytes::Bytes;
+use decant_wire::{Address, Channel, typed, typed::Message};
+use tokio::sync::{Mutex, Semaphore, mpsc, oneshot, watch};
+
+use super::{
+    Client, Error,
+    waiters::{AnswerSender, Progress, Unread, Waiters},
+};
+use crate::session::{MAX_SEND_BYTES, SendError};
+
+/// What one channel may hold of unacknowledged messages before its callers wait.
+const CHANNEL_ROOM: usize = 1 << 20;
+
+/// The least room that a message takes, which bounds their number.
+const LEAST_COST: usize = 1 << 10;
+
+/// A channel to one actor. Clones share it, and dropping the last one leaves it.
+#[derive(Clone)]
+pub struct Actor(Arc<Handle>);
+
+struct Handle {
+    client: Client,
+    channel: Channel,
+    room: Arc<Semaphore>,
+    progress: watch::Receiver<Progress>,
+    unread: Mutex<mpsc::UnboundedReceiver<Unread>>,
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.client.driver().drive(|state| state.session.leave(self.channel));
+    }
+}
+
+impl Actor {
+    pub(super) async fn join(
+        client: Client,
+        actor: Address,
+        subscribe: bool,
+    ) -> Result<Self, Error> {
+        let (waiters, unread) = Waiters::new();
+        let progress = waiters.progress.subscribe();
+        let channel = client.driver().join(actor, subscribe, waiters)?;
+        let room = Arc::new(Semaphore::new(CHANNEL_ROOM));
+        let actor =
+            Self(Arc::new(Handle { client, channel, room, progress, unread: unread.into() }));
+        actor.wait_until(|progress| progress.joined).await?;
+        Ok(actor)
+    }
+
+    /// Sends a message that needs no answer, and returns its number.
+    ///
+    /// It waits only while too much is unacknowledged; if it is cancelled then, nothing was sent.
+    /// [`Self::flush`] waits for the acknowledgement, and [`Self::next_push`] reports a failure.
+    pub async fn tell<M: Message>(&self, message: &M) -> Result<u64, Error> {
+        self.send(typed::pack(message)?, None).await
+    }
+
+    /// Sends a message and waits for its answer, however long a move or a recovery takes.
+    pub async fn ask<M: Message>(&self, message: &M) -> Result<M::Reply, Error> {
+        self.start_ask(message).await?.await
+    }
+
+    /// The first half of [`Self::ask`], for many asks in flight in a known order.
+    pub async fn start_ask<M: Message>(&self, message: &M) -> Result<Answer<M>, Error> {
+        let (sender, answer) = oneshot::channel();
+        self.send(typed::pack(message)?, Some(sender)).await?;
+        Ok(Answer { answer, message: PhantomData })
+    }
+
+    /// Waits until the turns of all messages sent so far are committed.
+    pub async fn flush(&self) -> Result<(), Error> {
+        let sent = self.0.progress.borrow().sent;
+        self.wait_until(|progress| progress.ack >= sent).await
+    }
+
+    /// The next push or broadcast. It is safe to cancel.
+    ///
+    /// A tell that failed shows here as [`Error::Failed`], after which more may come. Any other
+    /// error is final. A channel that leaves 4 MiB unread is closed as `TooSlow`.
+    pub async fn next_push(&self) -> Result<Push, Error> {
+        match self.0.unread.lock().await.recv().await {
+            Some((push, _room)) => push.map(Push),
+            None => Err(self.closed().await),
+        }
+    }
+
+    /// Closes the channel, and waits until all that was sent on it has run.
+    pub async fn leave(&self) -> Result<(), Error> {
+        self.0.client.driver().drive(|state| state.session.leave(self.0.channel));
+        self.closed().await;
+        self.flush().await
+    }
+
+    /// Waits until the channel is over, and says why.
+    pub async fn closed(&self) -> Error {
+        self.wait_until(|_| false).await.expect_err("only the end of the channel ends this wait")
+    }
+
+    async fn send(
+        &self,
+        message: decant_wire::Message,
+        ask: Option<AnswerSender>,
+    ) -> Result<u64, Error> {
+        let Handle { client, channel, room, .. } = &*self.0;
+        let bytes = message.name.len() + message.body.len();
+        let cost = bytes.clamp(LEAST_COST, MAX_SEND_BYTES) as u32;
+        let take = async |room: &Arc<Semaphore>| {
+            room.clone().acquire_many_owned(cost).await.expect("the semaphore is never closed")
+        };
+        let room = [take(room).await, take(&client.driver().room).await];
+        let sent = client.driver().drive(|state| {
+            let waiters = state.waiters.get_mut(channel).ok_or(SendError::Closed)?;
+            let seq = state.session.send(*channel, message, ask.is_some())?;
+            waiters.sent(seq, room, ask);
+            Ok(seq)
+        });
+        match sent {
+            Ok(seq) => Ok(seq),
+            Err(SendError::TooLarge(bytes)) => Err(Error::TooLarge(bytes)),
+            Err(SendError::Closed) => Err(self.closed().await),
+        }
+    }
+
+    async fn wait_until(&self, done: impl Fn(&Progress) -> bool) -> Result<(), Error> {
+        let mut progress = self.0.progress.clone();
+        let progress = progress.wait_for(|now| done(now) || now.closed.is_some()).await;
+        let progress = progress.expect("a channel's waiters are closed before they are dropped");
+        progress.closed.clone().filter(|_| !done(&progress)).map_or(Ok(()), Err)
+    }
+}
+
+/// The answer to an ask that has been sent. Dropping it doesn't take the ask back.
+#[must_use = "await it for the answer"]
+pub struct Answer<M> {
+    answer: oneshot::Receiver<Result<Bytes, Error>>,
+    message: PhantomData<fn() -> M>,
+}
+
+impl<M: Message> Future for Answer<M> {
+    type Output = Result<M::Reply, Error>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let answer = ready!(Pin::new(&mut self.answer).poll(context));
+        let body = answer.expect("a channel's waiters are closed before they are dropped")?;
+        Poll::Ready(Ok(typed::decode(&body)?))
+    }
+}
+
+/// A message that an actor pushed or broadcast.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Push(decant_wire::Message);
+
+impl Push {
+    /// The name of its type.
+    pub fn name(&self) -> &str {
+        &self.0.name
+    }
+
+    /// The message if it is an `M`, and `None` if it has another name.
+    pub fn read<M: Message>(&self) -> Result<Option<M>, Error> {
+        Ok((self.0.name == M::NAME).then(|| typed::decode(&self.0.body)).transpose()?)
+    }
+}

@@ -1,0 +1,76 @@
+//! How to reach a cluster.
+
+use std::{sync::Arc, time::Duration};
+
+use rustls::{
+    ClientConfig, RootCertStore,
+    crypto::aws_lc_rs::default_provider,
+    pki_types::{CertificateDer, pem::PemObject},
+};
+
+use super::Error;
+use crate::session::{Options, Timing};
+
+/// How to reach a cluster.
+#[derive(Clone)]
+pub struct Config {
+    /// Some `wss://` or `ws://` URLs. The cluster names more once one of them has answered.
+    pub doors: Vec<String>,
+    /// The signed token.
+    pub token: String,
+    /// The TLS settings. Without any, the system's certificate authorities are trusted.
+    pub tls: Option<Arc<ClientConfig>>,
+    /// How long the first connection may take. Later ones are tried for ever.
+    pub connect_timeout: Duration,
+    /// How quickly to notice a dead connection.
+    pub timing: Timing,
+}
+
+impl Config {
+    /// The defaults, with these doors and this token.
+    pub fn new(doors: impl IntoIterator<Item: Into<String>>, token: impl Into<String>) -> Self {
+        Self {
+            doors: doors.into_iter().map(Into::into).collect(),
+            token: token.into(),
+            tls: None,
+            connect_timeout: Duration::from_secs(15),
+            timing: Timing::default(),
+        }
+    }
+
+    /// Trusts only the certificate authorities in this PEM text.
+    pub fn trust(self, pem: impl AsRef<[u8]>) -> Result<Self, Error> {
+        let mut roots = RootCertStore::empty();
+        let certificates = CertificateDer::pem_slice_iter(pem.as_ref());
+        roots.add_parsable_certificates(certificates.map_while(Result::ok));
+        if roots.is_empty() {
+            return Err(Error::Config("the PEM text holds no certificate".into()));
+        }
+        let tls = ClientConfig::builder_with_provider(Arc::new(default_provider()))
+            .with_safe_default_protocol_versions()
+            .map_err(|error| Error::Config(error.to_string()))?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        Ok(Self { tls: Some(Arc::new(tls)), ..self })
+    }
+
+    pub(super) fn session_options(&self) -> Result<Options, Error> {
+        let is_url = |door: &String| door.starts_with("wss://") || door.starts_with("ws://");
+        if self.doors.is_empty() || !self.doors.iter().all(is_url) {
+            return Err(Error::Config("`doors` must be one or more wss:// or ws:// URLs".into()));
+        }
+        let mut bytes = [0; 16];
+        let random = default_provider().secure_random;
+        random
+            .fill(&mut bytes)
+            .map_err(|_| Error::Config("the system has no randomness".into()))?;
+        let name = u128::from_le_bytes(bytes);
+        Ok(Options {
+            name: format!("{name:032x}"),
+            token: self.token.clone(),
+            doors: self.doors.iter().map(|door| door.as_str().into()).collect(),
+            seed: name as u64,
+            timing: self.timing,
+        })
+    }
+}

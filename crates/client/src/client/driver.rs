@@ -1,0 +1,197 @@
+//! Joins the session to its sockets, its timer and its callers.
+//!
+//! Whoever has something to do takes the lock and does it, so a message crosses only one task.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
+
+use decant_wire::{Address, Channel, Code, Failure};
+use rustls::ClientConfig;
+use tokio::{
+    runtime,
+    sync::{Notify, Semaphore, watch},
+};
+
+use super::{Error, Status, socket::Socket, waiters::Waiters};
+use crate::session::{Cause, Event, Link, Options, Session};
+
+/// What all channels together may hold of unacknowledged messages before callers wait.
+const CLIENT_ROOM: usize = 32 << 20;
+
+/// How long a closing client goes on trying. The actors forget its session after the same time.
+const LINGER: Duration = Duration::from_secs(120);
+
+pub(super) struct Driver {
+    state: Mutex<State>,
+    pub(super) status: watch::Sender<Status>,
+    pub(super) room: Arc<Semaphore>,
+    pub(super) tls: Option<Arc<ClientConfig>>,
+    pub(super) runtime: runtime::Handle,
+    timer: Notify,
+}
+
+pub(super) struct State {
+    pub(super) session: Session,
+    pub(super) waiters: HashMap<Channel, Waiters>,
+    pub(super) sockets: HashMap<Link, Socket>,
+    pub(super) last_failure: String,
+    /// When the timer task wakes by itself.
+    wake_at: Option<Instant>,
+    /// Set once the client is closing.
+    give_up_at: Option<Instant>,
+}
+
+impl State {
+    fn deadline(&self) -> Option<Instant> {
+        self.session.deadline().into_iter().chain(self.give_up_at).min()
+    }
+}
+
+impl Driver {
+    pub(super) fn start(options: Options, tls: Option<Arc<ClientConfig>>) -> Arc<Self> {
+        let driver = Arc::new(Self {
+            state: Mutex::new(State {
+                session: Session::new(Instant::now(), options),
+                waiters: HashMap::new(),
+                sockets: HashMap::new(),
+                last_failure: "no answer".into(),
+                wake_at: None,
+                give_up_at: None,
+            }),
+            status: watch::Sender::default(),
+            room: Arc::new(Semaphore::new(CLIENT_ROOM)),
+            tls,
+            runtime: runtime::Handle::current(),
+            timer: Notify::new(),
+        });
+        tokio::spawn(driver.clone().keep_time());
+        driver
+    }
+
+    /// Changes the state, and then does all that the session asks for.
+    pub(super) fn drive<T>(self: &Arc<Self>, change: impl FnOnce(&mut State) -> T) -> T {
+        let state = &mut *self.state.lock().expect("the client's state is sound");
+        let result = change(state);
+        let now = Instant::now();
+        while let Some(event) = state.session.poll_event() {
+            self.handle_event(state, event);
+        }
+        while let Some((link, frame)) = state.session.poll_frame(now) {
+            if let Some(socket) = state.sockets.get_mut(&link) {
+                socket.queue(&frame);
+            }
+        }
+        match state.give_up_at {
+            Some(_) if state.waiters.is_empty() => {
+                self.end(state, Failure::new(Code::Left, "the client was closed"));
+            }
+            Some(at) if at <= now => {
+                self.end(state, Failure::new(Code::Expired, "no door confirmed the close"));
+            }
+            _ => {}
+        }
+        let deadline = state.deadline();
+        if deadline.is_some_and(|at| state.wake_at.is_none_or(|wake_at| at < wake_at)) {
+            state.wake_at = deadline;
+            self.timer.notify_one();
+        }
+        result
+    }
+
+    pub(super) fn join(
+        self: &Arc<Self>,
+        actor: Address,
+        subscribe: bool,
+        waiters: Waiters,
+    ) -> Result<Channel, Error> {
+        self.drive(|state| {
+            self.status.borrow().ended.clone().map_or(Ok(()), Err)?;
+            let channel = state.session.join(actor, subscribe);
+            state.waiters.insert(channel, waiters);
+            if state.give_up_at.is_some() {
+                state.session.leave(channel);
+            }
+            Ok(channel)
+        })
+    }
+
+    pub(super) fn close(self: &Arc<Self>) {
+        self.drive(|state| {
+            state.give_up_at.get_or_insert(Instant::now() + LINGER);
+            state.waiters.keys().for_each(|channel| state.session.leave(*channel));
+        });
+    }
+
+    pub(super) fn last_failure(self: &Arc<Self>) -> String {
+        self.drive(|state| state.last_failure.clone())
+    }
+
+    fn handle_event(self: &Arc<Self>, state: &mut State, event: Event) {
+        match event {
+            Event::Dial { link, url } => {
+                state.sockets.insert(link, Socket::open(self.clone(), link, url));
+            }
+            Event::Hangup { link } => drop(state.sockets.remove(&link)),
+            Event::Connected { node, cause, .. } => self.status.send_modify(|status| {
+                status.node = Some(node);
+                status.handovers += u64::from(cause == Cause::Handover);
+                status.resumes += u64::from(cause == Cause::Resume);
+            }),
+            Event::Disconnected { .. } => self.status.send_modify(|status| status.node = None),
+            Event::Moved { node } => self.status.send_modify(|status| status.node = Some(node)),
+            Event::Joined { channel } => {
+                if let Some(waiters) = state.waiters.get(&channel) {
+                    waiters.progress.send_modify(|progress| progress.joined = true);
+                }
+            }
+            Event::Acked { channel, ack } => {
+                if let Some(waiters) = state.waiters.get_mut(&channel) {
+                    waiters.acknowledge(ack);
+                }
+            }
+            Event::Delivered { channel, delivery, .. } => {
+                if state.waiters.get_mut(&channel).is_some_and(|to| !to.deliver(delivery)) {
+                    state.session.leave(channel);
+                }
+            }
+            Event::Closed { channel, why, .. } => {
+                if let Some(waiters) = state.waiters.remove(&channel) {
+                    waiters.close(Error::Closed(why));
+                }
+            }
+            Event::Failed(why) => self.end(state, why),
+        }
+    }
+
+    fn end(&self, state: &mut State, why: Failure) {
+        let error = Error::SessionOver(why);
+        state.session.set_online(Instant::now(), false);
+        state.sockets.clear();
+        state.give_up_at = None;
+        state.waiters.drain().for_each(|(_, waiters)| waiters.close(error.clone()));
+        self.status.send_modify(|status| {
+            status.node = None;
+            status.ended.get_or_insert(error);
+        });
+        self.timer.notify_one();
+    }
+
+    async fn keep_time(self: Arc<Self>) {
+        while self.status.borrow().ended.is_none() {
+            let wake_at = self.drive(|state| {
+                state.session.handle_timeout(Instant::now());
+                state.wake_at = state.deadline();
+                state.wake_at
+            });
+            match wake_at {
+                Some(at) => drop(tokio::time::timeout_at(at.into(), self.timer.notified()).await),
+                None => self.timer.notified().await,
+            }
+            // What the sockets have received goes first, or it would look like silence.
+            tokio::task::yield_now().await;
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! What can go wrong for a caller, and what then became of the message.
+
+use decant_wire::{Failure, typed::BodyError};
+
+/// Why a call failed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The configuration can't be used.
+    #[error("bad configuration: {0}")]
+    Config(String),
+    /// No door welcomed the first connection in time. The text is the last failure seen.
+    #[error("no door could be reached: {0}")]
+    Unreachable(String),
+    /// A value can't be written, or a reply or push is not of the expected type.
+    #[error("bad body: {0}")]
+    Body(#[from] BodyError),
+    /// The message was not sent.
+    #[error("a message may have {max} bytes, and this one has {0}", max = crate::session::MAX_SEND_BYTES)]
+    TooLarge(usize),
+    /// One message failed and changed nothing. The channel goes on.
+    #[error("message {seq} failed: {why}")]
+    Failed {
+        /// The message's number, as `tell` returned it.
+        seq: u64,
+        /// The reason.
+        why: Failure,
+    },
+    /// The channel is over. What was unacknowledged never ran, unless the code is `Expired`, when
+    /// that is no longer known.
+    #[error("the channel is closed: {0}")]
+    Closed(Failure),
+    /// The whole session is over, as with a bad token. What was unacknowledged may have run.
+    #[error("the session is over: {0}")]
+    SessionOver(Failure),
+}

@@ -1,0 +1,96 @@
+//! The tokio client: typed calls, over a driver that joins a session to WebSockets.
+
+mod actor;
+mod config;
+mod driver;
+mod error;
+mod socket;
+mod waiters;
+
+use std::sync::Arc;
+
+use decant_wire::Address;
+use tokio::sync::watch;
+
+use self::driver::Driver;
+pub use self::{
+    actor::{Actor, Answer, Push},
+    config::Config,
+    error::Error,
+};
+
+/// The state of a client's connection, for display.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Status {
+    /// The node that holds the connection, while there is one.
+    pub node: Option<String>,
+    /// Planned changes of connection so far.
+    pub handovers: u64,
+    /// Connections made because the last one was lost.
+    pub resumes: u64,
+    /// Why the session is over, once it is.
+    pub ended: Option<Error>,
+}
+
+/// A session with a cluster. Clones share it.
+///
+/// When the last clone and the last [`Actor`] are dropped, it finishes sending in the background.
+/// Call [`Client::close`] to wait for that.
+#[derive(Clone)]
+pub struct Client(Arc<Owner>);
+
+struct Owner(Arc<Driver>);
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
+impl Client {
+    /// Connects, and waits until a door has accepted the token.
+    ///
+    /// # Panics
+    /// Outside a tokio runtime that has IO and time enabled.
+    pub async fn connect(config: Config) -> Result<Self, Error> {
+        let client = Self(Arc::new(Owner(Driver::start(config.session_options()?, config.tls))));
+        let mut status = client.status();
+        let settled = status.wait_for(|status| status.node.is_some() || status.ended.is_some());
+        if tokio::time::timeout(config.connect_timeout, settled).await.is_err() {
+            return Err(Error::Unreachable(client.driver().last_failure()));
+        }
+        let ended = status.borrow().ended.clone();
+        ended.map_or(Ok(client), Err)
+    }
+
+    /// Opens a channel to an actor, and waits until it is admitted.
+    pub async fn join(&self, actor: Address) -> Result<Actor, Error> {
+        Actor::join(self.clone(), actor, false).await
+    }
+
+    /// Like [`Self::join`], and also gets the actor's broadcasts.
+    pub async fn subscribe(&self, actor: Address) -> Result<Actor, Error> {
+        Actor::join(self.clone(), actor, true).await
+    }
+
+    /// Replaces the token for later connections. Call it before the old one expires.
+    pub fn set_token(&self, token: impl Into<String>) {
+        self.driver().drive(|state| state.session.set_token(token.into()));
+    }
+
+    /// The state of the connection, and its changes.
+    pub fn status(&self) -> watch::Receiver<Status> {
+        self.driver().status.subscribe()
+    }
+
+    /// Leaves every channel, waits until all that was sent has run, and disconnects. If the cluster
+    /// can't be reached, it gives up after two minutes, and what is open ends as `Expired`.
+    pub async fn close(&self) {
+        self.driver().close();
+        drop(self.status().wait_for(|status| status.ended.is_some()).await);
+    }
+
+    fn driver(&self) -> &Arc<Driver> {
+        &self.0.0
+    }
+}

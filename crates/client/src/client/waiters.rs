@@ -1,0 +1,110 @@
+//! Who waits for news of one channel.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use decant_wire::{Code, Delivery, Failure, Message};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+
+use super::Error;
+
+/// What a channel may hold of pushes that the caller hasn't read. An actor allows the same.
+const UNREAD_BYTES: usize = 4 << 20;
+
+/// About what an unread push takes beyond its name and body.
+const UNREAD_OVERHEAD: usize = 128;
+
+#[derive(Default)]
+pub(super) struct Progress {
+    pub(super) joined: bool,
+    pub(super) sent: u64,
+    pub(super) ack: u64,
+    pub(super) closed: Option<Error>,
+}
+
+/// A push or a failed tell, and the room that it takes until it is read.
+pub(super) type Unread = (Result<Message, Error>, OwnedSemaphorePermit);
+
+pub(super) type AnswerSender = oneshot::Sender<Result<Bytes, Error>>;
+
+pub(super) struct Waiters {
+    pub(super) progress: watch::Sender<Progress>,
+    /// The room that each unacknowledged message takes in its channel and in the client.
+    unacknowledged: VecDeque<[OwnedSemaphorePermit; 2]>,
+    asks: BTreeMap<u64, AnswerSender>,
+    /// Gone once the caller has fallen too far behind, so that it never reads past a gap.
+    unread: Option<mpsc::UnboundedSender<Unread>>,
+    unread_room: Arc<Semaphore>,
+}
+
+impl Waiters {
+    pub(super) fn new() -> (Self, mpsc::UnboundedReceiver<Unread>) {
+        let (unread, reader) = mpsc::unbounded_channel();
+        let waiters = Self {
+            progress: watch::Sender::default(),
+            unacknowledged: VecDeque::new(),
+            asks: BTreeMap::new(),
+            unread: Some(unread),
+            unread_room: Arc::new(Semaphore::new(UNREAD_BYTES)),
+        };
+        (waiters, reader)
+    }
+
+    pub(super) fn sent(
+        &mut self,
+        seq: u64,
+        room: [OwnedSemaphorePermit; 2],
+        ask: Option<AnswerSender>,
+    ) {
+        self.progress.send_modify(|progress| progress.sent = seq);
+        self.unacknowledged.push_back(room);
+        self.asks.extend(ask.map(|ask| (seq, ask)));
+    }
+
+    pub(super) fn acknowledge(&mut self, ack: u64) {
+        self.progress.send_modify(|progress| {
+            self.unacknowledged.drain(..(ack - progress.ack) as usize);
+            progress.ack = ack;
+        });
+    }
+
+    /// Returns false if the caller has left too much unread, and the channel must be left.
+    /// To stop reading the socket instead would hold up the answers that it may be waiting for.
+    pub(super) fn deliver(&mut self, delivery: Delivery) -> bool {
+        let (to, outcome) = match delivery {
+            Delivery::Push(push) => return self.keep(push.name.len() + push.body.len(), Ok(push)),
+            Delivery::Answer { to, body } => (to, Ok(body)),
+            Delivery::Failed { to, why } => (to, Err(Error::Failed { seq: to, why })),
+        };
+        match (self.asks.remove(&to), outcome) {
+            (Some(ask), outcome) => drop(ask.send(outcome)),
+            (None, Err(failed)) => return self.keep(0, Err(failed)),
+            (None, Ok(_)) => {}
+        }
+        true
+    }
+
+    fn keep(&mut self, bytes: usize, item: Result<Message, Error>) -> bool {
+        let cost = (bytes + UNREAD_OVERHEAD).min(UNREAD_BYTES) as u32;
+        match (&self.unread, self.unread_room.clone().try_acquire_many_owned(cost)) {
+            (Some(unread), Ok(room)) => drop(unread.send((item, room))),
+            _ => self.unread = None,
+        }
+        self.unread.is_some()
+    }
+
+    pub(super) fn close(self, mut error: Error) {
+        if let Error::Closed(why @ Failure { code: Code::Left | Code::Ended, .. }) = &mut error
+            && self.unread.is_none()
+        {
+            *why = Failure::new(Code::TooSlow, "4 MiB of pushes were left unread; call next_push");
+        }
+        self.progress.send_modify(|progress| progress.closed = Some(error.clone()));
+        for ask in self.asks.into_values() {
+            drop(ask.send(Err(error.clone())));
+        }
+    }
+}
