@@ -1,0 +1,183 @@
+// A channel to one actor, with typed calls.
+
+import { decode, encode } from "@msgpack/msgpack";
+import type { Driver, News } from "./driver.js";
+import { DecantError } from "./error.js";
+import type { Delivery } from "./frames.js";
+import { Queue } from "./queue.js";
+import { MAX_SEND_BYTES } from "./session/session.js";
+
+/** Describes a kind of actor. Each message is a function from its body to its answer. */
+export interface Protocol {
+  messages: { [name: string]: (body: any) => unknown };
+  pushes: { [name: string]: unknown };
+}
+
+export type Push<P extends Protocol> = {
+  [N in keyof P["pushes"]]: { name: N; body: P["pushes"][N] };
+}[keyof P["pushes"]];
+
+type Name<P extends Protocol> = keyof P["messages"] & string;
+type Body<P extends Protocol, N extends Name<P>> = Parameters<P["messages"][N]>[0];
+type Answer<P extends Protocol, N extends Name<P>> = ReturnType<P["messages"][N]>;
+
+/** Listeners are given with the join, so that they miss nothing. */
+export interface Listeners<P extends Protocol> {
+  /** Gets each push and broadcast, once and in order. */
+  onPush?(push: Push<P>): void;
+  /** Hears that the tell with this number failed. Without a listener, that is logged. */
+  onFailed?(seq: number, error: DecantError): void;
+}
+
+/** A channel to one actor. */
+export interface Actor<P extends Protocol = Protocol> {
+  /** Sends a message that needs no answer, and returns its number. Throws if it can't be sent. */
+  tell<N extends Name<P>>(name: N, body: Body<P, N>): number;
+  /** Sends a message and waits for its answer, however long a move or a recovery takes. */
+  ask<N extends Name<P>>(name: N, body: Body<P, N>): Promise<Answer<P, N>>;
+  /** Waits while 1 MiB or 1,024 messages are unacknowledged. A fast sender awaits it before each. */
+  ready(): Promise<void>;
+  /** Waits until the turns of all messages sent so far are committed. */
+  flush(): Promise<void>;
+  /** Closes the channel, and waits until all that was sent on it has run. */
+  leave(): Promise<void>;
+  /** Resolves when the channel is over, with the reason. */
+  readonly closed: Promise<DecantError>;
+}
+
+/** `ready` waits from here on. */
+const ROOM = 1 << 20;
+/** A sender that never awaits `ready` is refused from here on. */
+const MOST_HELD = 64 * ROOM;
+/** The least room that a message takes, which bounds their number. */
+const LEAST_COST = 1 << 10;
+
+interface Waiter<T> {
+  resolve(value: T): void;
+  reject(error: unknown): void;
+}
+
+export class Channel<P extends Protocol> implements Actor<P> {
+  readonly closed: Promise<DecantError>;
+  #resolveClosed: (error: DecantError) => void = () => {};
+  #error: DecantError | undefined;
+  #joined = false;
+  #ack = 0;
+  /** The cost of each unacknowledged message, and their sum. */
+  readonly #costs = new Queue<number>();
+  #held = 0;
+  readonly #asks = new Map<number, Waiter<any>>();
+  readonly #waiters = new Map<Waiter<void>, () => boolean>();
+
+  constructor(
+    private readonly driver: Driver,
+    private readonly channel: number,
+    private readonly listeners: Listeners<P>,
+  ) {
+    this.closed = new Promise((resolve) => (this.#resolveClosed = resolve));
+  }
+
+  tell<N extends Name<P>>(name: N, body: Body<P, N>): number {
+    return this.#send("tell", name, body);
+  }
+
+  ask<N extends Name<P>>(name: N, body: Body<P, N>): Promise<Answer<P, N>> {
+    return new Promise((resolve, reject) => {
+      this.#asks.set(this.#send("ask", name, body), { resolve, reject });
+    });
+  }
+
+  joined(): Promise<void> {
+    return this.#until(() => this.#joined);
+  }
+
+  ready(): Promise<void> {
+    return this.#until(() => this.#held < ROOM);
+  }
+
+  flush(): Promise<void> {
+    const last = this.#ack + this.#costs.length;
+    return this.#until(() => this.#ack >= last);
+  }
+
+  async leave(): Promise<void> {
+    this.driver.drive((session) => session.leave(this.channel));
+    await this.closed;
+    await this.flush();
+  }
+
+  handle(news: News & { channel: number }): void {
+    switch (news.type) {
+      case "delivered":
+        return this.#deliver(news.delivery);
+      case "closed":
+        return this.end(new DecantError("channel", news));
+      case "joined":
+        this.#joined = true;
+        break;
+      case "acked":
+        for (; this.#ack < news.ack; this.#ack++) this.#held -= this.#costs.shift() ?? 0;
+    }
+    for (const [waiter, isDone] of this.#waiters) {
+      if (isDone() && this.#waiters.delete(waiter)) waiter.resolve();
+    }
+  }
+
+  end(error: DecantError): void {
+    this.#error = error;
+    for (const waiter of [...this.#asks.values(), ...this.#waiters.keys()]) waiter.reject(error);
+    this.#asks.clear();
+    this.#waiters.clear();
+    this.#resolveClosed(error);
+  }
+
+  #send(type: "tell" | "ask", name: string, value: unknown): number {
+    if (this.#error) throw this.#error;
+    if (this.#held >= MOST_HELD) throw tooLarge("too much is unacknowledged; await ready() first");
+    // A copy, because the encoder's buffer is larger than the body and would be kept with it.
+    const body = encode(value, { ignoreUndefined: true }).slice();
+    const seq = this.driver.drive((session) => session.send(this.channel, type, { name, body }));
+    if (seq === "too_large") throw tooLarge(`a message may have ${MAX_SEND_BYTES} bytes`);
+    if (seq === "closed") {
+      throw new DecantError("message", { code: "left", reason: "the channel is being closed" });
+    }
+    const cost = Math.max(body.length, LEAST_COST);
+    this.#costs.push(cost);
+    this.#held += cost;
+    return seq;
+  }
+
+  #deliver(delivery: Delivery): void {
+    const { onPush, onFailed = logFailure } = this.listeners;
+    if (delivery.type === "push") {
+      return onPush?.({ name: delivery.name, body: decode(delivery.body) } as Push<P>);
+    }
+    const ask = this.#asks.get(delivery.to);
+    this.#asks.delete(delivery.to);
+    if (delivery.type === "failed") {
+      const error = new DecantError("message", delivery);
+      return ask ? ask.reject(error) : onFailed(delivery.to, error);
+    }
+    try {
+      ask?.resolve(decode(delivery.body));
+    } catch (error) {
+      ask?.reject(error);
+    }
+  }
+
+  #until(isDone: () => boolean): Promise<void> {
+    return new Promise((resolve, reject) => {
+      if (isDone()) resolve();
+      else if (this.#error) reject(this.#error);
+      else this.#waiters.set({ resolve, reject }, isDone);
+    });
+  }
+}
+
+function tooLarge(reason: string): DecantError {
+  return new DecantError("message", { code: "too_large", reason });
+}
+
+function logFailure(seq: number, error: DecantError): void {
+  console.error(`tell number ${seq} failed:`, error);
+}

@@ -1,0 +1,151 @@
+// The binary encoding: a tag byte, then the fields in order.
+
+import { CODES, type ClientFrame, type DoorFrame, type Failure } from "./frames.js";
+
+const encoder = new TextEncoder();
+const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+
+/** A number, a text or a body. A tag or a flag is a number below 128. */
+type Field = number | string | Uint8Array;
+
+function fieldsOf(frame: ClientFrame): Field[] {
+  switch (frame.type) {
+    case "hello":
+      return [0x01, frame.token, frame.session ?? "", frame.epoch];
+    case "join":
+      return [0x02, frame.channel, frame.actor, Number(frame.subscribe)];
+    case "resume":
+      return [0x03, frame.channel, frame.actor, frame.binding, frame.ack, frame.received];
+    case "tell":
+    case "ask": {
+      const tag = frame.type === "tell" ? 0x04 : 0x05;
+      return [tag, frame.channel, frame.seq ?? 0, frame.received, frame.name, frame.body];
+    }
+    case "ack":
+      return [0x06, frame.channel, frame.received];
+    case "leave":
+      return [0x07, frame.channel];
+    case "ping":
+      return [0x08];
+  }
+}
+
+function varint(value: number): number[] {
+  const bytes = [];
+  // Not shifts, which would cut the number to 32 bits.
+  for (; value >= 128; value = Math.floor(value / 128)) bytes.push((value % 128) + 128);
+  return [...bytes, value];
+}
+
+export function concat(parts: ArrayLike<number>[]): Uint8Array<ArrayBuffer> {
+  const whole = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
+  let at = 0;
+  for (const part of parts) {
+    whole.set(part, at);
+    at += part.length;
+  }
+  return whole;
+}
+
+export function byteLength(text: string): number {
+  return encoder.encode(text).length;
+}
+
+export function encodeFrame(frame: ClientFrame): Uint8Array {
+  const parts = fieldsOf(frame).flatMap<ArrayLike<number>>((field) => {
+    if (typeof field === "number") return [varint(field)];
+    const bytes = typeof field === "string" ? encoder.encode(field) : field;
+    return [varint(bytes.length), bytes];
+  });
+  return concat(parts);
+}
+
+/** The frames of one WebSocket message. Throws if it holds anything else. */
+export function decodeFrames(message: Uint8Array): DoorFrame[] {
+  const input = new Reader(message);
+  const frames = [];
+  while (input.left > 0) frames.push(readFrame(input));
+  return frames;
+}
+
+function readFrame(input: Reader): DoorFrame {
+  const numbers = () => ({ channel: input.channel(), seq: input.number(), ack: input.number() });
+  const tag = input.byte();
+  switch (tag) {
+    case 0x81:
+      return { type: "welcome", node: input.text(), doors: input.texts(), window: input.number() };
+    case 0x82:
+      return { type: "joined", channel: input.channel(), binding: input.number() };
+    case 0x83:
+      return { type: "ack", channel: input.channel(), ack: input.number() };
+    case 0x84:
+      return { type: "answer", ...numbers(), to: input.number(), body: input.bytes() };
+    case 0x85:
+      return { type: "failed", ...numbers(), to: input.number(), ...input.failure() };
+    case 0x86:
+      return { type: "push", ...numbers(), name: input.text(), body: input.bytes() };
+    case 0x87:
+      return { type: "closed", channel: input.channel(), ack: input.number(), ...input.failure() };
+    case 0x88:
+      return { type: "moved", node: input.text() };
+    case 0x89:
+      return { type: "handover", doors: input.texts() };
+    case 0x8a:
+      return { type: "pong" };
+    case 0x8b:
+      return { type: "error", ...input.failure() };
+    default:
+      throw new RangeError(`no frame from a door starts with the byte ${tag}`);
+  }
+}
+
+class Reader {
+  #at = 0;
+
+  constructor(private readonly input: Uint8Array) {}
+
+  get left(): number {
+    return this.input.length - this.#at;
+  }
+
+  byte(): number {
+    const byte = this.input[this.#at++];
+    if (byte === undefined) throw new RangeError("the message ends inside a frame");
+    return byte;
+  }
+
+  number(most = Number.MAX_SAFE_INTEGER): number {
+    let value = 0;
+    for (let weight = 1; weight < 2 ** 64; weight *= 128) {
+      const byte = this.byte();
+      value += (byte % 128) * weight;
+      if (value > most) break;
+      if (byte < 128) return value;
+    }
+    throw new RangeError(`a number or length in a frame is over ${most}`);
+  }
+
+  channel(): number {
+    return this.number(2 ** 32 - 1);
+  }
+
+  bytes(): Uint8Array {
+    const length = this.number();
+    if (length > this.left) throw new RangeError("the message ends inside a frame");
+    return this.input.subarray(this.#at, (this.#at += length));
+  }
+
+  text(): string {
+    return decoder.decode(this.bytes());
+  }
+
+  texts(): string[] {
+    return Array.from({ length: this.number(this.left) }, () => this.text());
+  }
+
+  failure(): Failure {
+    const code = CODES[this.byte()];
+    if (code === undefined) throw new RangeError("a frame has an unknown code");
+    return { code, reason: this.text() };
+  }
+}

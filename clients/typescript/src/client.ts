@@ -1,0 +1,169 @@
+// A session with a cluster.
+
+import { type Actor, Channel, type Listeners, type Protocol } from "./actor.js";
+import { byteLength } from "./binary.js";
+import { Driver, type News, type Socket } from "./driver.js";
+import { DecantError } from "./error.js";
+import type { Failure } from "./frames.js";
+import { DEFAULT_TIMING, type Timing } from "./session/events.js";
+import { Session } from "./session/session.js";
+
+/** How to reach a cluster. */
+export interface Config {
+  /** Some `wss://` or `ws://` URLs. The cluster names more once one of them has answered. */
+  doors: readonly string[];
+  /** The signed token. */
+  token: string;
+  /** Opens a WebSocket. Needed where there is no global one, as in Node 20. */
+  openSocket?(url: string): Socket;
+  /** How long the first connection may take (15 s). Later ones are tried for ever. */
+  connectTimeoutMs?: number;
+  timing?: Partial<Timing>;
+  /** Hears of each change of `status`. */
+  onStatus?(status: Status): void;
+}
+
+/** The state of a client's connection, for display. */
+export interface Status {
+  /** The node that holds the connection, while there is one. */
+  readonly node?: string;
+  /** Planned changes of connection so far. */
+  readonly handovers: number;
+  /** Connections made because the last one was lost. */
+  readonly resumes: number;
+  /** Why the session is over, once it is. */
+  readonly ended?: DecantError;
+}
+
+/** How long a closing client goes on trying. The actors forget its session after the same time. */
+const LINGER_MS = 120_000;
+
+/** A session with a cluster. Each message runs once and in order, through drains and crashes. */
+export class Client {
+  #status: Status = { handovers: 0, resumes: 0 };
+  readonly #driver: Driver;
+  readonly #channels = new Map<number, Channel<any>>();
+  #settle = () => {};
+
+  /** Connects, and waits until a door has accepted the token. */
+  static async connect(config: Config): Promise<Client> {
+    if (config.doors.length === 0 || !config.doors.every((door) => /^wss?:\/\//.test(door))) {
+      throw new TypeError("`doors` must be one or more wss:// or ws:// URLs");
+    }
+    if (!config.openSocket && typeof WebSocket === "undefined") {
+      throw new TypeError("there is no global WebSocket; pass `openSocket`, as the README shows");
+    }
+    const client = new Client(config);
+    const unreachable: Failure = { code: "unavailable", reason: "no door could be reached" };
+    const timer = setTimeout(() => client.#fail(unreachable), config.connectTimeoutMs ?? 15_000);
+    await new Promise<void>((resolve) => (client.#settle = resolve));
+    clearTimeout(timer);
+    if (client.#status.ended) throw client.#status.ended;
+    return client;
+  }
+
+  private constructor(private readonly config: Config) {
+    const { doors, token, openSocket = (url) => new WebSocket(url) } = config;
+    const name = crypto.getRandomValues(new Uint32Array(4)).join("-");
+    const timing = { ...DEFAULT_TIMING, ...config.timing };
+    const session = new Session(performance.now(), { name, token, doors, timing });
+    this.#driver = new Driver(session, openSocket, (news) => {
+      try {
+        this.#handle(news);
+      } catch (error) {
+        // A listener's error is the application's, and must not leave the driver half done.
+        setTimeout(() => {
+          throw error;
+        });
+      }
+    });
+  }
+
+  get status(): Status {
+    return this.#status;
+  }
+
+  /** Opens a channel to an actor such as `room/7`, and waits until it is admitted. */
+  join<P extends Protocol = Protocol>(
+    actor: string,
+    listeners: Listeners<P> = {},
+  ): Promise<Actor<P>> {
+    return this.#open(actor, false, listeners);
+  }
+
+  /** Like `join`, and also gets the actor's broadcasts. */
+  subscribe<P extends Protocol = Protocol>(
+    actor: string,
+    listeners: Listeners<P>,
+  ): Promise<Actor<P>> {
+    return this.#open(actor, true, listeners);
+  }
+
+  /** Replaces the token for later connections. Call it before the old one expires. */
+  setToken(token: string): void {
+    this.#driver.drive((session) => (session.token = token));
+  }
+
+  /**
+   * Leaves every channel, waits until all that was sent has run, and disconnects. If the cluster
+   * can't be reached, it gives up after two minutes, and what is open ends as `expired`.
+   */
+  async close(): Promise<void> {
+    const unconfirmed: Failure = { code: "expired", reason: "no door confirmed the close" };
+    const timer = setTimeout(() => this.#fail(unconfirmed), LINGER_MS);
+    await Promise.allSettled([...this.#channels.values()].map((channel) => channel.leave()));
+    clearTimeout(timer);
+    this.#fail({ code: "left", reason: "the client was closed" });
+  }
+
+  async #open<P extends Protocol>(
+    actor: string,
+    subscribe: boolean,
+    listeners: Listeners<P>,
+  ): Promise<Actor<P>> {
+    // The door would close the whole connection over a bad name.
+    if (!/^[^/]+\/.+$/s.test(actor) || byteLength(actor) > 255) {
+      throw new TypeError("an actor is named KIND/KEY, such as room/7, in at most 255 bytes");
+    }
+    if (this.#status.ended) throw this.#status.ended;
+    const number = this.#driver.drive((session) => session.join(actor, subscribe));
+    const channel = new Channel(this.#driver, number, listeners);
+    this.#channels.set(number, channel);
+    await channel.joined();
+    return channel;
+  }
+
+  #fail(why: Failure): void {
+    if (!this.#status.ended) this.#driver.drive((session) => session.fail(why));
+  }
+
+  #handle(news: News): void {
+    switch (news.type) {
+      case "connected":
+        return this.#update({
+          node: news.node,
+          handovers: this.#status.handovers + Number(news.cause === "handover"),
+          resumes: this.#status.resumes + Number(news.cause === "resume"),
+        });
+      case "disconnected":
+        return this.#update({ node: undefined });
+      case "moved":
+        return this.#update({ node: news.node });
+      case "failed": {
+        const ended = new DecantError("session", news);
+        for (const channel of this.#channels.values()) channel.end(ended);
+        this.#channels.clear();
+        return this.#update({ node: undefined, ended });
+      }
+      default:
+        this.#channels.get(news.channel)?.handle(news);
+        if (news.type === "closed") this.#channels.delete(news.channel);
+    }
+  }
+
+  #update(change: Partial<Status>): void {
+    this.#status = { ...this.#status, ...change };
+    this.#settle();
+    this.config.onStatus?.(this.#status);
+  }
+}

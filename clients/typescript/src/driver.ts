@@ -1,0 +1,116 @@
+// Joins a session to its WebSockets and its timer.
+
+import { concat, decodeFrames, encodeFrame } from "./binary.js";
+import { MAX_MESSAGE_BYTES } from "./frames.js";
+import type { SessionEvent } from "./session/events.js";
+import type { Session } from "./session/session.js";
+
+/** The part of a WebSocket that is used. The browser's has it, and so has the `ws` package's. */
+export interface Socket {
+  binaryType: string;
+  send(message: Uint8Array<ArrayBuffer>): void;
+  close(): void;
+  /** Drops the connection without waiting for a peer that may be dead. */
+  terminate?(): void;
+  addEventListener(type: "open" | "close" | "error", listener: () => void): void;
+  addEventListener(type: "message", listener: (event: { data: unknown }) => void): void;
+}
+
+/** The events that are not about sockets. */
+export type News = Exclude<SessionEvent, { type: "dial" | "hangup" }>;
+
+export class Driver {
+  readonly #sockets = new Map<number, Socket>();
+  #timer: ReturnType<typeof setTimeout> | undefined;
+  #wakeAt = Infinity;
+  #flushing = false;
+
+  constructor(
+    private readonly session: Session,
+    private readonly openSocket: (url: string) => Socket,
+    private readonly report: (news: News) => void,
+  ) {
+    this.drive(() => {});
+  }
+
+  /**
+   * Calls the session. What it then asks for is done after the caller's code, so that frames share
+   * a WebSocket message and listeners never run inside a call.
+   */
+  drive<T>(call: (session: Session, now: number) => T): T {
+    if (!this.#flushing) queueMicrotask(() => this.#flush());
+    this.#flushing = true;
+    return call(this.session, performance.now());
+  }
+
+  #flush(): void {
+    for (const event of this.session.events.drain()) {
+      if (event.type === "dial") this.#dial(event.link, event.url);
+      else if (event.type === "hangup") this.#hangUp(event.link);
+      else this.report(event);
+    }
+    this.#flushing = false;
+    const now = performance.now();
+    this.#write(now);
+    const { deadline } = this.session;
+    // A timer that is early does no harm, so it isn't set anew for every frame.
+    if (deadline < this.#wakeAt || deadline === Infinity) {
+      clearTimeout(this.#timer);
+      this.#wakeAt = deadline;
+      if (deadline < Infinity) this.#timer = setTimeout(() => this.#wake(), deadline - now + 1);
+    }
+  }
+
+  #wake(): void {
+    this.#wakeAt = Infinity;
+    this.drive((session, now) => session.handleTimeout(now));
+  }
+
+  #write(now: number): void {
+    const messages: { link: number; bytes: number; frames: Uint8Array[] }[] = [];
+    for (const [link, frame] of this.session.takeFrames(now)) {
+      const encoded = encodeFrame(frame);
+      let last = messages.at(-1);
+      if (last?.link !== link || last.bytes + encoded.length > MAX_MESSAGE_BYTES) {
+        messages.push((last = { link, bytes: 0, frames: [] }));
+      }
+      last.bytes += encoded.length;
+      last.frames.push(encoded);
+    }
+    for (const { link, frames } of messages) this.#sockets.get(link)?.send(concat(frames));
+  }
+
+  #dial(link: number, url: string): void {
+    const broken = () => {
+      this.#hangUp(link);
+      this.drive((session, now) => session.handleBroken(now, link));
+    };
+    let socket: Socket;
+    try {
+      socket = this.openSocket(url);
+    } catch {
+      return broken();
+    }
+    this.#sockets.set(link, socket);
+    socket.binaryType = "arraybuffer";
+    socket.addEventListener("open", () => this.drive((session) => session.handleOpened(link)));
+    socket.addEventListener("close", broken);
+    socket.addEventListener("error", broken);
+    socket.addEventListener("message", ({ data }) => {
+      let frames;
+      try {
+        frames = decodeFrames(new Uint8Array(data as ArrayBuffer));
+      } catch {
+        return broken();
+      }
+      this.drive((session, now) => frames.forEach((f) => session.handleFrame(now, link, f)));
+    });
+  }
+
+  #hangUp(link: number): void {
+    const socket = this.#sockets.get(link);
+    this.#sockets.delete(link);
+    if (socket?.terminate) socket.terminate();
+    else socket?.close();
+  }
+}

@@ -1,0 +1,20 @@
+import type { Code, Failure } from "./frames.js";
+
+/**
+ * Why a call failed. `scope` says what ended, and so what became of the message:
+ * - `message`: it changed nothing, and the channel goes on.
+ * - `channel`: what was unacknowledged never ran, unless the code is `expired`.
+ * - `session`: what was unacknowledged may have run.
+ */
+export class DecantError extends Error {
+  override readonly name = "DecantError";
+  readonly code: Code;
+
+  constructor(
+    readonly scope: "message" | "channel" | "session",
+    { code, reason }: Failure,
+  ) {
+    super(`${code}: ${reason}`);
+    this.code = code;
+  }
+}

@@ -1,0 +1,66 @@
+// The frames of docs/client-protocol.md. Bodies are MessagePack.
+
+/** A code's number on the wire is its place here. */
+export const CODES = [
+  "malformed",
+  "too_large",
+  "unknown",
+  "denied",
+  "panicked",
+  "halted",
+  "left",
+  "ended",
+  "too_slow",
+  "expired",
+  "superseded",
+  "unavailable",
+] as const;
+
+/** Why a message, a channel or a connection failed or ended, for programs. */
+export type Code = (typeof CODES)[number];
+
+export interface Failure {
+  code: Code;
+  reason: string;
+}
+
+export interface Message {
+  name: string;
+  body: Uint8Array;
+}
+
+/** The largest WebSocket message that a client may send. */
+export const MAX_MESSAGE_BYTES = 1 << 20;
+
+export type ClientFrame =
+  | { type: "hello"; token: string; session?: string; epoch: number }
+  | { type: "join"; channel: number; actor: string; subscribe: boolean }
+  | {
+      type: "resume";
+      channel: number;
+      actor: string;
+      binding: number;
+      ack: number;
+      received: number;
+    }
+  | ({ type: "tell" | "ask"; channel: number; seq?: number; received: number } & Message)
+  | { type: "ack"; channel: number; received: number }
+  | { type: "leave"; channel: number }
+  | { type: "ping" };
+
+export type Delivery = { channel: number; seq: number; ack: number } & (
+  | { type: "answer"; to: number; body: Uint8Array }
+  | ({ type: "failed"; to: number } & Failure)
+  | ({ type: "push" } & Message)
+);
+
+export type DoorFrame =
+  | { type: "welcome"; node: string; doors: string[]; window: number }
+  | { type: "joined"; channel: number; binding: number }
+  | { type: "ack"; channel: number; ack: number }
+  | Delivery
+  | ({ type: "closed"; channel: number; ack: number } & Failure)
+  | { type: "moved"; node: string }
+  | { type: "handover"; doors: string[] }
+  | { type: "pong" }
+  | ({ type: "error" } & Failure);

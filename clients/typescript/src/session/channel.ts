@@ -1,0 +1,141 @@
+// One channel's counters and unacknowledged messages.
+
+import type { ClientFrame, Delivery, Message } from "../frames.js";
+import { Queue } from "../queue.js";
+
+/** Deliveries are acknowledged at once after this many, or this many bytes. */
+const ACK_DELIVERIES = 64;
+const ACK_BYTES = 256 << 10;
+
+/** An amount of messages. */
+export interface Amount {
+  messages: number;
+  bytes: number;
+}
+
+export interface Outgoing extends Message {
+  type: "tell" | "ask";
+  bytes: number;
+}
+
+/** One message always fits an empty window, so that nothing waits for ever. */
+export function hasRoom(used: Amount, more: Amount, limit: Amount): boolean {
+  return (
+    used.messages === 0 ||
+    (used.messages + more.messages <= limit.messages && used.bytes + more.bytes <= limit.bytes)
+  );
+}
+
+export class ChannelState {
+  binding: number | undefined;
+  ack = 0;
+  received = 0;
+  /** The front part of `#unacknowledged`, which went out on the present connection. */
+  inFlight: Amount = { messages: 0, bytes: 0 };
+  readonly #unacknowledged = new Queue<Outgoing>();
+  #leave: "no" | "wanted" | "sent" = "no";
+  #lastAsk = 0;
+  #lastAnswered = 0;
+  #reported = 0;
+  #unreportedBytes = 0;
+
+  constructor(
+    readonly channel: number,
+    private readonly actor: string,
+    private readonly subscribe: boolean,
+  ) {}
+
+  /** Whether the door owes this channel a frame. */
+  get isExpecting(): boolean {
+    return (
+      this.binding === undefined ||
+      this.#leave !== "no" ||
+      this.#unacknowledged.length > 0 ||
+      this.#lastAnswered < this.#lastAsk
+    );
+  }
+
+  get lastSeq(): number {
+    return this.ack + this.#unacknowledged.length;
+  }
+
+  get hasUnreported(): boolean {
+    return this.received > this.#reported;
+  }
+
+  /** Whether the acknowledgement shouldn't wait for a message to carry it. */
+  get isAckUrgent(): boolean {
+    return this.received - this.#reported >= ACK_DELIVERIES || this.#unreportedBytes >= ACK_BYTES;
+  }
+
+  /** The first frame on a new connection. All that is unacknowledged goes out again after it. */
+  open(): ClientFrame {
+    this.inFlight = { messages: 0, bytes: 0 };
+    if (this.#leave === "sent") this.#leave = "wanted";
+    const { channel, actor, subscribe, binding, ack } = this;
+    if (binding === undefined) return { type: "join", channel, actor, subscribe };
+    return { type: "resume", channel, actor, binding, ack, received: this.#report() };
+  }
+
+  /** Numbers a message, unless the channel is being left. */
+  push(message: Outgoing): number | undefined {
+    if (this.#leave !== "no") return undefined;
+    this.#unacknowledged.push(message);
+    if (message.type === "ask") this.#lastAsk = this.lastSeq;
+    return this.lastSeq;
+  }
+
+  leave(): void {
+    if (this.#leave === "no") this.#leave = "wanted";
+  }
+
+  /** What the next frame would take of the window, if there is one to send. */
+  nextAmount(): Amount | undefined {
+    if (this.binding === undefined) return undefined;
+    const next = this.#unacknowledged.at(this.inFlight.messages);
+    if (next) return { messages: 1, bytes: next.bytes };
+    return this.#leave === "wanted" ? { messages: 0, bytes: 0 } : undefined;
+  }
+
+  /** The frame that `nextAmount` announced. */
+  nextFrame(): ClientFrame {
+    const { channel } = this;
+    const next = this.#unacknowledged.at(this.inFlight.messages);
+    if (!next) {
+      this.#leave = "sent";
+      return { type: "leave", channel };
+    }
+    this.inFlight.messages += 1;
+    this.inFlight.bytes += next.bytes;
+    const seq = this.ack + this.inFlight.messages;
+    const { type, name, body } = next;
+    return { type, channel, seq, received: this.#report(), name, body };
+  }
+
+  /** After a resume, `ack` may cover messages that haven't been sent again yet. */
+  acknowledge(ack: number): void {
+    for (; this.ack < ack; this.ack++) {
+      const message = this.#unacknowledged.shift();
+      if (message && this.inFlight.messages > 0) {
+        this.inFlight.messages -= 1;
+        this.inFlight.bytes -= message.bytes;
+      }
+    }
+  }
+
+  /** Counts the next delivery. */
+  receive(delivery: Delivery): void {
+    this.received += 1;
+    this.#unreportedBytes += (delivery.type === "failed" ? delivery.reason : delivery.body).length;
+    if (delivery.type !== "push") this.#lastAnswered = Math.max(this.#lastAnswered, delivery.to);
+  }
+
+  ackFrame(): ClientFrame {
+    return { type: "ack", channel: this.channel, received: this.#report() };
+  }
+
+  #report(): number {
+    this.#unreportedBytes = 0;
+    return (this.#reported = this.received);
+  }
+}

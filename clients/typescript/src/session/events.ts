@@ -1,0 +1,43 @@
+// What goes into a session and what comes out. A link is a connection, numbered by its epoch.
+
+import type { Delivery, Failure } from "../frames.js";
+
+/** How quickly to notice a dead connection. The kernel of a dead node sends no reset. */
+export interface Timing {
+  /** Silence before a ping, while something is unacknowledged or unanswered. */
+  busyMs: number;
+  /** Silence before a ping otherwise. A client that only listens notices a dead door this late. */
+  idleMs: number;
+  /** Silence after a ping before the connection is given up. It grows while that doesn't help. */
+  patienceMs: number;
+  /** How long a door has to welcome a new connection. It grows likewise. */
+  dialMs: number;
+}
+
+export const DEFAULT_TIMING: Timing = {
+  busyMs: 700,
+  idleMs: 30_000,
+  patienceMs: 1500,
+  dialMs: 3000,
+};
+
+export interface SessionOptions {
+  /** A random string that no other session of this subject has. */
+  name: string;
+  token: string;
+  /** The first is dialled first. */
+  doors: readonly string[];
+  timing: Timing;
+}
+
+export type SessionEvent =
+  | { type: "dial"; link: number; url: string }
+  | { type: "hangup"; link: number }
+  | { type: "connected"; link: number; node: string; cause: "first" | "handover" | "resume" }
+  | { type: "disconnected"; link: number; silent: boolean }
+  | { type: "moved"; node: string }
+  | { type: "joined"; channel: number }
+  | { type: "acked"; channel: number; ack: number }
+  | { type: "delivered"; channel: number; delivery: Delivery }
+  | ({ type: "closed"; channel: number; ack: number } & Failure)
+  | ({ type: "failed" } & Failure);
