@@ -12,6 +12,7 @@ pub mod client;
 pub mod config;
 pub mod directory;
 pub mod disk;
+pub mod door;
 pub mod game;
 pub mod operator;
 

@@ -1,0 +1,109 @@
+//! Doors, as the protocol sees them: an address, and sockets that can be packed up.
+//!
+//! The driver carries out actions in order, mixed in with those for clients, and reports events in
+//! order with those of clients. So every frame of a connection comes before it is `Picked`, and
+//! every frame that was sent to it before `Freeze` is in its image.
+//!
+//! ```text
+//! source: Divert ─▶ Pick ─▶ Freeze ─┬─▶ Release ─▶ (Pick ...) ─▶ Yield ─▶ Close
+//!                                   └─▶ Thaw ─▶ (Pick ..., or Open)
+//! target: Open ─▶ Restore ─▶ Wake ─▶ (Restore ...) ─▶ Announce
+//! ```
+
+use std::{fmt, net::SocketAddrV4, time::Duration};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{ConnectionId, Generation};
+
+/// A door's address.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DoorId(pub SocketAddrV4);
+
+impl fmt::Display for DoorId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// A door at one generation. An event has the tenure of the action that caused it, so that a late
+/// one is known as such.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenure {
+    /// The door.
+    pub door: DoorId,
+    /// Rises with every write to the door's record.
+    pub generation: Generation,
+}
+
+/// The doors of the cluster. Every node has the same.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct DoorPool {
+    /// Their addresses. None means that connections move by handover only.
+    pub doors: Vec<DoorId>,
+    /// Whether their URLs begin with `wss`.
+    pub tls: bool,
+}
+
+impl DoorPool {
+    /// What clients dial to reach this door.
+    pub fn url(&self, door: DoorId) -> String {
+        format!("{}://{door}/", if self.tls { "wss" } else { "ws" })
+    }
+}
+
+/// What to do with a door.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum DoorAction {
+    /// Listen, and serve all packets that come. Ends a diversion, and drops a restored batch without
+    /// a sound. Reports `Opened`.
+    Open,
+    /// Make the network send the door's packets here. Reports `Announced`, perhaps after seconds.
+    Announce,
+    /// Answer those who look for the address, for this long. So it expires with a dead process.
+    Answer(Duration),
+    /// Begin to look at every packet, so that any flow can be held. Reports `Diverted`.
+    Divert,
+    /// Choose a batch, stop reading it and hold its packets. Reports `Picked`.
+    Pick,
+    /// Pack the batch up and close its sockets without a sound. Reports `Frozen`.
+    Freeze,
+    /// Give the batch back: its connections go on here, under the ids that they had.
+    Thaw,
+    /// Forget the batch for good. From now on its packets, and those of new connections, are
+    /// reported as `Packets`.
+    Release,
+    /// Stop answering for the address, and report every packet that still comes.
+    Yield,
+    /// Make silent sockets of these images, in place of any earlier batch. Reports `Restored`.
+    Restore(Vec<Bytes>),
+    /// Let the restored batch speak. Its connections are neither paused nor congested.
+    Wake,
+    /// Hand the kernel packets that the source passed on.
+    Inject(Vec<Bytes>),
+    /// Close the door and its connections, which are reported as closed.
+    Close,
+}
+
+/// What a door reports.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the fields are described with their variants")]
+pub enum DoorEvent {
+    /// It listens, and the node has `room` for that many more connections.
+    Opened { room: usize },
+    /// The network was told.
+    Announced,
+    /// No packet reaches its `connections` unseen any more.
+    Diverted { connections: usize },
+    /// The batch, which may be empty. `left` more are here, ready or not.
+    Picked { connections: Vec<ConnectionId>, left: usize },
+    /// An image for each picked connection, or `None` if it has ended.
+    Frozen(Vec<Option<Bytes>>),
+    /// An id for each image.
+    Restored(Vec<ConnectionId>),
+    /// IP packets for the target.
+    Packets(Vec<Bytes>),
+    /// `Open`, `Announce`, `Divert` or `Restore` failed, for this reason.
+    Failed(String),
+}
