@@ -1,0 +1,163 @@
+//! The cluster's directory: three etcd members, or the embedded one, and its faults.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use nix::sys::signal::Signal;
+use parking_lot::Mutex;
+use tokio::task::JoinHandle;
+
+use super::{
+    DirectoryKind,
+    network::{DIRECTORY_PEER_PORT, DIRECTORY_PORT},
+    process::{Runs, Usage, log_to, tethered},
+    retry,
+    site::Site,
+};
+
+const MEMBERS: usize = 3;
+
+/// etcd's defaults keep all history for ever, and let a member that was cut off depose the leader.
+const TUNING: [&str; 7] = [
+    "--auto-compaction-mode=revision",
+    "--auto-compaction-retention=10000",
+    "--snapshot-count=10000",
+    "--backend-batch-limit=100",
+    "--pre-vote",
+    "--logger=zap",
+    "--log-level=warn",
+];
+
+/// A running directory.
+pub struct Directory {
+    site: Arc<Site>,
+    kind: DirectoryKind,
+    members: Mutex<[Runs; MEMBERS]>,
+    embedded: Mutex<Option<JoinHandle<()>>>,
+}
+
+impl Directory {
+    pub(super) fn start(site: Arc<Site>, kind: DirectoryKind) -> Result<Self> {
+        let directory = Self { site, kind, members: Mutex::default(), embedded: Mutex::default() };
+        directory.start_all()?;
+        if kind == DirectoryKind::Etcd {
+            directory.leader().with_context(|| {
+                let log = std::fs::read_to_string(directory.site.log_path("etcd0"));
+                format!("etcd didn't start; its log:\n{}", log.unwrap_or_default())
+            })?;
+        }
+        Ok(directory)
+    }
+
+    /// The URLs of etcd's members. The embedded directory has none.
+    pub fn endpoints(&self) -> Vec<String> {
+        let members = if self.kind == DirectoryKind::Etcd { MEMBERS } else { 0 };
+        (0..members).map(|member| format!("http://{}", self.address(member))).collect()
+    }
+
+    pub(super) fn address(&self, member: usize) -> SocketAddr {
+        (self.site.network.directory(member), DIRECTORY_PORT).into()
+    }
+
+    /// Starts every member that isn't running, on the disk that it had.
+    pub fn start_all(&self) -> Result<()> {
+        if self.kind == DirectoryKind::Embedded {
+            return self.start_embedded();
+        }
+        for (member, runs) in self.members.lock().iter_mut().enumerate() {
+            if runs.current.is_none() {
+                let command = self.etcd(member)?;
+                runs.current = Some(self.site.launcher.start(command, &self.site.network.outside)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Kills every member.
+    pub fn kill_all(&self) -> Result<()> {
+        let dying: Vec<_> = self.members.lock().iter_mut().map(Runs::kill).collect();
+        drop(dying);
+        if let Some(server) = self.embedded.lock().take() {
+            server.abort();
+            let _ = self.site.wait(server);
+        }
+        Ok(())
+    }
+
+    /// Kills etcd's leader. [`Directory::start_all`] brings it back.
+    pub fn kill_leader(&self) -> Result<()> {
+        let leader = self.leader()?;
+        self.members.lock()[leader].kill();
+        Ok(())
+    }
+
+    /// Freezes every member of etcd.
+    pub fn pause_all(&self) -> Result<()> {
+        self.signal_all(Signal::SIGSTOP)
+    }
+
+    /// Wakes them.
+    pub fn resume_all(&self) -> Result<()> {
+        self.signal_all(Signal::SIGCONT)
+    }
+
+    /// What each member of etcd has used.
+    pub fn usage(&self) -> Vec<Usage> {
+        self.members.lock().iter().map(Runs::usage).collect()
+    }
+
+    fn signal_all(&self, signal: Signal) -> Result<()> {
+        ensure!(self.kind == DirectoryKind::Etcd, "only etcd can be paused");
+        let members = self.members.lock();
+        members.iter().flat_map(|runs| &runs.current).try_for_each(|member| member.signal(signal))
+    }
+
+    fn leader(&self) -> Result<usize> {
+        ensure!(self.kind == DirectoryKind::Etcd, "only etcd has a leader");
+        let leads = |url: String| {
+            let ask = async move {
+                let status =
+                    etcd_client::Client::connect([url], None).await.ok()?.status().await.ok()?;
+                Some(status.leader() == status.header()?.member_id())
+            };
+            let answer = async { tokio::time::timeout(Duration::from_secs(1), ask).await };
+            self.site.wait(answer) == Ok(Some(true))
+        };
+        let find = || self.endpoints().into_iter().position(leads).context("etcd has no leader");
+        retry(Duration::from_secs(30), find)
+    }
+
+    fn etcd(&self, member: usize) -> Result<std::process::Command> {
+        let peer = |m| format!("http://{}:{DIRECTORY_PEER_PORT}", self.site.network.directory(m));
+        let all: Vec<_> = (0..MEMBERS).map(|m| format!("etcd{m}={}", peer(m))).collect();
+        let (name, url) = (format!("etcd{member}"), &self.endpoints()[member]);
+        let mut command = tethered("etcd");
+        command
+            .args(["--name", &name, "--initial-cluster", &all.join(",")])
+            .args(["--listen-client-urls", url, "--advertise-client-urls", url])
+            .args(["--listen-peer-urls", &peer(member)])
+            .args(["--initial-advertise-peer-urls", &peer(member)])
+            .args(TUNING)
+            .arg("--data-dir")
+            .arg(self.site.scratch.path.join(&name))
+            // Proxy settings would send its members' traffic astray.
+            .env_clear()
+            .envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+        log_to(&mut command, &self.site.log_path(&name))?;
+        Ok(command)
+    }
+
+    fn start_embedded(&self) -> Result<()> {
+        let mut running = self.embedded.lock();
+        if running.is_none() {
+            let (address, folder) = (self.address(0), self.site.scratch.path.join("directory"));
+            let bind =
+                async move { decant_directory::embedded::Server::bind(address, &folder).await };
+            let server = self.site.wait(bind)?;
+            *running = Some(self.site.tasks.spawn(async move {
+                let _ = server.run().await;
+            }));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,259 @@
+//! What can be done to a node's machine: start it, kill it, freeze it, cut it off, switch it off.
+
+use std::{
+    path::{Path, PathBuf},
+    process::ExitStatus,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use nix::sys::signal::Signal;
+use parking_lot::Mutex;
+
+use super::{
+    Cluster, Cut, Disk, DiskImage, Usage, disk, name,
+    namespace::Namespace,
+    number,
+    process::{Runs, log_to, tethered},
+    retry,
+};
+
+pub(super) struct Machine {
+    program: PathBuf,
+    arguments: Vec<String>,
+    /// It has none while it is switched off.
+    network: Option<Namespace>,
+    runs: Runs,
+    paused: bool,
+    cut: bool,
+}
+
+/// How a node's process is doing, as its machine sees it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Condition {
+    Down,
+    Paused,
+    CutOff,
+    Well,
+}
+
+impl Cluster {
+    /// Starts new nodes, and returns their names without waiting for them to join.
+    pub fn add(&self, count: usize) -> Result<Vec<String>> {
+        let mut machines = self.machines.lock();
+        let names: Vec<_> = (1..=count).map(|n| name(machines.len() + n)).collect();
+        machines.extend(names.iter().map(|_| {
+            Arc::new(Mutex::new(Machine {
+                program: self.plan.program.clone(),
+                arguments: self.plan.arguments.clone(),
+                network: None,
+                runs: Runs::default(),
+                paused: false,
+                cut: false,
+            }))
+        }));
+        drop(machines);
+        // All cables first, so that the nodes start together.
+        names.iter().try_for_each(|node| self.plug(node).map(drop))?;
+        names.iter().try_for_each(|node| self.restart(node))?;
+        Ok(names)
+    }
+
+    /// Starts a node that was killed or switched off, without waiting for it to join.
+    pub fn restart(&self, node: &str) -> Result<()> {
+        let network = self.plug(node)?;
+        let machine = self.machine(node)?;
+        let mut machine = machine.lock();
+        ensure!(machine.runs.current.is_none(), "{node} is running already");
+        let mut command = tethered(&machine.program);
+        command.args(&machine.arguments).arg("--config").arg(self.configure(number(node)?)?);
+        log_to(&mut command, &self.site.log_path(node))?;
+        machine.runs.current = Some(self.site.launcher.start(command, &network)?);
+        Ok(())
+    }
+
+    /// The same with another binary or other arguments, as in an upgrade.
+    pub fn restart_with(
+        &self,
+        node: &str,
+        program: impl AsRef<Path>,
+        arguments: &[&str],
+    ) -> Result<()> {
+        let machine = self.machine(node)?;
+        machine.lock().program = program.as_ref().into();
+        machine.lock().arguments = arguments.iter().map(ToString::to_string).collect();
+        self.restart(node)
+    }
+
+    /// Sends SIGKILL. The machine's kernel and network stay up.
+    pub fn kill(&self, node: &str) -> Result<()> {
+        self.kill_together(&[node.into()])
+    }
+
+    /// The same for several nodes in one instant.
+    pub fn kill_together(&self, nodes: &[String]) -> Result<()> {
+        let mut dying = Vec::new();
+        for node in nodes {
+            let machine = self.machine(node)?;
+            let mut machine = machine.lock();
+            machine.paused = false;
+            dying.push(machine.runs.kill());
+        }
+        Ok(())
+    }
+
+    /// Kills the node and removes its network.
+    pub fn switch_off(&self, node: &str, disk: Disk) -> Result<()> {
+        self.kill(node)?;
+        let network = self.machine(node)?.lock().network.take();
+        if network.is_some() {
+            self.site.network.unplug(node)?;
+        }
+        self.set_disk(node, disk)
+    }
+
+    /// Sends SIGTERM, and waits for the node to drain and exit.
+    pub fn terminate(&self, node: &str) -> Result<ExitStatus> {
+        let machine = self.machine(node)?;
+        let mut process = machine.lock().runs.current.take().context("it is not running")?;
+        process.signal(Signal::SIGTERM)?;
+        retry(Duration::from_secs(100), || process.exit_status().context("it didn't exit"))
+    }
+
+    /// Sends SIGSTOP.
+    pub fn pause(&self, node: &str) -> Result<()> {
+        let machine = self.machine(node)?;
+        let mut machine = machine.lock();
+        machine.paused = true;
+        machine.runs.signal(Signal::SIGSTOP)
+    }
+
+    /// Sends SIGCONT, if the node is still paused.
+    pub fn resume(&self, node: &str) -> Result<()> {
+        let machine = self.machine(node)?;
+        let mut machine = machine.lock();
+        if std::mem::take(&mut machine.paused) {
+            machine.runs.signal(Signal::SIGCONT)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Drops the packets that the node sends, and unless `one_way`, those sent to it.
+    pub fn cut(&self, node: &str, from: Cut, one_way: bool) -> Result<()> {
+        self.machine(node)?.lock().cut = true;
+        self.site.network.cut(node, from, one_way)
+    }
+
+    /// Ends every cut of this node.
+    pub fn heal(&self, node: &str) -> Result<()> {
+        self.machine(node)?.lock().cut = false;
+        self.site.network.heal(node)
+    }
+
+    /// The node's data folder.
+    pub fn data_dir(&self, node: &str) -> PathBuf {
+        self.site.scratch.path.join(node)
+    }
+
+    /// The node's disk as it is now.
+    pub fn copy_disk(&self, node: &str) -> DiskImage {
+        DiskImage::of(&self.data_dir(node))
+    }
+
+    /// Changes the disk of a node that is not running.
+    pub fn set_disk(&self, node: &str, disk: Disk) -> Result<()> {
+        let folder = self.data_dir(node);
+        match disk {
+            Disk::Kept => Ok(()),
+            Disk::Empty => self.site.scratch.discard(&folder),
+            Disk::Old(image) => {
+                self.site.scratch.discard(&folder).and_then(|()| image.write(&folder))
+            }
+        }
+    }
+
+    /// Deletes the disks that were replaced or destroyed. Otherwise that waits until the end.
+    pub fn sweep_disks(&self) {
+        self.site.scratch.sweep();
+    }
+
+    /// The room that the node's data takes.
+    pub fn disk_bytes(&self, node: &str) -> u64 {
+        disk::used_bytes(&self.data_dir(node))
+    }
+
+    /// What each node has used, over all its runs.
+    pub fn usage(&self) -> Vec<Usage> {
+        self.all_machines().map(|(_, machine)| machine.lock().runs.usage()).collect()
+    }
+
+    /// The id of the node's process.
+    pub fn pid(&self, node: &str) -> Result<u32> {
+        let pid = self.machine(node)?.lock().runs.current.as_ref().map(|process| process.0.id());
+        pid.with_context(|| format!("{node} is not running"))
+    }
+
+    /// What the node has logged, over all its runs.
+    pub fn log(&self, node: &str) -> String {
+        String::from_utf8_lossy(&std::fs::read(self.site.log_path(node)).unwrap_or_default()).into()
+    }
+
+    /// The nodes that have a process, paused ones included.
+    pub fn running(&self) -> Vec<String> {
+        self.nodes_that_are(|condition| condition != Condition::Down)
+    }
+
+    /// The running nodes that are neither paused nor cut off.
+    pub fn unharmed(&self) -> Vec<String> {
+        self.nodes_that_are(|condition| condition == Condition::Well)
+    }
+
+    /// Fails if a node has exited by itself, and quotes its last words.
+    pub fn check_processes(&self) -> Result<()> {
+        for (node, machine) in self.all_machines() {
+            let status = machine.lock().runs.current.as_mut().and_then(|run| run.exit_status());
+            if let Some(status) = status {
+                let log = self.log(&node);
+                let lines: Vec<_> = log.lines().collect();
+                let last = lines[lines.len().saturating_sub(20)..].join("\n");
+                bail!("{node} exited by itself ({status}); its log ends:\n{last}");
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn nodes_that_are(&self, wanted: impl Fn(Condition) -> bool) -> Vec<String> {
+        let condition = |machine: &Machine| match machine {
+            Machine { runs: Runs { current: None, .. }, .. } => Condition::Down,
+            Machine { paused: true, .. } => Condition::Paused,
+            Machine { cut: true, .. } => Condition::CutOff,
+            _ => Condition::Well,
+        };
+        let matching =
+            self.all_machines().filter(|(_, machine)| wanted(condition(&machine.lock())));
+        matching.map(|(node, _)| node).collect()
+    }
+
+    fn plug(&self, node: &str) -> Result<Namespace> {
+        let machine = self.machine(node)?;
+        if let Some(network) = &machine.lock().network {
+            return Ok(network.clone());
+        }
+        let neighbours = self.machines.lock().len();
+        let network = self.site.network.plug(number(node)?, neighbours)?;
+        machine.lock().network = Some(network.clone());
+        Ok(network)
+    }
+
+    fn machine(&self, node: &str) -> Result<Arc<Mutex<Machine>>> {
+        let machine = self.machines.lock().get(number(node)?.wrapping_sub(1)).cloned();
+        machine.with_context(|| format!("there is no node {node}"))
+    }
+
+    fn all_machines(&self) -> impl Iterator<Item = (String, Arc<Mutex<Machine>>)> + use<> {
+        let machines = self.machines.lock().clone();
+        (1..).map(name).zip(machines)
+    }
+}

@@ -1,0 +1,276 @@
+//! A real cluster on one machine: a process and a network namespace for each node, and a directory.
+//!
+//! ```no_run
+//! use decant_lab::cluster::{Cluster, Disk, Plan};
+//!
+//! let cluster = Cluster::start(Plan { nodes: 5, ..Plan::new("target/debug/arcade") })?;
+//! cluster.drain("n2")?;
+//! cluster.switch_off("n2", Disk::Empty)?;
+//! # anyhow::Ok(())
+//! ```
+//!
+//! Any number of clusters can run at once. Each leaves nothing behind, even if its process is killed.
+
+mod directory;
+mod disk;
+mod machines;
+mod namespace;
+mod network;
+mod operator;
+mod process;
+mod settings;
+mod site;
+
+use std::{
+    ffi::OsStr,
+    net::{Ipv4Addr, SocketAddr},
+    path::PathBuf,
+    process::Command,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use decant_credentials::{Claims, Credentials};
+use parking_lot::Mutex;
+
+pub use self::site::retry;
+pub use self::{
+    directory::Directory,
+    disk::{Disk, DiskImage},
+    network::Cut,
+    process::{Process, Usage, tethered},
+    settings::set,
+};
+use self::{
+    machines::Machine,
+    network::{ADMIN_PORT, CLIENT_PORT, DOOR_PORT},
+    site::Site,
+};
+
+const DOORS_PER_NODE: usize = 4;
+/// The doors' certificate also names this many nodes that may be added later.
+const SPARE_NAMES: usize = 100;
+
+/// What to start.
+#[derive(Debug, Clone)]
+pub struct Plan {
+    /// The game's binary.
+    pub program: PathBuf,
+    /// What comes before `--config FILE`.
+    pub arguments: Vec<String>,
+    /// How many nodes start. They are named `n1`, `n2` and so on.
+    pub nodes: usize,
+    /// Which directory they use.
+    pub directory: DirectoryKind,
+    /// What joins them.
+    pub network: NetworkKind,
+    /// Whether clients and peers use TLS.
+    pub tls: bool,
+    /// Further keys for every node's configuration. See [`set`].
+    pub settings: toml::Table,
+    /// A folder for the logs, if they should outlast the cluster.
+    pub keep_logs: Option<PathBuf>,
+}
+
+/// Which directory a cluster uses.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum DirectoryKind {
+    /// Three members of etcd.
+    Etcd,
+    /// The embedded one, inside this process.
+    Embedded,
+}
+
+/// What joins a cluster's nodes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum NetworkKind {
+    /// Namespaces on a bridge, so that sockets move. Without the privileges for that, loopback.
+    Best,
+    /// The same without doors, as where addresses can't move. Clients get handovers.
+    NoDoors,
+    /// The host's loopback. Clients get handovers, and nothing can be cut.
+    Loopback,
+}
+
+impl Plan {
+    /// Four nodes of this game, the fewest of which one can be drained, with etcd and TLS.
+    pub fn new(program: impl Into<PathBuf>) -> Self {
+        Self {
+            program: program.into(),
+            arguments: Vec::new(),
+            nodes: 4,
+            directory: DirectoryKind::Etcd,
+            network: NetworkKind::Best,
+            tls: true,
+            settings: toml::Table::new(),
+            keep_logs: None,
+        }
+    }
+}
+
+/// A running cluster. Dropping it ends every process and deletes every file.
+pub struct Cluster {
+    machines: Mutex<Vec<Arc<Mutex<Machine>>>>,
+    directory: Directory,
+    plan: Plan,
+    doors: Vec<Ipv4Addr>,
+    credentials: Credentials,
+    admin: decant_admin::Client,
+    site: Arc<Site>,
+}
+
+impl Cluster {
+    /// Starts a cluster, [enters](Cluster::enter) its network, and waits until it has settled.
+    pub fn start(plan: Plan) -> Result<Self> {
+        let cluster = Self::launch(plan)?;
+        cluster.wait_settled()?;
+        Ok(cluster)
+    }
+
+    /// The same without waiting.
+    pub fn launch(plan: Plan) -> Result<Self> {
+        let site = Arc::new(Site::new(&plan)?);
+        let network = &site.network;
+        let has_doors = network.is_bridged() && plan.network == NetworkKind::Best;
+        let doors = if has_doors { DOORS_PER_NODE * plan.nodes } else { 0 };
+        let doors: Vec<_> = (0..doors).map(|door| network.door(door)).collect();
+        let hosts = (1..=plan.nodes + SPARE_NAMES).map(|node| network.node(node));
+        let names: Vec<_> = hosts.chain(doors.clone()).map(|ip| ip.to_string()).collect();
+        let credentials = Credentials::generate(&names)?;
+        credentials.write(&site.scratch.path.join("credentials"))?;
+        let admin = decant_admin::Client::new(
+            &format!("{}:{ADMIN_PORT}", network.node(1)),
+            decant_admin::Credential::new(credentials.admin_token.clone())?,
+            plan.tls.then_some(credentials.ca.as_bytes()),
+        )?;
+        let directory = Directory::start(site.clone(), plan.directory)?;
+        let cluster =
+            Self { machines: Mutex::default(), directory, plan, doors, credentials, admin, site };
+        cluster.add(cluster.plan.nodes)?;
+        cluster.enter()?;
+        Ok(cluster)
+    }
+
+    /// Moves the calling thread into the clients' network. Threads and processes that it starts
+    /// afterwards are there too.
+    pub fn enter(&self) -> Result<()> {
+        self.site.network.outside.enter()
+    }
+
+    /// Starts a program in the clients' network.
+    pub fn spawn(&self, program: impl AsRef<OsStr>, arguments: &[&str]) -> Result<Process> {
+        let mut command = tethered(program);
+        command.args(arguments);
+        self.spawn_command(command)
+    }
+
+    /// The same for a command made with [`tethered`].
+    pub fn spawn_command(&self, command: Command) -> Result<Process> {
+        self.site.launcher.start(command, &self.site.network.outside)
+    }
+
+    /// A port on the host's 127.0.0.1 that leads to this address of the cluster, for browsers.
+    pub fn expose(&self, address: SocketAddr) -> Result<SocketAddr> {
+        self.site.expose(address)
+    }
+
+    /// What was started.
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    /// The directory, for its faults.
+    pub fn directory(&self) -> &Directory {
+        &self.directory
+    }
+
+    /// Whether drains move sockets. If not, clients get handovers.
+    pub fn moves_sockets(&self) -> bool {
+        !self.doors.is_empty()
+    }
+
+    /// Whether each node has a network of its own, which [`Cluster::cut`] needs.
+    pub fn can_cut(&self) -> bool {
+        self.site.network.is_bridged()
+    }
+
+    /// Whether the nodes' folders are in memory rather than on a disk.
+    pub fn stores_in_memory(&self) -> bool {
+        self.site.scratch.is_memory()
+    }
+
+    /// Where clients should connect: the doors, or without any the running nodes.
+    pub fn door_addresses(&self) -> Vec<SocketAddr> {
+        if self.moves_sockets() {
+            return self.doors.iter().map(|door| (*door, DOOR_PORT).into()).collect();
+        }
+        self.running().iter().map(|node| self.address(node, CLIENT_PORT)).collect()
+    }
+
+    /// The same as URLs.
+    pub fn doors(&self) -> Vec<String> {
+        self.door_addresses().into_iter().map(|door| self.url(door)).collect()
+    }
+
+    /// The URL of this very node. A connection to it can't move with its socket.
+    ///
+    /// # Panics
+    /// If `node` is not a node's name. So does [`Cluster::admin_address`].
+    pub fn client_url(&self, node: &str) -> String {
+        self.url(self.address(node, CLIENT_PORT))
+    }
+
+    /// Where the node's admin API listens.
+    pub fn admin_address(&self, node: &str) -> SocketAddr {
+        self.address(node, ADMIN_PORT)
+    }
+
+    /// The cluster's keys and certificates.
+    pub fn credentials(&self) -> &Credentials {
+        &self.credentials
+    }
+
+    /// The folder that holds them.
+    pub fn credentials_dir(&self) -> PathBuf {
+        self.site.scratch.path.join("credentials")
+    }
+
+    /// A client's token, good for a week.
+    pub fn token(&self, subject: &str, actors: &[&str], backend: bool) -> String {
+        let claims = Claims::new(subject, actors.iter().copied(), Duration::from_secs(7 * 86_400));
+        self.credentials.mint(&Claims { backend, ..claims })
+    }
+
+    /// A runtime whose threads are in the clients' network.
+    pub fn tasks(&self) -> &tokio::runtime::Handle {
+        &self.site.tasks
+    }
+
+    pub(crate) fn url(&self, address: SocketAddr) -> String {
+        format!("{}://{address}/", if self.plan.tls { "wss" } else { "ws" })
+    }
+
+    fn address(&self, node: &str, port: u16) -> SocketAddr {
+        (self.site.network.node(number(node).expect("a node's name")), port).into()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        // All at once, or the last would try to recover the first.
+        let _ = self.kill_together(&self.running());
+    }
+}
+
+/// The name of the node with this number.
+pub(crate) fn name(number: usize) -> String {
+    format!("n{number}")
+}
+
+/// The number in a node's name.
+pub(crate) fn number(node: &str) -> Result<usize> {
+    let number = node.strip_prefix('n').and_then(|digits| digits.parse().ok());
+    number.with_context(|| format!("nodes are named n1, n2 and so on, not {node:?}"))
+}

@@ -1,0 +1,169 @@
+//! The cluster's network: one bridge with a namespace for each node, or else the host's loopback.
+//!
+//! Clients and the directory share one more namespace, the *outside*. Nothing has a route out.
+
+use std::{
+    fmt::Write,
+    net::{Ipv4Addr, TcpListener},
+};
+
+use anyhow::{Context, Result};
+
+use super::namespace::Namespace;
+
+pub(super) const PEER_PORT: u16 = 7400;
+pub(super) const CLIENT_PORT: u16 = 7442;
+pub(super) const DOOR_PORT: u16 = 7443;
+pub(super) const ADMIN_PORT: u16 = 7480;
+pub(super) const DIRECTORY_PORT: u16 = 7379;
+pub(super) const DIRECTORY_PEER_PORT: u16 = 7380;
+const RESERVATION_PORT: u16 = 7399;
+
+/// The bridge's port for the outside. A node's port has the node's name.
+const OUTSIDE: &str = "outside";
+const OUTSIDE_MAC: &str = "02:00:00:01:00:00";
+
+/// Whom a node is cut off from.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cut {
+    /// Everyone. Only its admin port stays in reach, as over a management network.
+    #[default]
+    All,
+    /// The other nodes.
+    Peers,
+    /// The directory.
+    Directory,
+}
+
+pub(super) struct Network {
+    /// The first address of a /16.
+    base: Ipv4Addr,
+    /// Where the bridge is. There is none on loopback.
+    switch: Option<Namespace>,
+    pub(super) outside: Namespace,
+    /// Keeps other clusters out of our part of 127.0.0.0/8.
+    _reservation: Option<TcpListener>,
+}
+
+impl Network {
+    pub(super) fn bridged() -> Result<Self> {
+        let (switch, outside) = (Namespace::create()?, Namespace::create()?);
+        // Otherwise every bridged packet would visit the IP firewall's hooks too.
+        for table in ["iptables", "ip6tables", "arptables"] {
+            switch.tune(&format!("bridge/bridge-nf-call-{table}"), "0")?;
+        }
+        outside.tune("ipv4/ip_local_port_range", "10000 65535")?;
+        let bridge = "link add br0 up type bridge stp_state 0 mcast_snooping 0";
+        switch.run("ip", &format!("{bridge}\n{}", cable(OUTSIDE, OUTSIDE_MAC, &outside)))?;
+        let base = Ipv4Addr::new(10, 77, 0, 0);
+        let network = Self { base, switch: Some(switch), outside, _reservation: None };
+        let addresses: String = (0..3)
+            .map(|member| format!("addr add {}/16 dev eth0\n", network.directory(member)))
+            .collect();
+        network.outside.run("ip", &format!("{addresses}link set lo up\nlink set eth0 up\n"))?;
+        Ok(network)
+    }
+
+    pub(super) fn loopback() -> Result<Self> {
+        let outside = Namespace::host();
+        let (base, reservation) = outside.inside(|| {
+            let reserve = |second| {
+                let address = (Ipv4Addr::new(127, second, 0, 1), RESERVATION_PORT);
+                Some((Ipv4Addr::new(127, second, 0, 0), TcpListener::bind(address).ok()?))
+            };
+            let candidates = std::iter::repeat_with(|| fastrand::u8(1..255));
+            candidates.take(1000).find_map(reserve).context("no part of 127.0.0.0/8 is free")
+        })?;
+        Ok(Self { base, switch: None, outside, _reservation: Some(reservation) })
+    }
+
+    pub(super) fn is_bridged(&self) -> bool {
+        self.switch.is_some()
+    }
+
+    pub(super) fn directory(&self, member: usize) -> Ipv4Addr {
+        self.address(1 + member)
+    }
+
+    pub(super) fn node(&self, number: usize) -> Ipv4Addr {
+        self.address(0x100 + number)
+    }
+
+    pub(super) fn door(&self, number: usize) -> Ipv4Addr {
+        self.address(0x8001 + number)
+    }
+
+    fn address(&self, offset: usize) -> Ipv4Addr {
+        Ipv4Addr::from_bits(self.base.to_bits() + offset as u32)
+    }
+
+    /// Gives a node its network. It knows the hardware addresses of the first `neighbours` nodes,
+    /// since one kernel would have to deliver each of their ARP broadcasts to all the others.
+    pub(super) fn plug(&self, number: usize, neighbours: usize) -> Result<Namespace> {
+        let Some(switch) = &self.switch else { return Ok(self.outside.clone()) };
+        let (port, namespace) = (super::name(number), Namespace::create()?);
+        let mut script = format!("addr add {}/16 dev eth0\n", self.node(number));
+        script += "link set lo up\nlink set eth0 up\n";
+        for member in 0..3 {
+            script += &neighbour(self.directory(member), OUTSIDE_MAC);
+        }
+        for other in (1..=neighbours).filter(|other| *other != number) {
+            script += &neighbour(self.node(other), &mac(other));
+        }
+        switch.run("ip", &cable(&port, &mac(number), &namespace))?;
+        // Without flooding, what is sent to a switched-off node costs the others nothing.
+        let entry = format!("fdb replace {} dev {port} master static", mac(number));
+        switch.run("bridge", &format!("link set dev {port} flood off\n{entry}\n"))?;
+        namespace.run("ip", &script)?;
+        self.outside.run("ip", &neighbour(self.node(number), &mac(number)))?;
+        Ok(namespace)
+    }
+
+    /// Takes a node's network away at once, whatever sockets linger in its namespace.
+    pub(super) fn unplug(&self, node: &str) -> Result<()> {
+        self.switch.as_ref().map_or(Ok(()), |s| s.run("ip", &format!("link del {node}\n")))
+    }
+
+    /// Drops what the node sends, and unless `one_way`, what is sent to it.
+    pub(super) fn cut(&self, node: &str, from: Cut, one_way: bool) -> Result<()> {
+        let directions =
+            [("iifname", "oifname", "sport", "dport"), ("oifname", "iifname", "dport", "sport")];
+        let mut rules = String::new();
+        for (near, far, near_port, far_port) in &directions[..if one_way { 1 } else { 2 }] {
+            let this = format!("{near} \"{node}\"");
+            match from {
+                Cut::All => writeln!(
+                    rules,
+                    "{this} {far} \"{OUTSIDE}\" tcp {near_port} {ADMIN_PORT} accept\n{this} drop"
+                ),
+                Cut::Peers => writeln!(rules, "{this} {far} != \"{OUTSIDE}\" drop"),
+                Cut::Directory => writeln!(rules, "{this} tcp {far_port} {DIRECTORY_PORT} drop"),
+            }?;
+        }
+        let chain = format!("chain cut {{ type filter hook forward priority 0;\n{rules}}}");
+        self.firewall(&format!("table bridge {node} {{\n{chain}\n}}\n"))
+    }
+
+    pub(super) fn heal(&self, node: &str) -> Result<()> {
+        self.firewall(&format!("add table bridge {node}\ndelete table bridge {node}\n"))
+    }
+
+    fn firewall(&self, script: &str) -> Result<()> {
+        let switch = self.switch.as_ref();
+        switch.context("a cut needs network namespaces; run as root")?.run("nft", script)
+    }
+}
+
+fn cable(port: &str, mac: &str, far_end: &Namespace) -> String {
+    let peer = format!("peer name eth0 address {mac} netns {}", far_end.path());
+    format!("link add {port} type veth {peer}\nlink set {port} master br0 up\n")
+}
+
+fn neighbour(address: Ipv4Addr, mac: &str) -> String {
+    format!("neigh replace {address} lladdr {mac} dev eth0 nud permanent\n")
+}
+
+fn mac(node: usize) -> String {
+    format!("02:00:00:00:{:02x}:{:02x}", node >> 8, node & 0xff)
+}

@@ -1,0 +1,65 @@
+//! A node's configuration file.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use toml::{Table, Value, toml};
+
+use super::{
+    Cluster, DirectoryKind, name,
+    network::{ADMIN_PORT, CLIENT_PORT, DOOR_PORT, PEER_PORT},
+};
+
+/// Reads one setting such as `protocol.lease_ms=900` into `settings`. Quotes may be left out.
+pub fn set(settings: &mut Table, assignment: &str) -> Result<()> {
+    let (key, value) = assignment.split_once('=').context("a setting is written KEY=VALUE")?;
+    let table = assignment.parse().or_else(|_| format!("{key} = {value:?}").parse())?;
+    merge(settings, table);
+    Ok(())
+}
+
+fn merge(base: &mut Table, over: Table) {
+    for (key, value) in over {
+        match (base.get_mut(&key), value) {
+            (Some(Value::Table(inner)), Value::Table(over)) => merge(inner, over),
+            (_, value) => drop(base.insert(key, value)),
+        }
+    }
+}
+
+impl Cluster {
+    /// Writes the file for this node, and returns its path.
+    pub(super) fn configure(&self, number: usize) -> Result<PathBuf> {
+        let (name, host) = (name(number), self.site.network.node(number));
+        let path = self.site.scratch.path.join(format!("{name}.toml"));
+        let mut settings = toml! {
+            name = (name.as_str())
+            data_dir = (name.as_str())
+            tls = (self.plan.tls)
+            credentials.dir = "credentials"
+            peers.listen = (format!("{host}:{PEER_PORT}"))
+            clients.listen = (format!("{host}:{CLIENT_PORT}"))
+            admin.listen = (format!("{host}:{ADMIN_PORT}"))
+            protocol.copies = (if self.plan.nodes < 3 { 1 } else { 3 })
+        };
+        let directory = match self.plan.directory {
+            DirectoryKind::Etcd => toml! { directory.etcd = (self.directory.endpoints()) },
+            DirectoryKind::Embedded => {
+                toml! { directory.embedded = (self.directory.address(0).to_string()) }
+            }
+        };
+        merge(&mut settings, directory);
+        if self.moves_sockets() {
+            let addresses: Vec<_> = self.doors.iter().map(ToString::to_string).collect();
+            let doors = toml! {
+                doors.interface = "eth0"
+                doors.port = DOOR_PORT
+                doors.addresses = addresses
+            };
+            merge(&mut settings, doors);
+        }
+        merge(&mut settings, self.plan.settings.clone());
+        std::fs::write(&path, settings.to_string())?;
+        Ok(path)
+    }
+}

@@ -1,0 +1,115 @@
+//! What a cluster's nodes and its directory have in common: network, folders and launcher.
+
+use std::{
+    fs,
+    net::{Ipv4Addr, SocketAddr},
+    path::PathBuf,
+    sync::mpsc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    runtime::{Handle, Runtime},
+};
+
+use super::{
+    NetworkKind, Plan, disk::Scratch, namespace::Namespace, network::Network, process::Launcher,
+};
+
+pub(super) struct Site {
+    pub(super) network: Network,
+    pub(super) launcher: Launcher,
+    pub(super) logs: PathBuf,
+    /// Its threads are in the clients' namespace.
+    pub(super) tasks: Handle,
+    runtime: Option<Runtime>,
+    pub(super) scratch: Scratch,
+}
+
+impl Site {
+    pub(super) fn new(plan: &Plan) -> Result<Self> {
+        raise_file_limit();
+        let network = match plan.network {
+            NetworkKind::Loopback => Network::loopback()?,
+            NetworkKind::Best | NetworkKind::NoDoors => Network::bridged().or_else(|why| {
+                eprintln!("No network namespaces here ({why:#}).");
+                eprintln!("Running on loopback: clients get handovers, and sockets don't move.");
+                Network::loopback()
+            })?,
+        };
+        let scratch = Scratch::new()?;
+        let logs = plan.keep_logs.clone().unwrap_or_else(|| scratch.path.join("logs"));
+        fs::create_dir_all(&logs).with_context(|| format!("making {}", logs.display()))?;
+        let outside = network.outside.clone();
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(2)
+            .on_thread_start(move || outside.enter().expect("we made this namespace"))
+            .enable_all()
+            .build()?;
+        let (tasks, runtime) = (runtime.handle().clone(), Some(runtime));
+        Ok(Self { network, launcher: Launcher::new(), logs, tasks, runtime, scratch })
+    }
+
+    /// Waits for `work`. Unlike `block_on`, this may be called from a test's own runtime.
+    pub(super) fn wait<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let (done, result) = mpsc::channel();
+        self.tasks.spawn(async move { done.send(work.await) });
+        result.recv().expect("the task doesn't panic")
+    }
+
+    pub(super) fn log_path(&self, process: &str) -> PathBuf {
+        self.logs.join(format!("{process}.log"))
+    }
+
+    /// Relays a new port of the host's loopback to an address in the cluster.
+    pub(super) fn expose(&self, address: SocketAddr) -> Result<SocketAddr> {
+        let bind = || Ok(std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?);
+        let listener = Namespace::host().inside(bind)?;
+        listener.set_nonblocking(true)?;
+        let local = listener.local_addr()?;
+        let _context = self.tasks.enter();
+        let listener = TcpListener::from_std(listener)?;
+        self.tasks.spawn(async move {
+            while let Ok((mut near, _)) = listener.accept().await {
+                tokio::spawn(async move {
+                    let mut far = TcpStream::connect(address).await?;
+                    near.set_nodelay(true)?;
+                    far.set_nodelay(true)?;
+                    tokio::io::copy_bidirectional(&mut near, &mut far).await
+                });
+            }
+        });
+        Ok(local)
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// Tries again and again until it works, or returns the last error once `patience` is used up.
+pub fn retry<T>(patience: Duration, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+    let deadline = Instant::now() + patience;
+    loop {
+        match attempt() {
+            Err(_) if Instant::now() < deadline => thread::sleep(Duration::from_millis(20)),
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Takes as many open files as this process is allowed. Children inherit that.
+fn raise_file_limit() {
+    use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
+    let _ = getrlimit(RLIMIT_NOFILE).and_then(|(_, hard)| setrlimit(RLIMIT_NOFILE, hard, hard));
+}
