@@ -1,7 +1,7 @@
 // Joins a session to its WebSockets and its timer.
 
 import { concat, decodeFrames, encodeFrame } from "./binary.js";
-import { MAX_MESSAGE_BYTES } from "./frames.js";
+import { MAX_FRAMES_PER_MESSAGE, MAX_MESSAGE_BYTES } from "./frames.js";
 import type { SessionEvent } from "./session/events.js";
 import type { Session } from "./session/session.js";
 
@@ -71,7 +71,11 @@ export class Driver {
     for (const [link, frame] of this.session.takeFrames(now)) {
       const encoded = encodeFrame(frame);
       let last = messages.at(-1);
-      if (last?.link !== link || last.bytes + encoded.length > MAX_MESSAGE_BYTES) {
+      if (
+        last?.link !== link ||
+        last.bytes + encoded.length > MAX_MESSAGE_BYTES ||
+        last.frames.length === MAX_FRAMES_PER_MESSAGE
+      ) {
         messages.push((last = { link, bytes: 0, frames: [] }));
       }
       last.bytes += encoded.length;

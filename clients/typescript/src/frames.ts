@@ -32,6 +32,9 @@ export interface Message {
 /** The largest WebSocket message that a client may send. */
 export const MAX_MESSAGE_BYTES = 1 << 20;
 
+/** The most frames that it may hold. */
+export const MAX_FRAMES_PER_MESSAGE = 16_384;
+
 export type ClientFrame =
   | { type: "hello"; token: string; session?: string; epoch: number }
   | { type: "join"; channel: number; actor: string; subscribe: boolean }

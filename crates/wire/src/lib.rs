@@ -14,6 +14,9 @@ pub use frame::{Binding, Channel, ClientFrame, Code, Delivery, DoorFrame, Failur
 /// The largest WebSocket message that a client may send.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
+/// The most frames that a client may put in one WebSocket message, which is handled in one go.
+pub const MAX_FRAMES_PER_MESSAGE: usize = 16_384;
+
 /// How many levels of arrays and objects a body may have. Each takes stack to read.
 pub const MAX_DEPTH: usize = 64;
 

@@ -94,6 +94,8 @@ export class ChannelState {
     if (this.binding === undefined) return undefined;
     const next = this.#unacknowledged.at(this.inFlight.messages);
     if (next) return { messages: 1, bytes: next.bytes };
+    // The actor drops what a client that leaves hasn't read, answers included.
+    if (this.#lastAnswered < this.#lastAsk) return undefined;
     return this.#leave === "wanted" ? { messages: 0, bytes: 0 } : undefined;
   }
 

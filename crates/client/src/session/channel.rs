@@ -154,6 +154,8 @@ impl ChannelState {
         self.binding?;
         match self.unacknowledged.get(self.in_flight.messages) {
             Some((message, _)) => Some(Amount::of(message)),
+            // The actor drops what a client that leaves hasn't read, answers included.
+            None if self.last_answered < self.last_ask => None,
             None => (self.leave == Leave::Wanted).then(Amount::default),
         }
     }

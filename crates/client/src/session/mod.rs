@@ -198,7 +198,8 @@ impl Session {
         self.dial(now);
     }
 
-    /// The next frame to write. A WebSocket message may carry several, up to [`MAX_MESSAGE_BYTES`].
+    /// The next frame to write. A WebSocket message may carry several, up to [`MAX_MESSAGE_BYTES`]
+    /// and [`decant_wire::MAX_FRAMES_PER_MESSAGE`].
     pub fn poll_frame(&mut self, now: Instant) -> Option<(Link, ClientFrame)> {
         let frame =
             self.frames.pop_front().or_else(|| Some((self.link()?, self.channels.next_frame()?)));
