@@ -67,6 +67,8 @@ pub struct Plan {
     pub network: NetworkKind,
     /// Whether clients and peers use TLS.
     pub tls: bool,
+    /// How many failure zones the nodes are dealt into, in turn. With 0 they name none.
+    pub zones: usize,
     /// Further keys for every node's configuration. See [`set`].
     pub settings: toml::Table,
     /// A folder for the logs, if they should outlast the cluster.
@@ -104,6 +106,7 @@ impl Plan {
             directory: DirectoryKind::Etcd,
             network: NetworkKind::Best,
             tls: true,
+            zones: 0,
             settings: toml::Table::new(),
             keep_logs: None,
         }

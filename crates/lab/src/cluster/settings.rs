@@ -49,6 +49,9 @@ impl Cluster {
             }
         };
         merge(&mut settings, directory);
+        if let Some(zone) = number.checked_rem(self.plan.zones) {
+            settings.insert("zone".into(), format!("z{zone}").into());
+        }
         if self.moves_sockets() {
             let addresses: Vec<_> = self.doors.iter().map(ToString::to_string).collect();
             let doors = toml! {
