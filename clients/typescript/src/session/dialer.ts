@@ -92,9 +92,11 @@ export class Dialer {
     return { link, url };
   }
 
+  /** Offered and configured doors take turns, since either list may be out of date as a whole. */
   #planRound(): void {
     const configured = shuffled(this.configured).slice(0, CONFIGURED_PER_ROUND);
-    const doors = new Set([...shuffled(this.#offered), ...configured]);
+    const turns = shuffled(this.#offered).flatMap((door) => [door, ...configured.splice(0, 1)]);
+    const doors = new Set([...turns, ...configured]);
     if (this.#previous !== undefined) {
       doors.delete(this.#previous);
       doors.add(this.#previous);

@@ -61,8 +61,6 @@ pub(super) struct ChannelState {
     /// The messages after `ack`, each with whether it is an ask.
     unacknowledged: VecDeque<(Message, bool)>,
     pub(super) ack: u64,
-    /// All of `unacknowledged`.
-    pub(super) held: Amount,
     /// The front part of `unacknowledged`, which went out on the present connection.
     pub(super) in_flight: Amount,
     last_ask: u64,
@@ -84,7 +82,6 @@ impl ChannelState {
             leave: Leave::No,
             unacknowledged: VecDeque::new(),
             ack: 0,
-            held: Amount::default(),
             in_flight: Amount::default(),
             last_ask: 0,
             last_answered: 0,
@@ -99,12 +96,12 @@ impl ChannelState {
     pub(super) fn is_expecting(&self) -> bool {
         self.binding.is_none()
             || self.leave != Leave::No
-            || self.held.messages > 0
+            || !self.unacknowledged.is_empty()
             || self.last_answered < self.last_ask
     }
 
     pub(super) fn last_seq(&self) -> u64 {
-        self.ack + self.held.messages as u64
+        self.ack + self.unacknowledged.len() as u64
     }
 
     /// The first frame on a new connection. All that is unacknowledged goes out again after it.
@@ -135,7 +132,6 @@ impl ChannelState {
         if self.leave != Leave::No {
             return None;
         }
-        self.held += Amount::of(&message);
         self.unacknowledged.push_back((message, ask));
         if ask {
             self.last_ask = self.last_seq();
@@ -177,7 +173,6 @@ impl ChannelState {
     pub(super) fn acknowledge(&mut self, ack: u64) -> bool {
         let count = ack.saturating_sub(self.ack) as usize;
         for (message, _) in self.unacknowledged.drain(..count) {
-            self.held -= Amount::of(&message);
             if self.in_flight.messages > 0 {
                 self.in_flight -= Amount::of(&message);
             }

@@ -9,13 +9,9 @@ use super::channel::{Amount, ChannelState};
 /// A door stops reading, pings included, beyond 2 MiB. This leaves room for its way of counting.
 const WINDOW_BYTES: usize = 1536 << 10;
 
-/// The window that is assumed until a door names its own.
-const FIRST_WINDOW: usize = 64;
-
 /// Sums over the channels.
 #[derive(Default)]
 struct Totals {
-    held: Amount,
     in_flight: Amount,
     expecting: usize,
     unreported: usize,
@@ -23,14 +19,12 @@ struct Totals {
 
 impl Totals {
     fn add(&mut self, state: &ChannelState) {
-        self.held += state.held;
         self.in_flight += state.in_flight;
         self.expecting += usize::from(state.is_expecting());
         self.unreported += usize::from(state.has_unreported());
     }
 
     fn remove(&mut self, state: &ChannelState) {
-        self.held -= state.held;
         self.in_flight -= state.in_flight;
         self.expecting -= usize::from(state.is_expecting());
         self.unreported -= usize::from(state.has_unreported());
@@ -54,7 +48,7 @@ impl Channels {
             last: 0,
             line: VecDeque::new(),
             totals: Totals::default(),
-            window: Amount { messages: FIRST_WINDOW, bytes: WINDOW_BYTES },
+            window: Amount { messages: 0, bytes: WINDOW_BYTES },
         }
     }
 
@@ -128,15 +122,6 @@ impl Channels {
 
     pub(super) fn has_unreported(&self) -> bool {
         self.totals.unreported > 0
-    }
-
-    pub(super) fn is_full(&self, channel: Channel) -> bool {
-        let reached = |held: Amount, limit: Amount| {
-            held.messages >= limit.messages.max(1) || held.bytes >= limit.bytes
-        };
-        self.get(channel).is_some_and(|state| {
-            reached(state.held, self.share()) || reached(self.totals.held, self.window)
-        })
     }
 
     /// One channel gets half of the window, so that a stuck actor doesn't block the others.

@@ -130,17 +130,20 @@ impl Dialer {
         Some((link, url))
     }
 
+    /// Offered and configured doors take turns, since either list may be out of date as a whole.
     fn plan_round(&mut self) {
-        let mut doors = self.offered.clone();
-        self.random.shuffle(&mut doors);
         let mut configured = self.random.choose_multiple(&*self.configured, CONFIGURED_PER_ROUND);
         self.random.shuffle(&mut configured);
-        configured.retain(|url| !doors.contains(url));
-        doors.extend(configured.into_iter().cloned());
-        doors.retain(|url| Some(url) != self.previous.as_ref());
-        doors.extend(self.previous.clone());
-        doors.reverse();
-        self.round = doors;
+        self.random.shuffle(&mut self.offered);
+        let turns = 0..self.offered.len().max(configured.len());
+        let doors = turns.flat_map(|at| [self.offered.get(at), configured.get(at).copied()]);
+        self.round = self.previous.iter().cloned().collect();
+        let last = self.round.len();
+        for url in doors.flatten() {
+            if !self.round.contains(url) {
+                self.round.insert(last, url.clone());
+            }
+        }
     }
 
     fn backoff(&mut self) -> Duration {

@@ -97,8 +97,8 @@ impl Session {
         channel
     }
 
-    /// Queues a message, and returns its number. It is kept until it is acknowledged, so a caller
-    /// bounds its memory by waiting while [`Self::is_full`].
+    /// Queues a message, and returns its number. It is kept until it is acknowledged, and only a
+    /// window's worth is sent at a time. To bound the queue is the caller's duty.
     pub fn send(
         &mut self,
         channel: Channel,
@@ -111,11 +111,6 @@ impl Session {
         }
         let seq = self.channels.update(channel, |state| state.push(message, ask));
         seq.flatten().filter(|_| !self.failed).ok_or(SendError::Closed)
-    }
-
-    /// Whether another message on this channel would have to wait for an acknowledgement.
-    pub fn is_full(&self, channel: Channel) -> bool {
-        self.channels.is_full(channel)
     }
 
     /// Closes a channel once all that was sent on it has run. [`Event::Closed`] confirms it.
