@@ -1,6 +1,8 @@
 //! The names of things, each with a type of its own.
 
-use std::{fmt, ops::RangeInclusive, str::FromStr};
+use std::collections::BTreeMap;
+use std::ops::{Bound, RangeInclusive};
+use std::{fmt, str::FromStr};
 
 use decant_wire::{Address, Channel};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
@@ -221,8 +223,39 @@ impl Range {
         (self.last.0 - self.first.0) as f64 / u128::MAX as f64
     }
 
+    /// Cuts it into equal parts of about `share` each, but no more than fit in a transaction.
+    pub fn parts(self, share: f64) -> Vec<Self> {
+        let width = self.last.0 - self.first.0;
+        let count = ((self.share() / share).round() as u128).clamp(1, 64).min(width.max(1));
+        let start = |part: u128| self.first.0 + width / count * part;
+        let part = |part| Self {
+            first: ActorId(start(part)),
+            last: if part + 1 == count { self.last } else { ActorId(start(part + 1) - 1) },
+        };
+        (0..count).map(part).collect()
+    }
+
+    /// Cuts it into `inner` and what lies on either side.
+    pub fn around(self, inner: Self) -> Vec<Self> {
+        let below =
+            (self.first < inner.first).then(|| Self { last: ActorId(inner.first.0 - 1), ..self });
+        let above =
+            (inner.last < self.last).then(|| Self { first: ActorId(inner.last.0 + 1), ..self });
+        [below, Some(inner), above].into_iter().flatten().collect()
+    }
+
     /// The same ids, for looking them up in a map.
     pub fn ids(self) -> RangeInclusive<ActorId> {
         self.first..=self.last
     }
+}
+
+/// The entry after `cursor`, or the first if there is no cursor: a step of a walk that others may
+/// change the map in the middle of.
+pub(crate) fn after<V>(
+    map: &mut BTreeMap<ActorId, V>,
+    cursor: Option<ActorId>,
+) -> Option<(ActorId, &mut V)> {
+    let from = cursor.map_or(Bound::Unbounded, Bound::Excluded);
+    map.range_mut((from, Bound::Unbounded)).next().map(|(id, value)| (*id, value))
 }

@@ -1,6 +1,27 @@
 //! Decant's protocol, as state machines with no IO, clock or randomness of their own.
+//!
+//! A driver owns a [`Node`] and talks to it through [`api`]. To read the rest, follow a message:
+//! `gateway` → `host` → `actor` → `log`. Then `handoff`, which moves a shard, `placement`, which
+//! decides to, and `recovery`, which does it for a dead node. `cluster` is the directory's side.
 
 pub mod api;
 pub mod ids;
-pub mod log;
 pub mod time;
+
+mod actor;
+mod cluster;
+mod context;
+mod gateway;
+mod handoff;
+mod host;
+mod log;
+mod mail;
+mod node;
+mod peer;
+mod placement;
+mod range_map;
+mod recovery;
+mod resend;
+mod status;
+
+pub use node::Node;

@@ -58,7 +58,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             copies: 3,
-            commit_interval: Duration::from_millis(1),
+            commit_interval: Duration::from_millis(3),
             lease: Duration::from_millis(1200),
             failure_timeout: Duration::from_millis(1500),
             session_timeout: Duration::from_secs(120),

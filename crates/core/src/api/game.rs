@@ -70,6 +70,18 @@ pub enum Call<'a> {
     Undelivered { to: &'a Address, name: &'a str, why: &'a Failure },
 }
 
+impl<'a> Call<'a> {
+    /// Names the handler, in reports and in a quarantine.
+    pub fn name(self) -> &'a str {
+        match self {
+            Self::Message { message, .. } | Self::Answer { then: message, .. } => &message.name,
+            Self::Join { .. } => "on_join",
+            Self::Leave { .. } => "on_leave",
+            Self::Undelivered { .. } => "on_undelivered",
+        }
+    }
+}
+
 /// All that a handler may know of the world, and all that it may do to it.
 #[derive(Debug)]
 pub struct Turn<'a> {

@@ -19,10 +19,7 @@ pub mod operator;
 use decant_wire::{Address, Message};
 
 use crate::ids::{ActorId, ConnectionId, EffectId, NodeId};
-
-/// A message between nodes. The driver only encodes it, with serde.
-#[derive(Debug, Clone, serde::Serialize, serde::Deserialize)]
-pub enum PeerMessage {}
+pub use crate::peer::PeerMessage;
 
 /// Something that happened outside.
 #[derive(Debug)]

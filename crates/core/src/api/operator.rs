@@ -82,6 +82,8 @@ pub enum Refusal {
     Aborted(String),
     #[error("this node has not joined the cluster yet")]
     NotReady,
+    #[error("this node's disk has failed; mend it and restart the node")]
+    DiskFailed,
     #[error("hold points are for tests; set hold_points = true to use them")]
     HoldPointsOff,
 }
@@ -150,6 +152,8 @@ pub struct NodeStatus {
     pub id: NodeId,
     /// Whether it has joined a founded cluster, and can take clients.
     pub ready: bool,
+    /// Its shards.
+    pub ranges: Vec<Range>,
     /// How many actors it has.
     pub actors: u64,
     /// The size of their last snapshots.

@@ -1,3 +1,21 @@
-//! The turn log.
+//! The turn log: nothing that a turn did is seen until two of three disks have it.
+//!
+//! - `writer` gathers this node's records into batches, and holds outputs back until they commit.
+//! - `replication` carries the batches of one segment to its keepers.
+//! - `chain` decides when to open a segment and when to drop the old ones.
+//! - `keeper` is the other side: the copies on this node's disk.
+//! - `record` is what a batch is made of, and `copier` turns actors into records for another log.
 
-pub mod replication;
+mod chain;
+mod copier;
+mod keeper;
+mod pace;
+mod record;
+pub(crate) mod replication;
+mod writer;
+
+pub(crate) use chain::Chain;
+pub(crate) use copier::{Copier, Image};
+pub(crate) use keeper::{Evidence, Keeper, Testimony, ToKeeper};
+pub(crate) use record::{Assembly, Pieces, Record, encode_into};
+pub(crate) use writer::Log;

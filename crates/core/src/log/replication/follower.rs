@@ -15,7 +15,7 @@ use super::{
 use crate::ids::{Index, NodeId};
 
 /// Puts a segment's batches in order for the disk, and answers once they are synced.
-pub struct Follower {
+pub(crate) struct Follower {
     group: Group,
     raft: RawNode<Window>,
     writer: u64,
@@ -36,7 +36,7 @@ impl Follower {
     ///
     /// # Panics
     /// If `me` or `writer` is not among `keepers`.
-    pub fn new(me: NodeId, writer: NodeId, keepers: &[NodeId], first: Index) -> Self {
+    pub(crate) fn new(me: NodeId, writer: NodeId, keepers: &[NodeId], first: Index) -> Self {
         let group = Group::new(keepers, first);
         let writer = group.id(writer).expect("a segment's writer is one of its keepers");
         let me = group.id(me).expect("only a segment's keepers follow it");
@@ -53,7 +53,7 @@ impl Follower {
     }
 
     /// Takes the writer's message. One that no working writer could have sent is ignored.
-    pub fn handle(&mut self, message: ToFollower) {
+    pub(crate) fn handle(&mut self, message: ToFollower) {
         let Some(message) = self.decode(message) else { return };
         self.raft.step(message).expect("a follower takes appends and heartbeats");
         let mut ready = self.raft.ready();
@@ -70,19 +70,19 @@ impl Follower {
     }
 
     /// The next batch to write. They are consecutive from the first, and each comes once.
-    pub fn poll_append(&mut self) -> Option<(Index, Bytes)> {
+    pub(crate) fn poll_append(&mut self) -> Option<(Index, Bytes)> {
         let entry = self.raft.mut_store().release(u64::MAX)?;
         Some((self.group.index(entry.index), entry.data))
     }
 
     /// The local disk has everything up to `upto`.
-    pub fn synced(&mut self, upto: Index) {
+    pub(crate) fn synced(&mut self, upto: Index) {
         self.synced = self.synced.max(self.group.position(upto).unwrap_or(OPENING));
         self.answer();
     }
 
     /// The next message for the writer.
-    pub fn poll_message(&mut self) -> Option<ToLeader> {
+    pub(crate) fn poll_message(&mut self) -> Option<ToLeader> {
         self.outbox.pop_front()
     }
 

@@ -15,7 +15,7 @@ use super::{
 use crate::ids::{Index, NodeId};
 
 /// Sends a segment's batches to its other keepers, and works out what is committed.
-pub struct Leader {
+pub(crate) struct Leader {
     group: Group,
     raft: RawNode<Window>,
     /// Raft's rounds of work that wait for the local disk: the last position, and the number.
@@ -30,7 +30,7 @@ impl Leader {
     ///
     /// # Panics
     /// If `writer` is not among `keepers`.
-    pub fn new(writer: NodeId, keepers: &[NodeId], first: Index) -> Self {
+    pub(crate) fn new(writer: NodeId, keepers: &[NodeId], first: Index) -> Self {
         let group = Group::new(keepers, first);
         let me = group.id(writer).expect("a segment's writer is one of its keepers");
         let mut raft = group.start(me, OPENING - 1);
@@ -53,7 +53,7 @@ impl Leader {
     }
 
     /// Adds a batch at the next index. The caller writes it to the local disk.
-    pub fn propose(&mut self, batch: Bytes) {
+    pub(crate) fn propose(&mut self, batch: Bytes) {
         // `RawNode::propose` would need a copy of the batch.
         let mut proposal = message(MessageType::MsgPropose, self.raft.raft.id);
         proposal.entries.push(Entry { data: batch, ..Entry::default() });
@@ -61,7 +61,7 @@ impl Leader {
     }
 
     /// The local disk has everything up to `upto`.
-    pub fn synced(&mut self, upto: Index) {
+    pub(crate) fn synced(&mut self, upto: Index) {
         let Some(upto) = self.group.position(upto) else { return };
         let done = self.unsynced.partition_point(|&(last, _)| last <= upto);
         let newest = self.unsynced.drain(..done).next_back();
@@ -72,14 +72,14 @@ impl Leader {
     }
 
     /// Takes a keeper's message. One that no working keeper could have sent is ignored.
-    pub fn handle(&mut self, from: NodeId, message: ToLeader) {
+    pub(crate) fn handle(&mut self, from: NodeId, message: ToLeader) {
         if let Some(message) = self.decode(from, message) {
             self.step(message);
         }
     }
 
     /// Messages to or from `keeper` may have been lost.
-    pub fn link_reset(&mut self, keeper: NodeId) {
+    pub(crate) fn link_reset(&mut self, keeper: NodeId) {
         let Some(id) = self.follower(keeper) else { return };
         if self.progress(id).matched < self.raft.store().last() {
             self.raft.report_unreachable(id);
@@ -88,7 +88,7 @@ impl Leader {
     }
 
     /// Call every 100 ms. Pings the keepers that are stuck; Raft resends when they answer.
-    pub fn tick(&mut self) {
+    pub(crate) fn tick(&mut self) {
         let behind: Vec<_> = (self.group.ids().filter(|&id| id != self.raft.raft.id))
             .map(|id| (id, self.progress(id).matched))
             .filter(|&(_, stored)| stored < self.raft.store().last())
@@ -100,22 +100,22 @@ impl Leader {
     }
 
     /// The last batch that most keepers have synced, or the index before the first.
-    pub fn committed(&self) -> Index {
+    pub(crate) fn committed(&self) -> Index {
         self.group.index(self.raft.raft.raft_log.committed)
     }
 
     /// The last batch that `keeper` is known to have synced, or the index before the first.
-    pub fn stored_by(&self, keeper: NodeId) -> Index {
+    pub(crate) fn stored_by(&self, keeper: NodeId) -> Index {
         self.group.index(self.group.id(keeper).map_or(OPENING, |id| self.progress(id).matched))
     }
 
     /// The size of the batches that are kept in memory because some keeper lacks them.
-    pub fn retained_bytes(&self) -> usize {
+    pub(crate) fn retained_bytes(&self) -> usize {
         self.raft.store().bytes()
     }
 
     /// The next message to send, and to whom.
-    pub fn poll_message(&mut self) -> Option<(NodeId, ToFollower)> {
+    pub(crate) fn poll_message(&mut self) -> Option<(NodeId, ToFollower)> {
         self.outbox.pop_front()
     }
 

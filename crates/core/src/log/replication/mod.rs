@@ -17,13 +17,13 @@ mod tests;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use self::{follower::Follower, leader::Leader};
+pub(crate) use self::{follower::Follower, leader::Leader};
 use crate::ids::Index;
 
 /// From the writer of a segment to another keeper.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are described with their variants")]
-pub enum ToFollower {
+pub(crate) enum ToFollower {
     /// Keep these batches, which follow the one at `after`. With none, it asks whether `after`
     /// arrived.
     Append { after: Index, batches: Vec<Bytes> },
@@ -34,7 +34,7 @@ pub enum ToFollower {
 /// From a keeper of a segment to its writer.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are described with their variants")]
-pub enum ToLeader {
+pub(crate) enum ToLeader {
     /// The copy is synced up to here.
     Stored(Index),
     /// An append that followed `after` was dropped, because the copy ends at `last`.

@@ -1,0 +1,138 @@
+//! Finding dead nodes.
+//!
+//! Peers judge, not the directory, so that its outage fails nobody over. Each node pings the few
+//! before it on the ring of ids, and it takes two that can't reach a node to give it up: one alone
+//! is more likely to be the one that is cut off. A wrong verdict costs time, never an answer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::records;
+use super::view::Member;
+use super::writes::Write;
+use crate::api::directory::Txn;
+use crate::context::{Context, TICK};
+use crate::ids::NodeId;
+use crate::peer::Traffic;
+use crate::time::Instant;
+
+const WATCHERS: usize = 3;
+const TICKS_BETWEEN_PINGS: u32 = 3;
+/// How long another watcher's suspicion counts.
+const SUSPICION_LASTS: Duration = Duration::from_millis(300);
+/// How many timeouts pass before one watcher acts alone, because the others may be dead too.
+const TIMEOUTS_ALONE: u32 = 5;
+/// How many timeouts a node gets to make its first links.
+const TIMEOUTS_STARTING: u32 = 4;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum LivenessMessage {
+    Ping,
+    Pong { turns_per_second: u64 },
+    Suspect(NodeId),
+}
+
+#[derive(Debug, Default)]
+struct Watch {
+    /// Counted in ticks, so that a watcher that was itself frozen accuses nobody on waking.
+    silent_ticks: u32,
+    seconded_until: Instant,
+    condemning: Option<Write>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Liveness {
+    watches: BTreeMap<NodeId, Watch>,
+    ticks: u32,
+}
+
+impl Liveness {
+    pub(crate) fn handle(&mut self, cx: &mut Context, from: NodeId, message: LivenessMessage) {
+        match message {
+            LivenessMessage::Ping => {
+                let turns_per_second = cx.loads.get(&cx.me.id).copied().unwrap_or(0);
+                cx.send(from, Traffic::Liveness(LivenessMessage::Pong { turns_per_second }));
+            }
+            LivenessMessage::Pong { turns_per_second } => {
+                cx.loads.insert(from, turns_per_second);
+                if let Some(watch) = self.watches.get_mut(&from) {
+                    std::mem::take(watch).stop(cx);
+                }
+            }
+            LivenessMessage::Suspect(node) => {
+                if let Some(watch) = self.watches.get_mut(&node) {
+                    watch.seconded_until = cx.now.instant + SUSPICION_LASTS;
+                }
+            }
+        }
+    }
+
+    pub(crate) fn tick(&mut self, cx: &mut Context) {
+        let watched = watched_by_me(cx);
+        let unwatched = self.watches.extract_if(.., |node, _| !watched.contains(node));
+        for (node, watch) in unwatched {
+            watch.stop(cx);
+            cx.loads.remove(&node);
+        }
+        self.ticks += 1;
+        for node in watched {
+            let watch = self.watches.entry(node).or_default();
+            watch.silent_ticks += 1;
+            if self.ticks.is_multiple_of(TICKS_BETWEEN_PINGS) {
+                cx.send(node, Traffic::Liveness(LivenessMessage::Ping));
+            }
+            watch.judge(cx, node);
+        }
+    }
+}
+
+impl Watch {
+    fn judge(&mut self, cx: &mut Context, node: NodeId) {
+        let Some(member) = cx.view.member(node) else { return };
+        let starting = member.record.next_segment == 0;
+        let timeout = cx.config.failure_timeout * if starting { TIMEOUTS_STARTING } else { 1 };
+        let silence = TICK * self.silent_ticks;
+        if silence < timeout {
+            return;
+        }
+        let live = records::live(&member.identity().name, node);
+        let others: Vec<_> = watchers(cx, node).filter(|&other| other != cx.me.id).collect();
+        for &other in &others {
+            cx.send(other, Traffic::Liveness(LivenessMessage::Suspect(node)));
+        }
+        let agreed = others.is_empty()
+            || self.seconded_until > cx.now.instant
+            || silence >= timeout * TIMEOUTS_ALONE;
+        if agreed && cx.view.reachable && self.condemning.is_none() {
+            let write = vec![(live.0.clone(), None)];
+            self.condemning = Some(cx.submit(Txn { expect: vec![live], write }));
+        }
+    }
+
+    fn stop(self, cx: &mut Context) {
+        self.condemning.into_iter().for_each(|write| cx.writes.abandon(write));
+    }
+}
+
+fn watchers(cx: &Context, node: NodeId) -> impl Iterator<Item = NodeId> {
+    cx.view.ring_after(node).filter(|member| member.is_working()).map(Member::id).take(WATCHERS)
+}
+
+/// The nodes that have this one among their watchers.
+fn watched_by_me(cx: &Context) -> Vec<NodeId> {
+    let mut watched = Vec::new();
+    if !cx.view.member(cx.me.id).is_some_and(Member::is_working) {
+        return watched;
+    }
+    let mut nearer_watchers = 0;
+    for member in cx.view.ring_after(cx.me.id).rev().filter(|it| !cx.view.is_dead(it.id())) {
+        watched.push(member.id());
+        nearer_watchers += usize::from(member.is_working());
+        if nearer_watchers == WATCHERS {
+            break;
+        }
+    }
+    watched
+}

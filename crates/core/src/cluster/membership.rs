@@ -1,0 +1,91 @@
+//! Joining the cluster, and founding it if there is none.
+
+use super::records::{self, MemberRecord, ShardRecord};
+use super::writes::{Verdict, Write};
+use crate::api::directory::Txn;
+use crate::context::Context;
+use crate::host::{Host, Shard};
+use crate::ids::{Generation, Index, Range};
+use crate::log::{Log, Record};
+
+#[derive(Debug)]
+pub(crate) enum Membership {
+    Outside,
+    /// The write also ends the last run under this name.
+    Joining(Write),
+    /// A member of a cluster that has no shards yet.
+    Waiting,
+    /// The log must hold the first shard before the directory may say so.
+    Logging(Index),
+    Founding(Write),
+    Joined,
+}
+
+/// A node's record before it has a log.
+pub(crate) fn first_record(cx: &Context) -> MemberRecord {
+    let identity = cx.me.clone();
+    MemberRecord { identity, log_start: Index(1), segments: Vec::new(), next_segment: 0 }
+}
+
+impl Membership {
+    pub(crate) fn is_joined(&self) -> bool {
+        matches!(self, Self::Joined)
+    }
+
+    pub(crate) fn is_founding(&self) -> bool {
+        matches!(self, Self::Logging(_) | Self::Founding(_))
+    }
+
+    pub(crate) fn advance(&mut self, cx: &mut Context, log: &mut Log, host: &mut Host) {
+        let first_shard = ShardRecord {
+            range: Range::ALL,
+            owner: cx.me.id,
+            generation: Generation(1),
+            source: None,
+        };
+        *self = match *self {
+            Self::Outside if cx.view.snapshots > 0 => Self::Joining(join(cx)),
+            Self::Joining(write) => match cx.writes.verdict(write) {
+                None => return,
+                Some(Verdict::Won) => Self::Waiting,
+                // Either the view was old, or an earlier try won and this run is dead already.
+                Some(Verdict::Lost(_)) => return cx.restart("its name changed hands as it joined"),
+            },
+            Self::Waiting if cx.view.is_founded() => Self::Joined,
+            Self::Waiting if is_founder(cx) && log.is_open() => {
+                let hold = Record::Hold { range: Range::ALL, generation: first_shard.generation };
+                Self::Logging(log.append(&hold))
+            }
+            Self::Logging(index) if log.committed() >= index => {
+                let founded = records::entry(records::FOUNDED.into(), &cx.me.id);
+                let expect = vec![(records::FOUNDED.into(), None)];
+                Self::Founding(cx.submit(Txn { expect, write: vec![founded, first_shard.entry()] }))
+            }
+            Self::Founding(write) => {
+                match cx.writes.verdict(write) {
+                    None => return,
+                    Some(Verdict::Won) => host.open(cx, log, Shard::new(cx, first_shard)),
+                    Some(Verdict::Lost(_)) => _ = log.append(&Record::Clear(Range::ALL)),
+                }
+                Self::Joined
+            }
+            _ => return,
+        };
+        cx.wake_now();
+    }
+}
+
+fn join(cx: &mut Context) -> Write {
+    let (member, live) = (first_record(cx).entry(), cx.guard());
+    let last_run = match cx.view.live_id(&cx.me.name) {
+        Some(id) => records::live(&cx.me.name, id),
+        None => (live.0.clone(), None),
+    };
+    let expect = vec![last_run, (member.0.clone(), None)];
+    cx.submit_unguarded(Txn { expect, write: vec![live, member] })
+}
+
+fn is_founder(cx: &Context) -> bool {
+    let mut active = cx.view.active().peekable();
+    active.peek().is_some_and(|first| first.id() == cx.me.id) && active.count() >= cx.config.copies
+}

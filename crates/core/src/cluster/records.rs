@@ -1,0 +1,123 @@
+//! The keys and values of the directory.
+//!
+//! No value ever comes back once it is replaced, so a transaction that lands late can only lose.
+
+use serde::{Deserialize, Serialize};
+
+use crate::api::config::Identity;
+use crate::api::directory::{Entry, Txn};
+use crate::api::operator::Standing;
+use crate::ids::{DiskId, Generation, Index, NodeId, Range};
+
+/// Present once the first shard was made.
+pub(crate) const FOUNDED: &str = "founded";
+/// `live/NAME` holds the id of the one run of that node that may write to the directory.
+pub(crate) const LIVE: &str = "live/";
+/// `member/ID` holds a [`MemberRecord`].
+pub(crate) const MEMBER: &str = "member/";
+/// `standing/ID` holds a [`StandingRecord`]. A node without one is active.
+pub(crate) const STANDING: &str = "standing/";
+/// `shard/FIRST` holds a [`ShardRecord`].
+pub(crate) const SHARD: &str = "shard/";
+/// `quarantine/ADDRESS` holds the name of a message on which that actor once hung a node.
+pub(crate) const QUARANTINE: &str = "quarantine/";
+
+/// The entry that gives `key` this value.
+pub(crate) fn entry(key: String, value: &impl Serialize) -> Entry {
+    (key, Some(serde_json::to_string(value).expect("records are plain data")))
+}
+
+/// The entry that is there for as long as this run of a node is alive.
+pub(crate) fn live(name: &str, id: NodeId) -> Entry {
+    entry(format!("{LIVE}{name}"), &id)
+}
+
+/// A node and its log. Only the node writes it, so it is final once the node is dead.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MemberRecord {
+    pub(crate) identity: Identity,
+    /// The first batch that recovery reads.
+    pub(crate) log_start: Index,
+    /// Oldest first. A node without any can't run actors.
+    pub(crate) segments: Vec<SegmentRecord>,
+    /// The number of its next segment.
+    pub(crate) next_segment: u32,
+}
+
+impl MemberRecord {
+    pub(crate) fn entry(&self) -> Entry {
+        entry(format!("{MEMBER}{}", self.identity.id), self)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SegmentRecord {
+    pub(crate) number: u32,
+    pub(crate) keepers: Vec<KeeperRecord>,
+}
+
+/// A keeper as it was when chosen. Another id under this name means a restart; another disk, a loss.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct KeeperRecord {
+    pub(crate) id: NodeId,
+    pub(crate) name: String,
+    pub(crate) disk: DiskId,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StandingRecord {
+    pub(crate) standing: Standing,
+    /// Counts the changes.
+    pub(crate) serial: u64,
+}
+
+/// The entry of a node's standing, or of its having none.
+pub(crate) fn standing(node: NodeId, record: Option<StandingRecord>) -> Entry {
+    let key = format!("{STANDING}{node}");
+    match record {
+        Some(record) => entry(key, &record),
+        None => (key, None),
+    }
+}
+
+/// Who owns a range of actors.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ShardRecord {
+    pub(crate) range: Range,
+    pub(crate) owner: NodeId,
+    pub(crate) generation: Generation,
+    /// Set from a claim until it settles: the node that still has the state, in case the owner
+    /// dies before its own log does.
+    pub(crate) source: Option<NodeId>,
+}
+
+impl ShardRecord {
+    pub(crate) fn entry(&self) -> Entry {
+        entry(self.key(), self)
+    }
+
+    fn key(&self) -> String {
+        format!("{SHARD}{}", self.range.first)
+    }
+
+    /// The record that undoes this claim.
+    pub(crate) fn handed_back(&self) -> Option<Self> {
+        let generation = self.generation.reserved();
+        Some(Self { range: self.range, owner: self.source?, generation, source: None })
+    }
+
+    /// The same ownership, over each of `ranges`.
+    pub(crate) fn split(&self, ranges: impl IntoIterator<Item = Range>) -> Vec<Self> {
+        ranges.into_iter().map(|range| Self { range, ..*self }).collect()
+    }
+}
+
+/// The transaction that replaces some shards by others that cover the same ids.
+pub(crate) fn swap(before: &[ShardRecord], after: &[ShardRecord]) -> Txn {
+    let vanishes = |old: &&ShardRecord| after.iter().all(|new| new.range.first != old.range.first);
+    let removals = before.iter().filter(vanishes).map(|old| (old.key(), None));
+    Txn {
+        expect: before.iter().map(ShardRecord::entry).collect(),
+        write: after.iter().map(ShardRecord::entry).chain(removals).collect(),
+    }
+}

@@ -1,0 +1,234 @@
+//! The whole directory as of some recent moment, kept by the watch.
+//!
+//! It is always a state that the directory really had, but it may be old. So it picks targets and
+//! shows what has happened; a conditional write decides what happens next.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+
+use decant_wire::Address;
+use serde::de::DeserializeOwned;
+
+use super::records::{self, MemberRecord, ShardRecord, StandingRecord};
+use crate::api::config::Identity;
+use crate::api::directory::Entry;
+use crate::api::operator::Standing;
+use crate::ids::{ActorId, NodeId};
+
+/// A node that the directory lists.
+#[derive(Debug)]
+pub(crate) struct Member {
+    pub(crate) record: MemberRecord,
+    pub(crate) standing: Standing,
+}
+
+impl Member {
+    pub(crate) fn identity(&self) -> &Identity {
+        &self.record.identity
+    }
+
+    pub(crate) fn id(&self) -> NodeId {
+        self.record.identity.id
+    }
+
+    /// Alive and with a log, which shows that it has reached its peers.
+    pub(crate) fn is_working(&self) -> bool {
+        self.standing != Standing::Dead && !self.record.segments.is_empty()
+    }
+
+    pub(crate) fn takes_actors(&self) -> bool {
+        self.is_working() && self.standing == Standing::Active
+    }
+}
+
+/// What the shard records say about one node, summed up.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub(crate) struct Holding {
+    /// Records that name it as the owner.
+    pub(crate) owned: usize,
+    /// Records that name it as the source.
+    pub(crate) lent: usize,
+    /// The part of all ids that it owns.
+    pub(crate) share: f64,
+}
+
+/// What an update changed.
+#[derive(Debug, Default)]
+pub(crate) struct Changes {
+    pub(crate) shards: Vec<ShardRecord>,
+    pub(crate) joined: Vec<NodeId>,
+    pub(crate) died: Vec<NodeId>,
+    /// Whether any node joined, died, or changed its standing or its log.
+    pub(crate) members: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct View {
+    pub(crate) reachable: bool,
+    /// How many snapshots, and how many updates of any kind, it has had.
+    pub(crate) snapshots: u64,
+    pub(crate) updates: u64,
+    /// Every key but those of shards, as it is stored.
+    values: BTreeMap<String, String>,
+    members: BTreeMap<NodeId, Member>,
+    shards: BTreeMap<ActorId, ShardRecord>,
+    holdings: BTreeMap<NodeId, Holding>,
+    quarantined: BTreeMap<Address, String>,
+    /// Every node ever seen dead. Nothing that one of them says counts.
+    dead: BTreeSet<NodeId>,
+}
+
+impl View {
+    /// Replaces all that is known.
+    pub(crate) fn load(&mut self, snapshot: Vec<(String, String)>) -> Changes {
+        self.snapshots += 1;
+        self.shards.clear();
+        self.holdings.clear();
+        let old = std::mem::take(&mut self.values).into_keys().map(|key| (key, None));
+        self.apply(old.chain(snapshot.into_iter().map(|(key, value)| (key, Some(value)))))
+    }
+
+    pub(crate) fn apply(&mut self, entries: impl IntoIterator<Item = Entry>) -> Changes {
+        self.updates += 1;
+        let mut changes = Changes::default();
+        let mut touched = BTreeSet::new();
+        for (key, value) in entries {
+            if let Some(first) = key.strip_prefix(records::SHARD) {
+                let record = parse(value.as_deref());
+                first.parse().into_iter().for_each(|first| self.set_shard(first, record));
+                changes.shards.extend(record);
+                continue;
+            }
+            if let Some(Ok(address)) = key.strip_prefix(records::QUARANTINE).map(str::parse) {
+                match parse(value.as_deref()) {
+                    Some(name) => self.quarantined.insert(address, name),
+                    None => self.quarantined.remove(&address),
+                };
+            }
+            let id = key.strip_prefix(records::MEMBER).or(key.strip_prefix(records::STANDING));
+            touched.extend(id.and_then(|id| id.parse::<NodeId>().ok()));
+            if key.starts_with(records::LIVE) {
+                touched.extend(self.value::<NodeId>(&key));
+            }
+            match value {
+                Some(value) => self.values.insert(key, value),
+                None => self.values.remove(&key),
+            };
+        }
+        changes.members = !touched.is_empty();
+        touched.into_iter().for_each(|id| self.refresh_member(id, &mut changes));
+        changes
+    }
+
+    fn refresh_member(&mut self, id: NodeId, changes: &mut Changes) {
+        let known = self.members.remove(&id).is_some();
+        let record = self.value::<MemberRecord>(&format!("{}{id}", records::MEMBER));
+        let alive = record.as_ref().is_some_and(|it| self.live_id(&it.identity.name) == Some(id));
+        if !alive && self.dead.insert(id) {
+            changes.died.push(id);
+        } else if alive && !known {
+            changes.joined.push(id);
+        }
+        let standing = match self.standing_record(id) {
+            _ if self.dead.contains(&id) => Standing::Dead,
+            Some(record) => record.standing,
+            None => Standing::Active,
+        };
+        self.members.extend(record.map(|record| (id, Member { record, standing })));
+    }
+
+    fn set_shard(&mut self, first: ActorId, record: Option<ShardRecord>) {
+        if let Some(old) = self.shards.remove(&first) {
+            self.count(&old, -1);
+        }
+        if let Some(new) = record {
+            self.count(&new, 1);
+            self.shards.insert(first, new);
+        }
+    }
+
+    fn count(&mut self, shard: &ShardRecord, sign: isize) {
+        let owner = self.holdings.entry(shard.owner).or_default();
+        owner.owned = owner.owned.saturating_add_signed(sign);
+        owner.share += shard.range.share() * sign as f64;
+        if let Some(source) = shard.source {
+            let source = self.holdings.entry(source).or_default();
+            source.lent = source.lent.saturating_add_signed(sign);
+        }
+        for node in [shard.owner].into_iter().chain(shard.source) {
+            if self.holdings.get(&node).is_some_and(|it| it.owned + it.lent == 0) {
+                self.holdings.remove(&node);
+            }
+        }
+    }
+
+    /// The value of any key but a shard's.
+    pub(crate) fn value<T: DeserializeOwned>(&self, key: &str) -> Option<T> {
+        parse(self.values.get(key).map(String::as_str))
+    }
+
+    pub(crate) fn is_founded(&self) -> bool {
+        self.values.contains_key(records::FOUNDED)
+    }
+
+    pub(crate) fn live_id(&self, name: &str) -> Option<NodeId> {
+        self.value(&format!("{}{name}", records::LIVE))
+    }
+
+    pub(crate) fn standing_record(&self, node: NodeId) -> Option<StandingRecord> {
+        self.value(&format!("{}{node}", records::STANDING))
+    }
+
+    pub(crate) fn is_dead(&self, node: NodeId) -> bool {
+        self.dead.contains(&node)
+    }
+
+    pub(crate) fn member(&self, node: NodeId) -> Option<&Member> {
+        self.members.get(&node)
+    }
+
+    pub(crate) fn members(&self) -> impl Iterator<Item = &Member> {
+        self.members.values()
+    }
+
+    /// The nodes that take actors.
+    pub(crate) fn active(&self) -> impl Iterator<Item = &Member> {
+        self.members().filter(|member| member.takes_actors())
+    }
+
+    /// The other members in the order of their ids, beginning after `node` and wrapping around.
+    pub(crate) fn ring_after(&self, node: NodeId) -> impl DoubleEndedIterator<Item = &Member> {
+        let after = self.members.range((Excluded(node), Unbounded));
+        after.chain(self.members.range(..node)).map(|(_, member)| member)
+    }
+
+    /// A node's name, or its id if it is no longer listed.
+    pub(crate) fn name(&self, node: NodeId) -> String {
+        self.member(node).map_or_else(|| node.to_string(), |it| it.identity().name.clone())
+    }
+
+    pub(crate) fn holding(&self, node: NodeId) -> Holding {
+        self.holdings.get(&node).copied().unwrap_or_default()
+    }
+
+    /// Whether any shard still counts on this node, as its owner or its source.
+    pub(crate) fn names(&self, node: NodeId) -> bool {
+        self.holdings.contains_key(&node)
+    }
+
+    pub(crate) fn shard(&self, actor: ActorId) -> Option<ShardRecord> {
+        self.shards.range(..=actor).next_back().map(|(_, record)| *record)
+    }
+
+    pub(crate) fn shards(&self) -> impl Iterator<Item = &ShardRecord> {
+        self.shards.values()
+    }
+
+    pub(crate) fn quarantined(&self) -> &BTreeMap<Address, String> {
+        &self.quarantined
+    }
+}
+
+fn parse<T: DeserializeOwned>(value: Option<&str>) -> Option<T> {
+    serde_json::from_str(value?).ok()
+}

@@ -1,0 +1,83 @@
+//! Conditional writes to the directory, each repeated until its outcome is known.
+//!
+//! Repeating is safe because no value ever comes back, and a repeat that finds its own values in
+//! place knows that an earlier try won.
+
+use std::collections::BTreeMap;
+
+use crate::api::directory::{Entry, Outcome, Txn, TxnId};
+
+/// A write that was submitted, and whose [`Verdict`] can be taken once.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Write(TxnId);
+
+#[derive(Debug)]
+pub(crate) enum Verdict {
+    Won,
+    /// With the values that the keys had instead.
+    Lost(Vec<Entry>),
+}
+
+#[derive(Debug)]
+enum Progress {
+    Sent,
+    Unknown,
+    Decided(Verdict),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Writes {
+    open: BTreeMap<Write, (Txn, Progress)>,
+    submitted: u64,
+}
+
+impl Writes {
+    pub(crate) fn add(&mut self, txn: Txn) -> (Write, TxnId) {
+        self.submitted += 1;
+        let id = TxnId(self.submitted);
+        self.open.insert(Write(id), (txn, Progress::Sent));
+        (Write(id), id)
+    }
+
+    /// Takes an outcome in. Returns true if it shows that `guard` was expected and doesn't hold.
+    pub(crate) fn handle(&mut self, id: TxnId, outcome: Outcome, guard: &Entry) -> bool {
+        let Some((txn, progress)) = self.open.get_mut(&Write(id)) else { return false };
+        *progress = match outcome {
+            Outcome::Won => Progress::Decided(Verdict::Won),
+            Outcome::Unknown => Progress::Unknown,
+            Outcome::Lost(found) if txn.expect.contains(guard) && !found.contains(guard) => {
+                return true;
+            }
+            Outcome::Lost(found) if txn.write.iter().all(|entry| found.contains(entry)) => {
+                Progress::Decided(Verdict::Won)
+            }
+            Outcome::Lost(found) => Progress::Decided(Verdict::Lost(found)),
+        };
+        false
+    }
+
+    /// The transactions to send again.
+    pub(crate) fn repeats(&mut self) -> Vec<(TxnId, Txn)> {
+        let unknown = self.open.iter_mut().filter(|(_, (_, it))| matches!(it, Progress::Unknown));
+        let repeat = |(write, (txn, progress)): (&Write, &mut (Txn, Progress))| {
+            *progress = Progress::Sent;
+            (write.0, txn.clone())
+        };
+        unknown.map(repeat).collect()
+    }
+
+    pub(crate) fn verdict(&mut self, write: Write) -> Option<Verdict> {
+        if !matches!(self.open.get(&write)?.1, Progress::Decided(_)) {
+            return None;
+        }
+        match self.open.remove(&write)?.1 {
+            Progress::Decided(verdict) => Some(verdict),
+            Progress::Sent | Progress::Unknown => None,
+        }
+    }
+
+    /// Stops repeating. What was already sent may still land.
+    pub(crate) fn abandon(&mut self, write: Write) {
+        self.open.remove(&write);
+    }
+}

@@ -1,0 +1,199 @@
+//! What every part of a node shares: the time, the view of the cluster, and the way out.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use crate::api::Action;
+use crate::api::config::{Config, Identity};
+use crate::api::directory::{Entry, Txn, TxnId};
+use crate::api::operator::{Counters, Notice, Parked, Phase};
+use crate::cluster::records;
+use crate::cluster::routes::Routes;
+use crate::cluster::view::View;
+use crate::cluster::writes::{Write, Writes};
+use crate::ids::{ActorId, MoveId, NodeId};
+use crate::mail::{Envelope, Mail, Outgoing};
+use crate::peer::{PeerMessage, Traffic};
+use crate::time::{Instant, Now};
+
+/// How often deadlines are looked at, and whatever is stuck is sent again.
+pub(crate) const TICK: Duration = Duration::from_millis(100);
+/// Lookups only stand in for a watch that is behind, so they may be slow but must not storm.
+const LOOKUPS_PER_TICK: u32 = 4;
+
+/// Asked between turns: is there time for another before the driver gets back to its sockets?
+pub(crate) type Budget<'a> = &'a mut dyn FnMut() -> bool;
+
+pub(crate) struct Context {
+    pub(crate) now: Now,
+    pub(crate) me: Identity,
+    pub(crate) config: Config,
+    pub(crate) random: fastrand::Rng,
+    pub(crate) view: View,
+    pub(crate) routes: Routes,
+    pub(crate) writes: Writes,
+    /// The nodes that a link was made to.
+    pub(crate) linked: BTreeSet<NodeId>,
+    /// Turns a second, on this node and on those that it watches.
+    pub(crate) loads: BTreeMap<NodeId, u64>,
+    pub(crate) counters: Counters,
+    pub(crate) actions: VecDeque<Action>,
+    /// What this node sent to itself.
+    pub(crate) loopback: VecDeque<Traffic>,
+    /// When the node next has something to do.
+    pub(crate) wake: Instant,
+    /// The phase at which a test wants the next move parked.
+    pub(crate) park_at: Option<Phase>,
+    pub(crate) parked: Option<(MoveId, Parked)>,
+    /// Whether the node is being drained, whatever the directory says yet.
+    pub(crate) cordoned: bool,
+    pub(crate) restarting: bool,
+    lookups_left: u32,
+}
+
+impl Context {
+    pub(crate) fn new(config: Config, me: Identity, seed: u64, now: Now) -> Self {
+        Self {
+            now,
+            me,
+            config,
+            random: fastrand::Rng::with_seed(seed),
+            view: View::default(),
+            routes: Routes::default(),
+            writes: Writes::default(),
+            linked: BTreeSet::new(),
+            loads: BTreeMap::new(),
+            counters: Counters::default(),
+            actions: VecDeque::new(),
+            loopback: VecDeque::new(),
+            wake: now.instant,
+            park_at: None,
+            parked: None,
+            cordoned: false,
+            restarting: false,
+            lookups_left: 0,
+        }
+    }
+
+    pub(crate) fn tick(&mut self) {
+        self.lookups_left = LOOKUPS_PER_TICK;
+        for (id, txn) in self.writes.repeats() {
+            self.run_txn(id, txn);
+        }
+    }
+
+    pub(crate) fn act(&mut self, action: Action) {
+        self.actions.push_back(action);
+    }
+
+    pub(crate) fn notice(&mut self, notice: Notice) {
+        self.act(Action::Notice(notice));
+    }
+
+    pub(crate) fn restart(&mut self, reason: &str) {
+        if !std::mem::replace(&mut self.restarting, true) {
+            self.act(Action::Restart { reason: reason.into() });
+        }
+    }
+
+    pub(crate) fn wake_at(&mut self, when: Instant) {
+        self.wake = self.wake.min(when);
+    }
+
+    pub(crate) fn wake_now(&mut self) {
+        self.wake_at(self.now.instant);
+    }
+
+    /// The moment `span` from now.
+    pub(crate) fn after(&self, span: Duration) -> Instant {
+        self.now.instant + span
+    }
+
+    pub(crate) fn is_past(&self, deadline: Instant) -> bool {
+        self.now.instant >= deadline
+    }
+
+    pub(crate) fn send(&mut self, to: NodeId, traffic: Traffic) {
+        if to == self.me.id {
+            self.loopback.push_back(traffic);
+        } else {
+            self.act(Action::Send { to, message: PeerMessage(traffic) });
+        }
+    }
+
+    /// Sends mail by the best route known. If that is wrong, the sender will hear or time out.
+    pub(crate) fn post(&mut self, to: ActorId, mail: Mail) {
+        if let Some(route) = self.routes.get(to) {
+            let envelope = Envelope { to, via: self.me.id, generation: route.generation, mail };
+            self.send(route.owner, Traffic::ToActor(envelope));
+        }
+    }
+
+    /// Lets an actor's output leave.
+    pub(crate) fn release(&mut self, outgoing: Outgoing) {
+        match outgoing {
+            Outgoing::ToGateway(node, dispatch) => self.send(node, Traffic::ToGateway(dispatch)),
+            Outgoing::ToActor(actor, mail) => self.post(actor, mail),
+            Outgoing::Effect { address, effect, work } => {
+                self.act(Action::RunEffect { actor: ActorId::of(&address), address, effect, work });
+            }
+        }
+    }
+
+    /// Tells the sender of misdelivered mail the best route that this node knows.
+    pub(crate) fn redirect(&mut self, envelope: &Envelope) {
+        if let Some(route) = self.routes.get(envelope.to)
+            && route.generation > envelope.generation
+        {
+            self.send(envelope.via, Traffic::Redirect(route, envelope.fingerprint()));
+        }
+    }
+
+    /// Asks some peer about an actor whose owner doesn't answer: it may be switched off.
+    pub(crate) fn look_up(&mut self, actor: ActorId) {
+        let start = NodeId(self.random.u64(..));
+        let peer = self.linked.range(start..).chain(&self.linked).next();
+        if let Some(&peer) = peer.filter(|_| self.lookups_left > 0) {
+            self.lookups_left -= 1;
+            self.counters.lookups += 1;
+            self.send(peer, Traffic::WhereIs(actor));
+        }
+    }
+
+    /// The entry that holds for as long as the cluster counts this node as alive.
+    pub(crate) fn guard(&self) -> Entry {
+        records::live(&self.me.name, self.me.id)
+    }
+
+    /// Starts a conditional write that also requires this node to be alive.
+    pub(crate) fn submit(&mut self, mut txn: Txn) -> Write {
+        txn.expect.push(self.guard());
+        self.submit_unguarded(txn)
+    }
+
+    pub(crate) fn submit_unguarded(&mut self, txn: Txn) -> Write {
+        let (write, id) = self.writes.add(txn.clone());
+        self.run_txn(id, txn);
+        write
+    }
+
+    fn run_txn(&mut self, id: TxnId, txn: Txn) {
+        self.counters.directory_writes += 1;
+        self.act(Action::Directory(id, txn));
+    }
+
+    /// A hold point: whether a test wants this move to wait here.
+    pub(crate) fn parks(
+        &mut self,
+        id: MoveId,
+        phase: Phase,
+        source: NodeId,
+        target: NodeId,
+    ) -> bool {
+        if self.park_at != Some(phase) {
+            return false;
+        }
+        let (source, target) = (self.view.name(source), self.view.name(target));
+        self.parked.get_or_insert((id, Parked { phase, source, target })).0 == id
+    }
+}

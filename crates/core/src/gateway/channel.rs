@@ -1,0 +1,138 @@
+//! The gateway's end of one channel.
+
+use std::collections::VecDeque;
+
+use decant_wire::{Address, Binding, Message};
+use serde::{Deserialize, Serialize};
+
+use crate::api::game::Client;
+use crate::context::Context;
+use crate::ids::{ActorId, SessionId};
+use crate::mail::{Epoch, Mail, SessionMail, message_weight};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Unacked {
+    pub(super) seq: u64,
+    pub(super) ask: bool,
+    pub(super) message: Message,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct ChannelState {
+    pub(super) session: SessionId,
+    pub(super) actor: ActorId,
+    pub(super) stage: Stage,
+    /// The last of the client's messages that came, and the last that is committed.
+    pub(super) last_seq: u64,
+    pub(super) ack: u64,
+    pub(super) unacked: VecDeque<Unacked>,
+    /// The last delivery that was written to the connection, the last that the client is known to
+    /// have, and the last that the actor was told it has.
+    pub(super) delivered: u64,
+    pub(super) received: u64,
+    pub(super) reported: u64,
+    pub(super) leaving: bool,
+    /// Whether the actor has deliveries that didn't get through.
+    #[serde(skip)]
+    pub(super) behind: bool,
+    /// Whether the last attach is unanswered.
+    #[serde(skip)]
+    pub(super) attaching: bool,
+    #[serde(skip)]
+    pub(super) watched: bool,
+    #[serde(skip)]
+    pub(super) silent_ticks: u32,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Stage {
+    /// Messages wait here, so that none can run under one binding and again under another.
+    Joining(Box<(Address, Client)>),
+    Bound(Binding),
+}
+
+impl ChannelState {
+    pub(super) fn new(
+        session: SessionId,
+        actor: ActorId,
+        stage: Stage,
+        ack: u64,
+        received: u64,
+    ) -> Self {
+        Self {
+            session,
+            actor,
+            stage,
+            last_seq: ack,
+            ack,
+            unacked: VecDeque::new(),
+            delivered: received,
+            received,
+            reported: 0,
+            leaving: false,
+            behind: false,
+            attaching: false,
+            watched: false,
+            silent_ticks: 0,
+        }
+    }
+
+    /// Whether the actor owes an answer.
+    pub(super) fn is_waiting(&self) -> bool {
+        self.attaching || self.leaving || !self.unacked.is_empty()
+    }
+
+    /// Tells the actor that this node holds the session, and asks for what was missed.
+    pub(super) fn attach(&mut self, cx: &mut Context, epoch: Epoch) {
+        (self.attaching, self.behind, self.reported) = (true, false, self.received);
+        if let Stage::Joining(joining) = &self.stage {
+            let (actor, client) = (**joining).clone();
+            cx.post(self.actor, Mail::Join { session: self.session, epoch, actor, client });
+        }
+        self.post(
+            cx,
+            SessionMail::Attach { epoch, delivered: self.delivered, received: self.received },
+        );
+    }
+
+    /// Sends the unacknowledged messages from the one at `position` on, and then the leave.
+    pub(super) fn send_from(&mut self, cx: &mut Context, position: usize) {
+        for Unacked { seq, ask, message } in self.unacked.range(position..) {
+            let (seq, ask, message) = (*seq, *ask, message.clone());
+            self.post(cx, SessionMail::Send { seq, received: self.received, ask, message });
+            self.reported = self.received;
+        }
+        self.leave_if_done(cx);
+    }
+
+    /// Frees what is committed, and returns the count and the weight of that.
+    pub(super) fn acknowledge(&mut self, cx: &mut Context, ack: u64) -> (usize, usize) {
+        let count = self.unacked.partition_point(|it| it.seq <= ack);
+        let bytes = self.unacked.drain(..count).map(|it| message_weight(&it.message)).sum();
+        (self.ack, self.silent_ticks) = (ack, 0);
+        if self.unacked.is_empty() {
+            self.unacked.shrink_to(4);
+        }
+        self.leave_if_done(cx);
+        (count, bytes)
+    }
+
+    pub(super) fn report_received(&mut self, cx: &mut Context) {
+        if self.received > self.reported {
+            self.reported = self.received;
+            self.post(cx, SessionMail::Received(self.received));
+        }
+    }
+
+    pub(super) fn leave_if_done(&self, cx: &mut Context) {
+        if self.leaving && self.unacked.is_empty() {
+            self.post(cx, SessionMail::Leave);
+        }
+    }
+
+    pub(super) fn post(&self, cx: &mut Context, mail: SessionMail) {
+        if let Stage::Bound(binding) = self.stage {
+            cx.post(self.actor, Mail::Session(self.session, binding, mail));
+        }
+    }
+}

@@ -1,0 +1,333 @@
+//! One client connection: its frames in, and its actors' news out.
+
+use std::collections::BTreeMap;
+
+use decant_wire::{Address, Channel, ClientFrame, Code, DoorFrame, Failure, Message};
+use serde::{Deserialize, Serialize};
+
+use super::channel::{ChannelState, Stage, Unacked};
+use super::{Indexes, send, superseded};
+use crate::api::Action;
+use crate::api::client::{ClientAction, Grant};
+use crate::api::game::Client;
+use crate::context::Context;
+use crate::ids::{ActorId, ConnectionId, SessionId};
+use crate::mail::{Epoch, News, Receipt, SessionMail, message_weight};
+use crate::resend;
+use crate::time::Instant;
+
+/// A connection isn't read while it has more messages, or more bytes, unacknowledged than this.
+pub(super) const WINDOW: usize = 4096;
+const WINDOW_BYTES: usize = (2 << 20) + WINDOW * 128;
+const PLAYER_CHANNELS: usize = 64;
+const BACKEND_CHANNELS: usize = 16_384;
+
+type Watched = Vec<(ConnectionId, Channel)>;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Connection {
+    /// The id of its channel 0.
+    pub(super) session: SessionId,
+    pub(super) epoch: Epoch,
+    /// Whether the client can't resume, so that the gateway acknowledges deliveries for it.
+    pub(super) plain: bool,
+    grant: Grant,
+    pub(super) channels: BTreeMap<Channel, Box<ChannelState>>,
+    /// The count and the weight of its unacknowledged messages.
+    unacked: (usize, usize),
+    #[serde(skip)]
+    paused: bool,
+    #[serde(skip)]
+    pub(super) congested: bool,
+    /// When it may next be asked to hand over.
+    #[serde(skip)]
+    pub(super) ask_again_at: Instant,
+}
+
+impl Connection {
+    pub(super) fn new(cx: &mut Context, grant: Grant, name: Option<String>, epoch: u32) -> Self {
+        let plain = name.is_none();
+        let name = name.unwrap_or_else(|| format!("{}{:x}", cx.me.id, cx.random.u128(..)));
+        Self {
+            session: SessionId::of(&grant.subject, &name),
+            epoch: Epoch { connection: epoch, hops: 0 },
+            plain,
+            grant,
+            channels: BTreeMap::new(),
+            unacked: (0, 0),
+            paused: false,
+            congested: false,
+            ask_again_at: Instant::default(),
+        }
+    }
+
+    /// An `Err` ends the connection. Frames for a channel that was just closed are no error.
+    pub(super) fn handle_frame(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        indexes: &mut Indexes,
+        frame: ClientFrame,
+    ) -> Result<(), Failure> {
+        match frame {
+            ClientFrame::Join { channel, actor, subscribe: subscribed } => {
+                let Grant { subject, backend, .. } = self.grant.clone();
+                let joining = Box::new((actor.clone(), Client { subject, backend, subscribed }));
+                self.add(cx, id, indexes, (channel, &actor), (Stage::Joining(joining), 0, 0))?;
+            }
+            ClientFrame::Resume { channel, actor, binding, ack, received } => {
+                self.add(
+                    cx,
+                    id,
+                    indexes,
+                    (channel, &actor),
+                    (Stage::Bound(binding), ack, received),
+                )?;
+            }
+            ClientFrame::Send { channel, seq, received, ask, message } => {
+                self.note_received(channel, received);
+                self.queue(cx, channel, seq, ask, message)?;
+                self.watch(id, channel, &mut indexes.watched);
+                self.regulate(cx, id);
+            }
+            ClientFrame::Ack { channel, received } => {
+                self.note_received(channel, received)
+                    .into_iter()
+                    .for_each(|it| it.report_received(cx));
+            }
+            ClientFrame::Leave { channel } => {
+                if let Some(state) = self.channels.get_mut(&channel).filter(|it| !it.leaving) {
+                    state.leaving = true;
+                    state.leave_if_done(cx);
+                    self.watch(id, channel, &mut indexes.watched);
+                }
+            }
+            ClientFrame::Hello { .. } => return Err(malformed("hello was said already")),
+            ClientFrame::Ping => {}
+        }
+        Ok(())
+    }
+
+    fn add(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        indexes: &mut Indexes,
+        (channel, address): (Channel, &Address),
+        (stage, ack, received): (Stage, u64, u64),
+    ) -> Result<(), Failure> {
+        if self.channels.contains_key(&channel) {
+            return Err(malformed(format!("channel {} is open already", channel.0)));
+        }
+        let most = if self.grant.backend { BACKEND_CHANNELS } else { PLAYER_CHANNELS };
+        let refusal = if !self.grant.covers(address) {
+            Some(Failure::new(Code::Denied, format!("the token doesn't cover {address}")))
+        } else {
+            let why =
+                || Failure::new(Code::TooLarge, format!("at most {most} channels may be open"));
+            (self.channels.len() >= most).then(why)
+        };
+        if let Some(mut why) = refusal {
+            if matches!(stage, Stage::Bound(_)) {
+                // Messages after `ack` may have run over the old connection, and only this code says so.
+                why.code = Code::Expired;
+            }
+            send(cx, id, DoorFrame::Closed { channel, ack, why });
+            return Ok(());
+        }
+        let (session, actor) = (self.session.with_channel(channel), ActorId::of(address));
+        self.channels
+            .insert(channel, Box::new(ChannelState::new(session, actor, stage, ack, received)));
+        indexes.by_actor.insert((actor, id, channel));
+        self.resend(cx, id, channel, &mut indexes.watched);
+        Ok(())
+    }
+
+    fn note_received(&mut self, channel: Channel, received: u64) -> Option<&mut ChannelState> {
+        let state = self.channels.get_mut(&channel)?;
+        state.received = state.received.max(received.min(state.delivered));
+        Some(state)
+    }
+
+    fn queue(
+        &mut self,
+        cx: &mut Context,
+        channel: Channel,
+        seq: Option<u64>,
+        ask: bool,
+        message: Message,
+    ) -> Result<(), Failure> {
+        let Some(state) = self.channels.get_mut(&channel) else { return Ok(()) };
+        let expected = state.last_seq.saturating_add(1);
+        let seq = seq.unwrap_or(expected);
+        if seq > expected.max(state.ack.saturating_add(1)) || state.leaving {
+            return Err(malformed(format!("channel {} can't take message {seq} now", channel.0)));
+        }
+        state.last_seq = state.last_seq.max(seq);
+        if seq >= expected && seq > state.ack {
+            self.unacked = (self.unacked.0 + 1, self.unacked.1 + message_weight(&message));
+            state.unacked.push_back(Unacked { seq, ask, message });
+            state.send_from(cx, state.unacked.len() - 1);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_news(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        indexes: &mut Indexes,
+        receipt: Receipt,
+        news: &News,
+    ) -> Result<(), Failure> {
+        let channel = receipt.session.channel();
+        let Some(state) = self.channels.get_mut(&channel) else { return Ok(()) };
+        match (&state.stage, news) {
+            (Stage::Bound(binding), _) if *binding != receipt.binding => return Ok(()),
+            (Stage::Bound(_), _) => {}
+            (Stage::Joining(_), News::Closed(_)) if receipt.seq == 0 => {}
+            (Stage::Joining(_), _) => {
+                state.stage = Stage::Bound(receipt.binding);
+                send(cx, id, DoorFrame::Joined { channel, binding: receipt.binding });
+                state.send_from(cx, 0);
+            }
+        }
+        let mut owes_ack = receipt.ack > state.ack;
+        if owes_ack {
+            let (count, bytes) = state.acknowledge(cx, receipt.ack);
+            self.unacked = (self.unacked.0 - count, self.unacked.1 - bytes);
+        }
+        let ack = state.ack;
+        match news {
+            News::Attached(epoch) if epoch.connection > self.epoch.connection => {
+                return Err(superseded());
+            }
+            News::Attached(epoch) if *epoch == self.epoch => state.attaching = false,
+            News::Deliver(delivery)
+                if Some(receipt.seq) == state.delivered.checked_add(1) && !self.congested =>
+            {
+                (state.delivered, owes_ack) = (receipt.seq, false);
+                send(
+                    cx,
+                    id,
+                    DoorFrame::Deliver {
+                        channel,
+                        seq: receipt.seq,
+                        ack,
+                        delivery: delivery.clone(),
+                    },
+                );
+                if self.plain {
+                    state.received = state.delivered;
+                }
+            }
+            News::Closed(why) if receipt.seq <= state.delivered => {
+                send(cx, id, DoorFrame::Closed { channel, ack, why: why.clone() });
+                self.remove(cx, id, indexes, channel);
+                return Ok(());
+            }
+            _ => {}
+        }
+        if owes_ack {
+            send(cx, id, DoorFrame::Ack { channel, ack });
+        }
+        state.behind |= receipt.seq > state.delivered;
+        if state.behind && !state.attaching && !self.congested {
+            state.attach(cx, self.epoch);
+        }
+        if state.attaching || state.received > state.reported {
+            self.watch(id, channel, &mut indexes.watched);
+        }
+        self.regulate(cx, id);
+        Ok(())
+    }
+
+    fn remove(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        indexes: &mut Indexes,
+        channel: Channel,
+    ) {
+        let Some(state) = self.channels.remove(&channel) else { return };
+        indexes.by_actor.remove(&(state.actor, id, channel));
+        let bytes: usize = state.unacked.iter().map(|it| message_weight(&it.message)).sum();
+        self.unacked = (self.unacked.0 - state.unacked.len(), self.unacked.1 - bytes);
+        self.regulate(cx, id);
+    }
+
+    /// Slows the client down, by not reading, while too much of what it sent is unacknowledged.
+    fn regulate(&mut self, cx: &mut Context, id: ConnectionId) {
+        let over = self.unacked.0 > WINDOW || self.unacked.1 > WINDOW_BYTES;
+        if std::mem::replace(&mut self.paused, over) != over {
+            let action =
+                if over { ClientAction::PauseReading } else { ClientAction::ResumeReading };
+            cx.act(Action::Client(id, action));
+        }
+    }
+
+    fn watch(&mut self, id: ConnectionId, channel: Channel, watched: &mut Watched) {
+        if let Some(state) = self.channels.get_mut(&channel).filter(|state| !state.watched) {
+            (state.watched, state.silent_ticks) = (true, 0);
+            watched.push((id, channel));
+        }
+    }
+
+    pub(super) fn resend(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        channel: Channel,
+        watched: &mut Watched,
+    ) {
+        if let Some(state) = self.channels.get_mut(&channel) {
+            state.attach(cx, self.epoch);
+            state.send_from(cx, 0);
+            self.watch(id, channel, watched);
+        }
+    }
+
+    /// Looks at a watched channel, and returns whether it still needs watching.
+    pub(super) fn tick(&mut self, cx: &mut Context, channel: Channel) -> bool {
+        let Some(state) = self.channels.get_mut(&channel) else { return false };
+        state.report_received(cx);
+        state.watched = state.is_waiting();
+        state.silent_ticks += 1;
+        if state.watched && resend::is_due(cx, state.actor, state.silent_ticks) {
+            state.attach(cx, self.epoch);
+            state.send_from(cx, 0);
+        }
+        state.watched
+    }
+
+    /// Asks for the deliveries that were dropped while the client wasn't reading.
+    pub(super) fn catch_up(&mut self, cx: &mut Context, id: ConnectionId, indexes: &mut Indexes) {
+        self.congested = false;
+        let behind: Vec<_> =
+            self.channels.iter().filter(|(_, it)| it.behind).map(|(it, _)| *it).collect();
+        behind.into_iter().for_each(|channel| self.resend(cx, id, channel, &mut indexes.watched));
+    }
+
+    /// Goes on after an import.
+    pub(super) fn settle_in(&mut self, cx: &mut Context, id: ConnectionId, indexes: &mut Indexes) {
+        for (channel, actor) in
+            self.channels.iter().map(|(it, state)| (*it, state.actor)).collect::<Vec<_>>()
+        {
+            indexes.by_actor.insert((actor, id, channel));
+            self.resend(cx, id, channel, &mut indexes.watched);
+        }
+        self.regulate(cx, id);
+    }
+
+    /// The connection is over. A plain client can't come back, so its actors are told; if that news
+    /// is lost, its sessions expire.
+    pub(super) fn hang_up(&self, cx: &mut Context) {
+        if self.plain {
+            self.channels.values().for_each(|state| state.post(cx, SessionMail::Leave));
+        }
+    }
+}
+
+fn malformed(reason: impl Into<String>) -> Failure {
+    Failure::new(Code::Malformed, reason)
+}

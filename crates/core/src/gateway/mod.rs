@@ -1,0 +1,213 @@
+//! The part of a node that speaks for the connections that it holds.
+//!
+//! It resends and drops repeats on its clients' behalf, so a move of an actor is invisible even to
+//! a plain WebSocket. All that it knows of a connection is plain data, which moves with the socket.
+
+mod channel;
+mod connection;
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use decant_wire::{Channel, ClientFrame, Code, DoorFrame, Failure};
+use rustc_hash::FxHashMap;
+
+use self::connection::{Connection, WINDOW};
+use crate::api::Action;
+use crate::api::client::{ClientAction, ClientEvent, Grant};
+use crate::context::{Context, TICK};
+use crate::ids::{ActorId, ConnectionId, Range, SessionId};
+use crate::log::encode_into;
+use crate::mail::Dispatch;
+
+/// An idle session is attached again this often within its timeout, which keeps it alive.
+const REFRESHES_PER_TIMEOUT: u32 = 3;
+/// How many other nodes a client is told of.
+const DOORS_NAMED: usize = 4;
+
+#[derive(Default)]
+pub(crate) struct Gateway {
+    connections: FxHashMap<ConnectionId, Box<Connection>>,
+    by_session: FxHashMap<SessionId, ConnectionId>,
+    indexes: Indexes,
+    /// Where the refresh goes on. It walks by actor id, so that each tick concerns few owners.
+    refreshed_upto: u128,
+}
+
+/// Ways to find channels.
+#[derive(Default)]
+struct Indexes {
+    by_actor: BTreeSet<(ActorId, ConnectionId, Channel)>,
+    /// Those that may be waiting for their actors, which each tick looks at.
+    watched: Vec<(ConnectionId, Channel)>,
+}
+
+impl Gateway {
+    pub(crate) fn connection_count(&self) -> u64 {
+        self.connections.len() as u64
+    }
+
+    pub(crate) fn handle(&mut self, cx: &mut Context, id: ConnectionId, event: ClientEvent) {
+        if let ClientEvent::Opened { grant, session, epoch } = event {
+            return self.open(cx, id, grant, session, epoch);
+        }
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        match event {
+            ClientEvent::Frame(ClientFrame::Ping) => send(cx, id, DoorFrame::Pong),
+            ClientEvent::Frame(frame) => {
+                if let Err(why) = connection.handle_frame(cx, id, &mut self.indexes, frame) {
+                    self.fail(cx, id, why);
+                }
+            }
+            ClientEvent::Congested => connection.congested = true,
+            ClientEvent::Writable => connection.catch_up(cx, id, &mut self.indexes),
+            ClientEvent::Closed => self.remove(id).into_iter().for_each(|it| it.hang_up(cx)),
+            ClientEvent::Opened { .. } => {}
+        }
+    }
+
+    fn open(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        grant: Grant,
+        name: Option<String>,
+        epoch: u32,
+    ) {
+        let connection = Connection::new(cx, grant, name, epoch);
+        if self.insert(cx, id, connection) {
+            let (node, doors) = (cx.me.name.clone(), other_doors(cx));
+            send(cx, id, DoorFrame::Welcome { node, doors, window: WINDOW as u32 });
+        }
+    }
+
+    /// Adds a connection, unless this node has a newer one of the same session.
+    fn insert(&mut self, cx: &mut Context, id: ConnectionId, connection: Connection) -> bool {
+        if let Some(&other) = self.by_session.get(&connection.session) {
+            if self.connections[&other].epoch.connection > connection.epoch.connection {
+                refuse(cx, id, superseded());
+                return false;
+            }
+            self.fail(cx, other, superseded());
+        }
+        self.by_session.insert(connection.session, id);
+        self.connections.insert(id, Box::new(connection));
+        true
+    }
+
+    fn remove(&mut self, id: ConnectionId) -> Option<Box<Connection>> {
+        let connection = self.connections.remove(&id)?;
+        self.by_session.remove(&connection.session);
+        for (&channel, state) in &connection.channels {
+            self.indexes.by_actor.remove(&(state.actor, id, channel));
+        }
+        Some(connection)
+    }
+
+    fn fail(&mut self, cx: &mut Context, id: ConnectionId, why: Failure) {
+        self.remove(id).into_iter().for_each(|connection| connection.hang_up(cx));
+        refuse(cx, id, why);
+    }
+
+    pub(crate) fn handle_dispatch(&mut self, cx: &mut Context, Dispatch { to, news }: Dispatch) {
+        for receipt in to {
+            let session = receipt.session.with_channel(Channel(0));
+            let Some(&id) = self.by_session.get(&session) else { continue };
+            let Some(connection) = self.connections.get_mut(&id) else { continue };
+            if let Err(why) = connection.handle_news(cx, id, &mut self.indexes, receipt, &news) {
+                self.fail(cx, id, why);
+            }
+        }
+    }
+
+    /// Attaches again to the actors in `range`, and sends again what they haven't acknowledged.
+    pub(crate) fn reroute(&mut self, cx: &mut Context, range: Range) {
+        let from = (range.first, ConnectionId(0), Channel(0));
+        let to = (range.last, ConnectionId(u64::MAX), Channel(u32::MAX));
+        for &(_, id, channel) in self.indexes.by_actor.range(from..=to) {
+            if let Some(connection) = self.connections.get_mut(&id) {
+                connection.resend(cx, id, channel, &mut self.indexes.watched);
+            }
+        }
+    }
+
+    pub(crate) fn tick(&mut self, cx: &mut Context) {
+        self.indexes.watched.retain(|&(id, channel)| {
+            self.connections.get_mut(&id).is_some_and(|connection| connection.tick(cx, channel))
+        });
+        let ticks =
+            (cx.config.session_timeout / REFRESHES_PER_TIMEOUT).as_millis() / TICK.as_millis();
+        let first = self.refreshed_upto;
+        let last = first.saturating_add(u128::MAX / ticks.max(1));
+        self.refreshed_upto = last.wrapping_add(1);
+        self.reroute(cx, Range { first: ActorId(first), last: ActorId(last) });
+    }
+
+    /// Takes a connection out, to go with its socket. What comes for it meanwhile is dropped, and
+    /// asked for again by whoever imports it.
+    pub(crate) fn export(&mut self, id: ConnectionId) -> Option<Bytes> {
+        let mut bytes = Vec::new();
+        encode_into(&mut bytes, &self.remove(id)?);
+        Some(bytes.into())
+    }
+
+    /// Takes an exported connection in. The driver starts out reading from it, and uncongested.
+    pub(crate) fn import(&mut self, cx: &mut Context, id: ConnectionId, exported: &[u8]) {
+        let Ok(mut connection) = postcard::from_bytes::<Connection>(exported) else {
+            return refuse(
+                cx,
+                id,
+                Failure::new(Code::Unavailable, "the connection's state was lost"),
+            );
+        };
+        connection.epoch.hops += 1;
+        if self.insert(cx, id, connection)
+            && let Some(connection) = self.connections.get_mut(&id)
+        {
+            let node = cx.me.name.clone();
+            send(cx, id, DoorFrame::Moved { node });
+            connection.settle_in(cx, id, &mut self.indexes);
+        }
+    }
+
+    /// Asks up to `count` clients that can resume to do so elsewhere, unless they were just asked.
+    pub(crate) fn hand_over(&mut self, cx: &mut Context, count: usize) {
+        let now = cx.now.instant;
+        let able =
+            self.connections.iter_mut().filter(|(_, it)| !it.plain && it.ask_again_at <= now);
+        for (&id, connection) in able.take(count) {
+            connection.ask_again_at = cx.after(TICK * 30);
+            let doors = other_doors(cx);
+            send(cx, id, DoorFrame::Handover { doors });
+        }
+    }
+
+    /// How many clients could not resume if their connections were cut.
+    pub(crate) fn plain_count(&self) -> usize {
+        self.connections.values().filter(|connection| connection.plain).count()
+    }
+}
+
+/// A few other nodes to connect to, picked at random.
+fn other_doors(cx: &mut Context) -> Vec<String> {
+    let start = crate::ids::NodeId(cx.random.u64(..));
+    let others = cx.view.ring_after(start).filter(|it| it.takes_actors() && it.id() != cx.me.id);
+    let mut urls: Vec<_> =
+        others.take(DOORS_NAMED).map(|it| it.identity().client_url.clone()).collect();
+    cx.random.shuffle(&mut urls);
+    urls
+}
+
+fn send(cx: &mut Context, id: ConnectionId, frame: DoorFrame) {
+    cx.act(Action::Client(id, ClientAction::Send(frame)));
+}
+
+/// Closes a connection, with a reason.
+pub(crate) fn refuse(cx: &mut Context, id: ConnectionId, why: Failure) {
+    send(cx, id, DoorFrame::Error { why });
+    cx.act(Action::Client(id, ClientAction::Close));
+}
+
+fn superseded() -> Failure {
+    Failure::new(Code::Superseded, "the session went on over a newer connection")
+}

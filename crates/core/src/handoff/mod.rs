@@ -1,0 +1,266 @@
+//! The fenced handoff of a shard from a *source* to a *target*.
+//!
+//! ```text
+//!  source (owner at g)                         target                      directory
+//!  1 prepare    Offer ───────────────────────▶ agrees
+//!               Chunk: images, new turns ────▶ logs and replays them
+//!  2 fence      stops dispatch
+//!  3 transfer   last Chunk, Fence, the mail ─▶ queues the mail
+//!  4 claim                                     logs Hold ────────────────▶ (target, g+2, source)
+//!  5 open       redirects ◀──────── Opened ─── runs the queue
+//!  6 settle                                    Hold is committed ────────▶ (target, g+2)
+//!               lets go ◀──────────────────────────────────────────────────┘
+//! ```
+//!
+//! Players wait only from 2 to 5, and the one sync in there is the directory's. `source` and
+//! `target` each tell their side of this from top to bottom.
+//!
+//! Until the `Fence` message is sent the source can simply go on. After it, the target may claim at
+//! any time, so the source goes on, at g+3, only once one of these shows that the target never runs:
+//!
+//! - the source's own swap away from g wins;
+//! - the target has committed that it renounces. This needs no directory; `repair` mends the record;
+//! - the target died, its log lacks the `Hold`, and its executor has handed the record back.
+//!
+//! Recovery is the same handoff with an executor as the source, but for one rule: the target
+//! commits its `Hold` before it claims, and never renounces, because there is no source to go back to.
+
+mod repair;
+mod source;
+mod target;
+mod transfer;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use self::source::Departure;
+pub(crate) use self::source::{Ended, Plan};
+use self::target::Arrival;
+pub(crate) use self::transfer::Transfer;
+use crate::api::operator::MoveStatus;
+use crate::cluster::records::ShardRecord;
+use crate::context::{Budget, Context};
+use crate::host::Host;
+use crate::ids::{ActorId, Index, MoveId, NodeId, Range};
+use crate::log::Log;
+use crate::mail::Envelope;
+use crate::peer::Traffic;
+use crate::time::Instant;
+
+/// How many shards a node takes in at once, so that their copying doesn't slow its own players.
+const ARRIVALS_AT_ONCE: usize = 2;
+/// The actors of a dead node are down already, so there is more to gain than to spare.
+const RECOVERIES_AT_ONCE: usize = 8;
+/// How long a target remembers that it renounced, for a source that didn't hear.
+const RENUNCIATION_KEPT: Duration = Duration::from_secs(60);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum ToTarget {
+    Offer(Box<Offer>),
+    /// Records of the log, numbered from 1.
+    Chunk(u32, Bytes),
+    /// The shard is stopped, and this was the last chunk.
+    Fence(u32),
+    /// Please renounce, if it isn't too late.
+    Abort,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum ToSource {
+    /// The offer is taken, and the chunks up to this one are replayed and committed.
+    Progress(u32),
+    Opened,
+    /// The target never ran the shard in this move, and never will.
+    Renounced(Objection),
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub(crate) record: ShardRecord,
+    pub(crate) purpose: Purpose,
+    pub(crate) actors: u64,
+    /// Actors that can't run on the source either, and so are no reason to refuse.
+    pub(crate) halted: Vec<ActorId>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    /// A drain, or an operator's order.
+    Required,
+    /// To even out shares. The source has this one.
+    Balance(f64),
+    /// The owner is dead.
+    Recovery,
+}
+
+/// Why a move didn't happen.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub(crate) enum Objection {
+    #[error("the target is busy")]
+    Busy,
+    #[error("the target is at its max_actors")]
+    Full,
+    #[error("the target can't run {0}")]
+    Unfit(String),
+    #[error("{0}")]
+    Failed(String),
+}
+
+impl Offer {
+    /// The record that `target` claims with.
+    pub(crate) fn claim(&self, target: NodeId) -> ShardRecord {
+        let ShardRecord { range, owner, generation, .. } = self.record;
+        let (generation, source) = match self.purpose {
+            Purpose::Recovery => (generation.recovered(), None),
+            _ => (generation.claimed(), Some(owner)),
+        };
+        ShardRecord { range, owner: target, generation, source }
+    }
+}
+
+/// The parts of a node that a move works with.
+pub(crate) struct Parts<'a> {
+    pub(crate) cx: &'a mut Context,
+    pub(crate) log: &'a mut Log,
+    pub(crate) host: &'a mut Host,
+}
+
+/// All moves of shards from and to this node.
+#[derive(Default)]
+pub(crate) struct Handoffs {
+    departures: BTreeMap<MoveId, Departure>,
+    arrivals: BTreeMap<MoveId, Arrival>,
+    renounced: BTreeMap<MoveId, (Instant, Objection)>,
+    ended: Vec<Ended>,
+}
+
+impl Handoffs {
+    /// Begins to move an idle shard of this node.
+    pub(crate) fn depart(&mut self, cx: &mut Context, host: &mut Host, range: Range, plan: Plan) {
+        let id = MoveId(cx.random.u64(..));
+        let departure =
+            host.shard_mut(range.first).map(|shard| Departure::new(cx, id, shard, plan));
+        self.departures.extend(departure.map(|departure| (id, departure)));
+    }
+
+    pub(crate) fn handle_at_source(
+        &mut self,
+        parts: &mut Parts,
+        from: NodeId,
+        id: MoveId,
+        message: &ToSource,
+    ) {
+        if let Some(departure) = self.departures.get_mut(&id).filter(|it| it.target() == from) {
+            departure.handle(parts, message, &mut self.ended);
+        }
+    }
+
+    pub(crate) fn handle_at_target(
+        &mut self,
+        parts: &mut Parts,
+        joined: bool,
+        from: NodeId,
+        id: MoveId,
+        message: ToTarget,
+    ) {
+        let cx = &mut *parts.cx;
+        if let Some((_, why)) = self.renounced.get(&id) {
+            cx.send(from, Traffic::ToSource(id, ToSource::Renounced(why.clone())));
+        } else if let Some(arrival) = self.arrivals.get_mut(&id) {
+            arrival.handle(cx, message);
+        } else if let ToTarget::Offer(offer) = message {
+            match self.objection(cx, parts.host, joined, &offer) {
+                Some(why) => cx.send(from, Traffic::ToSource(id, ToSource::Renounced(why))),
+                None => _ = self.arrivals.insert(id, Arrival::new(cx, parts.log, id, from, *offer)),
+            }
+        }
+    }
+
+    fn objection(
+        &self,
+        cx: &Context,
+        host: &Host,
+        joined: bool,
+        offer: &Offer,
+    ) -> Option<Objection> {
+        let range = offer.record.range;
+        let incoming = || self.arrivals.values().filter(|arrival| arrival.is_incoming());
+        let at_once =
+            if offer.purpose == Purpose::Recovery { RECOVERIES_AT_ONCE } else { ARRIVALS_AT_ONCE };
+        // One range is in one move at a time, or the second could void what the first left in the log.
+        let mut ranges = self
+            .arrivals
+            .values()
+            .map(|it| it.offer().record.range)
+            .chain(host.shards().map(|it| it.record.range));
+        let share = cx.view.holding(cx.me.id).share
+            + incoming().map(|it| it.offer().record.range.share()).sum::<f64>();
+        if !joined
+            || cx.cordoned
+            || !cx.view.reachable
+            || range.first > range.last
+            || incoming().count() >= at_once
+            || ranges.any(|other| other.overlaps(range))
+            || matches!(offer.purpose, Purpose::Balance(source) if share + range.share() >= source)
+        {
+            return Some(Objection::Busy);
+        }
+        let actors = host.actor_count() + incoming().map(|it| it.offer().actors).sum::<u64>();
+        let full = actors.saturating_add(offer.actors) > cx.me.max_actors;
+        (full && offer.purpose != Purpose::Recovery).then_some(Objection::Full)
+    }
+
+    /// Queues mail for a shard that is on its way in, or gives it back.
+    pub(crate) fn receive(&mut self, envelope: Envelope) -> Option<Envelope> {
+        let expects =
+            |it: &&mut Arrival| it.is_incoming() && it.offer().record.range.contains(envelope.to);
+        match self.arrivals.values_mut().find(expects) {
+            Some(arrival) => arrival.queue(envelope),
+            None => return Some(envelope),
+        }
+        None
+    }
+
+    pub(crate) fn advance(&mut self, parts: &mut Parts, budget: Budget) {
+        self.arrivals.retain(|&id, arrival| {
+            let goes_on = arrival.advance(parts, budget);
+            if let Some(why) = arrival.renunciation().filter(|_| !self.renounced.contains_key(&id))
+            {
+                self.renounced.insert(id, (parts.cx.after(RENUNCIATION_KEPT), why.clone()));
+            }
+            goes_on
+        });
+        self.departures.retain(|_, departure| departure.advance(parts, &mut self.ended));
+    }
+
+    pub(crate) fn tick(&mut self, cx: &Context) {
+        self.renounced.retain(|_, (until, _)| !cx.is_past(*until));
+    }
+
+    /// A departure that has completed or was undone.
+    pub(crate) fn poll_ended(&mut self) -> Option<Ended> {
+        self.ended.pop()
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.departures.is_empty() && self.arrivals.is_empty()
+    }
+
+    /// The targets and ranges of the shards that are leaving and haven't been opened there yet.
+    pub(crate) fn departing(&self) -> impl Iterator<Item = (NodeId, Range)> {
+        self.departures.values().filter(|it| it.is_undecided()).map(|it| (it.target(), it.range()))
+    }
+
+    /// The first batch of the oldest shard that is on its way in.
+    pub(crate) fn arriving_since(&self) -> Option<Index> {
+        self.arrivals.values().filter_map(Arrival::first_batch).min()
+    }
+
+    pub(crate) fn status(&self, cx: &Context) -> impl Iterator<Item = MoveStatus> {
+        let out = self.departures.values().map(|departure| departure.status(cx));
+        out.chain(self.arrivals.values().map(|arrival| arrival.status(cx)))
+    }
+}

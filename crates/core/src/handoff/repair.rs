@@ -1,0 +1,41 @@
+//! Mending the record after a target renounced.
+//!
+//! The claim may have won unseen, or may yet. So the record is one of two, and only a write from
+//! either one settles it. Both nodes try, since either may die, and neither touches the range
+//! meanwhile.
+
+use crate::cluster::records::{self, ShardRecord};
+use crate::cluster::writes::{Verdict, Write};
+use crate::context::Context;
+
+pub(super) struct Repair {
+    write: Write,
+    /// What the record is, if not what the write expects.
+    otherwise: Option<ShardRecord>,
+    restored: ShardRecord,
+}
+
+impl Repair {
+    pub(super) fn new(
+        cx: &mut Context,
+        before: ShardRecord,
+        claim: ShardRecord,
+        restored: ShardRecord,
+    ) -> Self {
+        // In this order, because the record can go from `before` to `claim` but never back.
+        let write = cx.submit(records::swap(&[before], &[restored]));
+        Self { write, otherwise: Some(claim), restored }
+    }
+
+    pub(super) fn is_done(&mut self, cx: &mut Context) -> bool {
+        match (cx.writes.verdict(self.write), self.otherwise) {
+            (None, _) => false,
+            (Some(Verdict::Lost(found)), Some(claim)) if found.contains(&claim.entry()) => {
+                self.write = cx.submit(records::swap(&[claim], &[self.restored]));
+                self.otherwise = None;
+                false
+            }
+            (Some(_), _) => true,
+        }
+    }
+}

@@ -1,0 +1,397 @@
+//! The target's side of a handoff.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+
+use super::repair::Repair;
+use super::{Objection, Offer, Parts, Purpose, ToSource, ToTarget};
+use crate::actor::Actor;
+use crate::api::game::Game;
+use crate::api::operator::{MoveStatus, Notice, Phase};
+use crate::cluster::records::{self, ShardRecord};
+use crate::cluster::writes::{Verdict, Write};
+use crate::context::{Budget, Context};
+use crate::host::{Gate, Queue, Shard};
+use crate::ids::{ActorId, Index, MoveId, NodeId};
+use crate::log::{Assembly, Log, Record};
+use crate::mail::Envelope;
+use crate::peer::Traffic;
+use crate::time::Instant;
+
+/// A source that sends nothing for this long is given up.
+const SILENCE: Duration = Duration::from_secs(10);
+/// How long actors wait for the directory's answer before they go back to their source.
+const CLAIM_DEADLINE: Duration = Duration::from_millis(800);
+
+enum Step {
+    Receiving,
+    /// Everything is here, and this batch logs the `Hold`.
+    Complete(Index),
+    /// With `unheard`, a test has parked the move, and the answer to this write counts as lost.
+    Claiming {
+        hold: Index,
+        write: Write,
+        deadline: Instant,
+        unheard: bool,
+    },
+    Claimed(Index),
+    /// The shard runs. Its record is settled once the `Hold` is committed.
+    Open(Index),
+    Settling(Write),
+    /// The source may hear of it once this batch, which voids the `Hold`, is committed.
+    Renouncing {
+        batch: Index,
+        why: Objection,
+        in_doubt: bool,
+    },
+    Repairing(Repair, Objection),
+    Renounced(Objection),
+    Settled,
+}
+
+pub(super) struct Arrival {
+    id: MoveId,
+    source: NodeId,
+    offer: Offer,
+    claim: ShardRecord,
+    began: Instant,
+    heard: Instant,
+    first_batch: Index,
+    /// The chunks that came and aren't applied yet, and the number of the last.
+    chunks: VecDeque<Bytes>,
+    received: u32,
+    /// Applied chunks, with the batches that they wait for.
+    uncommitted: VecDeque<(u32, Index)>,
+    fenced: bool,
+    /// A reason to renounce at the next step.
+    doomed: Option<Objection>,
+    assembly: Assembly,
+    actors: BTreeMap<ActorId, Box<Actor>>,
+    queue: Queue,
+    step: Step,
+}
+
+impl Arrival {
+    pub(super) fn new(
+        cx: &mut Context,
+        log: &mut Log,
+        id: MoveId,
+        source: NodeId,
+        offer: Offer,
+    ) -> Self {
+        let arrival = Self {
+            id,
+            source,
+            claim: offer.claim(cx.me.id),
+            began: cx.now.instant,
+            heard: cx.now.instant,
+            first_batch: log.append(&Record::Clear(offer.record.range)),
+            offer,
+            chunks: VecDeque::new(),
+            received: 0,
+            uncommitted: VecDeque::new(),
+            fenced: false,
+            doomed: None,
+            assembly: Assembly::default(),
+            actors: BTreeMap::new(),
+            queue: Queue::default(),
+            step: Step::Receiving,
+        };
+        arrival.send(cx, ToSource::Progress(0));
+        arrival.notice(cx, "accepted");
+        arrival
+    }
+
+    pub(super) fn handle(&mut self, cx: &mut Context, message: ToTarget) {
+        self.heard = cx.now.instant;
+        match message {
+            ToTarget::Chunk(number, records) if number == self.received + 1 && !self.fenced => {
+                self.received = number;
+                self.chunks.push_back(records);
+            }
+            ToTarget::Fence(last) if last == self.received => self.fenced = true,
+            ToTarget::Chunk(..) | ToTarget::Fence(_) => self.doom("a chunk was lost with its link"),
+            ToTarget::Abort if matches!(self.step, Step::Open(_) | Step::Settling(_)) => {
+                self.send(cx, ToSource::Opened)
+            }
+            ToTarget::Abort => self.doom("the source called it off"),
+            ToTarget::Offer(_) => {}
+        }
+    }
+
+    /// Takes every step that can be taken now. Returns whether there are more.
+    pub(super) fn advance(&mut self, parts: &mut Parts, budget: Budget) -> bool {
+        self.prepare(parts, budget);
+        self.claim(parts.cx, parts.log);
+        self.await_verdict(parts.cx, parts.log);
+        self.open(parts);
+        self.settle(parts);
+        self.finish_renouncing(parts.cx, parts.log);
+        !matches!(self.step, Step::Renounced(_) | Step::Settled)
+    }
+
+    /// Steps 1 to 3: logs and replays what comes, until the fence.
+    fn prepare(&mut self, Parts { cx, log, host }: &mut Parts, budget: Budget) {
+        let Step::Receiving = self.step else { return };
+        while self.doomed.is_none()
+            && log.has_room()
+            && let Some(mut chunk) = self.chunks.pop_front()
+        {
+            if let Err(why) = self.apply_one(cx, log, &*host.game, &mut chunk) {
+                self.doomed = Some(why);
+            }
+            match chunk.is_empty() {
+                true => self
+                    .uncommitted
+                    .push_back((self.received - self.chunks.len() as u32, log.next_batch())),
+                false => self.chunks.push_front(chunk),
+            }
+            if !budget() {
+                cx.wake_now();
+                break;
+            }
+        }
+        let committed = self.uncommitted.partition_point(|(_, batch)| *batch <= log.committed());
+        if let Some((chunk, _)) = self.uncommitted.drain(..committed).next_back() {
+            cx.send(self.source, Traffic::ToSource(self.id, ToSource::Progress(chunk)));
+        }
+        if cx.is_past(self.heard + SILENCE) || cx.view.is_dead(self.source) {
+            self.doom("the source fell silent");
+        }
+        let complete = self.fenced && self.chunks.is_empty();
+        if complete && !self.assembly.is_empty() {
+            self.doom("a snapshot is incomplete");
+        }
+        if let Some(why) = self.doomed.take() {
+            self.renounce(cx, log, why, false);
+        } else if complete {
+            let ShardRecord { range, generation, .. } = self.claim;
+            self.step = Step::Complete(log.append(&Record::Hold { range, generation }));
+        }
+    }
+
+    /// Takes the first record off `chunk`, logs it as it is, and applies it.
+    fn apply_one(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        game: &dyn Game,
+        chunk: &mut Bytes,
+    ) -> Result<(), Objection> {
+        let mut rest = &chunk[..];
+        let record = Record::take(&mut rest).map_err(Objection::Failed)?;
+        let size = chunk.len() - rest.len();
+        let id = record.actor().filter(|id| self.claim.range.contains(*id));
+        let id = id.ok_or_else(|| Objection::Failed("a record is not of this shard".into()))?;
+        log.append_encoded(&chunk[..size]);
+        let was_halted = self.actors.get(&id).is_some_and(|actor| actor.halted.is_some());
+        match (record, self.actors.get_mut(&id)) {
+            (Record::Piece { offset, total, bytes, .. }, _) => {
+                if let Some(snapshot) = self.assembly.add(id, offset, total, bytes) {
+                    let mut actor = Actor::restore(snapshot).map_err(Objection::Unfit)?;
+                    actor.wake(game);
+                    self.actors.insert(id, Box::new(actor));
+                }
+            }
+            (Record::Turn { turn, .. }, Some(actor)) => {
+                actor.replay(game, id, turn);
+                actor.books.count_turn(size);
+            }
+            (Record::Gone(_), _) => _ = self.actors.remove(&id),
+            _ => return Err(Objection::Failed("a turn came before its actor".into())),
+        }
+        chunk.advance(size);
+        match self.actors.get(&id).and_then(|actor| actor.halted.as_deref()) {
+            Some(reason) if self.is_recovery() && !was_halted => {
+                cx.notice(Notice::Warning(format!("halted {reason}")))
+            }
+            Some(reason) if !self.is_recovery() && !self.offer.halted.contains(&id) => {
+                return Err(Objection::Unfit(reason.into()));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Step 4: swaps the record. A live source still has the state, so the log needn't be waited for.
+    fn claim(&mut self, cx: &mut Context, log: &mut Log) {
+        let Step::Complete(hold) = self.step else { return };
+        if self.parks(cx, Phase::Transferred) {
+            return;
+        }
+        if let Some(why) = self.doomed.take() {
+            self.renounce(cx, log, why, false);
+        } else if !self.is_recovery() || log.committed() >= hold {
+            let write = cx.submit(records::swap(&[self.offer.record], &[self.claim]));
+            self.step =
+                Step::Claiming { hold, write, deadline: cx.after(CLAIM_DEADLINE), unheard: false };
+            self.notice(cx, "claiming");
+        }
+    }
+
+    fn await_verdict(&mut self, cx: &mut Context, log: &mut Log) {
+        let Step::Claiming { hold, mut write, deadline, unheard } = self.step else { return };
+        let parked = self.parks(cx, Phase::Claiming);
+        if unheard && !parked {
+            cx.writes.abandon(write);
+            write = cx.submit(records::swap(&[self.offer.record], &[self.claim]));
+        }
+        self.step = Step::Claiming { hold, write, deadline, unheard: parked };
+        if parked {
+            return;
+        }
+        match cx.writes.verdict(write) {
+            Some(Verdict::Won) => self.step = Step::Claimed(hold),
+            Some(Verdict::Lost(_)) => {
+                self.renounce(cx, log, Objection::Failed("the claim lost".into()), false)
+            }
+            None if self.is_recovery() => {}
+            None if cx.is_past(deadline) || self.doomed.is_some() => {
+                cx.writes.abandon(write);
+                cx.counters.claims_in_doubt += 1;
+                self.renounce(
+                    cx,
+                    log,
+                    Objection::Failed("the directory didn't answer the claim".into()),
+                    true,
+                );
+            }
+            None => cx.wake_at(deadline),
+        }
+    }
+
+    /// Step 5: runs the shard. Its outputs wait for the `Hold`, like any turn's for its record.
+    fn open(&mut self, Parts { cx, log, host }: &mut Parts) {
+        let Step::Claimed(hold) = self.step else { return };
+        if self.parks(cx, Phase::Claimed) {
+            return;
+        }
+        let mut actors = std::mem::take(&mut self.actors);
+        for actor in actors.values_mut() {
+            (actor.books.checkpoint, actor.books.last_batch) = (self.first_batch, hold);
+        }
+        let gate = Gate::Fenced { queue: std::mem::take(&mut self.queue), forward_to: None };
+        let shard = Shard { actors, gate, busy: true, ..Shard::new(cx, self.claim) };
+        host.open(cx, log, shard);
+        self.send(cx, ToSource::Opened);
+        self.notice(cx, "opened");
+        self.step = Step::Open(hold);
+    }
+
+    /// Step 6: tells the directory that the source is no longer needed.
+    fn settle(&mut self, Parts { cx, log, host }: &mut Parts) {
+        let settled = ShardRecord { source: None, ..self.claim };
+        match self.step {
+            Step::Open(_) if self.is_recovery() => {}
+            Step::Open(hold) if log.committed() >= hold => {
+                self.step = Step::Settling(cx.submit(records::swap(&[self.claim], &[settled])));
+                return;
+            }
+            // Only this node's executor would write anything else, so the write can't lose.
+            Step::Settling(write) if cx.writes.verdict(write).is_some() => {}
+            _ => return,
+        }
+        if let Some(shard) = host.shard_mut(settled.range.first) {
+            (shard.record, shard.busy) = (settled, false);
+        }
+        self.step = Step::Settled;
+        cx.wake_now();
+    }
+
+    fn renounce(&mut self, cx: &mut Context, log: &mut Log, why: Objection, in_doubt: bool) {
+        (self.actors, self.chunks, self.assembly) = Default::default();
+        let batch = log.append(&Record::Clear(self.claim.range));
+        self.step = Step::Renouncing { batch, why, in_doubt };
+        self.notice(cx, "renouncing");
+    }
+
+    fn finish_renouncing(&mut self, cx: &mut Context, log: &Log) {
+        match &mut self.step {
+            // Without a claim in doubt no record can name this node, so its log doesn't matter.
+            Step::Renouncing { batch, why, in_doubt }
+                if !*in_doubt || log.committed() >= *batch =>
+            {
+                let why = why.clone();
+                cx.send(self.source, Traffic::ToSource(self.id, ToSource::Renounced(why.clone())));
+                self.step = match self.claim.handed_back().filter(|_| *in_doubt) {
+                    Some(restored) => {
+                        cx.routes.learn(restored.into());
+                        Step::Repairing(
+                            Repair::new(cx, self.offer.record, self.claim, restored),
+                            why,
+                        )
+                    }
+                    None => Step::Renounced(why),
+                };
+                std::mem::take(&mut self.queue).envelopes().iter().for_each(|it| cx.redirect(it));
+            }
+            _ => {}
+        }
+        if let Step::Repairing(repair, why) = &mut self.step
+            && repair.is_done(cx)
+        {
+            self.step = Step::Renounced(why.clone());
+        }
+    }
+
+    fn doom(&mut self, why: &str) {
+        self.doomed.get_or_insert_with(|| Objection::Failed(why.into()));
+    }
+
+    fn is_recovery(&self) -> bool {
+        self.offer.purpose == Purpose::Recovery
+    }
+
+    fn parks(&self, cx: &mut Context, phase: Phase) -> bool {
+        !self.is_recovery() && cx.parks(self.id, phase, self.source, cx.me.id)
+    }
+
+    fn send(&self, cx: &mut Context, message: ToSource) {
+        cx.send(self.source, Traffic::ToSource(self.id, message));
+    }
+
+    fn notice(&self, cx: &mut Context, step: &'static str) {
+        cx.notice(Notice::Move { id: self.id, range: self.claim.range, peer: self.source, step });
+    }
+
+    pub(super) fn offer(&self) -> &Offer {
+        &self.offer
+    }
+
+    pub(super) fn queue(&mut self, envelope: Envelope) {
+        self.queue.push(envelope);
+    }
+
+    /// Whether the shard is neither open nor given up.
+    pub(super) fn is_incoming(&self) -> bool {
+        matches!(
+            self.step,
+            Step::Receiving | Step::Complete(_) | Step::Claiming { .. } | Step::Claimed(_)
+        )
+    }
+
+    pub(super) fn first_batch(&self) -> Option<Index> {
+        self.is_incoming().then_some(self.first_batch)
+    }
+
+    /// Why it renounced, once the source may know.
+    pub(super) fn renunciation(&self) -> Option<&Objection> {
+        match &self.step {
+            Step::Repairing(_, why) | Step::Renounced(why) => Some(why),
+            _ => None,
+        }
+    }
+
+    pub(super) fn status(&self, cx: &Context) -> MoveStatus {
+        let step = match self.step {
+            Step::Receiving => "receiving",
+            Step::Complete(_) | Step::Claiming { .. } | Step::Claimed(_) => "claiming",
+            Step::Open(_) | Step::Settling(_) | Step::Settled => "settling",
+            Step::Renouncing { .. } | Step::Repairing(..) | Step::Renounced(_) => "renouncing",
+        };
+        let age_ms = cx.now.instant.since(self.began).as_millis() as u64;
+        MoveStatus { id: self.id, peer: cx.view.name(self.source), step: step.into(), age_ms }
+    }
+}

@@ -1,0 +1,205 @@
+//! The chain of segments that makes up this node's log.
+//!
+//! A segment's keepers never change. To replace one that is dead, slow or draining, and to trim the
+//! log, the node opens a new segment, checkpoints every actor into it, and drops the older ones. The
+//! directory lists a segment before it is written to, and until it is no longer needed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::Log;
+use crate::api::directory::Txn;
+use crate::api::operator::{Notice, Standing};
+use crate::cluster::membership;
+use crate::cluster::records::{self, KeeperRecord, MemberRecord, SegmentRecord};
+use crate::cluster::view::Member;
+use crate::cluster::writes::{Verdict, Write};
+use crate::context::Context;
+use crate::ids::{Index, NodeId, SegmentId};
+use crate::time::Instant;
+
+/// A keeper that takes this long over a batch is replaced, and then passed over for a while.
+const SLOW_KEEPER: Duration = Duration::from_secs(3);
+const SHUNNED_FOR: Duration = Duration::from_secs(30);
+/// A node that drains is about to drop its log, so it only renews it for others' sake after this.
+const DRAIN_PATIENCE: Duration = Duration::from_secs(20);
+/// The log is trimmed at this multiple of the state, which bounds the cost of checkpoints.
+const TRIM_FACTOR: u64 = 4;
+/// The memory that batches may take while they wait for the slowest keeper.
+const RETAINED_BYTES: usize = 64 << 20;
+
+pub(crate) struct Chain {
+    record: MemberRecord,
+    pending: Option<(Write, MemberRecord)>,
+    /// What was committed at a recent moment. Every keeper should have that by `SLOW_KEEPER` later.
+    mark: (Instant, Index),
+    shunned: BTreeMap<NodeId, Instant>,
+    active_at: Instant,
+}
+
+impl Chain {
+    pub(crate) fn new(cx: &Context) -> Self {
+        Self {
+            record: membership::first_record(cx),
+            pending: None,
+            mark: (cx.now.instant, Index(0)),
+            shunned: BTreeMap::new(),
+            active_at: cx.now.instant,
+        }
+    }
+
+    /// Where the newest segment begins, if there are older ones that could be dropped.
+    pub(crate) fn trimmable_from(&self, log: &Log) -> Option<Index> {
+        let wanted = self.record.segments.len() > 1 && self.pending.is_none();
+        log.segment.as_ref().filter(|_| wanted).map(|segment| segment.first)
+    }
+
+    /// Drops all but the newest segment, which has everything from `log_start` on.
+    pub(crate) fn trim(&mut self, cx: &mut Context, log_start: Index) {
+        let segments = self.record.segments.last().cloned().into_iter().collect();
+        self.submit(cx, MemberRecord { log_start, segments, ..self.record.clone() }, Vec::new());
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.record.segments.is_empty() && self.pending.is_none()
+    }
+
+    pub(crate) fn stays_open(&self) -> bool {
+        self.pending.as_ref().is_none_or(|(_, record)| !record.segments.is_empty())
+    }
+
+    /// Acts on the verdict of a change to the chain.
+    pub(crate) fn advance(&mut self, cx: &mut Context, log: &mut Log) {
+        let Some(verdict) = self.pending.as_ref().and_then(|it| cx.writes.verdict(it.0)) else {
+            return;
+        };
+        let (Verdict::Won, Some((_, record))) = (verdict, self.pending.take()) else { return };
+        match record.segments.last() {
+            Some(newest) if record.next_segment > self.record.next_segment => {
+                let names: Vec<_> = newest.keepers.iter().map(|it| it.name.as_str()).collect();
+                cx.notice(Notice::Info(format!("the log goes on at {}", names.join(", "))));
+                let id = SegmentId { writer: cx.me.id, number: newest.number };
+                log.open_segment(cx, id, newest.keepers.iter().map(|keeper| keeper.id).collect());
+                self.mark = (cx.now.instant, log.committed());
+            }
+            Some(_) => {}
+            None => log.segment = None,
+        }
+        self.record = record;
+    }
+
+    /// Opens a new segment if there is a reason to, or closes the log if it is not `needed`.
+    pub(crate) fn review(&mut self, cx: &mut Context, log: &Log, needed: bool) {
+        let Some(standing) = cx.view.member(cx.me.id).map(|me| me.standing) else { return };
+        if standing == Standing::Active {
+            self.active_at = cx.now.instant;
+        }
+        self.find_slow_keepers(cx, log);
+        if self.pending.is_some() || !cx.view.reachable {
+            return;
+        }
+        if !needed {
+            if !self.is_closed() {
+                self.submit(cx, MemberRecord { segments: vec![], ..self.record.clone() }, vec![]);
+            }
+            return;
+        }
+        let best = self.best_keepers(cx);
+        let oversized = log.segment.as_ref().is_some_and(|segment| {
+            let limit = cx.config.log_trim_bytes.max(TRIM_FACTOR * log.pace.state_bytes);
+            (segment.bytes > limit && self.record.segments.len() == 1)
+                || segment.leader.retained_bytes() > RETAINED_BYTES
+        });
+        let current = self.record.segments.last().map_or(&[][..], |it| &it.keepers);
+        let better = self.score(cx, &best) > self.score(cx, current);
+        if best.len() > cx.config.copies / 2 && (oversized || better) {
+            self.extend(cx, log, best);
+        }
+    }
+
+    fn extend(&mut self, cx: &mut Context, log: &Log, keepers: Vec<KeeperRecord>) {
+        // A keeper that is drained meanwhile must not be chosen: it may be off by the time we write.
+        let unchanged = |keeper: &KeeperRecord| {
+            let standing = records::standing(keeper.id, cx.view.standing_record(keeper.id));
+            [records::live(&keeper.name, keeper.id), standing]
+        };
+        let expect = keepers.iter().filter(|it| it.id != cx.me.id).flat_map(unchanged).collect();
+        let mut record = self.record.clone();
+        if record.segments.is_empty() {
+            record.log_start = log.committed().next();
+        }
+        record.segments.push(SegmentRecord { number: record.next_segment, keepers });
+        record.next_segment += 1;
+        self.submit(cx, record, expect);
+    }
+
+    fn submit(
+        &mut self,
+        cx: &mut Context,
+        record: MemberRecord,
+        mut expect: Vec<(String, Option<String>)>,
+    ) {
+        expect.push(self.record.entry());
+        let write = cx.submit(Txn { expect, write: vec![record.entry()] });
+        self.pending = Some((write, record));
+    }
+
+    fn find_slow_keepers(&mut self, cx: &Context, log: &Log) {
+        let (Some(segment), Some(listed)) = (&log.segment, self.record.segments.last()) else {
+            return;
+        };
+        if !cx.is_past(self.mark.0 + SLOW_KEEPER) {
+            return;
+        }
+        self.shunned.retain(|_, until| !cx.is_past(*until));
+        for keeper in listed.keepers.iter().filter(|keeper| keeper.id != cx.me.id) {
+            // Even an idle log has grown since, so a keeper that is only at the mark is stuck too.
+            if segment.leader.stored_by(keeper.id) <= self.mark.1 {
+                self.shunned.insert(keeper.id, cx.after(SHUNNED_FOR));
+            }
+        }
+        self.mark = (cx.now.instant, log.committed());
+    }
+
+    /// This node and those after it on the ring, so that each node keeps about as many copies.
+    fn best_keepers(&self, cx: &Context) -> Vec<KeeperRecord> {
+        let usable = |member: &&Member| {
+            matches!(member.standing, Standing::Active | Standing::Draining)
+                && cx.linked.contains(&member.id())
+        };
+        let mut candidates: Vec<_> = cx.view.ring_after(cx.me.id).filter(usable).collect();
+        let mut chosen = vec![&cx.me];
+        while chosen.len() < cx.config.copies {
+            let drawbacks = |(_, member): &(usize, &&Member)| {
+                let zone = &member.identity().zone;
+                let same_zone = chosen.iter().any(|other| other.zone == *zone);
+                (
+                    self.shunned.contains_key(&member.id()),
+                    member.standing != Standing::Active,
+                    same_zone,
+                )
+            };
+            let Some((at, _)) = candidates.iter().enumerate().min_by_key(drawbacks) else { break };
+            chosen.push(candidates.remove(at).identity());
+        }
+        chosen
+            .iter()
+            .map(|it| KeeperRecord { id: it.id, name: it.name.clone(), disk: it.disk })
+            .collect()
+    }
+
+    /// How good a set of keepers is, the weightiest point first.
+    fn score(&self, cx: &Context, keepers: &[KeeperRecord]) -> [usize; 4] {
+        let members = keepers.iter().filter_map(|keeper| cx.view.member(keeper.id));
+        let alive: Vec<_> = members.filter(|member| member.standing != Standing::Dead).collect();
+        let prompt = alive.iter().filter(|it| !self.shunned.contains_key(&it.id())).count();
+        let leaving =
+            cx.now.instant > self.active_at && !cx.is_past(self.active_at + DRAIN_PATIENCE);
+        if leaving {
+            return [alive.len(), prompt, 0, 0];
+        }
+        let staying = alive.iter().filter(|member| member.standing == Standing::Active).count();
+        let zones: BTreeSet<_> = alive.iter().map(|member| &member.identity().zone).collect();
+        [alive.len(), prompt, staying, zones.len()]
+    }
+}

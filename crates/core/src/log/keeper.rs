@@ -1,0 +1,186 @@
+//! The copies of logs on this node's disk, its own log's among them.
+//!
+//! A copy only ever grows during the run of the node that was chosen to keep it. After a restart
+//! the disk may be an old one, so its copies acknowledge nothing and are only evidence.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::replication::{Follower, ToFollower};
+use crate::api::Action;
+use crate::api::disk::{DiskRequest, Inventory, ReadId};
+use crate::context::Context;
+use crate::ids::{DiskId, Index, NodeId, SegmentId};
+use crate::peer::Traffic;
+use crate::time::Instant;
+
+const PAGE_BYTES: usize = 1 << 20;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum ToKeeper {
+    Append {
+        segment: SegmentId,
+        first: Index,
+        keepers: Vec<NodeId>,
+        message: ToFollower,
+    },
+    /// Take nothing more from this dead writer, and testify.
+    Seal(NodeId),
+    Read {
+        segment: SegmentId,
+        from: Index,
+    },
+}
+
+/// What a keeper tells the executor of a dead writer.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Evidence {
+    Testimony(NodeId, Testimony),
+    /// The batches of a copy from this index on; none if it can't be read.
+    Page {
+        segment: SegmentId,
+        from: Index,
+        batches: Vec<Bytes>,
+    },
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    pub(crate) disk: DiskId,
+    pub(crate) damaged: bool,
+    /// The last synced batch of each of the writer's segments that it has, by number.
+    pub(crate) ends: BTreeMap<u32, Index>,
+}
+
+#[derive(Default)]
+struct Copy {
+    synced: Index,
+    follower: Option<Follower>,
+    /// When it last took a new batch, which may have renewed the writer's lease.
+    grew_at: Instant,
+    /// Whether it is older than the view, so that a writer missing from the view is gone for good.
+    predates_view: bool,
+}
+
+pub(crate) struct Keeper {
+    copies: BTreeMap<SegmentId, Copy>,
+    sealed: BTreeSet<NodeId>,
+    damaged: bool,
+    started: Instant,
+    reads: BTreeMap<ReadId, (NodeId, SegmentId, Index)>,
+    last_read: u64,
+}
+
+impl Keeper {
+    pub(crate) fn new(inventory: Inventory, started: Instant) -> Self {
+        let found = |(id, synced)| (id, Copy { synced, predates_view: true, ..Copy::default() });
+        Self {
+            copies: inventory.copies.into_iter().map(found).collect(),
+            sealed: BTreeSet::new(),
+            damaged: inventory.damaged,
+            started,
+            reads: BTreeMap::new(),
+            last_read: 0,
+        }
+    }
+
+    pub(crate) fn handle(&mut self, cx: &mut Context, sender: NodeId, message: ToKeeper) {
+        match message {
+            ToKeeper::Append { segment, first, keepers, message } => {
+                let rightful = segment.writer == sender
+                    && keepers.len() <= 3
+                    && [sender, cx.me.id].iter().all(|it| keepers.contains(it));
+                if !rightful || self.sealed.contains(&sender) || is_dropped(cx, segment) {
+                    return;
+                }
+                let copy = self.copies.entry(segment).or_default();
+                let follow = || Follower::new(cx.me.id, sender, &keepers, first);
+                copy.follower.get_or_insert_with(follow).handle(message);
+                copy.flush(cx, segment);
+            }
+            ToKeeper::Seal(writer) => self.seal(cx, sender, writer),
+            ToKeeper::Read { segment, from } => {
+                self.last_read += 1;
+                let id = ReadId(self.last_read);
+                self.reads.insert(id, (sender, segment, from));
+                cx.act(Action::Disk(DiskRequest::Read {
+                    id,
+                    segment,
+                    from,
+                    max_bytes: PAGE_BYTES,
+                }));
+            }
+        }
+    }
+
+    fn seal(&mut self, cx: &mut Context, executor: NodeId, writer: NodeId) {
+        self.sealed.insert(writer);
+        let mut ends = BTreeMap::new();
+        let mut lease_from = self.started;
+        for (id, copy) in self.copies.iter_mut().filter(|(id, _)| id.writer == writer) {
+            copy.follower = None;
+            ends.insert(id.number, copy.synced);
+            lease_from = lease_from.max(copy.grew_at);
+        }
+        // The executor asks again. By then the writer has stopped starting turns.
+        if cx.is_past(lease_from + cx.config.lease) {
+            let testimony = Testimony { disk: cx.me.disk, damaged: self.damaged, ends };
+            cx.send(executor, Traffic::ToExecutor(Evidence::Testimony(writer, testimony)));
+        }
+    }
+
+    pub(crate) fn synced(&mut self, cx: &mut Context, segment: SegmentId, upto: Index) {
+        if segment.writer == cx.me.id && !is_dropped(cx, segment) {
+            self.copies.entry(segment).or_default();
+        }
+        if let Some(copy) = self.copies.get_mut(&segment) {
+            copy.synced = upto;
+            copy.follower.iter_mut().for_each(|follower| follower.synced(upto));
+            copy.flush(cx, segment);
+        }
+    }
+
+    pub(crate) fn page(&mut self, cx: &mut Context, id: ReadId, batches: Vec<Bytes>) {
+        if let Some((executor, segment, from)) = self.reads.remove(&id) {
+            cx.send(executor, Traffic::ToExecutor(Evidence::Page { segment, from, batches }));
+        }
+    }
+
+    /// Frees the copies that the directory no longer lists.
+    pub(crate) fn tick(&mut self, cx: &mut Context) {
+        if cx.view.snapshots == 0 {
+            return;
+        }
+        self.copies.retain(|&segment, copy| {
+            let gone = copy.predates_view && cx.view.member(segment.writer).is_none();
+            let dropped = gone || is_dropped(cx, segment);
+            if dropped {
+                cx.act(Action::Disk(DiskRequest::Forget(segment)));
+            }
+            !dropped
+        });
+    }
+}
+
+impl Copy {
+    fn flush(&mut self, cx: &mut Context, segment: SegmentId) {
+        let Some(follower) = &mut self.follower else { return };
+        while let Some((index, batch)) = follower.poll_append() {
+            self.grew_at = cx.now.instant;
+            cx.act(Action::Disk(DiskRequest::Append { segment, index, batch }));
+        }
+        while let Some(message) = follower.poll_message() {
+            cx.send(segment.writer, Traffic::ToWriter(segment, message));
+        }
+    }
+}
+
+/// Whether the view shows that the segment was listed once and no longer is.
+fn is_dropped(cx: &Context, segment: SegmentId) -> bool {
+    match cx.view.member(segment.writer).map(|member| &member.record) {
+        Some(it) => segment.number < it.segments.first().map_or(it.next_segment, |it| it.number),
+        None => cx.view.is_dead(segment.writer),
+    }
+}

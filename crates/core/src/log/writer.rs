@@ -1,0 +1,193 @@
+//! This node's own log: group commit, the gate on outputs, and the lease.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+
+use super::ToKeeper;
+use super::pace::Pace;
+use super::record::{Record, encode_into};
+use super::replication::{Leader, ToLeader};
+use crate::api::Action;
+use crate::api::disk::DiskRequest;
+use crate::api::operator::Notice;
+use crate::context::Context;
+use crate::ids::{Index, NodeId, SegmentId};
+use crate::mail::Outgoing;
+use crate::peer::Traffic;
+use crate::time::Instant;
+
+/// More would only queue at a slow disk, where one larger batch is cheaper.
+const BATCHES_IN_FLIGHT: usize = 2;
+/// Turns stop while this much waits for the disks.
+const UNCOMMITTED_BYTES: usize = 8 << 20;
+/// An idle node commits an empty batch this many times in a lease, to keep it.
+const RENEWALS_PER_LEASE: u32 = 3;
+
+struct Proposal {
+    index: Index,
+    batch: Bytes,
+    sent: Instant,
+}
+
+pub(super) struct Segment {
+    pub(super) id: SegmentId,
+    pub(super) first: Index,
+    pub(super) bytes: u64,
+    pub(super) leader: Leader,
+    keepers: Vec<NodeId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Log {
+    pub(super) segment: Option<Segment>,
+    /// The records of the next batch.
+    open: Vec<u8>,
+    /// Whether the next batch is needed even if it stays empty.
+    wanted: bool,
+    proposed: Index,
+    proposed_at: Instant,
+    in_flight: VecDeque<Proposal>,
+    committed: Index,
+    lease_until: Instant,
+    /// Outputs, by the batch that they wait for.
+    held: BTreeMap<Index, Vec<Outgoing>>,
+    pub(crate) pace: Pace,
+}
+
+impl Log {
+    pub(crate) fn is_open(&self) -> bool {
+        self.segment.is_some()
+    }
+
+    pub(crate) fn committed(&self) -> Index {
+        self.committed
+    }
+
+    /// Whether no other node can have been given this one's shards yet. Keepers testify against a
+    /// writer only a whole lease after the last batch that they took from it.
+    pub(crate) fn has_lease(&self, cx: &Context) -> bool {
+        !cx.is_past(self.lease_until)
+    }
+
+    pub(crate) fn has_room(&self) -> bool {
+        let in_flight: usize = self.in_flight.iter().map(|it| it.batch.len()).sum();
+        in_flight + self.open.len() < UNCOMMITTED_BYTES
+    }
+
+    /// Adds a record, and says which batch it is in.
+    pub(crate) fn append(&mut self, record: &Record) -> Index {
+        encode_into(&mut self.open, record);
+        self.next_batch()
+    }
+
+    pub(crate) fn append_encoded(&mut self, records: &[u8]) -> Index {
+        self.open.extend_from_slice(records);
+        self.next_batch()
+    }
+
+    /// A batch that is yet to be sent. Its commit proves that this node wasn't deposed by now.
+    pub(crate) fn next_batch(&mut self) -> Index {
+        self.wanted = true;
+        self.proposed.next()
+    }
+
+    /// Lets `outputs` leave, in order, once the batch `index` is committed.
+    pub(crate) fn hold(&mut self, cx: &mut Context, index: Index, outputs: &mut Vec<Outgoing>) {
+        if index <= self.committed {
+            outputs.drain(..).for_each(|outgoing| cx.release(outgoing));
+        } else if !outputs.is_empty() {
+            self.held.entry(index).or_default().append(outputs);
+        }
+    }
+
+    /// Sends the next batch if it is time.
+    pub(crate) fn flush(&mut self, cx: &mut Context) {
+        let Some(segment) = &mut self.segment else { return };
+        let (pause, room) = match self.wanted {
+            true => (cx.config.commit_interval, BATCHES_IN_FLIGHT),
+            false => (cx.config.lease / RENEWALS_PER_LEASE, 1),
+        };
+        if self.in_flight.len() >= room {
+            return;
+        }
+        if !cx.is_past(self.proposed_at + pause) {
+            return cx.wake_at(self.proposed_at + pause);
+        }
+        (self.proposed, self.proposed_at, self.wanted) =
+            (self.proposed.next(), cx.now.instant, false);
+        let batch = Bytes::copy_from_slice(&self.open);
+        self.open.clear();
+        self.open.shrink_to(1 << 20);
+        let proposal = Proposal { index: self.proposed, batch, sent: cx.now.instant };
+        segment.propose(cx, &proposal);
+        self.in_flight.push_back(proposal);
+    }
+
+    /// Goes on in a segment that the directory lists, starting with all that isn't committed.
+    pub(super) fn open_segment(&mut self, cx: &mut Context, id: SegmentId, keepers: Vec<NodeId>) {
+        let first = self.committed.next();
+        let leader = Leader::new(id.writer, &keepers, first);
+        let segment = self.segment.insert(Segment { id, first, bytes: 0, leader, keepers });
+        self.in_flight.iter().for_each(|proposal| segment.propose(cx, proposal));
+    }
+
+    pub(crate) fn handle(&mut self, cx: &mut Context, from: NodeId, id: SegmentId, ack: ToLeader) {
+        self.drive(cx, Some(id), |leader| leader.handle(from, ack));
+    }
+
+    pub(crate) fn synced(&mut self, cx: &mut Context, id: SegmentId, upto: Index) {
+        self.drive(cx, Some(id), |leader| leader.synced(upto));
+    }
+
+    pub(crate) fn link_reset(&mut self, cx: &mut Context, node: NodeId) {
+        if self.segment.as_ref().is_some_and(|segment| segment.keepers.contains(&node)) {
+            self.drive(cx, None, |leader| leader.link_reset(node));
+        }
+    }
+
+    pub(crate) fn tick(&mut self, cx: &mut Context) {
+        self.drive(cx, None, Leader::tick);
+    }
+
+    /// Steps the current segment's leader, unless `about` names another, and acts on what commits.
+    fn drive(
+        &mut self,
+        cx: &mut Context,
+        about: Option<SegmentId>,
+        step: impl FnOnce(&mut Leader),
+    ) {
+        let concerned = |segment: &&mut Segment| about.is_none_or(|id| id == segment.id);
+        let Some(segment) = self.segment.as_mut().filter(concerned) else { return };
+        step(&mut segment.leader);
+        segment.send(cx);
+        self.committed = self.committed.max(segment.leader.committed());
+        while let Some(proposal) = self.in_flight.front().filter(|it| it.index <= self.committed) {
+            self.lease_until = proposal.sent + cx.config.lease;
+            cx.notice(Notice::Commit(cx.now.instant.since(proposal.sent)));
+            let outputs = self.held.remove(&proposal.index).into_iter().flatten();
+            outputs.for_each(|outgoing| cx.release(outgoing));
+            self.in_flight.pop_front();
+        }
+    }
+}
+
+impl Segment {
+    fn propose(&mut self, cx: &mut Context, proposal: &Proposal) {
+        let (index, batch) = (proposal.index, proposal.batch.clone());
+        self.bytes += batch.len() as u64 + 64;
+        self.leader.propose(batch.clone());
+        self.send(cx);
+        cx.act(Action::Disk(DiskRequest::Append { segment: self.id, index, batch }));
+    }
+
+    fn send(&mut self, cx: &mut Context) {
+        while let Some((keeper, message)) = self.leader.poll_message() {
+            let (segment, first, keepers) = (self.id, self.first, self.keepers.clone());
+            cx.send(
+                keeper,
+                Traffic::ToKeeper(ToKeeper::Append { segment, first, keepers, message }),
+            );
+        }
+    }
+}

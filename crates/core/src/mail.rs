@@ -1,0 +1,190 @@
+//! What travels to an actor, and from an actor to the gateways of its clients.
+
+use std::hash::BuildHasher;
+
+use bytes::Bytes;
+use decant_wire::{Address, Binding, Delivery, Failure, Message};
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
+
+use crate::api::game::Client;
+use crate::ids::{ActorId, EffectId, Generation, NodeId, SessionId, StreamId};
+
+/// What keeping a message costs beyond its own bytes, roughly.
+const OVERHEAD_BYTES: usize = 96;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub(crate) to: ActorId,
+    /// The node that sent it first, which gets the reply.
+    pub(crate) via: NodeId,
+    /// The generation of the route that it was sent by.
+    pub(crate) generation: Generation,
+    pub(crate) mail: Mail,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Mail {
+    Join {
+        session: SessionId,
+        epoch: Epoch,
+        actor: Address,
+        client: Client,
+    },
+    Session(SessionId, Binding, SessionMail),
+    Letter {
+        to: Address,
+        letter: Letter,
+    },
+    /// The receiver `by` has committed the stream's letters up to `upto`.
+    LettersRan {
+        by: ActorId,
+        stream: StreamId,
+        upto: u64,
+    },
+    EffectDone {
+        effect: EffectId,
+        result: Message,
+    },
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum SessionMail {
+    /// The sending node holds the connection now, and wants what comes after `delivered`.
+    Attach {
+        epoch: Epoch,
+        delivered: u64,
+        received: u64,
+    },
+    Send {
+        seq: u64,
+        received: u64,
+        ask: bool,
+        message: Message,
+    },
+    Received(u64),
+    Leave,
+}
+
+/// Orders the holders of a session: by the client's count of its connections, then by how often
+/// the newest one has moved.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Epoch {
+    pub(crate) connection: u32,
+    pub(crate) hops: u32,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Letter {
+    pub(crate) from: Address,
+    pub(crate) stream: StreamId,
+    pub(crate) seq: u64,
+    pub(crate) content: Content,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Content {
+    Tell(Message),
+    Ask {
+        message: Message,
+        then: Message,
+    },
+    Answer {
+        then: Message,
+        answer: Result<Bytes, Failure>,
+    },
+    Undelivered {
+        name: String,
+        why: Failure,
+    },
+    /// The stream's last letter: the receiver may forget its counter.
+    Goodbye,
+}
+
+/// News from one actor for one or more sessions that the same node holds.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Dispatch {
+    pub(crate) to: Vec<Receipt>,
+    pub(crate) news: News,
+}
+
+/// Where a session stands at its actor.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    pub(crate) session: SessionId,
+    pub(crate) binding: Binding,
+    /// The number of this delivery, or else of the last one.
+    pub(crate) seq: u64,
+    pub(crate) ack: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum News {
+    /// Answers a join or an attach, with the epoch of the holder that the actor now knows.
+    Attached(Epoch),
+    Ack,
+    Deliver(Delivery),
+    /// The session is over, once the deliveries up to the receipt's are through.
+    Closed(Failure),
+}
+
+impl Envelope {
+    /// The same for every resend of a numbered message by the same route, to count its redirects.
+    pub(crate) fn fingerprint(&self) -> Option<u64> {
+        let (sender, seq) = match &self.mail {
+            Mail::Session(session, _, SessionMail::Send { seq, .. }) => (session.0, *seq),
+            Mail::Letter { letter, .. } => (letter.stream.0.into(), letter.seq),
+            _ => return None,
+        };
+        Some(FxBuildHasher.hash_one((self.to, self.generation, sender, seq)))
+    }
+
+    pub(crate) fn weight(&self) -> usize {
+        match &self.mail {
+            Mail::Session(_, _, SessionMail::Send { message, .. })
+            | Mail::EffectDone { result: message, .. } => message_weight(message),
+            Mail::Letter { letter, .. } => letter.content.weight(),
+            _ => OVERHEAD_BYTES,
+        }
+    }
+}
+
+impl Content {
+    pub(crate) fn weight(&self) -> usize {
+        match self {
+            Self::Tell(message) => message_weight(message),
+            Self::Ask { message, then } => message_weight(message) + then.body.len(),
+            Self::Answer { then, answer } => {
+                message_weight(then) + answer.as_ref().map_or(0, Bytes::len)
+            }
+            Self::Undelivered { .. } | Self::Goodbye => OVERHEAD_BYTES,
+        }
+    }
+}
+
+/// What a message counts for against the limits on memory.
+pub(crate) fn message_weight(message: &Message) -> usize {
+    OVERHEAD_BYTES + message.name.len() + message.body.len()
+}
+
+pub(crate) fn delivery_weight(delivery: &Delivery) -> usize {
+    match delivery {
+        Delivery::Answer { body, .. } => OVERHEAD_BYTES + body.len(),
+        Delivery::Failed { why, .. } => OVERHEAD_BYTES + why.reason.len(),
+        Delivery::Push(message) => message_weight(message),
+    }
+}
+
+/// An output of an actor, which may leave once the actor's last turn is committed.
+#[derive(Debug)]
+pub(crate) enum Outgoing {
+    ToGateway(NodeId, Dispatch),
+    ToActor(ActorId, Mail),
+    Effect { address: Address, effect: EffectId, work: Message },
+}
+
+impl Outgoing {
+    pub(crate) fn news(holder: NodeId, receipt: Receipt, news: News) -> Self {
+        Self::ToGateway(holder, Dispatch { to: vec![receipt], news })
+    }
+}

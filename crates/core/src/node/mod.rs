@@ -1,0 +1,326 @@
+//! A whole node: its parts, and which event goes to which.
+
+mod commands;
+
+use std::sync::Arc;
+
+use decant_wire::{Code, Failure};
+
+use crate::api::client::ClientEvent;
+use crate::api::config::{Config, Identity};
+use crate::api::directory::DirectoryEvent;
+use crate::api::disk::{DiskEvent, Inventory};
+use crate::api::game::Game;
+use crate::api::operator::Notice;
+use crate::api::{Action, Event};
+use crate::cluster::liveness::Liveness;
+use crate::cluster::membership::Membership;
+use crate::cluster::view::Changes;
+use crate::context::{Budget, Context, TICK};
+use crate::gateway::{self, Gateway};
+use crate::handoff::{Handoffs, Parts};
+use crate::host::Host;
+use crate::ids::{ConnectionId, NodeId};
+use crate::log::{Chain, Keeper, Log};
+use crate::mail::Mail;
+use crate::peer::Traffic;
+use crate::placement::{Placement, Remains};
+use crate::recovery::Recovery;
+use crate::time::{Instant, Now};
+
+/// How many clients are asked to hand over in a tick, so that their handshakes don't come at once.
+const HANDOVERS_PER_TICK: usize = 200;
+
+/// One run of one node.
+///
+/// The driver calls [`handle`](Self::handle) for whatever has happened, then
+/// [`advance`](Self::advance), then [`poll_action`](Self::poll_action) until there is none, and
+/// sleeps until the next event or the [`deadline`](Self::deadline).
+pub struct Node {
+    cx: Context,
+    membership: Membership,
+    liveness: Liveness,
+    log: Log,
+    chain: Chain,
+    keeper: Keeper,
+    host: Host,
+    gateway: Gateway,
+    handoffs: Handoffs,
+    recovery: Recovery,
+    placement: Placement,
+    next_tick: Instant,
+    /// Whether something has happened that the node's plans depend on.
+    replan: bool,
+    disk_failure: Option<String>,
+}
+
+impl Node {
+    /// A node that has yet to join. All its random choices come from `seed`.
+    pub fn new(
+        config: Config,
+        identity: Identity,
+        game: Arc<dyn Game + Send + Sync>,
+        inventory: Inventory,
+        seed: u64,
+        now: Now,
+    ) -> Self {
+        let cx = Context::new(config, identity, seed, now);
+        Self {
+            membership: Membership::Outside,
+            liveness: Liveness::default(),
+            log: Log::default(),
+            chain: Chain::new(&cx),
+            keeper: Keeper::new(inventory, now.instant),
+            host: Host::new(game, &cx.me.name),
+            gateway: Gateway::default(),
+            handoffs: Handoffs::default(),
+            recovery: Recovery::default(),
+            placement: Placement::default(),
+            next_tick: now.instant,
+            replan: false,
+            disk_failure: None,
+            cx,
+        }
+    }
+
+    /// Takes in something that happened.
+    pub fn handle(&mut self, now: Now, event: Event) {
+        let cx = &mut self.cx;
+        cx.now = now;
+        cx.wake_now();
+        match event {
+            Event::Peer { from, .. } | Event::LinkUp(from) if cx.view.is_dead(from) => {}
+            Event::Peer { from, message } => self.handle_traffic(from, message.0),
+            Event::LinkUp(node) => {
+                self.replan |= cx.linked.insert(node);
+                cx.routes.link_reset(node);
+                self.log.link_reset(cx, node);
+            }
+            Event::Directory(event) => self.handle_directory(event),
+            Event::Disk(event) => self.handle_disk(event),
+            Event::Client(id, event) => self.handle_client(id, event),
+            Event::EffectDone { actor, effect, result } => {
+                cx.post(actor, Mail::EffectDone { effect, result })
+            }
+            Event::Command(ticket, command) => self.handle_command(ticket, command),
+        }
+    }
+
+    /// Does the work that is due. `has_time` is asked between turns, and ends the pass by saying no.
+    pub fn advance(&mut self, now: Now, has_time: &mut dyn FnMut() -> bool) {
+        self.cx.now = now;
+        self.cx.wake = Instant::NEVER;
+        if self.cx.restarting {
+            return;
+        }
+        if self.cx.is_past(self.next_tick) {
+            self.tick();
+        }
+        self.cx.wake_at(self.next_tick);
+        self.deliver_locally();
+        self.advance_moves(has_time);
+        self.host.run(&mut self.cx, &mut self.log, has_time);
+        self.advance_upkeep(has_time);
+        self.log.flush(&mut self.cx);
+        self.deliver_locally();
+    }
+
+    /// The next thing for the driver to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.cx.actions.pop_front()
+    }
+
+    /// When to call [`advance`](Self::advance) if nothing happens before.
+    pub fn deadline(&self) -> Instant {
+        self.cx.wake
+    }
+
+    fn tick(&mut self) {
+        let cx = &mut self.cx;
+        self.next_tick = cx.after(TICK);
+        self.replan = true;
+        cx.tick();
+        self.liveness.tick(cx);
+        self.log.tick(cx);
+        self.keeper.tick(cx);
+        self.host.tick(cx, &mut self.log);
+        self.gateway.tick(cx);
+        self.handoffs.tick(cx);
+        self.recovery.tick(cx);
+        if cx.cordoned {
+            self.gateway.hand_over(cx, HANDOVERS_PER_TICK);
+        }
+    }
+
+    fn advance_moves(&mut self, budget: Budget) {
+        let Self { cx, log, host, .. } = self;
+        self.membership.advance(cx, log, host);
+        self.chain.advance(cx, log);
+        self.handoffs.advance(&mut Parts { cx, log, host }, budget);
+        let replan = std::mem::take(&mut self.replan);
+        if self.membership.is_joined() {
+            self.placement.advance(cx, host, &mut self.handoffs, replan);
+        }
+        if replan {
+            let needs_log = !self.cx.cordoned || self.has_work();
+            self.chain.review(&mut self.cx, &self.log, needs_log);
+        }
+        if replan && self.cx.cordoned {
+            let remains = self.remains();
+            self.placement.drain.review(&mut self.cx, remains);
+            self.cx.wake_now();
+        }
+    }
+
+    fn advance_upkeep(&mut self, budget: Budget) {
+        let Self { cx, log, host, .. } = self;
+        self.recovery.advance(cx, budget);
+        host.write_checkpoints(cx, log);
+        host.trim_log(cx, (log, &mut self.chain), self.handoffs.arriving_since(), budget);
+        host.tidy(cx, log, budget);
+    }
+
+    /// Handles what the node sent to itself, and resends along the routes that have changed.
+    fn deliver_locally(&mut self) {
+        loop {
+            if let Some(traffic) = self.cx.loopback.pop_front() {
+                self.handle_traffic(self.cx.me.id, traffic);
+            } else if let Some(range) = self.cx.routes.poll_changed() {
+                self.gateway.reroute(&mut self.cx, range);
+                self.host.reroute(&mut self.cx, &mut self.log, range);
+            } else {
+                return;
+            }
+            self.cx.wake_now();
+        }
+    }
+
+    fn handle_traffic(&mut self, from: NodeId, traffic: Traffic) {
+        let Self { cx, log, host, .. } = self;
+        match traffic {
+            Traffic::ToActor(envelope) => {
+                let stray =
+                    host.receive(cx, log, envelope).and_then(|it| self.handoffs.receive(it));
+                stray.iter().for_each(|envelope| cx.redirect(envelope));
+            }
+            Traffic::ToGateway(dispatch) => self.gateway.handle_dispatch(cx, dispatch),
+            Traffic::Redirect(route, fingerprint) => {
+                cx.routes.learn(route);
+                let count = fingerprint.map_or(0, |it| cx.routes.count_redirect(it));
+                cx.counters.redirects += count.min(1);
+                cx.counters.max_redirects_per_move = cx.counters.max_redirects_per_move.max(count);
+            }
+            Traffic::WhereIs(actor) => {
+                cx.routes
+                    .get(actor)
+                    .into_iter()
+                    .for_each(|it| cx.send(from, Traffic::Redirect(it, None)));
+            }
+            Traffic::ToKeeper(message) => self.keeper.handle(cx, from, message),
+            Traffic::ToWriter(segment, message) => log.handle(cx, from, segment, message),
+            Traffic::ToExecutor(evidence) => self.recovery.handle(cx, from, evidence),
+            Traffic::ToSource(id, message) => {
+                self.recovery.handle_at_source(cx, id, &message);
+                self.handoffs.handle_at_source(&mut Parts { cx, log, host }, from, id, &message);
+            }
+            Traffic::ToTarget(id, message) => {
+                let ready = self.membership.is_joined() && log.is_open() && self.chain.stays_open();
+                self.handoffs.handle_at_target(
+                    &mut Parts { cx, log, host },
+                    ready,
+                    from,
+                    id,
+                    message,
+                );
+            }
+            Traffic::Liveness(message) => self.liveness.handle(cx, from, message),
+        }
+    }
+
+    fn handle_directory(&mut self, event: DirectoryEvent) {
+        let cx = &mut self.cx;
+        let changes = match event {
+            DirectoryEvent::Snapshot(entries) => cx.view.load(entries),
+            DirectoryEvent::Changed(entries) => cx.view.apply(entries),
+            DirectoryEvent::Reachable(reachable) => {
+                cx.view.reachable = reachable;
+                Changes::default()
+            }
+            DirectoryEvent::Outcome(id, outcome) => {
+                if cx.writes.handle(id, outcome, &cx.guard()) {
+                    cx.restart("its peers gave it up for dead");
+                }
+                Changes::default()
+            }
+        };
+        // Other nodes' moves are many, and matter only to a node that is leaving.
+        self.replan |= cx.cordoned || (changes.members && !self.log.is_open());
+        changes.shards.into_iter().for_each(|shard| cx.routes.learn(shard.into()));
+        for node in changes.joined.into_iter().filter(|node| *node != cx.me.id).collect::<Vec<_>>()
+        {
+            let address = cx.view.member(node).map(|member| member.identity().peer_address.clone());
+            cx.actions.extend(address.map(|address| Action::Link { node, address }));
+        }
+        for node in changes.died {
+            if node == cx.me.id {
+                return cx.restart("its peers gave it up for dead");
+            }
+            cx.linked.remove(&node);
+            cx.act(Action::Unlink(node));
+        }
+    }
+
+    fn handle_disk(&mut self, event: DiskEvent) {
+        match event {
+            DiskEvent::Synced(copies) => {
+                for (segment, upto) in copies {
+                    self.keeper.synced(&mut self.cx, segment, upto);
+                    self.log.synced(&mut self.cx, segment, upto);
+                }
+            }
+            DiskEvent::Page(id, batches) => self.keeper.page(&mut self.cx, id, batches),
+            DiskEvent::Failed(why) => {
+                let problem =
+                    format!("the disk failed, so this node drains; mend it and restart: {why}");
+                self.cx.notice(Notice::Warning(problem.clone()));
+                self.disk_failure = Some(problem);
+                self.begin_drain();
+            }
+        }
+    }
+
+    fn handle_client(&mut self, id: ConnectionId, event: ClientEvent) {
+        let takes_clients = self.membership.is_joined() && (!self.cx.cordoned || self.has_work());
+        if matches!(event, ClientEvent::Opened { .. }) && !takes_clients {
+            let why = Failure::new(
+                Code::Unavailable,
+                "this node is starting or leaving; try another door",
+            );
+            return gateway::refuse(&mut self.cx, id, why);
+        }
+        self.gateway.handle(&mut self.cx, id, event);
+    }
+
+    fn begin_drain(&mut self) {
+        let remains = self.remains();
+        self.placement.drain.begin(&mut self.cx, remains);
+        self.replan = true;
+    }
+
+    /// Whether the node has anything that needs its log.
+    fn has_work(&self) -> bool {
+        self.host.shards().next().is_some()
+            || !self.handoffs.is_idle()
+            || !self.placement.is_idle()
+            || self.membership.is_founding()
+            || self.cx.view.names(self.cx.me.id)
+    }
+
+    fn remains(&self) -> Remains {
+        Remains {
+            actors: self.host.actor_count(),
+            connections: self.gateway.connection_count(),
+            working: self.has_work() || !self.chain.is_closed(),
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! What nodes say to each other.
+
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::liveness::LivenessMessage;
+use crate::cluster::routes::Route;
+use crate::handoff::{ToSource, ToTarget};
+use crate::ids::{ActorId, MoveId, SegmentId};
+use crate::log::replication::ToLeader;
+use crate::log::{Evidence, ToKeeper};
+use crate::mail::{Dispatch, Envelope};
+
+/// A message between nodes. The driver only encodes it, with serde.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PeerMessage(pub(crate) Traffic);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Traffic {
+    ToActor(Envelope),
+    ToGateway(Dispatch),
+    /// The best route that the sender knows, in answer to [`Traffic::WhereIs`] or to the mail with
+    /// this fingerprint.
+    Redirect(Route, Option<u64>),
+    WhereIs(ActorId),
+    ToKeeper(ToKeeper),
+    ToWriter(SegmentId, ToLeader),
+    ToExecutor(Evidence),
+    ToSource(MoveId, ToSource),
+    ToTarget(MoveId, ToTarget),
+    Liveness(LivenessMessage),
+}

@@ -1,0 +1,171 @@
+//! What a node does of its own accord: give to nodes that lack their share, move a hot actor away
+//! from another, and merge what moves have cut up.
+//!
+//! A move is only made if it leaves the target lighter than the source was, so none is ever undone
+//! by the next.
+
+use std::time::Duration;
+
+use super::targets::{self, Targets};
+use super::{Choice, can_follow, is_idle};
+use crate::api::operator::Standing;
+use crate::cluster::records::ShardRecord;
+use crate::cluster::view::View;
+use crate::context::Context;
+use crate::handoff::{Handoffs, Purpose};
+use crate::host::{Host, Shard};
+use crate::ids::{ActorId, NodeId, Range};
+use crate::time::Instant;
+
+/// How many grains a share may be off. Above 1, so that moving a grain always helps.
+const TOLERANCE: f64 = 1.1;
+/// Nodes tend to join in groups, so balancing waits for the last.
+const CALM: Duration = Duration::from_millis(500);
+/// Shards that have been left alone for this long are merged.
+const MERGE_AFTER: Duration = Duration::from_secs(20);
+/// An actor is hot from this many turns a second on, and moved if it has stayed so for this long.
+const HOT_TURNS: u64 = 500;
+const HOT_FOR: Duration = Duration::from_secs(30);
+/// Its new node must then be at no more than this part of the old one's load.
+const HOT_GAIN: f64 = 0.75;
+
+#[derive(Default)]
+pub(super) struct Balancer {
+    active: usize,
+    calm_from: Instant,
+    /// The actor that should move, and since when.
+    hot: Option<(ActorId, Instant)>,
+}
+
+/// Whether every active node has about its share.
+pub(crate) fn is_balanced(view: &View) -> bool {
+    let (fair, slack) = (targets::fair_share(view), TOLERANCE * targets::grain(view));
+    view.active().all(|member| (view.holding(member.id()).share - fair).abs() <= slack)
+}
+
+impl Balancer {
+    pub(super) fn next(
+        &mut self,
+        cx: &mut Context,
+        host: &Host,
+        handoffs: &Handoffs,
+        targets: &mut Targets,
+    ) -> Option<Choice> {
+        let active = cx.view.active().count();
+        // Drains and recoveries fill the emptiest nodes by themselves.
+        let leaving =
+            cx.view.members().any(|it| it.standing != Standing::Active && cx.view.names(it.id()));
+        if std::mem::replace(&mut self.active, active) != active || leaving {
+            self.calm_from = cx.after(CALM);
+        }
+        if !cx.config.rebalance || !cx.is_past(self.calm_from) {
+            return merge(cx, host);
+        }
+        if !is_balanced(&cx.view) {
+            return share_out(cx, host, handoffs, targets);
+        }
+        self.relieve(cx, host).or_else(|| merge(cx, host)).or_else(|| return_stray(cx, host))
+    }
+
+    /// Moves a hot actor to a neighbour whose load, as its pongs tell, is much lower.
+    fn relieve(&mut self, cx: &Context, host: &Host) -> Option<Choice> {
+        let mine = *cx.loads.get(&cx.me.id)?;
+        let able = |node: NodeId| {
+            cx.view
+                .member(node)
+                .is_some_and(|it| it.takes_actors() && can_follow(&cx.me)(it.identity()))
+        };
+        let (&target, &theirs) =
+            cx.loads.iter().filter(|(node, _)| able(**node)).min_by_key(|(_, load)| **load)?;
+        let helps = |turns: u64| {
+            turns >= HOT_TURNS && theirs.saturating_add(turns) as f64 <= mine as f64 * HOT_GAIN
+        };
+        let actor = host
+            .census
+            .hottest
+            .iter()
+            .filter(|(_, turns)| helps(*turns))
+            .map(|(it, _)| ActorId::of(it))
+            .min();
+        self.hot = actor
+            .map(|actor| self.hot.filter(|hot| hot.0 == actor).unwrap_or((actor, cx.now.instant)));
+        let (actor, _) = self.hot.filter(|(_, since)| cx.is_past(*since + HOT_FOR))?;
+        let shard = host.shards().find(|it| it.record.range.contains(actor) && is_idle(it))?.record;
+        let range = Range::only(actor);
+        if shard.range != range {
+            return Some(Choice::split(shard, shard.range.around(range)));
+        }
+        self.hot = None;
+        Some(Choice::Move { range, target, purpose: Purpose::Required })
+    }
+}
+
+/// Gives part of this node's surplus to the emptiest node.
+fn share_out(
+    cx: &mut Context,
+    host: &Host,
+    handoffs: &Handoffs,
+    targets: &mut Targets,
+) -> Option<Choice> {
+    let (fair, grain) = (targets::fair_share(&cx.view), targets::grain(&cx.view));
+    let idle = || host.shards().filter(|shard| is_idle(shard)).map(|shard| shard.record);
+    let mine: f64 = idle().map(|shard| shard.range.share()).sum();
+    let shares = || cx.view.active().map(|member| cx.view.holding(member.id()).share);
+    // One new node needs a few grains, not one from each of a thousand nodes: the fullest give.
+    let grains_lacking: f64 =
+        shares().filter(|it| fair - it > TOLERANCE * grain).map(|it| (fair - it) / grain).sum();
+    let fuller = shares().filter(|share| *share > mine + grain / 1000.0).count();
+    if mine <= fair || (mine - fair <= TOLERANCE * grain && fuller as f64 >= grains_lacking) {
+        return None;
+    }
+    let target = targets.pick(cx, handoffs.departing(), can_follow(&cx.me))?;
+    let promised: f64 =
+        handoffs.departing().filter(|it| it.0 == target).map(|it| it.1.share()).sum();
+    let theirs = cx.view.holding(target).share + promised;
+    if theirs >= fair || mine - theirs <= TOLERANCE * grain {
+        return None;
+    }
+    let wanted = (mine - fair).min(fair - theirs).max(grain).min((mine - theirs) * 0.75);
+    let by_share = |a: &ShardRecord, b: &ShardRecord| a.range.share().total_cmp(&b.range.share());
+    let fitting = idle().filter(|shard| shard.range.share() <= wanted * 1.25).max_by(by_share);
+    let larger = idle().filter(|shard| shard.range.share() > wanted * 1.25).min_by(by_share);
+    match (fitting, larger) {
+        (Some(shard), _) if larger.is_none() || shard.range.share() >= wanted / 2.0 => {
+            Some(Choice::Move { range: shard.range, target, purpose: Purpose::Balance(mine) })
+        }
+        (_, larger) => larger.map(|shard| {
+            let last = ActorId(shard.range.first.0 + (wanted * u128::MAX as f64) as u128);
+            Choice::split(shard, shard.range.around(Range { last, ..shard.range }))
+        }),
+    }
+}
+
+fn is_stale(cx: &Context, shard: &Shard) -> bool {
+    is_idle(shard) && cx.is_past(shard.changed_at + MERGE_AFTER)
+}
+
+fn merge(cx: &Context, host: &Host) -> Option<Choice> {
+    let stale = || host.shards().filter(|shard| is_stale(cx, shard)).map(|shard| shard.record);
+    let (low, high) =
+        stale().zip(stale().skip(1)).find(|(low, high)| low.range.precedes(high.range))?;
+    let range = Range { first: low.range.first, last: high.range.last };
+    let generation = low.generation.max(high.generation).claimed();
+    Some(Choice::Reshape {
+        before: vec![low, high],
+        after: vec![ShardRecord { range, generation, ..low }],
+    })
+}
+
+/// Sends the shard of a lone actor that has ended back to its neighbour, to be merged there.
+fn return_stray(cx: &Context, host: &Host) -> Option<Choice> {
+    let strays = host
+        .shards()
+        .filter(|it| it.record.range.first == it.record.range.last && it.actors.is_empty());
+    strays.filter(|shard| is_stale(cx, shard)).find_map(|shard| {
+        let range = shard.record.range;
+        let neighbour =
+            cx.view.member(cx.view.shard(ActorId(range.first.0.checked_sub(1)?))?.owner)?;
+        let able = neighbour.takes_actors() && can_follow(&cx.me)(neighbour.identity());
+        able.then(|| Choice::Move { range, target: neighbour.id(), purpose: Purpose::Required })
+    })
+}

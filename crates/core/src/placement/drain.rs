@@ -1,0 +1,183 @@
+//! A drain: the node's standing in the directory, and when it is safe to switch off.
+//!
+//! Being `Draining` there makes the others stop choosing this node and replace it as a keeper. Being
+//! `Drained` makes every choice that is still in flight lose. So a view that shows it drained, and
+//! shows nothing counting on it, is final.
+
+use super::can_follow;
+use crate::api::directory::Txn;
+use crate::api::operator::{DrainStatus, Notice, Refusal, Standing};
+use crate::cluster::records::{self, StandingRecord};
+use crate::cluster::view::Member;
+use crate::cluster::writes::{Verdict, Write};
+use crate::context::Context;
+use crate::time::Instant;
+
+/// What is still on the node.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Remains {
+    pub(crate) actors: u64,
+    pub(crate) connections: u64,
+    /// Whether it still has a shard, a move, a door or a log of its own.
+    pub(crate) working: bool,
+}
+
+struct Run {
+    began: Instant,
+    at_start: Remains,
+    empty: bool,
+    safe_at: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(crate) struct Drain {
+    run: Option<Run>,
+    /// What the directory has.
+    record: Option<StandingRecord>,
+    writing: Option<(Write, StandingRecord)>,
+}
+
+impl Drain {
+    pub(crate) fn begin(&mut self, cx: &mut Context, at_start: Remains) {
+        if self.run.is_none() {
+            self.run = Some(Run { began: cx.now.instant, at_start, empty: false, safe_at: None });
+            cx.cordoned = true;
+            cx.notice(Notice::Info("the drain begins".into()));
+        }
+    }
+
+    pub(crate) fn cancel(&mut self, cx: &mut Context) {
+        (self.run, cx.cordoned) = (None, false);
+    }
+
+    /// Brings the directory in line with this node's standing. Returns whether that just changed.
+    pub(super) fn advance(&mut self, cx: &mut Context) -> bool {
+        let verdict = self.writing.and_then(|(write, _)| cx.writes.verdict(write));
+        if let Some((_, record)) = self.writing.take_if(|_| verdict.is_some())
+            && let Some(Verdict::Won) = verdict
+        {
+            self.record = Some(record);
+        }
+        let standing = match &self.run {
+            None => Standing::Active,
+            Some(run) if run.empty => Standing::Drained,
+            Some(_) => Standing::Draining,
+        };
+        if self.writing.is_none()
+            && standing != self.record.map_or(Standing::Active, |it| it.standing)
+        {
+            let record =
+                StandingRecord { standing, serial: self.record.map_or(0, |it| it.serial) + 1 };
+            let [before, after] =
+                [self.record, Some(record)].map(|it| vec![records::standing(cx.me.id, it)]);
+            self.writing = Some((cx.submit(Txn { expect: before, write: after }), record));
+        }
+        verdict.is_some()
+    }
+
+    /// Notes what is left, and whether that makes the node safe to switch off.
+    pub(crate) fn review(&mut self, cx: &mut Context, remains: Remains) {
+        let Some(run) = &mut self.run else { return };
+        run.empty = !remains.working
+            && remains.connections == 0
+            && !cx.view.names(cx.me.id)
+            && copies_kept(cx) == 0;
+        let seen = self
+            .record
+            .filter(|_| self.writing.is_none())
+            .filter(|it| cx.view.standing_record(cx.me.id) == Some(*it));
+        if run.empty
+            && run.safe_at.is_none()
+            && seen.is_some_and(|it| it.standing == Standing::Drained)
+        {
+            run.safe_at = Some(cx.now.instant);
+            cx.notice(Notice::Info("the drain is done: safe to switch off".into()));
+        }
+    }
+
+    pub(crate) fn status(
+        &self,
+        cx: &Context,
+        remains: Remains,
+        blocked: Option<String>,
+    ) -> Option<DrainStatus> {
+        let run = self.run.as_ref()?;
+        let blocked =
+            Self::refusal(cx, remains.actors).map(|refusal| refusal.to_string()).or(blocked);
+        Some(DrainStatus {
+            safe: run.safe_at.is_some(),
+            elapsed_ms: run.safe_at.unwrap_or(cx.now.instant).since(run.began).as_millis() as u64,
+            actors_at_start: run.at_start.actors,
+            actors_left: remains.actors,
+            connections_at_start: run.at_start.connections,
+            connections_left: remains.connections,
+            copies_left: copies_kept(cx),
+            blocked: blocked.or_else(|| dead_writer(cx)).filter(|_| run.safe_at.is_none()),
+        })
+    }
+
+    /// Why a node with this many actors can't be drained now.
+    pub(crate) fn refusal(cx: &Context, actors: u64) -> Option<Refusal> {
+        if !cx.view.reachable {
+            return Some(Refusal::DirectoryUnreachable);
+        }
+        let (staying, copies) =
+            (cx.view.active().filter(|it| it.id() != cx.me.id).count(), cx.config.copies);
+        if staying < copies {
+            return Some(Refusal::NoRoom(format!(
+                "{staying} nodes would be left, and a log needs {copies}; add a node"
+            )));
+        }
+        let my_share = cx.view.holding(cx.me.id).share;
+        if actors == 0 || my_share <= 0.0 {
+            return None;
+        }
+        // Ids are hashes, so the other shares are about as full as this one.
+        let density = actors as f64 / my_share.max(super::targets::grain(&cx.view));
+        let count = |node| cx.view.holding(node).share * density;
+        let (fits, version) = (can_follow(&cx.me), cx.me.game_version);
+        let targets: Vec<_> = cx.view.active().filter(|it| fits(it.identity())).collect();
+        if targets.is_empty() {
+            return Some(Refusal::NoRoom(format!(
+                "no other node runs version {version} of the game, or a newer one"
+            )));
+        }
+        let room: f64 = targets
+            .iter()
+            .map(|it| (it.identity().max_actors as f64 - count(it.id())).max(0.0))
+            .sum();
+        let others =
+            cx.view.members().filter(|it| it.standing != Standing::Active && it.id() != cx.me.id);
+        let needed = actors as f64 + others.map(|it| count(it.id())).sum::<f64>();
+        let lack = || {
+            format!(
+                "about {needed:.0} actors must move, and there is room for {room:.0}; add a node or raise max_actors"
+            )
+        };
+        (room < needed).then(|| Refusal::NoRoom(lack()))
+    }
+}
+
+/// The writers of the segments that count on this node's disk, from this run or an earlier one.
+fn writers_kept(cx: &Context) -> impl Iterator<Item = &Member> {
+    cx.view.members().flat_map(|writer| {
+        let kept = writer
+            .record
+            .segments
+            .iter()
+            .filter(|it| it.keepers.iter().any(|it| it.name == cx.me.name));
+        kept.map(move |_| writer)
+    })
+}
+
+fn copies_kept(cx: &Context) -> u64 {
+    writers_kept(cx).count() as u64
+}
+
+fn dead_writer(cx: &Context) -> Option<String> {
+    let dead = writers_kept(cx).find(|writer| writer.standing == Standing::Dead)?;
+    Some(format!(
+        "it keeps a copy of the log of {}, which is being recovered",
+        dead.identity().name
+    ))
+}

@@ -1,0 +1,162 @@
+//! Deciding what moves where: for a drain, for an operator, and to even out the load.
+//!
+//! There is no coordinator. Each node decides about its own shards, from its view of the directory.
+
+mod balance;
+mod drain;
+mod orders;
+pub(crate) mod targets;
+
+use std::time::Duration;
+
+use self::balance::Balancer;
+pub(crate) use self::balance::is_balanced;
+pub(crate) use self::drain::{Drain, Remains};
+use self::orders::Order;
+use self::targets::Targets;
+use crate::api::config::Identity;
+use crate::cluster::records::{self, ShardRecord};
+use crate::cluster::writes::{Verdict, Write};
+use crate::context::Context;
+use crate::handoff::{Ended, Handoffs, Objection, Plan, Purpose};
+use crate::host::{Host, Shard};
+use crate::ids::{NodeId, Range};
+
+/// Two, so that one shard is copied while the other waits for the directory.
+const DEPARTURES_AT_ONCE: usize = 2;
+
+/// What to do next with one of this node's shards.
+enum Choice {
+    Move { range: Range, target: NodeId, purpose: Purpose },
+    Reshape { before: Vec<ShardRecord>, after: Vec<ShardRecord> },
+}
+
+#[derive(Default)]
+pub(crate) struct Placement {
+    pub(crate) drain: Drain,
+    orders: Vec<Order>,
+    balancer: Balancer,
+    targets: Targets,
+    /// The split or merge under way.
+    reshaping: Option<(Write, Vec<ShardRecord>, Vec<ShardRecord>)>,
+    /// Why the last move failed, until one succeeds.
+    pub(crate) last_objection: Option<Objection>,
+}
+
+impl Placement {
+    /// Takes the next steps. Unless `look_again`, there is only something to do if a step has ended.
+    pub(crate) fn advance(
+        &mut self,
+        cx: &mut Context,
+        host: &mut Host,
+        handoffs: &mut Handoffs,
+        mut look_again: bool,
+    ) {
+        while let Some(ended) = handoffs.poll_ended() {
+            self.note(cx, ended);
+            look_again = true;
+        }
+        look_again |= self.finish_reshaping(cx, host) | self.drain.advance(cx);
+        if look_again || !self.orders.is_empty() {
+            self.carry_out_orders(cx, host, handoffs);
+        }
+        while look_again && self.may_begin(cx, handoffs) {
+            let choice = match cx.cordoned {
+                true => self.next_for_drain(cx, host, handoffs),
+                false => self.balancer.next(cx, host, handoffs, &mut self.targets),
+            };
+            let Some(choice) = choice else { return };
+            self.begin(cx, host, handoffs, choice, Duration::ZERO);
+        }
+    }
+
+    fn may_begin(&self, cx: &Context, handoffs: &Handoffs) -> bool {
+        cx.view.reachable
+            && self.reshaping.is_none()
+            && handoffs.departing().count() < DEPARTURES_AT_ONCE
+    }
+
+    fn next_for_drain(
+        &mut self,
+        cx: &mut Context,
+        host: &Host,
+        handoffs: &Handoffs,
+    ) -> Option<Choice> {
+        let shard = host.shards().find(|shard| is_idle(shard))?.record;
+        let parts = shard.range.parts(targets::grain(&cx.view));
+        if parts.len() > 1 {
+            return Some(Choice::split(shard, parts));
+        }
+        let target = self.targets.pick(cx, handoffs.departing(), can_follow(&cx.me))?;
+        Some(Choice::Move { range: shard.range, target, purpose: Purpose::Required })
+    }
+
+    fn begin(
+        &mut self,
+        cx: &mut Context,
+        host: &mut Host,
+        handoffs: &mut Handoffs,
+        choice: Choice,
+        hold: Duration,
+    ) {
+        match choice {
+            Choice::Move { range, target, purpose } => {
+                handoffs.depart(cx, host, range, Plan { target, purpose, hold })
+            }
+            Choice::Reshape { before, after } => {
+                set_busy(host, &before, true);
+                self.reshaping = Some((cx.submit(records::swap(&before, &after)), before, after));
+            }
+        }
+    }
+
+    /// The actors run on throughout a split or a merge, under the old records until the write wins.
+    fn finish_reshaping(&mut self, cx: &mut Context, host: &mut Host) -> bool {
+        let verdict = self.reshaping.as_ref().and_then(|(write, ..)| cx.writes.verdict(*write));
+        let Some((_, before, after)) = self.reshaping.take_if(|_| verdict.is_some()) else {
+            return false;
+        };
+        match verdict {
+            Some(Verdict::Won) => host.reshape(cx, &before, &after),
+            _ => set_busy(host, &before, false),
+        }
+        true
+    }
+
+    fn note(&mut self, cx: &mut Context, Ended { range, target, result }: Ended) {
+        match &result {
+            Ok(()) => self.last_objection = None,
+            Err(why) => {
+                self.targets.avoid(cx, target, why);
+                self.last_objection = Some(why.clone()).filter(|why| *why != Objection::Busy);
+            }
+        }
+        self.orders.retain_mut(|order| order.goes_on_after(cx, range, &result));
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.reshaping.is_none()
+    }
+}
+
+impl Choice {
+    fn split(shard: ShardRecord, parts: Vec<Range>) -> Self {
+        Self::Reshape { before: vec![shard], after: shard.split(parts) }
+    }
+}
+
+fn is_idle(shard: &Shard) -> bool {
+    !shard.busy
+}
+
+fn set_busy(host: &mut Host, shards: &[ShardRecord], busy: bool) {
+    for record in shards {
+        host.shard_mut(record.range.first).into_iter().for_each(|shard| shard.busy = busy);
+    }
+}
+
+/// Whether a node is another than `me`, and can read the states that `me` writes.
+fn can_follow(me: &Identity) -> impl Fn(&Identity) -> bool + use<> {
+    let (id, game_version) = (me.id, me.game_version);
+    move |other| other.id != id && other.game_version >= game_version
+}

@@ -1,0 +1,138 @@
+//! Moving one named actor to one named node: first into a shard of its own, then away.
+
+use std::time::Duration;
+
+use decant_wire::Address;
+
+use super::{Choice, Placement, can_follow, is_idle};
+use crate::api::Action;
+use crate::api::operator::{Refusal, Reply, Ticket};
+use crate::context::Context;
+use crate::handoff::{Handoffs, Objection, Purpose};
+use crate::host::Host;
+use crate::ids::{ActorId, NodeId, Range};
+use crate::status;
+use crate::time::Instant;
+
+/// How long an order may wait for its shard, or its target, to be free.
+const PATIENCE: Duration = Duration::from_secs(20);
+const RETRY_AFTER: Duration = Duration::from_millis(10);
+
+pub(super) struct Order {
+    ticket: Ticket,
+    address: Address,
+    actor: ActorId,
+    target: NodeId,
+    hold: Duration,
+    gives_up: Instant,
+    /// When to try next; never, while its move is under way.
+    next_try: Instant,
+    was_unfit: bool,
+}
+
+impl Placement {
+    pub(crate) fn order(
+        &mut self,
+        cx: &mut Context,
+        ticket: Ticket,
+        address: Address,
+        to: &str,
+        hold: Duration,
+    ) -> Result<(), Refusal> {
+        let fits = can_follow(&cx.me);
+        let mut named = cx.view.active().map(|it| it.identity()).filter(|it| it.name == to);
+        let target = named
+            .find(|it| it.id == cx.me.id || fits(it))
+            .ok_or_else(|| Refusal::BadTarget(to.into()))?
+            .id;
+        let (actor, gives_up, next_try) =
+            (ActorId::of(&address), cx.after(PATIENCE), cx.now.instant);
+        self.orders.push(Order {
+            ticket,
+            address,
+            actor,
+            target,
+            hold,
+            gives_up,
+            next_try,
+            was_unfit: false,
+        });
+        Ok(())
+    }
+
+    pub(super) fn carry_out_orders(
+        &mut self,
+        cx: &mut Context,
+        host: &mut Host,
+        handoffs: &mut Handoffs,
+    ) {
+        for mut order in std::mem::take(&mut self.orders) {
+            if !cx.is_past(order.next_try) {
+                cx.wake_at(order.next_try);
+            } else if let Some(reply) = order.early_reply(cx) {
+                cx.act(Action::Reply(order.ticket, reply));
+                continue;
+            } else if let Some(shard) = host.shard_mut(order.actor).filter(|it| is_idle(it))
+                && self.may_begin(cx, handoffs)
+            {
+                let (record, range) = (shard.record, Range::only(order.actor));
+                let choice = if record.range == range {
+                    order.next_try = Instant::NEVER;
+                    Choice::Move { range, target: order.target, purpose: Purpose::Required }
+                } else {
+                    Choice::split(record, record.range.around(range))
+                };
+                self.begin(cx, host, handoffs, choice, order.hold);
+            }
+            self.orders.push(order);
+        }
+    }
+}
+
+impl Order {
+    /// The reply, if no move is needed or none is possible.
+    fn early_reply(&self, cx: &mut Context) -> Option<Result<Reply, Refusal>> {
+        let owner = cx.routes.get(self.actor).map(|route| route.owner).unwrap_or_default();
+        Some(if !cx.view.reachable {
+            cx.counters.moves_refused += 1;
+            Err(Refusal::DirectoryUnreachable)
+        } else if owner == self.target {
+            Ok(status::locate(cx, vec![self.address.clone()]))
+        } else if owner != cx.me.id {
+            Err(Refusal::NotOwner(cx.view.name(owner)))
+        } else if !cx.view.member(self.target).is_some_and(|target| target.takes_actors()) {
+            Err(Refusal::BadTarget(cx.view.name(self.target)))
+        } else if cx.is_past(self.gives_up) {
+            Err(Refusal::Aborted("the shard or the target stayed busy".into()))
+        } else {
+            return None;
+        })
+    }
+
+    /// Takes in how the move of `range` ended, and returns whether the order is still open.
+    pub(super) fn goes_on_after(
+        &mut self,
+        cx: &mut Context,
+        range: Range,
+        result: &Result<(), Objection>,
+    ) -> bool {
+        if self.next_try != Instant::NEVER || range != Range::only(self.actor) {
+            return true;
+        }
+        let reply = match result {
+            Ok(()) => Ok(status::locate(cx, vec![self.address.clone()])),
+            Err(Objection::Full) => Err(Refusal::NoRoom(Objection::Full.to_string())),
+            // If it was a replay that failed, the next try has none.
+            Err(why @ Objection::Unfit(_)) if std::mem::replace(&mut self.was_unfit, true) => {
+                Err(Refusal::Aborted(why.to_string()))
+            }
+            Err(Objection::Failed(why)) => Err(Refusal::Aborted(why.clone())),
+            Err(Objection::Busy | Objection::Unfit(_)) => {
+                self.next_try = cx.after(RETRY_AFTER);
+                return true;
+            }
+        };
+        cx.act(Action::Reply(self.ticket, reply));
+        false
+    }
+}

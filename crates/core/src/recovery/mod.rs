@@ -1,0 +1,182 @@
+//! Recovering the shards of a dead node.
+//!
+//! Its *executor*, the next working node on the ring, does it in three stages:
+//!
+//! 1. `inquest`: seals the copies of the log, until enough keepers have testified.
+//! 2. `estate`: reads the longest copy into an image of each actor.
+//! 3. `bequests`: hands each shard to a live node, by the ordinary handoff.
+//!
+//! Last, it removes the node's record, which frees the copies. An executor keeps nothing durable and
+//! decides nothing alone: if it dies the next begins afresh, and two at once only waste work.
+
+mod bequests;
+mod estate;
+mod inquest;
+
+use std::collections::BTreeMap;
+
+use self::bequests::Bequests;
+use self::estate::Reader;
+use self::inquest::Inquest;
+use crate::api::Action;
+use crate::api::directory::Txn;
+use crate::api::operator::{Notice, Standing};
+use crate::cluster::records::{self, MemberRecord};
+use crate::cluster::view::Member;
+use crate::cluster::writes::Write;
+use crate::context::{Budget, Context};
+use crate::handoff::ToSource;
+use crate::ids::{MoveId, NodeId};
+use crate::log::Evidence;
+
+enum Stage {
+    Inquest(Inquest),
+    Reading(Reader),
+    Bequeathing(Box<Bequests>),
+    /// No shard names the node. The watch may have lost events, so a snapshot has to confirm it.
+    Confirming {
+        snapshots: u64,
+    },
+    Burying(Write),
+}
+
+struct Case {
+    dead: MemberRecord,
+    stage: Stage,
+    /// What keeps it from going on.
+    problem: Option<String>,
+}
+
+#[derive(Default)]
+pub(crate) struct Recovery {
+    cases: BTreeMap<NodeId, Case>,
+}
+
+impl Recovery {
+    /// Takes up the cases that fall to this node, and repeats the requests that went unanswered.
+    pub(crate) fn tick(&mut self, cx: &mut Context) {
+        let dead = cx.view.members().filter(|member| member.standing == Standing::Dead);
+        let mine: Vec<_> =
+            dead.filter(|it| is_executor(cx, it.id())).map(|it| it.record.clone()).collect();
+        self.cases.retain(|&node, case| {
+            let begun = !matches!(case.stage, Stage::Inquest(_));
+            let goes_on = cx.view.member(node).is_some() && (begun || mine.contains(&case.dead));
+            if !goes_on {
+                case.stop(cx);
+            }
+            goes_on
+        });
+        for dead in mine {
+            let open = |dead| Case { dead, stage: Stage::Inquest(Inquest::new(cx)), problem: None };
+            self.cases.entry(dead.identity.id).or_insert_with(|| open(dead));
+        }
+        self.cases.values_mut().for_each(|case| case.tick(cx));
+    }
+
+    pub(crate) fn handle(&mut self, cx: &mut Context, keeper: NodeId, evidence: Evidence) {
+        let writer = match &evidence {
+            Evidence::Testimony(writer, _) => *writer,
+            Evidence::Page { segment, .. } => segment.writer,
+        };
+        let Some(case) = self.cases.get_mut(&writer) else { return };
+        match (evidence, &mut case.stage) {
+            (Evidence::Testimony(_, testimony), Stage::Inquest(inquest)) => {
+                inquest.hear(cx, keeper, testimony);
+                if let Ok(copies) = inquest.verdict(&case.dead) {
+                    case.stage = Stage::Reading(Reader::new(cx, case.dead.log_start, copies));
+                }
+            }
+            (Evidence::Page { segment, from, batches }, Stage::Reading(reader)) => {
+                reader.take_page(cx, (keeper, segment), from, batches);
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn handle_at_source(&mut self, cx: &mut Context, id: MoveId, message: &ToSource) {
+        for case in self.cases.values_mut() {
+            if let Stage::Bequeathing(bequests) = &mut case.stage {
+                bequests.handle(cx, id, message);
+            }
+        }
+    }
+
+    pub(crate) fn advance(&mut self, cx: &mut Context, budget: Budget) {
+        self.cases.values_mut().for_each(|case| case.advance(cx, budget));
+    }
+
+    pub(crate) fn problems(&self) -> impl Iterator<Item = String> {
+        self.cases.values().filter_map(|case| {
+            let (name, problem) = (&case.dead.identity.name, case.problem.as_ref()?);
+            Some(format!("the actors of the dead node {name} are stopped: {problem}"))
+        })
+    }
+}
+
+impl Case {
+    fn tick(&mut self, cx: &mut Context) {
+        let named = cx.view.names(self.dead.identity.id);
+        match &mut self.stage {
+            Stage::Burying(_) => {}
+            Stage::Confirming { .. } if !named => {}
+            _ if !named => {
+                self.stop(cx);
+                self.problem = None;
+                self.stage = Stage::Confirming { snapshots: cx.view.snapshots };
+                cx.act(Action::ReloadDirectory);
+            }
+            Stage::Confirming { .. } => self.stage = Stage::Inquest(Inquest::new(cx)),
+            Stage::Inquest(inquest) => {
+                let problem = inquest.ask(cx, &self.dead);
+                self.problem = problem.or(self.problem.take());
+            }
+            Stage::Reading(reader) => reader.tick(cx),
+            Stage::Bequeathing(bequests) => self.problem = bequests.tick(cx),
+        }
+    }
+
+    fn advance(&mut self, cx: &mut Context, budget: Budget) {
+        let node = self.dead.identity.id;
+        match &mut self.stage {
+            Stage::Reading(reader) => match reader.advance(cx, budget) {
+                Ok(None) => {}
+                Ok(Some(estate)) => {
+                    let (name, actors) = (&self.dead.identity.name, estate.actor_count());
+                    cx.notice(Notice::Info(format!(
+                        "recovering {actors} actors of the dead node {name}"
+                    )));
+                    self.stage =
+                        Stage::Bequeathing(Box::new(Bequests::new(&self.dead.identity, estate)));
+                    cx.wake_now();
+                }
+                Err(problem) => {
+                    self.problem = Some(problem);
+                    self.stage = Stage::Inquest(Inquest::after_a_pause(cx));
+                }
+            },
+            Stage::Bequeathing(bequests) => bequests.advance(cx, budget),
+            Stage::Confirming { snapshots }
+                if cx.view.snapshots > *snapshots && !cx.view.names(node) =>
+            {
+                let write = vec![(self.dead.entry().0, None), records::standing(node, None)];
+                self.stage = Stage::Burying(cx.submit(Txn { expect: Vec::new(), write }));
+            }
+            _ => {}
+        }
+    }
+
+    fn stop(&mut self, cx: &mut Context) {
+        match &mut self.stage {
+            Stage::Burying(write) => cx.writes.abandon(*write),
+            Stage::Bequeathing(bequests) => bequests.stop(cx),
+            _ => {}
+        }
+    }
+}
+
+fn is_executor(cx: &Context, dead: NodeId) -> bool {
+    let next = |able: fn(&Member) -> bool| cx.view.ring_after(dead).find(|member| able(member));
+    next(Member::takes_actors)
+        .or_else(|| next(Member::is_working))
+        .is_some_and(|it| it.id() == cx.me.id)
+}
