@@ -1,0 +1,83 @@
+# Replicating the log
+
+**Decision:** raft-rs copies each segment. Elections and changes of membership are not left to it.
+
+The rule was that an established library wins unless it can't reach the speed targets. So two versions were built behind
+one interface, and both pass the same tests: raft-rs 0.7, and plain quorum appends. The loser and the harness are in
+`attempts/quorum-appends.patch`.
+
+## Latency and CPU
+
+One process for each node, TCP on loopback without TLS, the real store with real syncs. Each node writes 3 KB batches at a
+fixed rate and keeps copies for two others. Runs of 3 s, in turn, on 32 virtual cores and one disk. **Other builds and
+tests ran at the same time**, so every run is shown. CPU is that of all processes, for each committed batch.
+
+| nodes, batches a second each | | commit p50, ms | commit p99, ms | CPU, µs |
+| --- | --- | --- | --- | --- |
+| 8, 1,000 | raft-rs | 1.16, 0.83, 0.93 | 5.5, 5.6, 2.6 | 372, 444, 465 |
+| | quorum | 0.83, 0.82, 0.96 | 2.7, 2.6, 2.9 | 439, 448, 452 |
+| 200, 50 | raft-rs | 9.0, 4.2, 17.9 | 16, 13, 100 | 1,064, 866, 898 |
+| | quorum | 4.9, 9.1, 5.9 | 12, 27, 14 | 835, 990, 907 |
+| in memory, no IO | raft-rs | | | 1.9, 2.8, 2.7 |
+| | quorum | | | 0.16, 0.22, 0.22 |
+
+Raft-rs costs twelve times as much in itself, and that is half a percent of a batch. Its tail was clearly worse in
+three pairs of six, and clearly better in one. Both send the same messages and ask for the same syncs, so we
+put that down to the machine; these runs are too few to prove it. At 200 nodes the one disk is the limit, at about 27,000
+syncs a second. Nothing here keeps the library from the targets, so it wins. It does not save code: the adapter has 380 lines,
+and the whole quorum version 154.
+
+We had expected the choice of library to matter for CPU. What matters is the number of batches. A profile shows the time
+going to sleeping and waking threads, which is dear in a virtual machine. At 5,000 messages a second on a node, a batch
+every millisecond costs 90 µs for each message, and one every 4 ms costs 40. Ways to make syncs coincide were tried at 8
+nodes and 250 batches a second (two runs each). None is in use: they save at most 30%, and each slows the commit.
+
+| | syncs for each batch | CPU, µs | commit p50, ms |
+| --- | --- | --- | --- |
+| each node on its own beat | 2.9 | 833, 759 | 0.7 |
+| a node's own append waits for another log's | 1.9 | 732, 755 | 0.8 |
+| all nodes cut batches at the same instants | 1.9 | 654, 689 | 1.3 |
+| both | 1.2 | 553, 590 | 1.1 |
+| the same instants, and the store waits 150 µs | 1.1 | 595, 580 | 1.3 |
+
+## A follower that returns with an old or empty disk
+
+Three nodes of raft-rs, used as intended. Nodes 1 and 2 commit an entry, and node 2 comes back without it. An old disk and
+an empty one gave the same results:
+
+- If the leader is alive, its next heartbeat **panics** node 2: `to_commit 2 is out of range`.
+- If the leader is gone, node 2 votes for node 3, which leads **without the committed entry**. Nothing reports it.
+
+That is no bug, since Raft assumes that a disk keeps what it synced. But we promise more, and a node can't tell that its
+disk is an old one. A restarted node would have to join as a new member; and after every node has restarted at once, no
+group would have a majority left to admit it. So the directory lists a segment's keepers, a keeper is one run of a
+process, and recovery asks the keepers itself. Each segment is a Raft group with one term, in which the library does flow
+control, repair after loss, and the commit rule. This is nearer to BookKeeper than to the usual use of Raft.
+
+## Handing a copy to another node
+
+One writer with 32 MB of state and 1,000 small batches a second, and four 128 KB pieces in flight. Three runs.
+
+| | done after, ms | small batches meanwhile, p50 / p99 in ms | written to disks |
+| --- | --- | --- | --- |
+| a learner, then a joint change of voters | 112, 153, 120 | 0.8 / 1.3, 0.9 / 1.8, 0.8 / 1.6 | the state once |
+| a new segment with a checkpoint | 143, 147, 166 | 1.9 / 3.5, 2.2 / 3.6, 2.3 / 5.5 | the state three times |
+
+The learner is better: its bulk stays off the path of commits. Left out are the new segment's writes to the directory and
+its serializing of actors, and the turns since the last checkpoint, which the learner would need too. We pay the
+difference because a new segment is also how the log is trimmed, so there is one mechanism, and it runs all the time.
+
+## The simulator
+
+- **raft-rs** has no IO, threads or clock. It draws its election timeout from `thread_rng`, but we never tick it, and give
+  the draw one outcome. The seeded tests in `log/replication` drive it with lost, repeated and reordered messages.
+- **openraft 0.10** was read, not run. Its pure `Engine` is private, and the public API is tasks on an async runtime. The
+  runtime can be replaced, so a simulated one could drive it, but it could not live inside a core that is a plain state
+  machine.
+
+## Catches
+
+- Raft-rs trusts its peers and panics on impossible positions. Our own three answers and two requests go on the wire, and
+  are checked before Raft sees them.
+- It depends on protobuf 2, which overflows its stack on crafted input (RUSTSEC-2024-0437). We never parse protobuf with it.
+- `RawNode::propose` takes a `Vec`, so proposals are stepped in as messages, which shares the batch.
