@@ -8,6 +8,7 @@ mod credential;
 mod error;
 mod messages;
 mod metrics;
+mod problem;
 mod server;
 mod tls;
 
@@ -16,5 +17,6 @@ pub use credential::Credential;
 pub use error::{ClientError, Error};
 pub use messages::{Delay, Fleet, Quarantined, Report};
 pub use metrics::Metrics;
+pub use problem::Problem;
 pub use server::{NodeHandle, Options, Server};
 pub use tls::Tls;

@@ -4,6 +4,8 @@ use decant_core::api::operator::{ClusterStatus, Command, NodeStatus, Phase};
 use decant_wire::Address;
 use serde::{Deserialize, Serialize};
 
+use crate::Problem;
+
 /// The most actors in one request for locations, so that the node's turns hardly wait for it.
 pub(crate) const MOST_ACTORS: usize = 2_000;
 
@@ -14,6 +16,8 @@ pub struct Fleet {
     pub cluster: ClusterStatus,
     /// One for each of `cluster.members`, in the same order.
     pub nodes: Vec<Report>,
+    /// All that needs an operator.
+    pub problems: Vec<Problem>,
     /// The delays of all nodes together, oldest first.
     pub delays: Vec<Delay>,
 }

@@ -6,13 +6,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use serde::Serialize;
-
 use crate::{
     Backend, Error, Memory,
     embedded::Embedded,
     etcd::Etcd,
-    lineage::{Distrust, Lineage, Mark, judge},
+    lineage::{Distrust, Lineage, judge},
     memory::View,
     store::{self, Head, LINEAGE_KEY, Snapshot, Store, Write, within},
 };
@@ -20,11 +18,11 @@ use crate::{
 const DEADLINE: Duration = Duration::from_secs(30);
 const WRITES_IN_A_TXN: usize = 100;
 
-/// What [`recover`] wrote.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+/// The directory that [`recover`] has put together.
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Recovered {
-    /// How many keys the directory has.
-    pub keys: usize,
+    /// Its keys.
+    pub entries: BTreeMap<String, String>,
     /// The last transaction that any node knew of.
     pub through_transaction: u64,
     /// How many transactions up to there no node knew in full.
@@ -34,23 +32,23 @@ pub struct Recovered {
 /// Writes to `backend` the newest directory that `memories` add up to. The nodes then accept it.
 ///
 /// It needs the memory of **every** node, and the old store must never answer again. It refuses if
-/// a node still uses a directory, or, unless `accept_incomplete` is set, if a transaction is known
-/// to have been applied and no node knows all that it wrote. If it is interrupted, run it again.
+/// a node still uses a directory. Before it writes, `approve` sees the result and may refuse too.
+/// If it is interrupted, run it again.
 pub async fn recover(
     backend: &Backend,
     memories: &[Memory],
-    accept_incomplete: bool,
+    approve: impl FnOnce(&Recovered) -> Result<(), String>,
 ) -> Result<Recovered, Error> {
     match backend {
-        Backend::Etcd(options) => run(&Etcd::new(options)?, memories, accept_incomplete).await,
-        Backend::Embedded(at) => run(&Embedded::new(*at), memories, accept_incomplete).await,
+        Backend::Etcd(options) => run(&Etcd::new(options)?, memories, approve).await,
+        Backend::Embedded(at) => run(&Embedded::new(*at), memories, approve).await,
     }
 }
 
 async fn run<S: Store>(
     store: &S,
     memories: &[Memory],
-    accept_incomplete: bool,
+    approve: impl FnOnce(&Recovered) -> Result<(), String>,
 ) -> Result<Recovered, Error> {
     if memories.iter().any(|memory| memory.reachable) {
         return Err(refuse("a node still uses a directory, so there is nothing to recover"));
@@ -58,26 +56,16 @@ async fn run<S: Store>(
     // This also finds a member of the store that answers.
     store.head().await?;
     let found = within(DEADLINE, store.snapshot()).await?;
-    let (mark, entries, incomplete_transactions) = plan(memories, &found)?;
-    if incomplete_transactions > 0 && !accept_incomplete {
-        return Err(refuse(&format!(
-            "{incomplete_transactions} transactions were applied that no node knows in full; \
-             see \"Incomplete transactions\" in the runbook"
-        )));
-    }
-    let (keys, through_transaction) = (entries.len(), mark.count);
-    replace(store, found, mark, entries).await?;
-    Ok(Recovered { keys, through_transaction, incomplete_transactions })
+    let (lineage, recovered) = plan(memories, &found)?;
+    approve(&recovered).map_err(Error::Unsafe)?;
+    replace(store, found.head, lineage, &recovered).await?;
+    Ok(recovered)
 }
 
-/// How far the directory had come, its keys then, and how many transactions are missing from them.
-fn plan(
-    memories: &[Memory],
-    found: &Snapshot,
-) -> Result<(Mark, BTreeMap<String, String>, u64), Error> {
+fn plan(memories: &[Memory], found: &Snapshot) -> Result<(Lineage, Recovered), Error> {
     let marks = || memories.iter().filter_map(|memory| memory.mark.as_ref());
     let newest = marks().max_by_key(|mark| (mark.lineage.era(), mark.count));
-    let mut mark = newest.cloned().ok_or_else(|| refuse("no node remembers a directory"))?;
+    let mark = newest.cloned().ok_or_else(|| refuse("no node remembers a directory"))?;
     if marks().any(|other| other.lineage.cluster != mark.lineage.cluster) {
         return Err(refuse("these nodes belong to different clusters"));
     }
@@ -105,34 +93,34 @@ fn plan(
     later.retain(|glimpse| glimpse.whole);
     later.dedup_by_key(|glimpse| glimpse.count);
     let known = count + later.len() as u64;
-    mark.count = mark.count.max(known);
-    let incomplete = mark.count - known;
-    Ok((mark, entries, incomplete))
+    let through_transaction = mark.count.max(known);
+    let incomplete_transactions = through_transaction - known;
+    Ok((mark.lineage, Recovered { entries, through_transaction, incomplete_transactions }))
 }
 
 /// The directory stays closed until its last write, so no node ever sees half of it.
 async fn replace<S: Store>(
     store: &S,
-    found: Snapshot,
-    Mark { mut lineage, count }: Mark,
-    entries: BTreeMap<String, String>,
+    found: Head,
+    mut lineage: Lineage,
+    Recovered { entries, through_transaction, .. }: &Recovered,
 ) -> Result<(), Error> {
     let why = format!("recovery {:08x} has not finished", fastrand::u32(..));
     let closed = Lineage { closed: Some(why), ..lineage.clone() }.encode();
-    commit(store, Write::lineage(&found.head, closed.clone())).await?;
+    commit(store, Write::lineage(&found, closed.clone())).await?;
 
     let stale = within(DEADLINE, store.snapshot()).await?.entries.into_keys();
     let mut writes: Vec<_> =
         stale.filter(|k| !entries.contains_key(k)).map(|k| (k, None)).collect();
-    writes.extend(entries.into_iter().map(|(key, value)| (key, Some(value))));
+    writes.extend(entries.iter().map(|(key, value)| (key.clone(), Some(value.clone()))));
     for some in writes.chunks(WRITES_IN_A_TXN) {
         let expect = vec![(LINEAGE_KEY.into(), Some(closed.clone()))];
         commit(store, Write { at_least: 0, expect, write: some.to_vec() }).await?;
     }
 
-    lineage.store = found.head.store;
-    lineage.ends.push(count);
-    let head = Head { lineage: Some(closed), ..found.head };
+    lineage.store = found.store;
+    lineage.ends.push(*through_transaction);
+    let head = Head { lineage: Some(closed), ..found };
     commit(store, Write::lineage(&head, lineage.encode())).await
 }
 
@@ -163,25 +151,27 @@ mod tests {
         memory
     }
 
+    /// The shard's value, the last transaction, and how many are incomplete.
+    fn outcome(memories: &[Memory]) -> (String, u64, u64) {
+        let (_, it) = plan(memories, &Snapshot::default()).unwrap();
+        (it.entries["shard"].clone(), it.through_transaction, it.incomplete_transactions)
+    }
+
     #[test]
     fn a_claim_that_won_and_reached_no_watch_is_kept() {
         let claimant = memory(9, "g3", &[(11, true, "shard", "g7")]);
-        let (mark, entries, incomplete) =
-            plan(&[claimant, memory(10, "g5", &[])], &Snapshot::default()).unwrap();
-        assert_eq!((mark.count, &*entries["shard"], incomplete), (11, "g7", 0));
+        assert_eq!(outcome(&[claimant, memory(10, "g5", &[])]), ("g7".into(), 11, 0));
     }
 
     #[test]
     fn an_outcome_older_than_the_newest_view_does_not_undo_it() {
         let behind = memory(8, "g1", &[(9, true, "shard", "g3")]);
-        let (_, entries, _) = plan(&[behind, memory(10, "g5", &[])], &Snapshot::default()).unwrap();
-        assert_eq!(entries["shard"], "g5");
+        assert_eq!(outcome(&[behind, memory(10, "g5", &[])]), ("g5".into(), 10, 0));
     }
 
     #[test]
     fn a_value_seen_only_by_losing_is_kept_and_its_transaction_called_incomplete() {
         let loser = memory(10, "g5", &[(11, false, "shard", "g7")]);
-        let (_, entries, incomplete) = plan(&[loser], &Snapshot::default()).unwrap();
-        assert_eq!((&*entries["shard"], incomplete), ("g7", 1));
+        assert_eq!(outcome(&[loser]), ("g7".into(), 11, 1));
     }
 }

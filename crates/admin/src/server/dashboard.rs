@@ -3,11 +3,21 @@
 use axum::{Router, http::header, routing::get};
 
 const HTML: &str = "text/html; charset=utf-8";
+const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 1] = [("/", HTML, include_str!("../../dashboard/index.html"))];
+const FILES: [(&str, &str, &str); 7] = [
+    ("/", HTML, include_str!("../../dashboard/index.html")),
+    ("/style.css", "text/css; charset=utf-8", include_str!("../../dashboard/style.css")),
+    ("/main.js", SCRIPT, include_str!("../../dashboard/main.js")),
+    ("/chart.js", SCRIPT, include_str!("../../dashboard/chart.js")),
+    ("/nodes.js", SCRIPT, include_str!("../../dashboard/nodes.js")),
+    ("/panels.js", SCRIPT, include_str!("../../dashboard/panels.js")),
+    ("/view.js", SCRIPT, include_str!("../../dashboard/view.js")),
+];
 
 /// Actors' names come from players, so the page may run and load nothing but its own files.
-const POLICY: &str = "default-src 'self'; frame-ancestors 'none'; form-action 'none'";
+const POLICY: &str =
+    "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'";
 
 pub(super) fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
     FILES.into_iter().fold(Router::new(), |router, (path, kind, text)| {

@@ -15,7 +15,7 @@ use tokio::{
 
 use super::{NodeHandle, move_time};
 use crate::{
-    Client, ClientError, Delay, Fleet, Metrics, Report,
+    Client, ClientError, Delay, Fleet, Metrics, Problem, Report,
     messages::{CommandRequest, MoveRequest, OwnReport},
 };
 
@@ -146,7 +146,9 @@ impl Node {
             error: report.as_ref().err().cloned(),
             status: report.ok().map(|report| report.status),
         });
-        Ok(Fleet { nodes: nodes.collect(), delays: delays.into_values().collect(), cluster })
+        let nodes: Vec<_> = nodes.collect();
+        let problems = Problem::gather(&cluster, &nodes);
+        Ok(Fleet { cluster, nodes, problems, delays: delays.into_values().collect() })
     }
 
     async fn report_of(

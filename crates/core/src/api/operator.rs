@@ -114,7 +114,7 @@ pub enum Standing {
 }
 
 /// The cluster, as one node sees it in the directory.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
     /// Whether the directory answers this node.
     pub directory_reachable: bool,

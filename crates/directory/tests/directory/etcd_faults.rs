@@ -123,7 +123,7 @@ async fn a_backup_in_a_new_etcd_is_refused_until_it_is_recovered() {
     Node::start(etcd.backend(), None).complains("cluster id changed").await;
     let mut node = Node::start(etcd.backend(), Some(folder.path()));
     node.complains("cluster id changed").await;
-    recover(&etcd.backend(), &[node.directory.memory()], false).await.unwrap();
+    recover(&etcd.backend(), &[node.directory.memory()], |_| Ok(())).await.unwrap();
     node.sees(is("shard", 1)).await;
 }
 

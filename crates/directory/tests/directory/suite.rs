@@ -122,7 +122,7 @@ pub(crate) async fn a_restarted_node_notices_a_lost_directory<F: Fixture>() {
     node.complains("it is empty").await;
     assert_eq!(node.snapshots, 0);
 
-    recover(&store.backend(), &[node.directory.memory()], false).await.unwrap();
+    recover(&store.backend(), &[node.directory.memory()], |_| Ok(())).await.unwrap();
     node.sees(is("shard", 7)).await;
 }
 
@@ -141,7 +141,7 @@ pub(crate) async fn recovery_brings_back_the_newest_of_every_key<F: Fixture>() {
     nodes[1].swap(is("shard", 1), is("shard", 5)).await;
     nodes[0].sees(is("shard", 5)).await;
     let memories = |nodes: &[Node; 2]| nodes.each_ref().map(|node| node.directory.memory());
-    let too_early = recover(&store.backend(), &memories(&nodes), false).await;
+    let too_early = recover(&store.backend(), &memories(&nodes), |_| Ok(())).await;
     assert!(matches!(too_early, Err(Error::Unsafe(_))), "{too_early:?}");
 
     // The second time, the backup is from before the first recovery.
@@ -150,8 +150,8 @@ pub(crate) async fn recovery_brings_back_the_newest_of_every_key<F: Fixture>() {
         for node in &mut nodes {
             node.complains("went back").await;
         }
-        let recovered = recover(&store.backend(), &memories(&nodes), false).await.unwrap();
-        assert_eq!((recovered.keys, recovered.incomplete_transactions), (301, 0));
+        let recovered = recover(&store.backend(), &memories(&nodes), |_| Ok(())).await.unwrap();
+        assert_eq!((recovered.entries.len(), recovered.incomplete_transactions), (301, 0));
 
         nodes[0].swap(is("shard", generation), is("shard", generation + 1)).await;
         for node in &mut nodes {

@@ -1,0 +1,90 @@
+// Signs in, asks the node for the whole fleet once a second, and draws it.
+
+import { WINDOW_SECONDS, drawChart } from "./chart.js";
+import { drawNodes, wireDetails } from "./nodes.js";
+import { drawPanels } from "./panels.js";
+import { byId, pill } from "./view.js";
+
+const INTERVAL_MS = 1000;
+const TIMEOUT_MS = 8000;
+const main = document.querySelector("main");
+const delays = new Map();
+/** By node id: its count of turns at the last poll. */
+let turns = new Map();
+let polledAt = -Infinity;
+
+async function call(method, path) {
+  const headers = { authorization: `Bearer ${sessionStorage.token}` };
+  const response = await fetch(`v1/${path}`, { method, headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
+  const body = await response.json();
+  if (response.status === 401) signOut(body.error);
+  if (!response.ok) throw new Error(body.error);
+  return body;
+}
+
+function signOut(why) {
+  sessionStorage.removeItem("token");
+  [main.hidden, byId("login").hidden] = [true, false];
+  byId("login-error").textContent = why;
+  byId("pills").replaceChildren();
+  byId("token").focus();
+}
+
+/** Joins what the directory says of each node with what the node says, and works out its rate. */
+function joinNodes(fleet, elapsedSeconds) {
+  const nodes = fleet.cluster.members.map((member, index) => {
+    const { id, name } = member.identity;
+    const { status } = fleet.nodes[index];
+    const turnRate = status && turns.has(id) ? Math.max(0, status.counters.turns - turns.get(id)) / elapsedSeconds : null;
+    const problems = fleet.problems.filter((problem) => problem.nodes.includes(name)).map(({ text }) => text);
+    return { ...member, id, name, status, turnRate, problems };
+  });
+  turns = new Map(nodes.filter((node) => node.status).map((node) => [node.id, node.status.counters.turns]));
+  const alive = (node) => +(node.standing !== "dead");
+  return nodes.sort((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }) || alive(a) - alive(b));
+}
+
+function remember(fresh) {
+  // The oldest second of an answer may lack the nodes that answered a moment later.
+  fresh.forEach((delay, index) => (index > 0 || !delays.has(delay.second)) && delays.set(delay.second, delay));
+  const newest = Math.max(...delays.keys());
+  for (const second of delays.keys()) if (second < newest - WINDOW_SECONDS) delays.delete(second);
+  return [...delays.values()].sort((a, b) => a.second - b.second);
+}
+
+async function poll() {
+  const now = performance.now();
+  const elapsedSeconds = (now - polledAt) / 1000;
+  try {
+    const fleet = await call("GET", `fleet?seconds=${Math.min(WINDOW_SECONDS, Math.ceil(elapsedSeconds) + 4)}`);
+    polledAt = now;
+    [main.hidden, byId("login").hidden, main.className] = [false, true, ""];
+    const nodes = joinNodes(fleet, elapsedSeconds);
+    drawPanels(fleet, nodes);
+    drawNodes(nodes);
+    drawChart(byId("chart"), remember(fleet.delays));
+  } catch (error) {
+    if (!sessionStorage.token) return;
+    main.className = "stale";
+    byId("pills").replaceChildren(pill("trouble", `No news from ${location.host}: ${error.message}`));
+  }
+}
+
+wireDetails((name, verb) => call("POST", `nodes/${encodeURIComponent(name)}/${verb}`));
+byId("login").onsubmit = (event) => {
+  event.preventDefault();
+  sessionStorage.token = byId("token").value.trim();
+  byId("token").value = "";
+};
+
+// A link may carry the token after its #, which no server sees. It must not stay in the address bar.
+const linked = new URLSearchParams(location.hash.slice(1)).get("token");
+if (linked) sessionStorage.token = linked;
+history.replaceState(null, "", location.pathname);
+if (!sessionStorage.token) signOut("");
+
+for (;;) {
+  const asking = sessionStorage.token && !document.hidden;
+  if (asking) await poll();
+  await new Promise((resume) => setTimeout(resume, asking ? INTERVAL_MS : 100));
+}

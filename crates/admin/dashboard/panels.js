@@ -1,0 +1,66 @@
+// The header's pills, the totals, the problems, the drains and the hottest actors.
+
+import { bar, byId, count, drainedPart, element, faint, pill, seconds, split } from "./view.js";
+
+const MOST_HOT_ACTORS = 8;
+const MOST_NAMES = 5;
+
+export function drawPanels(fleet, nodes) {
+  drawPills(fleet.cluster);
+  drawTotals(nodes);
+  drawProblems(fleet.problems);
+  drawDrains(nodes.filter((node) => node.status?.drain));
+  drawHottest(nodes);
+}
+
+function drawPills({ directory_reachable, copies, settled }) {
+  byId("pills").replaceChildren(
+    settled ? pill("good", "settled") : pill("draining", "not settled"),
+    copies > 1 ? pill("good", `${copies} copies of each log`) : pill("draining", "one copy of each log"),
+    directory_reachable ? pill("good", "directory reachable") : pill("trouble", "directory unreachable"),
+  );
+}
+
+function drawTotals(nodes) {
+  const sum = (figure) => nodes.reduce((total, node) => total + (figure(node) ?? 0), 0);
+  const totals = [
+    ["active nodes", `${sum((node) => +(node.standing === "active"))} of ${nodes.length}`],
+    ["actors", count(sum((node) => node.status?.actors))],
+    ["connections", count(sum((node) => node.status?.connections))],
+    ["turns a second", count(nodes.some((node) => node.turnRate != null) ? sum((node) => node.turnRate) : null)],
+    ["messages waiting", count(sum((node) => node.status?.backlog))],
+    ["moves under way", count(new Set(nodes.flatMap((node) => node.status?.moves.map(({ id }) => id) ?? [])).size)],
+  ];
+  byId("totals").replaceChildren(...totals.map(([name, value]) => element("div", "card", faint(name), element("b", "", value))));
+}
+
+function drawProblems(problems) {
+  const line = ({ nodes, text }) => {
+    const others = nodes.length > MOST_NAMES ? ` and ${nodes.length - MOST_NAMES} more` : "";
+    return element("p", "", element("b", "", nodes.slice(0, MOST_NAMES).join(", ") + others), text);
+  };
+  byId("problems").hidden = problems.length === 0;
+  byId("problems").replaceChildren(...problems.map(line));
+}
+
+function drawDrains(nodes) {
+  const urgency = ({ status: { drain } }) => (drain.blocked ? -1 : drainedPart(drain));
+  const rows = nodes.sort((a, b) => urgency(a) - urgency(b)).map(({ name, status: { drain } }) => {
+    const left = `${count(drain.actors_left)} actors, ${count(drain.connections_left)} connections, ${drain.copies_left} copies left`;
+    const [tone, note] = drain.safe ? ["drained", "safe to switch off"] : drain.blocked ? ["trouble", drain.blocked] : ["draining", left];
+    return element("div", tone, split(element("b", "", name), faint(seconds(drain.elapsed_ms))), bar(drainedPart(drain)), faint(note));
+  });
+  const safe = nodes.filter((node) => node.status.drain.safe).length;
+  byId("drain-count").textContent = nodes.length > 0 ? `${safe} of ${nodes.length} safe` : "";
+  byId("drains").replaceChildren(...(rows.length > 0 ? rows : [faint("None. Pick a node to drain it.")]));
+}
+
+function drawHottest(nodes) {
+  const all = nodes.flatMap(({ name, status }) => (status?.hottest ?? []).map(([actor, rate]) => ({ actor, rate, name })));
+  const top = all.sort((a, b) => b.rate - a.rate).slice(0, MOST_HOT_ACTORS);
+  const rows = top.map(({ actor, rate, name }) => {
+    const where = element("span", "", actor, " ", faint(`on ${name}`));
+    return element("div", "", split(where, element("b", "", count(rate))), bar(rate / top[0].rate));
+  });
+  byId("hottest").replaceChildren(...(rows.length > 0 ? rows : [faint("No actor is busy.")]));
+}

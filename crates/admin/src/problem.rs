@@ -1,0 +1,51 @@
+//! What needs an operator, gathered from all nodes.
+
+use std::{collections::BTreeMap, fmt};
+
+use decant_core::api::operator::{ClusterStatus, Standing};
+use serde::{Deserialize, Serialize};
+
+use crate::Report;
+
+/// How many nodes a sentence names. An outage gives a thousand of them the same problem.
+const MOST_NAMES: usize = 5;
+
+/// One thing that needs an operator.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Problem {
+    /// The names of the nodes that have it.
+    pub nodes: Vec<String>,
+    /// What it is.
+    pub text: String,
+}
+
+impl Problem {
+    pub(crate) fn gather(cluster: &ClusterStatus, reports: &[Report]) -> Vec<Self> {
+        let mut by_text = BTreeMap::<String, Vec<String>>::new();
+        for (member, report) in cluster.members.iter().zip(reports) {
+            let mut texts = report.status.as_ref().map_or(Vec::new(), |it| it.problems.clone());
+            // A drained node is expected to be switched off.
+            if member.standing != Standing::Drained {
+                texts.extend(report.error.clone());
+            }
+            if member.copies_short > 0 && member.standing == Standing::Active {
+                texts.push(format!("its log lacks {} of its copies", member.copies_short));
+            }
+            for text in texts {
+                by_text.entry(text).or_default().push(report.name.clone());
+            }
+        }
+        by_text.into_iter().map(|(text, nodes)| Self { nodes, text }).collect()
+    }
+}
+
+impl fmt::Display for Problem {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (named, others) = self.nodes.split_at(self.nodes.len().min(MOST_NAMES));
+        f.write_str(&named.join(", "))?;
+        if !others.is_empty() {
+            write!(f, " and {} more", others.len())?;
+        }
+        write!(f, ": {}", self.text)
+    }
+}

@@ -1,0 +1,192 @@
+//! The API, as its client and as strangers see it.
+
+use std::time::Duration;
+
+use decant_admin::{Client, ClientError, Credential};
+use decant_core::api::{
+    directory::{Outcome, Txn},
+    operator::{Notice, Phase, Refusal},
+};
+use decant_credentials::Credentials;
+use decant_directory::{Backend, Directory, Options, embedded};
+use decant_wire::Address;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+use crate::scripted::Scripted;
+
+async fn raw(address: &str, request: &str, authorization: &str, body: &str) -> String {
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    let head = format!("{request} HTTP/1.1\r\nconnection: close\r\n{authorization}");
+    let request = format!("{head}content-length: {}\r\n\r\n{body}", body.len());
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let mut answer = Vec::new();
+    // A server that refuses a request may reset the connection once it has answered.
+    let _ = stream.read_to_end(&mut answer).await;
+    String::from_utf8_lossy(&answer).into()
+}
+
+fn bearer(token: &str) -> String {
+    format!("authorization: Bearer {token}\r\n")
+}
+
+#[tokio::test]
+async fn any_node_passes_an_order_to_the_node_concerned() {
+    let fleet = Scripted::start(3, true).await;
+    fleet.client.drain("node-3").await.unwrap();
+    assert!(fleet.client.node_status("node-3").await.unwrap().drain.is_some());
+    assert!(fleet.client.status().await.unwrap().drain.is_none());
+    assert_eq!(fleet.client.at(&fleet.addresses[2]).ready().await, Ok(false));
+    fleet.client.uncordon("node-3").await.unwrap();
+    assert_eq!(fleet.client.at(&fleet.addresses[2]).ready().await, Ok(true));
+
+    let refused = fleet.client.park("node-2", Phase::Fenced).await;
+    assert_eq!(refused, Err(Refusal::HoldPointsOff.into()));
+    assert_eq!(fleet.client.drain("a/b c").await, Err(ClientError::UnknownNode("a/b c".into())));
+
+    let room: Address = "room/7".parse().unwrap();
+    fleet.world().owners.insert(room.clone(), 1);
+    assert_eq!(fleet.client.move_actor(&room, "node-3", 0).await.unwrap().node, "node-3");
+}
+
+#[tokio::test]
+async fn an_order_never_hits_a_node_that_took_over_anothers_address() {
+    let fleet = Scripted::start(3, false).await;
+    fleet.world().cluster.members[1].identity.admin_address = fleet.addresses[2].clone();
+    assert_eq!(fleet.client.drain("node-2").await, Err(ClientError::UnknownNode("node-2".into())));
+    assert!(fleet.world().nodes.iter().all(|node| node.drain.is_none()));
+}
+
+#[tokio::test]
+async fn many_actors_are_located_in_pages_and_in_order() {
+    let fleet = Scripted::start(1, false).await;
+    let long = |n| Address::new("player", &format!("{n:0>248}")).unwrap();
+    let actors: Vec<_> = (0..4_500).map(long).collect();
+    let locations = fleet.client.locate(&actors).await.unwrap();
+    assert!(locations.iter().map(|location| &location.actor).eq(&actors));
+}
+
+#[tokio::test]
+async fn nothing_is_told_or_done_without_the_credential() {
+    let fleet = Scripted::start(1, false).await;
+    let token = &fleet.credentials.admin_token;
+    let documented = include_str!("../../../../docs/admin-api.md").split('`');
+    let requests = documented.filter(|it| it.starts_with("GET /") || it.starts_with("POST /"));
+    let open = ["GET /", "GET /healthz", "GET /readyz"];
+    let guarded: Vec<_> = requests.filter(|request| !open.contains(request)).collect();
+    assert!(guarded.len() >= 16, "{guarded:?}");
+
+    let basic = format!("authorization: Basic {token}\r\n");
+    let near_misses = [bearer(""), bearer(&token[1..]), bearer(&format!("{token}0")), basic];
+    for request in guarded.iter().map(|request| request.replace("NAME", "node-1")) {
+        for authorization in near_misses.iter().chain([&String::new()]) {
+            let answer = raw(&fleet.addresses[0], &request, authorization, "").await;
+            assert!(answer.starts_with("HTTP/1.1 401"), "{request}: {answer}");
+            assert!(fleet.world().nodes[0].drain.is_none());
+        }
+        let answer = raw(&fleet.addresses[0], &request, &bearer(token), "").await;
+        assert!(!["401", "404", "405"].contains(&&answer[9..12]), "{request}: {answer}");
+        fleet.world().set_drained(0, None);
+    }
+    assert!(!format!("{:?}", fleet.client).contains(token));
+    assert!(Credential::new("").is_err());
+}
+
+#[tokio::test]
+async fn the_credential_is_not_shown_to_a_server_of_another_authority() {
+    let fleet = Scripted::start(1, true).await;
+    let credential = Credential::new(&fleet.credentials.admin_token).unwrap();
+    let other = Credentials::generate(&[]).unwrap().ca;
+    let client = Client::new(&fleet.addresses[0], credential, Some(other.as_bytes())).unwrap();
+    let error = client.status().await.unwrap_err();
+    assert!(error.to_string().contains("certificate"), "{error}");
+    assert!(!raw(&fleet.addresses[0], "GET /healthz", "", "").await.starts_with("HTTP"));
+}
+
+#[tokio::test]
+async fn a_bad_request_is_explained() {
+    let fleet = Scripted::start(1, false).await;
+    let token = bearer(&fleet.credentials.admin_token);
+    let answer = raw(&fleet.addresses[0], "POST /v1/where", &token, r#"{"actors":["room"]}"#).await;
+    assert!(answer.starts_with("HTTP/1.1 400") && answer.contains("KIND/KEY"), "{answer}");
+}
+
+#[tokio::test]
+async fn a_stuck_or_silent_node_is_named_and_hides_no_other() {
+    let fleet = Scripted::start(4, false).await;
+    let what = "room/7 has been in `play` for 3 s";
+    fleet.world().stuck.insert(1, what.into());
+    fleet.servers[2].abort();
+    for index in [0, 3] {
+        fleet.world().nodes[index].problems.push("the disk is full".into());
+    }
+
+    assert_eq!(fleet.client.drain("node-2").await, Err(ClientError::Stuck(what.into())));
+    assert!(fleet.world().nodes[1].drain.is_none());
+    assert!(raw(&fleet.addresses[1], "GET /healthz", "", "").await.starts_with("HTTP/1.1 503"));
+    assert!(raw(&fleet.addresses[0], "GET /healthz", "", "").await.starts_with("HTTP/1.1 200"));
+
+    let problems = fleet.client.fleet().await.unwrap().problems;
+    let problems: Vec<_> = problems.iter().map(ToString::to_string).collect();
+    assert_eq!(problems.len(), 3, "{problems:?}");
+    assert!(problems[0].starts_with("node-3: no answer"));
+    assert_eq!(problems[1], "node-1, node-4: the disk is full");
+    assert!(problems[2].starts_with("node-2") && problems[2].ends_with(what));
+}
+
+#[tokio::test]
+async fn metrics_count_notices_and_outlive_a_stuck_loop() {
+    let fleet = Scripted::start(1, false).await;
+    let token = bearer(&fleet.credentials.admin_token);
+    fleet.metrics[0].observe(&Notice::Pause(Duration::from_millis(10)));
+    fleet.metrics[0].observe(&Notice::Commit(Duration::from_millis(3)));
+    fleet.world().nodes[0].counters.redirects = 42;
+    fleet.world().cluster.members[0].copies_short = 1;
+    let text = raw(&fleet.addresses[0], "GET /metrics", &token, "").await;
+    for line in [
+        "decant_pause_seconds_bucket{le=\"0.008\"} 0",
+        "decant_pause_seconds_bucket{le=\"0.016\"} 1",
+        "decant_commit_seconds_count 1",
+        "decant_redirects_total 42",
+        "decant_copies_short 1.0",
+        "decant_stuck 0",
+    ] {
+        assert!(text.lines().any(|it| it == line), "no {line} in {text}");
+    }
+    for name in text.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.split(' ').next()) {
+        assert!(
+            include_str!("../../../../docs/admin-api.md").contains(name),
+            "{name} is not documented"
+        );
+    }
+
+    fleet.world().stuck.insert(0, "a turn".into());
+    let text = raw(&fleet.addresses[0], "GET /metrics", &token, "").await;
+    assert!(text.contains("decant_stuck 1") && text.contains("decant_commit_seconds_count 1"));
+}
+
+#[tokio::test]
+async fn a_quarantine_is_listed_and_lifted() {
+    let (fleet, folder) = (Scripted::start(1, false).await, tempfile::tempdir().unwrap());
+    let server = embedded::Server::bind(([127, 0, 0, 1], 0).into(), folder.path()).await.unwrap();
+    let options = Options { backend: Backend::Embedded(server.address()), data_folder: None };
+    tokio::spawn(server.run());
+    let directory = Directory::start(options, drop).unwrap();
+    fleet.world().directory = Some(directory.clone());
+    let write = vec![("quarantine/room/7".into(), Some(r#""play""#.into()))];
+    while directory.transact(Txn { expect: vec![], write: write.clone() }).await != Outcome::Won {}
+
+    let listed = async |count| loop {
+        match fleet.client.quarantined().await.unwrap() {
+            all if all.len() == count => break all,
+            _ => tokio::time::sleep(Duration::from_millis(10)).await,
+        }
+    };
+    let patience = Duration::from_secs(30);
+    let all = tokio::time::timeout(patience, listed(1)).await.unwrap();
+    assert_eq!((&*all[0].actor, &*all[0].message), ("room/7", "play"));
+    fleet.client.lift_quarantine(&"room/7".parse().unwrap()).await.unwrap();
+    tokio::time::timeout(patience, listed(0)).await.unwrap();
+}

@@ -1,0 +1,111 @@
+//! How the command reaches a cluster.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use clap::Args;
+use decant_admin::{Client, ClientError, Credential, Fleet};
+use decant_core::api::operator::{ClusterStatus, MemberStatus, Refusal, Standing};
+use decant_credentials::file;
+
+use crate::failure::{Failure, Kind};
+
+/// Longer than a node takes to give up on its own event loop, or on a silent peer.
+const ANSWER_TIME: Duration = Duration::from_secs(8);
+
+#[derive(Args)]
+#[command(next_help_heading = "Global options")]
+pub(crate) struct Access {
+    /// The admin address of any node. Of several, the first that answers is used
+    #[arg(long, global = true, env = "DECANT_ADMIN", value_name = "HOST:PORT")]
+    #[arg(value_delimiter = ',', default_value = "127.0.0.1:7480")]
+    pub(crate) admin: Vec<String>,
+    /// The folder with admin.token and ca.pem
+    #[arg(long, global = true, env = "DECANT_CREDENTIALS", value_name = "DIR")]
+    #[arg(default_value = "/etc/decant/credentials")]
+    credentials: PathBuf,
+    /// For a cluster that runs with tls = false
+    #[arg(long, global = true, env = "DECANT_NO_TLS")]
+    #[arg(value_parser = clap::builder::FalseyValueParser::new())]
+    no_tls: bool,
+}
+
+impl Access {
+    pub(crate) fn read(&self, name: impl AsRef<Path>) -> Result<String, Failure> {
+        let path = self.credentials.join(name);
+        fs::read_to_string(&path).map_err(|error| {
+            let why = Kind::Usage.because(format!("{}: {error}", path.display()));
+            why.and("Name the cluster's credentials with --credentials or DECANT_CREDENTIALS.")
+        })
+    }
+
+    pub(crate) fn client(&self) -> Result<Client, Failure> {
+        let credential = Credential::new(self.read(file::ADMIN_TOKEN)?);
+        let ca = if self.no_tls { None } else { Some(self.read(file::CA)?) };
+        credential
+            .and_then(|token| Client::new(&self.admin[0], token, ca.as_deref().map(str::as_bytes)))
+            .map(|client| client.with_timeout(ANSWER_TIME))
+            .map_err(|error| Kind::Usage.because(error))
+    }
+
+    pub(crate) async fn connect(&self) -> Result<Cluster, Failure> {
+        let client = self.client()?;
+        let found = first_answer(&client, &self.admin, async |node| node.cluster().await).await;
+        let (entry, status) = found.map_err(|error| match error {
+            ClientError::Unreachable { .. } => Failure::from(error).and(
+                "Check --admin, and that --no-tls is given if and only if the nodes have no TLS.",
+            ),
+            other => other.into(),
+        })?;
+        Ok(Cluster { entry, status })
+    }
+}
+
+/// A cluster, as it was when the command started.
+pub(crate) struct Cluster {
+    pub(crate) entry: Client,
+    pub(crate) status: ClusterStatus,
+}
+
+impl Cluster {
+    pub(crate) fn live(&self) -> impl Iterator<Item = &MemberStatus> {
+        self.status.members.iter().filter(|member| member.standing != Standing::Dead)
+    }
+
+    pub(crate) fn member(&self, name: &str) -> Result<&MemberStatus, Failure> {
+        let found = self.live().find(|member| member.identity.name == name);
+        found.ok_or_else(|| {
+            Kind::Usage.because(format!("the cluster has no live node named {name}"))
+        })
+    }
+
+    /// The fleet as it is now, from any node that has joined, since the first may have been rolled.
+    pub(crate) async fn fleet(&self) -> Result<Fleet, ClientError> {
+        let mut addresses = vec![self.entry.address().to_owned()];
+        addresses.extend(self.live().map(|member| member.identity.admin_address.clone()));
+        let ask = async |node: &Client| match node.ready().await? {
+            true => node.fleet().await,
+            false => Err(Refusal::NotReady.into()),
+        };
+        Ok(first_answer(&self.entry, &addresses, ask).await?.1)
+    }
+}
+
+async fn first_answer<T>(
+    client: &Client,
+    addresses: &[String],
+    ask: impl AsyncFn(&Client) -> Result<T, ClientError>,
+) -> Result<(Client, T), ClientError> {
+    let mut failure = ClientError::BadRequest("no address was given".into());
+    for node in addresses.iter().map(|address| client.at(address)) {
+        match ask(&node).await {
+            Ok(answer) => return Ok((node, answer)),
+            Err(ClientError::Unauthorized) => return Err(ClientError::Unauthorized),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}

@@ -1,0 +1,81 @@
+//! `where`, `move` and `quarantine`.
+
+use clap::{Args, Subcommand};
+use decant_core::api::operator::Location;
+use decant_wire::Address;
+use serde_json::json;
+
+use crate::{
+    cluster::Cluster,
+    failure::{Failure, Kind},
+    output::Output,
+};
+
+#[derive(Args)]
+pub(crate) struct Where {
+    /// Such as room/7. One that doesn't exist is shown where it would start
+    #[arg(required = true)]
+    actors: Vec<Address>,
+}
+
+impl Where {
+    pub(crate) async fn run(self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
+        let locations = cluster.entry.locate(&self.actors).await?;
+        output.result(&locations, || locations.iter().map(line).collect::<Vec<_>>().join("\n"));
+        Ok(())
+    }
+}
+
+fn line(Location { actor, node, generation }: &Location) -> String {
+    format!("{actor}\ton {node}\tat generation {}", generation.0)
+}
+
+#[derive(Args)]
+pub(crate) struct Move {
+    /// Such as room/7
+    actor: Address,
+    /// The name of the node that is to run it
+    to: String,
+}
+
+impl Move {
+    pub(crate) async fn run(self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
+        let moved = cluster.entry.move_actor(&self.actor, &self.to, 0).await.map_err(Failure::from);
+        let location = moved.map_err(|failure| match failure.kind {
+            Kind::Unreachable => failure.and("It may have moved; `decant where` will tell."),
+            _ => failure,
+        })?;
+        output.result(&location, || line(&location));
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub(crate) struct Quarantine {
+    #[command(subcommand)]
+    action: Option<Action>,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Let an actor run again, once its handler is fixed
+    Lift { actor: Address },
+}
+
+impl Quarantine {
+    pub(crate) async fn run(self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
+        let all = cluster.entry.quarantined().await?;
+        let Some(Action::Lift { actor }) = self.action else {
+            let lines = all.iter().map(|it| format!("{}\thung in {}", it.actor, it.message));
+            let none = || "No actor is in quarantine.".into();
+            output.result(&all, || lines.reduce(|a, b| a + "\n" + &b).unwrap_or_else(none));
+            return Ok(());
+        };
+        if !all.iter().any(|it| it.actor == actor.as_str()) {
+            return Err(Kind::Usage.because(format!("{actor} is not in quarantine")));
+        }
+        cluster.entry.lift_quarantine(&actor).await?;
+        output.result(&json!({ "lifted": actor }), || format!("{actor} is out of quarantine."));
+        Ok(())
+    }
+}

@@ -1,0 +1,153 @@
+//! `directory serve` and `directory recover`.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    path::PathBuf,
+};
+
+use clap::{Args, Subcommand};
+use decant_admin::{Client, ClientError};
+use decant_directory::{
+    Backend, EtcdOptions, EtcdTls, Memory, Recovered, embedded::Server, recover,
+};
+use futures_util::future::join_all;
+use serde_json::json;
+
+use crate::{cluster::Access, failure::Failure, output::Output};
+
+/// A node is alive while the directory has this key, followed by its name.
+const LIVE_PREFIX: &str = "live/";
+
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    /// Serve an embedded directory to the nodes on this machine, for development
+    Serve {
+        /// A loopback address
+        #[arg(long, default_value = "127.0.0.1:7379", value_name = "IP:PORT")]
+        listen: SocketAddr,
+        /// The folder in which it is kept
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
+    },
+    /// Rebuild a lost or restored directory from what the nodes remember. Read the runbook first
+    Recover(Recover),
+}
+
+impl Command {
+    pub(crate) async fn run(self, access: &Access, output: Output) -> Result<(), Failure> {
+        match self {
+            Self::Serve { listen, data } => {
+                let server = Server::bind(listen, &data).await?;
+                let address = server.address();
+                output.result(&json!({ "address": address }), || format!("Serving at {address}."));
+                server.run().await;
+                Ok(())
+            }
+            Self::Recover(it) => it.run(access, output).await,
+        }
+    }
+}
+
+#[derive(Args)]
+pub(crate) struct Recover {
+    /// The members of the new or restored etcd
+    #[arg(long, value_name = "URL", value_delimiter = ',', required_unless_present = "embedded")]
+    etcd: Vec<String>,
+    /// In place of etcd, an embedded directory
+    #[arg(long, value_name = "IP:PORT", conflicts_with = "etcd")]
+    embedded: Option<SocketAddr>,
+    /// The `cluster` of the nodes' configuration
+    #[arg(long, default_value = "decant", value_name = "NAME")]
+    cluster: String,
+    /// The authority that signed etcd's certificates
+    #[arg(long, value_name = "FILE", requires_all = ["etcd_certificate", "etcd_key"])]
+    etcd_ca: Option<PathBuf>,
+    /// The certificate to show to etcd
+    #[arg(long, value_name = "FILE", requires = "etcd_ca")]
+    etcd_certificate: Option<PathBuf>,
+    /// Its key
+    #[arg(long, value_name = "FILE", requires = "etcd_ca")]
+    etcd_key: Option<PathBuf>,
+    /// A node that is switched off, and whose memory is done without
+    #[arg(long, value_name = "NODE", value_delimiter = ',')]
+    without: Vec<String>,
+    /// Go on though some transactions are known only in part
+    #[arg(long)]
+    accept_incomplete: bool,
+}
+
+impl Recover {
+    async fn run(self, access: &Access, output: Output) -> Result<(), Failure> {
+        let (names, memories): (Vec<_>, Vec<_>) =
+            collect(&access.client()?, &access.admin).await?.into_iter().unzip();
+        let recovered = recover(&self.backend(), &memories, |it| self.approve(it, &names)).await?;
+        let (keys, last) = (recovered.entries.len(), recovered.through_transaction);
+        let result = json!({
+            "keys": keys,
+            "nodes": names,
+            "through_transaction": last,
+            "incomplete_transactions": recovered.incomplete_transactions,
+        });
+        output.result(&result, || {
+            format!(
+                "Wrote {keys} keys, as {} nodes knew them up to transaction {last}.",
+                names.len()
+            )
+        });
+        Ok(())
+    }
+
+    fn approve(&self, recovered: &Recovered, asked: &[String]) -> Result<(), String> {
+        let live = recovered.entries.keys().filter_map(|key| key.strip_prefix(LIVE_PREFIX));
+        let excused = |name: &&str| asked.iter().chain(&self.without).any(|other| other == name);
+        let silent: Vec<_> = live.filter(|name| !excused(name)).collect();
+        if !silent.is_empty() {
+            return Err(format!(
+                "no answer from {}, and any node may know the newest; \
+                 see \"A node that was left out\" in the runbook",
+                silent.join(", ")
+            ));
+        }
+        if recovered.incomplete_transactions > 0 && !self.accept_incomplete {
+            return Err(format!(
+                "{} transactions were applied that no node knows in full; \
+                 see \"Incomplete transactions\" in the runbook",
+                recovered.incomplete_transactions
+            ));
+        }
+        Ok(())
+    }
+
+    fn backend(&self) -> Backend {
+        let files =
+            self.etcd_ca.clone().zip(self.etcd_certificate.clone()).zip(self.etcd_key.clone());
+        let tls = files.map(|((ca, certificate), key)| EtcdTls { ca, certificate, key });
+        let etcd = EtcdOptions { endpoints: self.etcd.clone(), prefix: self.cluster.clone(), tls };
+        self.embedded.map_or(Backend::Etcd(etcd), Backend::Embedded)
+    }
+}
+
+/// By name: the memories of the given nodes, of every node that any of those knows, and so on.
+async fn collect(client: &Client, first: &[String]) -> Result<BTreeMap<String, Memory>, Failure> {
+    let ask = async |address: &String| {
+        let node = client.at(address);
+        let (status, cluster) = (node.status().await?, node.cluster().await?);
+        Ok::<_, ClientError>((status.name, cluster, node.directory_memory().await?))
+    };
+    let mut known: BTreeSet<_> = first.iter().cloned().collect();
+    let (mut next, mut memories, mut failure) = (first.to_vec(), BTreeMap::new(), None);
+    while !next.is_empty() {
+        for answer in join_all(std::mem::take(&mut next).iter().map(ask)).await {
+            match answer {
+                Ok((name, cluster, memory)) => {
+                    memories.insert(name, memory);
+                    let addresses = cluster.members.into_iter().map(|m| m.identity.admin_address);
+                    next.extend(addresses.filter(|address| known.insert(address.clone())));
+                }
+                Err(error) => failure = Some(error),
+            }
+        }
+    }
+    failure.filter(|_| memories.is_empty()).map_or(Ok(memories), |error| Err(error.into()))
+}

@@ -1,0 +1,195 @@
+//! `drain` and `uncordon`.
+
+use std::time::{Duration, Instant};
+
+use clap::Args;
+use decant_admin::{Client, ClientError};
+use decant_core::api::{config::Identity, operator::DrainStatus};
+use futures_util::future::try_join_all;
+use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
+use serde::Serialize;
+use serde_json::json;
+
+use crate::{
+    cluster::Cluster,
+    failure::{Failure, Kind, interruptible},
+    output::{Output, count, printable},
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a draining node may be silent before the command gives it up.
+const MOST_SILENCE: Duration = Duration::from_secs(10);
+/// Without a terminal, progress is a line this often.
+const LINE_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Args)]
+pub(crate) struct Drain {
+    /// Their names. They drain at the same time
+    #[arg(required = true)]
+    nodes: Vec<String>,
+    /// Give the order, and don't wait for the end
+    #[arg(long)]
+    no_wait: bool,
+    /// How long to wait. Only an outage of the directory makes a drain take over 90 s
+    #[arg(long, default_value = "2m")]
+    timeout: humantime::Duration,
+}
+
+#[derive(Serialize)]
+pub(crate) struct Drained {
+    pub(crate) node: String,
+    #[serde(flatten)]
+    pub(crate) drain: DrainStatus,
+}
+
+impl Drain {
+    pub(crate) async fn run(self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
+        let nodes = self.nodes.iter().map(|name| Ok(cluster.member(name)?.identity.clone()));
+        let nodes: Vec<_> = nodes.collect::<Result<_, Failure>>()?;
+        let names = self.nodes.join(" ");
+        order(&cluster.entry, &nodes).await?;
+        if self.no_wait {
+            output.result(&json!({ "draining": self.nodes }), || format!("Draining {names}."));
+            return Ok(());
+        }
+        let drained = interruptible(follow(&cluster.entry, &nodes, *self.timeout)).await;
+        let drained = drained.map_err(|failure| match failure.kind {
+            Kind::Interrupted | Kind::TimedOut => failure.and(how_to_cancel(&names)),
+            _ => failure,
+        })?;
+        let line = |it: &Drained| format!("{}: {}", it.node, progress(&it.drain));
+        output.result(&drained, || drained.iter().map(line).collect::<Vec<_>>().join("\n"));
+        Ok(())
+    }
+}
+
+fn how_to_cancel(names: &str) -> String {
+    format!(
+        "The drain goes on. Follow it with `decant drain {names}`, or cancel it with `decant uncordon {names}`."
+    )
+}
+
+/// One after the other, so that each node's check for room knows of the drains before it.
+pub(crate) async fn order(client: &Client, nodes: &[Identity]) -> Result<(), Failure> {
+    for (index, node) in nodes.iter().enumerate() {
+        if let Err(error) = client.at(&node.admin_address).drain(&node.name).await {
+            let failure = Failure::from(error);
+            let started: Vec<_> = nodes[..index].iter().map(|node| &*node.name).collect();
+            if started.is_empty() {
+                return Err(failure);
+            }
+            let advice = format!("That was {}, after {}.", node.name, started.join(" "));
+            let failure = failure.and(advice).and(how_to_cancel(&started.join(" ")));
+            return Err(Failure { kind: Kind::Failed, ..failure });
+        }
+    }
+    Ok(())
+}
+
+/// Waits until every one is safe to switch off.
+pub(crate) async fn follow(
+    client: &Client,
+    nodes: &[Identity],
+    timeout: Duration,
+) -> Result<Vec<Drained>, Failure> {
+    let bars = MultiProgress::new();
+    let style = ProgressStyle::with_template("{prefix:.bold} {bar:24.cyan/240} {wide_msg}");
+    let style = style.expect("the template is valid").progress_chars("━╸━");
+    let each = nodes.iter().map(|node| {
+        let bar =
+            bars.add(ProgressBar::new(1).with_style(style.clone()).with_prefix(node.name.clone()));
+        follow_one(client.at(&node.admin_address), node, bar, timeout)
+    });
+    let drained = try_join_all(each).await;
+    let _ = bars.clear();
+    drained
+}
+
+async fn follow_one(
+    client: Client,
+    node: &Identity,
+    bar: ProgressBar,
+    timeout: Duration,
+) -> Result<Drained, Failure> {
+    let (name, started) = (&node.name, Instant::now());
+    let (mut heard, mut printed) = (started, started);
+    loop {
+        let news = match client.status().await {
+            Ok(status) if status.id != node.id => {
+                return Err(Kind::Failed.because(format!("{name} restarted during its drain")));
+            }
+            Ok(status) => {
+                let cancelled =
+                    || Kind::Refused.because(format!("the drain of {name} was cancelled"));
+                let drain = status.drain.ok_or_else(cancelled)?;
+                if drain.safe {
+                    return Ok(Drained { node: name.clone(), drain });
+                }
+                heard = Instant::now();
+                // The last part of the bar stands for the copies.
+                let all = drain.actors_at_start + drain.connections_at_start;
+                bar.set_length(all + all / 10 + 1);
+                bar.set_position(all.saturating_sub(drain.actors_left + drain.connections_left));
+                printable(&progress(&drain))
+            }
+            Err(
+                error @ (ClientError::Unreachable { .. }
+                | ClientError::Stuck(_)
+                | ClientError::Refused(_)),
+            ) if heard.elapsed() < MOST_SILENCE => printable(&error.to_string()),
+            Err(error) => {
+                return Err(Failure::from(error)
+                    .and(format!("{name} is not known to be safe to switch off.")));
+            }
+        };
+        if started.elapsed() > timeout {
+            return Err(
+                Kind::TimedOut.because(format!("{name} is not yet safe to switch off: {news}"))
+            );
+        }
+        if bar.is_hidden() && printed.elapsed() > LINE_INTERVAL {
+            eprintln!("{name}: {news}");
+            printed = Instant::now();
+        }
+        bar.set_message(news);
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+pub(crate) fn progress(drain: &DrainStatus) -> String {
+    let seconds = drain.elapsed_ms as f64 / 1e3;
+    if drain.safe {
+        let (actors, connections) =
+            (count(drain.actors_at_start), count(drain.connections_at_start));
+        return format!(
+            "safe to switch off ({actors} actors and {connections} connections left in {seconds:.1} s)"
+        );
+    }
+    let (actors, connections) = (count(drain.actors_left), count(drain.connections_left));
+    let copies = drain.copies_left;
+    let left = format!(
+        "{actors} actors, {connections} connections and {copies} log copies to go after {seconds:.1} s"
+    );
+    match &drain.blocked {
+        Some(why) => format!("blocked: {why} ({left})"),
+        None => left,
+    }
+}
+
+#[derive(Args)]
+pub(crate) struct Uncordon {
+    /// Their names
+    #[arg(required = true)]
+    nodes: Vec<String>,
+}
+
+impl Uncordon {
+    pub(crate) async fn run(self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
+        for node in &self.nodes {
+            cluster.entry.uncordon(node).await?;
+        }
+        let text = || format!("Uncordoned {}.", self.nodes.join(" "));
+        output.result(&json!({ "uncordoned": self.nodes }), text);
+        Ok(())
+    }
+}

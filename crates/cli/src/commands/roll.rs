@@ -1,0 +1,199 @@
+//! `roll`.
+
+use std::{
+    io,
+    num::NonZeroUsize,
+    process::Stdio,
+    time::{Duration, Instant},
+};
+
+use clap::Args;
+use decant_admin::Fleet;
+use decant_core::api::{config::Identity, operator::Standing};
+use futures_util::future::join_all;
+use serde_json::json;
+use tokio::{process::Command, time::sleep};
+
+use super::drain;
+use crate::{
+    cluster::Cluster,
+    failure::{Failure, Kind, interruptible},
+    output::Output,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Args)]
+pub(crate) struct Roll {
+    /// Their names, in the order in which they go
+    #[arg(required_unless_present = "all")]
+    nodes: Vec<String>,
+    /// Every node
+    #[arg(long, conflicts_with = "nodes")]
+    all: bool,
+    /// The shell command for a drained node, which finds it in $NODE_NAME and $NODE_HOST
+    #[arg(long, value_name = "COMMAND")]
+    exec: String,
+    /// How many go at a time
+    #[arg(long, default_value = "1", value_name = "COUNT")]
+    batch: NonZeroUsize,
+    /// The command leaves the node running, so uncordon it rather than wait for a restart
+    #[arg(long)]
+    no_restart: bool,
+    /// How long each step may take: the drain, the command, the return, and settling
+    #[arg(long, default_value = "10m")]
+    timeout: humantime::Duration,
+}
+
+impl Roll {
+    pub(crate) async fn run(mut self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
+        if self.all {
+            self.nodes = cluster.live().map(|member| member.identity.name.clone()).collect();
+            self.nodes.sort_by_key(|name| (name.len(), name.clone()));
+        }
+        for (index, name) in self.nodes.iter().enumerate() {
+            cluster.member(name)?;
+            if self.nodes[..index].contains(name) {
+                return Err(Kind::Usage.because(format!("{name} is named twice")));
+            }
+        }
+        let (mut done, mut begun) = (0, 0);
+        let rolled = interruptible(async {
+            let mut fleet = self.healthy(cluster).await?;
+            for batch in self.nodes.chunks(self.batch.get()) {
+                begun += batch.len();
+                fleet = self.roll(cluster, &fleet, batch).await?;
+                done = begun;
+            }
+            Ok(())
+        });
+        rolled.await.map_err(|failure| failure.and(self.account(done, begun)))?;
+        output.result(&json!({ "rolled": self.nodes }), || {
+            format!("Rolled {}.", self.nodes.join(" "))
+        });
+        Ok(())
+    }
+
+    fn account(&self, done: usize, begun: usize) -> String {
+        let parts = [
+            ("Done", &self.nodes[..done]),
+            ("Begun, and perhaps still cordoned (see `decant uncordon`)", &self.nodes[done..begun]),
+            ("Not begun", &self.nodes[begun..]),
+        ];
+        let parts = parts.iter().filter(|(_, names)| !names.is_empty());
+        let parts = parts.map(|(what, names)| format!(" {what}: {}.", names.join(" ")));
+        format!("The roll has stopped.{}", parts.collect::<String>())
+    }
+
+    /// Takes one batch through, and returns the fleet once it has settled again.
+    async fn roll(
+        &self,
+        cluster: &Cluster,
+        before: &Fleet,
+        names: &[String],
+    ) -> Result<Fleet, Failure> {
+        let live = before.cluster.members.iter().filter(|member| member.standing != Standing::Dead);
+        let batch: Vec<_> =
+            live.map(|m| m.identity.clone()).filter(|m| names.contains(&m.name)).collect();
+        if batch.len() != names.len() {
+            return Err(Kind::Unhealthy.because(format!("one of {} has gone", names.join(" "))));
+        }
+        eprintln!("{}: draining", names.join(" "));
+        drain::order(&cluster.entry, &batch).await?;
+        for drained in drain::follow(&cluster.entry, &batch, *self.timeout).await? {
+            eprintln!("{}: {}", drained.node, drain::progress(&drained.drain));
+        }
+        // The last look before machines go down.
+        check_bystanders(before, &cluster.fleet().await?, names)?;
+
+        // A command that fails doesn't cut its neighbours short, since they may be half-way.
+        let commands = join_all(batch.iter().map(|node| self.execute(node))).await;
+        commands.into_iter().collect::<Result<(), _>>()?;
+        if self.no_restart {
+            for node in &batch {
+                cluster.entry.at(&node.admin_address).uncordon(&node.name).await?;
+            }
+        }
+        let what = format!("{} to return", names.join(" "));
+        let returned = self.wait(cluster, &what, |now| {
+            check_bystanders(before, now, names)?;
+            Ok(batch.iter().all(|node| self.has_returned(node, now)))
+        });
+        let returned = returned.await?;
+        eprintln!("{}: back", names.join(" "));
+        self.wait(cluster, "the cluster to settle", |now| {
+            check_bystanders(&returned, now, &[])?;
+            Ok(now.cluster.settled && now.problems.is_empty())
+        })
+        .await
+    }
+
+    async fn execute(&self, node: &Identity) -> Result<(), Failure> {
+        let host = node.admin_address.rsplit_once(':').map_or("", |(host, _)| host);
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &self.exec]).stdin(Stdio::null()).stdout(io::stderr());
+        shell.env("NODE_NAME", &node.name).env("NODE_HOST", host.trim_matches(['[', ']']));
+        let failed = |kind: Kind, how| kind.because(format!("the command for {} {how}", node.name));
+        match tokio::time::timeout(*self.timeout, shell.status()).await {
+            Ok(Ok(status)) if status.success() => Ok(()),
+            Ok(Ok(status)) => Err(failed(Kind::Failed, format!("ended with {status}"))),
+            Ok(Err(error)) => Err(failed(Kind::Failed, format!("did not start: {error}"))),
+            Err(_) => Err(failed(Kind::TimedOut, format!("still runs after {}", self.timeout))),
+        }
+    }
+
+    fn has_returned(&self, old: &Identity, fleet: &Fleet) -> bool {
+        fleet.cluster.members.iter().zip(&fleet.nodes).any(|(member, report)| {
+            member.identity.name == old.name
+                && (self.no_restart || member.identity.id != old.id)
+                && member.standing == Standing::Active
+                && report.status.as_ref().is_some_and(|status| status.ready)
+        })
+    }
+
+    async fn healthy(&self, cluster: &Cluster) -> Result<Fleet, Failure> {
+        self.wait(cluster, "the cluster to settle", |now| match now.problems.first() {
+            Some(problem) => Err(Kind::Unhealthy.because(problem)),
+            None => Ok(now.cluster.settled),
+        })
+        .await
+    }
+
+    async fn wait(
+        &self,
+        cluster: &Cluster,
+        what: &str,
+        done: impl Fn(&Fleet) -> Result<bool, Failure>,
+    ) -> Result<Fleet, Failure> {
+        let started = Instant::now();
+        loop {
+            let fleet = cluster.fleet().await?;
+            if done(&fleet)? {
+                return Ok(fleet);
+            }
+            if started.elapsed() > *self.timeout {
+                let late = Kind::TimedOut.because(format!("waited {} for {what}", self.timeout));
+                return Err(fleet.problems.iter().fold(late, Failure::and));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+/// Fails if a node that was active `before`, and is not one of `rolling`, has since had trouble.
+fn check_bystanders(before: &Fleet, now: &Fleet, rolling: &[String]) -> Result<(), Failure> {
+    let active = before.cluster.members.iter().filter(|member| member.standing == Standing::Active);
+    for Identity { name, id, .. } in active.map(|member| &member.identity) {
+        if rolling.contains(name) {
+            continue;
+        }
+        let same_run = now.cluster.members.iter().find(|member| member.identity.id == *id);
+        if same_run.is_none_or(|member| member.standing == Standing::Dead) {
+            return Err(Kind::Unhealthy.because(format!("{name} went down, and not by this roll")));
+        }
+        if let Some(problem) = now.problems.iter().find(|problem| problem.nodes.contains(name)) {
+            return Err(Kind::Unhealthy.because(problem));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,134 @@
+//! `status` and `nodes`.
+
+use decant_admin::{Fleet, Report};
+use decant_core::api::operator::{MemberStatus, NodeStatus, Standing};
+use indicatif::HumanBytes;
+use serde::Serialize;
+
+use super::drain::progress;
+use crate::{
+    cluster::Cluster,
+    failure::{Failure, Kind},
+    output::{Output, count},
+};
+
+#[derive(Serialize)]
+struct Summary {
+    nodes: Standings,
+    actors: u64,
+    connections: u64,
+    moves: u64,
+    copies: usize,
+    directory_reachable: bool,
+    settled: bool,
+    problems: Vec<decant_admin::Problem>,
+}
+
+#[derive(Serialize)]
+struct Standings {
+    active: usize,
+    draining: usize,
+    drained: usize,
+    dead: usize,
+}
+
+pub(crate) async fn summary(cluster: &Cluster, output: Output) -> Result<(), Failure> {
+    let fleet = cluster.entry.fleet().await?;
+    let total = |figure: fn(&NodeStatus) -> u64| statuses(&fleet).map(figure).sum();
+    let standing = |is| fleet.cluster.members.iter().filter(|node| node.standing == is).count();
+    let summary = Summary {
+        nodes: Standings {
+            active: standing(Standing::Active),
+            draining: standing(Standing::Draining),
+            drained: standing(Standing::Drained),
+            dead: standing(Standing::Dead),
+        },
+        actors: total(|node| node.actors),
+        connections: total(|node| node.connections),
+        // A move is listed at both of its ends.
+        moves: total(|node| node.moves.len() as u64).div_ceil(2),
+        copies: fleet.cluster.copies,
+        directory_reachable: fleet.cluster.directory_reachable,
+        settled: fleet.cluster.settled,
+        problems: fleet.problems.clone(),
+    };
+    output.result(&summary, || describe(&summary, &fleet));
+    if summary.problems.is_empty() {
+        Ok(())
+    } else {
+        Err(Failure { kind: Kind::Unhealthy, error: None })
+    }
+}
+
+fn statuses(fleet: &Fleet) -> impl Iterator<Item = &NodeStatus> {
+    fleet.nodes.iter().filter_map(|report| report.status.as_ref())
+}
+
+fn describe(summary: &Summary, fleet: &Fleet) -> String {
+    let Standings { active, draining, drained, dead } = summary.nodes;
+    let mut nodes = vec![format!("{active} active")];
+    let others = [(draining, "draining"), (drained, "drained"), (dead, "dead")];
+    nodes.extend(others.iter().filter(|(n, _)| *n > 0).map(|(n, word)| format!("{n} {word}")));
+    let copies = match summary.copies {
+        1 => "one copy only: a lost disk loses its actors".into(),
+        copies => format!("{copies} copies"),
+    };
+    let directory = if summary.directory_reachable { "reachable" } else { "UNREACHABLE" };
+    let placement = if summary.settled { "settled" } else { "not settled" };
+    let mut lines = vec![
+        format!("nodes\t{}", nodes.join(", ")),
+        format!("actors\t{}", count(summary.actors)),
+        format!("connections\t{}", count(summary.connections)),
+        format!("placement\t{placement}, {} moves under way", summary.moves),
+        format!("logs\t{copies}"),
+        format!("directory\t{directory}"),
+    ];
+    for node in statuses(fleet) {
+        lines.extend(
+            node.drain.as_ref().map(|it| format!("drain\t{}: {}", node.name, progress(it))),
+        );
+    }
+    if summary.problems.is_empty() {
+        lines.push("problems\tnone".into());
+    }
+    lines.extend(summary.problems.iter().map(|problem| format!("PROBLEM\t{problem}")));
+    lines.join("\n")
+}
+
+#[derive(Serialize)]
+struct Row<'a> {
+    #[serde(flatten)]
+    member: &'a MemberStatus,
+    #[serde(flatten)]
+    report: &'a Report,
+}
+
+pub(crate) async fn nodes(cluster: &Cluster, output: Output) -> Result<(), Failure> {
+    let fleet = cluster.entry.fleet().await?;
+    let rows = fleet.cluster.members.iter().zip(&fleet.nodes);
+    let mut rows: Vec<_> = rows.map(|(member, report)| Row { member, report }).collect();
+    // By length first, so that node-9 comes before node-10.
+    rows.sort_by_key(|row| (row.report.name.len(), &row.report.name));
+    output.result(&rows, || {
+        let head =
+            "NAME\tSTANDING\tZONE\tVERSION\tSHARE\tACTORS\tSTATE\tCONNECTIONS\tBACKLOG\tADMIN";
+        [head.into()].into_iter().chain(rows.iter().map(line)).collect::<Vec<_>>().join("\n")
+    });
+    Ok(())
+}
+
+fn line(Row { member, report }: &Row<'_>) -> String {
+    let load = report.status.as_ref().map_or("?\t?\t?\t?".into(), |node| {
+        let (actors, state) = (count(node.actors), HumanBytes(node.state_bytes));
+        format!("{actors}\t{state}\t{}\t{}", count(node.connections), count(node.backlog))
+    });
+    format!(
+        "{}\t{}\t{}\t{}\t{:.1}%\t{load}\t{}",
+        report.name,
+        format!("{:?}", member.standing).to_lowercase(),
+        member.identity.zone.as_deref().unwrap_or("-"),
+        member.identity.game_version,
+        member.share * 100.0,
+        member.identity.admin_address,
+    )
+}

@@ -1,0 +1,32 @@
+//! Results go to standard output, for people or as JSON. Progress goes to standard error.
+
+use std::io::{self, Write};
+
+use serde::Serialize;
+use tabwriter::TabWriter;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Output {
+    pub(crate) json: bool,
+}
+
+impl Output {
+    /// Prints the result. Tabs in the text line up as columns.
+    pub(crate) fn result(self, value: &impl Serialize, text: impl FnOnce() -> String) {
+        let text =
+            if self.json { serde_json::to_string(value).expect("plain data") } else { text() };
+        let mut columns = TabWriter::new(io::stdout());
+        // A reader that has seen enough, such as `head`, is no failure.
+        let _ = writeln!(columns, "{}", printable(&text)).and_then(|()| columns.flush());
+    }
+}
+
+/// Players choose actors' names, and must not steer an operator's terminal with them.
+pub(crate) fn printable(text: &str) -> String {
+    text.replace(|c: char| c.is_control() && c != '\n' && c != '\t', "\u{fffd}")
+}
+
+/// Writes 1234567 as 1,234,567.
+pub(crate) fn count(number: u64) -> String {
+    indicatif::HumanCount(number).to_string()
+}
