@@ -46,7 +46,8 @@ function drawProblems(problems) {
 function drawDrains(nodes) {
   const urgency = ({ status: { drain } }) => (drain.blocked ? -1 : drainedPart(drain));
   const rows = nodes.sort((a, b) => urgency(a) - urgency(b)).map(({ name, status: { drain } }) => {
-    const left = `${count(drain.actors_left)} actors, ${count(drain.connections_left)} connections, ${drain.copies_left} copies left`;
+    const moving = `${count(drain.actors_left)} actors and ${count(drain.connections_left)} connections to go`;
+    const left = drain.actors_left + drain.connections_left > 0 ? moving : "handing on its copies of logs";
     const [tone, note] = drain.safe ? ["drained", "safe to switch off"] : drain.blocked ? ["trouble", drain.blocked] : ["draining", left];
     return element("div", tone, split(element("b", "", name), faint(seconds(drain.elapsed_ms))), bar(drainedPart(drain)), faint(note));
   });
