@@ -1,0 +1,165 @@
+//! Client connections: from the edge's messages to the protocol's events, and back.
+//!
+//! All that is known of a connection here is in its tag, which moves with its socket.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use decant_core::{
+    api::{
+        Event,
+        client::{ClientAction, ClientEvent, Grant},
+    },
+    ids::ConnectionId,
+};
+use decant_credentials::Verifier;
+use decant_edge::{Edge, EdgeEvent, Kind};
+use decant_wire::{ClientFrame, Code, DoorFrame, Failure, binary, json};
+
+/// The connection has not said `Hello`.
+const STRANGER: u32 = 0;
+const SPEAKS_BINARY: u32 = 1;
+const SPEAKS_JSON: u32 = 2;
+
+/// A message is handled in one go, and a megabyte of tiny frames would hold up everyone else.
+const MAX_FRAMES_PER_MESSAGE: usize = 16_384;
+/// The size of a stranger's token bounds what checking it costs.
+const MAX_TOKEN_BYTES: usize = 16 << 10;
+
+pub(crate) struct Clients {
+    edge: Edge,
+    verifier: Verifier,
+    scratch: Vec<u8>,
+}
+
+impl Clients {
+    pub(crate) fn new(edge: Edge, verifier: Verifier) -> Self {
+        Self { edge, verifier, scratch: Vec::new() }
+    }
+
+    pub(crate) fn note(&mut self, event: &mio::event::Event) {
+        self.edge.note(event);
+    }
+
+    /// Hands what one client did to `handle`. Returns false once this pass has no more.
+    pub(crate) fn poll(&mut self, now: Instant, mut handle: impl FnMut(Event)) -> bool {
+        let Some(event) = self.edge.poll(now) else { return false };
+        match event {
+            EdgeEvent::Message { connection, kind, payload, .. } => {
+                let mut emit = |event| handle(Event::Client(connection, event));
+                if let Err(why) = self.receive(connection, kind, payload, &mut emit) {
+                    self.refuse(connection, kind, why);
+                    emit(ClientEvent::Closed);
+                }
+            }
+            EdgeEvent::Congested(id) => handle(Event::Client(id, ClientEvent::Congested)),
+            EdgeEvent::Writable(id) => handle(Event::Client(id, ClientEvent::Writable)),
+            EdgeEvent::Closed(id) => handle(Event::Client(id, ClientEvent::Closed)),
+        }
+        true
+    }
+
+    pub(crate) fn act(&mut self, connection: ConnectionId, action: ClientAction) {
+        match action {
+            ClientAction::Send(frame) => {
+                if let Some(kind) = self.kind_of(connection) {
+                    self.send(connection, kind, &frame);
+                }
+            }
+            ClientAction::PauseReading => self.edge.pause(connection),
+            ClientAction::ResumeReading => self.edge.resume(connection),
+            ClientAction::Close => self.edge.close(connection),
+        }
+    }
+
+    pub(crate) fn flush(&mut self, now: Instant) {
+        self.edge.flush(now);
+    }
+
+    pub(crate) fn timeout(&self, now: Instant) -> Duration {
+        self.edge.timeout(now)
+    }
+
+    /// The kind of message that the client said `Hello` in.
+    fn kind_of(&self, connection: ConnectionId) -> Option<Kind> {
+        match self.edge.tag(connection)? {
+            SPEAKS_BINARY => Some(Kind::Binary),
+            SPEAKS_JSON => Some(Kind::Text),
+            _ => None,
+        }
+    }
+
+    fn receive(
+        &mut self,
+        connection: ConnectionId,
+        kind: Kind,
+        mut payload: Bytes,
+        emit: &mut impl FnMut(ClientEvent),
+    ) -> Result<(), Failure> {
+        if kind == Kind::Text {
+            let text = str::from_utf8(&payload).map_err(|_| malformed("text must be UTF-8"))?;
+            emit(self.admit(connection, kind, json::decode_client(text)?)?);
+            return Ok(());
+        }
+        for _ in 0..MAX_FRAMES_PER_MESSAGE {
+            emit(self.admit(connection, kind, binary::decode_client(&mut payload)?)?);
+            if payload.is_empty() {
+                return Ok(());
+            }
+        }
+        let reason = format!("a message may hold at most {MAX_FRAMES_PER_MESSAGE} frames");
+        Err(Failure::new(Code::TooLarge, reason))
+    }
+
+    fn admit(
+        &mut self,
+        connection: ConnectionId,
+        kind: Kind,
+        frame: ClientFrame,
+    ) -> Result<ClientEvent, Failure> {
+        let stranger = self.edge.tag(connection) == Some(STRANGER);
+        match frame {
+            ClientFrame::Hello { token, session, epoch } if stranger => {
+                let grant = self.grant(&token)?;
+                let tag = if kind == Kind::Text { SPEAKS_JSON } else { SPEAKS_BINARY };
+                self.edge.set_tag(connection, tag);
+                Ok(ClientEvent::Opened { grant, session, epoch })
+            }
+            ClientFrame::Hello { .. } => Err(malformed("a connection says hello only once")),
+            _ if stranger => Err(Failure::new(Code::Denied, "say hello, with a token, first")),
+            frame => Ok(ClientEvent::Frame(frame)),
+        }
+    }
+
+    fn grant(&self, token: &str) -> Result<Grant, Failure> {
+        if token.len() > MAX_TOKEN_BYTES {
+            let reason = format!("a token may have at most {MAX_TOKEN_BYTES} bytes");
+            return Err(Failure::new(Code::TooLarge, reason));
+        }
+        let claims = self.verifier.verify(token);
+        let claims = claims.map_err(|why| Failure::new(Code::Denied, why.to_string()))?;
+        Ok(Grant { subject: claims.subject, actors: claims.actors, backend: claims.backend })
+    }
+
+    fn refuse(&mut self, connection: ConnectionId, kind: Kind, why: Failure) {
+        // The reason may quote the input, and so a token.
+        tracing::debug!(connection = connection.0, code = ?why.code, "refused a client");
+        let kind = self.kind_of(connection).unwrap_or(kind);
+        self.send(connection, kind, &DoorFrame::Error { why });
+        self.edge.close(connection);
+    }
+
+    fn send(&mut self, connection: ConnectionId, kind: Kind, frame: &DoorFrame) {
+        if kind == Kind::Text {
+            self.edge.send(connection, kind, json::encode_door(frame).as_bytes());
+        } else {
+            self.scratch.clear();
+            binary::encode_door(frame, &mut self.scratch);
+            self.edge.send(connection, kind, &self.scratch);
+        }
+    }
+}
+
+fn malformed(reason: &str) -> Failure {
+    Failure::new(Code::Malformed, reason)
+}

@@ -1,0 +1,88 @@
+//! The rules that the types of the keys can't state.
+
+use super::{Config, ConfigError};
+
+const MAX_NAME_BYTES: usize = 63;
+
+fn require(holds: bool, key: &str, problem: &str) -> Result<(), ConfigError> {
+    if holds { Ok(()) } else { Err(ConfigError::key(key, problem)) }
+}
+
+impl Config {
+    pub(super) fn check(&self) -> Result<(), ConfigError> {
+        // Both end up in keys of the directory and in URLs.
+        for (key, name) in [("name", &self.name), ("cluster", &self.cluster)] {
+            let plain = name.bytes().all(|b| b.is_ascii_alphanumeric() || b"-_.".contains(&b));
+            let fits = (1..=MAX_NAME_BYTES).contains(&name.len());
+            require(plain && fits, key, "use 1 to 63 letters, digits, `-`, `_` and `.`")?;
+        }
+        self.check_addresses()?;
+        self.check_directory()?;
+        self.check_numbers()
+    }
+
+    fn check_addresses(&self) -> Result<(), ConfigError> {
+        let wildcard = "set it to an address that others can dial, since `listen` names none";
+        for (key, endpoint) in [("peers.advertise", &self.peers), ("admin.advertise", &self.admin)]
+        {
+            let address = endpoint.advertise.unwrap_or(endpoint.listen);
+            require(!address.ip().is_unspecified(), key, wildcard)?;
+        }
+        match &self.clients.url {
+            None => require(!self.clients.listen.ip().is_unspecified(), "clients.url", wildcard),
+            Some(url) => {
+                let websocket = url.starts_with("wss://") || url.starts_with("ws://");
+                require(websocket, "clients.url", "it must start with wss:// or ws://")
+            }
+        }
+    }
+
+    fn check_directory(&self) -> Result<(), ConfigError> {
+        let directory = &self.directory;
+        let one = directory.etcd.is_empty() == directory.embedded.is_some();
+        require(one, "directory.etcd", "set either this or directory.embedded")?;
+
+        let files = [
+            ("directory.ca", &directory.ca),
+            ("directory.certificate", &directory.certificate),
+            ("directory.key", &directory.key),
+        ];
+        let tls = files.iter().any(|(_, file)| file.is_some());
+        for (key, file) in files {
+            let whole = !tls || file.as_ref().is_some_and(|file| file.is_file());
+            require(whole, key, "TLS to etcd needs this to name a file")?;
+        }
+        let scheme = if tls { "https://" } else { "http://" };
+        let urls = directory.etcd.iter().all(|url| url.starts_with(scheme));
+        require(urls, "directory.etcd", "use https:// URLs with directory.ca, else http:// URLs")
+    }
+
+    fn check_numbers(&self) -> Result<(), ConfigError> {
+        let protocol = self.protocol.settings();
+        let positive = [
+            ("max_actors", self.max_actors > 0),
+            ("limits.connections", self.limits.connections > 0),
+            ("limits.hello_ms", self.limits.hello_ms > 0),
+            ("limits.stuck_turn_ms", self.limits.stuck_turn_ms > 0),
+            ("protocol.session_timeout_ms", !protocol.session_timeout.is_zero()),
+            ("protocol.session_backlog_bytes", protocol.session_backlog_bytes > 0),
+            ("protocol.bulk_bytes_per_second", protocol.bulk_bytes_per_second > 0),
+            ("protocol.log_trim_bytes", protocol.log_trim_bytes > 0),
+        ];
+        for (key, holds) in positive {
+            require(holds, key, "it must be above 0")?;
+        }
+        let copies = matches!(protocol.copies, 1 | 3);
+        require(copies, "protocol.copies", "use 3, or 1 for development")?;
+        require(
+            protocol.lease > protocol.commit_interval,
+            "protocol.lease_ms",
+            "it must be longer than protocol.commit_interval_us, since commits renew the lease",
+        )?;
+        require(
+            protocol.failure_timeout > protocol.lease,
+            "protocol.failure_timeout_ms",
+            "it must be longer than protocol.lease_ms, or two nodes could run one actor",
+        )
+    }
+}

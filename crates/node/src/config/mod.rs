@@ -1,0 +1,178 @@
+//! The node's configuration file. `docs/configuration.md` describes every key.
+
+mod check;
+mod protocol;
+mod secrets;
+
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+pub(crate) use secrets::{Certificates, Secrets};
+use serde::Deserialize;
+
+/// The configuration can't be used.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    /// The file can't be read.
+    #[error("can't read {0}: {1}")]
+    Unreadable(PathBuf, std::io::Error),
+    /// The file is not TOML.
+    #[error("line {0} of the configuration is not TOML: {1}")]
+    Syntax(usize, String),
+    /// This key is unknown, is missing or has a bad value.
+    #[error("bad configuration: {0}: {1}")]
+    Key(String, String),
+}
+
+impl ConfigError {
+    pub(crate) fn key(key: &str, problem: impl ToString) -> Self {
+        Self::Key(key.to_owned(), problem.to_string())
+    }
+}
+
+/// A node's configuration, as `docs/configuration.md` describes it.
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub(crate) name: String,
+    #[serde(default = "default_cluster")]
+    pub(crate) cluster: String,
+    pub(crate) zone: Option<String>,
+    pub(crate) data_dir: PathBuf,
+    #[serde(default = "default_max_actors")]
+    pub(crate) max_actors: u64,
+    #[serde(default = "default_tls")]
+    pub(crate) tls: bool,
+    pub(crate) peers: Endpoint,
+    pub(crate) clients: Clients,
+    pub(crate) admin: Endpoint,
+    pub(crate) directory: Directory,
+    pub(crate) credentials: secrets::Files,
+    #[serde(default)]
+    pub(crate) limits: Limits,
+    #[serde(default)]
+    pub(crate) protocol: protocol::Protocol,
+    #[serde(default)]
+    pub(crate) log: Log,
+}
+
+fn default_cluster() -> String {
+    "decant".to_owned()
+}
+
+fn default_max_actors() -> u64 {
+    1_000_000
+}
+
+fn default_tls() -> bool {
+    true
+}
+
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Endpoint {
+    pub(crate) listen: SocketAddr,
+    pub(crate) advertise: Option<SocketAddr>,
+}
+
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Clients {
+    pub(crate) listen: SocketAddr,
+    pub(crate) url: Option<String>,
+}
+
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Directory {
+    #[serde(default)]
+    pub(crate) etcd: Vec<String>,
+    pub(crate) ca: Option<PathBuf>,
+    pub(crate) certificate: Option<PathBuf>,
+    pub(crate) key: Option<PathBuf>,
+    pub(crate) embedded: Option<SocketAddr>,
+}
+
+#[derive(Debug, Clone, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct Limits {
+    pub(crate) connections: usize,
+    pub(crate) hello_ms: u64,
+    pub(crate) stuck_turn_ms: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { connections: 100_000, hello_ms: 10_000, stuck_turn_ms: 1000 }
+    }
+}
+
+#[derive(Debug, Clone, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct Log {
+    pub(crate) level: LogLevel,
+    pub(crate) format: LogFormat,
+}
+
+#[derive(Debug, Clone, Copy, Default, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum LogLevel {
+    Error,
+    Warn,
+    #[default]
+    Info,
+    Debug,
+}
+
+#[derive(Debug, Clone, Copy, Default, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+impl Config {
+    /// Reads and checks a file.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let text =
+            fs::read_to_string(path).map_err(|why| ConfigError::Unreadable(path.into(), why))?;
+        Self::parse(&text, path.parent().unwrap_or(Path::new("")))
+    }
+
+    /// Checks the text of a file. Its relative paths start at `folder`.
+    pub fn parse(text: &str, folder: &Path) -> Result<Self, ConfigError> {
+        // The parser's own errors quote the line, which may hold a secret.
+        let document = toml::Deserializer::parse(text).map_err(|why| {
+            let before = why.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+            ConfigError::Syntax(before.matches('\n').count() + 1, why.message().to_owned())
+        })?;
+        let mut config: Self = serde_path_to_error::deserialize(document)
+            .map_err(|why| blame(&why.path().to_string(), why.inner().message()))?;
+        config.anchor_paths(folder);
+        config.check()?;
+        Ok(config)
+    }
+
+    fn anchor_paths(&mut self, folder: &Path) {
+        let Directory { ca, certificate, key, .. } = &mut self.directory;
+        let optional = [ca, certificate, key].into_iter().chain(self.credentials.paths_mut());
+        for path in optional.flatten().chain([&mut self.data_dir]) {
+            *path = folder.join(&path);
+        }
+    }
+}
+
+/// For a missing key, serde's path stops at the table and its message has the rest.
+fn blame(path: &str, message: &str) -> ConfigError {
+    match message.strip_prefix("missing field `") {
+        Some(field) => {
+            let key = format!("{path}.{}", field.trim_end_matches('`'));
+            ConfigError::key(key.trim_start_matches('.'), "this key is required")
+        }
+        None => ConfigError::key(path, message),
+    }
+}

@@ -1,0 +1,43 @@
+//! The `[protocol]` table. The defaults are the protocol's own.
+
+use std::time::Duration;
+
+use decant_core::api::config::Config;
+use serde::Deserialize;
+
+#[derive(Debug, Clone, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Protocol {
+    copies: Option<usize>,
+    commit_interval_us: Option<u64>,
+    lease_ms: Option<u64>,
+    failure_timeout_ms: Option<u64>,
+    session_timeout_ms: Option<u64>,
+    session_backlog_bytes: Option<usize>,
+    bulk_bytes_per_second: Option<u64>,
+    log_trim_bytes: Option<u64>,
+    rebalance: Option<bool>,
+    hold_points: Option<bool>,
+}
+
+impl Protocol {
+    pub(crate) fn settings(&self) -> Config {
+        fn set<T>(setting: &mut T, value: Option<T>) {
+            if let Some(value) = value {
+                *setting = value;
+            }
+        }
+        let mut config = Config::default();
+        set(&mut config.copies, self.copies);
+        set(&mut config.commit_interval, self.commit_interval_us.map(Duration::from_micros));
+        set(&mut config.lease, self.lease_ms.map(Duration::from_millis));
+        set(&mut config.failure_timeout, self.failure_timeout_ms.map(Duration::from_millis));
+        set(&mut config.session_timeout, self.session_timeout_ms.map(Duration::from_millis));
+        set(&mut config.session_backlog_bytes, self.session_backlog_bytes);
+        set(&mut config.bulk_bytes_per_second, self.bulk_bytes_per_second);
+        set(&mut config.log_trim_bytes, self.log_trim_bytes);
+        set(&mut config.rebalance, self.rebalance);
+        set(&mut config.hold_points, self.hold_points);
+        config
+    }
+}

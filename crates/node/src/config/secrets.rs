@@ -1,0 +1,112 @@
+//! The `[credentials]` table, and what its files hold. Nothing that holds a secret has `Debug`.
+
+use std::{fs, path::PathBuf};
+
+use decant_credentials::{Verifier, file};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use serde::Deserialize;
+
+use super::{Config, ConfigError};
+
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Files {
+    dir: Option<PathBuf>,
+    ca: Option<PathBuf>,
+    peer_certificate: Option<PathBuf>,
+    peer_key: Option<PathBuf>,
+    door_certificate: Option<PathBuf>,
+    door_key: Option<PathBuf>,
+    token_key: Option<PathBuf>,
+    admin_token: Option<PathBuf>,
+}
+
+pub(crate) struct Secrets {
+    /// Absent when TLS is off.
+    pub(crate) certificates: Option<Certificates>,
+    pub(crate) verifier: Verifier,
+    pub(crate) admin_token: String,
+}
+
+/// All in PEM.
+pub(crate) struct Certificates {
+    pub(crate) ca: Vec<u8>,
+    pub(crate) peer_certificate: Vec<u8>,
+    pub(crate) peer_key: Vec<u8>,
+    pub(crate) door_certificate: Vec<u8>,
+    pub(crate) door_key: Vec<u8>,
+}
+
+impl Secrets {
+    pub(crate) fn load(config: &Config) -> Result<Self, ConfigError> {
+        let files = &config.credentials;
+        let token_key = files.read("token_key", &files.token_key, file::TOKEN_KEY)?;
+        let admin_token = files.read("admin_token", &files.admin_token, file::ADMIN_TOKEN)?;
+        Ok(Self {
+            certificates: config.tls.then(|| files.certificates()).transpose()?,
+            verifier: Verifier::new(token_key).map_err(|why| bad("token_key", why))?,
+            admin_token: String::from_utf8_lossy(admin_token.trim_ascii()).into_owned(),
+        })
+    }
+}
+
+impl Files {
+    pub(super) fn paths_mut(&mut self) -> [&mut Option<PathBuf>; 8] {
+        [
+            &mut self.dir,
+            &mut self.ca,
+            &mut self.peer_certificate,
+            &mut self.peer_key,
+            &mut self.door_certificate,
+            &mut self.door_key,
+            &mut self.token_key,
+            &mut self.admin_token,
+        ]
+    }
+
+    fn certificates(&self) -> Result<Certificates, ConfigError> {
+        let certificate = |key, path, default| self.pem::<CertificateDer>(key, path, default);
+        let private = |key, path, default| self.pem::<PrivateKeyDer>(key, path, default);
+        let (peer, door) = (&self.peer_certificate, &self.door_certificate);
+        Ok(Certificates {
+            ca: certificate("ca", &self.ca, file::CA)?,
+            peer_certificate: certificate("peer_certificate", peer, file::PEER_CERTIFICATE)?,
+            peer_key: private("peer_key", &self.peer_key, file::PEER_KEY)?,
+            door_certificate: certificate("door_certificate", door, file::DOOR_CERTIFICATE)?,
+            door_key: private("door_key", &self.door_key, file::DOOR_KEY)?,
+        })
+    }
+
+    fn pem<T: PemObject>(
+        &self,
+        key: &str,
+        path: &Option<PathBuf>,
+        default: &str,
+    ) -> Result<Vec<u8>, ConfigError> {
+        let pem = self.read(key, path, default)?;
+        // The parser's error may quote the file.
+        T::from_pem_slice(&pem).map_err(|_| bad(key, "the file doesn't hold one in PEM form"))?;
+        Ok(pem)
+    }
+
+    /// The path stays out of the error, in case someone wrote the secret itself in its place.
+    fn read(
+        &self,
+        key: &str,
+        path: &Option<PathBuf>,
+        default: &str,
+    ) -> Result<Vec<u8>, ConfigError> {
+        match (path, &self.dir) {
+            (Some(path), _) => {
+                fs::read(path).map_err(|why| bad(key, format!("can't read that file: {why}")))
+            }
+            (None, Some(folder)) => fs::read(folder.join(default))
+                .map_err(|why| bad("dir", format!("can't read {default} in that folder: {why}"))),
+            (None, None) => Err(bad(key, "set this or credentials.dir")),
+        }
+    }
+}
+
+fn bad(key: &str, problem: impl ToString) -> ConfigError {
+    ConfigError::key(&format!("credentials.{key}"), problem)
+}

@@ -1,0 +1,102 @@
+//! Outside work, on threads of its own, so that an effect that blocks stalls only other effects.
+
+use std::{io, pin::Pin, sync::Arc, time::Duration};
+
+use decant_core::{
+    api::Event,
+    ids::{ActorId, EffectId},
+};
+use decant_wire::{Address, Message};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::inbox::{Inbox, Mail};
+
+const THREADS: usize = 2;
+const FIRST_RETRY: Duration = Duration::from_millis(100);
+const SLOWEST_RETRY: Duration = Duration::from_secs(30);
+
+/// Does the outside work that actors ask for.
+pub trait EffectRunner: Send + Sync + 'static {
+    /// Does `work` for `actor`, and gives the message that the actor then gets.
+    ///
+    /// The future runs on tokio. It runs again if it panics, and may also after a move or a crash,
+    /// always with the same `key`.
+    fn run(
+        &self,
+        actor: Address,
+        key: EffectId,
+        work: Message,
+    ) -> Pin<Box<dyn Future<Output = Message> + Send>>;
+}
+
+pub(crate) struct Effects {
+    runner: Arc<dyn EffectRunner>,
+    inbox: Inbox,
+    /// Started by the first effect, since many games have none.
+    runtime: Option<Runtime>,
+}
+
+impl Effects {
+    pub(crate) fn new(runner: Arc<dyn EffectRunner>, inbox: Inbox) -> Self {
+        Self { runner, inbox, runtime: None }
+    }
+
+    pub(crate) fn start(
+        &mut self,
+        actor: ActorId,
+        address: Address,
+        effect: EffectId,
+        work: Message,
+    ) -> io::Result<()> {
+        let runtime = match &self.runtime {
+            Some(runtime) => runtime,
+            None => self.runtime.insert(
+                Builder::new_multi_thread()
+                    .worker_threads(THREADS)
+                    .thread_name("effects")
+                    .enable_all()
+                    .build()?,
+            ),
+        };
+        let (runner, inbox) = (self.runner.clone(), self.inbox.clone());
+        runtime.spawn(async move {
+            let result = run_until_done(runner, address, effect, work).await;
+            inbox.post(Mail::Event(Event::EffectDone { actor, effect, result }));
+        });
+        Ok(())
+    }
+}
+
+impl Drop for Effects {
+    /// An effect that is cut short runs again where its actor is now, so none is waited for.
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+async fn run_until_done(
+    runner: Arc<dyn EffectRunner>,
+    actor: Address,
+    effect: EffectId,
+    work: Message,
+) -> Message {
+    let mut pause = FIRST_RETRY;
+    loop {
+        let attempt = (runner.clone(), actor.clone(), work.clone());
+        let task = tokio::spawn(async move {
+            let (runner, actor, work) = attempt;
+            runner.run(actor, effect, work).await
+        });
+        match task.await {
+            Ok(result) => return result,
+            Err(why) if why.is_panic() => {
+                tracing::error!(%actor, work = work.name, %why, ?pause, "an effect will run again");
+            }
+            Err(_) => {}
+        }
+        tokio::time::sleep(pause).await;
+        pause = (pause * 2).min(SLOWEST_RETRY);
+    }
+}

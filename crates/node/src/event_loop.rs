@@ -1,0 +1,196 @@
+//! The one thread that runs the protocol, the clients' sockets and the links to peers.
+//!
+//! A pass reads what is ready, lets the protocol work for a moment, and then writes once to each
+//! socket. Under load the passes grow, so the system calls for each message become fewer.
+
+use std::{
+    io::{self, ErrorKind},
+    iter, mem,
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use decant_admin::Metrics;
+use decant_core::{
+    Node,
+    api::{Action, Event, PeerMessage, disk::DiskRequest, operator::Ticket},
+    ids::NodeId,
+};
+use decant_directory::Directory;
+use decant_store::Store;
+use mio::{Events, Poll, Token};
+use rustc_hash::FxHashMap;
+
+use crate::{
+    clients::Clients,
+    clock::{Alarm, Clock},
+    effects::Effects,
+    inbox::{Inbox, Mail, Replier},
+    logging,
+    peers::{self, PeerEvent, Peers},
+};
+
+pub(crate) const INBOX_TOKEN: Token = Token(0);
+pub(crate) const ALARM_TOKEN: Token = Token(1);
+pub(crate) const CLIENT_TOKENS: Range<usize> = 1 << 32..1 << 33;
+
+/// How long the protocol may run turns before the sockets are looked at again.
+const WORK_PER_PASS: Duration = Duration::from_micros(500);
+const EVENTS_PER_PASS: usize = 1024;
+
+/// Why the loop ended.
+pub(crate) enum Ending {
+    Exit,
+    Restart { reason: String },
+}
+
+pub(crate) struct EventLoop {
+    pub(crate) node: Node,
+    pub(crate) clock: Clock,
+    pub(crate) poll: Poll,
+    pub(crate) alarm: Alarm,
+    pub(crate) inbox: Inbox,
+    pub(crate) peers: Peers<PeerMessage>,
+    pub(crate) clients: Clients,
+    pub(crate) store: Store,
+    pub(crate) directory: Directory,
+    pub(crate) effects: Effects,
+    pub(crate) metrics: Metrics,
+    pub(crate) pending: Pending,
+}
+
+/// What the loop carries from one step to a later one.
+#[derive(Default)]
+pub(crate) struct Pending {
+    mail: Vec<Mail>,
+    disk: Vec<DiskRequest>,
+    repliers: FxHashMap<Ticket, Replier>,
+    tickets: u64,
+    ending: Option<Ending>,
+}
+
+impl EventLoop {
+    pub(crate) fn run(&mut self) -> io::Result<Ending> {
+        let mut events = Events::with_capacity(EVENTS_PER_PASS);
+        loop {
+            self.read(Instant::now())?;
+            self.work(Instant::now())?;
+            self.write(Instant::now());
+            if let Some(ending) = self.pending.ending.take() {
+                return Ok(ending);
+            }
+            self.wait(&mut events)?;
+        }
+    }
+
+    fn wait(&mut self, events: &mut Events) -> io::Result<()> {
+        let now = Instant::now();
+        let deadline = [self.clock.instant_of(self.node.deadline()), self.peers.deadline(now)]
+            .into_iter()
+            .flatten()
+            .fold(now + self.clients.timeout(now), Instant::min);
+        let sleep = deadline > now && self.inbox.may_sleep();
+        if sleep {
+            self.alarm.ring_by(deadline, now)?;
+        }
+        match self.poll.poll(events, (!sleep).then_some(Duration::ZERO)) {
+            // The process was stopped. Look at the sockets before any deadline is acted on.
+            Err(why) if why.kind() == ErrorKind::Interrupted => return self.wait(events),
+            result => result?,
+        }
+        for event in events.iter() {
+            if CLIENT_TOKENS.contains(&event.token().0) {
+                self.clients.note(event);
+            } else if peers::TOKENS.contains(&event.token().0) {
+                self.peers.note(event);
+            }
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, now: Instant) -> io::Result<()> {
+        let time = self.clock.read(now);
+        self.inbox.collect(&mut self.pending.mail);
+        for mail in self.pending.mail.drain(..) {
+            match mail {
+                Mail::Event(event) => self.node.handle(time, event),
+                Mail::Command(command, replier) => {
+                    self.pending.tickets += 1;
+                    let ticket = Ticket(self.pending.tickets);
+                    self.pending.repliers.insert(ticket, replier);
+                    self.node.handle(time, Event::Command(ticket, command));
+                }
+                Mail::Exit => self.pending.ending = Some(Ending::Exit),
+            }
+        }
+
+        self.peers.read(now);
+        for event in iter::from_fn(|| self.peers.poll_event()) {
+            let event = match event {
+                PeerEvent::Up(node) => Event::LinkUp(node),
+                PeerEvent::Message(from, message) => Event::Peer { from, message },
+            };
+            self.node.handle(time, event);
+        }
+        self.act(now)?;
+
+        // Acting in between lets a pause or a close take hold before the client's next message.
+        while self.clients.poll(now, |event| self.node.handle(time, event)) {
+            self.act(now)?;
+        }
+        Ok(())
+    }
+
+    fn work(&mut self, now: Instant) -> io::Result<()> {
+        let until = now + WORK_PER_PASS;
+        self.node.advance(self.clock.read(now), &mut || Instant::now() < until);
+        self.act(now)
+    }
+
+    /// The disk goes first, since its sync is the longest step of a commit.
+    fn write(&mut self, now: Instant) {
+        if !self.pending.disk.is_empty() {
+            self.store.submit(mem::take(&mut self.pending.disk));
+        }
+        self.peers.flush(now);
+        self.clients.flush(now);
+    }
+
+    fn act(&mut self, now: Instant) -> io::Result<()> {
+        while let Some(action) = self.node.poll_action() {
+            match action {
+                Action::Send { to, message } => self.peers.send(to, &message, now),
+                Action::Link { node, address } => self.link(node, &address, now),
+                Action::Unlink(node) => self.peers.unlink(node),
+                Action::Directory(id, txn) => self.directory.submit(id, txn),
+                Action::ReloadDirectory => self.directory.reload(),
+                Action::Disk(request) => self.pending.disk.push(request),
+                Action::Client(connection, action) => self.clients.act(connection, action),
+                Action::RunEffect { actor, address, effect, work } => {
+                    self.effects.start(actor, address, effect, work)?;
+                }
+                Action::Reply(ticket, reply) => {
+                    if let Some(replier) = self.pending.repliers.remove(&ticket) {
+                        // The operator may have stopped waiting.
+                        let _ = replier.send(reply);
+                    }
+                }
+                Action::Notice(notice) => {
+                    self.metrics.observe(&notice);
+                    logging::log(&notice);
+                }
+                Action::Restart { reason } => {
+                    self.pending.ending = Some(Ending::Restart { reason });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn link(&mut self, node: NodeId, address: &str, now: Instant) {
+        match address.parse() {
+            Ok(address) => self.peers.link(node, address, now),
+            Err(_) => tracing::warn!(%node, address, "a peer's address is not IP:PORT"),
+        }
+    }
+}

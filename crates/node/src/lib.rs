@@ -1,0 +1,115 @@
+//! Decant's driver: it joins the protocol to sockets, a disk and the directory.
+//!
+//! | thread | what it runs |
+//! | --- | --- |
+//! | the caller's | The event loop: the protocol with its turns, clients, and links to peers. |
+//! | `services` | The directory, the admin API, signals and the watchdog. |
+//! | the store's | Writes, syncs and reads of the log. |
+//! | `effects` | The game's outside work, once it has any. |
+//! | `logs` | Writes to standard error. |
+//!
+//! The others reach the loop through its inbox, and the loop never waits for them.
+
+mod clients;
+mod clock;
+mod config;
+mod development;
+mod effects;
+mod event_loop;
+mod inbox;
+mod logging;
+mod peers;
+mod process;
+mod services;
+mod shutdown;
+mod start;
+mod watchdog;
+
+use std::{path::PathBuf, process::ExitCode, sync::Arc};
+
+use clap::{ArgGroup, Parser};
+pub use config::{Config, ConfigError};
+use decant_core::api::game::Game;
+pub use effects::EffectRunner;
+use start::Started;
+
+#[cfg(feature = "mimalloc")]
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// What a node runs.
+pub struct App {
+    /// The actors.
+    pub game: Arc<dyn Game + Send + Sync>,
+    /// Actors move only to nodes of the same version or a higher one.
+    pub version: u32,
+    /// The outside work.
+    pub effects: Arc<dyn EffectRunner>,
+}
+
+/// Why a node could not start, or had to stop.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// A key is wrong, or what it names can't be used.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// The directory's settings or files can't be used. One that is merely down is waited for.
+    #[error("directory: {0}")]
+    Directory(#[from] decant_directory::Error),
+    /// Development mode can't make its keys.
+    #[error(transparent)]
+    Credentials(#[from] decant_credentials::CredentialsError),
+    /// The system refused a thread, a file or a timer.
+    #[error(transparent)]
+    System(#[from] std::io::Error),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    Cluster,
+    Development,
+}
+
+/// Runs one node of this game's cluster. SIGTERM drains it, and then ends it.
+#[derive(Parser)]
+#[command(group = ArgGroup::new("mode").required(true))]
+struct Arguments {
+    /// The node's configuration
+    #[arg(long, value_name = "FILE", group = "mode")]
+    config: Option<PathBuf>,
+    /// Run alone on this machine, with fresh keys and one copy of the log
+    #[arg(long, group = "mode")]
+    dev: bool,
+    /// The port for clients in development mode; 0 picks a free one
+    #[arg(long, default_value_t = 7443, conflicts_with = "config")]
+    port: u16,
+}
+
+/// Runs a node as the command line says. The exit code is 2 if the configuration is at fault.
+pub fn main(app: App) -> ExitCode {
+    let arguments = Arguments::parse();
+    let result = match arguments.config {
+        Some(path) => Config::load(&path).map_err(Error::from).and_then(|config| run(config, app)),
+        None => development::run(arguments.port, app),
+    };
+    let Err(error) = result else { return ExitCode::SUCCESS };
+    eprintln!("error: {error}");
+    ExitCode::from(if matches!(error, Error::Config(_)) { 2 } else { 1 })
+}
+
+/// Runs a node on this thread, until SIGTERM has come and the node has drained.
+///
+/// The node takes the process over: it handles signals, and if the cluster gives it up it executes
+/// the program anew, with the same arguments.
+pub fn run(config: Config, app: App) -> Result<(), Error> {
+    in_process(&config, || Started::new(&config, Mode::Cluster, app)?.run())
+}
+
+/// Sets up what the whole process shares.
+fn in_process(config: &Config, run: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
+    logging::start(&config.log);
+    watchdog::quieten_panics_in_turns();
+    let result = run();
+    logging::finish();
+    result
+}

@@ -1,0 +1,155 @@
+//! One TCP connection to a peer, with or without TLS, in as few system calls as can be.
+
+use std::{
+    io::{self, BufRead, ErrorKind, Read, Write},
+    net::SocketAddr,
+    time::Instant,
+};
+
+use decant_core::ids::NodeId;
+use mio::{event::Event, net::TcpStream};
+use rustix::net::sockopt;
+
+use super::frames::{Frames, invalid};
+
+/// After a cut, TCP's own retries soon lie many seconds apart. A new connection is quicker.
+const UNACKNOWLEDGED_LIMIT_MS: u32 = 2000;
+/// What one link may write in one pass, so that bulk doesn't hold up the rest of the loop.
+const WRITE_BYTES_PER_PASS: usize = 256 << 10;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stage {
+    /// We dialled, and TCP or TLS is still shaking hands.
+    Dialling(NodeId),
+    /// We dialled, sent our hello, and wait for the answer.
+    Greeting(NodeId),
+    /// Someone dialled us, and has not said hello.
+    Accepted,
+    /// It carries the link to this node.
+    Up(NodeId),
+}
+
+pub(super) struct Connection {
+    pub(super) socket: TcpStream,
+    pub(super) remote: SocketAddr,
+    pub(super) stage: Stage,
+    pub(super) since: Instant,
+    pub(super) input: Frames,
+    pub(super) output: Frames,
+    tls: Option<Box<rustls::Connection>>,
+    connected: bool,
+    readable: bool,
+    writable: bool,
+    /// The end of the stream raises no event of its own if it came along with data.
+    closing: bool,
+}
+
+impl Connection {
+    pub(super) fn new(
+        (socket, remote): (TcpStream, SocketAddr),
+        tls: Option<rustls::Connection>,
+        stage: Stage,
+        now: Instant,
+    ) -> io::Result<Self> {
+        socket.set_nodelay(true)?;
+        sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_LIMIT_MS)?;
+        Ok(Self {
+            socket,
+            remote,
+            stage,
+            since: now,
+            input: Frames::default(),
+            output: Frames::default(),
+            tls: tls.map(Box::new),
+            connected: false,
+            readable: false,
+            writable: false,
+            closing: false,
+        })
+    }
+
+    pub(super) fn note(&mut self, event: &Event) {
+        self.closing |= event.is_read_closed() || event.is_error();
+        self.readable |= event.is_readable() || self.closing;
+        self.writable |= event.is_writable();
+        self.connected |= event.is_writable() && !self.closing;
+    }
+
+    pub(super) fn is_connected(&self) -> bool {
+        self.connected
+    }
+
+    pub(super) fn is_secured(&self) -> bool {
+        self.connected && self.tls.as_ref().is_none_or(|tls| !tls.is_handshaking())
+    }
+
+    pub(super) fn has_work(&self) -> bool {
+        self.readable || self.can_write()
+    }
+
+    fn can_write(&self) -> bool {
+        let records = self.tls.as_ref().is_some_and(|tls| tls.wants_write());
+        self.writable && (records || !self.output.bytes().is_empty())
+    }
+
+    /// Reads once, at most as much as `scratch` holds, into `input`.
+    pub(super) fn read(&mut self, scratch: &mut [u8]) -> io::Result<()> {
+        if !self.readable {
+            return Ok(());
+        }
+        let count = match self.socket.read(scratch) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Ok(count) => count,
+            Err(why) if why.kind() == ErrorKind::WouldBlock => 0,
+            Err(why) => return Err(why),
+        };
+        // A short read emptied the socket, so there is no need for another that only says so.
+        self.readable = count == scratch.len() || (self.closing && count > 0);
+
+        let mut bytes = &scratch[..count];
+        let Some(tls) = &mut self.tls else {
+            self.input.extend(bytes);
+            return Ok(());
+        };
+        while !bytes.is_empty() {
+            if tls.read_tls(&mut bytes)? == 0 {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            let mut left = tls.process_new_packets().map_err(invalid)?.plaintext_bytes_to_read();
+            let mut reader = tls.reader();
+            while left > 0 {
+                let plain = reader.fill_buf()?;
+                let count = plain.len();
+                self.input.extend(plain);
+                reader.consume(count);
+                left -= count;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn write(&mut self) -> io::Result<()> {
+        let mut written = 0;
+        while self.can_write() && written < WRITE_BYTES_PER_PASS {
+            match self.write_once() {
+                Ok(count) => written += count.max(1),
+                Err(why) if why.kind() == ErrorKind::WouldBlock => self.writable = false,
+                Err(why) => return Err(why),
+            }
+        }
+        Ok(())
+    }
+
+    fn write_once(&mut self) -> io::Result<usize> {
+        let bytes = self.output.bytes();
+        let bytes = &bytes[..bytes.len().min(WRITE_BYTES_PER_PASS)];
+        match &mut self.tls {
+            None => self.socket.write(bytes).inspect(|&count| self.output.consume(count)),
+            Some(tls) => {
+                let taken = tls.writer().write(bytes)?;
+                self.output.consume(taken);
+                tls.write_tls(&mut self.socket)
+            }
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Making links: dialling, accepting, and choosing between two connections that crossed.
+
+use std::{
+    io::{self, ErrorKind},
+    mem,
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
+
+use decant_core::ids::NodeId;
+use mio::{Interest, Token, net::TcpStream};
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::{
+    PeerEvent, Peers,
+    connection::{Connection, Stage},
+    frames::{Frames, invalid},
+    hello::Hello,
+    link::Link,
+};
+
+/// Spaces the dials that no message waits for, because a handshake holds up the loop.
+const IDLE_DIAL_GAP: Duration = Duration::from_millis(4);
+/// The node with the higher id waits this long for the other to dial, so that few dials cross.
+const HEAD_START: Duration = Duration::from_millis(1000);
+/// TCP would repeat a lost SYN after a second, and then ever more rarely.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Beyond this the oldest handshake is dropped, so that idle strangers can't lock peers out.
+const MAX_HANDSHAKES: usize = 1024;
+const ACCEPTS_PER_PASS: usize = 2;
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+impl<M: Serialize + DeserializeOwned> Peers<M> {
+    /// Keeps a link to this node from now on.
+    pub(crate) fn link(&mut self, node: NodeId, address: SocketAddr, now: Instant) {
+        if node == self.greeter.me {
+            return;
+        }
+        self.dead.remove(&node);
+        let link = self.links.entry(node).or_insert_with(|| {
+            self.next_idle_dial = self.next_idle_dial.max(now) + IDLE_DIAL_GAP;
+            let wait = if self.greeter.me > node { HEAD_START } else { Duration::ZERO };
+            Link::new(self.next_idle_dial + wait)
+        });
+        link.address = Some(address);
+        if let Some(due) = link.due() {
+            self.schedule(due);
+        }
+    }
+
+    pub(super) fn schedule(&mut self, due: Instant) {
+        self.next_chore = Some(self.next_chore.map_or(due, |other| other.min(due)));
+    }
+
+    pub(super) fn do_chores(&mut self, now: Instant) {
+        self.next_chore = None;
+        self.acceptable = true;
+        for token in self.shaking_hands.clone() {
+            let connection = &self.connections[&token];
+            let limit = if connection.is_connected() { HANDSHAKE_TIMEOUT } else { CONNECT_TIMEOUT };
+            match connection.since + limit {
+                due if due > now => self.schedule(due),
+                _ => self.close(token, &ErrorKind::TimedOut.into(), now),
+            }
+        }
+        let down: Vec<_> = (self.links.iter())
+            .filter_map(|(&node, link)| Some((node, link.due()?, link.address?)))
+            .collect();
+        for (node, due, address) in down {
+            if due > now {
+                self.schedule(due);
+            } else if let Err(why) = self.dial(node, address, now) {
+                tracing::debug!(%node, %address, %why, "can't dial a peer");
+                self.redial(node, now);
+            }
+        }
+    }
+
+    /// The link's connection has ended.
+    pub(super) fn redial(&mut self, node: NodeId, now: Instant) {
+        let Some(link) = self.links.get_mut(&node) else { return };
+        link.connection = None;
+        // A first failure may only mean that the other's dial won, and is about to arrive.
+        if link.failures > 0 {
+            link.waiting = Frames::default();
+        }
+        link.back_off(now);
+        match link.due() {
+            Some(due) => self.schedule(due),
+            None => drop(self.links.remove(&node)),
+        }
+    }
+
+    fn dial(&mut self, node: NodeId, address: SocketAddr, now: Instant) -> io::Result<()> {
+        let tls = self.tls.as_ref().map(|tls| tls.dial()).transpose()?;
+        let socket = (TcpStream::connect(address)?, address);
+        let token = self.watch(Connection::new(socket, tls, Stage::Dialling(node), now)?, now)?;
+        self.links.entry(node).and_modify(|link| link.connection = Some(token));
+        Ok(())
+    }
+
+    pub(super) fn accept(&mut self, now: Instant) {
+        for _ in 0..ACCEPTS_PER_PASS {
+            let accepted = self.listener.accept().and_then(|socket| {
+                let tls = self.tls.as_ref().map(|tls| tls.accept()).transpose()?;
+                self.watch(Connection::new(socket, tls, Stage::Accepted, now)?, now)
+            });
+            if let Err(why) = accepted {
+                self.acceptable = false;
+                if why.kind() != ErrorKind::WouldBlock {
+                    tracing::warn!(%why, "can't accept a peer; check the limit on open files");
+                    self.schedule(now + ACCEPT_RETRY);
+                }
+                return;
+            }
+        }
+    }
+
+    fn watch(&mut self, mut connection: Connection, now: Instant) -> io::Result<Token> {
+        if self.shaking_hands.len() >= MAX_HANDSHAKES {
+            self.close(self.shaking_hands[0], &invalid("too many handshakes at once"), now);
+        }
+        self.last_token.0 += 1;
+        let (token, interest) = (self.last_token, Interest::READABLE | Interest::WRITABLE);
+        self.registry.register(&mut connection.socket, token, interest)?;
+        self.connections.insert(token, connection);
+        self.shaking_hands.push_back(token);
+        self.schedule(now + CONNECT_TIMEOUT);
+        Ok(token)
+    }
+
+    /// Makes this connection the link to the sender of `hello`, or says why not.
+    pub(super) fn establish(
+        &mut self,
+        token: Token,
+        hello: &Hello,
+        now: Instant,
+    ) -> io::Result<()> {
+        self.greeter.check(hello)?;
+        let node = hello.from;
+        match self.connections[&token].stage {
+            Stage::Accepted => self.make_way(hello)?,
+            stage if stage == Stage::Greeting(node) => {}
+            _ => return Err(invalid("another node answered")),
+        }
+        let connection = self.connections.get_mut(&token).expect("its hello was just read");
+        if connection.stage == Stage::Accepted {
+            connection.output.push(&self.greeter.greet(node))?;
+        }
+        let link = self.links.entry(node).or_insert_with(|| Link::new(now));
+        connection.output.extend(mem::take(&mut link.waiting).bytes());
+        connection.stage = Stage::Up(node);
+        (link.connection, link.serial, link.failures) = (Some(token), hello.serial, 0);
+        self.shaking_hands.retain(|&other| other != token);
+        self.events.push_back(PeerEvent::Up(node));
+        Ok(())
+    }
+
+    /// Drops our own connection in favour of the one that the peer dialled, unless ours wins. Both
+    /// ends come to the same answer.
+    fn make_way(&mut self, hello: &Hello) -> io::Result<()> {
+        let node = hello.from;
+        if self.dead.contains(&node) {
+            return Err(io::Error::other("that node was given up"));
+        }
+        let Some(link) = self.links.get(&node) else { return Ok(()) };
+        if hello.serial <= link.serial {
+            return Err(io::Error::other("a later connection overtook it"));
+        }
+        let Some(ours) = link.connection else { return Ok(()) };
+        if self.connections[&ours].stage == Stage::Greeting(node) && self.greeter.me < node {
+            return Err(io::Error::other("it crossed our own dial"));
+        }
+        self.forget(ours);
+        Ok(())
+    }
+}

@@ -1,0 +1,63 @@
+//! The first frame in each direction.
+
+use std::io;
+
+use decant_core::ids::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::frames::invalid;
+
+/// The versions of the peer protocol that this build speaks. A release that changes it speaks the
+/// one before as well, so that a cluster can be rolled.
+const VERSIONS: (u16, u16) = (1, 1);
+
+/// A stranger gets no more memory than this.
+pub(super) const MAX_HELLO_BYTES: usize = 1024;
+
+/// Later versions may only add fields at the end.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Hello {
+    versions: (u16, u16),
+    cluster: String,
+    pub(super) from: NodeId,
+    to: NodeId,
+    /// Rises with every hello that `from` sends, so that one that was overtaken can be told.
+    pub(super) serial: u64,
+}
+
+/// Writes this node's hellos, and checks those of others.
+pub(crate) struct Greeter {
+    cluster: String,
+    pub(super) me: NodeId,
+    serial: u64,
+}
+
+impl Greeter {
+    pub(crate) fn new(cluster: String, me: NodeId) -> Self {
+        Self { cluster, me, serial: 0 }
+    }
+
+    pub(super) fn greet(&mut self, to: NodeId) -> Hello {
+        self.serial += 1;
+        let cluster = self.cluster.clone();
+        Hello { versions: VERSIONS, cluster, from: self.me, to, serial: self.serial }
+    }
+
+    pub(super) fn check(&self, hello: &Hello) -> io::Result<()> {
+        let (oldest, newest) = hello.versions;
+        if newest < VERSIONS.0 || oldest > VERSIONS.1 {
+            return Err(invalid(format!(
+                "it speaks versions {oldest} to {newest} of the peer protocol, and this node {} to \
+                 {}; upgrade by one release at a time",
+                VERSIONS.0, VERSIONS.1
+            )));
+        }
+        if hello.cluster != self.cluster {
+            return Err(invalid(format!("it belongs to the cluster {:?}", hello.cluster)));
+        }
+        if hello.to != self.me || hello.from == self.me {
+            return Err(io::Error::other("it wants an earlier run of this node"));
+        }
+        Ok(())
+    }
+}

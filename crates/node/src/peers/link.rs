@@ -1,0 +1,44 @@
+//! What a node knows of its link to one other, whether or not a connection carries it just now.
+
+use std::{
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
+
+use mio::Token;
+
+use super::frames::Frames;
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
+
+pub(super) struct Link {
+    /// Absent while we only know the node because it dialled us.
+    pub(super) address: Option<SocketAddr>,
+    /// Our dial, or the connection that is up.
+    pub(super) connection: Option<Token>,
+    /// Frames sent while no connection was up. They go first on the next one, or all are dropped.
+    pub(super) waiting: Frames,
+    /// The serial of the hello that it was last made with.
+    pub(super) serial: u64,
+    pub(super) dial_at: Instant,
+    pub(super) failures: u32,
+}
+
+impl Link {
+    pub(super) fn new(dial_at: Instant) -> Self {
+        let waiting = Frames::default();
+        Self { address: None, connection: None, waiting, serial: 0, dial_at, failures: 0 }
+    }
+
+    /// When to dial, if that is what it needs.
+    pub(super) fn due(&self) -> Option<Instant> {
+        (self.address.is_some() && self.connection.is_none()).then_some(self.dial_at)
+    }
+
+    pub(super) fn back_off(&mut self, now: Instant) {
+        let pause = (FIRST_BACKOFF * (1 << self.failures.min(8))).min(MAX_BACKOFF);
+        self.failures = self.failures.saturating_add(1);
+        self.dial_at = now + pause.mul_f32(0.5 + fastrand::f32());
+    }
+}

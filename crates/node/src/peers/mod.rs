@@ -1,0 +1,244 @@
+//! Links to the other nodes: one TCP connection for each pair of runs.
+//!
+//! Either side may dial, since the other may not know it yet. The dialler says hello, and sends
+//! nothing more until the acceptor has answered with its own. So a connection that loses a race
+//! never carried a message.
+
+mod connection;
+mod dialling;
+mod frames;
+mod hello;
+mod link;
+#[cfg(test)]
+mod tests;
+mod tls;
+
+use std::{
+    collections::VecDeque,
+    io::{self, ErrorKind},
+    mem,
+    net::SocketAddr,
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use connection::{Connection, Stage};
+use decant_core::ids::NodeId;
+use frames::{Frames, MAX_FRAME_BYTES, invalid};
+pub(crate) use hello::Greeter;
+use hello::MAX_HELLO_BYTES;
+use link::Link;
+use mio::{Interest, Registry, Token, event::Event, net::TcpListener};
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Serialize, de::DeserializeOwned};
+pub(crate) use tls::PeerTls;
+
+/// The tokens that the links use. The first is the listener's, and none is used twice.
+pub(crate) const TOKENS: Range<usize> = 1 << 48..1 << 49;
+const LISTENER: Token = Token(TOKENS.start);
+
+/// What one link may read in one pass, so that bulk doesn't starve small messages on the others.
+const READ_BYTES_PER_PASS: usize = 128 << 10;
+/// A peer that falls this far behind loses its link, and the protocol sends again what matters.
+const MAX_OUTPUT_BYTES: usize = 4 * MAX_FRAME_BYTES;
+const MAX_WAITING_BYTES: usize = 4 << 20;
+const COMPLAINT_GAP: Duration = Duration::from_secs(1);
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum PeerEvent<M> {
+    Up(NodeId),
+    Message(NodeId, M),
+}
+
+/// All of a node's links, which carry messages of the type `M`.
+pub(crate) struct Peers<M> {
+    greeter: Greeter,
+    tls: Option<PeerTls>,
+    registry: Registry,
+    listener: TcpListener,
+    acceptable: bool,
+    connections: FxHashMap<Token, Connection>,
+    last_token: Token,
+    /// The connections that may have something to read or to write.
+    busy: FxHashSet<Token>,
+    /// The connections that are not up, oldest first.
+    shaking_hands: VecDeque<Token>,
+    links: FxHashMap<NodeId, Link>,
+    dead: FxHashSet<NodeId>,
+    /// When the next dial that no message waits for may start.
+    next_idle_dial: Instant,
+    /// When a dial or the end of a handshake's time is next due.
+    next_chore: Option<Instant>,
+    next_complaint: Instant,
+    scratch: Box<[u8]>,
+    events: VecDeque<PeerEvent<M>>,
+}
+
+impl<M: Serialize + DeserializeOwned> Peers<M> {
+    pub(crate) fn bind(
+        address: SocketAddr,
+        greeter: Greeter,
+        tls: Option<PeerTls>,
+        registry: &Registry,
+    ) -> io::Result<Self> {
+        let mut listener = TcpListener::bind(address)?;
+        // A node that joins is dialled by the whole cluster at once.
+        rustix::net::listen(&listener, 4096)?;
+        registry.register(&mut listener, LISTENER, Interest::READABLE)?;
+        let now = Instant::now();
+        Ok(Self {
+            greeter,
+            tls,
+            registry: registry.try_clone()?,
+            listener,
+            acceptable: false,
+            connections: FxHashMap::default(),
+            last_token: LISTENER,
+            busy: FxHashSet::default(),
+            shaking_hands: VecDeque::new(),
+            links: FxHashMap::default(),
+            dead: FxHashSet::default(),
+            next_idle_dial: now,
+            next_chore: None,
+            next_complaint: now,
+            scratch: vec![0; READ_BYTES_PER_PASS].into(),
+            events: VecDeque::new(),
+        })
+    }
+
+    pub(crate) fn local_address(&self) -> io::Result<SocketAddr> {
+        self.listener.local_addr()
+    }
+
+    /// Drops the link to this node, and accepts no other from it.
+    pub(crate) fn unlink(&mut self, node: NodeId) {
+        self.dead.insert(node);
+        if let Some(token) = self.links.remove(&node).and_then(|link| link.connection) {
+            self.forget(token);
+        }
+    }
+
+    /// Queues a message. [`Peers::flush`] writes it.
+    pub(crate) fn send(&mut self, to: NodeId, message: &M, now: Instant) {
+        let Some(link) = self.links.get_mut(&to) else { return };
+        let connection = link.connection.and_then(|token| self.connections.get_mut(&token));
+        match (link.connection, connection) {
+            (Some(token), Some(connection)) if connection.stage == Stage::Up(to) => {
+                self.busy.insert(token);
+                if let Err(why) = connection.output.push(message) {
+                    self.close(token, &why, now);
+                } else if connection.output.bytes().len() > MAX_OUTPUT_BYTES {
+                    self.close(token, &invalid("it doesn't read what it is sent"), now);
+                }
+            }
+            _ => {
+                let queued = link.waiting.push(message).is_ok();
+                if !queued || link.waiting.bytes().len() > MAX_WAITING_BYTES {
+                    link.waiting = Frames::default();
+                }
+                if link.failures == 0 && link.due().is_some() {
+                    link.dial_at = now;
+                    self.schedule(now);
+                }
+            }
+        }
+    }
+
+    /// Takes note of an event with one of [`TOKENS`].
+    pub(crate) fn note(&mut self, event: &Event) {
+        if event.token() == LISTENER {
+            self.acceptable = true;
+        } else if let Some(connection) = self.connections.get_mut(&event.token()) {
+            connection.note(event);
+            self.busy.insert(event.token());
+        }
+    }
+
+    /// Accepts, dials and reads, once a pass. [`Peers::poll_event`] has what came of it.
+    pub(crate) fn read(&mut self, now: Instant) {
+        if self.acceptable {
+            self.accept(now);
+        }
+        self.for_each_busy(now, |peers, token| peers.receive(token, now));
+        if self.next_chore.is_some_and(|due| due <= now) {
+            self.do_chores(now);
+        }
+    }
+
+    pub(crate) fn poll_event(&mut self) -> Option<PeerEvent<M>> {
+        self.events.pop_front()
+    }
+
+    /// Writes what was queued, once a pass.
+    pub(crate) fn flush(&mut self, now: Instant) {
+        self.for_each_busy(now, |peers, token| {
+            peers.connections.get_mut(&token).map_or(Ok(()), Connection::write)
+        });
+    }
+
+    /// When the next pass is needed if no event comes.
+    pub(crate) fn deadline(&self, now: Instant) -> Option<Instant> {
+        if self.acceptable || !self.busy.is_empty() { Some(now) } else { self.next_chore }
+    }
+
+    fn for_each_busy(
+        &mut self,
+        now: Instant,
+        mut work: impl FnMut(&mut Self, Token) -> io::Result<()>,
+    ) {
+        let mut busy = mem::take(&mut self.busy);
+        busy.retain(|&token| {
+            if let Err(why) = work(self, token) {
+                self.close(token, &why, now);
+            }
+            self.connections.get(&token).is_some_and(Connection::has_work)
+        });
+        debug_assert!(self.busy.is_empty());
+        self.busy = busy;
+    }
+
+    fn receive(&mut self, token: Token, now: Instant) -> io::Result<()> {
+        if let Some(connection) = self.connections.get_mut(&token) {
+            connection.read(&mut self.scratch)?;
+        }
+        while let Some(connection) = self.connections.get_mut(&token) {
+            match connection.stage {
+                Stage::Up(node) => {
+                    while let Some(message) = connection.input.pop(MAX_FRAME_BYTES)? {
+                        self.events.push_back(PeerEvent::Message(node, message));
+                    }
+                    break;
+                }
+                Stage::Dialling(node) if connection.is_secured() => {
+                    connection.output.push(&self.greeter.greet(node))?;
+                    connection.stage = Stage::Greeting(node);
+                }
+                Stage::Dialling(_) => break,
+                Stage::Greeting(_) | Stage::Accepted => {
+                    let Some(hello) = connection.input.pop(MAX_HELLO_BYTES)? else { break };
+                    self.establish(token, &hello, now)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn close(&mut self, token: Token, why: &io::Error, now: Instant) {
+        let Some(Connection { stage, remote, .. }) = self.forget(token) else { return };
+        let faulty = why.kind() == ErrorKind::InvalidData;
+        if faulty && now >= self.next_complaint {
+            self.next_complaint = now + COMPLAINT_GAP;
+            tracing::warn!(%remote, %why, "closed a connection on the peers' port");
+        } else {
+            tracing::debug!(%remote, ?stage, %why, "a peer's connection ended");
+        }
+        if let Stage::Dialling(node) | Stage::Greeting(node) | Stage::Up(node) = stage {
+            self.redial(node, now);
+        }
+    }
+
+    fn forget(&mut self, token: Token) -> Option<Connection> {
+        self.shaking_hands.retain(|&other| other != token);
+        self.connections.remove(&token)
+    }
+}

@@ -1,0 +1,178 @@
+//! Links between real sockets on the loopback, all driven by one thread.
+
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+    time::{Duration, Instant},
+};
+
+use decant_credentials::Credentials;
+use mio::{Events, Poll};
+
+use super::{PeerEvent::*, *};
+use crate::config::Certificates;
+
+struct End {
+    id: NodeId,
+    poll: Poll,
+    peers: Peers<String>,
+    heard: Vec<PeerEvent<String>>,
+}
+
+fn certificates(authority: &Credentials, own: &Credentials) -> Certificates {
+    Certificates {
+        ca: authority.ca.clone().into(),
+        peer_certificate: own.peer_certificate.clone().into(),
+        peer_key: own.peer_key.clone().into(),
+        door_certificate: Vec::new(),
+        door_key: Vec::new(),
+    }
+}
+
+impl End {
+    fn new(id: u64, cluster: &str, certificates: Option<&Certificates>) -> Self {
+        let (id, poll) = (NodeId(id), Poll::new().unwrap());
+        let tls = certificates.map(|files| PeerTls::new(files).unwrap());
+        let greeter = Greeter::new(cluster.into(), id);
+        let peers = Peers::bind(([127, 0, 0, 1], 0).into(), greeter, tls, poll.registry()).unwrap();
+        Self { id, poll, peers, heard: Vec::new() }
+    }
+
+    fn link(&mut self, other: &Self) {
+        self.peers.link(other.id, other.peers.local_address().unwrap(), Instant::now());
+    }
+
+    fn send(&mut self, to: NodeId, text: &str) {
+        self.peers.send(to, &text.to_owned(), Instant::now());
+    }
+
+    fn pass(&mut self) {
+        let mut events = Events::with_capacity(64);
+        self.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+        events.iter().for_each(|event| self.peers.note(event));
+        self.peers.read(Instant::now());
+        self.heard.extend(std::iter::from_fn(|| self.peers.poll_event()));
+        self.peers.flush(Instant::now());
+    }
+
+    fn failed_dials(&self, to: NodeId) -> u32 {
+        self.peers.links[&to].failures
+    }
+}
+
+fn pair(tls: bool) -> [End; 2] {
+    let credentials = Credentials::generate(&[]).unwrap();
+    let files = tls.then(|| certificates(&credentials, &credentials));
+    [1, 2].map(|id| End::new(id, "test", files.as_ref()))
+}
+
+/// Gives passes to the two ends in a random order.
+fn run(a: &mut End, b: &mut End, mut done: impl FnMut(&End, &End) -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while !done(a, b) {
+        assert!(Instant::now() < deadline, "it never happened");
+        if fastrand::bool() { a.pass() } else { b.pass() }
+    }
+}
+
+#[test]
+fn dials_that_cross_make_one_link() {
+    for seed in 0..200 {
+        fastrand::seed(seed);
+        let [mut a, mut b] = pair(seed % 2 == 0);
+        a.link(&b);
+        b.link(&a);
+        a.send(b.id, "hi");
+        b.send(a.id, "ho");
+        run(&mut a, &mut b, |a, b| {
+            [a, b].iter().all(|end| !end.heard.is_empty() && end.peers.connections.len() == 1)
+        });
+        a.send(b.id, "last");
+        b.send(a.id, "last");
+        let heard_last = |end: &End| matches!(end.heard.last(), Some(Message(_, m)) if m == "last");
+        run(&mut a, &mut b, |a, b| heard_last(a) && heard_last(b));
+        for (end, other, first) in [(&a, b.id, "ho"), (&b, a.id, "hi")] {
+            let expected = [Up(other), Message(other, first.into()), Message(other, "last".into())];
+            assert_eq!(end.heard, expected, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn small_and_huge_messages_arrive_in_order_at_a_node_that_never_heard_of_the_sender() {
+    for tls in [false, true] {
+        let [mut a, mut b] = pair(tls);
+        a.link(&b);
+        run(&mut a, &mut b, |a, b| a.heard == [Up(b.id)] && b.heard == [Up(a.id)]);
+        let sizes = [0, 1, 20 << 20, 7, 16_384, 131_068, 3];
+        let texts = sizes.map(|size| "x".repeat(size));
+        texts.iter().for_each(|text| b.send(a.id, text));
+        run(&mut a, &mut b, |a, _| a.heard.len() > sizes.len());
+        assert!(a.heard[1..] == texts.map(|text| Message(b.id, text)));
+    }
+}
+
+#[test]
+fn garbage_ends_the_link_and_both_ends_hear_that_it_is_made_again() {
+    let [mut a, mut b] = pair(true);
+    a.link(&b);
+    run(&mut a, &mut b, |a, b| a.heard.len() == 1 && b.heard.len() == 1);
+    a.peers.connections.values_mut().for_each(|one| one.output.extend(&[1, 0, 0, 0, 0xff]));
+    a.send(b.id, "lost");
+    run(&mut a, &mut b, |a, b| a.heard.len() == 2 && b.heard.len() == 2);
+    a.send(b.id, "after");
+    run(&mut a, &mut b, |_, b| b.heard.len() == 3);
+    assert_eq!(b.heard, [Up(a.id), Up(a.id), Message(a.id, "after".into())]);
+}
+
+#[test]
+fn a_frame_that_claims_to_be_huge_is_refused_before_it_arrives() {
+    let [mut a, mut b] = pair(false);
+    let mut stranger = TcpStream::connect(a.peers.local_address().unwrap()).unwrap();
+    stranger.write_all(&(1u32 << 20).to_le_bytes()).unwrap();
+    stranger.set_nonblocking(true).unwrap();
+    let start = Instant::now();
+    run(&mut a, &mut b, |_, _| matches!(stranger.read(&mut [0]), Ok(0)));
+    assert!(start.elapsed() < Duration::from_secs(5), "only the handshake's deadline ended it");
+}
+
+#[test]
+fn strangers_get_no_link() {
+    let [ours, theirs] = [(); 2].map(|()| Credentials::generate(&[]).unwrap());
+    let good = certificates(&ours, &ours);
+    // This one trusts us, so it is our check of its certificate that must fail.
+    let mut foreign = certificates(&theirs, &theirs);
+    foreign.ca.extend(ours.ca.as_bytes());
+
+    let mut node = End::new(1, "test", Some(&good));
+    node.peers.unlink(NodeId(5));
+    let strangers = [
+        End::new(2, "test", None),
+        End::new(3, "test", Some(&foreign)),
+        End::new(4, "another", Some(&good)),
+        End::new(5, "test", Some(&good)),
+    ];
+    for mut stranger in strangers {
+        stranger.link(&node);
+        stranger.send(node.id, "let me in");
+        run(&mut node, &mut stranger, |node, stranger| stranger.failed_dials(node.id) >= 2);
+        assert!(node.heard.is_empty() && stranger.heard.is_empty(), "{}", stranger.id);
+    }
+}
+
+#[test]
+fn a_link_is_to_one_run_of_a_process() {
+    let [mut a, mut b] = pair(false);
+    let earlier_run = NodeId(9);
+    a.peers.link(earlier_run, b.peers.local_address().unwrap(), Instant::now());
+    a.send(earlier_run, "stale");
+    run(&mut a, &mut b, |a, _| a.failed_dials(earlier_run) >= 2);
+    assert!(a.heard.is_empty() && b.heard.is_empty());
+}
+
+#[test]
+fn a_certificate_from_another_authority_stops_the_start() {
+    let [ours, theirs] = [(); 2].map(|()| Credentials::generate(&[]).unwrap());
+    let error = PeerTls::new(&certificates(&ours, &theirs)).err().unwrap();
+    assert!(error.to_string().contains("credentials.peer_certificate"), "{error}");
+}

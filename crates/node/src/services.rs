@@ -1,0 +1,198 @@
+//! The second thread: the directory, the admin API, signals and the watchdog. They all go on while
+//! the loop is busy or stuck.
+
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+    time::Duration,
+};
+
+use decant_admin::{Credential, Metrics, NodeHandle};
+use decant_core::api::{
+    Event,
+    directory::{DirectoryEvent, Outcome},
+    operator::{Command, Refusal, Reply},
+};
+use decant_directory::{Backend, Directory, EtcdOptions, EtcdTls, embedded};
+use tokio::{
+    runtime::{Builder, Handle},
+    sync::{mpsc, oneshot},
+};
+
+use crate::{
+    Config, ConfigError, Error, Mode,
+    config::Secrets,
+    inbox::{Inbox, Mail},
+    logging, process,
+    shutdown::{self, Signals},
+    watchdog::{self, LoopThread, Report, Slate, Watchdog},
+};
+
+/// Dropping this ends the thread.
+pub(crate) struct Services {
+    pub(crate) directory: Directory,
+    pub(crate) metrics: Metrics,
+    pub(crate) admin_address: SocketAddr,
+    pub(crate) slate: Slate,
+    pub(crate) leave: Leave,
+    _stop: oneshot::Sender<()>,
+}
+
+/// Whether the process has been told to end.
+#[derive(Clone, Default)]
+pub(crate) struct Leave(Arc<AtomicBool>);
+
+impl Leave {
+    /// A node that was told to end doesn't come back.
+    pub(crate) fn or_restart(&self, reason: &str) -> ! {
+        if self.0.load(Ordering::Relaxed) {
+            abandon(reason)
+        }
+        process::restart(reason)
+    }
+}
+
+fn abandon(reason: &str) -> ! {
+    tracing::error!("exiting before the drain is done, because {reason}");
+    logging::finish();
+    std::process::exit(1)
+}
+
+impl Services {
+    /// Must be called on the thread that will run the loop.
+    pub(crate) fn start(
+        config: &Config,
+        mode: Mode,
+        secrets: &Secrets,
+        inbox: &Inbox,
+    ) -> Result<Self, Error> {
+        let (runtime, stop) = spawn_runtime()?;
+        runtime.block_on(async {
+            let (directory, outcomes) = start_directory(config, mode, inbox.clone()).await?;
+            let (metrics, report) = (Metrics::default(), Report::default());
+            let handle =
+                Admin { inbox: inbox.clone(), report: report.clone(), directory: directory.clone() };
+            let admin_address = start_admin(config, secrets, handle, metrics.clone()).await?;
+
+            let (slate, leave) = (Slate::default(), Leave::default());
+            let watchdog = Watchdog {
+                slate: slate.clone(),
+                thread: LoopThread::current(),
+                limit: Duration::from_millis(config.limits.stuck_turn_ms),
+                report,
+                directory: directory.clone(),
+                outcomes,
+            };
+            let after_watchdog = leave.clone();
+            tokio::spawn(async move { after_watchdog.or_restart(&watchdog.run().await) });
+            tokio::spawn(obey_signals(Signals::new()?, mode, inbox.clone(), leave.clone()));
+            Ok(Self { directory, metrics, admin_address, slate, leave, _stop: stop })
+        })
+    }
+}
+
+fn spawn_runtime() -> io::Result<(Handle, oneshot::Sender<()>)> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
+    thread::Builder::new().name("services".into()).spawn(move || runtime.block_on(stopped))?;
+    Ok((handle, stop))
+}
+
+/// Also returns the outcomes of the watchdog's transactions, which can't go through the loop.
+async fn start_directory(
+    config: &Config,
+    mode: Mode,
+    inbox: Inbox,
+) -> Result<(Directory, mpsc::UnboundedReceiver<Outcome>), Error> {
+    let settings = config.directory.clone();
+    let backend = match settings.embedded {
+        Some(address) if mode == Mode::Development => {
+            let folder = config.data_dir.with_file_name("directory");
+            let server = embedded::Server::bind(address, &folder).await?;
+            let address = server.address();
+            tokio::spawn(server.run());
+            Backend::Embedded(address)
+        }
+        Some(address) => Backend::Embedded(address),
+        None => Backend::Etcd(EtcdOptions {
+            endpoints: settings.etcd,
+            prefix: config.cluster.clone(),
+            tls: (settings.ca.zip(settings.certificate).zip(settings.key))
+                .map(|((ca, certificate), key)| EtcdTls { ca, certificate, key }),
+        }),
+    };
+    let options = decant_directory::Options { backend, data_folder: Some(config.data_dir.clone()) };
+    let (for_watchdog, outcomes) = mpsc::unbounded_channel();
+    let directory = Directory::start(options, move |event| match event {
+        DirectoryEvent::Outcome(watchdog::TXN, outcome) => drop(for_watchdog.send(outcome)),
+        event => inbox.post(Mail::Event(Event::Directory(event))),
+    })?;
+    Ok((directory, outcomes))
+}
+
+async fn start_admin(
+    config: &Config,
+    secrets: &Secrets,
+    handle: Admin,
+    metrics: Metrics,
+) -> Result<SocketAddr, ConfigError> {
+    let options = decant_admin::Options {
+        listen: config.admin.listen,
+        credential: Credential::new(secrets.admin_token.clone())
+            .map_err(|why| ConfigError::key("credentials.admin_token", why))?,
+        tls: secrets.certificates.as_ref().map(|files| decant_admin::Tls {
+            ca: files.ca.clone(),
+            certificate: files.peer_certificate.clone(),
+            key: files.peer_key.clone(),
+        }),
+    };
+    let server = decant_admin::Server::bind(options, handle, metrics).await;
+    let server = server.map_err(|why| ConfigError::key("admin.listen", why))?;
+    let address = server.address();
+    tokio::spawn(server.run());
+    Ok(address)
+}
+
+async fn obey_signals(mut signals: Signals, mode: Mode, inbox: Inbox, leave: Leave) {
+    signals.next().await;
+    leave.0.store(true, Ordering::Relaxed);
+    let in_good_order = async {
+        // A development node has nobody to drain to.
+        if mode == Mode::Cluster {
+            tracing::info!("told to stop; draining first");
+            shutdown::drain(&inbox).await;
+        }
+        inbox.post(Mail::Exit);
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = in_good_order => {}
+        () = signals.next() => abandon("a second signal came"),
+    }
+}
+
+/// The node, as the admin API sees it.
+struct Admin {
+    inbox: Inbox,
+    report: Report,
+    directory: Directory,
+}
+
+impl NodeHandle for Admin {
+    fn submit(&self, command: Command) -> oneshot::Receiver<Result<Reply, Refusal>> {
+        self.inbox.ask(command)
+    }
+
+    fn stuck(&self) -> Option<String> {
+        self.report.get()
+    }
+
+    fn directory(&self) -> Option<Directory> {
+        Some(self.directory.clone())
+    }
+}

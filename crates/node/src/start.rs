@@ -1,0 +1,155 @@
+//! Puts a node together.
+
+use std::{io, net::SocketAddr, time::Duration, time::Instant};
+
+use decant_core::{
+    Node,
+    api::{Event, PeerMessage, config::Identity},
+    ids::NodeId,
+};
+use decant_edge::{Edge, EdgeConfig, StartError, TlsIdentity};
+use decant_store::Store;
+use mio::{Poll, Registry};
+
+use crate::{
+    App, Config, ConfigError, Error, Mode,
+    clients::Clients,
+    clock::{Alarm, Clock},
+    config::Secrets,
+    effects::Effects,
+    event_loop::{ALARM_TOKEN, CLIENT_TOKENS, Ending, EventLoop, INBOX_TOKEN, Pending},
+    inbox::{Inbox, Mail},
+    peers::{Greeter, PeerTls, Peers},
+    process,
+    services::Services,
+};
+
+/// Open files that clients may not use up, so that peers and the disk always have some.
+const RESERVED_FILES: u64 = 1500;
+
+/// A node that listens, and is about to join its cluster.
+pub(crate) struct Started {
+    pub(crate) identity: Identity,
+    services: Services,
+    event_loop: EventLoop,
+}
+
+impl Started {
+    pub(crate) fn new(config: &Config, mode: Mode, app: App) -> Result<Self, Error> {
+        let secrets = Secrets::load(config)?;
+        let (id, seed) = (NodeId(random()?), random()?);
+        let poll = Poll::new()?;
+        let inbox = Inbox::new(poll.registry(), INBOX_TOKEN)?;
+
+        let from_disk = inbox.clone();
+        let report = move |event| from_disk.post(Mail::Event(Event::Disk(event)));
+        let (store, disk, inventory) = Store::open(&config.data_dir, report)
+            .map_err(|why| ConfigError::key("data_dir", why))?;
+        let peers = listen_for_peers(config, &secrets, id, poll.registry())?;
+        let edge = listen_for_clients(config, &secrets, poll.registry())?;
+        let services = Services::start(config, mode, &secrets, &inbox)?;
+
+        let identity = Identity {
+            id,
+            name: config.name.clone(),
+            disk,
+            zone: config.zone.clone(),
+            peer_address: config.peers.advertise.unwrap_or(peers.local_address()?).to_string(),
+            admin_address: config.admin.advertise.unwrap_or(services.admin_address).to_string(),
+            client_url: client_url(config, edge.local_address()),
+            max_actors: config.max_actors,
+            game_version: app.version,
+        };
+        let (clock, game) = (Clock::new(), services.slate.watch(app.game));
+        let (settings, now) = (config.protocol.settings(), clock.read(Instant::now()));
+        let event_loop = EventLoop {
+            node: Node::new(settings, identity.clone(), game, inventory, seed, now),
+            clock,
+            alarm: Alarm::new(poll.registry(), ALARM_TOKEN)?,
+            poll,
+            effects: Effects::new(app.effects, inbox.clone()),
+            inbox,
+            peers,
+            clients: Clients::new(edge, secrets.verifier),
+            store,
+            directory: services.directory.clone(),
+            metrics: services.metrics.clone(),
+            pending: Pending::default(),
+        };
+        announce(config, &identity);
+        Ok(Self { identity, services, event_loop })
+    }
+
+    pub(crate) fn run(mut self) -> Result<(), Error> {
+        match self.event_loop.run()? {
+            Ending::Exit => Ok(()),
+            Ending::Restart { reason } => {
+                // Clients learn at once that they must resume elsewhere.
+                drop(self.event_loop.clients);
+                self.services.leave.or_restart(&reason)
+            }
+        }
+    }
+}
+
+fn random() -> io::Result<u64> {
+    Ok(getrandom::u64()?)
+}
+
+fn listen_for_peers(
+    config: &Config,
+    secrets: &Secrets,
+    id: NodeId,
+    registry: &Registry,
+) -> Result<Peers<PeerMessage>, ConfigError> {
+    let tls = secrets.certificates.as_ref().map(PeerTls::new).transpose()?;
+    let (address, greeter) = (config.peers.listen, Greeter::new(config.cluster.clone(), id));
+    Peers::bind(address, greeter, tls, registry)
+        .map_err(|why| ConfigError::key("peers.listen", format!("can't listen on {address}: {why}")))
+}
+
+fn listen_for_clients(
+    config: &Config,
+    secrets: &Secrets,
+    registry: &Registry,
+) -> Result<Edge, Error> {
+    let files = process::raise_file_limit();
+    let room = usize::try_from(files - RESERVED_FILES.min(files / 2)).unwrap_or(usize::MAX);
+    if room < config.limits.connections {
+        tracing::info!(files, connections = room, "the limit on open files caps the connections");
+    }
+    let edge = EdgeConfig {
+        listen: config.clients.listen,
+        tls: secrets.certificates.as_ref().map(|files| TlsIdentity {
+            certificate_pem: files.door_certificate.clone(),
+            key_pem: files.door_key.clone(),
+        }),
+        limits: decant_edge::Limits {
+            max_connections: config.limits.connections.min(room),
+            max_message_bytes: decant_wire::MAX_MESSAGE_BYTES,
+            handshake_timeout: Duration::from_millis(config.limits.hello_ms),
+            ..Default::default()
+        },
+    };
+    Edge::new(edge, registry, CLIENT_TOKENS).map_err(|why| match why {
+        StartError::Listen(..) => ConfigError::key("clients.listen", why).into(),
+        StartError::Tls(_) => ConfigError::key("credentials.door_key", why).into(),
+        StartError::Registry(why) => why.into(),
+    })
+}
+
+fn client_url(config: &Config, bound: SocketAddr) -> String {
+    let scheme = if config.tls { "wss" } else { "ws" };
+    config.clients.url.clone().unwrap_or_else(|| format!("{scheme}://{bound}/"))
+}
+
+fn announce(config: &Config, identity: &Identity) {
+    let Identity { id, name, peer_address, admin_address, client_url, game_version, .. } = identity;
+    tracing::info!(name, %id, game_version, peer_address, admin_address, client_url, "started");
+    if config.protocol.settings().copies == 1 {
+        tracing::warn!("this cluster keeps one copy of each log, so a lost disk loses its actors");
+    }
+    if !config.tls && !config.peers.listen.ip().is_loopback() {
+        tracing::warn!("tls is off: whoever can reach the peers' port can pose as a node");
+    }
+}

@@ -1,0 +1,131 @@
+//! Notices a turn that never ends.
+//!
+//! Such a turn stops the whole loop, so peers will give this node up and run the same message on
+//! another. Before that can spread, the watchdog puts the message in quarantine and restarts the
+//! process, which is the only way to end a turn.
+
+mod thread_state;
+mod watched;
+
+use std::{
+    sync::{Arc, Mutex, PoisonError},
+    time::Duration,
+};
+
+use decant_core::api::directory::{Outcome, Txn, TxnId};
+use decant_directory::Directory;
+use decant_wire::Address;
+pub(crate) use thread_state::LoopThread;
+use tokio::{sync::mpsc, time::sleep};
+pub(crate) use watched::{Slate, quieten_panics_in_turns};
+
+/// The watchdog's transactions. The protocol counts its own from zero.
+pub(crate) const TXN: TxnId = TxnId(u64::MAX);
+const LOOKS_PER_LIMIT: u32 = 5;
+
+/// What the admin API says while a turn is stuck.
+#[derive(Clone, Default)]
+pub(crate) struct Report(Arc<Mutex<Option<String>>>);
+
+impl Report {
+    pub(crate) fn get(&self) -> Option<String> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    fn set(&self, text: Option<String>) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = text;
+    }
+}
+
+pub(crate) struct Watchdog {
+    pub(crate) slate: Slate,
+    pub(crate) thread: LoopThread,
+    pub(crate) limit: Duration,
+    pub(crate) report: Report,
+    pub(crate) directory: Directory,
+    pub(crate) outcomes: mpsc::UnboundedReceiver<Outcome>,
+}
+
+struct Stuck {
+    turn: u64,
+    actor: Address,
+    message: String,
+}
+
+impl Watchdog {
+    /// Returns once a turn is stuck and its message is in quarantine, with the reason to restart.
+    pub(crate) async fn run(mut self) -> String {
+        loop {
+            let stuck = self.find_stuck_turn().await;
+            let Stuck { actor, message, .. } = &stuck;
+            let text = format!(
+                "a turn of {actor} for the message {message:?} has run for over {:?}, and has \
+                 stopped this node; it restarts once the directory has that message in quarantine",
+                self.limit
+            );
+            tracing::error!(%actor, "{text}");
+            self.report.set(Some(text));
+            if self.condemn(&stuck).await {
+                self.quarantine(&stuck).await;
+                return format!(
+                    "{message:?} is in quarantine for {actor}; fix the handler, and then run \
+                     `decant quarantine lift {actor}`"
+                );
+            }
+            tracing::warn!(%actor, "the turn has ended after all");
+            self.report.set(None);
+        }
+    }
+
+    /// A turn is charged only for the time in which it ran or chose to wait. By the clock, a stopped
+    /// process or a starved machine would condemn whichever actor was running.
+    async fn find_stuck_turn(&self) -> Stuck {
+        let gap = self.limit / LOOKS_PER_LIMIT;
+        let (mut turn, mut charged, mut cpu_before) = (0, Duration::ZERO, None);
+        loop {
+            sleep(gap).await;
+            let running = self.slate.lock().clone();
+            let Some(actor) = running.actor else { continue };
+            let Some(state) = self.thread.state() else { continue };
+            if running.number != turn {
+                (turn, charged, cpu_before) = (running.number, Duration::ZERO, None);
+            }
+            if let Some(before) = cpu_before.replace(state.cpu) {
+                charged += if state.waiting { gap } else { state.cpu.saturating_sub(before) };
+            }
+            if charged >= self.limit {
+                return Stuck { turn, actor, message: running.message };
+            }
+        }
+    }
+
+    /// Without the directory a restarted node couldn't join, so until that answers the turn may
+    /// still end by itself. Returns whether it did not, and now never will.
+    async fn condemn(&self, stuck: &Stuck) -> bool {
+        loop {
+            {
+                let mut running = self.slate.lock();
+                if running.number != stuck.turn || running.actor.is_none() {
+                    return false;
+                }
+                if self.directory.problem().is_none() {
+                    running.condemned = true;
+                    return true;
+                }
+            }
+            sleep(self.limit / LOOKS_PER_LIMIT).await;
+        }
+    }
+
+    /// The write has no condition, since the cluster may have given this node up already.
+    async fn quarantine(&mut self, stuck: &Stuck) {
+        let name = serde_json::Value::from(stuck.message.as_str()).to_string();
+        let write = vec![(format!("quarantine/{}", stuck.actor), Some(name))];
+        loop {
+            self.directory.submit(TXN, Txn { expect: Vec::new(), write: write.clone() });
+            if let None | Some(Outcome::Won) = self.outcomes.recv().await {
+                return;
+            }
+        }
+    }
+}
