@@ -1,11 +1,11 @@
 //! The `[protocol]` table. The defaults are the protocol's own.
 
-use std::time::Duration;
+use std::{fmt, time::Duration};
 
 use decant_core::api::config::Config;
 use serde::Deserialize;
 
-#[derive(Debug, Clone, Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Protocol {
     copies: Option<usize>,
@@ -39,5 +39,12 @@ impl Protocol {
         set(&mut config.rebalance, self.rebalance);
         set(&mut config.hold_points, self.hold_points);
         config
+    }
+}
+
+/// Shows what holds, rather than what the file happens to say.
+impl fmt::Debug for Protocol {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.settings().fmt(f)
     }
 }

@@ -1,0 +1,108 @@
+//! A bad configuration stops the start, and names the key.
+
+use std::{fs, net::TcpListener, path::Path, process::Command};
+
+use decant_credentials::Credentials;
+use decant_lab::cluster::set;
+use decant_node::Config;
+
+use crate::GAME;
+
+const REFERENCE: &str = include_str!("../../../../docs/configuration.md");
+const GOOD: &str = r#"
+name = "one"
+data_dir = "data"
+credentials.dir = "credentials"
+peers.listen = "127.0.0.1:0"
+clients.listen = "127.0.0.1:0"
+admin.listen = "127.0.0.1:0"
+directory.embedded = "127.0.0.1:1"
+"#;
+
+/// What a node says as it refuses to start. `timeout` ends one that starts after all.
+fn complaint(folder: &Path, text: &str) -> String {
+    let path = folder.join("node.toml");
+    fs::write(&path, text).unwrap();
+    let mut node = Command::new("timeout");
+    let output = node.args(["-sKILL", "20", GAME, "--config"]).arg(path).output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(2), "{text}\n{said}");
+    said
+}
+
+fn with(setting: &str) -> String {
+    let mut table = GOOD.parse().unwrap();
+    set(&mut table, setting).unwrap();
+    table.to_string()
+}
+
+#[test]
+fn a_bad_configuration_names_the_key() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    Credentials::generate(&[]).unwrap().write(&folder.join("credentials")).unwrap();
+    Credentials::generate(&[]).unwrap().write(&folder.join("foreign")).unwrap();
+    fs::write(folder.join("short"), "hunter2").unwrap();
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    let listeners = ["peers", "clients", "admin"]
+        .map(|port| format!("{port}.listen={}", taken.local_addr().unwrap()));
+    let settings = [
+        "colour=red",
+        "name=a/b",
+        "tls=maybe",
+        "data_dir=short",
+        "peers.lisen=127.0.0.1:1",
+        "peers.listen=nowhere",
+        "clients.url=http://example.com",
+        "directory.etcd=['http://127.0.0.1:1']",
+        "directory.ca=absent",
+        "credentials.dir=absent",
+        "credentials.token_key=short",
+        "credentials.admin_token=short",
+        "credentials.door_certificate=short",
+        "credentials.door_key=foreign/door.key",
+        "credentials.peer_key=foreign/peer.key",
+        "limits.connections=-1",
+        "protocol.copies=2",
+        "protocol.failure_timeout_ms=100",
+        "log.level=loud",
+    ];
+    for setting in settings.into_iter().chain(listeners.iter().map(String::as_str)) {
+        let (said, key) = (complaint(folder, &with(setting)), setting.split('=').next().unwrap());
+        assert!(said.contains(&format!(" {key}: ")), "{setting} gave: {said}");
+    }
+
+    let others = [
+        (with("peers.listen=0.0.0.0:0"), " peers.advertise: "),
+        (GOOD.replace("name = \"one\"", ""), " name: this key is required"),
+        (GOOD.replace("admin.listen", "admin.advertise"), " admin.listen: this key is required"),
+        (GOOD.replace("\"data\"", "\"data"), "line 3 "),
+    ];
+    for (text, expected) in others {
+        let said = complaint(folder, &text);
+        assert!(said.contains(expected), "{text} gave: {said}");
+    }
+}
+
+#[test]
+fn a_secret_written_in_place_of_its_path_is_not_repeated() {
+    let folder = tempfile::tempdir().unwrap();
+    for line in ["credentials.token_key = \"sesame\"", "credentials.token_key = sesame!"] {
+        assert!(!complaint(folder.path(), &format!("{GOOD}{line}")).contains("sesame"));
+    }
+}
+
+#[test]
+fn the_reference_has_an_example_that_loads_and_the_true_defaults() {
+    let example = REFERENCE.split("```toml").nth(1).unwrap().split("```").next().unwrap();
+    let load = |extra: &str| Config::parse(&format!("{example}{extra}"), Path::new("/")).unwrap();
+    let defaults: Vec<_> = (REFERENCE.lines())
+        .filter_map(|row| {
+            let (key, rest) = row.strip_prefix("| `")?.split_once("` | `")?;
+            let line = format!("{key} = {}\n", rest.split_once("` |")?.0);
+            line.parse::<toml::Table>().is_ok().then_some(line)
+        })
+        .collect();
+    assert!(defaults.len() > 15, "the tables have changed their form");
+    assert_eq!(format!("{:#?}", load(&defaults.concat())), format!("{:#?}", load("")));
+}

@@ -1,0 +1,108 @@
+//! Game code that doesn't return.
+
+use std::{thread, time::Duration};
+
+use decant_lab::cluster::Cluster;
+use decant_wire::Code;
+
+use crate::{actor_on, eventually, player::Player, start};
+
+fn restarts(cluster: &Cluster) -> usize {
+    let starts = |node: &String| cluster.log(node).matches(" started ").count();
+    cluster.running().iter().map(|node| starts(node) - 1).sum()
+}
+
+fn admin<T>(cluster: &Cluster, call: impl AsyncFnOnce(decant_admin::Client) -> T) -> T {
+    let credentials = cluster.credentials();
+    let client = decant_admin::Client::new(
+        &cluster.admin_address("n1").to_string(),
+        decant_admin::Credential::new(credentials.admin_token.clone()).unwrap(),
+        Some(credentials.ca.as_bytes()),
+    );
+    cluster.tasks().block_on(call(client.unwrap()))
+}
+
+fn costs_one_restart_and_is_named(message: &str) {
+    let cluster = start(4, &[]);
+    let (actor, pid) = (actor_on(&cluster, "n2"), cluster.pid("n2").unwrap());
+    // This player's gateway survives, and so sends the message again to the next owner.
+    let mut player = Player::joined(&cluster, "n1", &actor);
+    assert_eq!(player.ask("add"), Ok(1));
+    assert_eq!(player.ask(message).unwrap_err().code, Code::Halted);
+    assert_eq!(player.ask("add"), Ok(2));
+
+    let listed = admin(&cluster, async |admin| admin.quarantined().await.unwrap());
+    assert_eq!(listed, [decant_admin::Quarantined { actor: actor.clone(), message: message.into() }]);
+    assert!(cluster.log("n2").contains(&format!("a turn of {actor} for the message {message:?}")));
+    eventually("n2 is back", || cluster.status("n2").ok().filter(|status| status.ready));
+    assert_eq!((restarts(&cluster), cluster.pid("n2").unwrap()), (1, pid));
+    cluster.check_processes().unwrap();
+
+    admin(&cluster, async |admin| admin.lift_quarantine(&actor.parse().unwrap()).await.unwrap());
+    eventually("the quarantine is lifted", || {
+        admin(&cluster, async |admin| admin.quarantined().await.unwrap().is_empty().then_some(()))
+    });
+}
+
+#[test]
+fn a_turn_that_spins_is_quarantined() {
+    costs_one_restart_and_is_named("spin");
+}
+
+#[test]
+fn a_turn_that_blocks_is_quarantined() {
+    costs_one_restart_and_is_named("hang");
+}
+
+#[test]
+fn a_stuck_turn_is_reported_while_the_directory_is_down_and_quarantined_afterwards() {
+    let cluster = start(1, &[]);
+    let mut player = Player::joined(&cluster, "n1", "counter/1");
+    assert_eq!(player.ask("add"), Ok(1));
+    cluster.directory().kill_all().unwrap();
+    player.post(None, "hang", ());
+    eventually("the status names the turn", || {
+        cluster.status("n1").err().filter(|why| format!("{why:#}").contains("a turn of counter/1"))
+    });
+
+    cluster.directory().start_all().unwrap();
+    eventually("n1 is back", || cluster.status("n1").ok().filter(|status| status.ready));
+    let mut player = Player::joined(&cluster, "n1", "counter/1");
+    assert_eq!(player.ask("hang").unwrap_err().code, Code::Halted);
+    assert_eq!(player.ask("add"), Ok(2));
+}
+
+#[test]
+fn a_process_stopped_in_mid_turn_quarantines_nobody() {
+    let cluster = start(1, &[]);
+    let mut player = Player::joined(&cluster, "n1", "counter/1");
+    let marker = cluster.data_dir("n1").with_file_name("in-turn");
+    player.post(None, "dawdle", &marker);
+    eventually("the turn runs", || marker.exists().then_some(()));
+    // Long enough for the watchdog to have seen the turn before the stop.
+    thread::sleep(Duration::from_millis(250));
+    cluster.pause("n1").unwrap();
+    thread::sleep(Duration::from_secs(3));
+    cluster.resume("n1").unwrap();
+
+    assert_eq!(player.answer(), Ok(0));
+    assert_eq!(admin(&cluster, async |admin| admin.quarantined().await.unwrap()), []);
+    assert_eq!(restarts(&cluster), 0);
+}
+
+#[test]
+fn an_effect_that_panics_runs_again_and_ones_that_block_stall_no_move() {
+    let cluster = start(3, &["protocol.rebalance=false"]);
+    let actor = actor_on(&cluster, "n1");
+    let mut player = Player::joined(&cluster, "n1", &actor);
+    player.ask("flaky_effect").unwrap();
+    eventually("the result comes", || (player.ask("read") == Ok(1)).then_some(()));
+
+    for _ in 0..8 {
+        player.ask("blocking_effect").unwrap();
+    }
+    for to in ["n2", "n1"] {
+        cluster.move_actor(&actor.parse().unwrap(), to, Duration::ZERO).unwrap();
+    }
+    assert_eq!(player.ask("add"), Ok(2));
+}
