@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, pin::Pin, sync::Arc};
 
+use decant_node::EffectRunner;
 use decant_wire::typed;
 
 use crate::context::pack;
@@ -53,5 +54,11 @@ impl Effects {
                 .unwrap_or_else(|error| panic!("the effect {name:?} can't be read: {error}"))
                 .await
         })
+    }
+}
+
+impl EffectRunner for Effects {
+    fn run(&self, actor: Address, id: EffectId, work: decant_wire::Message) -> Attempt {
+        self.attempt(Job { actor, id }, work)
     }
 }

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, process::ExitCode, sync::Arc};
 
 use decant_core::api::game::{self as protocol, Instance};
+use decant_node::App;
 
 use crate::effect::Effects;
 use crate::instance::Kind;
@@ -82,10 +83,10 @@ impl Game {
         self
     }
 
-    /// Runs a node until it is told to stop.
+    /// Runs a node until it is told to stop, as the command line says: `--dev`, or `--config FILE`.
     pub fn main(self) -> ExitCode {
-        eprintln!("version {}: no driver is linked yet", self.version);
-        ExitCode::FAILURE
+        let Self { version, kinds, effects } = self;
+        decant_node::main(App { game: Arc::new(kinds), version, effects: Arc::new(effects) })
     }
 }
 

@@ -75,8 +75,11 @@ impl Services {
         runtime.block_on(async {
             let (directory, outcomes) = start_directory(config, mode, inbox.clone()).await?;
             let (metrics, report) = (Metrics::default(), Report::default());
-            let handle =
-                Admin { inbox: inbox.clone(), report: report.clone(), directory: directory.clone() };
+            let handle = Admin {
+                inbox: inbox.clone(),
+                report: report.clone(),
+                directory: directory.clone(),
+            };
             let admin_address = start_admin(config, secrets, handle, metrics.clone()).await?;
 
             let (slate, leave) = (Slate::default(), Leave::default());

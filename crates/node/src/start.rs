@@ -104,8 +104,9 @@ fn listen_for_peers(
 ) -> Result<Peers<PeerMessage>, ConfigError> {
     let tls = secrets.certificates.as_ref().map(PeerTls::new).transpose()?;
     let (address, greeter) = (config.peers.listen, Greeter::new(config.cluster.clone(), id));
-    Peers::bind(address, greeter, tls, registry)
-        .map_err(|why| ConfigError::key("peers.listen", format!("can't listen on {address}: {why}")))
+    Peers::bind(address, greeter, tls, registry).map_err(|why| {
+        ConfigError::key("peers.listen", format!("can't listen on {address}: {why}"))
+    })
 }
 
 fn listen_for_clients(

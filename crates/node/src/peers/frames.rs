@@ -47,8 +47,9 @@ impl Frames {
         let length = self.buffer.len() - start - HEADER_BYTES;
         let result = encoded.and_then(|()| check_length(length, MAX_FRAME_BYTES));
         match result {
-            Ok(()) => self.buffer[start..][..HEADER_BYTES]
-                .copy_from_slice(&(length as u32).to_le_bytes()),
+            Ok(()) => {
+                self.buffer[start..][..HEADER_BYTES].copy_from_slice(&(length as u32).to_le_bytes())
+            }
             Err(_) => self.buffer.truncate(start),
         }
         result

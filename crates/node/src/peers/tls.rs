@@ -22,7 +22,10 @@ pub(crate) struct PeerTls {
 impl PeerTls {
     pub(crate) fn new(files: &Certificates) -> Result<Self, ConfigError> {
         let tls = Self::build(files).map_err(|why| {
-            ConfigError::key("credentials.peer_key", format!("it doesn't fit the certificate: {why}"))
+            ConfigError::key(
+                "credentials.peer_key",
+                format!("it doesn't fit the certificate: {why}"),
+            )
         })?;
         tls.rehearse().map_err(|why| {
             let needs = "it must come from credentials.ca, for servers and clients, and be named";

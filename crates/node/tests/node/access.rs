@@ -135,7 +135,8 @@ fn secrets_never_reach_the_log() {
     let log = eventually("both refusals are logged", || {
         Some(cluster.log("n1")).filter(|log| log.matches("refused a client").count() == 2)
     });
-    let keys = [&credentials.peer_key, &credentials.door_key].map(|key| key.lines().nth(2).unwrap());
+    let keys =
+        [&credentials.peer_key, &credentials.door_key].map(|key| key.lines().nth(2).unwrap());
     let tokens = [&good, &forged].map(|token| token.rsplit('.').next().unwrap());
     let others = [credentials.token_key.as_str(), &credentials.admin_token, session];
     for secret in keys.into_iter().chain(tokens).chain(others) {

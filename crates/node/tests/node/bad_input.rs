@@ -93,7 +93,8 @@ fn connections_that_never_say_hello_are_closed_and_hold_up_nobody() {
 }
 
 fn resident_megabytes(cluster: &Cluster) -> u64 {
-    let status = fs::read_to_string(format!("/proc/{}/status", cluster.pid("n1").unwrap())).unwrap();
+    let status =
+        fs::read_to_string(format!("/proc/{}/status", cluster.pid("n1").unwrap())).unwrap();
     let peak = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
     peak.parse::<u64>().unwrap() >> 10
 }
@@ -115,7 +116,8 @@ fn floods_cost_bounded_memory_and_others_are_still_served() {
     let mut bystander = Player::joined(&cluster, "n1", "counter/1");
     let before = resident_megabytes(&cluster);
     let send = |bytes| {
-        let message = Message { name: "add".into(), body: typed::encode(&"x".repeat(bytes)).unwrap() };
+        let message =
+            Message { name: "add".into(), body: typed::encode(&"x".repeat(bytes)).unwrap() };
         ClientFrame::Send { channel: CHANNEL, seq: None, received: 0, ask: true, message }
     };
     let floods =

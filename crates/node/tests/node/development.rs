@@ -18,7 +18,8 @@ use crate::{GAME, eventually, player::Player};
 fn listeners(pid: u32) -> Vec<String> {
     let files = fs::read_dir(format!("/proc/{pid}/fd")).unwrap();
     let files: Vec<_> = files.filter_map(|file| fs::read_link(file.ok()?.path()).ok()).collect();
-    let tables = ["tcp", "tcp6"].map(|table| fs::read_to_string(format!("/proc/{pid}/net/{table}")));
+    let tables =
+        ["tcp", "tcp6"].map(|table| fs::read_to_string(format!("/proc/{pid}/net/{table}")));
     let tables: String = tables.into_iter().flatten().collect();
     let rows = tables.lines().map(|row| row.split_whitespace().collect::<Vec<_>>());
     rows.filter(|row| row[3] == "0A" && files.contains(&format!("socket:[{}]", row[9]).into()))
@@ -29,7 +30,8 @@ fn listeners(pid: u32) -> Vec<String> {
 #[test]
 fn development_mode_works_alone_stays_on_the_loopback_and_leaves_nothing_behind() {
     let mut command = tethered(GAME);
-    let mut node = Process(command.args(["--dev", "--port=0"]).stdout(Stdio::piped()).spawn().unwrap());
+    let mut node =
+        Process(command.args(["--dev", "--port=0"]).stdout(Stdio::piped()).spawn().unwrap());
     let mut lines = BufReader::new(node.0.stdout.take().unwrap()).lines().map(Result::unwrap);
     assert!(lines.next().unwrap().contains("one copy"));
     let [url, token, _admin, credentials] =

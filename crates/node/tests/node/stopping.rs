@@ -76,7 +76,8 @@ fn a_full_disk_is_named_and_the_cluster_works_around_it() {
     let actor = actor_on(&cluster, "n2");
     let mut player = Player::joined(&cluster, "n1", &actor);
     let (pid, folder) = (cluster.pid("n2").unwrap(), cluster.data_dir("n2"));
-    let mut filler = fs::File::create(format!("/proc/{pid}/root{}/filler", folder.display())).unwrap();
+    let mut filler =
+        fs::File::create(format!("/proc/{pid}/root{}/filler", folder.display())).unwrap();
     let full = io::copy(&mut io::repeat(1), &mut filler).unwrap_err();
     assert_eq!(full.kind(), io::ErrorKind::StorageFull);
 

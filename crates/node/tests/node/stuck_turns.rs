@@ -32,7 +32,10 @@ fn costs_one_restart_and_is_named(message: &str) {
     assert_eq!(player.ask("add"), Ok(2));
 
     let listed = admin(&cluster, async |admin| admin.quarantined().await.unwrap());
-    assert_eq!(listed, [decant_admin::Quarantined { actor: actor.clone(), message: message.into() }]);
+    assert_eq!(
+        listed,
+        [decant_admin::Quarantined { actor: actor.clone(), message: message.into() }]
+    );
     assert!(cluster.log("n2").contains(&format!("a turn of {actor} for the message {message:?}")));
     eventually("n2 is back", || cluster.status("n2").ok().filter(|status| status.ready));
     assert_eq!((restarts(&cluster), cluster.pid("n2").unwrap()), (1, pid));

@@ -1,26 +1,15 @@
-//! A game of counters that misbehave on request, for the node's tests.
+//! Counters that misbehave on request.
 
-use std::{
-    fs, hint,
-    pin::Pin,
-    process::ExitCode,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    thread,
-    time::Duration,
-};
+use std::{fs, hint, thread, time::Duration};
 
 use bytes::Bytes;
 use decant_core::{
     api::game::{Call, Game, Instance, Output, Turn},
-    ids::EffectId,
+    ids::{EffectId, TimerId},
 };
-use decant_node::{App, EffectRunner};
 use decant_wire::{Address, Code, Failure, Message, typed};
 
-struct Counters;
+pub(crate) struct Counters;
 struct Counter(u64);
 
 impl Game for Counters {
@@ -39,6 +28,18 @@ impl Instance for Counter {
         match message.name.as_str() {
             "read" => {}
             "add" => self.0 += 1,
+            // One of each kind of output that crosses a link.
+            "chatter" => {
+                let message = Message { name: "add".into(), body: message.body.clone() };
+                let to: Address = format!("counter/{}", turn.random.u8(..16)).parse().unwrap();
+                let (id, after) = (TimerId(turn.random.u64(..)), Duration::from_millis(300));
+                turn.outputs.extend([
+                    Output::Tell { to: to.clone(), message: message.clone() },
+                    Output::Ask { to, message: message.clone(), then: message.clone() },
+                    Output::SetTimer { id, after, every: None, message: message.clone() },
+                    Output::Broadcast(message),
+                ]);
+            }
             "panic" => {
                 self.0 += 1000;
                 panic!("as requested");
@@ -67,26 +68,4 @@ impl Instance for Counter {
         out.extend(typed::encode(&self.0).map_err(|why| why.to_string())?);
         Ok(())
     }
-}
-
-impl EffectRunner for Counters {
-    fn run(
-        &self,
-        _: Address,
-        _: EffectId,
-        work: Message,
-    ) -> Pin<Box<dyn Future<Output = Message> + Send>> {
-        static FAILED_BEFORE: AtomicBool = AtomicBool::new(false);
-        Box::pin(async move {
-            if work.name == "blocking_effect" {
-                thread::sleep(Duration::from_secs(3600));
-            }
-            assert!(FAILED_BEFORE.swap(true, Ordering::Relaxed), "the first attempt fails");
-            Message { name: "add".into(), ..work }
-        })
-    }
-}
-
-fn main() -> ExitCode {
-    decant_node::main(App { game: Arc::new(Counters), version: 1, effects: Arc::new(Counters) })
 }

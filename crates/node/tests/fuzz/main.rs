@@ -1,0 +1,86 @@
+//! Mutates what real nodes say to each other, and feeds it to them.
+//!
+//! A peer has a certificate and is trusted to tell the truth, so a cluster that was lied to owes no
+//! right answers. But no bytes may make a node panic, loop for ever or allocate without bound.
+//!
+//! `DECANT_FUZZ_SEEDS=0..5000` picks the seeds.
+
+#[path = "../game/counters.rs"]
+mod counters;
+mod world;
+
+use std::{env, ops::Range, panic};
+
+use fastrand::Rng;
+use world::World;
+
+fn seeds() -> Range<u64> {
+    let Ok(text) = env::var("DECANT_FUZZ_SEEDS") else { return 0..100 };
+    let (first, end) = text.split_once("..").expect("FIRST..END");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+/// Most mutations keep the message decodable, so that they reach the protocol.
+fn mutate(random: &mut Rng, bytes: &mut Vec<u8>, earlier: &[u8]) {
+    const LARGEST_VARINT: [u8; 10] = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1];
+    let at = random.usize(..bytes.len());
+    match random.u8(..9) {
+        0 => bytes[at] ^= 1 << random.u8(..8),
+        1 => bytes[at] = random.u8(..),
+        2 => bytes[at] = bytes[at].wrapping_add(1),
+        3 => bytes[at] = bytes[at].wrapping_sub(1),
+        4 => bytes[at..].iter_mut().take(random.usize(1..=16)).for_each(|byte| *byte = 0),
+        5 => bytes[at..].iter_mut().take(16).for_each(|byte| *byte = 0xff),
+        6 => drop(bytes.splice(at..=at, LARGEST_VARINT)),
+        7 => drop(bytes.splice(at.., earlier.iter().skip(at).copied())),
+        _ => earlier.clone_into(bytes),
+    }
+}
+
+#[derive(Default)]
+struct Tally {
+    mutated: u64,
+    decoded: u64,
+}
+
+fn run(seed: u64, tally: &mut Tally) {
+    let mut random = Rng::with_seed(seed);
+    // The lies begin at some point of the story, so that its late parts are reached in good order.
+    let honest_until = random.u64(..world::STORY_MS);
+    let one_in = [2, 10, 100][random.usize(..3)];
+    let mut earlier = vec![0];
+    World::new(seed).tell_story(|now_ms, message| {
+        let honest = postcard::to_stdvec(message).unwrap();
+        if now_ms < honest_until || random.u32(..one_in) > 0 {
+            if random.u8(..50) == 0 {
+                earlier = honest;
+            }
+            return None;
+        }
+        let mut bytes = honest;
+        mutate(&mut random, &mut bytes, &earlier);
+        tally.mutated += 1;
+        postcard::from_bytes(&bytes).ok().inspect(|_| tally.decoded += 1)
+    });
+}
+
+#[test]
+fn the_story_has_traffic_moves_and_a_recovery() {
+    let mut world = World::new(0);
+    world.tell_story(|_, _| None);
+    assert!(world.answers > 500 && world.moves > 0, "{} {}", world.answers, world.moves);
+    assert!(world.last_answer_ms > world::STORY_MS - 500, "the cluster didn't survive the kill");
+}
+
+#[test]
+fn no_message_of_a_peer_brings_a_node_down() {
+    let mut tally = Tally::default();
+    let failed: Vec<_> = seeds()
+        .filter(|&seed| {
+            panic::catch_unwind(panic::AssertUnwindSafe(|| run(seed, &mut tally))).is_err()
+        })
+        .collect();
+    println!("{} peer messages mutated, of which {} decoded", tally.mutated, tally.decoded);
+    assert!(failed.is_empty(), "these seeds failed: {failed:?}");
+    assert!(tally.decoded * 4 > tally.mutated, "too few mutants reach the protocol");
+}
