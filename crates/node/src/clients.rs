@@ -14,15 +14,13 @@ use decant_core::{
 };
 use decant_credentials::Verifier;
 use decant_edge::{Edge, EdgeEvent, Kind};
-use decant_wire::{ClientFrame, Code, DoorFrame, Failure, binary, json};
+use decant_wire::{ClientFrame, Code, DoorFrame, Failure, MAX_FRAMES_PER_MESSAGE, binary, json};
 
 /// The connection has not said `Hello`.
 const STRANGER: u32 = 0;
 const SPEAKS_BINARY: u32 = 1;
 const SPEAKS_JSON: u32 = 2;
 
-/// A message is handled in one go, and a megabyte of tiny frames would hold up everyone else.
-const MAX_FRAMES_PER_MESSAGE: usize = 16_384;
 /// The size of a stranger's token bounds what checking it costs.
 const MAX_TOKEN_BYTES: usize = 16 << 10;
 
