@@ -68,3 +68,23 @@ pub enum StartError {
     #[error("can't join the event loop: {0}")]
     Registry(io::Error),
 }
+
+/// How this node takes part in moving doors.
+#[derive(Debug, Clone)]
+pub struct DoorConfig {
+    /// Where the doors' packets come in.
+    pub interface: String,
+    /// The command that points an address at this node. `None` uses ARP.
+    pub hook: Option<Vec<String>>,
+}
+
+/// Why this node can't hold doors.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "this node can't {what} ({error}), so it holds no doors; it needs CAP_NET_ADMIN, CAP_NET_RAW, \
+     the interface that [doors] names, and loopback up"
+)]
+pub struct DoorsUnavailable {
+    pub(crate) what: &'static str,
+    pub(crate) error: io::Error,
+}

@@ -7,12 +7,16 @@ use std::{
 };
 
 use bytes::Bytes;
-use decant_core::ids::ConnectionId;
+use decant_core::{
+    api::door::{DoorAction, DoorEvent, Tenure},
+    ids::ConnectionId,
+};
 use mio::{Registry, Token};
 
 use crate::{
-    EdgeConfig, Kind, StartError,
+    DoorConfig, DoorsUnavailable, EdgeConfig, Kind, StartError,
     connection::Table,
+    doors::Doors,
     listener::{self, Listener},
     tls::Acceptor,
 };
@@ -33,6 +37,8 @@ pub enum EdgeEvent {
     Writable(ConnectionId),
     /// The connection broke, or the client closed it. It may never have sent a message.
     Closed(ConnectionId),
+    /// A door reports on an [`Edge::act`].
+    Door(Tenure, DoorEvent),
 }
 
 /// The client connections of one event loop.
@@ -41,6 +47,7 @@ pub enum EdgeEvent {
 /// [`poll`](Self::poll) until it returns `None`, and last [`flush`](Self::flush). It then sleeps for
 /// [`timeout`](Self::timeout) at most. Calls that name a connection that is gone do nothing.
 pub struct Edge {
+    doors: Option<Doors>,
     table: Table,
     listener: Listener,
     local_address: SocketAddr,
@@ -58,15 +65,26 @@ impl Edge {
         assert!(tokens.len() >= RESERVED_TOKENS + limits.max_connections, "too few tokens");
         let acceptor = tls.as_ref().map(Acceptor::new).transpose();
         let acceptor = acceptor.map_err(|error| StartError::Tls(error.to_string()))?;
-        let (local_address, listener) = listener::tcp_socket(listen)
-            .and_then(|socket| {
-                Listener::new(socket, listen, &limits, registry, Token(tokens.start))
-            })
-            .and_then(|listener| Ok((listener.address()?, listener)))
-            .map_err(|error| StartError::Listen(listen, error))?;
         let registry = registry.try_clone().map_err(StartError::Registry)?;
         let table = Table::new(registry, tokens.start + RESERVED_TOKENS, acceptor, limits);
-        Ok(Self { table, listener, local_address, first_token: tokens.start })
+        let (local_address, listener) = listener::tcp_socket(listen)
+            .and_then(|socket| Listener::new(socket, listen, &table, Token(tokens.start)))
+            .and_then(|listener| Ok((listener.address()?, listener)))
+            .map_err(|error| StartError::Listen(listen, error))?;
+        Ok(Self { doors: None, table, listener, local_address, first_token: tokens.start })
+    }
+
+    /// Checks that this process can move sockets and addresses, and makes ready to.
+    pub fn enable_doors(&mut self, config: DoorConfig) -> Result<(), DoorsUnavailable> {
+        let tokens = self.first_token + 1..self.first_token + RESERVED_TOKENS;
+        self.doors = Some(Doors::start(config, &self.table, tokens)?);
+        Ok(())
+    }
+
+    /// Does something with a door. It takes [`enable_doors`](Self::enable_doors) first.
+    pub fn act(&mut self, tenure: Tenure, action: DoorAction) {
+        let doors = self.doors.as_mut().expect("only a node that can hold doors is given one");
+        doors.act(tenure, action, &mut self.table);
     }
 
     /// Where it listens, with the port that the kernel chose if the configured one was 0.
@@ -83,12 +101,14 @@ impl Edge {
     pub fn note(&mut self, event: &mio::event::Event) {
         match event.token().0 - self.first_token {
             0 => self.listener.note(),
+            1..RESERVED_TOKENS => self.doors.iter_mut().for_each(|doors| doors.note(event.token())),
             _ => self.table.note(event),
         }
     }
 
     /// The next event of this pass. A pass is bounded, and what is left waits for the next.
     pub fn poll(&mut self, _now: Instant) -> Option<EdgeEvent> {
+        self.doors.iter_mut().for_each(|doors| doors.poll(&mut self.table));
         while self.table.events.is_empty() && self.table.give_turn() {}
         self.table.events.pop_front()
     }
@@ -96,12 +116,17 @@ impl Edge {
     /// Ends a pass: writes once to each connection that has output, and accepts some new ones.
     pub fn flush(&mut self, now: Instant) {
         self.table.flush(now);
-        self.listener.accept(&mut self.table, now, |_, _| {});
+        self.listener.accept(&mut self.table, now, |table, socket, _| {
+            table.accept(socket, None, now).map(drop)
+        });
+        self.doors.iter_mut().for_each(|doors| doors.flush(&mut self.table, now));
     }
 
     /// How long the loop may sleep.
     pub fn timeout(&self, now: Instant) -> Duration {
-        let deadline = [self.table.deadline(now), self.listener.due].into_iter().flatten().min();
+        let doors = self.doors.as_ref().and_then(|doors| doors.deadline(now));
+        let deadline =
+            [self.table.deadline(now), self.listener.due, doors].into_iter().flatten().min();
         deadline.map_or(IDLE_TIMEOUT, |deadline| deadline.saturating_duration_since(now))
     }
 
@@ -140,6 +165,7 @@ impl Edge {
             | EdgeEvent::Congested(other)
             | EdgeEvent::Writable(other)
             | EdgeEvent::Closed(other) => other != connection,
+            EdgeEvent::Door(..) => true,
         });
     }
 }

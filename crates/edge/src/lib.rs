@@ -6,11 +6,13 @@
 
 mod config;
 mod connection;
+mod doors;
 mod edge;
+mod kernel;
 mod listener;
 mod tls;
 mod websocket;
 
-pub use config::{EdgeConfig, Limits, StartError, TlsIdentity};
+pub use config::{DoorConfig, DoorsUnavailable, EdgeConfig, Limits, StartError, TlsIdentity};
 pub use edge::{Edge, EdgeEvent};
 pub use websocket::Kind;

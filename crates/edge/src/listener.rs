@@ -2,12 +2,14 @@
 
 use std::{
     io::{self, ErrorKind},
-    net::SocketAddr,
+    net::{SocketAddr, SocketAddrV4},
     time::{Duration, Instant},
 };
 
-use decant_core::ids::ConnectionId;
-use mio::{Interest, Registry, Token, net::TcpListener};
+use mio::{
+    Interest, Token,
+    net::{TcpListener, TcpStream},
+};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 use crate::{Limits, connection::Table};
@@ -36,6 +38,13 @@ pub(crate) fn tcp_socket(address: SocketAddr) -> io::Result<Socket> {
     Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)
 }
 
+/// A socket that may use the door's address, which no interface has.
+pub(crate) fn door_socket(door: SocketAddrV4) -> io::Result<Socket> {
+    let socket = tcp_socket(door.into())?;
+    socket.set_ip_transparent_v4(true)?;
+    Ok(socket)
+}
+
 pub(crate) struct Listener {
     socket: TcpListener,
     /// When to accept next; `None` while nobody waits.
@@ -46,16 +55,15 @@ impl Listener {
     pub(crate) fn new(
         socket: Socket,
         address: SocketAddr,
-        limits: &Limits,
-        registry: &Registry,
+        table: &Table,
         token: Token,
     ) -> io::Result<Self> {
-        tune(&socket, limits)?;
+        tune(&socket, &table.limits)?;
         socket.set_reuse_address(true)?;
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
         let mut socket = TcpListener::from_std(socket.into());
-        registry.register(&mut socket, token, Interest::READABLE)?;
+        table.registry.register(&mut socket, token, Interest::READABLE)?;
         Ok(Self { socket, due: None })
     }
 
@@ -72,17 +80,14 @@ impl Listener {
         &mut self,
         table: &mut Table,
         now: Instant,
-        mut accepted: impl FnMut(ConnectionId, SocketAddr),
+        mut admit: impl FnMut(&mut Table, TcpStream, SocketAddr) -> io::Result<()>,
     ) {
         if self.due.is_none_or(|due| due > now) {
             return;
         }
         for _ in 0..ACCEPTS_PER_PASS {
             let result = self.socket.accept().and_then(|(socket, client)| {
-                if table.room() > 0 {
-                    accepted(table.accept(socket, now)?, client);
-                }
-                Ok(())
+                if table.room() > 0 { admit(table, socket, client) } else { Ok(()) }
             });
             match result {
                 Ok(()) => {}

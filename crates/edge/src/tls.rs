@@ -67,6 +67,12 @@ impl Acceptor {
             .set_send_callback(Some(send))?;
         Ok(Tls { connection, established: false })
     }
+
+    pub(crate) fn restore(&self, secrets: &[u8]) -> Result<Tls, TlsError> {
+        let Tls { mut connection, .. } = self.accept()?;
+        connection.deserialize(secrets)?;
+        Ok(Tls { connection, established: true })
+    }
 }
 
 pub(crate) struct Tls {
@@ -75,6 +81,18 @@ pub(crate) struct Tls {
 }
 
 impl Tls {
+    /// Whether [`save`](Self::save) would lose nothing: no handshake message is half read.
+    pub(crate) fn is_at_rest(&mut self) -> bool {
+        self.established && self.connection.release_buffers().is_ok()
+    }
+
+    /// The keys and counters.
+    pub(crate) fn save(self) -> Result<Vec<u8>, TlsError> {
+        let mut secrets = vec![0; self.connection.serialization_length()?];
+        self.connection.serialize(&mut secrets)?;
+        Ok(secrets)
+    }
+
     /// Reads the first record of `input`, and says whether a whole one was there.
     pub(crate) fn open_record(
         &mut self,

@@ -5,14 +5,18 @@ mod table;
 
 use std::{
     io::{self, ErrorKind, Read, Write},
-    net::Shutdown,
+    net::{Shutdown, SocketAddrV4},
 };
 
 use bytes::{Buf, Bytes};
 use mio::net::TcpStream;
+use serde::{Deserialize, Serialize};
 
 use self::stream::Stream;
-pub(crate) use self::table::Table;
+pub(crate) use self::table::{
+    Table,
+    moving::{Dormant, Movability},
+};
 use crate::{
     Kind,
     tls::{Acceptor, TlsError},
@@ -48,6 +52,8 @@ enum End {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Stage {
     Live,
+    /// It is about to be frozen, and is neither read nor written.
+    Still,
     /// The owner knows it as closed. What is left is written, and what comes is thrown away: to
     /// close with unread input would send a reset, which may overtake our last words.
     Closing,
@@ -63,9 +69,18 @@ enum Unread {
     End,
 }
 
+/// The two ends of a connection to a door.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Flow {
+    pub(crate) door: SocketAddrV4,
+    pub(crate) client: SocketAddrV4,
+}
+
 struct Connection {
     socket: TcpStream,
     stream: Stream,
+    /// `None` for a connection to the node's own address, which can't move.
+    flow: Option<Flow>,
     stage: Stage,
     tag: u32,
     unread: Unread,
@@ -80,10 +95,11 @@ struct Connection {
 }
 
 impl Connection {
-    fn new(socket: TcpStream, stream: Stream, tag: u32) -> Self {
+    fn new(socket: TcpStream, stream: Stream, flow: Option<Flow>, tag: u32) -> Self {
         Self {
             socket,
             stream,
+            flow,
             stage: Stage::Live,
             tag,
             unread: Unread::Nothing,
@@ -102,6 +118,7 @@ impl Connection {
                 self.unread == Unread::End
                     || !self.paused && self.stream.unsent_bytes() < STOP_READING_BYTES
             }
+            Stage::Still => false,
             Stage::Closing => true,
         }
     }

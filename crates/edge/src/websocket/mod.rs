@@ -88,6 +88,11 @@ impl WebSocket {
         }
     }
 
+    /// The input that has not become a message yet.
+    pub(crate) fn buffered_bytes(&self) -> usize {
+        self.input.len() + self.unfinished.as_ref().map_or(0, |(_, bytes)| bytes.len())
+    }
+
     pub(crate) fn close(&mut self) {
         self.end(NORMAL_CLOSURE, "");
     }

@@ -1,5 +1,7 @@
 //! All connections of a node, and whose turn it is.
 
+pub(super) mod moving;
+
 use std::{
     collections::VecDeque,
     io, mem,
@@ -9,7 +11,7 @@ use std::{
 use decant_core::ids::ConnectionId;
 use mio::{Interest, Registry, Token, net::TcpStream};
 
-use super::{Connection, End, Reader, Stage, Unread, stream::Stream};
+use super::{Connection, End, Flow, Reader, Stage, Unread, stream::Stream};
 use crate::{EdgeEvent, Kind, Limits, tls::Acceptor};
 
 /// The most connections that are read in one pass of the event loop.
@@ -35,9 +37,9 @@ fn find(slots: &mut [Slot], id: ConnectionId) -> Option<&mut Connection> {
 }
 
 pub(crate) struct Table {
-    registry: Registry,
+    pub(crate) registry: Registry,
     first_token: usize,
-    limits: Limits,
+    pub(crate) limits: Limits,
     reader: Reader,
     slots: Vec<Slot>,
     free: Vec<usize>,
@@ -96,36 +98,58 @@ impl Table {
         self.limits.max_connections.saturating_sub(self.slots.len() - self.free.len())
     }
 
-    pub(crate) fn accept(&mut self, socket: TcpStream, now: Instant) -> io::Result<ConnectionId> {
-        self.insert(Connection::new(socket, Stream::default(), 0), now)
+    pub(crate) fn accept(
+        &mut self,
+        socket: TcpStream,
+        flow: Option<Flow>,
+        now: Instant,
+    ) -> io::Result<ConnectionId> {
+        let id = self.reserve();
+        let filled = self.fill(id, Connection::new(socket, Stream::default(), flow, 0), now);
+        filled.map(|()| id).inspect_err(|_| self.free_reserved(id))
     }
 
-    fn insert(&mut self, mut connection: Connection, now: Instant) -> io::Result<ConnectionId> {
-        let index = self.free.last().copied().unwrap_or(self.slots.len());
-        let interest = Interest::READABLE | Interest::WRITABLE;
+    /// An id with no connection behind it yet.
+    pub(crate) fn reserve(&mut self) -> ConnectionId {
+        let index = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(Slot { id: ConnectionId(self.slots.len() as u64), connection: None });
+            self.slots.len() - 1
+        });
+        self.slots[index].id
+    }
+
+    /// Retires an id that has no connection behind it.
+    pub(crate) fn free_reserved(&mut self, id: ConnectionId) {
+        let slot = &mut self.slots[index(id)];
+        assert!(slot.id == id && slot.connection.is_none(), "{id:?} is not reserved");
+        slot.id.0 = id.0.wrapping_add(1 << 32);
+        self.free.push(index(id));
+    }
+
+    fn fill(
+        &mut self,
+        id: ConnectionId,
+        mut connection: Connection,
+        now: Instant,
+    ) -> io::Result<()> {
+        let token = Token(self.first_token + index(id));
         self.registry.register(
             &mut connection.socket,
-            Token(self.first_token + index),
-            interest,
+            token,
+            Interest::READABLE | Interest::WRITABLE,
         )?;
-        if self.free.pop().is_none() {
-            self.slots.push(Slot { id: ConnectionId(index as u64), connection: None });
-        }
-        let slot = &mut self.slots[index];
-        slot.id.0 = slot.id.0.wrapping_add(1 << 32);
         if connection.tag == 0 {
-            self.handshake_deadlines.push_back((now + self.limits.handshake_timeout, slot.id));
+            self.handshake_deadlines.push_back((now + self.limits.handshake_timeout, id));
         }
-        slot.connection = Some(connection);
-        Ok(slot.id)
+        self.slots[index(id)].connection = Some(connection);
+        Ok(())
     }
 
-    fn remove(&mut self, id: ConnectionId) -> Option<Connection> {
-        let slot = self.slots.get_mut(index(id)).filter(|slot| slot.id == id)?;
-        let connection = slot.connection.take()?;
-        self.free.push(index(id));
+    fn remove(&mut self, id: ConnectionId) {
+        let Some(connection) = find(&mut self.slots, id) else { return };
         self.closing_count -= usize::from(connection.stage == Stage::Closing);
-        Some(connection)
+        self.slots[index(id)].connection = None;
+        self.free_reserved(id);
     }
 
     pub(crate) fn note(&mut self, event: &mio::event::Event) {
@@ -205,7 +229,7 @@ impl Table {
         }
         match end {
             End::Goodbye => self.close(id),
-            _ => drop(self.remove(id)),
+            _ => self.remove(id),
         }
     }
 
@@ -262,6 +286,9 @@ impl Table {
     fn write(&mut self, id: ConnectionId) {
         let Some(connection) = find(&mut self.slots, id) else { return };
         connection.awaits_write = false;
+        if connection.stage == Stage::Still {
+            return;
+        }
         let could_read = connection.may_read();
         if let Err(end) = connection.write() {
             // The client's last messages may still be there to read, and then the end shows again.

@@ -1,0 +1,173 @@
+//! Taking connections out of the table as images, and putting them back in.
+//!
+//! A frozen or restored connection has a reserved slot: it has an id, and nothing behind it.
+
+use std::{
+    io, mem,
+    net::SocketAddrV4,
+    time::{Duration, Instant},
+};
+
+use bytes::{Bytes, BytesMut};
+use decant_core::ids::ConnectionId;
+use mio::net::TcpStream;
+use serde::{Deserialize, Serialize};
+
+use super::{Table, find, index};
+use crate::{
+    EdgeEvent,
+    connection::{Connection, End, Flow, Stage, Unread, stream::Stream},
+    kernel::repair::{self, SilentSocket, TcpImage},
+    listener,
+    websocket::WebSocket,
+};
+
+/// All of a connection. It holds TLS keys, and only one copy of it may ever be woken.
+#[derive(Serialize, Deserialize)]
+struct Image {
+    flow: Flow,
+    tcp: TcpImage,
+    input: BytesMut,
+    output: BytesMut,
+    tls: Option<Vec<u8>>,
+    websocket: WebSocket,
+    tag: u32,
+}
+
+/// A connection that is restored, and silent.
+pub(crate) struct Dormant {
+    socket: SilentSocket,
+    stream: Stream,
+    flow: Flow,
+    tag: u32,
+}
+
+pub(crate) enum Movability {
+    /// It can be frozen, and has about this many bytes in our buffers.
+    Ready {
+        bytes: usize,
+    },
+    /// It is in the middle of its TLS handshake, or is about to end.
+    Later,
+    Ended,
+}
+
+impl Table {
+    /// The open connections of a door, with their clients' addresses.
+    pub(crate) fn at_door(
+        &self,
+        door: SocketAddrV4,
+    ) -> impl Iterator<Item = (ConnectionId, SocketAddrV4)> {
+        self.slots.iter().filter_map(move |slot| {
+            let connection = slot.connection.as_ref().filter(|c| c.stage != Stage::Closing)?;
+            connection.flow.filter(|flow| flow.door == door).map(|flow| (slot.id, flow.client))
+        })
+    }
+
+    /// `waited` is how long this connection has kept its door from leaving.
+    pub(crate) fn movability(&mut self, id: ConnectionId, waited: Duration) -> Movability {
+        let connection = find(&mut self.slots, id).filter(|c| c.stage != Stage::Closing);
+        let Some(connection) = connection else { return Movability::Ended };
+        let stream = &mut connection.stream;
+        if stream.tls.as_mut().is_none_or(|tls| tls.is_at_rest())
+            && repair::is_established(&connection.socket)
+        {
+            let bytes = stream.unsent_bytes() + stream.websocket.buffered_bytes();
+            return Movability::Ready { bytes };
+        }
+        // Only a client that stops halfway through a handshake message gets this far.
+        if waited > self.limits.handshake_timeout {
+            self.end(id, &End::Hangup);
+            return Movability::Ended;
+        }
+        Movability::Later
+    }
+
+    /// Stops reading and writing, so that the connection causes no more events.
+    pub(crate) fn still(&mut self, id: ConnectionId) {
+        if let Some(connection) = find(&mut self.slots, id) {
+            connection.stage = Stage::Still;
+        }
+    }
+
+    pub(crate) fn freeze(&mut self, id: ConnectionId) -> Option<Bytes> {
+        find(&mut self.slots, id).filter(|connection| connection.stage == Stage::Still)?;
+        let connection = self.slots[index(id)].connection.take()?;
+        pack(connection).inspect_err(|error| self.lose(id, error)).ok()
+    }
+
+    /// Lets a connection go on here, from its image if it was frozen.
+    pub(crate) fn thaw(&mut self, id: ConnectionId, image: Option<Bytes>) {
+        if let Some(image) = image {
+            match self.restore(&image) {
+                Ok(dormant) => self.wake(id, dormant),
+                Err(error) => self.lose(id, &error),
+            }
+        } else if let Some(connection) = find(&mut self.slots, id)
+            && connection.stage == Stage::Still
+        {
+            connection.stage = Stage::Live;
+            self.want_turn(id);
+            self.want_write(id);
+        }
+    }
+
+    pub(crate) fn restore(&self, image: &[u8]) -> io::Result<Dormant> {
+        let Image { flow, tcp, input, output, tls, websocket, tag } =
+            postcard::from_bytes(image).map_err(io::Error::other)?;
+        let tls = match (tls, &self.reader.acceptor) {
+            (Some(secrets), Some(acceptor)) => {
+                Some(acceptor.restore(&secrets).map_err(io::Error::other)?)
+            }
+            (Some(_), None) => return Err(io::Error::other("this node has TLS switched off")),
+            (None, _) => None,
+        };
+        let socket = SilentSocket::restore(tcp, flow.door, flow.client)?;
+        Ok(Dormant { socket, stream: Stream { input, output, websocket, tls }, flow, tag })
+    }
+
+    /// Puts a restored connection in its reserved slot.
+    pub(crate) fn wake(&mut self, id: ConnectionId, dormant: Dormant) {
+        let Dormant { socket, stream, flow, tag } = dormant;
+        let woken = socket.wake().and_then(|socket| {
+            listener::tune(&socket, &self.limits)?;
+            let mut connection =
+                Connection::new(TcpStream::from_std(socket.into()), stream, Some(flow), tag);
+            connection.unread = Unread::Bytes;
+            self.fill(id, connection, Instant::now())
+        });
+        if let Err(error) = woken {
+            return self.lose(id, &error);
+        }
+        self.want_turn(id);
+        self.want_write(id);
+    }
+
+    /// Ends a connection, or a reserved slot, and tells the owner.
+    pub(crate) fn abandon(&mut self, id: ConnectionId) {
+        match self.slots.get(index(id)).filter(|slot| slot.id == id) {
+            Some(slot) if slot.connection.is_some() => self.end(id, &End::Hangup),
+            Some(_) => {
+                self.free_reserved(id);
+                self.events.push_back(EdgeEvent::Closed(id));
+            }
+            None => {}
+        }
+    }
+
+    fn lose(&mut self, id: ConnectionId, error: &io::Error) {
+        tracing::warn!(connection = id.0, "a connection was lost in a move: {error}");
+        self.abandon(id);
+    }
+}
+
+fn pack(connection: Connection) -> io::Result<Bytes> {
+    let Connection { socket, mut stream, flow, tag, .. } = connection;
+    let flow = flow.expect("only a door's connections are picked");
+    let tls = stream.tls.take().map(|tls| tls.save()).transpose().map_err(io::Error::other)?;
+    let (tcp, mut output) = repair::freeze(socket)?;
+    output.extend_from_slice(&stream.output);
+    let (input, websocket) = (mem::take(&mut stream.input), stream.websocket);
+    let image = Image { flow, tcp, input, output, tls, websocket, tag };
+    Ok(postcard::to_stdvec(&image).map_err(io::Error::other)?.into())
+}

@@ -1,0 +1,37 @@
+//! The operator's command that moves an address on a routed network. See `docs/doors.md`.
+
+use std::{
+    io,
+    process::{Command, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+
+use decant_core::api::door::Tenure;
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+const CHECK_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Runs `command... VERB ADDRESS GENERATION` to its end.
+pub(super) fn run(command: &[String], verb: &str, tenure: Tenure) -> io::Result<()> {
+    let (program, arguments) =
+        command.split_first().ok_or(io::Error::other("the hook is empty"))?;
+    let failure = |what: String| io::Error::other(format!("the hook `{program} {verb}` {what}"));
+    let mut child = Command::new(program)
+        .args(arguments)
+        .args([verb, &tenure.door.0.ip().to_string(), &tenure.generation.to_string()])
+        .stdin(Stdio::null())
+        .spawn()
+        .map_err(|error| failure(format!("can't be started: {error}")))?;
+    let deadline = Instant::now() + TIMEOUT;
+    while Instant::now() < deadline {
+        match child.try_wait()? {
+            Some(status) if status.success() => return Ok(()),
+            Some(status) => return Err(failure(format!("ended with {status}"))),
+            None => thread::sleep(CHECK_INTERVAL),
+        }
+    }
+    child.kill()?;
+    child.wait()?;
+    Err(failure(format!("took more than {TIMEOUT:?}")))
+}

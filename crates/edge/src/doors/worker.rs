@@ -1,0 +1,180 @@
+//! The thread that does for doors what is too slow for the event loop.
+
+use std::{
+    collections::BTreeMap,
+    io::{self, Read, Write},
+    sync::{Arc, mpsc},
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use decant_core::api::door::{DoorId, Tenure};
+use mio::{Interest, Registry, Token, unix::pipe};
+
+use super::hook;
+use crate::kernel::{
+    self,
+    arp::Arp,
+    netlink::{self, Route},
+    tap::Tap,
+};
+
+/// An announcement can be lost, or be overtaken by the last answer of the old owner.
+const REPEATS_AFTER: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(950)];
+
+#[derive(Clone)]
+pub(super) enum Announcer {
+    Arp(Arc<Arp>),
+    Hook(Vec<String>),
+}
+
+pub(super) enum Job {
+    Deliver,
+    Divert,
+    Announce,
+    /// The door is closed. It is withdrawn if it was announced.
+    Close,
+    CloseTap(Tap),
+}
+
+pub(super) enum Report {
+    Delivering,
+    /// The first half of `Divert`. For a moment the kernel too gets each packet, which TCP forgives.
+    Tapped(Tap),
+    Diverted,
+    Announced,
+    Failed(io::Error),
+}
+
+#[derive(Clone)]
+struct Reporter {
+    reports: mpsc::Sender<(Tenure, Report)>,
+    bell: Arc<pipe::Sender>,
+}
+
+impl Reporter {
+    fn report(&self, tenure: Tenure, report: io::Result<Report>) {
+        // Either fails only if the edge is gone, or if the bell is ringing already.
+        let _ = self.reports.send((tenure, report.unwrap_or_else(Report::Failed)));
+        let _ = (&*self.bell).write(&[0]);
+    }
+}
+
+pub(super) struct Worker {
+    jobs: Option<mpsc::Sender<(Tenure, Job)>>,
+    reports: mpsc::Receiver<(Tenure, Report)>,
+    bell: pipe::Receiver,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Worker {
+    pub(super) fn start(
+        interface: String,
+        announcer: Announcer,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
+        let (ring, mut bell) = pipe::new()?;
+        registry.register(&mut bell, token, Interest::READABLE)?;
+        let ((jobs, inbox), (outbox, reports)) = (mpsc::channel(), mpsc::channel());
+        let reporter = Reporter { reports: outbox, bell: Arc::new(ring) };
+        let mut state = State { interface, announcer, reporter, hooks: BTreeMap::new() };
+        let thread = thread::Builder::new().name("decant-doors".into()).spawn(move || {
+            for (tenure, job) in inbox {
+                if let Err(error) = state.run(tenure, job) {
+                    state.reporter.report(tenure, Err(error));
+                }
+            }
+        })?;
+        Ok(Self { jobs: Some(jobs), reports, bell, thread: Some(thread) })
+    }
+
+    pub(super) fn submit(&self, tenure: Tenure, job: Job) {
+        let jobs = self.jobs.as_ref().expect("taken only on drop");
+        jobs.send((tenure, job)).expect("the doors' thread lives as long as the edge");
+    }
+
+    pub(super) fn reports(&mut self) -> Vec<(Tenure, Report)> {
+        while self.bell.read(&mut [0; 64]).is_ok_and(|length| length == 64) {}
+        self.reports.try_iter().collect()
+    }
+}
+
+impl Drop for Worker {
+    /// Waits, so that no route changes behind the back of the next edge.
+    fn drop(&mut self) {
+        self.jobs = None;
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+struct State {
+    interface: String,
+    announcer: Announcer,
+    reporter: Reporter,
+    /// The last run of the hook for each door, and whether it was an announcement.
+    hooks: BTreeMap<DoorId, (JoinHandle<()>, bool)>,
+}
+
+impl State {
+    fn run(&mut self, tenure: Tenure, job: Job) -> io::Result<()> {
+        let address = *tenure.door.0.ip();
+        match job {
+            Job::Deliver => {
+                netlink::set_route(address, Route::Deliver)?;
+                self.reporter.report(tenure, Ok(Report::Delivering));
+            }
+            Job::Divert => {
+                self.reporter
+                    .report(tenure, Ok(Report::Tapped(Tap::open(&self.interface, address)?)));
+                netlink::set_route(address, Route::Discard)?;
+                kernel::wait_for_packets_in_flight();
+                self.reporter.report(tenure, Ok(Report::Diverted));
+            }
+            Job::Announce => match self.announcer.clone() {
+                Announcer::Arp(arp) => self.announce_by_arp(arp, tenure)?,
+                Announcer::Hook(command) => self.run_hook(command, tenure, true)?,
+            },
+            Job::Close => {
+                netlink::set_route(address, Route::Discard)?;
+                let announced =
+                    self.hooks.get(&tenure.door).is_some_and(|(_, announced)| *announced);
+                if let (Announcer::Hook(command), true) = (self.announcer.clone(), announced) {
+                    self.run_hook(command, tenure, false)?;
+                }
+            }
+            Job::CloseTap(tap) => drop(tap),
+        }
+        Ok(())
+    }
+
+    fn announce_by_arp(&self, arp: Arc<Arp>, tenure: Tenure) -> io::Result<()> {
+        let address = *tenure.door.0.ip();
+        arp.refresh_filter()?;
+        arp.announce(address)?;
+        self.reporter.report(tenure, Ok(Report::Announced));
+        let repeat = move || {
+            for pause in REPEATS_AFTER {
+                thread::sleep(pause);
+                let _ = arp.announce(address);
+            }
+        };
+        thread::Builder::new().name("decant-arp".into()).spawn(repeat).map(drop)
+    }
+
+    /// Hooks of different doors run side by side, and those of one door in order.
+    fn run_hook(&mut self, command: Vec<String>, tenure: Tenure, announce: bool) -> io::Result<()> {
+        let (previous, reporter) = (self.hooks.remove(&tenure.door), self.reporter.clone());
+        let thread = thread::Builder::new().name("decant-hook".into()).spawn(move || {
+            let _ = previous.map(|(thread, _)| thread.join());
+            if announce {
+                let result = hook::run(&command, "announce", tenure);
+                reporter.report(tenure, result.map(|()| Report::Announced));
+            } else if let Err(error) = hook::run(&command, "withdraw", tenure) {
+                tracing::warn!(door = %tenure.door, "{error}");
+            }
+        })?;
+        self.hooks.insert(tenure.door, (thread, announce));
+        Ok(())
+    }
+}

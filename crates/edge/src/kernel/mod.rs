@@ -1,0 +1,13 @@
+//! What doors ask of Linux.
+//!
+//! A door's address is never given to an interface. A routing rule delivers its TCP packets, its
+//! sockets are transparent, and this process answers ARP for it. So when the process is dead or
+//! frozen the address is nobody's, and a kernel can't send a reset from an address that isn't its own.
+
+pub(crate) mod arp;
+pub(crate) mod netlink;
+pub(crate) mod repair;
+mod syscalls;
+pub(crate) mod tap;
+
+pub(crate) use syscalls::wait_for_packets_in_flight;

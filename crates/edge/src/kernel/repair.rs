@@ -1,0 +1,195 @@
+//! A TCP connection as data, by way of `TCP_REPAIR`.
+
+use std::{
+    io::{self, ErrorKind},
+    net::SocketAddrV4,
+    os::fd::AsRawFd,
+};
+
+use bytes::{Bytes, BytesMut};
+use libc::{SOL_SOCKET, SOL_TCP};
+use mio::net::TcpStream;
+use serde::{Deserialize, Serialize};
+use socket2::Socket;
+
+use super::{
+    netlink,
+    syscalls::{Queued, get, queued_bytes, set},
+};
+use crate::listener;
+
+const REPAIR_ON: u32 = 1;
+/// Leaves repair mode, and asks the client for its window.
+const REPAIR_OFF: u32 = 0;
+const REPAIR_OFF_WITHOUT_PROBE: u32 = -1i32 as u32;
+const RECEIVE_QUEUE: u32 = 1;
+const SEND_QUEUE: u32 = 2;
+const ESTABLISHED: u8 = 1;
+const MAX_SEGMENT_BYTES: usize = 64 << 10;
+const SO_BUF_LOCK: i32 = 72;
+const RECEIVE_BUFFER_LOCKED: u32 = 2;
+
+/// The kinds of TCP's options on the wire.
+mod option {
+    pub(super) const MAX_SEGMENT: u32 = 2;
+    pub(super) const WINDOW_SCALE: u32 = 3;
+    pub(super) const SACK: u32 = 4;
+    pub(super) const TIMESTAMPS: u32 = 8;
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct TcpImage {
+    /// The sequence number of the first byte of `unread`.
+    receive_sequence: u32,
+    unread: Bytes,
+    /// The sequence number of the first byte of `in_flight`.
+    send_sequence: u32,
+    /// Sent, and not acknowledged.
+    in_flight: Bytes,
+    /// Pairs of an option's kind and its value, as agreed in the handshake.
+    options: Vec<[u32; 2]>,
+    window: [u32; 5],
+    timestamp: u32,
+}
+
+/// The first eight bytes of `struct tcp_info`.
+fn info(socket: &impl AsRawFd) -> io::Result<[u8; 8]> {
+    let [low, high] = get(socket, SOL_TCP, libc::TCP_INFO)?.map(u32::to_ne_bytes);
+    Ok([low, high].as_flattened().try_into().expect("two words are eight bytes"))
+}
+
+/// A connection that either side has begun to close is left to finish where it is.
+pub(crate) fn is_established(socket: &TcpStream) -> bool {
+    info(socket).is_ok_and(|[state, ..]| state == ESTABLISHED)
+}
+
+/// Whether this process may repair sockets.
+pub(crate) fn check_permission() -> io::Result<()> {
+    let socket = listener::tcp_socket(([0; 4], 0).into())?;
+    set(&socket, SOL_TCP, libc::TCP_REPAIR, &[REPAIR_ON])
+}
+
+/// Closes the socket without a sound. Returns its image, and the output that it never sent.
+///
+/// No packet may reach it meanwhile, or it could acknowledge bytes that the image lacks.
+pub(crate) fn freeze(socket: TcpStream) -> io::Result<(TcpImage, BytesMut)> {
+    // A delayed acknowledgement would die with the socket, and the client would retransmit.
+    set(&socket, SOL_TCP, libc::TCP_QUICKACK, &[1])?;
+    set(&socket, SOL_TCP, libc::TCP_REPAIR, &[REPAIR_ON])?;
+    let options = agreed_options(&socket)?;
+    let window = get(&socket, SOL_TCP, libc::TCP_REPAIR_WINDOW)?;
+
+    set(&socket, SOL_TCP, libc::TCP_REPAIR_QUEUE, &[RECEIVE_QUEUE])?;
+    let (receive_sequence, unread) = read_queue(&socket, Queued::Unread)?;
+
+    // With this queue selected the kernel sends nothing new, but may count it as sent. So ask first.
+    set(&socket, SOL_TCP, libc::TCP_REPAIR_QUEUE, &[SEND_QUEUE])?;
+    let unsent_bytes = queued_bytes(&socket, Queued::Unsent)?;
+    let (send_sequence, mut in_flight) = read_queue(&socket, Queued::Unacknowledged)?;
+    let unsent = in_flight.split_off(in_flight.len().saturating_sub(unsent_bytes));
+
+    // The clock must not go back. Its lowest bit is a flag, so the kernel has rounded it down.
+    let [timestamp] = get(&socket, SOL_TCP, libc::TCP_TIMESTAMP)?;
+    let (unread, in_flight) = (unread.freeze(), in_flight.freeze());
+    let timestamp = timestamp.wrapping_add(2);
+    let image =
+        TcpImage { receive_sequence, unread, send_sequence, in_flight, options, window, timestamp };
+    Ok((image, unsent))
+}
+
+fn agreed_options(socket: &TcpStream) -> io::Result<Vec<[u32; 2]>> {
+    let [_, _, _, _, _, agreed, scales, _] = info(socket)?;
+    let [max_segment] = get(socket, SOL_TCP, libc::TCP_MAXSEG)?;
+    let (send_scale, receive_scale) = (u32::from(scales & 0xf), u32::from(scales >> 4));
+    let flagged = [
+        (1, [option::TIMESTAMPS, 0]),
+        (2, [option::SACK, 0]),
+        (4, [option::WINDOW_SCALE, send_scale | receive_scale << 16]),
+    ];
+    let flagged = flagged.into_iter().filter(|(flag, _)| agreed & flag != 0);
+    Ok(flagged.map(|(_, option)| option).chain([[option::MAX_SEGMENT, max_segment]]).collect())
+}
+
+/// The selected queue, and the sequence number of its first byte.
+fn read_queue(socket: &TcpStream, queue: Queued) -> io::Result<(u32, BytesMut)> {
+    let [end] = get(socket, SOL_TCP, libc::TCP_QUEUE_SEQ)?;
+    let length = queued_bytes(socket, queue)?;
+    if length == 0 {
+        return Ok((end, BytesMut::new()));
+    }
+    // The send queue is copied in whole segments, and the first may be acknowledged in part.
+    let mut bytes = BytesMut::zeroed(length + MAX_SEGMENT_BYTES);
+    let copied = socket.peek(&mut bytes)?;
+    let start = copied.checked_sub(length).ok_or(ErrorKind::UnexpectedEof)?;
+    Ok((end.wrapping_sub(length as u32), bytes[start..copied].into()))
+}
+
+/// A restored connection that can't send: it has nothing to retransmit, no timer runs, and it closes
+/// without a sound. No packet may reach it.
+pub(crate) struct SilentSocket {
+    socket: Socket,
+    image: TcpImage,
+}
+
+impl SilentSocket {
+    pub(crate) fn restore(
+        image: TcpImage,
+        door: SocketAddrV4,
+        client: SocketAddrV4,
+    ) -> io::Result<Self> {
+        let socket = connect(&image, door, client).or_else(|error| {
+            // What is left of an earlier connection from the same port, such as its TIME-WAIT.
+            if error.kind() != ErrorKind::AddrNotAvailable {
+                return Err(error);
+            }
+            netlink::destroy_socket(door, client)?;
+            connect(&image, door, client)
+        })?;
+        set(&socket, SOL_TCP, libc::TCP_REPAIR_OPTIONS, image.options.as_flattened())?;
+        fill_queue(&socket, RECEIVE_QUEUE, libc::SO_RCVBUFFORCE, &image.unread)?;
+        set(&socket, SOL_TCP, libc::TCP_REPAIR_WINDOW, &image.window)?;
+        Ok(Self { socket, image })
+    }
+
+    pub(crate) fn wake(self) -> io::Result<Socket> {
+        let Self { socket, image } = self;
+        set(&socket, SOL_TCP, libc::TCP_TIMESTAMP, &[image.timestamp])?;
+        let mut leave = REPAIR_OFF_WITHOUT_PROBE;
+        if !image.in_flight.is_empty() {
+            fill_queue(&socket, SEND_QUEUE, libc::SO_SNDBUFFORCE, &image.in_flight)?;
+            // Lets the kernel size the send buffer again. Before Linux 5.15 it stays as it is.
+            let _ = set(&socket, SOL_SOCKET, SO_BUF_LOCK, &[RECEIVE_BUFFER_LOCKED]);
+            leave = REPAIR_OFF;
+        }
+        set(&socket, SOL_TCP, libc::TCP_REPAIR, &[leave])?;
+        // Leaving repair mode clears this, and the door could never listen again.
+        socket.set_reuse_address(true)?;
+        Ok(socket)
+    }
+}
+
+fn connect(image: &TcpImage, door: SocketAddrV4, client: SocketAddrV4) -> io::Result<Socket> {
+    let socket = listener::door_socket(door)?;
+    set(&socket, SOL_TCP, libc::TCP_REPAIR, &[REPAIR_ON])?;
+    set(&socket, SOL_TCP, libc::TCP_REPAIR_QUEUE, &[RECEIVE_QUEUE])?;
+    set(&socket, SOL_TCP, libc::TCP_QUEUE_SEQ, &[image.receive_sequence])?;
+    set(&socket, SOL_TCP, libc::TCP_REPAIR_QUEUE, &[SEND_QUEUE])?;
+    set(&socket, SOL_TCP, libc::TCP_QUEUE_SEQ, &[image.send_sequence])?;
+    socket.bind(&door.into())?;
+    socket.connect(&client.into())?;
+    Ok(socket)
+}
+
+fn fill_queue(socket: &Socket, queue: u32, size_option: i32, mut bytes: &[u8]) -> io::Result<()> {
+    if !bytes.is_empty() {
+        set(socket, SOL_SOCKET, size_option, &[2 * bytes.len() as u32 + (128 << 10)])?;
+        set(socket, SOL_TCP, libc::TCP_REPAIR_QUEUE, &[queue])?;
+    }
+    while !bytes.is_empty() {
+        match socket.send_with_flags(bytes, libc::MSG_NOSIGNAL)? {
+            0 => return Err(ErrorKind::WriteZero.into()),
+            sent => bytes = &bytes[sent..],
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,106 @@
+//! The system calls that socket2 doesn't wrap.
+
+#![allow(unsafe_code, reason = "system calls")]
+
+use std::{
+    ffi::{CString, c_int},
+    io,
+    os::fd::AsRawFd,
+    thread,
+    time::Duration,
+};
+
+use socket2::{SockAddr, SockAddrStorage};
+
+fn check(result: c_int) -> io::Result<()> {
+    if result < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+}
+
+/// Sets an option that is one or more 32-bit words.
+pub(super) fn set(
+    socket: &impl AsRawFd,
+    level: c_int,
+    name: c_int,
+    value: &[u32],
+) -> io::Result<()> {
+    let length = size_of_val(value) as libc::socklen_t;
+    // SAFETY: the kernel reads `length` bytes, which is the size of `value`.
+    check(unsafe {
+        libc::setsockopt(socket.as_raw_fd(), level, name, value.as_ptr().cast(), length)
+    })
+}
+
+/// Reads the first `N` words of an option.
+pub(super) fn get<const N: usize>(
+    socket: &impl AsRawFd,
+    level: c_int,
+    name: c_int,
+) -> io::Result<[u32; N]> {
+    let mut value = [0; N];
+    let (pointer, mut length) = (value.as_mut_ptr().cast(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: the kernel writes at most `length` bytes, which is the size of `value`.
+    check(unsafe { libc::getsockopt(socket.as_raw_fd(), level, name, pointer, &mut length) })?;
+    Ok(value)
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Queued {
+    Unread,
+    Unacknowledged,
+    Unsent,
+}
+
+pub(super) fn queued_bytes(socket: &impl AsRawFd, which: Queued) -> io::Result<usize> {
+    let request = match which {
+        Queued::Unread => libc::FIONREAD,
+        Queued::Unacknowledged => libc::TIOCOUTQ,
+        Queued::Unsent => libc::SIOCOUTQNSD as _,
+    };
+    let mut bytes: c_int = 0;
+    // SAFETY: each of these requests writes one `int`.
+    check(unsafe { libc::ioctl(socket.as_raw_fd(), request, &mut bytes) })?;
+    Ok(bytes as usize)
+}
+
+pub(super) fn interface_index(name: &str) -> io::Result<u32> {
+    let name = CString::new(name)?;
+    // SAFETY: `name` is a C string.
+    match unsafe { libc::if_nametoindex(name.as_ptr()) } {
+        0 => Err(io::Error::last_os_error()),
+        index => Ok(index),
+    }
+}
+
+pub(super) type Mac = [u8; 6];
+
+/// The address of a packet socket.
+pub(super) fn link_address(interface: u32, protocol: c_int, mac: Mac) -> SockAddr {
+    let mut storage = SockAddrStorage::zeroed();
+    // SAFETY: `sockaddr_ll` is a socket address of this platform, and the length is its size.
+    unsafe {
+        let address = storage.view_as::<libc::sockaddr_ll>();
+        address.sll_family = libc::AF_PACKET as u16;
+        address.sll_protocol = (protocol as u16).to_be();
+        address.sll_ifindex = interface as c_int;
+        address.sll_halen = mac.len() as u8;
+        address.sll_addr[..mac.len()].copy_from_slice(&mac);
+        SockAddr::new(storage, size_of::<libc::sockaddr_ll>() as libc::socklen_t)
+    }
+}
+
+/// The hardware address in the address of a packet socket.
+pub(super) fn mac_of(address: SockAddr) -> Mac {
+    // SAFETY: `sockaddr_ll` is a socket address of this platform, and any bytes are a valid one.
+    let [mac @ .., _, _] = unsafe { address.as_storage().view_as::<libc::sockaddr_ll>().sll_addr };
+    mac
+}
+
+/// Returns once every packet that the kernel was handling at the call has been handled.
+pub(crate) fn wait_for_packets_in_flight() {
+    // Packets are handled inside RCU's read sections, and this barrier is an RCU grace period.
+    // SAFETY: the call takes no pointers.
+    if unsafe { libc::syscall(libc::SYS_membarrier, libc::MEMBARRIER_CMD_GLOBAL, 0, 0) } < 0 {
+        // Kernels booted with `nohz_full` refuse it. A packet takes microseconds.
+        thread::sleep(Duration::from_millis(100));
+    }
+}
