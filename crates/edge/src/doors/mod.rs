@@ -116,14 +116,7 @@ impl Doors {
 
     pub(crate) fn flush(&mut self, table: &mut Table, now: Instant) {
         self.steered = false;
-        for (&DoorId(address), door) in &mut self.open {
-            door.listener.accept(table, now, |table, socket, client| {
-                let SocketAddr::V4(client) = client else { unreachable!("doors are IPv4") };
-                let id = table.accept(socket, Some(Flow { door: address, client }), now)?;
-                door.diversion.iter_mut().for_each(|diversion| diversion.add(id, client));
-                Ok(())
-            });
-        }
+        self.open.values_mut().for_each(|door| door.accept(table, now));
     }
 
     pub(crate) fn deadline(&self, now: Instant) -> Option<Instant> {
@@ -246,7 +239,21 @@ impl Drop for Doors {
 }
 
 impl Door {
+    fn accept(&mut self, table: &mut Table, now: Instant) {
+        let door = self.tenure.door.0;
+        self.listener.accept(table, now, |table, socket, client| {
+            let SocketAddr::V4(client) = client else { unreachable!("doors are IPv4") };
+            let id = table.accept(socket, Some(Flow { door, client }), now)?;
+            self.diversion.iter_mut().for_each(|diversion| diversion.add(id, client));
+            Ok(())
+        });
+    }
+
     fn move_batch(&mut self, action: &DoorAction, table: &mut Table, injector: &Injector) {
+        if *action == DoorAction::Pick {
+            // Those who wait to be accepted count as left, so find out whether any do.
+            self.accept(table, Instant::now());
+        }
         let Some(diversion) = &mut self.diversion else { return };
         match action {
             DoorAction::Pick => {

@@ -2,4 +2,6 @@
 
 mod clients;
 mod connections;
+mod moves;
+mod network;
 mod server;

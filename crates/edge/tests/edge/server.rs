@@ -2,12 +2,15 @@
 
 use std::{
     net::SocketAddr,
-    sync::{Arc, mpsc},
+    sync::{Arc, Mutex, mpsc},
     thread,
     time::Instant,
 };
 
-use decant_core::ids::ConnectionId;
+use decant_core::{
+    api::door::{DoorAction, DoorEvent},
+    ids::ConnectionId,
+};
 use decant_edge::{Edge, EdgeConfig, EdgeEvent, Limits};
 use mio::{Events, Poll, Token, Waker};
 
@@ -17,10 +20,25 @@ const WAKER: Token = Token(0);
 
 type Order = Box<dyn FnOnce(&mut Edge) + Send>;
 
-pub(crate) struct Server {
-    pub(crate) address: SocketAddr,
+/// A way to run things on an edge's thread.
+#[derive(Clone)]
+pub(crate) struct Remote {
     orders: mpsc::Sender<Option<Order>>,
     waker: Arc<Waker>,
+}
+
+impl Remote {
+    fn send(&self, order: Option<Order>) {
+        let _ = self.orders.send(order);
+        let _ = self.waker.wake();
+    }
+}
+
+pub(crate) struct Server {
+    pub(crate) address: SocketAddr,
+    pub(crate) remote: Remote,
+    /// Gets the packets that this edge passes on.
+    pub(crate) target: Arc<Mutex<Option<Remote>>>,
     /// Every event but the messages of connections that have a tag.
     pub(crate) events: mpsc::Receiver<EdgeEvent>,
     thread: Option<thread::JoinHandle<()>>,
@@ -37,8 +55,10 @@ impl Server {
         let edge = Edge::new(config, poll.registry(), 1..1 << 20).unwrap();
         let address = edge.local_address();
         let ((orders, inbox), (outbox, events)) = (mpsc::channel(), mpsc::channel());
-        let thread = Some(thread::spawn(move || run(poll, edge, &inbox, &outbox)));
-        Self { address, orders, waker, events, thread }
+        let target = Arc::<Mutex<_>>::default();
+        let shared = target.clone();
+        let thread = Some(thread::spawn(move || run(poll, edge, &inbox, &outbox, &shared)));
+        Self { address, remote: Remote { orders, waker }, target, events, thread }
     }
 
     /// Runs `order` on the edge's thread.
@@ -47,8 +67,7 @@ impl Server {
         order: impl FnOnce(&mut Edge) -> T + Send + 'static,
     ) -> T {
         let (reply, result) = mpsc::channel();
-        self.orders.send(Some(Box::new(move |edge| reply.send(order(edge)).unwrap()))).unwrap();
-        self.waker.wake().unwrap();
+        self.remote.send(Some(Box::new(move |edge| reply.send(order(edge)).unwrap())));
         result.recv().unwrap()
     }
 
@@ -69,8 +88,7 @@ impl Server {
 
 impl Drop for Server {
     fn drop(&mut self) {
-        let _ = self.orders.send(None);
-        let _ = self.waker.wake();
+        self.remote.send(None);
         let _ = self.thread.take().map(thread::JoinHandle::join);
     }
 }
@@ -80,6 +98,7 @@ fn run(
     mut edge: Edge,
     orders: &mpsc::Receiver<Option<Order>>,
     outbox: &mpsc::Sender<EdgeEvent>,
+    target: &Mutex<Option<Remote>>,
 ) {
     let mut ready = Events::with_capacity(256);
     loop {
@@ -90,6 +109,11 @@ fn run(
             order(&mut edge);
         }
         while let Some(event) = edge.poll(Instant::now()) {
+            if let EdgeEvent::Door(tenure, DoorEvent::Packets(packets)) = event {
+                let inject = move |edge: &mut Edge| edge.act(tenure, DoorAction::Inject(packets));
+                target.lock().unwrap().as_ref().unwrap().send(Some(Box::new(inject)));
+                continue;
+            }
             if let EdgeEvent::Message { connection, tag, kind, ref payload } = event {
                 edge.send(connection, kind, payload);
                 if tag != 0 {

@@ -1,0 +1,254 @@
+//! Connections that move between two kernels, with the test in the place of the protocol.
+
+use std::{
+    io::{ErrorKind, Read, Write},
+    net::TcpStream,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
+
+use decant_core::api::door::{DoorAction, DoorEvent};
+use decant_edge::{EdgeEvent, Kind};
+use rustls::version::{TLS12, TLS13};
+
+use crate::{
+    clients::{self, assert_echoes},
+    network::{DOOR, Host, client_counter, shell, two_hosts},
+};
+
+const SILENCE: Duration = Duration::from_millis(300);
+
+/// Runs each client on a thread, again and again, while the door goes back and forth.
+fn while_moving(hosts: &[Host; 2], moves: usize, clients: Vec<Box<dyn FnMut() + Send>>) -> usize {
+    let done = AtomicBool::new(false);
+    thread::scope(|scope| {
+        for mut client in clients {
+            let done = &done;
+            scope.spawn(move || {
+                while !done.load(Relaxed) {
+                    client();
+                }
+                client();
+            });
+        }
+        let moved = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+            (0..moves).map(|n| hosts[n % 2].move_door(&hosts[1 - n % 2])).sum()
+        }));
+        done.store(true, Relaxed);
+        moved.unwrap()
+    })
+}
+
+#[test]
+fn talking_clients_survive_many_moves_without_a_retransmit_timeout() {
+    let Some(hosts) = two_hosts(None) else { return };
+    let talker = |n: u64| -> Box<dyn FnMut() + Send> {
+        let version = if n.is_multiple_of(2) { &TLS12 } else { &TLS13 };
+        let mut client = clients::upgrade(clients::tls(version), clients::dial(DOOR));
+        let mut random = fastrand::Rng::with_seed(n);
+        Box::new(move || {
+            let length = 1 << random.u32(..17);
+            assert_echoes(&mut client, (0..length).map(|_| random.u8(..)).collect::<Vec<_>>());
+            thread::sleep(Duration::from_millis(random.u64(..=n)));
+        })
+    };
+    assert_eq!(while_moving(&hosts, 10, (0..30).map(talker).collect()), 300);
+    assert_eq!(client_counter("TCPTimeouts"), 0);
+}
+
+#[test]
+fn clients_that_connect_during_moves_get_through() {
+    let Some(hosts) = two_hosts(None) else { return };
+    let visitor = |_| -> Box<dyn FnMut() + Send> {
+        Box::new(|| {
+            let mut client = clients::connect(DOOR);
+            for n in 0..3 {
+                assert_echoes(&mut client, n.to_string());
+                thread::sleep(Duration::from_millis(8));
+            }
+        })
+    };
+    while_moving(&hosts, 10, (0..8).map(visitor).collect());
+}
+
+#[test]
+fn a_connection_moves_at_every_stage_and_in_the_middle_of_records_and_frames() {
+    let Some([a, b]) = two_hosts(None) else { return };
+    let (mut tls, mut socket) = (clients::tls(&TLS13), clients::dial(DOOR));
+    assert_eq!(a.move_door(&b), 1, "before its first byte");
+
+    // It can't move in the middle of the TLS handshake, so the door waits for it.
+    tls.write_tls(&mut socket).unwrap();
+    socket.peek(&mut [0]).unwrap();
+    b.divert_to(&a);
+    assert_eq!(b.send_batch(&a), (0, 1));
+    b.release(&a);
+    tls.complete_io(&mut socket).unwrap();
+    assert_eq!(b.finish_move(&a), 1, "before its upgrade");
+    let mut client = clients::upgrade(tls, socket);
+
+    let stream = client.get_mut();
+    let mut records = Vec::new();
+    for part in [&b"\x81\x85\0\0"[..], b"\0\0he", b"llo"] {
+        stream.conn.writer().write_all(part).unwrap();
+        stream.conn.write_tls(&mut records).unwrap();
+    }
+    for (n, piece) in records.chunks(13).enumerate() {
+        stream.sock.write_all(piece).unwrap();
+        let (from, to) = if n.is_multiple_of(2) { (&a, &b) } else { (&b, &a) };
+        assert_eq!(from.move_door(to), 1);
+    }
+    assert_eq!(client.read().unwrap(), "hello".into());
+}
+
+#[test]
+fn keys_can_be_updated_before_and_after_a_move() {
+    let Some([a, b]) = two_hosts(None) else { return };
+    let mut client = clients::connect(DOOR);
+    for (from, to) in [(&a, &b), (&b, &a), (&a, &b)] {
+        client.get_mut().conn.refresh_traffic_keys().unwrap();
+        assert_echoes(&mut client, "with new keys");
+        client.get_mut().conn.refresh_traffic_keys().unwrap();
+        client.flush().unwrap();
+        assert_eq!(from.move_door(to), 1);
+        assert_echoes(&mut client, "after the move");
+    }
+}
+
+#[test]
+fn a_connection_moves_with_full_buffers_both_ways() {
+    let Some([a, b]) = two_hosts(None) else { return };
+    let mut client = clients::connect(DOOR);
+    client.get_ref().sock.set_write_timeout(Some(SILENCE)).unwrap();
+    let message = |n: usize| vec![n as u8; 50_000];
+    // The last of these stays in the client's own buffer.
+    let sent = 1 + (0..).take_while(|&n| client.send(message(n).into()).is_ok()).count();
+    for (from, to) in [(&a, &b), (&b, &a), (&a, &b)] {
+        assert_eq!(from.move_door(to), 1);
+    }
+    client.get_ref().sock.set_nonblocking(true).unwrap();
+    let deadline = std::time::Instant::now() + clients::PATIENCE;
+    let mut received = 0;
+    while received < sent {
+        assert!(std::time::Instant::now() < deadline, "stuck at {received} of {sent}");
+        let _ = client.flush();
+        match client.read() {
+            Ok(echo) => assert!(echo.into_data() == message(received), "echo {received} differs"),
+            Err(tungstenite::Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => continue,
+            Err(error) => panic!("{error}"),
+        }
+        received += 1;
+    }
+}
+
+#[test]
+fn output_that_was_lost_on_its_way_is_sent_again_by_the_target() {
+    let Some([a, b]) = two_hosts(None) else { return };
+    let mut client = clients::connect(DOOR);
+    assert_echoes(&mut client, "hello");
+    let EdgeEvent::Message { connection, .. } = a.0.next() else { panic!("expected a message") };
+    shell(
+        "ip rule add pref 0 from 10.0.0.100 blackhole; ip rule del pref 0 lookup local; ip rule add pref 1 lookup local",
+    );
+    a.0.with(move |edge| edge.send(connection, Kind::Binary, &[7; 100_000]));
+    assert_eq!(a.move_door(&b), 1);
+    shell("ip rule del pref 0");
+    assert!(client.read().unwrap().into_data() == [7; 100_000][..]);
+}
+
+#[test]
+fn a_batch_that_is_given_back_goes_on_under_its_old_id_and_the_target_stays_silent() {
+    let Some([a, b]) = two_hosts(None) else { return };
+    let mut client = clients::connect(DOOR);
+    assert_echoes(&mut client, "hello");
+    let EdgeEvent::Message { connection, .. } = a.0.next() else { panic!("expected a message") };
+    a.divert_to(&b);
+    while a.send_batch(&b).0 == 0 {
+        a.act(DoorAction::Thaw);
+    }
+    client.send("while frozen".into()).unwrap();
+    a.act(DoorAction::Thaw);
+    assert_eq!(client.read().unwrap(), "while frozen".into());
+    drop(b);
+    a.open();
+    a.0.with(move |edge| edge.send(connection, Kind::Text, b"same id"));
+    assert_eq!(client.read().unwrap(), "same id".into());
+    assert_echoes(&mut clients::connect(DOOR), "a newcomer");
+}
+
+#[test]
+fn a_source_that_dies_after_a_release_resets_nothing() {
+    let Some([a, b]) = two_hosts(None) else { return };
+    let mut client = clients::connect(DOOR);
+    a.divert_to(&b);
+    while a.send_batch(&b).0 == 0 {
+        a.act(DoorAction::Thaw);
+    }
+    a.release(&b);
+    // This keeps its kernel alive.
+    let namespace = a.0.with(|_| std::fs::File::open("/proc/thread-self/ns/net").unwrap());
+    drop(a);
+    client.send("to a dead process".into()).unwrap();
+    thread::sleep(SILENCE);
+    b.announce();
+    assert_eq!(client.read().unwrap(), "to a dead process".into());
+    drop(namespace);
+}
+
+#[test]
+fn an_address_expires_by_itself_and_can_be_taken_over() {
+    let Some([a, b]) = two_hosts(None) else { return };
+    let mut client = clients::connect(DOOR);
+    a.act(DoorAction::Answer(Duration::ZERO));
+    shell("ip neighbour flush dev br0");
+    assert!(TcpStream::connect_timeout(&DOOR, SILENCE).is_err());
+    b.open();
+    b.announce();
+    assert_echoes(&mut clients::connect(DOOR), "at the same address");
+    // The new owner resets what it doesn't know, so the client learns at once that it must resume.
+    let error = client.send("to the old socket".into()).and_then(|()| client.read()).unwrap_err();
+    let resets = [ErrorKind::ConnectionReset, ErrorKind::BrokenPipe];
+    assert!(matches!(error, tungstenite::Error::Io(error) if resets.contains(&error.kind())));
+}
+
+#[test]
+fn a_connection_can_move_to_a_host_that_remembers_an_older_one_from_its_port() {
+    let Some([a, b]) = two_hosts(None) else { return };
+    shell("echo 40000 40000 > /proc/sys/net/ipv4/ip_local_port_range");
+    let mut first = clients::connect(DOOR);
+    first.close(None).unwrap();
+    // The door hangs up first, and so is the side that keeps a TIME-WAIT.
+    first.get_mut().sock.read_to_end(&mut Vec::new()).unwrap();
+    drop(first);
+    a.move_door(&b);
+    let mut second = clients::connect(DOOR);
+    assert_eq!(b.move_door(&a), 1);
+    assert_echoes(&mut second, "from the same port");
+}
+
+#[test]
+fn a_slow_hook_moves_the_address_on_a_routed_network() {
+    // The hook runs on a host, and changes the route in the namespace of this thread.
+    let router = format!("/proc/{}/task/{}/ns/net", std::process::id(), nix::unistd::gettid());
+    let script = format!(
+        r#"[ "$1 $2 $3" = "announce 10.0.0.100 1" ] || exit 1; sleep 0.3
+           me=$(ip -4 -brief address show eth0 | grep -o '10[0-9.]*')
+           nsenter --net={router} ip route replace $2 via $me 2>/dev/null"#
+    );
+    let hook = ["sh", "-c", &script, "hook"].map(String::from).to_vec();
+    let Some(hosts) = two_hosts(Some(hook)) else { return };
+    let mut client = clients::connect(DOOR);
+    let talker = Box::new(move || {
+        assert_echoes(&mut client, "routed");
+        thread::sleep(Duration::from_millis(10));
+    });
+    assert_eq!(while_moving(&hosts, 3, vec![talker]), 3);
+}
+
+#[test]
+fn a_door_whose_address_is_taken_says_so() {
+    let Some([_a, b]) = two_hosts(None) else { return };
+    let _squatter = b.0.with(|_| std::net::TcpListener::bind("0.0.0.0:443").unwrap());
+    assert!(matches!(b.ask(DoorAction::Open), DoorEvent::Failed(why) if why.contains("in use")));
+}
