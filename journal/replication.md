@@ -21,11 +21,14 @@ tests ran at the same time**, so every run is shown. CPU is that of all processe
 | in memory, no IO | raft-rs | | | 1.9, 2.8, 2.7 |
 | | quorum | | | 0.16, 0.22, 0.22 |
 
-Raft-rs costs twelve times as much in itself, and that is half a percent of a batch. Its tail was clearly worse in
-three pairs of six, and clearly better in one. Both send the same messages and ask for the same syncs, so we
-put that down to the machine; these runs are too few to prove it. At 200 nodes the one disk is the limit, at about 27,000
-syncs a second. Nothing here keeps the library from the targets, so it wins. It does not save code: the adapter has 380 lines,
-and the whole quorum version 154.
+Raft-rs costs twelve times as much in itself, and that is half a percent of a batch. Its tail was clearly worse in three
+pairs of six, so six more pairs were run at 8 nodes, quorum first. The p99s were 5.5, 4.1, 58, 14, 22 and 15 ms for raft-rs,
+and 3.2, 88, 22, 6.1, 20 and 19 ms for quorum; in the last five runs the machine was too busy to offer the full rate. The
+noise is far larger than any difference, and both send the same messages and ask for the same syncs. At 200 nodes the one
+disk is the limit, at about 27,000 syncs a second.
+
+Nothing here keeps the library from the targets, so it wins. It does not save code: the adapter has 380 lines, and the
+whole quorum version 154.
 
 We had expected the choice of library to matter for CPU. What matters is the number of batches. A profile shows the time
 going to sleeping and waking threads, which is dear in a virtual machine. At 5,000 messages a second on a node, a batch
