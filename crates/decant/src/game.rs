@@ -1,13 +1,13 @@
 //! A game: its kinds of actor, its effects and its version.
 
-use std::{collections::BTreeMap, process::ExitCode, sync::Arc};
+use std::{collections::BTreeMap, path::Path, process::ExitCode, sync::Arc};
 
 use decant_core::api::game::{self as protocol, Instance};
-use decant_node::App;
+use decant_node::{App, Config};
 
 use crate::effect::Effects;
 use crate::instance::Kind;
-use crate::{Actor, Address, Code, Failure, Inbox, Job, Message};
+use crate::{Actor, Address, Code, Failure, Inbox, Job, Message, NodeError};
 
 /// Everything that a node runs. Build it in `main`, or hand it to a [`World`](crate::testing::World).
 #[derive(Clone)]
@@ -85,8 +85,20 @@ impl Game {
 
     /// Runs a node until it is told to stop, as the command line says: `--dev`, or `--config FILE`.
     pub fn main(self) -> ExitCode {
+        decant_node::main(self.into_app())
+    }
+
+    /// Runs a node with this configuration file, for a game that has a command line of its own.
+    ///
+    /// The node takes the process over: it handles signals, and if the cluster gives it up it
+    /// executes the program anew, with the same arguments.
+    pub fn run(self, config: impl AsRef<Path>) -> Result<(), NodeError> {
+        decant_node::run(Config::load(config.as_ref())?, self.into_app())
+    }
+
+    fn into_app(self) -> App {
         let Self { version, kinds, effects } = self;
-        decant_node::main(App { game: Arc::new(kinds), version, effects: Arc::new(effects) })
+        App { game: Arc::new(kinds), version, effects: Arc::new(effects) }
     }
 }
 

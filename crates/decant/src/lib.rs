@@ -45,6 +45,7 @@ pub use actor::{Actor, Handle, HandleAnswer};
 pub use context::Context;
 pub use decant_core::api::game::{Client, Sender};
 pub use decant_core::ids::{EffectId, SessionId, TimerId};
+pub use decant_node::Error as NodeError;
 pub use decant_wire::typed::Message;
 pub use decant_wire::{Address, Code, Failure, message};
 pub use effect::Job;
