@@ -37,7 +37,8 @@ pub(crate) fn run(port: u16, app: App) -> Result<(), Error> {
     let config = Config::parse(&settings(port), folder)?;
     let result = in_process(&config, || {
         let node = Started::new(&config, Mode::Development, app)?;
-        greet(&node.identity, &credentials, folder);
+        let greeting = greeting(&node.identity, &credentials, folder);
+        node.when_ready(move || println!("{greeting}"));
         node.run()
     });
     result.and(fs::remove_dir_all(folder).map_err(Error::from))
@@ -60,11 +61,17 @@ fn settings(port: u16) -> String {
     )
 }
 
-fn greet(identity: &Identity, credentials: &Credentials, folder: &Path) {
+fn greeting(identity: &Identity, credentials: &Credentials, folder: &Path) -> String {
     let token = credentials.mint(&Claims::new("dev", ["*"], TOKEN_LIFE));
-    println!("Development mode: one node, one copy of its log, and nothing kept after Ctrl-C.");
-    println!("  url:          {}", identity.client_url);
-    println!("  token:        {token}");
-    println!("  admin:        http://{}/", identity.admin_address);
-    println!("  credentials:  {}", folder.join("credentials").display());
+    [
+        "Development mode: one node, one copy of its log, and nothing kept after Ctrl-C.".into(),
+        format!("  url:          {}", identity.client_url),
+        format!("  token:        {token}"),
+        format!(
+            "  dashboard:    http://{}/#token={}",
+            identity.admin_address, credentials.admin_token
+        ),
+        format!("  credentials:  {}", folder.join("credentials").display()),
+    ]
+    .join("\n")
 }

@@ -7,7 +7,7 @@ use std::{
 
 use decant_core::api::{
     Event,
-    operator::{Command, Refusal, Reply},
+    operator::{Command, NodeStatus, Refusal, Reply},
 };
 use mio::{Registry, Token, Waker};
 use tokio::sync::oneshot;
@@ -55,6 +55,14 @@ impl Inbox {
         let (replier, reply) = oneshot::channel();
         self.post(Mail::Command(command, replier));
         reply
+    }
+
+    /// `None` once the loop has ended.
+    pub(crate) async fn status(&self) -> Option<NodeStatus> {
+        match self.ask(Command::Status).await {
+            Ok(Ok(Reply::Status(status))) => Some(*status),
+            _ => None,
+        }
     }
 
     /// Whether the loop may sleep. If so, the next mail wakes it.

@@ -40,6 +40,7 @@ pub(crate) struct Services {
     pub(crate) admin_address: SocketAddr,
     pub(crate) slate: Slate,
     pub(crate) leave: Leave,
+    pub(crate) runtime: Handle,
     _stop: oneshot::Sender<()>,
 }
 
@@ -94,7 +95,8 @@ impl Services {
             let after_watchdog = leave.clone();
             tokio::spawn(async move { after_watchdog.or_restart(&watchdog.run().await) });
             tokio::spawn(obey_signals(Signals::new()?, mode, inbox.clone(), leave.clone()));
-            Ok(Self { directory, metrics, admin_address, slate, leave, _stop: stop })
+            let runtime = Handle::current();
+            Ok(Self { directory, metrics, admin_address, slate, leave, runtime, _stop: stop })
         })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{io, time::Duration};
 
-use decant_core::api::operator::{Command, Refusal, Reply};
+use decant_core::api::operator::{Command, Refusal};
 use tokio::{
     signal::unix::{Signal, SignalKind, signal},
     time::sleep,
@@ -36,7 +36,7 @@ impl Signals {
 /// Returns once the node can be switched off. A drain that is refused or cancelled is ordered again.
 pub(crate) async fn drain(inbox: &Inbox) {
     let mut last_obstacle = None;
-    while let Ok(Ok(Reply::Status(status))) = inbox.ask(Command::Status).await {
+    while let Some(status) = inbox.status().await {
         let obstacle = match status.drain {
             Some(drain) if drain.safe => return tracing::info!("drained; safe to switch off"),
             Some(drain) => drain.blocked,

@@ -80,6 +80,17 @@ impl Started {
         Ok(Self { identity, services, event_loop })
     }
 
+    /// Calls `then` on another thread, once the node takes clients.
+    pub(crate) fn when_ready(&self, then: impl FnOnce() + Send + 'static) {
+        let inbox = self.event_loop.inbox.clone();
+        self.services.runtime.spawn(async move {
+            while inbox.status().await.is_some_and(|status| !status.ready) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            then();
+        });
+    }
+
     pub(crate) fn run(mut self) -> Result<(), Error> {
         match self.event_loop.run()? {
             Ending::Exit => Ok(()),

@@ -21,7 +21,7 @@ pub(crate) use watched::{Slate, quieten_panics_in_turns};
 
 /// The watchdog's transactions. The protocol counts its own from zero.
 pub(crate) const TXN: TxnId = TxnId(u64::MAX);
-const LOOKS_PER_LIMIT: u32 = 5;
+const LOOKS_PER_LIMIT: u32 = 10;
 
 /// What the admin API says while a turn is stuck.
 #[derive(Clone, Default)]

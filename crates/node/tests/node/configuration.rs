@@ -104,5 +104,8 @@ fn the_reference_has_an_example_that_loads_and_the_true_defaults() {
         })
         .collect();
     assert!(defaults.len() > 15, "the tables have changed their form");
-    assert_eq!(format!("{:#?}", load(&defaults.concat())), format!("{:#?}", load("")));
+    for line in defaults {
+        let same = format!("{:?}", load(&line)) == format!("{:?}", load(""));
+        assert!(same, "docs/configuration.md gives a wrong default: {line}");
+    }
 }

@@ -26,7 +26,9 @@ pub(crate) fn trusting(cluster: &Cluster) -> ConfigBuilder<ClientConfig, WantsCl
     let mut roots = RootCertStore::empty();
     let ca = CertificateDer::from_pem_slice(cluster.credentials().ca.as_bytes());
     roots.add(ca.unwrap()).unwrap();
-    ClientConfig::builder().with_root_certificates(roots)
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    let builder = ClientConfig::builder_with_provider(provider.into());
+    builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots)
 }
 
 /// Connects to the host and port of a URL.

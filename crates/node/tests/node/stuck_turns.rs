@@ -2,6 +2,7 @@
 
 use std::{thread, time::Duration};
 
+use decant_admin::Quarantined;
 use decant_lab::cluster::Cluster;
 use decant_wire::Code;
 
@@ -12,14 +13,8 @@ fn restarts(cluster: &Cluster) -> usize {
     cluster.running().iter().map(|node| starts(node) - 1).sum()
 }
 
-fn admin<T>(cluster: &Cluster, call: impl AsyncFnOnce(decant_admin::Client) -> T) -> T {
-    let credentials = cluster.credentials();
-    let client = decant_admin::Client::new(
-        &cluster.admin_address("n1").to_string(),
-        decant_admin::Credential::new(credentials.admin_token.clone()).unwrap(),
-        Some(credentials.ca.as_bytes()),
-    );
-    cluster.tasks().block_on(call(client.unwrap()))
+fn quarantined(cluster: &Cluster) -> Vec<Quarantined> {
+    cluster.tasks().block_on(cluster.admin("n1").quarantined()).unwrap()
 }
 
 fn costs_one_restart_and_is_named(message: &str) {
@@ -31,19 +26,21 @@ fn costs_one_restart_and_is_named(message: &str) {
     assert_eq!(player.ask(message).unwrap_err().code, Code::Halted);
     assert_eq!(player.ask("add"), Ok(2));
 
-    let listed = admin(&cluster, async |admin| admin.quarantined().await.unwrap());
-    assert_eq!(
-        listed,
-        [decant_admin::Quarantined { actor: actor.clone(), message: message.into() }]
-    );
+    let listed = quarantined(&cluster);
+    assert_eq!(listed, [Quarantined { actor: actor.clone(), message: message.into() }]);
     assert!(cluster.log("n2").contains(&format!("a turn of {actor} for the message {message:?}")));
     eventually("n2 is back", || cluster.status("n2").ok().filter(|status| status.ready));
     assert_eq!((restarts(&cluster), cluster.pid("n2").unwrap()), (1, pid));
     cluster.check_processes().unwrap();
 
-    admin(&cluster, async |admin| admin.lift_quarantine(&actor.parse().unwrap()).await.unwrap());
-    eventually("the quarantine is lifted", || {
-        admin(&cluster, async |admin| admin.quarantined().await.unwrap().is_empty().then_some(()))
+    // The handler is as bad as before, so lifting the quarantine lets it stop a node again.
+    cluster.wait_settled().unwrap();
+    let (admin, address) = (cluster.admin("n1"), actor.parse().unwrap());
+    cluster.move_actor(&address, "n2", Duration::ZERO).unwrap();
+    cluster.tasks().block_on(admin.lift_quarantine(&address)).unwrap();
+    eventually("the message runs again", || {
+        assert_eq!(player.ask(message).unwrap_err().code, Code::Halted);
+        (restarts(&cluster) == 2).then_some(())
     });
 }
 
@@ -89,7 +86,7 @@ fn a_process_stopped_in_mid_turn_quarantines_nobody() {
     cluster.resume("n1").unwrap();
 
     assert_eq!(player.answer(), Ok(0));
-    assert_eq!(admin(&cluster, async |admin| admin.quarantined().await.unwrap()), []);
+    assert_eq!(quarantined(&cluster), []);
     assert_eq!(restarts(&cluster), 0);
 }
 
