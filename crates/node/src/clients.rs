@@ -53,6 +53,7 @@ impl Clients {
             EdgeEvent::Congested(id) => handle(Event::Client(id, ClientEvent::Congested)),
             EdgeEvent::Writable(id) => handle(Event::Client(id, ClientEvent::Writable)),
             EdgeEvent::Closed(id) => handle(Event::Client(id, ClientEvent::Closed)),
+            EdgeEvent::Door(..) => unreachable!("the edge was given no doors"),
         }
         true
     }
