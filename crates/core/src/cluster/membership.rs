@@ -48,6 +48,8 @@ impl Membership {
             Self::Joining(write) => match cx.writes.verdict(write) {
                 None => return,
                 Some(Verdict::Won) => Self::Waiting,
+                // An earlier try won, and the node has opened its log since.
+                Some(Verdict::Lost(found)) if found.contains(&cx.guard()) => Self::Waiting,
                 // Either the view was old, or an earlier try won and this run is dead already.
                 Some(Verdict::Lost(_)) => return cx.restart("its name changed hands as it joined"),
             },

@@ -236,7 +236,7 @@ impl Departure {
         self.step = Step::Handed;
         let Some(shard) = parts.host.shard_mut(self.before.range.first) else { return };
         if let Gate::Fenced { queue, .. } = std::mem::replace(&mut shard.gate, Gate::Handed) {
-            queue.envelopes().iter().for_each(|envelope| parts.cx.redirect(envelope));
+            queue.redirect(parts.cx);
         }
     }
 

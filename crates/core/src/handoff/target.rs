@@ -325,7 +325,7 @@ impl Arrival {
                     }
                     None => Step::Renounced(why),
                 };
-                std::mem::take(&mut self.queue).envelopes().iter().for_each(|it| cx.redirect(it));
+                std::mem::take(&mut self.queue).redirect(cx);
             }
             _ => {}
         }

@@ -1,6 +1,6 @@
 //! A range of actors that is owned, moved and recovered as one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use decant_wire::Address;
 
@@ -57,6 +57,12 @@ impl Queue {
 
     pub(crate) fn envelopes(&self) -> &[Envelope] {
         &self.envelopes
+    }
+
+    /// Tells each sender where the shard is now. Once is enough, since it then resends everything.
+    pub(crate) fn redirect(self, cx: &mut Context) {
+        let mut told = BTreeSet::new();
+        self.into_iter().filter(|it| told.insert(it.via)).for_each(|it| cx.redirect(&it));
     }
 
     pub(crate) fn into_iter(self) -> impl Iterator<Item = Envelope> {

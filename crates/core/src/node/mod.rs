@@ -176,7 +176,10 @@ impl Node {
         let Self { cx, log, host, .. } = self;
         self.recovery.advance(cx, budget);
         host.write_checkpoints(cx, log);
-        host.trim_log(cx, (log, &mut self.chain), self.handoffs.arriving_since(), budget);
+        // The first shard is only in the log until the directory answers, so a trim would drop it.
+        if !self.membership.is_founding() {
+            host.trim_log(cx, (log, &mut self.chain), self.handoffs.arriving_since(), budget);
+        }
         host.tidy(cx, log, budget);
     }
 
