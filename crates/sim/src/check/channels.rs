@@ -1,0 +1,145 @@
+//! What clients sent and got, against what their actors ran and sent.
+
+use std::collections::BTreeMap;
+
+use decant_core::api::game::Output;
+use decant_core::ids::SessionId;
+use decant_wire::{Address, Code};
+
+use super::{History, Input, Record, TurnId, Verdict, Violation, ensure, same_order};
+use crate::game::{Deed, Note, Stamp};
+
+/// A delivery, as a client keeps it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Heard {
+    Answer { to: u64, turn: Stamp },
+    Push(Stamp),
+}
+
+/// One channel, as its client saw it.
+#[derive(Debug)]
+pub(crate) struct ChannelLog {
+    pub(crate) actor: Address,
+    /// Known from the start if the client names its session.
+    pub(crate) session: Option<SessionId>,
+    /// The number of the first message is `base + 1`, so that a message names its channel.
+    pub(crate) base: u64,
+    pub(crate) sent: Vec<Deed>,
+    pub(crate) acknowledged: u64,
+    pub(crate) heard: Vec<Heard>,
+    /// The messages that it was told had failed.
+    pub(crate) failed: Vec<u64>,
+    pub(crate) closed: Option<Code>,
+}
+
+/// One session, from its `Join` on, as its actor saw it.
+#[derive(Default)]
+struct Stay {
+    subscribed: bool,
+    run: Vec<u64>,
+    due: Vec<Heard>,
+    open: bool,
+    ended_by_actor: bool,
+}
+
+/// Checks every channel. With `at_rest`, every committed turn has been seen.
+/// Returns how many messages and deliveries there were.
+pub(crate) fn check_channels(
+    history: &History,
+    channels: &[ChannelLog],
+    at_rest: bool,
+) -> Result<usize, Violation> {
+    let mut stays: BTreeMap<SessionId, Vec<Stay>> = BTreeMap::new();
+    for turns in history.seen().values() {
+        let mut present = BTreeMap::new();
+        for &(id, turn) in turns {
+            follow(&mut present, id, turn);
+            let (open, over) = std::mem::take(&mut present).into_iter().partition(|s| s.1.open);
+            present = open;
+            over.into_iter()
+                .for_each(|(session, stay)| stays.entry(session).or_default().push(stay));
+        }
+        present
+            .into_iter()
+            .for_each(|(session, stay)| stays.entry(session).or_default().push(stay));
+    }
+    let mut checked = 0;
+    for channel in channels {
+        let numbers = channel.base + 1..=channel.base + channel.sent.len() as u64;
+        let all = stays.values().flatten();
+        let mut used = all.filter(|stay| stay.run.iter().any(|number| numbers.contains(number)));
+        let stay = used.next();
+        ensure!(used.next().is_none(), OnceInOrder, "{} ran in two sessions", name(channel));
+        check_messages(channel, stay.map_or(&[], |stay| &stay.run), at_rest)?;
+        // A `Join` that is repeated after its session ended makes a new one.
+        let candidates = channel.session.and_then(|session| stays.get(&session));
+        let candidates =
+            stay.map_or(candidates.map(Vec::as_slice), |s| Some(std::slice::from_ref(s)));
+        let verdicts = candidates.into_iter().flatten().map(|s| check_stay(channel, s, at_rest));
+        verdicts.reduce(Result::or).unwrap_or(Ok(()))?;
+        checked += channel.acknowledged as usize + channel.heard.len();
+    }
+    Ok(checked)
+}
+
+fn name(channel: &ChannelLog) -> String {
+    format!("channel {} ({:?}) to {}", channel.base, channel.session, channel.actor)
+}
+
+fn follow(present: &mut BTreeMap<SessionId, Stay>, id: TurnId, turn: &Record) {
+    match turn.input {
+        Input::Join { session, subscribed } => {
+            present.insert(session, Stay { subscribed, open: true, ..Stay::default() });
+        }
+        Input::Leave(session) => present.entry(session).or_default().open = false,
+        _ => {}
+    }
+    for output in &turn.outputs {
+        for (id, stay) in present.iter_mut().filter(|(_, stay)| stay.open && !stay.ended_by_actor) {
+            match output {
+                Output::Push { session, message } if session == id => {
+                    stay.due.push(Heard::Push(Note::read(&message.body).stamp));
+                }
+                Output::Broadcast(message) if stay.subscribed => {
+                    stay.due.push(Heard::Push(Note::read(&message.body).stamp));
+                }
+                Output::Close { session, .. } if session == id => stay.ended_by_actor = true,
+                Output::End => stay.ended_by_actor = true,
+                _ => {}
+            }
+        }
+    }
+    if let Input::Client { session, stamp: Stamp::Client(number), ask } = turn.input {
+        let stay = present.entry(session).or_default();
+        stay.run.push(number);
+        stay.due.extend(ask.then_some(Heard::Answer { to: number, turn: Stamp::Turn(id, 0) }));
+    }
+    present.values_mut().for_each(|stay| stay.open &= !stay.ended_by_actor);
+}
+
+/// Whether the client was told all that there is to know.
+fn is_final(channel: &ChannelLog) -> bool {
+    channel.closed.is_some_and(|code| code != Code::Expired)
+}
+
+fn check_messages(channel: &ChannelLog, run: &[u64], at_rest: bool) -> Verdict {
+    let numbers = |count: u64, failing: bool| -> Vec<u64> {
+        let sent = (channel.base + 1..).zip(&channel.sent).take(count as usize);
+        sent.filter(|(_, deed)| deed.fails() == failing).map(|(number, _)| number).collect()
+    };
+    let may_run = if is_final(channel) { channel.acknowledged } else { u64::MAX };
+    same_order(format_args!("turns of {}", name(channel)), &numbers(may_run, false), run, false)?;
+    let acknowledged = numbers(channel.acknowledged, false).len();
+    let (name, run) = (name(channel), run.len());
+    ensure!(!at_rest || run >= acknowledged, NothingLost, "{name}: {run} of {acknowledged} ran");
+    let whole = channel.closed == Some(Code::Ended);
+    same_order(format_args!("failures of {name}"), &numbers(may_run, true), &channel.failed, whole)
+}
+
+fn check_stay(channel: &ChannelLog, stay: &Stay, at_rest: bool) -> Verdict {
+    let name = name(channel);
+    let ended = channel.closed == Some(Code::Ended);
+    ensure!(!ended || !at_rest || stay.ended_by_actor, Undisturbed, "{name} ended for no reason");
+    // A client that leaves gives up what it hasn't read.
+    same_order(format_args!("deliveries of {name}"), &stay.due, &channel.heard, ended)
+}

@@ -1,0 +1,201 @@
+//! Every turn that ever ran, and which of them the world has seen.
+//!
+//! An actor's turns form a tree, because a crash may undo those that were not committed. The turns
+//! that were seen must lie on one branch.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use decant_core::api::game::{Output, Turn};
+use decant_core::ids::{EffectId, Generation, NodeId, SessionId, TimerId};
+use decant_core::time::WallTime;
+use decant_wire::Address;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::{Verdict, Violation, ensure};
+use crate::game::Stamp;
+
+/// A hash of a turn and of all before it. A faithful replay gives the same one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct TurnId(pub(crate) u64);
+
+impl TurnId {
+    pub(crate) fn of(parent: Option<Self>, input: &Input, turn: &mut Turn<'_>) -> Self {
+        let random = turn.random.u64(..);
+        let all = (parent, input, turn.address, turn.time, turn.node, turn.generation, random);
+        let mut buffer = [0; 256];
+        let bytes = postcard::to_slice(&all, &mut buffer).expect("the game's names are short");
+        Self(xxhash_rust::xxh3::xxh3_64(bytes))
+    }
+}
+
+impl fmt::Debug for TurnId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "#{:08x}", self.0 >> 32)
+    }
+}
+
+/// What a turn was about.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub(crate) enum Input {
+    Join { session: SessionId, subscribed: bool },
+    Leave(SessionId),
+    Client { session: SessionId, stamp: Stamp, ask: bool },
+    Letter { from: Address, stamp: Stamp },
+    Answer { from: Address, to: Stamp, answer: Option<Stamp> },
+    Undelivered(Address),
+    Timer(TimerId),
+    Effect(EffectId),
+}
+
+/// One turn.
+#[derive(Debug)]
+pub(crate) struct Record {
+    pub(crate) actor: Address,
+    pub(crate) input: Input,
+    pub(crate) outputs: Vec<Output>,
+    pub(crate) time: WallTime,
+    parent: Option<TurnId>,
+    generation: Generation,
+    /// Which of the actor's lives it belongs to.
+    life: usize,
+    seen: bool,
+}
+
+impl Record {
+    pub(crate) fn new(parent: Option<TurnId>, input: Input, turn: &Turn<'_>) -> Self {
+        let (actor, outputs) = (turn.address.clone(), turn.outputs.clone());
+        let Turn { time, generation, .. } = *turn;
+        Self { actor, input, outputs, time, parent, generation, life: 0, seen: false }
+    }
+
+    pub(crate) fn ends(&self) -> bool {
+        self.outputs.contains(&Output::End)
+    }
+}
+
+/// The turns that descend from one empty state.
+#[derive(Default)]
+struct Life {
+    last_seen: Option<TurnId>,
+    may_have_ended: bool,
+}
+
+#[derive(Default)]
+struct Career {
+    lives: Vec<Life>,
+    owner: Option<(Generation, NodeId)>,
+}
+
+/// Every turn of a run.
+#[derive(Default)]
+pub(crate) struct History {
+    turns: FxHashMap<TurnId, Record>,
+    actors: BTreeMap<Address, Career>,
+    /// The turns since the driver last looked, for the trace.
+    pub(crate) fresh: Vec<TurnId>,
+    /// A handler can't report this itself: the runtime would take it for the game's failure.
+    pub(crate) violation: Option<Violation>,
+}
+
+impl History {
+    pub(crate) fn len(&self) -> usize {
+        self.turns.len()
+    }
+
+    pub(crate) fn get(&self, id: TurnId) -> &Record {
+        &self.turns[&id]
+    }
+
+    /// Notes a turn, unless it is a replay.
+    pub(crate) fn ran(&mut self, id: TurnId, node: NodeId, record: impl FnOnce() -> Record) {
+        if self.turns.contains_key(&id) {
+            return;
+        }
+        let mut record = record();
+        if let Err(violation) = self.admit(id, node, &mut record) {
+            self.violation.get_or_insert(violation);
+        }
+        self.turns.insert(id, record);
+        self.fresh.push(id);
+    }
+
+    fn admit(&mut self, id: TurnId, node: NodeId, turn: &mut Record) -> Verdict {
+        let (actor, generation) = (&turn.actor, &turn.generation);
+        let career = self.actors.entry(actor.clone()).or_default();
+        let last = career.owner.replace((*generation, node));
+        ensure!(
+            last.is_none_or(|last| last.0 < *generation || last == (*generation, node)),
+            OneOwner,
+            "{actor} ran {id:?} on {node} at generation {generation}, after {last:?}"
+        );
+        if let Some(parent) = turn.parent {
+            let parent = self.turns.get(&parent);
+            ensure!(parent.is_some(), NothingLost, "{actor} kept what a panicking turn did");
+            let parent = parent.expect("just checked");
+            ensure!(parent.time <= turn.time, Timers, "{actor}'s time went back in {id:?}");
+            ensure!(!parent.ends(), OnceInOrder, "{actor} kept its state after its end");
+            turn.life = parent.life;
+        } else {
+            let last = career.lives.iter().rfind(|life| life.last_seen.is_some());
+            let ended = last.is_none_or(|life| life.may_have_ended);
+            ensure!(ended, NothingLost, "{actor} started empty in {id:?}, and had not ended");
+            turn.life = career.lives.len();
+            career.lives.push(Life::default());
+        }
+        let life = &mut career.lives[turn.life];
+        life.may_have_ended |= turn.ends();
+        let mut ancestors = std::iter::successors(turn.parent, |id| self.turns[id].parent);
+        let base = ancestors.find(|id| self.turns[id].seen);
+        let seen = life.last_seen;
+        ensure!(base == seen, NothingLost, "{actor} ran {id:?} on a state without {seen:?}");
+        Ok(())
+    }
+
+    /// Notes that a turn's output reached the world, and so did all that led to it.
+    pub(crate) fn see(&mut self, stamp: Stamp) -> Verdict {
+        let mut causes = vec![stamp];
+        while let Some(stamp) = causes.pop() {
+            let Stamp::Turn(id, _) = stamp else { continue };
+            let Record { actor, life, seen: false, .. } = &self.turns[&id] else { continue };
+            let (actor, life) = (actor.clone(), *life);
+            let mut base = Some(id);
+            while let Some(turn) = base.and_then(|id| self.turns.get_mut(&id)) {
+                if std::mem::replace(&mut turn.seen, true) {
+                    break;
+                }
+                match turn.input {
+                    Input::Letter { stamp, .. } => causes.push(stamp),
+                    Input::Answer { answer, .. } => causes.extend(answer),
+                    _ => {}
+                }
+                base = turn.parent;
+            }
+            let career = self.actors.get_mut(&actor).expect("the actor has run");
+            let seen = career.lives[life].last_seen.replace(id);
+            ensure!(base == seen, NothingLost, "{actor} forked: {id:?} and {seen:?} were seen");
+        }
+        Ok(())
+    }
+
+    /// The turns of each actor that were seen, in order, over all its lives.
+    pub(crate) fn seen(&self) -> BTreeMap<&Address, Vec<(TurnId, &Record)>> {
+        let turns_of = |career: &Career| {
+            let lives = career.lives.iter().rev();
+            let ids = lives
+                .flat_map(|life| std::iter::successors(life.last_seen, |id| self.turns[id].parent));
+            let mut turns: Vec<_> = ids.map(|id| (id, &self.turns[&id])).collect();
+            turns.reverse();
+            turns
+        };
+        self.actors.iter().map(|(actor, career)| (actor, turns_of(career))).collect()
+    }
+}
+
+impl Record {
+    /// Whether the actor was empty before it.
+    pub(crate) fn starts(&self) -> bool {
+        self.parent.is_none()
+    }
+}

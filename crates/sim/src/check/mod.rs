@@ -1,0 +1,67 @@
+//! The judge. `history` checks each turn as it runs, and the rest checks the whole at the end.
+
+mod actors;
+mod channels;
+mod history;
+
+pub(crate) use actors::check_actors;
+pub(crate) use channels::{ChannelLog, Heard, check_channels};
+pub(crate) use history::{History, Input, Record, TurnId};
+
+/// What the system promises, as far as a simulation can tell.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// One node at a time runs an actor's turns, at a higher generation than the one before.
+    OneOwner,
+    /// A turn that anyone has seen a sign of stays part of its actor's history.
+    NothingLost,
+    /// Each message runs or arrives once, and in its sender's order.
+    OnceInOrder,
+    /// A timer fires as often as it was set to, and never early.
+    Timers,
+    /// A route is only replaced by a newer one.
+    Routes,
+    /// Drains, moves and outages of the directory cost no failover, reconnect or long wait.
+    Undisturbed,
+    /// Once faults end, all is answered, drains finish, and the cluster comes to rest.
+    Progress,
+    /// The protocol keeps its side of the contract with its driver, and doesn't panic.
+    Contract,
+}
+
+/// A broken promise.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Violation {
+    /// Which one.
+    pub promise: Promise,
+    /// How.
+    pub detail: String,
+}
+
+/// Returns a [`Violation`] of the promise unless the condition holds.
+macro_rules! ensure {
+    ($condition:expr, $promise:ident, $($detail:tt)*) => {
+        if !$condition {
+            let promise = $crate::check::Promise::$promise;
+            return Err($crate::check::Violation { promise, detail: format!($($detail)*) });
+        }
+    };
+}
+pub(crate) use ensure;
+
+/// Whether the promises hold so far.
+pub(crate) type Verdict = Result<(), Violation>;
+
+/// Demands that `got` is the start of `due`, or with `whole`, all of it.
+fn same_order<T: PartialEq + std::fmt::Debug>(
+    what: impl std::fmt::Display,
+    due: &[T],
+    got: &[T],
+    whole: bool,
+) -> Verdict {
+    let at = due.iter().zip(got).take_while(|(due, got)| due == got).count();
+    let (next_due, next_got) = (due.get(at), got.get(at));
+    ensure!(next_got.is_none(), OnceInOrder, "{what}: at {at}, {next_got:?} for {next_due:?}");
+    ensure!(!whole || next_due.is_none(), NothingLost, "{what}: at {at}, {next_due:?} never came");
+    Ok(())
+}

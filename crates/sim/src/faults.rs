@@ -1,0 +1,272 @@
+//! What goes wrong, and when.
+
+use decant_core::api::Event;
+use decant_core::api::disk::DiskEvent;
+use decant_core::api::operator::{Command, Notice, Phase};
+
+use crate::agenda::{MILLISECOND, Micros, SECOND};
+use crate::check::Verdict;
+use crate::plan::pick;
+use crate::world::{Death, Disk, Happening, Host, World};
+
+/// The most machines that a run grows to.
+const MOST_MACHINES: usize = 9;
+
+/// Something that an operator or bad luck does to the cluster.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fault {
+    /// An actor is moved by name.
+    Move,
+    /// A node is drained, and switched off once that is safe.
+    Drain,
+    /// A drain is cancelled.
+    CancelDrain,
+    /// A machine joins, or one that was switched off comes back.
+    Join,
+    /// A move is parked at some phase for a while.
+    Park,
+    /// A process is killed, or its machine loses power.
+    Crash,
+    /// Every machine loses power.
+    Blackout,
+    /// A process is frozen.
+    Pause,
+    /// A link breaks, and is made again.
+    BreakLink,
+    /// The packets from one machine to some others are lost.
+    OneWayCut,
+    /// A machine is cut off from its peers, and perhaps from the directory.
+    Isolate,
+    /// The cluster splits in two.
+    Partition,
+    /// Nobody reaches the directory.
+    DirectoryOutage,
+    /// One node doesn't reach the directory.
+    DirectoryCut,
+    /// The directory loses answers and applies transactions late.
+    DirectoryFlaky,
+    /// One node's watch falls behind.
+    WatchLag,
+    /// A disk takes seconds to sync.
+    SlowDisk,
+    /// A disk refuses writes.
+    FailDisk,
+    /// A machine restarts with an empty, an old or a damaged disk. Once in a run.
+    LoseDisk,
+    /// Several machines restart with empty disks, which is more than the promises assume.
+    LoseManyDisks,
+    /// A wall clock jumps, either way.
+    ClockJump,
+    /// A player loses its connection, vanishes or stops reading.
+    PlayerTrouble,
+}
+
+impl Fault {
+    pub(crate) const ORDERS: &[Self] = &[Self::Move, Self::Drain, Self::CancelDrain, Self::Join];
+
+    /// All that the promises cover.
+    pub(crate) const MISHAPS: &[Self] = &[
+        Self::Park,
+        Self::Crash,
+        Self::Blackout,
+        Self::Pause,
+        Self::BreakLink,
+        Self::OneWayCut,
+        Self::Isolate,
+        Self::Partition,
+        Self::DirectoryOutage,
+        Self::DirectoryCut,
+        Self::DirectoryFlaky,
+        Self::WatchLag,
+        Self::SlowDisk,
+        Self::FailDisk,
+        Self::LoseDisk,
+        Self::ClockJump,
+        Self::PlayerTrouble,
+    ];
+
+    pub(crate) fn is_of_directory(self) -> bool {
+        use Fault::*;
+        matches!(self, DirectoryOutage | DirectoryCut | DirectoryFlaky | WatchLag)
+    }
+}
+
+impl World {
+    pub(crate) fn next_fault(&mut self) -> Verdict {
+        if !self.storming {
+            return Ok(());
+        }
+        let gap = self.rng.u64(..self.plan.fault_gap);
+        self.agenda.after(gap, Happening::Fault);
+        // Half are orders, so that the rest has moves to disturb.
+        let orders = self.rng.bool();
+        let faults =
+            self.plan.faults.iter().filter(|fault| Fault::ORDERS.contains(fault) == orders);
+        let (faults, running): (Vec<_>, _) = (faults.copied().collect(), self.running());
+        match (self.rng.choice(faults), self.rng.choice(running)) {
+            (Some(fault), Some(host)) => self.inflict(fault, host),
+            _ => Ok(()),
+        }
+    }
+
+    /// Strikes just as a move or a recovery takes a step, which random times seldom do.
+    pub(crate) fn ambush(&mut self, host: Host, notice: &Notice) -> Verdict {
+        if !self.storming || self.rng.u32(..100) >= self.plan.ambush_percent {
+            return Ok(());
+        }
+        let victim = match notice {
+            Notice::Move { peer, .. } if self.rng.bool() => self.host_of(*peer).unwrap_or(host),
+            _ => host,
+        };
+        let faults = self.plan.faults.iter().filter(|fault| !Fault::ORDERS.contains(fault));
+        let faults: Vec<_> = faults.copied().collect();
+        self.rng.choice(faults).map_or(Ok(()), |fault| self.inflict(fault, victim))
+    }
+
+    /// From a blink to well over the failure timeout.
+    fn span(&mut self) -> Micros {
+        let longest = pick(&mut self.rng, &[50, 500, 2_000, 2_000, 6_000]) * MILLISECOND;
+        self.rng.u64(..longest)
+    }
+
+    fn inflict(&mut self, fault: Fault, host: Host) -> Verdict {
+        let span = self.span();
+        let (until, all) = (self.now() + span, 0..self.machines.len());
+        self.note(|| format!("FAULT {fault:?} on n{host} for {} ms", span / MILLISECOND));
+        *self.tally.faults.entry(fault).or_default() += 1;
+        match fault {
+            Fault::Move => self.move_actor(host),
+            Fault::Drain => self.drain(host),
+            Fault::CancelDrain => self.cancel_drain(),
+            Fault::Join => self.join_machine(),
+            Fault::Park => self.park(host, span),
+            Fault::Crash => self.crash(host, span)?,
+            Fault::Blackout => {
+                for host in all {
+                    let span = self.span();
+                    self.stop(host, Death::PowerLoss)?;
+                    self.agenda.after(span, Happening::Start(host));
+                }
+            }
+            Fault::Pause => self.machines[host].paused_until = until,
+            Fault::BreakLink | Fault::OneWayCut | Fault::Isolate | Fault::Partition => {
+                self.trouble_network(fault, host, span);
+            }
+            Fault::DirectoryOutage => all.for_each(|host| self.cut_directory(host, until)),
+            Fault::DirectoryCut => self.cut_directory(host, until),
+            Fault::DirectoryFlaky => self.directory.flaky_until = until,
+            Fault::WatchLag => self.machines[host].watch_lags_until = until,
+            Fault::SlowDisk => self.machines[host].slow_disk_until = until,
+            Fault::FailDisk => {
+                if !std::mem::replace(&mut self.machines[host].disk.failing, true) {
+                    self.post(host, Event::Disk(DiskEvent::Failed("no space left".into())));
+                }
+            }
+            Fault::LoseDisk => self.lose_disk(host, span)?,
+            Fault::LoseManyDisks => {
+                for host in all.filter(|other| (other + host) % 3 != 1) {
+                    self.crash(host, span)?;
+                    self.machines[host].disk = Disk::empty(&mut self.rng);
+                }
+            }
+            Fault::ClockJump => {
+                self.machines[host].wall_offset = self.rng.i64(-5_000_000..5_000_000)
+            }
+            Fault::PlayerTrouble => {
+                let player = self.rng.usize(..self.players.len());
+                self.trouble_player(player, span)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn join_machine(&mut self) {
+        let retired = self.machines.iter().position(|machine| machine.retired);
+        let room = self.machines.len() < MOST_MACHINES;
+        if let Some(host) = retired.or_else(|| room.then(|| self.add_machine())) {
+            self.machines[host].retired = false;
+            self.start(host);
+        }
+    }
+
+    fn park(&mut self, host: Host, span: Micros) {
+        use Phase::*;
+        let phase =
+            pick(&mut self.rng, &[Prepared, Fenced, Transferred, Claiming, Claimed, Sockets]);
+        self.order(host, Command::Park(phase));
+        self.agenda.after(span, Happening::Unpark(host));
+    }
+
+    fn crash(&mut self, host: Host, span: Micros) -> Verdict {
+        let death = pick(&mut self.rng, &[Death::Killed, Death::PowerLoss]);
+        self.agenda.after(span, Happening::Start(host));
+        self.stop(host, death)
+    }
+
+    fn lose_disk(&mut self, host: Host, span: Micros) -> Verdict {
+        if self.operator.disk_lost || self.rng.bool() {
+            self.machines[host].backup = Some(self.machines[host].disk.backup());
+            return Ok(());
+        }
+        self.operator.disk_lost = true;
+        self.crash(host, span)?;
+        let machine = &mut self.machines[host];
+        let how = match (self.rng.u8(..4), machine.backup.take()) {
+            (0, _) => (machine.disk.rot(&mut self.rng), "damaged").1,
+            (1, _) | (_, None) => (machine.disk = Disk::empty(&mut self.rng), "empty").1,
+            (_, Some(backup)) => (machine.disk = backup, "old").1,
+        };
+        self.note(|| format!("n{host}'s disk is {how}"));
+        Ok(())
+    }
+
+    fn cut_directory(&mut self, host: Host, until: Micros) {
+        self.machines[host].no_directory_until = until;
+        self.stir_watch(host);
+    }
+
+    fn trouble_network(&mut self, fault: Fault, host: Host, span: Micros) {
+        let all = 0..self.machines.len();
+        let some: Vec<Host> = all.clone().filter(|_| self.rng.bool()).collect();
+        let (near, far): (Vec<Host>, Vec<Host>) = match fault {
+            Fault::Partition => all.partition(|host| some.contains(host)),
+            Fault::Isolate => all.partition(|other| *other == host),
+            _ => (vec![host], some),
+        };
+        let (outwards, directory_too) = (self.rng.bool(), self.rng.bool());
+        for &near in &near {
+            for &far in &far {
+                match (fault, self.node_on(near), self.node_on(far)) {
+                    (Fault::BreakLink, Some(one), Some(other)) => self.break_link(one, other),
+                    (Fault::BreakLink, ..) => {}
+                    (Fault::OneWayCut, ..) if outwards => self.cut(near, far, span),
+                    (Fault::OneWayCut, ..) => self.cut(far, near, span),
+                    _ => [(near, far), (far, near)]
+                        .into_iter()
+                        .for_each(|(a, b)| self.cut(a, b, span)),
+                }
+            }
+            if directory_too && matches!(fault, Fault::Isolate | Fault::Partition) {
+                self.cut_directory(near, self.now() + span);
+            }
+        }
+    }
+
+    /// Ends every fault. A node whose disk failed is restarted, as the runbook says.
+    pub(crate) fn heal(&mut self) -> Verdict {
+        self.note(|| "HEAL".into());
+        self.storming = false;
+        self.network.heal();
+        self.directory.flaky_until = 0;
+        for host in 0..self.machines.len() {
+            let machine = &mut self.machines[host];
+            (machine.no_directory_until, machine.watch_lags_until) = (0, 0);
+            (machine.slow_disk_until, machine.wall_offset) = (0, 0);
+            if machine.disk.failing {
+                self.stop(host, Death::Killed)?;
+            }
+            self.agenda.after(SECOND / 10, Happening::Start(host));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,222 @@
+//! A game whose only state is the id of its last turn, which is a hash of all that came before.
+//!
+//! Each turn is reported to the [`History`], and all that it sends carries its id. So the judge
+//! can tell which turns the world has seen, without asking the runtime.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use decant_core::api::game::{Call, Game, Instance, Output, Sender, Turn};
+use decant_core::ids::{EffectId, NodeId, SessionId, TimerId};
+use decant_wire::{Address, Code, Failure, Message};
+use serde::{Deserialize, Serialize};
+
+use crate::check::{History, Input, Record, TurnId};
+
+/// How often a repeating timer fires before its actor cancels it.
+pub(crate) const REPEATS: u8 = 3;
+
+/// The actor that is told when another ends, so that the last turn of a life is seen.
+pub(crate) fn registrar() -> Address {
+    Address::new("room", "registrar").expect("the address is short")
+}
+
+/// Every third actor is a match, which may end.
+pub(crate) fn address(number: u16) -> Address {
+    let kind = if number % 3 == 2 { "match" } else { "room" };
+    Address::new(kind, &number.to_string()).expect("the address is short")
+}
+
+/// Where a message comes from, which makes it unique.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) enum Stamp {
+    /// A client's message, by its number on the channel.
+    Client(u64),
+    /// A turn's output, by its position.
+    Turn(TurnId, u8),
+}
+
+/// What a message makes its actor do.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Deed {
+    Nothing,
+    Push,
+    Broadcast,
+    Tell(u16, Box<Deed>),
+    Ask(u16, Box<Deed>),
+    Both(Box<Deed>, Box<Deed>),
+    Timer { ms: u16, repeats: bool },
+    CancelTimer,
+    Effect,
+    Resize(u16),
+    Kick,
+    End,
+    Refuse,
+    Panic,
+}
+
+impl Deed {
+    pub(crate) fn fails(&self) -> bool {
+        matches!(self, Self::Refuse | Self::Panic)
+    }
+}
+
+/// Every message and every answer of the game.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Note {
+    pub(crate) stamp: Stamp,
+    pub(crate) deed: Deed,
+}
+
+impl Note {
+    pub(crate) fn read(body: &[u8]) -> Self {
+        postcard::from_bytes(body).expect("the runtime hands on a message as it was written")
+    }
+
+    pub(crate) fn message(&self) -> Message {
+        let body = postcard::to_stdvec(self).expect("a note can be encoded");
+        Message { name: "note".into(), body: body.into() }
+    }
+}
+
+/// The game as one run of one node has it.
+#[derive(Clone)]
+pub(crate) struct Witness {
+    pub(crate) node: NodeId,
+    pub(crate) history: Arc<Mutex<History>>,
+}
+
+impl Game for Witness {
+    fn create(&self, _: &Address) -> Result<Box<dyn Instance>, Failure> {
+        Ok(Box::new(Actor { witness: self.clone(), state: State::default() }))
+    }
+
+    fn load(&self, _: &Address, state: &[u8]) -> Result<Box<dyn Instance>, String> {
+        let state = postcard::from_bytes(state).map_err(|error| error.to_string())?;
+        Ok(Box::new(Actor { witness: self.clone(), state }))
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct State {
+    last: Option<TurnId>,
+    /// Each timer, with how often it is still to fire.
+    timers: Vec<(TimerId, u8)>,
+    /// How many bytes to add to a snapshot.
+    ballast: u16,
+}
+
+struct Actor {
+    witness: Witness,
+    state: State,
+}
+
+impl Instance for Actor {
+    fn turn(&mut self, call: Call<'_>, turn: &mut Turn<'_>) -> Result<Option<Bytes>, Failure> {
+        let (input, deed) = read(call);
+        if deed == Deed::Refuse {
+            return Err(Failure::new(Code::Denied, "refused as asked"));
+        }
+        if deed == Deed::Panic {
+            // The damage must not outlive the panic. This way of panicking prints nothing.
+            self.state.last = Some(TurnId(0));
+            std::panic::resume_unwind(Box::new("panicked as asked"));
+        }
+        let parent = self.state.last;
+        let id = TurnId::of(parent, &input, turn);
+        self.state.last = Some(id);
+        let session = match input {
+            Input::Client { session, .. } => Some(session),
+            _ => None,
+        };
+        if let Input::Timer(timer) = input {
+            self.count_firing(timer, turn);
+        }
+        self.act(&deed, id, session, turn);
+        let mut history = self.witness.history.lock().expect("the history never panics");
+        history.ran(id, self.witness.node, || Record::new(parent, input, turn));
+        let asked = matches!(call, Call::Message { ask: true, .. });
+        Ok(asked.then(|| Note { stamp: Stamp::Turn(id, 0), deed: Deed::Nothing }.message().body))
+    }
+
+    fn save(&self, out: &mut Vec<u8>) -> Result<(), String> {
+        out.extend(postcard::to_stdvec(&self.state).map_err(|error| error.to_string())?);
+        out.resize(out.len() + usize::from(self.state.ballast), 0);
+        Ok(())
+    }
+}
+
+fn read(call: Call<'_>) -> (Input, Deed) {
+    let input = match call {
+        Call::Message { from, message, ask } => {
+            let Note { stamp, deed } = Note::read(&message.body);
+            let input = match from {
+                Sender::Session(session, _) => Input::Client { session, stamp, ask },
+                Sender::Actor(from) => Input::Letter { from: from.clone(), stamp },
+                Sender::Timer(timer) => Input::Timer(timer),
+                Sender::Effect(effect) => Input::Effect(effect),
+            };
+            return (input, deed);
+        }
+        Call::Join { session, client } => Input::Join { session, subscribed: client.subscribed },
+        Call::Leave { session, .. } => Input::Leave(session),
+        Call::Answer { from, then, answer } => Input::Answer {
+            from: from.clone(),
+            to: Note::read(&then.body).stamp,
+            answer: answer.ok().map(|body| Note::read(body).stamp),
+        },
+        Call::Undelivered { to, .. } => Input::Undelivered(to.clone()),
+    };
+    (input, Deed::Nothing)
+}
+
+impl Actor {
+    fn count_firing(&mut self, timer: TimerId, turn: &mut Turn<'_>) {
+        self.state.timers.retain_mut(|(id, left)| {
+            *left -= u8::from(*id == timer);
+            *left > 0
+        });
+        if self.state.timers.iter().all(|(id, _)| *id != timer) {
+            turn.outputs.push(Output::CancelTimer(timer));
+        }
+    }
+
+    fn act(&mut self, deed: &Deed, id: TurnId, session: Option<SessionId>, turn: &mut Turn<'_>) {
+        let stamp = Stamp::Turn(id, turn.outputs.len() as u8);
+        let note = |deed: &Deed| Note { stamp, deed: deed.clone() }.message();
+        let output = match (deed, session) {
+            (Deed::Push, Some(session)) => Output::Push { session, message: note(&Deed::Nothing) },
+            (Deed::Kick, Some(session)) => Output::Close { session, reason: "kicked".into() },
+            (Deed::Broadcast, _) => Output::Broadcast(note(&Deed::Nothing)),
+            (Deed::Tell(to, deed), _) => Output::Tell { to: address(*to), message: note(deed) },
+            (Deed::Ask(to, deed), _) => {
+                Output::Ask { to: address(*to), message: note(deed), then: note(&Deed::Nothing) }
+            }
+            (Deed::Both(first, second), _) => {
+                self.act(first, id, session, turn);
+                return self.act(second, id, session, turn);
+            }
+            (&Deed::Timer { ms, repeats }, _) => {
+                let (id, after) = (TimerId(turn.random.u64(..)), Duration::from_millis(ms.into()));
+                self.state.timers.push((id, if repeats { REPEATS } else { 1 }));
+                let every = repeats.then_some(after);
+                Output::SetTimer { id, after, every, message: note(&Deed::Broadcast) }
+            }
+            (Deed::CancelTimer, _) => match self.state.timers.pop() {
+                Some((id, _)) => Output::CancelTimer(id),
+                None => return,
+            },
+            (Deed::Effect, _) => {
+                Output::Effect { id: EffectId(turn.random.u128(..)), work: note(&Deed::Nothing) }
+            }
+            (Deed::Resize(bytes), _) => return self.state.ballast = *bytes,
+            (Deed::End, _) if turn.address.kind() == "match" => {
+                turn.outputs.push(Output::Tell { to: registrar(), message: note(&Deed::Nothing) });
+                Output::End
+            }
+            _ => return,
+        };
+        turn.outputs.push(output);
+    }
+}

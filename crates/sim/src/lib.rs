@@ -1,0 +1,25 @@
+//! Runs the production protocol and the production client in a simulated world.
+//!
+//! A seed picks a [`Plan`]: the cluster, its settings, and the faults. The run has a storm, with
+//! players playing throughout; then everything heals, the cluster must come to rest, and all that
+//! was seen is checked against the promises. A seed and a commit replay a run exactly.
+//!
+//! `world` plays the driver, `players` the clients, and `check` the judge, which knows only what
+//! the `game`'s handlers and the clients saw.
+
+mod agenda;
+mod check;
+mod faults;
+mod game;
+mod operator;
+mod plan;
+mod players;
+mod report;
+mod story;
+mod world;
+
+pub use check::{Promise, Violation};
+pub use faults::Fault;
+pub use plan::Plan;
+pub use report::{Failure, Tally, run, sweep};
+pub use world::Trace;

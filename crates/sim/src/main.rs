@@ -1,0 +1,54 @@
+//! Runs many seeds, or replays one.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use decant_sim::{Plan, Trace, run, sweep};
+
+/// Runs Decant's protocol in a simulated world.
+#[derive(Parser)]
+enum Command {
+    /// Runs many seeds, and prints those that break a promise.
+    Sweep {
+        /// How many seeds.
+        count: u64,
+        /// The first seed.
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        /// How many threads; one for each core if left out.
+        #[arg(long)]
+        threads: Option<usize>,
+        /// Stop after this many have failed.
+        #[arg(long, default_value_t = 10)]
+        failures: usize,
+    },
+    /// Runs one seed, and prints what happens.
+    Replay {
+        /// The seed.
+        seed: u64,
+        /// How much to print.
+        #[arg(long, value_enum, default_value_t = Trace::Story)]
+        trace: Trace,
+    },
+}
+
+fn main() -> ExitCode {
+    let (tally, failures) = match Command::parse() {
+        Command::Sweep { count, from, threads, failures } => {
+            let cores = std::thread::available_parallelism().map_or(1, usize::from);
+            sweep(from..from + count, threads.unwrap_or(cores), failures)
+        }
+        Command::Replay { seed, trace } => {
+            println!("{:?}", Plan::of(seed));
+            match run(Plan::of(seed), trace) {
+                Ok(tally) => (tally, Vec::new()),
+                Err(failure) => (Default::default(), vec![failure]),
+            }
+        }
+    };
+    if tally.seeds > 0 {
+        println!("passed: {tally:?}");
+    }
+    failures.iter().for_each(|failure| println!("{failure}"));
+    if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

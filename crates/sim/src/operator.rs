@@ -1,0 +1,171 @@
+//! The operator: gives orders, and switches a machine off the moment that its node says it may.
+
+use std::collections::BTreeMap;
+
+use decant_core::api::Event;
+use decant_core::api::operator::{
+    ClusterStatus, Command, NodeStatus, Refusal, Reply, Standing, Ticket,
+};
+
+use crate::agenda::{MILLISECOND, Micros, SECOND};
+use crate::check::{Verdict, ensure};
+use crate::game::address;
+use crate::world::{Death, Disk, Happening, Host, World, name};
+
+/// How long a drain may take while nothing fails.
+const DRAIN_LIMIT: Micros = 90 * SECOND;
+
+#[derive(Default)]
+pub(crate) struct Operator {
+    /// Every order, by its ticket.
+    orders: Vec<Command>,
+    /// The machines being drained, and since when.
+    pub(crate) drains: BTreeMap<Host, Micros>,
+    pub(crate) statuses: BTreeMap<Host, NodeStatus>,
+    pub(crate) views: BTreeMap<Host, ClusterStatus>,
+    /// Whether a disk has lost synced data, which the promises allow one to do.
+    pub(crate) disk_lost: bool,
+}
+
+impl World {
+    pub(crate) fn order(&mut self, host: Host, command: Command) {
+        if !matches!(command, Command::Status | Command::Cluster) {
+            self.note(|| format!("operator to n{host}: {command:?}"));
+        }
+        let ticket = Ticket(self.operator.orders.len() as u64);
+        self.operator.orders.push(command.clone());
+        self.post(host, Event::Command(ticket, command));
+    }
+
+    /// The machines that are meant to stay, whether they run just now or not.
+    pub(crate) fn staying(&self) -> Vec<Host> {
+        let stays = |host: &Host| !self.machines[*host].retired;
+        (0..self.machines.len())
+            .filter(stays)
+            .filter(|h| !self.operator.drains.contains_key(h))
+            .collect()
+    }
+
+    pub(crate) fn drain(&mut self, host: Host) {
+        let staying = self.staying();
+        if staying.len() > self.plan.config.copies && staying.contains(&host) {
+            self.operator.drains.insert(host, self.now());
+            self.order(host, Command::Drain);
+            self.agenda.after(0, Happening::PollDrain(host));
+        }
+    }
+
+    pub(crate) fn cancel_drain(&mut self) {
+        if let Some((host, _)) = self.operator.drains.pop_last() {
+            self.order(host, Command::Uncordon);
+        }
+    }
+
+    pub(crate) fn move_actor(&mut self, from: Host) {
+        let actor = address(self.rng.u16(..self.plan.actors as u16));
+        let to = name(self.rng.usize(..self.machines.len()));
+        let hold_ms = if self.rng.u8(..4) == 0 { self.rng.u64(..300) } else { 0 };
+        self.order(from, Command::Move { actor, to, hold_ms });
+    }
+
+    pub(crate) fn unpark(&mut self, host: Host) {
+        self.order(host, Command::Unpark);
+    }
+
+    pub(crate) fn poll_drain(&mut self, host: Host) -> Verdict {
+        let Some(&since) = self.operator.drains.get(&host) else { return Ok(()) };
+        if self.plan.is_gentle() {
+            ensure!(self.now() - since < DRAIN_LIMIT, Progress, "n{host}'s drain is overdue");
+        }
+        if !self.is_paused(host) {
+            self.order(host, Command::Status);
+        }
+        let pause = (self.now() - since) / 20 + self.rng.u64(..20 * MILLISECOND);
+        self.agenda.after(pause, Happening::PollDrain(host));
+        Ok(())
+    }
+
+    pub(crate) fn hear_reply(
+        &mut self,
+        host: Host,
+        ticket: Ticket,
+        reply: Result<Reply, Refusal>,
+    ) -> Verdict {
+        let order = self.operator.orders[ticket.0 as usize].clone();
+        match (order, reply) {
+            (_, Ok(Reply::Status(status))) => return self.hear_status(host, *status),
+            (_, Ok(Reply::Cluster(view))) => _ = self.operator.views.insert(host, view),
+            (order @ Command::Move { .. }, Err(Refusal::NotOwner(owner)))
+                if self.rng.u8(..8) > 0 =>
+            {
+                if let Some(owner) = (0..self.machines.len()).find(|&host| name(host) == owner) {
+                    self.order(owner, order);
+                }
+            }
+            (Command::Move { .. }, Ok(_)) => self.tally.named_moves += 1,
+            (order, reply) => self.note(|| format!("n{host} to operator: {order:?}: {reply:?}")),
+        }
+        Ok(())
+    }
+
+    fn hear_status(&mut self, host: Host, status: NodeStatus) -> Verdict {
+        let redirects = status.counters.max_redirects_per_move;
+        ensure!(
+            redirects <= 2 || !self.plan.is_gentle(),
+            Routes,
+            "{redirects} redirects for a move"
+        );
+        match (self.operator.drains.contains_key(&host), &status.drain) {
+            (true, Some(drain)) if drain.safe => return self.switch_off(host),
+            // The order was refused, or the node has restarted since.
+            (true, None) => self.order(host, Command::Drain),
+            (false, Some(_)) => self.order(host, Command::Uncordon),
+            _ => {}
+        }
+        self.operator.statuses.insert(host, status);
+        Ok(())
+    }
+
+    fn switch_off(&mut self, host: Host) -> Verdict {
+        self.note(|| format!("n{host} is safe to switch off"));
+        self.tally.drains += 1;
+        self.operator.drains.remove(&host);
+        self.stop(host, Death::PowerLoss)?;
+        let machine = &mut self.machines[host];
+        (machine.retired, machine.backup) = (true, None);
+        if self.rng.bool() {
+            machine.disk = Disk::empty(&mut self.rng);
+        }
+        Ok(())
+    }
+
+    /// Asks every node, and says what keeps the cluster from being at rest.
+    pub(crate) fn unrest(&mut self) -> Result<Option<String>, crate::Violation> {
+        self.operator.statuses.clear();
+        self.operator.views.clear();
+        for host in self.running() {
+            self.order(host, Command::Status);
+            self.order(host, Command::Cluster);
+        }
+        self.run_for(MILLISECOND)?;
+        let Operator { drains, statuses, views, .. } = &self.operator;
+        if let Some(host) = drains.keys().next() {
+            return Ok(Some(format!("n{host} is still draining: {:?}", statuses.get(host))));
+        }
+        let staying = self.staying();
+        Ok(staying.iter().find_map(|host| {
+            let (Some(status), Some(view)) = (statuses.get(host), views.get(host)) else {
+                return Some(format!("n{host} doesn't answer"));
+            };
+            let active = view.members.iter().filter(|member| member.standing == Standing::Active);
+            if !status.ready || !status.moves.is_empty() || status.drain.is_some() {
+                Some(format!("n{host} is busy: {status:?}"))
+            } else if !view.settled || active.count() != staying.len() {
+                let problems: Vec<_> = statuses.values().flat_map(|it| &it.problems).collect();
+                Some(format!("n{host} sees no settled cluster: {problems:?}, {view:?}"))
+            } else {
+                None
+            }
+        }))
+    }
+}

@@ -1,0 +1,110 @@
+//! What a seed decides before the run starts.
+
+use std::time::Duration;
+
+use decant_core::api::config::Config;
+use fastrand::Rng;
+
+use crate::agenda::{MILLISECOND, Micros, SECOND};
+use crate::faults::Fault;
+
+/// The shape of one run. Times are in microseconds.
+#[derive(Debug, Clone)]
+pub struct Plan {
+    /// Seeds every later choice.
+    pub seed: u64,
+    /// How many nodes found the cluster.
+    pub nodes: usize,
+    /// Over how many zones they are spread, if they have any.
+    pub zones: usize,
+    /// The settings of every node.
+    pub config: Config,
+    /// How many clients play.
+    pub players: usize,
+    /// How many actors they play with.
+    pub actors: usize,
+    /// The mean time between a player's bursts of messages.
+    pub think: Micros,
+    /// The usual delay of a link.
+    pub latency: Micros,
+    /// The usual time for a sync.
+    pub sync: Micros,
+    /// The usual time for the directory to answer.
+    pub directory_latency: Micros,
+    /// How long faults go on.
+    pub storm: Micros,
+    /// The mean time between two faults.
+    pub fault_gap: Micros,
+    /// The faults to draw from.
+    pub faults: Vec<Fault>,
+    /// The chance in 100 that a step of a move brings a fault on one of its nodes at once.
+    pub ambush_percent: u32,
+    /// Whether messages between nodes go through their encoding.
+    pub encode: bool,
+}
+
+pub(crate) fn pick<T: Copy>(rng: &mut Rng, options: &[T]) -> T {
+    options[rng.usize(..options.len())]
+}
+
+impl Plan {
+    /// The plan that this seed stands for.
+    pub fn of(seed: u64) -> Self {
+        let rng = &mut Rng::with_seed(seed ^ 0x706c_616e);
+        Self {
+            seed,
+            nodes: pick(rng, &[3, 4, 4, 5, 5, 6, 7]),
+            zones: pick(rng, &[0, 0, 2, 3]),
+            config: config(rng),
+            players: rng.usize(2..=6),
+            actors: rng.usize(2..=12),
+            think: pick(rng, &[40, 100, 100, 300]) * MILLISECOND,
+            latency: pick(rng, &[50, 300, 1_000, 4_000]),
+            sync: pick(rng, &[100, 1_000, 6_000]),
+            directory_latency: pick(rng, &[500, 3_000, 20_000]),
+            storm: rng.u64(4..=12) * SECOND,
+            fault_gap: pick(rng, &[200, 500, 1_000, 2_000]) * MILLISECOND,
+            faults: faults(rng),
+            ambush_percent: pick(rng, &[0, 1, 3, 10]),
+            encode: rng.u8(..8) == 0,
+        }
+    }
+
+    /// Whether nothing in the plan excuses a failover, a reconnect or a long wait.
+    pub(crate) fn is_gentle(&self) -> bool {
+        self.faults.iter().all(|fault| Fault::ORDERS.contains(fault) || fault.is_of_directory())
+    }
+
+    /// Whether more may be lost than the promises assume, so that actors may stop for good.
+    pub(crate) fn is_ruinous(&self) -> bool {
+        self.faults.contains(&Fault::LoseManyDisks)
+    }
+}
+
+fn config(rng: &mut Rng) -> Config {
+    Config {
+        commit_interval: Duration::from_micros(pick(rng, &[0, 1_000, 1_000, 5_000])),
+        session_timeout: Duration::from_secs(pick(rng, &[4, 15, 120, 120])),
+        session_backlog_bytes: pick(rng, &[2 << 10, 4 << 20, 4 << 20]),
+        bulk_bytes_per_second: pick(rng, &[256 << 10, 32 << 20]),
+        log_trim_bytes: pick(rng, &[4 << 10, 32 << 10, 64 << 20]),
+        rebalance: rng.u8(..4) > 0,
+        hold_points: true,
+        ..Config::default()
+    }
+}
+
+/// A run with a few kinds of fault reaches states that a run with all of them never does.
+fn faults(rng: &mut Rng) -> Vec<Fault> {
+    let mut faults = vec![Fault::Move];
+    faults.extend(Fault::ORDERS.iter().filter(|_| rng.u8(..4) > 0));
+    let mishaps = Fault::MISHAPS.iter().copied();
+    match rng.u8(..20) {
+        0 => {}
+        1 | 2 => faults.extend(mishaps.filter(|fault| fault.is_of_directory())),
+        3 => faults.extend([Fault::LoseManyDisks, Fault::Crash]),
+        4..=6 => faults.extend(mishaps),
+        _ => faults.extend(mishaps.filter(|_| rng.u8(..3) == 0)),
+    }
+    faults
+}

@@ -1,0 +1,232 @@
+//! Players: clients that play the game at random, and write down what they send and get.
+
+mod client;
+mod plain;
+mod play;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use decant_client::session::{Event, Link, Options, Session, Timing};
+use decant_core::ids::{ConnectionId, SessionId};
+use decant_wire::{Channel, Code, Delivery, DoorFrame};
+
+use self::client::Client;
+use self::plain::Plain;
+use crate::agenda::{Micros, SECOND};
+use crate::check::{ChannelLog, Heard, Verdict, ensure};
+use crate::game::Note;
+use crate::world::{BALANCER, Happening, Trace, World};
+
+/// The longest that a message may wait when only the directory fails.
+const GENTLE_WAIT: Micros = 3 * SECOND;
+
+pub(crate) struct Players {
+    all: Vec<Player>,
+    /// Every channel that was ever opened.
+    pub(crate) logs: Vec<ChannelLog>,
+    /// The library's clock at the start. Only differences from it matter.
+    origin: Instant,
+}
+
+struct Player {
+    client: Client,
+    session: Option<SessionId>,
+    links: BTreeMap<Link, ConnectionId>,
+    channels: BTreeMap<Channel, Open>,
+    timeout_at: Micros,
+    away: bool,
+}
+
+/// A channel that has not been closed.
+struct Open {
+    log: usize,
+    asked_last: bool,
+    leaving: bool,
+    /// When each unacknowledged message was sent.
+    waiting: VecDeque<Micros>,
+}
+
+impl Players {
+    pub(crate) fn new() -> Self {
+        Self { all: Vec::new(), logs: Vec::new(), origin: Instant::now() }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    /// The channels that are still open.
+    pub(crate) fn open(&self) -> impl Iterator<Item = &ChannelLog> {
+        self.all.iter().flat_map(|player| player.channels.values()).map(|open| &self.logs[open.log])
+    }
+}
+
+impl World {
+    fn instant(&self) -> Instant {
+        self.players.origin + Duration::from_micros(self.now())
+    }
+
+    pub(crate) fn add_player(&mut self, plain: bool) -> usize {
+        let player = self.new_player(self.players.len(), plain);
+        self.players.all.push(player);
+        self.players.len() - 1
+    }
+
+    fn new_player(&mut self, number: usize, plain: bool) -> Player {
+        let token = format!("p{number}");
+        let session = (!plain).then(|| SessionId::of(&token, "session"));
+        let client = if plain {
+            Client::Plain(Plain::new(token, BALANCER))
+        } else {
+            let (name, seed, timing) = ("session".into(), self.rng.u64(..), Timing::default());
+            let options = Options { name, token, doors: [BALANCER.into()].into(), seed, timing };
+            Client::Library(Box::new(Session::new(self.instant(), options)))
+        };
+        let (links, channels) = (BTreeMap::new(), BTreeMap::new());
+        let timeout_at = Micros::MAX;
+        Player { client, session, links, channels, timeout_at, away: false }
+    }
+
+    /// Its channels are over without a word. While the storm lasts, the player dials anew.
+    fn forget_plain_client(&mut self, number: usize) {
+        self.players.all[number].channels.clear();
+        if self.storming {
+            self.players.all[number] = self.new_player(number, true);
+        }
+    }
+
+    pub(crate) fn player_connected(&mut self, player: usize, link: Link) -> Verdict {
+        let now = self.instant();
+        self.players.all[player].client.connected(now, link);
+        self.drive(player)
+    }
+
+    pub(crate) fn player_hears(&mut self, player: usize, link: Link, frame: DoorFrame) -> Verdict {
+        let now = self.instant();
+        self.players.all[player].client.hear(now, link, frame);
+        self.drive(player)
+    }
+
+    pub(crate) fn player_lost(&mut self, player: usize, link: Link) -> Verdict {
+        let now = self.instant();
+        if let Some(connection) = self.players.all[player].links.remove(&link) {
+            self.write(connection, None);
+        }
+        self.players.all[player].client.lose(now, link);
+        self.drive(player)
+    }
+
+    pub(crate) fn player_timeout(&mut self, number: usize) -> Verdict {
+        let (time, now) = (self.now(), self.instant());
+        let player = &mut self.players.all[number];
+        if let Some(session) = player.client.library().filter(|_| player.timeout_at <= time) {
+            player.timeout_at = Micros::MAX;
+            session.handle_timeout(now);
+            self.drive(number)?;
+        }
+        Ok(())
+    }
+
+    /// Does what the client asks for.
+    fn drive(&mut self, number: usize) -> Verdict {
+        let now = self.instant();
+        while let Some(event) = self.players.all[number].client.poll_event() {
+            if self.trace >= Trace::Turns {
+                self.note(|| format!("p{number} {event:?}"));
+            }
+            self.on_event(number, event)?;
+        }
+        while let Some((link, frame)) = self.players.all[number].client.poll_frame(now) {
+            if let Some(&connection) = self.players.all[number].links.get(&link) {
+                self.write(connection, Some(frame));
+            }
+        }
+        let player = &mut self.players.all[number];
+        if let Some(deadline) = player.client.library().and_then(|session| session.deadline()) {
+            let at = (deadline - self.players.origin).as_nanos().div_ceil(1000) as Micros;
+            if at < player.timeout_at {
+                player.timeout_at = at;
+                self.agenda.at(at, Happening::PlayerTimeout(number));
+            }
+        }
+        Ok(())
+    }
+
+    fn on_event(&mut self, number: usize, event: Event) -> Verdict {
+        match event {
+            Event::Dial { link, url } => {
+                let connection = self.connect(number, link, &url);
+                self.players.all[number].links.insert(link, connection);
+            }
+            Event::Hangup { link } => {
+                if let Some(connection) = self.players.all[number].links.remove(&link) {
+                    self.write(connection, None);
+                }
+                if self.players.all[number].session.is_none() {
+                    self.forget_plain_client(number);
+                }
+            }
+            Event::Disconnected { .. } => {
+                ensure!(!self.plan.is_gentle(), Undisturbed, "p{number} lost its connection");
+            }
+            Event::Acked { channel, ack } => self.on_ack(number, channel, ack)?,
+            Event::Delivered { channel, delivery, .. } => {
+                self.on_delivery(number, channel, delivery)?
+            }
+            Event::Closed { channel, ack, why } => {
+                self.on_ack(number, channel, ack)?;
+                let player = &mut self.players.all[number];
+                let Some(open) = player.channels.remove(&channel) else { return Ok(()) };
+                let config = &self.plan.config;
+                let excused = match why.code {
+                    Code::Left => open.leaving,
+                    Code::Ended => true,
+                    Code::TooSlow => config.session_backlog_bytes < 1 << 20,
+                    Code::Expired => {
+                        config.session_timeout.as_secs() < 60 && !self.plan.is_gentle()
+                    }
+                    _ => false,
+                };
+                let excused = excused || (why.code == Code::Halted && self.plan.is_ruinous());
+                ensure!(excused, Undisturbed, "p{number}'s {channel:?} was closed: {why}");
+                self.players.logs[open.log].closed = Some(why.code);
+            }
+            Event::Failed(why) => ensure!(false, Undisturbed, "p{number}'s session failed: {why}"),
+            Event::Connected { .. } | Event::Moved { .. } | Event::Joined { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn on_ack(&mut self, number: usize, channel: Channel, ack: u64) -> Verdict {
+        let (now, gentle) = (self.now(), self.plan.is_gentle());
+        let Some(open) = self.players.all[number].channels.get_mut(&channel) else { return Ok(()) };
+        let log = &mut self.players.logs[open.log];
+        ensure!(ack <= log.sent.len() as u64, OnceInOrder, "p{number} got ack {ack} too early");
+        for sent_at in open.waiting.drain(..ack.saturating_sub(log.acknowledged) as usize) {
+            let waited = now - sent_at;
+            ensure!(!gentle || waited < GENTLE_WAIT, Undisturbed, "p{number} waited {waited} us");
+        }
+        log.acknowledged = log.acknowledged.max(ack);
+        Ok(())
+    }
+
+    fn on_delivery(&mut self, number: usize, channel: Channel, delivery: Delivery) -> Verdict {
+        let open = self.players.all[number].channels.get(&channel);
+        ensure!(open.is_some(), OnceInOrder, "p{number} got a delivery on closed {channel:?}");
+        let log = &mut self.players.logs[open.expect("just checked").log];
+        let heard = match delivery {
+            Delivery::Answer { to, body } => {
+                Heard::Answer { to: log.base + to, turn: Note::read(&body).stamp }
+            }
+            Delivery::Push(message) => Heard::Push(Note::read(&message.body).stamp),
+            Delivery::Failed { to, .. } => {
+                log.failed.push(log.base + to);
+                return Ok(());
+            }
+        };
+        log.heard.push(heard);
+        let (Heard::Answer { turn, .. } | Heard::Push(turn)) = heard;
+        self.history().see(turn)
+    }
+}

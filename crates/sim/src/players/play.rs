@@ -1,0 +1,194 @@
+//! What players choose to do.
+
+use std::collections::VecDeque;
+
+use decant_wire::{Address, Channel};
+use fastrand::Rng;
+
+use super::{Open, plain};
+use crate::agenda::{Micros, SECOND};
+use crate::check::{ChannelLog, Heard, Verdict};
+use crate::game::{Deed, Note, Stamp, address};
+use crate::plan::{Plan, pick};
+use crate::world::{Happening, World};
+
+/// Leaves room for the numbers of one channel's messages.
+const CHANNEL_NUMBERS: u64 = 1_000_000;
+
+/// A player doesn't pile up more than this on a channel.
+const MOST_WAITING: usize = 200;
+
+fn deed(rng: &mut Rng, plan: &Plan, depth: u8) -> Deed {
+    let actors = plan.actors as u16;
+    let next = |rng: &mut Rng| Box::new(deed(rng, plan, depth + 1));
+    match rng.u8(..if depth < 3 { 100 } else { 60 }) {
+        0..25 => Deed::Nothing,
+        25..32 => Deed::Push,
+        32..42 => Deed::Broadcast,
+        42..47 => Deed::Timer { ms: pick(rng, &[1, 30, 400, 1000]), repeats: rng.u8(..3) == 0 },
+        47..49 => Deed::CancelTimer,
+        49..53 => Deed::Effect,
+        53..55 => Deed::Resize(pick(rng, &[0, 0, 500, 20_000])),
+        55 => Deed::Kick,
+        // Then no actor has an excuse for starting empty.
+        56 | 57 if plan.is_ruinous() => Deed::Nothing,
+        56 | 57 => Deed::End,
+        58 => Deed::Refuse,
+        59 => Deed::Panic,
+        60..78 => Deed::Tell(rng.u16(..actors), next(rng)),
+        78..92 => Deed::Ask(rng.u16(..actors), next(rng)),
+        _ => {
+            let first = Deed::Tell(rng.u16(..actors), next(rng));
+            Deed::Both(Box::new(first), Box::new(Deed::Ask(rng.u16(..actors), next(rng))))
+        }
+    }
+}
+
+impl World {
+    /// Joins, leaves or sends a burst, and does so again later while the storm lasts.
+    pub(crate) fn play(&mut self, number: usize) -> Verdict {
+        if !self.storming {
+            return Ok(());
+        }
+        let think = self.rng.u64(..2 * self.plan.think);
+        self.agenda.after(think, Happening::Play(number));
+        self.close_idle_plain_client(number)?;
+        let actors = self.plan.actors as u16;
+        let open = self.players.all[number].channels.iter();
+        let usable = open.filter(|(_, open)| !open.leaving && open.waiting.len() < MOST_WAITING);
+        let usable: Vec<Channel> = usable.map(|(channel, _)| *channel).collect();
+        if usable.len() < self.rng.usize(1..=3) && self.players.all[number].channels.len() < 8 {
+            let (actor, subscribe) = (address(self.rng.u16(..actors)), self.rng.bool());
+            self.join(number, actor, subscribe);
+        } else if let Some(&channel) = self.rng.choice(&usable) {
+            for _ in 0..pick(&mut self.rng, &[1, 1, 1, 1, 1, 2, 3, 12]) {
+                let (deed, ask) = (deed(&mut self.rng, &self.plan, 0), self.rng.bool());
+                self.say(number, channel, deed, ask);
+            }
+            if self.rng.u8(..40) == 0 {
+                self.leave(number, channel);
+            }
+        }
+        self.drive(number)
+    }
+
+    fn close_idle_plain_client(&mut self, number: usize) -> Verdict {
+        let player = &self.players.all[number];
+        let connection = player.links.get(&plain::LINK).filter(|_| player.session.is_none());
+        let done = !self.storming && player.channels.is_empty();
+        if connection.copied().is_some_and(|id| done || self.is_dead(id)) {
+            return self.player_lost(number, plain::LINK);
+        }
+        Ok(())
+    }
+
+    fn join(&mut self, number: usize, actor: Address, subscribe: bool) -> Channel {
+        let (player, logs) = (&mut self.players.all[number], &mut self.players.logs);
+        let channel = player.client.join(actor.clone(), subscribe);
+        let open =
+            Open { log: logs.len(), asked_last: false, leaving: false, waiting: VecDeque::new() };
+        player.channels.insert(channel, open);
+        logs.push(ChannelLog {
+            actor,
+            session: player.session.map(|session| session.with_channel(channel)),
+            base: logs.len() as u64 * CHANNEL_NUMBERS,
+            sent: Vec::new(),
+            acknowledged: 0,
+            heard: Vec::new(),
+            failed: Vec::new(),
+            closed: None,
+        });
+        channel
+    }
+
+    fn say(&mut self, number: usize, channel: Channel, deed: Deed, ask: bool) {
+        let (now, player) = (self.now(), &mut self.players.all[number]);
+        let open = player.channels.get_mut(&channel).expect("the channel is open");
+        let log = &mut self.players.logs[open.log];
+        open.waiting.push_back(now);
+        log.sent.push(deed.clone());
+        let stamp = Stamp::Client(log.base + log.sent.len() as u64);
+        player.client.send(channel, Note { stamp, deed }.message(), ask);
+    }
+
+    fn leave(&mut self, number: usize, channel: Channel) {
+        let player = &mut self.players.all[number];
+        let open = player.channels.get_mut(&channel).expect("the channel is open");
+        if !std::mem::replace(&mut open.leaving, true) {
+            player.client.leave(channel);
+        }
+    }
+
+    /// Has every player ask a last question on each channel, and leave once it has the answer.
+    pub(crate) fn wind_down(&mut self) -> Verdict {
+        self.reap_connections();
+        for number in 0..self.players.len() {
+            self.player_returns(number)?;
+            self.close_idle_plain_client(number)?;
+            let channels: Vec<_> = self.players.all[number].channels.keys().copied().collect();
+            for channel in channels {
+                let open = self.players.all[number].channels.get_mut(&channel).expect("it is open");
+                let log = &self.players.logs[open.log];
+                let last = log.base + log.sent.len() as u64;
+                if !open.leaving && !std::mem::replace(&mut open.asked_last, true) {
+                    self.say(number, channel, Deed::Nothing, true);
+                } else if log
+                    .heard
+                    .iter()
+                    .any(|it| matches!(it, Heard::Answer { to, .. } if *to == last))
+                {
+                    self.leave(number, channel);
+                }
+            }
+            self.drive(number)?;
+        }
+        Ok(())
+    }
+
+    /// Has a new player ask each actor once, so that all its committed turns are seen.
+    pub(crate) fn ask_all(&mut self, actors: impl Iterator<Item = Address>) -> Verdict {
+        for actor in actors {
+            let number = self.add_player(false);
+            self.join(number, actor, false);
+        }
+        self.wind_down()
+    }
+
+    /// The player's connections break, or it vanishes without a word, or it stops reading.
+    pub(crate) fn trouble_player(&mut self, number: usize, span: Micros) -> Verdict {
+        let (now, player) = (self.instant(), &mut self.players.all[number]);
+        let links: Vec<_> = player.links.iter().map(|(link, id)| (*link, *id)).collect();
+        let choice = self.rng.u8(..3);
+        if player.away || choice == 0 {
+            return links.first().map_or(Ok(()), |(link, _)| self.player_lost(number, *link));
+        }
+        player.away = true;
+        match player.client.library() {
+            Some(session) if choice == 1 => {
+                session.set_online(now, false);
+                player.links.clear();
+                links.iter().for_each(|(_, id)| self.abandon(*id));
+            }
+            session => {
+                session.into_iter().for_each(|session| session.set_reading(now, false));
+                links.iter().for_each(|(_, id)| self.congest(*id, true));
+            }
+        }
+        self.agenda.after(span.min(6 * SECOND), Happening::PlayerReturns(number));
+        Ok(())
+    }
+
+    pub(crate) fn player_returns(&mut self, number: usize) -> Verdict {
+        let (now, player) = (self.instant(), &mut self.players.all[number]);
+        if !std::mem::take(&mut player.away) {
+            return Ok(());
+        }
+        if let Some(session) = player.client.library() {
+            session.set_reading(now, true);
+            session.set_online(now, true);
+        }
+        let links: Vec<_> = player.links.values().copied().collect();
+        links.into_iter().for_each(|id| self.congest(id, false));
+        self.drive(number)
+    }
+}

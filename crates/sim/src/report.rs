@@ -1,0 +1,105 @@
+//! Runs seeds, and says what became of them.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Mutex;
+
+use crate::world::World;
+use crate::{Fault, Plan, Promise, Trace, Violation};
+
+/// What runs did, in all.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct Tally {
+    pub seeds: u64,
+    pub steps: u64,
+    pub simulated_seconds: u64,
+    pub turns: u64,
+    /// Clients' messages, deliveries to clients, letters and their answers.
+    pub messages_checked: u64,
+    pub peer_messages: u64,
+    pub directory_writes: u64,
+    pub named_moves: u64,
+    pub drains: u64,
+    pub faults: BTreeMap<Fault, u64>,
+    /// How often a move reached each step, which shows what the seeds cover.
+    pub move_steps: BTreeMap<&'static str, u64>,
+}
+
+impl Tally {
+    fn add(&mut self, other: Self) {
+        self.seeds += other.seeds;
+        self.steps += other.steps;
+        self.simulated_seconds += other.simulated_seconds;
+        self.turns += other.turns;
+        self.messages_checked += other.messages_checked;
+        self.peer_messages += other.peer_messages;
+        self.directory_writes += other.directory_writes;
+        self.named_moves += other.named_moves;
+        self.drains += other.drains;
+        for (fault, count) in other.faults {
+            *self.faults.entry(fault).or_default() += count;
+        }
+        for (step, count) in other.move_steps {
+            *self.move_steps.entry(step).or_default() += count;
+        }
+    }
+}
+
+/// A run that broke a promise.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Failure {
+    /// Its seed.
+    pub seed: u64,
+    /// What it broke.
+    pub violation: Violation,
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { seed, violation: Violation { promise, detail } } = self;
+        writeln!(f, "seed {seed} broke {promise:?}: {detail}")?;
+        write!(f, "    replay it: cargo run --release -p decant-sim -- replay {seed}")
+    }
+}
+
+/// Runs one plan to its end.
+pub fn run(plan: Plan, trace: Trace) -> Result<Tally, Failure> {
+    let seed = plan.seed;
+    let mut world = World::new(plan, trace);
+    let verdict = catch_unwind(AssertUnwindSafe(|| world.tell_story())).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
+        Err(Violation { promise: Promise::Contract, detail: format!("panicked: {text}") })
+    });
+    verdict.map_err(|violation| Failure { seed, violation })?;
+    Ok(Tally { seeds: 1, ..world.tally })
+}
+
+/// Runs the seeds on some threads, until `most_failures` have failed.
+pub fn sweep(seeds: Range<u64>, threads: usize, most_failures: usize) -> (Tally, Vec<Failure>) {
+    let (seeds, results) = (Mutex::new(seeds), Mutex::new((Tally::default(), Vec::new())));
+    let next_seed = || seeds.lock().expect("no thread panics").next();
+    std::thread::scope(|scope| {
+        for _ in 0..threads {
+            scope.spawn(|| {
+                while let Some(seed) = next_seed() {
+                    let result = run(Plan::of(seed), Trace::Off);
+                    let (total, failures) = &mut *results.lock().expect("no thread panics");
+                    match result {
+                        Ok(tally) => total.add(tally),
+                        Err(failure) => failures.push(failure),
+                    }
+                    if failures.len() >= most_failures {
+                        return;
+                    }
+                }
+            });
+        }
+    });
+    let (total, mut failures) = results.into_inner().expect("no thread panics");
+    failures.sort_by_key(|failure| failure.seed);
+    (total, failures)
+}

@@ -1,0 +1,147 @@
+//! The directory: always consistent, but often away, late or silent.
+
+use std::collections::BTreeMap;
+
+use decant_core::api::Event;
+use decant_core::api::directory::{DirectoryEvent, Entry, Outcome, Txn, TxnId};
+use decant_core::ids::NodeId;
+
+use super::{Happening, Host, World};
+use crate::agenda::{MILLISECOND, Micros, SECOND};
+use crate::check::{Verdict, ensure};
+
+const TIMEOUT: Micros = SECOND;
+
+#[derive(Default)]
+pub(crate) struct Directory {
+    pub(crate) keys: BTreeMap<String, String>,
+    /// The writes of every transaction that won.
+    changes: Vec<Vec<Entry>>,
+    /// Until when answers are lost and transactions are late, now and then.
+    pub(crate) flaky_until: Micros,
+}
+
+/// One process's watch.
+#[derive(Default)]
+pub(crate) struct Watch {
+    /// How many changes it has had; `None` asks for a snapshot.
+    pub(super) cursor: Option<usize>,
+    reachable: bool,
+    due: bool,
+}
+
+impl World {
+    fn directory_delay(&mut self) -> Micros {
+        self.rng.u64(1..=self.plan.directory_latency)
+    }
+
+    fn reaches_directory(&self, host: Host) -> bool {
+        self.machines[host].no_directory_until <= self.now()
+    }
+
+    fn is_flaky(&mut self) -> bool {
+        self.directory.flaky_until > self.now() && self.rng.u8(..3) == 0
+    }
+
+    pub(super) fn submit(&mut self, node: NodeId, id: TxnId, txn: Txn) -> Verdict {
+        let mut written: Vec<_> = txn.write.iter().map(|(key, _)| key).collect();
+        written.sort_unstable();
+        written.dedup();
+        let fits = txn.expect.len() <= 100 && written.len() <= 100;
+        ensure!(fits && written.len() == txn.write.len(), Contract, "etcd would refuse {txn:?}");
+        self.tally.directory_writes += 1;
+        let delay = self.directory_delay();
+        if self.reaches_directory(self.hosts[&node]) && !self.is_flaky() {
+            self.agenda.after(delay, Happening::Land(Some((node, id)), txn));
+            return Ok(());
+        }
+        if self.rng.bool() {
+            let late = self.rng.u64(..6 * SECOND) >> self.rng.u8(..6);
+            self.agenda.after(late, Happening::Land(None, txn));
+        }
+        self.answer(node, id, Outcome::Unknown);
+        Ok(())
+    }
+
+    fn answer(&mut self, node: NodeId, id: TxnId, outcome: Outcome) {
+        let timed_out = outcome == Outcome::Unknown && self.rng.u8(..4) > 0;
+        let delay = if timed_out { TIMEOUT } else { self.directory_delay() };
+        let event = Event::Directory(DirectoryEvent::Outcome(id, outcome));
+        self.agenda.after(delay, Happening::Post(node, event));
+    }
+
+    pub(super) fn land(&mut self, asker: Option<(NodeId, TxnId)>, txn: Txn) {
+        let keys = &mut self.directory.keys;
+        let outcome = if txn.expect.iter().all(|(key, value)| keys.get(key) == value.as_ref()) {
+            for (key, value) in &txn.write {
+                match value {
+                    Some(value) => keys.insert(key.clone(), value.clone()),
+                    None => keys.remove(key),
+                };
+            }
+            self.note(|| format!("directory: {:?}", txn.write).replace("\\\"", ""));
+            if !txn.write.is_empty() {
+                self.directory.changes.push(txn.write);
+                (0..self.machines.len()).for_each(|host| self.stir_watch(host));
+            }
+            Outcome::Won
+        } else {
+            let named = txn.expect.iter().chain(&txn.write).map(|(key, _)| key);
+            let found: BTreeMap<_, _> =
+                named.map(|key| (key.clone(), keys.get(key).cloned())).collect();
+            Outcome::Lost(found.into_iter().collect())
+        };
+        if let Some((node, id)) = asker {
+            let heard = self.reaches_directory(self.hosts[&node]) && !self.is_flaky();
+            self.answer(node, id, if heard { outcome } else { Outcome::Unknown });
+        }
+    }
+
+    /// Has the watch look for news soon.
+    pub(crate) fn stir_watch(&mut self, host: Host) {
+        let delay = 2 * self.directory_delay();
+        let Some(process) = &mut self.machines[host].process else { return };
+        if !std::mem::replace(&mut process.watch.due, true) {
+            self.agenda.after(delay, Happening::Watch(process.id));
+        }
+    }
+
+    pub(super) fn watch(&mut self, node: NodeId) {
+        let Some(host) = self.host_of(node) else { return };
+        let reachable = self.reaches_directory(host);
+        let lagging = self.machines[host].watch_lags_until > self.now();
+        let watch = &mut self.machines[host].process.as_mut().expect("it has a host").watch;
+        let mut news = Vec::new();
+        if reachable && !lagging {
+            let all = self.directory.changes.len();
+            // A watch that was cut may find its place compacted away.
+            let compacted = !watch.reachable && self.rng.bool();
+            match watch.cursor.replace(all).filter(|_| !compacted) {
+                Some(cursor) if cursor == all => {}
+                Some(cursor) => {
+                    let upto = if self.rng.bool() { all } else { self.rng.usize(cursor + 1..=all) };
+                    watch.cursor = Some(upto);
+                    news.push(DirectoryEvent::Changed(
+                        self.directory.changes[cursor..upto].concat(),
+                    ));
+                }
+                None => {
+                    let keys = self.directory.keys.clone();
+                    news.push(DirectoryEvent::Snapshot(keys.into_iter().collect()));
+                }
+            }
+        }
+        // It takes a while to notice that the directory is gone.
+        if watch.reachable != reachable && !lagging && (reachable || self.rng.u8(..4) == 0) {
+            watch.reachable = reachable;
+            news.push(DirectoryEvent::Reachable(reachable));
+        }
+        watch.due = !reachable || lagging;
+        if watch.due {
+            self.agenda.after(100 * MILLISECOND, Happening::Watch(node));
+        } else if watch.cursor != Some(self.directory.changes.len()) {
+            self.stir_watch(host);
+        }
+        news.into_iter().for_each(|event| self.post(host, Event::Directory(event)));
+    }
+}

@@ -1,0 +1,126 @@
+//! A machine's disk.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use decant_core::api::disk::{DiskEvent, DiskRequest, Inventory};
+use decant_core::ids::{DiskId, Index, SegmentId};
+use fastrand::Rng;
+
+use crate::check::{Violation, ensure};
+
+#[derive(Clone)]
+struct Copy {
+    first: u64,
+    batches: Vec<Bytes>,
+}
+
+impl Copy {
+    fn last(&self) -> Index {
+        Index(self.first + self.batches.len() as u64 - 1)
+    }
+}
+
+/// What is durable, and the work that isn't done yet.
+#[derive(Clone)]
+pub(crate) struct Disk {
+    pub(crate) id: DiskId,
+    copies: BTreeMap<SegmentId, Copy>,
+    /// The last copy that was freed, which a restart may bring back.
+    forgotten: Option<(SegmentId, Copy)>,
+    damaged: bool,
+    queue: Vec<DiskRequest>,
+    /// Whether writes fail, until the next restart.
+    pub(crate) failing: bool,
+}
+
+impl Disk {
+    pub(crate) fn empty(rng: &mut Rng) -> Self {
+        let (id, copies, queue) = (DiskId(rng.u64(..)), BTreeMap::new(), Vec::new());
+        Self { id, copies, forgotten: None, damaged: false, queue, failing: false }
+    }
+
+    /// The disk as a backup would have it.
+    pub(crate) fn backup(&self) -> Self {
+        Self { queue: Vec::new(), failing: false, ..self.clone() }
+    }
+
+    pub(crate) fn inventory(&self) -> Inventory {
+        let copies = self.copies.iter().map(|(segment, copy)| (*segment, copy.last())).collect();
+        Inventory { copies, damaged: self.damaged }
+    }
+
+    /// Returns whether the disk was idle.
+    pub(crate) fn submit(&mut self, request: DiskRequest) -> bool {
+        self.queue.push(request);
+        self.queue.len() == 1
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    /// Does some of the waiting work, with one sync.
+    pub(crate) fn work(&mut self, rng: &mut Rng) -> Result<Vec<DiskEvent>, Violation> {
+        let count = if rng.bool() { self.queue.len() } else { rng.usize(..=self.queue.len()) };
+        let (mut events, mut synced) = (Vec::new(), BTreeMap::new());
+        for request in self.queue.drain(..count).collect::<Vec<_>>() {
+            match request {
+                DiskRequest::Append { .. } if self.failing => {}
+                DiskRequest::Append { segment, index, batch } => {
+                    let new = || Copy { first: index.0, batches: Vec::new() };
+                    let copy = self.copies.entry(segment).or_insert_with(new);
+                    copy.batches.push(batch);
+                    ensure!(copy.last() == index, Contract, "{segment:?} skips to {index:?}");
+                    synced.insert(segment, index);
+                }
+                DiskRequest::Read { id, segment, from, max_bytes } => {
+                    events.push(DiskEvent::Page(id, self.read(segment, from, max_bytes, rng)));
+                }
+                DiskRequest::Forget(segment) => {
+                    self.forgotten = self.copies.remove_entry(&segment);
+                }
+            }
+        }
+        if !synced.is_empty() {
+            events.push(DiskEvent::Synced(synced.into_iter().collect()));
+        }
+        Ok(events)
+    }
+
+    fn read(&self, segment: SegmentId, from: Index, max_bytes: usize, rng: &mut Rng) -> Vec<Bytes> {
+        let Some(copy) = self.copies.get(&segment).filter(|copy| copy.first <= from.0) else {
+            return Vec::new();
+        };
+        // Short pages stand in for long logs.
+        let mut room = if rng.bool() { max_bytes } else { max_bytes.min(4 << 10) };
+        let rest = copy.batches.iter().skip((from.0 - copy.first) as usize).enumerate();
+        let page = rest.take_while(|(number, batch)| {
+            let fits = *number == 0 || batch.len() <= room;
+            room = room.saturating_sub(batch.len());
+            fits
+        });
+        page.map(|(_, batch)| batch.clone()).collect()
+    }
+
+    /// The process is gone. Any first part of its unsynced writes survives.
+    pub(crate) fn interrupt(&mut self, rng: &mut Rng) -> Result<(), Violation> {
+        if rng.bool() {
+            self.work(rng)?;
+        }
+        self.queue.clear();
+        self.failing = false;
+        self.copies.extend(self.forgotten.take().filter(|_| rng.bool()));
+        Ok(())
+    }
+
+    /// A synced batch fails its checksum, and with it go all after it in its copy.
+    pub(crate) fn rot(&mut self, rng: &mut Rng) {
+        self.damaged = true;
+        self.forgotten = None;
+        self.copies.retain(|_, copy| {
+            copy.batches.truncate(rng.usize(..=copy.batches.len()));
+            !copy.batches.is_empty()
+        });
+    }
+}

@@ -1,0 +1,249 @@
+//! A machine, and the event loop of the node that runs on it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use decant_core::Node;
+use decant_core::api::config::Identity;
+use decant_core::api::operator::Notice;
+use decant_core::api::{Action, Event};
+use decant_core::ids::NodeId;
+use decant_core::time::{Instant, Now, WallTime};
+
+use super::directory::Watch;
+use super::{Disk, Happening, Host, Trace, World};
+use crate::agenda::{MILLISECOND, Micros, SECOND};
+use crate::check::{Verdict, ensure};
+use crate::game::{Note, Witness};
+use crate::plan::pick;
+
+/// The wall clock when a run begins.
+const EPOCH: Micros = 1_800_000_000 * SECOND;
+
+pub(crate) struct Machine {
+    pub(crate) process: Option<Process>,
+    pub(crate) disk: Disk,
+    pub(crate) backup: Option<Disk>,
+    /// Whether the operator switched it off.
+    pub(crate) retired: bool,
+    pub(crate) wall_offset: i64,
+    pub(crate) paused_until: Micros,
+    pub(crate) slow_disk_until: Micros,
+    pub(crate) no_directory_until: Micros,
+    pub(crate) watch_lags_until: Micros,
+}
+
+pub(crate) struct Process {
+    pub(crate) id: NodeId,
+    pub(super) watch: Watch,
+    node: Node,
+    /// What its monotonic clock is ahead of the simulation's.
+    uptime: Micros,
+    inbox: VecDeque<Event>,
+    wake_at: Micros,
+}
+
+/// How a process ends.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Death {
+    /// The kernel lives on, and closes its sockets.
+    Killed,
+    PowerLoss,
+}
+
+pub(crate) fn name(host: Host) -> String {
+    format!("n{host}")
+}
+
+impl World {
+    pub(crate) fn add_machine(&mut self) -> Host {
+        self.machines.push(Machine {
+            process: None,
+            disk: Disk::empty(&mut self.rng),
+            backup: None,
+            retired: false,
+            wall_offset: self.rng.i64(-20_000..20_000),
+            paused_until: 0,
+            slow_disk_until: 0,
+            no_directory_until: 0,
+            watch_lags_until: 0,
+        });
+        self.machines.len() - 1
+    }
+
+    fn clocks(&self, host: Host, uptime: Micros) -> Now {
+        let wall = (EPOCH + self.now()).saturating_add_signed(self.machines[host].wall_offset);
+        Now { instant: Instant(self.now() + uptime), wall: WallTime(wall) }
+    }
+
+    pub(crate) fn start(&mut self, host: Host) {
+        if self.machines[host].process.is_some() || self.machines[host].retired {
+            return;
+        }
+        // The last digits name the machine, for those who read traces.
+        let id = NodeId(self.rng.u64(..) << 8 | host as u64 & 0xff);
+        let disk = &self.machines[host].disk;
+        let identity = Identity {
+            id,
+            name: name(host),
+            disk: disk.id,
+            zone: host.checked_rem(self.plan.zones).map(|zone| format!("z{zone}")),
+            peer_address: name(host),
+            admin_address: name(host),
+            client_url: name(host),
+            max_actors: 1_000_000,
+            game_version: 1,
+        };
+        let game = Arc::new(Witness { node: id, history: self.history.clone() });
+        let uptime = pick(&mut self.rng, &[0, 1000 * SECOND]);
+        let (config, now) = (self.plan.config.clone(), self.clocks(host, uptime));
+        let node = Node::new(config, identity, game, disk.inventory(), self.rng.u64(..), now);
+        let (watch, inbox, wake_at) = (Watch::default(), VecDeque::new(), Micros::MAX);
+        self.machines[host].process = Some(Process { id, watch, node, uptime, inbox, wake_at });
+        self.hosts.insert(id, host);
+        self.note(|| format!("n{host} starts as {id}"));
+        self.stir_watch(host);
+        self.wake_by(host, self.now());
+    }
+
+    pub(crate) fn stop(&mut self, host: Host, death: Death) -> Verdict {
+        let machine = &mut self.machines[host];
+        let Some(process) = machine.process.take() else { return Ok(()) };
+        machine.paused_until = 0;
+        machine.disk.interrupt(&mut self.rng)?;
+        self.note(|| format!("n{host} stops: {death:?}"));
+        self.drop_links(process.id, death == Death::Killed);
+        self.drop_connections(host, death);
+        Ok(())
+    }
+
+    pub(crate) fn is_paused(&self, host: Host) -> bool {
+        self.machines[host].paused_until > self.now()
+    }
+
+    /// Hands an event to the machine's node, which takes it on its next pass.
+    pub(crate) fn post(&mut self, host: Host, event: Event) {
+        let Some(process) = &mut self.machines[host].process else { return };
+        process.inbox.push_back(event);
+        let soon = self.now() + self.rng.u64(..200);
+        self.wake_by(host, soon);
+    }
+
+    pub(crate) fn wake_by(&mut self, host: Host, time: Micros) {
+        let machine = &mut self.machines[host];
+        let time = time.max(machine.paused_until);
+        if let Some(process) = machine.process.as_mut().filter(|process| time < process.wake_at) {
+            process.wake_at = time;
+            self.agenda.at(time, Happening::Wake(host));
+        }
+    }
+
+    /// One pass of the event loop.
+    pub(super) fn wake(&mut self, host: Host) -> Verdict {
+        let time = self.now();
+        let due = |process: &mut Process| process.wake_at <= time;
+        let Some(mut process) = self.machines[host].process.take_if(due) else { return Ok(()) };
+        process.wake_at = Micros::MAX;
+        if self.is_paused(host) {
+            self.machines[host].process = Some(process);
+            self.wake_by(host, time);
+            return Ok(());
+        }
+        let now = self.clocks(host, process.uptime);
+        while let Some(event) = process.inbox.pop_front() {
+            self.detail(|| format!("n{host} <- {event:?}"));
+            process.node.handle(now, event);
+        }
+        let mut turns = pick(&mut self.rng, &[1, 3, u32::MAX, u32::MAX]);
+        process.node.advance(now, &mut || turns.checked_sub(1).map(|left| turns = left).is_some());
+        let actions: Vec<_> = std::iter::from_fn(|| process.node.poll_action()).collect();
+        let deadline = process.node.deadline().0.saturating_sub(process.uptime);
+        let id = process.id;
+        self.machines[host].process = Some(process);
+        self.wake_by(host, deadline.max(time + 50));
+        self.judge_turns(host)?;
+        for action in actions {
+            // An ambush may end the process between two of its actions.
+            if self.host_of(id).is_some() {
+                self.perform(host, id, action)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn judge_turns(&mut self, host: Host) -> Verdict {
+        let mut history = self.history();
+        for id in std::mem::take(&mut history.fresh) {
+            if self.trace >= Trace::Turns {
+                self.note(|| format!("n{host} runs {id:?} {:?}", history.get(id)));
+            }
+        }
+        history.violation.take().map_or(Ok(()), Err)
+    }
+
+    fn perform(&mut self, host: Host, id: NodeId, action: Action) -> Verdict {
+        self.detail(|| format!("n{host} -> {action:?}"));
+        match action {
+            Action::Send { to, message } => self.send(id, to, message),
+            Action::Link { node, .. } => self.link(id, node),
+            Action::Unlink(node) => self.unlink(id, node),
+            Action::Directory(txn_id, txn) => self.submit(id, txn_id, txn)?,
+            Action::ReloadDirectory => {
+                self.machines[host].process.as_mut().expect("it is running").watch.cursor = None;
+                self.stir_watch(host);
+            }
+            Action::Disk(request) => {
+                if self.machines[host].disk.submit(request) {
+                    self.spin_disk(host, id);
+                }
+            }
+            Action::Client(connection, action) => self.serve(connection, action)?,
+            Action::RunEffect { actor, effect, work, .. } => {
+                self.history().see(Note::read(&work.body).stamp)?;
+                let delay = self.rng.u64(..SECOND) >> self.rng.u8(..8);
+                let done = Event::EffectDone { actor, effect, result: work };
+                self.agenda.after(delay, Happening::Post(id, done));
+            }
+            Action::Reply(ticket, reply) => self.hear_reply(host, ticket, reply)?,
+            Action::Notice(Notice::Commit(_) | Notice::Pause(_)) => {}
+            Action::Notice(notice) => {
+                self.note(|| format!("n{host} {notice:?}"));
+                if let Notice::Move { step, .. } = notice {
+                    *self.tally.move_steps.entry(step).or_default() += 1;
+                }
+                self.ambush(host, &notice)?;
+            }
+            Action::Restart { reason } => {
+                self.note(|| format!("n{host} restarts itself: {reason}"));
+                // A node with no log yet lost a race for its name, which no player can notice.
+                let logs = self.machines[host].disk.inventory().copies;
+                let worked = logs.iter().any(|(segment, _)| segment.writer == id);
+                ensure!(
+                    !(worked && self.plan.is_gentle()),
+                    Undisturbed,
+                    "n{host} restarted: {reason}"
+                );
+                self.stop(host, Death::Killed)?;
+                self.agenda.after(10 * MILLISECOND, Happening::Start(host));
+            }
+        }
+        Ok(())
+    }
+
+    fn spin_disk(&mut self, host: Host, id: NodeId) {
+        let slow = self.machines[host].slow_disk_until.saturating_sub(self.now());
+        let delay = self.plan.sync / 2 + self.rng.u64(..self.plan.sync) + self.rng.u64(..=slow);
+        self.agenda.after(delay, Happening::Sync(id));
+    }
+
+    pub(super) fn sync(&mut self, node: NodeId) -> Verdict {
+        let Some(host) = self.host_of(node) else { return Ok(()) };
+        for event in self.machines[host].disk.work(&mut self.rng)? {
+            self.post(host, Event::Disk(event));
+        }
+        if !self.machines[host].disk.is_idle() {
+            self.spin_disk(host, node);
+        }
+        Ok(())
+    }
+}

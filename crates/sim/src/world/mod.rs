@@ -1,0 +1,172 @@
+//! The world around the nodes. It keeps the driver's contract in `decant_core::api`, and no more.
+
+mod connections;
+mod directory;
+mod disk;
+mod machine;
+mod network;
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use decant_core::api::Event;
+use decant_core::api::directory::{Txn, TxnId};
+use decant_core::ids::{ConnectionId, NodeId};
+use fastrand::Rng;
+use rustc_hash::FxHashMap;
+
+pub(crate) use self::connections::BALANCER;
+use self::connections::Connection;
+pub(crate) use self::disk::Disk;
+use self::machine::Machine;
+pub(crate) use self::machine::{Death, name};
+use crate::agenda::{Agenda, Micros};
+use crate::check::{History, Verdict};
+use crate::operator::Operator;
+use crate::players::Players;
+use crate::{Plan, Tally};
+
+/// The number of a machine.
+pub(crate) type Host = usize;
+
+/// How much of a run to print.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum Trace {
+    /// Nothing.
+    Off,
+    /// Faults, orders, notices and the directory's changes.
+    Story,
+    /// Also every turn, and what clients see.
+    Turns,
+    /// Also every event and action of every node.
+    All,
+}
+
+/// What can be on the agenda.
+pub(crate) enum Happening {
+    Start(Host),
+    Wake(Host),
+    Post(NodeId, Event),
+    Sync(NodeId),
+    Dial(NodeId, NodeId),
+    Arrive(NodeId, NodeId),
+    /// A transaction reaches the directory, and someone may still wait for its outcome.
+    Land(Option<(NodeId, TxnId)>, Txn),
+    Watch(NodeId),
+    Accept(ConnectionId),
+    Upstream(ConnectionId),
+    Downstream(ConnectionId),
+    Play(usize),
+    PlayerTimeout(usize),
+    PlayerReturns(usize),
+    Fault,
+    Unpark(Host),
+    PollDrain(Host),
+}
+
+pub(crate) struct World {
+    pub(crate) plan: Plan,
+    pub(crate) rng: Rng,
+    pub(crate) agenda: Agenda<Happening>,
+    pub(crate) machines: Vec<Machine>,
+    pub(crate) network: network::Network,
+    pub(crate) directory: directory::Directory,
+    pub(crate) players: Players,
+    pub(crate) operator: Operator,
+    pub(crate) storming: bool,
+    pub(crate) tally: Tally,
+    pub(crate) trace: Trace,
+    connections: Vec<Connection>,
+    /// The machine of every node that ever ran.
+    hosts: FxHashMap<NodeId, Host>,
+    history: Arc<Mutex<History>>,
+}
+
+impl World {
+    pub(crate) fn new(plan: Plan, trace: Trace) -> Self {
+        Self {
+            rng: Rng::with_seed(plan.seed),
+            plan,
+            agenda: Agenda::new(),
+            machines: Vec::new(),
+            network: Default::default(),
+            directory: Default::default(),
+            players: Players::new(),
+            operator: Operator::default(),
+            storming: false,
+            tally: Tally::default(),
+            trace,
+            connections: Vec::new(),
+            hosts: FxHashMap::default(),
+            history: Arc::default(),
+        }
+    }
+
+    pub(crate) fn now(&self) -> Micros {
+        self.agenda.now()
+    }
+
+    pub(crate) fn history(&self) -> MutexGuard<'_, History> {
+        self.history.lock().expect("the history never panics")
+    }
+
+    /// The machine of a node that is still running.
+    pub(crate) fn host_of(&self, node: NodeId) -> Option<Host> {
+        self.hosts.get(&node).copied().filter(|&host| self.node_on(host) == Some(node))
+    }
+
+    pub(crate) fn node_on(&self, host: Host) -> Option<NodeId> {
+        self.machines[host].process.as_ref().map(|process| process.id)
+    }
+
+    pub(crate) fn running(&self) -> Vec<Host> {
+        (0..self.machines.len()).filter(|&host| self.node_on(host).is_some()).collect()
+    }
+
+    pub(crate) fn note(&self, line: impl FnOnce() -> String) {
+        if self.trace >= Trace::Story {
+            println!("{:11.6} {}", self.now() as f64 / 1e6, line());
+        }
+    }
+
+    fn detail(&self, line: impl FnOnce() -> String) {
+        if self.trace >= Trace::All {
+            self.note(line);
+        }
+    }
+
+    pub(crate) fn run_for(&mut self, span: Micros) -> Verdict {
+        let limit = self.now() + span;
+        while let Some(happening) = self.agenda.next_until(limit) {
+            self.tally.steps += 1;
+            self.happen(happening)?;
+        }
+        Ok(())
+    }
+
+    fn happen(&mut self, happening: Happening) -> Verdict {
+        match happening {
+            Happening::Start(host) => self.start(host),
+            Happening::Wake(host) => self.wake(host)?,
+            Happening::Post(node, event) => {
+                if let Some(host) = self.host_of(node) {
+                    self.post(host, event);
+                }
+            }
+            Happening::Sync(node) => self.sync(node)?,
+            Happening::Dial(from, to) => self.dial(from, to),
+            Happening::Arrive(from, to) => self.arrive(from, to),
+            Happening::Land(asker, txn) => self.land(asker, txn),
+            Happening::Watch(node) => self.watch(node),
+            Happening::Accept(connection) => self.accept(connection)?,
+            Happening::Upstream(connection) => self.upstream(connection),
+            Happening::Downstream(connection) => self.downstream(connection)?,
+            Happening::Play(player) => self.play(player)?,
+            Happening::PlayerTimeout(player) => self.player_timeout(player)?,
+            Happening::PlayerReturns(player) => self.player_returns(player)?,
+            Happening::Fault => self.next_fault()?,
+            Happening::Unpark(host) => self.unpark(host),
+            Happening::PollDrain(host) => self.poll_drain(host)?,
+        }
+        Ok(())
+    }
+}

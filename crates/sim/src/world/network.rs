@@ -1,0 +1,142 @@
+//! Links between nodes: each delivers a prefix of what was sent on it, late or never.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use decant_core::api::{Event, PeerMessage};
+use decant_core::ids::NodeId;
+
+use super::{Happening, Host, World};
+use crate::agenda::{MILLISECOND, Micros, SECOND};
+
+/// One direction of a link.
+#[derive(Default)]
+struct Pipe {
+    /// Whether the sender has been told that the link is up. Until then its messages are dropped.
+    open: bool,
+    queue: VecDeque<(Micros, Event)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Network {
+    pipes: BTreeMap<(NodeId, NodeId), Pipe>,
+    /// Who asked for a link to whom, and who refuses whom.
+    wanted: BTreeSet<(NodeId, NodeId)>,
+    refused: BTreeSet<(NodeId, NodeId)>,
+    /// Until when the packets from one machine to another are lost.
+    cuts: BTreeMap<(Host, Host), Micros>,
+}
+
+impl Network {
+    pub(crate) fn heal(&mut self) {
+        self.cuts.clear();
+    }
+
+    fn cut_until(&self, from: Host, to: Host) -> Micros {
+        self.cuts.get(&(from, to)).copied().unwrap_or(0)
+    }
+}
+
+impl World {
+    pub(crate) fn delay(&mut self) -> Micros {
+        let latency = self.plan.latency;
+        let spike = if self.rng.u8(..64) == 0 { 10 * latency } else { latency };
+        latency / 2 + self.rng.u64(..spike)
+    }
+
+    pub(super) fn link(&mut self, from: NodeId, to: NodeId) {
+        if self.network.wanted.insert((from, to)) {
+            let delay = 3 * self.delay();
+            self.agenda.after(delay, Happening::Dial(from, to));
+        }
+    }
+
+    pub(super) fn unlink(&mut self, from: NodeId, to: NodeId) {
+        self.network.refused.insert((from, to));
+        self.break_link(from, to);
+    }
+
+    pub(super) fn dial(&mut self, from: NodeId, to: NodeId) {
+        let (Some(here), Some(there)) = (self.host_of(from), self.host_of(to)) else { return };
+        let Network { pipes, wanted, refused, .. } = &self.network;
+        let refused = refused.contains(&(from, to)) || refused.contains(&(to, from));
+        if refused || !wanted.contains(&(from, to)) || pipes.contains_key(&(from, to)) {
+            return;
+        }
+        let cut = self.network.cut_until(here, there).max(self.network.cut_until(there, here));
+        if cut > self.now() || self.is_paused(here) || self.is_paused(there) {
+            return self.agenda.after(100 * MILLISECOND, Happening::Dial(from, to));
+        }
+        for (from, to) in [(from, to), (to, from)] {
+            self.network.pipes.insert((from, to), Pipe::default());
+            self.enqueue(from, to, Event::LinkUp(from));
+        }
+    }
+
+    pub(super) fn send(&mut self, from: NodeId, to: NodeId, mut message: PeerMessage) {
+        if !self.network.pipes.get(&(from, to)).is_some_and(|pipe| pipe.open) {
+            return;
+        }
+        self.tally.peer_messages += 1;
+        if self.plan.encode {
+            let bytes = postcard::to_stdvec(&message).expect("a message can be encoded");
+            message = postcard::from_bytes(&bytes).expect("a message can be decoded");
+        }
+        self.enqueue(from, to, Event::Peer { from, message });
+    }
+
+    fn enqueue(&mut self, from: NodeId, to: NodeId, event: Event) {
+        let arrival = self.now() + self.delay();
+        let Some(pipe) = self.network.pipes.get_mut(&(from, to)) else { return };
+        if pipe.queue.is_empty() {
+            self.agenda.at(arrival, Happening::Arrive(from, to));
+        }
+        pipe.queue.push_back((arrival, event));
+    }
+
+    pub(super) fn arrive(&mut self, from: NodeId, to: NodeId) {
+        let (now, Some(there)) = (self.now(), self.host_of(to)) else { return };
+        if self.network.cut_until(self.hosts[&from], there) > now {
+            // TCP sends again until it gives up.
+            if self.rng.u8(..40) == 0 {
+                return self.break_link(from, to);
+            }
+            return self.agenda.after(SECOND / 10, Happening::Arrive(from, to));
+        }
+        while let Some(pipe) = self.network.pipes.get_mut(&(from, to)) {
+            match pipe.queue.front() {
+                None => return,
+                Some(&(at, _)) if at > now => {
+                    return self.agenda.at(at, Happening::Arrive(from, to));
+                }
+                Some(_) => {}
+            }
+            let (_, event) = pipe.queue.pop_front().expect("the queue has a front");
+            if let (Event::LinkUp(_), Some(back)) =
+                (&event, self.network.pipes.get_mut(&(to, from)))
+            {
+                back.open = true;
+            }
+            self.post(there, event);
+        }
+    }
+
+    /// Loses what is on its way, in both directions. The link is made again if it can be.
+    pub(crate) fn break_link(&mut self, one: NodeId, other: NodeId) {
+        let pause = self.rng.u64(..200 * MILLISECOND);
+        for (from, to) in [(one, other), (other, one)] {
+            if self.network.pipes.remove(&(from, to)).is_some() {
+                self.agenda.after(pause, Happening::Dial(from, to));
+            }
+        }
+    }
+
+    /// Drops a dead node's links. What its kernel had taken may still go out.
+    pub(super) fn drop_links(&mut self, node: NodeId, flush: bool) {
+        self.network.pipes.retain(|&(from, to), _| to != node && (flush || from != node));
+    }
+
+    pub(crate) fn cut(&mut self, from: Host, to: Host, span: Micros) {
+        let until = self.network.cut_until(from, to).max(self.now() + span);
+        self.network.cuts.insert((from, to), until);
+    }
+}
