@@ -1,0 +1,75 @@
+// What the calls promise, on a healthy cluster. That the process ends shows that `close` cleans up.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Client, type DecantError } from "../../src/index.js";
+import { config, type Lobby } from "./harness.js";
+
+test("connecting says why it failed", async () => {
+  await assert.rejects(Client.connect({ ...config, token: "bad" }), {
+    scope: "session",
+    code: "denied",
+  });
+  const nowhere = { ...config, doors: ["ws://127.0.0.1:1"], connectTimeoutMs: 200 };
+  await assert.rejects(Client.connect(nowhere), { code: "unavailable" });
+});
+
+test("a failure costs only its own message or channel", async () => {
+  const client = await Client.connect(config);
+  await assert.rejects(client.join("player/other"), { scope: "channel", code: "denied" });
+  await assert.rejects(client.join("lobby"), TypeError);
+
+  const failed: [number, DecantError["code"]][] = [];
+  const lobby = await client.join("lobby/failures", {
+    onFailed: (seq, { code }) => failed.push([seq, code]),
+  });
+  await assert.rejects(lobby.ask("shout", {}), { scope: "message", code: "unknown" });
+  assert.throws(() => lobby.tell("say", { text: "x".repeat(1 << 20) }), { code: "too_large" });
+  assert.equal(lobby.tell("say", { text: 7 }), 2);
+  const answer = lobby.ask("say", { text: "still here" });
+  await lobby.leave();
+  assert.ok(await answer);
+  assert.deepEqual(failed, [[2, "malformed"]]);
+  assert.throws(() => lobby.tell("say", { text: "late" }), { code: "left" });
+  await client.close();
+  await assert.rejects(client.join("lobby/late"), { scope: "session" });
+});
+
+test("a sender that awaits ready() is held back, and closing sends the rest", async () => {
+  const [speaker, listener] = await Promise.all([Client.connect(config), Client.connect(config)]);
+  const heard: string[] = [];
+  const listening = await listener.subscribe<Lobby>("lobby/flood", {
+    onPush: (push) => push.name === "said" && heard.push(push.body.text),
+  });
+  const lobby = await speaker.join<Lobby>("lobby/flood");
+  const lines = Array.from({ length: 5000 }, (_, number) => String(number));
+  // No IO happens between awaits that don't wait, so this runs only once `ready` has held us back.
+  let [said, saidUntilHeld] = [0, 0];
+  setImmediate(() => (saidUntilHeld = said));
+  for (const text of lines) {
+    await lobby.ready();
+    said = lobby.tell("say", { text });
+  }
+  assert.ok(saidUntilHeld >= 1024 && saidUntilHeld < lines.length);
+  await speaker.close();
+  await listening.ask("say", { text: "end" });
+  assert.deepEqual(heard.slice(0, lines.length), lines);
+  await listener.close();
+});
+
+test("frames are split over WebSocket messages that the door accepts", async () => {
+  const client = await Client.connect(config);
+  const lobbies = await Promise.all(["a", "b"].map((key) => client.join<Lobby>(`lobby/${key}`)));
+  await Promise.all(lobbies.map((lobby) => lobby.ask("say", { text: "x".repeat(700_000) })));
+  await client.close();
+});
+
+// Never called: it only has to compile.
+export async function theTypesCatchMistakes(client: Client): Promise<string> {
+  const lobby = await client.join<Lobby>("lobby/main");
+  // @ts-expect-error There is no such message.
+  lobby.tell("shout", { text: "hi" });
+  // @ts-expect-error The body is wrong.
+  lobby.tell("say", { text: 7 });
+  return (await lobby.ask("say", { text: "hi" })).node;
+}

@@ -1,0 +1,145 @@
+//! What the libraries' calls promise, on a healthy cluster.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use arcade::{
+    chat::{LONGEST_LINE, Said, Say},
+    player::GetProfile,
+};
+use decant_client::{Client, Code, Config, Error, Failure};
+use decant_lab::cluster::{Cluster, DirectoryKind, NetworkKind, Plan};
+
+use crate::{config, plan, program};
+
+fn small_cluster() -> Result<Cluster> {
+    let (directory, network) = (DirectoryKind::Embedded, NetworkKind::Loopback);
+    Cluster::start(Plan { nodes: 1, directory, network, ..plan() })
+}
+
+fn with_backend(test: impl AsyncFnOnce(&Cluster, Client) -> Result<()>) -> Result<()> {
+    let cluster = small_cluster()?;
+    cluster.tasks().block_on(async {
+        let token = cluster.token("backend", &["lobby/*", "player/*"], true);
+        test(&cluster, Client::connect(config(&cluster, token)).await?).await
+    })
+}
+
+fn say(text: impl ToString) -> Say {
+    Say { text: text.to_string() }
+}
+
+#[test]
+fn the_typescript_calls_keep_their_promises() -> Result<()> {
+    let cluster = small_cluster()?;
+    assert!(program::command(&cluster, "calls").status()?.success());
+    Ok(())
+}
+
+#[test]
+fn connecting_says_why_it_failed() -> Result<()> {
+    with_backend(async |cluster, _| {
+        let refused = Client::connect(config(cluster, "not a token".into())).await.err();
+        assert!(matches!(refused, Some(Error::SessionOver(Failure { code: Code::Denied, .. }))));
+
+        let connect_timeout = Duration::from_secs(3);
+        let untrusted = Config { connect_timeout, ..Config::new(cluster.doors(), "") };
+        let error = Client::connect(untrusted).await.err().unwrap();
+        assert!(
+            matches!(&error, Error::Unreachable(why) if why.contains("certificate")),
+            "{error}"
+        );
+        Ok(())
+    })
+}
+
+#[test]
+fn a_failure_costs_only_its_own_message_or_channel() -> Result<()> {
+    with_backend(async |_, client| {
+        let uncovered = client.join("room/1".parse()?).await.err();
+        assert!(matches!(uncovered, Some(Error::Closed(Failure { code: Code::Denied, .. }))));
+
+        let lobby = client.join("lobby/main".parse()?).await?;
+        let asked = lobby.ask(&GetProfile {}).await;
+        assert!(matches!(asked, Err(Error::Failed { seq: 1, why }) if why.code == Code::Unknown));
+        assert!(matches!(lobby.tell(&say("x".repeat(1 << 20))).await, Err(Error::TooLarge(_))));
+        assert_eq!(lobby.tell(&GetProfile {}).await?, 2);
+        assert!(matches!(lobby.next_push().await, Err(Error::Failed { seq: 2, .. })));
+
+        let answer = lobby.start_ask(&say("still here")).await?;
+        lobby.leave().await?;
+        assert_eq!(answer.await?.node, "n1");
+        assert!(matches!(lobby.tell(&say("late")).await, Err(Error::Closed(_))));
+        Ok(())
+    })
+}
+
+#[test]
+fn a_sender_waits_while_nothing_is_acknowledged_and_closing_sends_the_rest() -> Result<()> {
+    with_backend(async |cluster, client| {
+        let token = cluster.token("listener", &["lobby/*"], false);
+        let listener = Client::connect(config(cluster, token)).await?;
+        let listener = listener.subscribe("lobby/main".parse()?).await?;
+        let lobby = client.join("lobby/main".parse()?).await?;
+
+        cluster.pause("n1")?;
+        let mut said = 0;
+        let wait = Duration::from_millis(200);
+        while tokio::time::timeout(wait, lobby.tell(&say(said))).await.is_ok() {
+            said += 1;
+            assert!(said <= 1024, "no back-pressure");
+        }
+        cluster.resume("n1")?;
+        for number in said..5000 {
+            lobby.tell(&say(number)).await?;
+        }
+        client.close().await;
+        for number in 0..5000 {
+            let said = listener.next_push().await?.read::<Said>()?.unwrap();
+            assert_eq!(said.text, number.to_string());
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn unread_pushes_block_no_answer_and_end_with_a_reason_not_a_gap() -> Result<()> {
+    with_backend(async |_, client| {
+        let unread = client.subscribe("lobby/main".parse()?).await?;
+        let lobby = client.join("lobby/main".parse()?).await?;
+        let line = |number: usize| format!("{number:LONGEST_LINE$}");
+        for number in 0..15_000 {
+            lobby.tell(&say(line(number))).await?;
+        }
+        lobby.ask(&say("done")).await?;
+        assert!(matches!(unread.closed().await, Error::Closed(why) if why.code == Code::TooSlow));
+        let mut count = 0;
+        while let Ok(push) = unread.next_push().await {
+            assert_eq!(push.read::<Said>()?.unwrap().text, line(count));
+            count += 1;
+        }
+        assert!((1..15_000).contains(&count));
+        Ok(())
+    })
+}
+
+#[test]
+fn a_backend_talks_to_thousands_of_actors_over_one_connection() -> Result<()> {
+    with_backend(async |_, client| {
+        let mut tasks = tokio::task::JoinSet::new();
+        for number in 0..5000 {
+            let client = client.clone();
+            tasks.spawn(async move {
+                let player = client.join(format!("player/{number}").parse()?).await?;
+                assert_eq!(player.ask(&GetProfile {}).await?.name, number.to_string());
+                anyhow::Ok(player)
+            });
+        }
+        let players = tasks.join_all().await.into_iter().collect::<Result<Vec<_>>>()?;
+        client.close().await;
+        for player in players {
+            assert!(matches!(player.closed().await, Error::Closed(why) if why.code == Code::Left));
+        }
+        Ok(())
+    })
+}

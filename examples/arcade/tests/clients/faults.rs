@@ -1,0 +1,67 @@
+//! Clients talk on while the nodes under them are drained, killed and frozen.
+
+use anyhow::Result;
+use decant_lab::cluster::{Cluster, Disk, NetworkKind, Plan};
+
+use crate::{
+    plan,
+    program::Program,
+    rust_talker::RustTalker,
+    talk::{LOBBY, Order, Talk},
+};
+
+fn both_libraries(cluster: &Cluster) -> Result<Talk> {
+    let rust = RustTalker::start(cluster, "rust")?;
+    let node = Program::start(cluster, "library-in-node")?;
+    let browser = Program::start(cluster, "library-in-browser")?;
+    Talk::start(vec![Box::new(rust), Box::new(node), Box::new(browser)])
+}
+
+fn lobby_host(cluster: &Cluster) -> Result<String> {
+    Ok(cluster.locate(&[LOBBY.parse()?])?.remove(0).node)
+}
+
+#[test]
+fn both_libraries_hand_over_when_sockets_cannot_move() -> Result<()> {
+    let cluster = Cluster::start(Plan { network: NetworkKind::Loopback, ..plan() })?;
+    let mut talk = both_libraries(&cluster)?;
+    for node in cluster.running() {
+        cluster.drain(&node)?;
+        cluster.switch_off(&node, Disk::Kept)?;
+        talk.wait_for_progress()?;
+        cluster.restart(&node)?;
+        cluster.wait_settled()?;
+    }
+    for report in talk.finish()? {
+        assert!(report.handovers >= 1, "{} never handed over", report.name);
+        assert_eq!(report.resumes, 0, "{}'s connection broke", report.name);
+    }
+    Ok(())
+}
+
+#[test]
+fn both_libraries_resume_when_their_node_is_killed_or_falls_silent() -> Result<()> {
+    let cluster = Cluster::start(Plan { network: NetworkKind::NoDoors, ..plan() })?;
+    let mut talk = both_libraries(&cluster)?;
+    let kill = |node: String, talk: &mut Talk| {
+        cluster.kill(&node)?;
+        talk.wait_for_progress()?;
+        cluster.restart(&node)?;
+        cluster.wait_settled()
+    };
+    kill(lobby_host(&cluster)?, &mut talk)?;
+    for talker in 0..talk.0.len() {
+        if talk.0[talker].order(Order::Report)?.resumes == 0 {
+            kill(talk.0[talker].node()?, &mut talk)?;
+        }
+        let frozen = talk.0[talker].node()?;
+        cluster.pause(&frozen)?;
+        talk.wait_for_progress()?;
+        cluster.resume(&frozen)?;
+        cluster.wait_settled()?;
+    }
+    for report in talk.finish()? {
+        assert!(report.resumes >= 2, "{} resumed {} times", report.name, report.resumes);
+    }
+    Ok(())
+}

@@ -1,0 +1,18 @@
+//! The Rust client, the TypeScript client and a real browser, against real clusters of this game.
+
+mod calls;
+mod faults;
+mod program;
+mod rust_talker;
+mod talk;
+
+use decant_client::Config;
+use decant_lab::cluster::{Cluster, Plan};
+
+fn plan() -> Plan {
+    Plan::new(env!("CARGO_BIN_EXE_arcade"))
+}
+
+fn config(cluster: &Cluster, token: String) -> Config {
+    Config::new(cluster.doors(), token).trust(&cluster.credentials().ca).unwrap()
+}

@@ -1,0 +1,71 @@
+//! The Node programs in `clients/typescript/test/cluster`.
+
+use std::{
+    io::{BufRead, BufReader, Write},
+    process::{Child, ChildStdout, Command, Stdio},
+    sync::Once,
+};
+
+use anyhow::{Context, Result};
+use decant_lab::cluster::Cluster;
+use serde_json::json;
+
+use crate::talk::{Order, Report, Talker};
+
+const PACKAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/typescript");
+
+/// A command that runs one of them, as the subject `name`, in the calling thread's network.
+pub(crate) fn command(cluster: &Cluster, name: &str) -> Command {
+    static BUILD: Once = Once::new();
+    BUILD.call_once(|| {
+        let built = Command::new("npm").args(["run", "-s", "build"]).current_dir(PACKAGE).status();
+        assert!(built.is_ok_and(|status| status.success()), "tsc failed; run `make test-tools`");
+    });
+    let settings = json!({
+        "name": name,
+        "doors": cluster.doors(),
+        "token": cluster.token(name, &["lobby/*", "room/*"], false),
+        "ca": cluster.credentials().ca,
+        "certificate": cluster.credentials().door_certificate,
+    });
+    let mut command = Command::new("node");
+    command.arg(format!("dist/test/cluster/{name}.js")).current_dir(PACKAGE);
+    command.env("DECANT_TEST_SETTINGS", settings.to_string());
+    command
+}
+
+/// A talker that takes an order a line, and answers each with a report. It ends with its input.
+pub(crate) struct Program {
+    child: Child,
+    reports: BufReader<ChildStdout>,
+}
+
+impl Program {
+    pub(crate) fn start(cluster: &Cluster, name: &str) -> Result<Self> {
+        let mut child =
+            command(cluster, name).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        let reports = BufReader::new(child.stdout.take().context("no output")?);
+        let mut program = Self { child, reports };
+        // It answers only once it has subscribed.
+        program.order(Order::Report)?;
+        Ok(program)
+    }
+}
+
+impl Talker for Program {
+    fn order(&mut self, order: Order) -> Result<Report> {
+        writeln!(self.child.stdin.as_mut().context("no input")?, "{order:?}")?;
+        let mut line = String::new();
+        self.reports.read_line(&mut line)?;
+        // A panic, since waiting longer won't bring the program back.
+        assert!(!line.is_empty(), "the Node program failed; its error is above");
+        Ok(serde_json::from_str(&line)?)
+    }
+}
+
+impl Drop for Program {
+    fn drop(&mut self) {
+        drop(self.child.stdin.take());
+        drop(self.child.wait());
+    }
+}
