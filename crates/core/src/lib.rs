@@ -2,7 +2,8 @@
 //!
 //! A driver owns a [`Node`] and talks to it through [`api`]. To read the rest, follow a message:
 //! `gateway` → `host` → `actor` → `log`. Then `handoff`, which moves a shard, `placement`, which
-//! decides to, and `recovery`, which does it for a dead node. `cluster` is the directory's side.
+//! decides to, and `recovery`, which does it for a dead node. `doors` moves the sockets, and
+//! `cluster` is the directory's side.
 
 pub mod api;
 pub mod ids;
@@ -11,6 +12,7 @@ pub mod time;
 mod actor;
 mod cluster;
 mod context;
+mod doors;
 mod gateway;
 mod handoff;
 mod host;

@@ -2,8 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::api::door::Tenure;
 use crate::cluster::liveness::LivenessMessage;
 use crate::cluster::routes::Route;
+use crate::doors::DoorMessage;
 use crate::handoff::{ToSource, ToTarget};
 use crate::ids::{ActorId, MoveId, SegmentId};
 use crate::log::replication::ToLeader;
@@ -28,4 +30,5 @@ pub(crate) enum Traffic {
     ToSource(MoveId, ToSource),
     ToTarget(MoveId, ToTarget),
     Liveness(LivenessMessage),
+    Door(Tenure, DoorMessage),
 }

@@ -7,7 +7,7 @@ use crate::cluster::records::SegmentRecord;
 use crate::cluster::view::Member;
 use crate::context::Context;
 use crate::ids::ActorId;
-use crate::placement;
+use crate::{doors, placement};
 
 pub(crate) fn locate(cx: &Context, actors: Vec<Address>) -> Reply {
     let locate = |actor: Address| {
@@ -28,12 +28,14 @@ pub(crate) fn cluster(cx: &Context) -> ClusterStatus {
         && cx.view.members().all(at_rest)
         && members.iter().all(|member| member.copies_short == 0)
         && cx.view.shards().all(|shard| shard.source.is_none())
+        && doors::are_settled(cx)
         && (!cx.config.rebalance || placement::is_balanced(&cx.view));
     ClusterStatus {
         directory_reachable: cx.view.reachable,
         copies: cx.config.copies,
         settled,
         members,
+        doors: doors::status(cx),
     }
 }
 

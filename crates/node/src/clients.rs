@@ -9,6 +9,7 @@ use decant_core::{
     api::{
         Event,
         client::{ClientAction, ClientEvent, Grant},
+        door::{DoorAction, Tenure},
     },
     ids::ConnectionId,
 };
@@ -50,10 +51,10 @@ impl Clients {
                     emit(ClientEvent::Closed);
                 }
             }
+            EdgeEvent::Door(tenure, event) => handle(Event::Door(tenure, event)),
             EdgeEvent::Congested(id) => handle(Event::Client(id, ClientEvent::Congested)),
             EdgeEvent::Writable(id) => handle(Event::Client(id, ClientEvent::Writable)),
             EdgeEvent::Closed(id) => handle(Event::Client(id, ClientEvent::Closed)),
-            EdgeEvent::Door(..) => unreachable!("the edge was given no doors"),
         }
         true
     }
@@ -69,6 +70,10 @@ impl Clients {
             ClientAction::ResumeReading => self.edge.resume(connection),
             ClientAction::Close => self.edge.close(connection),
         }
+    }
+
+    pub(crate) fn act_on_door(&mut self, tenure: Tenure, action: DoorAction) {
+        self.edge.act(tenure, action);
     }
 
     pub(crate) fn flush(&mut self, now: Instant) {

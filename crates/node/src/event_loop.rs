@@ -166,6 +166,7 @@ impl EventLoop {
                 Action::ReloadDirectory => self.directory.reload(),
                 Action::Disk(request) => self.pending.disk.push(request),
                 Action::Client(connection, action) => self.clients.act(connection, action),
+                Action::Door(tenure, action) => self.clients.act_on_door(tenure, action),
                 Action::RunEffect { actor, address, effect, work } => {
                     self.effects.start(actor, address, effect, work)?;
                 }

@@ -7,7 +7,7 @@ use decant_core::{
     api::{Event, PeerMessage, config::Identity},
     ids::NodeId,
 };
-use decant_edge::{Edge, EdgeConfig, StartError, TlsIdentity};
+use decant_edge::{DoorConfig, Edge, EdgeConfig, StartError, TlsIdentity};
 use decant_store::Store;
 use mio::{Poll, Registry};
 
@@ -46,7 +46,8 @@ impl Started {
         let (store, disk, inventory) = Store::open(&config.data_dir, report)
             .map_err(|why| ConfigError::key("data_dir", why))?;
         let peers = listen_for_peers(config, &secrets, id, poll.registry())?;
-        let edge = listen_for_clients(config, &secrets, poll.registry())?;
+        let mut edge = listen_for_clients(config, &secrets, poll.registry())?;
+        let takes_doors = enable_doors(config, &mut edge);
         let services = Services::start(config, mode, &secrets, &inbox)?;
 
         let identity = Identity {
@@ -59,9 +60,10 @@ impl Started {
             client_url: client_url(config, edge.local_address()),
             max_actors: config.max_actors,
             game_version: app.version,
+            takes_doors,
         };
         let (clock, game) = (Clock::new(), services.slate.watch(app.game));
-        let (settings, now) = (config.protocol.settings(), clock.read(Instant::now()));
+        let (settings, now) = (config.settings(), clock.read(Instant::now()));
         let event_loop = EventLoop {
             node: Node::new(settings, identity.clone(), game, inventory, seed, now),
             clock,
@@ -148,6 +150,23 @@ fn listen_for_clients(
         StartError::Tls(_) => ConfigError::key("credentials.door_key", why).into(),
         StartError::Registry(why) => why.into(),
     })
+}
+
+/// Finds out how this node's clients will move, and says so.
+fn enable_doors(config: &Config, edge: &mut Edge) -> bool {
+    let Some(doors) = config.doors.clone() else {
+        tracing::info!("no doors are configured, so a drain asks clients to hand over");
+        return false;
+    };
+    let by = if doors.hook.is_some() { "the hook" } else { "ARP" };
+    match edge.enable_doors(DoorConfig { interface: doors.interface, hook: doors.hook }) {
+        Ok(()) => tracing::info!("a drain moves the sockets of doors, and their addresses by {by}"),
+        Err(why) => {
+            tracing::warn!("{why}; a drain asks its clients to hand over");
+            return false;
+        }
+    }
+    true
 }
 
 fn client_url(config: &Config, bound: SocketAddr) -> String {

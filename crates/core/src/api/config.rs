@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::door::DoorPool;
 use crate::ids::{DiskId, NodeId};
 
 /// What the other nodes know about this one.
@@ -27,6 +28,8 @@ pub struct Identity {
     pub max_actors: u64,
     /// The version of the game. A node reads the states of its own version and of older ones.
     pub game_version: u32,
+    /// Whether it can hold doors, and move their sockets.
+    pub takes_doors: bool,
 }
 
 /// The settings of the protocol.
@@ -52,6 +55,8 @@ pub struct Config {
     pub rebalance: bool,
     /// Whether tests may park moves with [`Command::Park`](super::operator::Command::Park).
     pub hold_points: bool,
+    /// The cluster's doors.
+    pub doors: DoorPool,
 }
 
 impl Default for Config {
@@ -67,6 +72,7 @@ impl Default for Config {
             log_trim_bytes: 64 << 20,
             rebalance: true,
             hold_points: false,
+            doors: DoorPool::default(),
         }
     }
 }

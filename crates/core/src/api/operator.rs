@@ -6,6 +6,7 @@ use decant_wire::Address;
 use serde::{Deserialize, Serialize};
 
 use super::config::Identity;
+use super::door::DoorId;
 use crate::ids::{Generation, MoveId, NodeId, Range};
 
 /// Matches a reply with its command.
@@ -120,10 +121,27 @@ pub struct ClusterStatus {
     pub directory_reachable: bool,
     /// How many copies of each log are wanted.
     pub copies: usize,
-    /// Whether every actor has a live owner, every log its copies, and every node its share.
+    /// Whether every actor and door has a live owner, every log its copies, and every node its share.
     pub settled: bool,
     /// Every node.
     pub members: Vec<MemberStatus>,
+    /// Every door.
+    pub doors: Vec<DoorStatus>,
+}
+
+/// One door in [`ClusterStatus`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DoorStatus {
+    /// Its address.
+    pub address: DoorId,
+    /// What clients dial.
+    pub url: String,
+    /// The name of the live node that has it, or that it is moving to.
+    pub owner: Option<String>,
+    /// The generation of its record, or 0 if nobody has ever had it.
+    pub generation: Generation,
+    /// The name of the node that it is leaving.
+    pub moving_from: Option<String>,
 }
 
 /// One node in [`ClusterStatus`].

@@ -19,6 +19,8 @@ pub(crate) const MEMBER: &str = "member/";
 pub(crate) const STANDING: &str = "standing/";
 /// `shard/FIRST` holds a [`ShardRecord`].
 pub(crate) const SHARD: &str = "shard/";
+/// `door/IP:PORT` holds a [`DoorRecord`](crate::doors::DoorRecord).
+pub(crate) const DOOR: &str = "door/";
 /// `quarantine/ADDRESS` holds the name of a message on which that actor once hung a node.
 pub(crate) const QUARANTINE: &str = "quarantine/";
 

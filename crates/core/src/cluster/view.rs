@@ -12,7 +12,9 @@ use serde::de::DeserializeOwned;
 use super::records::{self, MemberRecord, ShardRecord, StandingRecord};
 use crate::api::config::Identity;
 use crate::api::directory::Entry;
+use crate::api::door::DoorId;
 use crate::api::operator::Standing;
+use crate::doors::DoorRecord;
 use crate::ids::{ActorId, NodeId};
 
 /// A node that the directory lists.
@@ -56,6 +58,7 @@ pub(crate) struct Holding {
 #[derive(Debug, Default)]
 pub(crate) struct Changes {
     pub(crate) shards: Vec<ShardRecord>,
+    pub(crate) doors: Vec<DoorId>,
     pub(crate) joined: Vec<NodeId>,
     pub(crate) died: Vec<NodeId>,
     /// Whether any node joined, died, or changed its standing or its log.
@@ -68,11 +71,12 @@ pub(crate) struct View {
     /// How many snapshots, and how many updates of any kind, it has had.
     pub(crate) snapshots: u64,
     pub(crate) updates: u64,
-    /// Every key but those of shards, as it is stored.
+    /// Every key but those of shards and doors, as it is stored.
     values: BTreeMap<String, String>,
     members: BTreeMap<NodeId, Member>,
     shards: BTreeMap<ActorId, ShardRecord>,
     holdings: BTreeMap<NodeId, Holding>,
+    doors: BTreeMap<DoorId, DoorRecord>,
     quarantined: BTreeMap<Address, String>,
     /// Every node ever seen dead. Nothing that one of them says counts.
     dead: BTreeSet<NodeId>,
@@ -84,6 +88,7 @@ impl View {
         self.snapshots += 1;
         self.shards.clear();
         self.holdings.clear();
+        self.doors.clear();
         let old = std::mem::take(&mut self.values).into_keys().map(|key| (key, None));
         self.apply(old.chain(snapshot.into_iter().map(|(key, value)| (key, Some(value)))))
     }
@@ -97,6 +102,12 @@ impl View {
                 let record = parse(value.as_deref());
                 first.parse().into_iter().for_each(|first| self.set_shard(first, record));
                 changes.shards.extend(record);
+                continue;
+            }
+            if key.starts_with(records::DOOR) {
+                let record = parse::<DoorRecord>(value.as_deref());
+                self.doors.extend(record.map(|record| (record.door, record)));
+                changes.doors.extend(record.map(|record| record.door));
                 continue;
             }
             if let Some(Ok(address)) = key.strip_prefix(records::QUARANTINE).map(str::parse) {
@@ -162,7 +173,7 @@ impl View {
         }
     }
 
-    /// The value of any key but a shard's.
+    /// The value of any key but a shard's or a door's.
     pub(crate) fn value<T: DeserializeOwned>(&self, key: &str) -> Option<T> {
         parse(self.values.get(key).map(String::as_str))
     }
@@ -222,6 +233,10 @@ impl View {
 
     pub(crate) fn shards(&self) -> impl Iterator<Item = &ShardRecord> {
         self.shards.values()
+    }
+
+    pub(crate) fn door(&self, door: DoorId) -> Option<DoorRecord> {
+        self.doors.get(&door).copied()
     }
 
     pub(crate) fn quarantined(&self) -> &BTreeMap<Address, String> {

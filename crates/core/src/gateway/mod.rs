@@ -170,6 +170,11 @@ impl Gateway {
         }
     }
 
+    /// Ends an exported connection that broke before it could go.
+    pub(crate) fn bury(cx: &mut Context, exported: &[u8]) {
+        postcard::from_bytes::<Connection>(exported).iter().for_each(|it| it.hang_up(cx));
+    }
+
     /// Asks up to `count` clients that can resume to do so elsewhere, unless they were just asked.
     pub(crate) fn hand_over(&mut self, cx: &mut Context, count: usize) {
         let now = cx.now.instant;
@@ -188,8 +193,12 @@ impl Gateway {
     }
 }
 
-/// A few other nodes to connect to, picked at random.
+/// A few places to connect to, picked at random: other nodes' doors, or else the nodes themselves.
 fn other_doors(cx: &mut Context) -> Vec<String> {
+    let doors = crate::doors::some_urls(cx, DOORS_NAMED);
+    if !doors.is_empty() {
+        return doors;
+    }
     let start = crate::ids::NodeId(cx.random.u64(..));
     let others = cx.view.ring_after(start).filter(|it| it.takes_actors() && it.id() != cx.me.id);
     let mut urls: Vec<_> =

@@ -63,7 +63,7 @@ impl Node {
             connections: self.gateway.connection_count(),
             backlog: host.backlog(),
             drain: self.placement.drain.status(cx, self.remains(), self.drain_obstacle()),
-            moves: self.handoffs.status(cx).collect(),
+            moves: self.handoffs.status(cx).chain(self.doors.moves(cx)).collect(),
             parked: cx.parked.as_ref().map(|(_, parked)| parked.clone()),
             hottest: host.census.hottest.clone(),
             problems: self.problems(),
@@ -72,9 +72,10 @@ impl Node {
     }
 
     fn drain_obstacle(&self) -> Option<String> {
-        let plain = if self.cx.cordoned { self.gateway.plain_count() } else { 0 };
+        let stranded = self.cx.cordoned && !self.doors.must_move(&self.cx);
+        let plain = if stranded { self.gateway.plain_count() } else { 0 };
         let objection = self.placement.last_objection.as_ref().map(ToString::to_string);
-        objection.or_else(|| {
+        objection.or_else(|| self.doors.obstacle(&self.cx)).or_else(|| {
             (plain > 0).then(|| format!("{plain} clients can't hand over and their sockets can't move, so switching off would cut them"))
         })
     }
@@ -83,7 +84,7 @@ impl Node {
         let halted =
             self.host.census.halted.iter().take(HALTED_NAMED).map(|it| format!("halted {it}"));
         let mut problems: Vec<_> = self.recovery.problems().chain(halted).collect();
-        problems.extend(self.disk_failure.clone());
+        problems.extend(self.disk_failure.clone().into_iter().chain(self.doors.problems()));
         if self.membership.is_joined() && self.log.is_open() && !self.log.has_lease(&self.cx) {
             problems.push(
                 "its log doesn't commit, so no turn runs; look at its keepers and its network"

@@ -17,6 +17,7 @@ use crate::cluster::liveness::Liveness;
 use crate::cluster::membership::Membership;
 use crate::cluster::view::Changes;
 use crate::context::{Budget, Context, TICK};
+use crate::doors::Doors;
 use crate::gateway::{self, Gateway};
 use crate::handoff::{Handoffs, Parts};
 use crate::host::Host;
@@ -45,6 +46,7 @@ pub struct Node {
     keeper: Keeper,
     host: Host,
     gateway: Gateway,
+    doors: Doors,
     handoffs: Handoffs,
     recovery: Recovery,
     placement: Placement,
@@ -73,6 +75,7 @@ impl Node {
             keeper: Keeper::new(inventory, now.instant),
             host: Host::new(game, &cx.me.name),
             gateway: Gateway::default(),
+            doors: Doors::default(),
             handoffs: Handoffs::default(),
             recovery: Recovery::default(),
             placement: Placement::default(),
@@ -99,6 +102,7 @@ impl Node {
             Event::Directory(event) => self.handle_directory(event),
             Event::Disk(event) => self.handle_disk(event),
             Event::Client(id, event) => self.handle_client(id, event),
+            Event::Door(tenure, event) => self.doors.handle(cx, &mut self.gateway, tenure, event),
             Event::EffectDone { actor, effect, result } => {
                 cx.post(actor, Mail::EffectDone { effect, result })
             }
@@ -118,6 +122,8 @@ impl Node {
         }
         self.cx.wake_at(self.next_tick);
         self.deliver_locally();
+        let has_lease = self.log.has_lease(&self.cx);
+        self.doors.advance(&mut self.cx, &mut self.gateway, has_lease);
         self.advance_moves(has_time);
         self.host.run(&mut self.cx, &mut self.log, has_time);
         self.advance_upkeep(has_time);
@@ -147,7 +153,8 @@ impl Node {
         self.gateway.tick(cx);
         self.handoffs.tick(cx);
         self.recovery.tick(cx);
-        if cx.cordoned {
+        self.doors.tick(cx);
+        if cx.cordoned && !self.doors.must_move(cx) {
             self.gateway.hand_over(cx, HANDOVERS_PER_TICK);
         }
     }
@@ -236,6 +243,9 @@ impl Node {
                     message,
                 );
             }
+            Traffic::Door(tenure, message) => {
+                self.doors.hear(cx, &mut self.gateway, from, tenure, message)
+            }
             Traffic::Liveness(message) => self.liveness.handle(cx, from, message),
         }
     }
@@ -258,6 +268,9 @@ impl Node {
         };
         // Other nodes' moves are many, and matter only to a node that is leaving.
         self.replan |= cx.cordoned || (changes.members && !self.log.is_open());
+        if changes.members || !changes.doors.is_empty() {
+            self.doors.learn(cx, &mut self.gateway, &changes.doors);
+        }
         changes.shards.into_iter().for_each(|shard| cx.routes.learn(shard.into()));
         for node in changes.joined.into_iter().filter(|node| *node != cx.me.id).collect::<Vec<_>>()
         {
@@ -315,6 +328,7 @@ impl Node {
         self.host.shards().next().is_some()
             || !self.handoffs.is_idle()
             || !self.placement.is_idle()
+            || self.doors.must_move(&self.cx)
             || self.membership.is_founding()
             || self.cx.view.names(self.cx.me.id)
     }

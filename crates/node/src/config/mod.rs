@@ -1,6 +1,7 @@
 //! The node's configuration file. `docs/configuration.md` describes every key.
 
 mod check;
+mod doors;
 mod protocol;
 mod secrets;
 
@@ -48,6 +49,7 @@ pub struct Config {
     pub(crate) tls: bool,
     pub(crate) peers: Endpoint,
     pub(crate) clients: Clients,
+    pub(crate) doors: Option<doors::Doors>,
     pub(crate) admin: Endpoint,
     pub(crate) directory: Directory,
     pub(crate) credentials: secrets::Files,
@@ -154,7 +156,13 @@ impl Config {
             .map_err(|why| blame(&why.path().to_string(), why.inner().message()))?;
         config.anchor_paths(folder);
         config.check()?;
+        config.doors.iter().try_for_each(|doors| doors.check(config.clients.listen))?;
         Ok(config)
+    }
+
+    pub(crate) fn settings(&self) -> decant_core::api::config::Config {
+        let doors = self.doors.as_ref().map(|doors| doors.pool(self.tls)).unwrap_or_default();
+        decant_core::api::config::Config { doors, ..self.protocol.settings() }
     }
 
     fn anchor_paths(&mut self, folder: &Path) {

@@ -93,6 +93,7 @@ impl World {
             client_url: name(host),
             max_actors: 1_000_000,
             game_version: 1,
+            takes_doors: false,
         };
         let game = Arc::new(Witness { node: id, history: self.history.clone() });
         let uptime = pick(&mut self.rng, &[0, 1000 * SECOND]);
@@ -198,6 +199,7 @@ impl World {
                 }
             }
             Action::Client(connection, action) => self.serve(connection, action)?,
+            Action::Door(..) => unreachable!("simulated nodes take no doors"),
             Action::RunEffect { actor, effect, work, .. } => {
                 self.history().see(Note::read(&work.body).stamp)?;
                 let delay = self.rng.u64(..SECOND) >> self.rng.u8(..8);

@@ -1,0 +1,122 @@
+//! This node's hold on a door's address.
+
+use std::time::Duration;
+
+use crate::api::Action;
+use crate::api::door::{DoorAction, Tenure};
+use crate::api::operator::Notice;
+use crate::context::Context;
+use crate::time::Instant;
+
+/// A frozen node stops answering for its doors within this time, before they can be taken over.
+const ANSWER_FOR: Duration = Duration::from_millis(900);
+const RENEW_AFTER: Duration = Duration::from_millis(300);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// The least time between an announcement and another that the source asks for.
+const REPEAT_AFTER: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Step {
+    /// The door is to be opened, but not before then.
+    Shut(Instant),
+    Opening,
+    /// It is open, and may be announced from then on.
+    Open(Instant),
+    Announcing,
+}
+
+#[derive(Debug)]
+pub(super) struct Address {
+    step: Step,
+    /// Whether the network should send the door's packets here.
+    wanted: bool,
+    /// When the network was told so.
+    announced: Option<Instant>,
+    renew_at: Instant,
+    /// How many more connections the node had room for when the door opened.
+    room: usize,
+    /// Why the last try to open or announce failed.
+    pub(super) failure: Option<String>,
+}
+
+impl Address {
+    pub(super) fn new() -> Self {
+        let (step, renew_at) = (Step::Shut(Instant(0)), Instant(0));
+        Self { step, wanted: false, announced: None, renew_at, room: 0, failure: None }
+    }
+
+    /// Has the driver serve every packet itself, from now on and under this tenure.
+    pub(super) fn open(&mut self, cx: &mut Context, tenure: Tenure) {
+        self.step = Step::Opening;
+        cx.act(Action::Door(tenure, DoorAction::Open));
+    }
+
+    pub(super) fn room(&self) -> Option<usize> {
+        matches!(self.step, Step::Open(_) | Step::Announcing).then_some(self.room)
+    }
+
+    /// Whether the door is open, and no announcement is under way that could overtake a later one.
+    pub(super) fn is_at_rest(&self) -> bool {
+        matches!(self.step, Step::Open(_))
+    }
+
+    pub(super) fn is_announced(&self) -> bool {
+        self.announced.is_some()
+    }
+
+    pub(super) fn take(&mut self) {
+        self.wanted = true;
+    }
+
+    /// Takes the address, or announces it again if the last time was long ago.
+    pub(super) fn insist(&mut self, cx: &Context) {
+        self.wanted = true;
+        self.announced = self.announced.filter(|&at| !cx.is_past(at + REPEAT_AFTER));
+    }
+
+    pub(super) fn give_up(&mut self) {
+        (self.wanted, self.announced, self.renew_at) = (false, None, Instant(0));
+    }
+
+    pub(super) fn opened(&mut self, room: usize) {
+        if self.step == Step::Opening {
+            (self.step, self.room, self.failure) = (Step::Open(Instant(0)), room, None);
+        }
+    }
+
+    pub(super) fn announced(&mut self, cx: &Context) {
+        if self.step == Step::Announcing {
+            (self.step, self.failure) = (Step::Open(Instant(0)), None);
+            self.announced = self.wanted.then_some(cx.now.instant);
+        }
+    }
+
+    pub(super) fn failed(&mut self, cx: &mut Context, tenure: Tenure, reason: String) {
+        self.step = match self.step {
+            Step::Opening => Step::Shut(cx.after(RETRY_AFTER)),
+            Step::Announcing => Step::Open(cx.after(RETRY_AFTER)),
+            Step::Shut(_) | Step::Open(_) => return,
+        };
+        let failure = format!("door {} is not served: {reason}", tenure.door);
+        cx.notice(Notice::Warning(failure.clone()));
+        self.failure = Some(failure);
+    }
+
+    /// Without its lease a node may have been given up, so it then says nothing about an address.
+    pub(super) fn advance(&mut self, cx: &mut Context, tenure: Tenure, has_lease: bool) {
+        if matches!(self.step, Step::Shut(at) if cx.is_past(at)) {
+            self.open(cx, tenure);
+        }
+        if !self.wanted || !has_lease {
+            return;
+        }
+        if cx.is_past(self.renew_at) {
+            self.renew_at = cx.after(RENEW_AFTER);
+            cx.act(Action::Door(tenure, DoorAction::Answer(ANSWER_FOR)));
+        }
+        if self.announced.is_none() && matches!(self.step, Step::Open(at) if cx.is_past(at)) {
+            self.step = Step::Announcing;
+            cx.act(Action::Door(tenure, DoorAction::Announce));
+        }
+    }
+}

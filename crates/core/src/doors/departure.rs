@@ -1,0 +1,359 @@
+//! The source's side of a door's move.
+//!
+//! Until its first release the move can be undone, and nobody is harmed. From then on connections
+//! live at the target, so the move goes on until it is finished or the target is dead.
+
+use std::mem;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::address::Address;
+use super::message::{Answer, BatchNumber, DoorMessage, Order, Parcel};
+use super::move_id;
+use crate::api::Action;
+use crate::api::door::{DoorAction, DoorEvent, Tenure};
+use crate::api::operator::{Notice, Phase};
+use crate::context::{Context, TICK};
+use crate::gateway::Gateway;
+use crate::ids::{ConnectionId, NodeId};
+use crate::peer::Traffic;
+use crate::time::Instant;
+
+/// The rest between two batches, which leaves both event loops mostly to their players.
+const BATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// The same when no connection was ready.
+const STRAGGLER_INTERVAL: Duration = Duration::from_millis(5);
+/// A batch is given back before its clients would begin to retransmit. Each time that happens the
+/// wait is doubled, or a slow target would never get any.
+const BATCH_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_DOUBLINGS: u32 = 4;
+/// A move that has released nothing is undone after this many give-backs, or this long a silence.
+const MAX_GIVE_BACKS: u32 = 3;
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+const DIVERT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection is invisible during its TCP handshake. Those that began here get this long to appear.
+const HALF_OPEN_TIME: Duration = Duration::from_millis(300);
+/// The network has learned of the flip once no packet has come here for this long.
+const QUIET_TIME: Duration = Duration::from_millis(250);
+/// A step that takes longer than this is worth telling an operator of.
+const SLOW: Duration = Duration::from_secs(3);
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+enum Stage {
+    /// For the target to say that it is ready, and for the node's other doors to get out of the way.
+    Waiting,
+    Diverting,
+    Resting(Instant),
+    Picking,
+    Freezing,
+    /// The batch is at the target. `restored` can stay set only at the hold point.
+    Sent {
+        restored: bool,
+    },
+    /// The address is the target's to take.
+    Flipping,
+    /// It has, and packets that still come here are passed on.
+    Lingering {
+        quiet_at: Instant,
+    },
+    Finished,
+    Failed,
+}
+
+/// How a move ends.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Ending {
+    Finished,
+    Undone,
+}
+
+#[derive(Debug)]
+pub(super) struct Departure {
+    tenure: Tenure,
+    pub(super) target: NodeId,
+    stage: Stage,
+    since: Instant,
+    /// The target's last `Ready` in this wait: when it came, and the room that it named.
+    ready: Option<(Instant, usize)>,
+    diverted: bool,
+    /// The connections that are neither here nor there, with what the gateway knew of each.
+    batch: Vec<(ConnectionId, Option<Bytes>)>,
+    number: BatchNumber,
+    released: BatchNumber,
+    first_release: Option<Instant>,
+    /// Since the last release.
+    give_backs: u32,
+    /// Whether the last pick found nothing to move.
+    idle: bool,
+    remind_at: Instant,
+}
+
+impl Departure {
+    pub(super) fn new(cx: &Context, tenure: Tenure, target: NodeId) -> Self {
+        Self {
+            tenure,
+            target,
+            stage: Stage::Waiting,
+            since: cx.now.instant,
+            ready: None,
+            diverted: false,
+            batch: Vec::new(),
+            number: BatchNumber(0),
+            released: BatchNumber(0),
+            first_release: None,
+            give_backs: 0,
+            idle: false,
+            remind_at: cx.now.instant,
+        }
+    }
+
+    /// Whether it is moving sockets at full pace, so that another door should wait.
+    pub(super) fn is_busy(&self) -> bool {
+        !self.idle && self.stage != Stage::Waiting && self.ending().is_none()
+    }
+
+    pub(super) fn ending(&self) -> Option<Ending> {
+        match self.stage {
+            Stage::Finished => Some(Ending::Finished),
+            Stage::Failed => Some(Ending::Undone),
+            _ => None,
+        }
+    }
+
+    pub(super) fn step(&self) -> &'static str {
+        match self.stage {
+            Stage::Waiting => "waiting",
+            Stage::Flipping => "flipping",
+            Stage::Lingering { .. } => "lingering",
+            Stage::Finished => "settling",
+            Stage::Failed => "undoing",
+            _ => "sockets",
+        }
+    }
+
+    /// What holds the move up, if it is slow.
+    pub(super) fn obstacle(&self, cx: &Context) -> Option<String> {
+        let (door, target) = (self.tenure.door, cx.view.name(self.target));
+        let slow = cx.is_past(self.since + SLOW);
+        Some(match self.stage {
+            _ if self.give_backs > MAX_GIVE_BACKS => {
+                format!("{target} fails to take the sockets of door {door}")
+            }
+            Stage::Waiting if slow && self.diverted => {
+                format!("{target} has part of door {door}, and is silent")
+            }
+            Stage::Flipping if slow => format!("{target} has not taken the address {door} yet"),
+            Stage::Lingering { .. } if slow => {
+                format!("the network still sends {door} here, not to {target}")
+            }
+            _ => return None,
+        })
+    }
+
+    fn enter(&mut self, cx: &Context, stage: Stage) {
+        (self.stage, self.since) = (stage, cx.now.instant);
+    }
+
+    fn act(&self, cx: &mut Context, action: DoorAction) {
+        cx.act(Action::Door(self.tenure, action));
+    }
+
+    fn order(&self, cx: &mut Context, order: Order) {
+        let message = DoorMessage::ToTarget { released: self.released, order };
+        cx.send(self.target, Traffic::Door(self.tenure, message));
+    }
+
+    /// `may_start` is false while another door of this node is busy.
+    pub(super) fn advance(&mut self, cx: &mut Context, gateway: &mut Gateway, may_start: bool) {
+        if cx.is_past(self.remind_at) && self.ending().is_none() {
+            self.remind_at = cx.after(TICK);
+            let has_yielded = matches!(self.stage, Stage::Flipping | Stage::Lingering { .. });
+            self.order(cx, if has_yielded { Order::Flip } else { Order::Ask });
+        }
+        match self.stage {
+            Stage::Waiting => self.wait(cx, gateway, may_start),
+            Stage::Diverting if cx.is_past(self.since + DIVERT_TIMEOUT) => {
+                self.fail(cx, gateway, "its packets could not be diverted in time");
+            }
+            Stage::Resting(until) if cx.is_past(until) => {
+                self.enter(cx, Stage::Picking);
+                self.act(cx, DoorAction::Pick);
+            }
+            Stage::Resting(until) => cx.wake_at(until),
+            Stage::Sent { restored } => self.decide_batch(cx, gateway, restored),
+            Stage::Lingering { quiet_at } if cx.is_past(quiet_at) => {
+                self.enter(cx, Stage::Finished);
+                self.act(cx, DoorAction::Close);
+            }
+            _ => {}
+        }
+    }
+
+    fn wait(&mut self, cx: &mut Context, gateway: &mut Gateway, may_start: bool) {
+        let heard = self.ready.map(|(at, _)| at);
+        let is_fresh = heard.is_some_and(|at| !cx.is_past(at + TICK * 3));
+        if is_fresh && self.diverted {
+            self.rest(cx, BATCH_INTERVAL);
+        } else if is_fresh && may_start {
+            self.enter(cx, Stage::Diverting);
+            self.act(cx, DoorAction::Divert);
+        } else if self.first_release.is_none()
+            && cx.is_past(heard.unwrap_or(self.since) + SILENCE_TIMEOUT)
+        {
+            self.fail(cx, gateway, "the target doesn't answer");
+        }
+    }
+
+    fn rest(&mut self, cx: &mut Context, span: Duration) {
+        self.enter(cx, Stage::Resting(cx.after(span)));
+        cx.wake_at(cx.after(span));
+    }
+
+    fn decide_batch(&mut self, cx: &mut Context, gateway: &mut Gateway, restored: bool) {
+        let (id, me) = (move_id(self.tenure), cx.me.id);
+        if !self.batch.is_empty() && cx.parks(id, Phase::Sockets, me, self.target) {
+            return;
+        }
+        let deadline = self.since + BATCH_TIMEOUT * (1 << self.give_backs.min(MAX_DOUBLINGS));
+        if cx.is_past(deadline) {
+            self.retry(cx, gateway, "the target didn't restore them in time");
+        } else if restored {
+            cx.counters.sockets_moved += mem::take(&mut self.batch).len() as u64;
+            self.first_release.get_or_insert(cx.now.instant);
+            (self.released, self.give_backs) = (self.number, 0);
+            self.order(cx, Order::Inject(Vec::new()));
+            self.act(cx, DoorAction::Release);
+            self.rest(cx, BATCH_INTERVAL);
+        } else {
+            cx.wake_at(deadline);
+        }
+    }
+
+    /// Gives the batch back, and freezes no other until the target has been heard again.
+    fn retry(&mut self, cx: &mut Context, gateway: &mut Gateway, reason: &str) {
+        self.give_backs += 1;
+        if self.first_release.is_none() && self.give_backs >= MAX_GIVE_BACKS {
+            return self.fail(cx, gateway, reason);
+        }
+        cx.notice(Notice::Info(format!(
+            "took back sockets of door {}: {reason}",
+            self.tenure.door
+        )));
+        self.give_back(cx, gateway);
+        self.ready = None;
+        self.enter(cx, Stage::Waiting);
+    }
+
+    pub(super) fn give_back(&mut self, cx: &mut Context, gateway: &mut Gateway) {
+        if matches!(self.stage, Stage::Picking | Stage::Freezing | Stage::Sent { .. }) {
+            self.act(cx, DoorAction::Thaw);
+        }
+        for (id, session) in mem::take(&mut self.batch) {
+            session.into_iter().for_each(|session| gateway.import(cx, id, &session));
+        }
+    }
+
+    /// The caller knows that nothing was released, or that the target is dead.
+    pub(super) fn fail(&mut self, cx: &mut Context, gateway: &mut Gateway, reason: &str) {
+        let (door, target) = (self.tenure.door, cx.view.name(self.target));
+        cx.notice(Notice::Warning(format!(
+            "the move of door {door} to {target} is undone: {reason}"
+        )));
+        self.give_back(cx, gateway);
+        self.enter(cx, Stage::Failed);
+        // The players don't wait for the directory.
+        self.act(cx, DoorAction::Open);
+    }
+
+    pub(super) fn hear(&mut self, cx: &mut Context, gateway: &mut Gateway, answer: Answer) {
+        match (answer, &self.stage) {
+            (Answer::Ready { room }, Stage::Waiting) => self.ready = Some((cx.now.instant, room)),
+            (Answer::Restored(number), Stage::Sent { .. }) if number == self.number => {
+                self.stage = Stage::Sent { restored: true };
+                self.decide_batch(cx, gateway, true);
+            }
+            (Answer::NotRestored(number, reason), Stage::Sent { .. }) if number == self.number => {
+                self.retry(cx, gateway, &reason);
+            }
+            (Answer::Flipped, Stage::Flipping) => {
+                self.enter(cx, Stage::Lingering { quiet_at: cx.after(QUIET_TIME) });
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn handle(
+        &mut self,
+        cx: &mut Context,
+        gateway: &mut Gateway,
+        address: &mut Address,
+        event: DoorEvent,
+    ) {
+        match (event, &mut self.stage) {
+            (DoorEvent::Diverted { connections }, Stage::Diverting) => {
+                if self.ready.is_some_and(|(_, room)| room < connections) {
+                    return self.fail(cx, gateway, "the target has no room for its connections");
+                }
+                self.diverted = true;
+                self.rest(cx, Duration::ZERO);
+            }
+            (DoorEvent::Failed(reason), Stage::Diverting) => self.fail(cx, gateway, &reason),
+            (DoorEvent::Picked { connections, left }, Stage::Picking) => {
+                self.picked(cx, gateway, address, connections, left);
+            }
+            (DoorEvent::Frozen(images), Stage::Freezing) => self.frozen(cx, images),
+            (DoorEvent::Packets(packets), stage) if *stage != Stage::Failed => {
+                if let Stage::Lingering { quiet_at } = stage {
+                    *quiet_at = cx.after(QUIET_TIME);
+                }
+                self.order(cx, Order::Inject(packets));
+            }
+            _ => {}
+        }
+    }
+
+    fn picked(
+        &mut self,
+        cx: &mut Context,
+        gateway: &mut Gateway,
+        address: &mut Address,
+        connections: Vec<ConnectionId>,
+        left: usize,
+    ) {
+        self.idle = connections.is_empty();
+        match self.first_release.filter(|_| self.idle) {
+            // Even an empty batch goes if it is the first: its release sends new connections on.
+            None => {
+                self.batch = connections.into_iter().map(|id| (id, gateway.export(id))).collect();
+                self.enter(cx, Stage::Freezing);
+                self.act(cx, DoorAction::Freeze);
+            }
+            Some(first) if left > 0 || !cx.is_past(first + HALF_OPEN_TIME) => {
+                self.rest(cx, STRAGGLER_INTERVAL)
+            }
+            Some(_) => {
+                address.give_up();
+                self.act(cx, DoorAction::Yield);
+                self.order(cx, Order::Flip);
+                self.enter(cx, Stage::Flipping);
+            }
+        }
+    }
+
+    fn frozen(&mut self, cx: &mut Context, images: Vec<Option<Bytes>>) {
+        let mut parcels = Vec::new();
+        for ((id, session), image) in mem::take(&mut self.batch).into_iter().zip(images) {
+            match image {
+                Some(socket) => {
+                    parcels.push(Parcel { socket, session: session.clone() });
+                    self.batch.push((id, session));
+                }
+                None => session.into_iter().for_each(|session| Gateway::bury(cx, &session)),
+            }
+        }
+        self.number.0 += 1;
+        self.order(cx, Order::Restore(self.number, parcels));
+        self.enter(cx, Stage::Sent { restored: false });
+    }
+}

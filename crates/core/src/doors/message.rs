@@ -1,0 +1,57 @@
+//! What the two ends of a door's move say to each other.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// Counts the batches of one move, from 1. A batch that is given back never has its number again.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct BatchNumber(pub(super) u32);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum DoorMessage {
+    /// Every message names the last batch that the source has released, so nothing can overtake a
+    /// release, and any later message makes up for a lost one.
+    ToTarget {
+        released: BatchNumber,
+        order: Order,
+    },
+    ToSource(Answer),
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Order {
+    /// Are you there, and is your door open?
+    Ask,
+    Restore(BatchNumber, Vec<Parcel>),
+    /// Packets for connections that were released, or that are new. There may be none.
+    Inject(Vec<Bytes>),
+    /// No connection is left here: take the address.
+    Flip,
+}
+
+/// One connection on its way.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Parcel {
+    /// The driver's image.
+    pub(super) socket: Bytes,
+    /// The gateway's, unless the client has yet to say `Hello`.
+    pub(super) session: Option<Bytes>,
+}
+
+impl std::fmt::Debug for Parcel {
+    /// The image holds TLS keys, which no log may show.
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Parcel").finish_non_exhaustive()
+    }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    /// It listens, and would take this many connections.
+    Ready {
+        room: usize,
+    },
+    Restored(BatchNumber),
+    NotRestored(BatchNumber, String),
+    Flipped,
+}

@@ -1,0 +1,306 @@
+//! Doors: which node has each, and how one moves with its sockets.
+//!
+//! A door's record gives every node its role. The source of a move writes `(target, source)`, moves
+//! the sockets in batches and then the address, and writes `(target)`. If one of the two dies, the
+//! other writes itself alone; if all whom a record names are dead, any node may. Between its two
+//! writes a move needs no directory. `docs/doors.md` has the whole story.
+
+mod address;
+mod arrival;
+mod departure;
+mod message;
+mod placing;
+mod record;
+mod spread;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use self::address::Address;
+use self::arrival::Arrival;
+use self::departure::{Departure, Ending};
+pub(crate) use self::message::DoorMessage;
+use self::placing::Placing;
+pub(crate) use self::placing::{are_settled, some_urls, status};
+pub(crate) use self::record::DoorRecord;
+use self::record::is_gone;
+use crate::api::Action;
+use crate::api::door::{DoorAction, DoorEvent, DoorId, Tenure};
+use crate::api::operator::{MoveStatus, Notice};
+use crate::cluster::records;
+use crate::cluster::writes::{Verdict, Write};
+use crate::context::Context;
+use crate::gateway::Gateway;
+use crate::ids::{MoveId, NodeId};
+use crate::time::Instant;
+
+/// The most doors that one node has on their way out. Only one of them moves sockets at a time.
+const MAX_DEPARTURES: usize = 8;
+
+#[derive(Debug)]
+enum Role {
+    Keeping,
+    Leaving(Departure),
+    Arriving(Arrival),
+}
+
+/// A door whose record names this node.
+#[derive(Debug)]
+struct Door {
+    record: DoorRecord,
+    since: Instant,
+    role: Role,
+    address: Address,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Doors {
+    here: BTreeMap<DoorId, Door>,
+    /// This node's writes that won, which the view may not show yet.
+    won: BTreeMap<DoorId, DoorRecord>,
+    writing: BTreeMap<DoorId, (Write, DoorRecord)>,
+    /// Doors whose last write lost. They wait for a tick, by which the view may say why.
+    lost: BTreeSet<DoorId>,
+    placing: Placing,
+}
+
+/// The id of a move in statuses and hold points.
+fn move_id(tenure: Tenure) -> MoveId {
+    let name = format!("{} {}", tenure.door, tenure.generation);
+    MoveId(xxhash_rust::xxh3::xxh3_64(name.as_bytes()))
+}
+
+impl Doors {
+    /// Whether a drain must wait for doors. If no other node can hold one, they stay, and their
+    /// clients must hand over.
+    pub(crate) fn must_move(&self, cx: &Context) -> bool {
+        let moving = self.here.values().any(|door| door.record.source.is_some());
+        let wanted = || placing::takers(cx).any(|node| node != cx.me.id);
+        moving || !self.writing.is_empty() || (!self.here.is_empty() && wanted())
+    }
+
+    pub(crate) fn obstacle(&self, cx: &Context) -> Option<String> {
+        self.here.values().find_map(|door| match &door.role {
+            Role::Leaving(departure) => departure.obstacle(cx),
+            Role::Keeping | Role::Arriving(_) => None,
+        })
+    }
+
+    pub(crate) fn problems(&self) -> impl Iterator<Item = String> {
+        self.here.values().filter_map(|door| door.address.failure.clone())
+    }
+
+    pub(crate) fn moves(&self, cx: &Context) -> impl Iterator<Item = MoveStatus> {
+        self.here.values().filter_map(|door| {
+            let (peer, step) = match &door.role {
+                Role::Keeping => return None,
+                Role::Leaving(departure) => (departure.target, departure.step()),
+                Role::Arriving(arrival) => (arrival.source, "arriving"),
+            };
+            Some(MoveStatus {
+                id: move_id(door.record.tenure()),
+                peer: cx.view.name(peer),
+                step: format!("door {} {step}", door.record.door),
+                age_ms: cx.now.instant.since(door.since).as_millis() as u64,
+            })
+        })
+    }
+
+    /// Takes in what the watch brought.
+    pub(crate) fn learn(&mut self, cx: &mut Context, gateway: &mut Gateway, doors: &[DoorId]) {
+        self.placing.invalidate();
+        doors.iter().for_each(|&door| self.follow_record(cx, gateway, door));
+    }
+
+    fn record(&self, cx: &Context, door: DoorId) -> Option<DoorRecord> {
+        let known = cx.view.door(door).into_iter().chain(self.won.get(&door).copied());
+        known.max_by_key(|record| record.generation)
+    }
+
+    /// Takes the role that the door's newest record gives this node.
+    fn follow_record(&mut self, cx: &mut Context, gateway: &mut Gateway, id: DoorId) {
+        let Some(record) = self.record(cx, id) else { return };
+        if self.here.get(&id).is_some_and(|door| door.record.generation >= record.generation) {
+            return;
+        }
+        let (tenure, old) = (record.tenure(), self.here.remove(&id));
+        if let Some(old) = &old {
+            cx.parked.take_if(|(parked, _)| *parked == move_id(old.record.tenure()));
+        }
+        if !record.names(cx.me.id) {
+            return old.into_iter().for_each(|old| old.close(cx, gateway));
+        }
+        let mut address = old.map_or_else(Address::new, |old| old.address);
+        let role = match record.source {
+            Some(source) if source == cx.me.id => {
+                Role::Leaving(Departure::new(cx, tenure, record.owner))
+            }
+            Some(source) => Role::Arriving(Arrival::new(tenure, source)),
+            None => Role::Keeping,
+        };
+        match &role {
+            Role::Keeping => {
+                cx.notice(Notice::Info(format!(
+                    "door {id} is here, at generation {}",
+                    record.generation
+                )));
+                address.take();
+            }
+            Role::Leaving(_) => {
+                cx.notice(Notice::Info(format!(
+                    "door {id} leaves for {}",
+                    cx.view.name(record.owner)
+                )));
+            }
+            Role::Arriving(_) => address.give_up(),
+        }
+        address.open(cx, tenure);
+        self.here.insert(id, Door { record, since: cx.now.instant, role, address });
+        cx.wake_now();
+    }
+
+    pub(crate) fn handle(
+        &mut self,
+        cx: &mut Context,
+        gateway: &mut Gateway,
+        tenure: Tenure,
+        event: DoorEvent,
+    ) {
+        let door = self.here.get_mut(&tenure.door).filter(|door| door.record.tenure() == tenure);
+        let Some(Door { role, address, .. }) = door else { return };
+        let is_restoring = matches!(role, Role::Arriving(arrival) if arrival.is_restoring());
+        match &event {
+            DoorEvent::Opened { room } => address.opened(*room),
+            DoorEvent::Announced => address.announced(cx),
+            DoorEvent::Failed(reason) if !is_restoring => {
+                address.failed(cx, tenure, reason.clone())
+            }
+            _ => {}
+        }
+        match role {
+            Role::Keeping => {}
+            Role::Leaving(departure) => departure.handle(cx, gateway, address, event),
+            Role::Arriving(arrival) => arrival.handle(cx, address, event),
+        }
+    }
+
+    pub(crate) fn hear(
+        &mut self,
+        cx: &mut Context,
+        gateway: &mut Gateway,
+        from: NodeId,
+        tenure: Tenure,
+        message: DoorMessage,
+    ) {
+        let door = self.here.get_mut(&tenure.door).filter(|door| door.record.tenure() == tenure);
+        let Some(Door { role, address, .. }) = door else { return };
+        match (role, message) {
+            (Role::Leaving(departure), DoorMessage::ToSource(answer))
+                if from == departure.target =>
+            {
+                departure.hear(cx, gateway, answer);
+            }
+            (Role::Arriving(arrival), DoorMessage::ToTarget { released, order })
+                if from == arrival.source =>
+            {
+                arrival.obey(cx, gateway, address, released, order);
+            }
+            _ => {}
+        }
+    }
+
+    /// Starts this node's part of the plan: claims, and moves of its own doors.
+    pub(crate) fn tick(&mut self, cx: &mut Context) {
+        self.lost.clear();
+        if !cx.me.takes_doors || !cx.view.reachable || !cx.view.is_founded() {
+            return;
+        }
+        let leaving = self.here.values().filter(|door| matches!(door.role, Role::Leaving(_)));
+        let mut departures = leaving.count() + self.writing.len();
+        for (last, next) in self.placing.my_part(cx) {
+            // The plan was made from the view, which may lack this node's last write.
+            if self.record(cx, next.door) != last {
+                continue;
+            }
+            let may_leave = self.here.get(&next.door).is_some_and(|door| door.address.is_at_rest());
+            if next.source.is_none() || (may_leave && departures < MAX_DEPARTURES) {
+                departures += 1;
+                self.write(cx, last, next);
+            }
+        }
+    }
+
+    fn write(&mut self, cx: &mut Context, last: Option<DoorRecord>, next: DoorRecord) {
+        if self.writing.contains_key(&next.door) || self.lost.contains(&next.door) {
+            return;
+        }
+        let mut txn = next.replacing(last);
+        if next.source.is_some() {
+            // A node that has begun to drain since then must not be sent a door.
+            txn.expect.push(records::standing(next.owner, cx.view.standing_record(next.owner)));
+        }
+        self.writing.insert(next.door, (cx.submit(txn), next));
+    }
+
+    pub(crate) fn advance(&mut self, cx: &mut Context, gateway: &mut Gateway, has_lease: bool) {
+        self.take_verdicts(cx, gateway);
+        let is_busy = |door: &Door| matches!(&door.role, Role::Leaving(it) if it.is_busy());
+        let mut may_start = !self.here.values().any(is_busy);
+        let mut endings = Vec::new();
+        for door in self.here.values_mut() {
+            door.address.advance(cx, door.record.tenure(), has_lease);
+            endings.extend(door.advance(cx, gateway, may_start).map(|owner| (door.record, owner)));
+            may_start &= !is_busy(door);
+        }
+        for (last, owner) in endings {
+            self.write(cx, Some(last), DoorRecord::after(last.door, Some(last), owner, None));
+        }
+    }
+
+    fn take_verdicts(&mut self, cx: &mut Context, gateway: &mut Gateway) {
+        let mut winners = Vec::new();
+        self.writing.retain(|&door, &mut (write, record)| {
+            match cx.writes.verdict(write) {
+                None => return true,
+                Some(Verdict::Won) => winners.push(record),
+                Some(Verdict::Lost(_)) => _ = self.lost.insert(door),
+            }
+            false
+        });
+        for record in winners {
+            self.won.insert(record.door, record);
+            self.follow_record(cx, gateway, record.door);
+        }
+    }
+}
+
+impl Door {
+    /// Returns the door's owner from now on, if its move is over.
+    fn advance(
+        &mut self,
+        cx: &mut Context,
+        gateway: &mut Gateway,
+        may_start: bool,
+    ) -> Option<NodeId> {
+        match &mut self.role {
+            Role::Keeping => None,
+            Role::Arriving(arrival) => is_gone(&cx.view, arrival.source).then_some(cx.me.id),
+            Role::Leaving(departure) => {
+                if departure.ending().is_none() && is_gone(&cx.view, departure.target) {
+                    departure.fail(cx, gateway, "the target is dead");
+                }
+                departure.advance(cx, gateway, may_start);
+                departure.ending().map(|ending| match ending {
+                    Ending::Finished => departure.target,
+                    Ending::Undone => cx.me.id,
+                })
+            }
+        }
+    }
+
+    fn close(mut self, cx: &mut Context, gateway: &mut Gateway) {
+        if let Role::Leaving(departure) = &mut self.role {
+            departure.give_back(cx, gateway);
+        }
+        cx.act(Action::Door(self.record.tenure(), DoorAction::Close));
+    }
+}

@@ -1,0 +1,115 @@
+//! The doors of the whole cluster, as the view shows them, and this node's part in placing them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::record::{DoorRecord, is_gone};
+use super::spread::{self, Place, Transfer};
+use crate::api::door::DoorId;
+use crate::api::operator::DoorStatus;
+use crate::context::Context;
+use crate::ids::NodeId;
+use crate::time::Instant;
+
+/// Doors are first dealt out, or evened out, only once no node has come or gone for this long.
+const CALM: Duration = Duration::from_secs(1);
+/// A node that should claim a door and doesn't may be cut off, so after this long another tries.
+const CLAIM_TIMEOUT: Duration = Duration::from_millis(700);
+
+/// The nodes that should have doors.
+pub(super) fn takers(cx: &Context) -> impl Iterator<Item = NodeId> {
+    cx.view.active().filter(|member| member.identity().takes_doors).map(|member| member.id())
+}
+
+fn places(cx: &Context) -> Vec<(DoorId, Place)> {
+    let place = |door| match cx.view.door(door).filter(|record| !record.is_orphan(&cx.view)) {
+        None => Place::Nowhere,
+        Some(DoorRecord { owner, source: None, .. }) => Place::At(owner),
+        Some(DoorRecord { owner, source: Some(source), .. }) => {
+            Place::Heading(if is_gone(&cx.view, owner) { source } else { owner })
+        }
+    };
+    cx.config.doors.doors.iter().map(|&door| (door, place(door))).collect()
+}
+
+/// Whether no door is moving or should be.
+pub(crate) fn are_settled(cx: &Context) -> bool {
+    let (places, takers) = (places(cx), takers(cx).collect::<Vec<_>>());
+    places.iter().all(|(_, place)| !matches!(place, Place::Heading(_)))
+        && spread::plan(&places, &takers, cx.config.rebalance).is_empty()
+}
+
+pub(crate) fn status(cx: &Context) -> Vec<DoorStatus> {
+    let name = |node| (!is_gone(&cx.view, node)).then(|| cx.view.name(node));
+    let describe = |&door| {
+        let record = cx.view.door(door);
+        DoorStatus {
+            address: door,
+            url: cx.config.doors.url(door),
+            owner: record.and_then(|record| name(record.owner)),
+            generation: record.map(|record| record.generation).unwrap_or_default(),
+            moving_from: record.and_then(|record| name(record.source?)),
+        }
+    };
+    cx.config.doors.doors.iter().map(describe).collect()
+}
+
+/// Up to `count` doors of other nodes, picked at random.
+pub(crate) fn some_urls(cx: &mut Context, count: usize) -> Vec<String> {
+    let pool = &cx.config.doors;
+    let (before, after) = pool.doors.split_at(cx.random.usize(..=pool.doors.len()));
+    let is_elsewhere =
+        |record: DoorRecord| record.owner != cx.me.id && !is_gone(&cx.view, record.owner);
+    let doors =
+        after.iter().chain(before).filter(|&&door| cx.view.door(door).is_some_and(is_elsewhere));
+    doors.take(count).map(|&door| pool.url(door)).collect()
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Placing {
+    takers: Vec<NodeId>,
+    calm_at: Instant,
+    /// Whether the last plan was final and empty, and nothing has changed since.
+    at_rest: bool,
+    /// Since when each door has waited to be claimed.
+    unclaimed: BTreeMap<DoorId, Instant>,
+}
+
+impl Placing {
+    pub(super) fn invalidate(&mut self) {
+        self.at_rest = false;
+    }
+
+    /// The records that this node should replace, each with its replacement.
+    pub(super) fn my_part(&mut self, cx: &Context) -> Vec<(Option<DoorRecord>, DoorRecord)> {
+        if self.at_rest {
+            return Vec::new();
+        }
+        if !takers(cx).eq(self.takers.iter().copied()) {
+            (self.takers, self.calm_at) = (takers(cx).collect(), cx.after(CALM));
+        }
+        let (is_calm, mut places) = (cx.is_past(self.calm_at), places(cx));
+        places.retain(|&(door, _)| is_calm || cx.view.door(door).is_some());
+        let plan = spread::plan(&places, &self.takers, is_calm && cx.config.rebalance);
+        self.at_rest = is_calm && plan.is_empty();
+
+        let claims = plan.iter().filter(|transfer| transfer.from.is_none());
+        let since = |door| self.unclaimed.get(&door).copied().unwrap_or(cx.now.instant);
+        self.unclaimed = claims.map(|claim| (claim.door, since(claim.door))).collect();
+        let mine = plan.into_iter().filter_map(|Transfer { door, from, to }| {
+            let to = if from.is_some() { to } else { self.claimant(cx, door, to) };
+            let last = cx.view.door(door);
+            (from.unwrap_or(to) == cx.me.id)
+                .then(|| (last, DoorRecord::after(door, last, to, from)))
+        });
+        mine.collect()
+    }
+
+    /// The planned node, and after each timeout the next one.
+    fn claimant(&self, cx: &Context, door: DoorId, planned: NodeId) -> NodeId {
+        let waited = cx.now.instant.since(self.unclaimed[&door]);
+        let timeouts = (waited.as_millis() / CLAIM_TIMEOUT.as_millis()) as usize;
+        let first = self.takers.partition_point(|&node| node < planned);
+        self.takers[(first + timeouts) % self.takers.len()]
+    }
+}

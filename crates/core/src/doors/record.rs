@@ -1,0 +1,67 @@
+//! A door's record in the directory.
+
+use serde::{Deserialize, Serialize};
+
+use crate::api::directory::{Entry, Txn};
+use crate::api::door::{DoorId, Tenure};
+use crate::api::operator::Standing;
+use crate::cluster::records;
+use crate::cluster::view::View;
+use crate::ids::{Generation, NodeId};
+
+/// Who has a door. While the source of a move lives, nobody else writes this; otherwise only the
+/// owner does, while it lives.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DoorRecord {
+    pub(crate) door: DoorId,
+    pub(crate) owner: NodeId,
+    pub(crate) generation: Generation,
+    /// Set for the length of a move: the node that the sockets and the address come from.
+    pub(crate) source: Option<NodeId>,
+}
+
+impl DoorRecord {
+    /// The record that follows `last`.
+    pub(super) fn after(
+        door: DoorId,
+        last: Option<Self>,
+        owner: NodeId,
+        source: Option<NodeId>,
+    ) -> Self {
+        let generation = Generation(last.map_or(0, |last| last.generation.0).saturating_add(1));
+        Self { door, owner, generation, source }
+    }
+
+    pub(super) fn tenure(&self) -> Tenure {
+        Tenure { door: self.door, generation: self.generation }
+    }
+
+    pub(super) fn names(&self, node: NodeId) -> bool {
+        self.owner == node || self.source == Some(node)
+    }
+
+    /// Whether every node that it names is dead.
+    pub(super) fn is_orphan(&self, view: &View) -> bool {
+        is_gone(view, self.owner) && self.source.is_none_or(|source| is_gone(view, source))
+    }
+
+    /// The transaction that puts this record in the place of `last`.
+    pub(super) fn replacing(&self, last: Option<Self>) -> Txn {
+        let expected = last.map_or((self.key(), None), |last| last.entry());
+        Txn { expect: vec![expected], write: vec![self.entry()] }
+    }
+
+    fn entry(&self) -> Entry {
+        records::entry(self.key(), self)
+    }
+
+    fn key(&self) -> String {
+        format!("{}{}", records::DOOR, self.door)
+    }
+}
+
+/// A record names only nodes that had joined before it was written, so one that the view doesn't
+/// list is long dead.
+pub(super) fn is_gone(view: &View, node: NodeId) -> bool {
+    view.member(node).is_none_or(|member| member.standing == Standing::Dead)
+}

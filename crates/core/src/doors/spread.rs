@@ -1,0 +1,124 @@
+//! Which door should go where.
+//!
+//! Every node works out the same plan from the same view, and carries out its own part. So nodes
+//! that give doors away at the same moment don't all choose the same target.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::api::door::DoorId;
+use crate::ids::NodeId;
+
+/// Where a door is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Place {
+    /// Nobody alive has it.
+    Nowhere,
+    At(NodeId),
+    /// It is on its way there, and is left alone.
+    Heading(NodeId),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Transfer {
+    pub(super) door: DoorId,
+    /// `None` for a door that is to be claimed.
+    pub(super) from: Option<NodeId>,
+    pub(super) to: NodeId,
+}
+
+/// Gives the doors that no taker has to the takers that have fewest. With `even_out`, also moves
+/// doors until no taker has two more than another; so no door ever moves back and forth.
+pub(super) fn plan(doors: &[(DoorId, Place)], takers: &[NodeId], even_out: bool) -> Vec<Transfer> {
+    let mut holdings: BTreeMap<NodeId, (usize, Vec<DoorId>)> =
+        takers.iter().map(|&node| (node, (0, Vec::new()))).collect();
+    let mut homeless = Vec::new();
+    for &(door, place) in doors {
+        match place {
+            Place::Nowhere => homeless.push((None, door)),
+            Place::At(node) => match holdings.get_mut(&node) {
+                Some((count, movable)) => {
+                    *count += 1;
+                    movable.push(door);
+                }
+                None => homeless.push((Some(node), door)),
+            },
+            Place::Heading(node) => holdings.get_mut(&node).into_iter().for_each(|it| it.0 += 1),
+        }
+    }
+    // One node's doors are dealt out together, so that they go to different takers.
+    homeless.sort_unstable();
+
+    let mut by_count: BTreeSet<_> = holdings.iter().map(|(&node, it)| (it.0, node)).collect();
+    let mut transfers = Vec::new();
+    for (from, door) in homeless {
+        let Some((count, to)) = by_count.pop_first() else { break };
+        by_count.insert((count + 1, to));
+        transfers.push(Transfer { door, from, to });
+    }
+    while even_out
+        && let (Some((most, from)), Some(&(fewest, to))) = (by_count.pop_last(), by_count.first())
+        && most >= fewest + 2
+    {
+        if let Some(door) = holdings.get_mut(&from).and_then(|(_, movable)| movable.pop()) {
+            by_count.pop_first();
+            by_count.extend([(most - 1, from), (fewest + 1, to)]);
+            transfers.push(Transfer { door, from: Some(from), to });
+        }
+    }
+    transfers
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddrV4;
+
+    use super::*;
+
+    fn doors(places: impl IntoIterator<Item = Place>) -> Vec<(DoorId, Place)> {
+        (0..).map(|n| DoorId(SocketAddrV4::new([10, 0, 0, 1].into(), n))).zip(places).collect()
+    }
+
+    fn four_each(nodes: u64) -> Vec<(DoorId, Place)> {
+        doors((0..4 * nodes).map(|n| Place::At(NodeId(n % nodes))))
+    }
+
+    fn nodes(ids: std::ops::Range<u64>) -> Vec<NodeId> {
+        ids.map(NodeId).collect()
+    }
+
+    #[test]
+    fn two_nodes_that_drain_at_once_give_each_door_to_a_different_node() {
+        let transfers = plan(&four_each(10), &nodes(2..10), true);
+        assert_eq!(transfers.len(), 8);
+        assert_eq!(transfers.iter().map(|it| it.to).collect::<BTreeSet<_>>().len(), 8);
+    }
+
+    #[test]
+    fn a_node_that_joins_gets_its_share_and_no_more() {
+        let transfers = plan(&four_each(10), &nodes(0..11), true);
+        assert_eq!(transfers.iter().map(|it| it.to).collect::<Vec<_>>(), [NodeId(10); 3]);
+        assert_eq!(plan(&four_each(10), &nodes(0..11), false), []);
+    }
+
+    #[test]
+    fn any_plan_carried_out_is_even_and_leaves_nothing_to_plan() {
+        for seed in 0..2000 {
+            let mut random = fastrand::Rng::with_seed(seed);
+            let takers = nodes(0..random.u64(1..9));
+            let mut doors = doors((0..random.usize(..40)).map(|_| match random.u64(..12) {
+                11 => Place::Nowhere,
+                node => Place::At(NodeId(node)),
+            }));
+            for transfer in plan(&doors, &takers, true) {
+                doors[usize::from(transfer.door.0.port())].1 = Place::At(transfer.to);
+            }
+            let count = |node| doors.iter().filter(|it| it.1 == Place::At(node)).count();
+            let share = doors.len() / takers.len();
+            assert!(
+                takers.iter().all(|&it| (share..=share + 1).contains(&count(it))),
+                "seed {seed}"
+            );
+            assert_eq!(plan(&doors, &takers, true), [], "seed {seed}");
+        }
+    }
+}
