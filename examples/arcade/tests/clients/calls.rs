@@ -8,17 +8,12 @@ use arcade::{
     player::GetProfile,
 };
 use decant_client::{Client, Code, Config, Error, Failure};
-use decant_lab::cluster::{Cluster, DirectoryKind, NetworkKind, Plan};
+use decant_lab::cluster::Cluster;
 
-use crate::{config, plan, program};
-
-fn small_cluster() -> Result<Cluster> {
-    let (directory, network) = (DirectoryKind::Embedded, NetworkKind::Loopback);
-    Cluster::start(Plan { nodes: 1, directory, network, ..plan() })
-}
+use crate::{config, one_node, program};
 
 fn with_backend(test: impl AsyncFnOnce(&Cluster, Client) -> Result<()>) -> Result<()> {
-    let cluster = small_cluster()?;
+    let cluster = one_node()?;
     cluster.tasks().block_on(async {
         let token = cluster.token("backend", &["lobby/*", "player/*"], true);
         test(&cluster, Client::connect(config(&cluster, token)).await?).await
@@ -31,8 +26,8 @@ fn say(text: impl ToString) -> Say {
 
 #[test]
 fn the_typescript_calls_keep_their_promises() -> Result<()> {
-    let cluster = small_cluster()?;
-    assert!(program::command(&cluster, "calls").status()?.success());
+    let cluster = one_node()?;
+    assert!(program::command(&cluster, &cluster.doors(), "calls").status()?.success());
     Ok(())
 }
 
@@ -119,27 +114,6 @@ fn unread_pushes_block_no_answer_and_end_with_a_reason_not_a_gap() -> Result<()>
             count += 1;
         }
         assert!((1..15_000).contains(&count));
-        Ok(())
-    })
-}
-
-#[test]
-fn a_backend_talks_to_thousands_of_actors_over_one_connection() -> Result<()> {
-    with_backend(async |_, client| {
-        let mut tasks = tokio::task::JoinSet::new();
-        for number in 0..5000 {
-            let client = client.clone();
-            tasks.spawn(async move {
-                let player = client.join(format!("player/{number}").parse()?).await?;
-                assert_eq!(player.ask(&GetProfile {}).await?.name, number.to_string());
-                anyhow::Ok(player)
-            });
-        }
-        let players = tasks.join_all().await.into_iter().collect::<Result<Vec<_>>>()?;
-        client.close().await;
-        for player in players {
-            assert!(matches!(player.closed().await, Error::Closed(why) if why.code == Code::Left));
-        }
         Ok(())
     })
 }

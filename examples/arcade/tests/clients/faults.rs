@@ -11,9 +11,9 @@ use crate::{
 };
 
 fn both_libraries(cluster: &Cluster) -> Result<Talk> {
-    let rust = RustTalker::start(cluster, "rust")?;
-    let node = Program::start(cluster, "library-in-node")?;
-    let browser = Program::start(cluster, "library-in-browser")?;
+    let rust = RustTalker::start(cluster, &cluster.doors(), "rust")?;
+    let node = Program::start(cluster, &cluster.doors(), "library-in-node")?;
+    let browser = Program::start(cluster, &cluster.doors(), "library-in-browser")?;
     Talk::start(vec![Box::new(rust), Box::new(node), Box::new(browser)])
 }
 

@@ -1,5 +1,6 @@
 //! The Rust client, the TypeScript client and a real browser, against real clusters of this game.
 
+mod breaks;
 mod calls;
 mod faults;
 mod program;
@@ -7,10 +8,15 @@ mod rust_talker;
 mod talk;
 
 use decant_client::Config;
-use decant_lab::cluster::{Cluster, Plan};
+use decant_lab::cluster::{Cluster, DirectoryKind, NetworkKind, Plan};
 
 fn plan() -> Plan {
     Plan::new(env!("CARGO_BIN_EXE_arcade"))
+}
+
+fn one_node() -> anyhow::Result<Cluster> {
+    let (directory, network) = (DirectoryKind::Embedded, NetworkKind::Loopback);
+    Cluster::start(Plan { nodes: 1, directory, network, ..plan() })
 }
 
 fn config(cluster: &Cluster, token: String) -> Config {

@@ -15,7 +15,7 @@ use crate::talk::{Order, Report, Talker};
 const PACKAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/typescript");
 
 /// A command that runs one of them, as the subject `name`, in the calling thread's network.
-pub(crate) fn command(cluster: &Cluster, name: &str) -> Command {
+pub(crate) fn command(cluster: &Cluster, doors: &[String], name: &str) -> Command {
     static BUILD: Once = Once::new();
     BUILD.call_once(|| {
         let built = Command::new("npm").args(["run", "-s", "build"]).current_dir(PACKAGE).status();
@@ -23,7 +23,7 @@ pub(crate) fn command(cluster: &Cluster, name: &str) -> Command {
     });
     let settings = json!({
         "name": name,
-        "doors": cluster.doors(),
+        "doors": doors,
         "token": cluster.token(name, &["lobby/*", "room/*"], false),
         "ca": cluster.credentials().ca,
         "certificate": cluster.credentials().door_certificate,
@@ -41,9 +41,9 @@ pub(crate) struct Program {
 }
 
 impl Program {
-    pub(crate) fn start(cluster: &Cluster, name: &str) -> Result<Self> {
+    pub(crate) fn start(cluster: &Cluster, doors: &[String], name: &str) -> Result<Self> {
         let mut child =
-            command(cluster, name).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+            command(cluster, doors, name).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         let reports = BufReader::new(child.stdout.take().context("no output")?);
         let mut program = Self { child, reports };
         // It answers only once it has subscribed.

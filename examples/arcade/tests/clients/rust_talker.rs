@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::Result;
 use arcade::chat::{Said, Say};
-use decant_client::{Actor, Client, Error};
+use decant_client::{Actor, Client, Config, Error};
 use decant_lab::cluster::Cluster;
 use tokio::{
     runtime::Handle,
@@ -31,10 +31,10 @@ struct Talking {
 }
 
 impl RustTalker {
-    pub(crate) fn start(cluster: &Cluster, name: &str) -> Result<Self> {
+    pub(crate) fn start(cluster: &Cluster, doors: &[String], name: &str) -> Result<Self> {
         let runtime = cluster.tasks().clone();
         let config = crate::config(cluster, cluster.token(name, &[LOBBY], false));
-        let client = runtime.block_on(Client::connect(config))?;
+        let client = runtime.block_on(Client::connect(Config { doors: doors.into(), ..config }))?;
         let lobby = runtime.block_on(client.subscribe(LOBBY.parse()?))?;
         let report = Arc::new(Mutex::new(Report { name: name.into(), ..Report::default() }));
         runtime.spawn(listen(lobby.clone(), report.clone()));
