@@ -41,7 +41,7 @@ fn both_libraries_hand_over_when_sockets_cannot_move() -> Result<()> {
 
 #[test]
 fn both_libraries_resume_when_their_node_is_killed_or_falls_silent() -> Result<()> {
-    let cluster = Cluster::start(Plan { network: NetworkKind::NoDoors, ..plan() })?;
+    let cluster = Cluster::start(plan())?;
     let mut talk = both_libraries(&cluster)?;
     let kill = |node: String, talk: &mut Talk| {
         cluster.kill(&node)?;
@@ -62,6 +62,36 @@ fn both_libraries_resume_when_their_node_is_killed_or_falls_silent() -> Result<(
     }
     for report in talk.finish()? {
         assert!(report.resumes >= 2, "{} resumed {} times", report.name, report.resumes);
+    }
+    Ok(())
+}
+
+/// The browser program fails at a second `open`, at any `close`, and at a delivery out of order.
+/// It also plays the example's page, which must end up on its first socket too.
+#[test]
+fn a_browser_keeps_one_plain_websocket_while_every_node_is_destroyed() -> Result<()> {
+    let cluster = Cluster::start(plan())?;
+    let rust = RustTalker::start(&cluster, &cluster.doors(), "rust")?;
+    let mut talk = Talk::start(vec![
+        Box::new(Program::start(&cluster, &cluster.doors(), "plain-browser")?),
+        Box::new(rust),
+    ])?;
+    let (mut originals, first_holder) = (cluster.running(), talk.0[0].node()?);
+    if !cluster.moves_sockets() {
+        eprintln!("sockets can't move without network namespaces, so {first_holder} is spared");
+        originals.retain(|node| *node != first_holder);
+    }
+    for node in &originals {
+        cluster.add(1)?;
+        cluster.wait_settled()?;
+        cluster.drain(node)?;
+        cluster.switch_off(node, Disk::Empty)?;
+        talk.wait_for_progress()?;
+    }
+    assert!(!originals.contains(&talk.0[0].node()?));
+    assert!(!originals.contains(&lobby_host(&cluster)?));
+    for report in talk.finish()? {
+        assert_eq!(report.resumes, 0, "{}'s connection broke", report.name);
     }
     Ok(())
 }
