@@ -1,213 +1,313 @@
 //! Connections between players and nodes, as ordered streams of frames.
+//!
+//! A connection is a *flow*, which is what its player has, and *sockets*, which are what nodes
+//! have. While a door moves, one flow has sockets on two nodes.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use decant_client::session::Link;
 use decant_core::api::Event;
 use decant_core::api::client::{ClientAction, ClientEvent, Grant};
+use decant_core::api::door::DoorId;
 use decant_core::ids::ConnectionId;
 use decant_wire::{Channel, ClientFrame, DoorFrame};
 
 use super::{Death, Happening, Host, World};
+use crate::agenda::{MILLISECOND, Micros};
 use crate::check::{Verdict, ensure};
 
-/// The URL that players start with. It leads to any machine that is meant to stay.
+/// The URL that players start with. It leads to any door, or any machine that is meant to stay.
 pub(crate) const BALANCER: &str = "balancer";
 
-/// A frame, or with `None` the end of the stream.
+/// How long TCP waits before it sends again.
+const RETRANSMIT: Micros = 200 * MILLISECOND;
+
+pub(crate) type FlowId = usize;
+
+/// Frames, and with `None` the end of the stream.
 type Stream<Frame> = VecDeque<Option<Frame>>;
 
-pub(crate) struct Connection {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Destination {
+    Machine(Host),
+    Door(DoorId),
+}
+
+pub(super) struct Flow {
     player: usize,
     link: Link,
-    /// The machine that was dialled, or that holds the socket now.
-    host: Host,
-    /// Whether the node still has it, and whether the player does.
-    served: bool,
+    pub(super) to: Destination,
+    pub(super) sockets: Vec<ConnectionId>,
+    /// Whether the player still has it.
     used: bool,
     greeted: bool,
-    paused: bool,
     congested: bool,
     up: Stream<ClientFrame>,
     down: Stream<DoorFrame>,
+    /// How many frames nodes have written, which stands for the TLS nonce.
+    pub(super) written: u64,
     /// The last delivery of each channel. The client library would hide a repeat.
     delivered: BTreeMap<Channel, u64>,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stage {
+    Live,
+    /// Picked for a batch: it is written to, and not read.
+    Held,
+    /// Frozen or restored, as it was after this many frames.
+    Silent(u64),
+    Gone,
+}
+
+pub(super) struct Socket {
+    pub(super) flow: FlowId,
+    pub(super) host: Host,
+    pub(super) stage: Stage,
+    paused: bool,
+}
+
 impl World {
-    fn connection(&mut self, id: ConnectionId) -> &mut Connection {
-        &mut self.connections[id.0 as usize]
+    pub(super) fn socket(&mut self, id: ConnectionId) -> &mut Socket {
+        &mut self.sockets[id.0 as usize]
     }
 
-    pub(crate) fn connect(&mut self, player: usize, link: Link, url: &str) -> ConnectionId {
-        let id = ConnectionId(self.connections.len() as u64);
-        let host = match url {
-            BALANCER => self.rng.choice(self.staying()).expect("some machines always stay"),
-            name => name[1..].parse().expect("a node's URL is its name"),
-        };
-        self.connections.push(Connection {
-            player,
-            link,
-            host,
-            served: false,
-            used: true,
-            greeted: false,
-            paused: false,
-            congested: false,
-            up: Stream::new(),
-            down: Stream::new(),
-            delivered: BTreeMap::new(),
-        });
-        let delay = 3 * self.delay();
-        self.agenda.after(delay, Happening::Accept(id));
+    pub(super) fn add_socket(&mut self, flow: FlowId, host: Host, stage: Stage) -> ConnectionId {
+        let id = ConnectionId(self.sockets.len() as u64);
+        self.sockets.push(Socket { flow, host, stage, paused: false });
+        self.flows[flow].sockets.push(id);
         id
     }
 
-    pub(super) fn accept(&mut self, id: ConnectionId) -> Verdict {
-        let Connection { player, link, host, used: true, .. } = *self.connection(id) else {
-            return Ok(());
+    /// The flow's sockets that still exist.
+    pub(super) fn sockets_of(&self, flow: FlowId) -> impl Iterator<Item = (ConnectionId, &Socket)> {
+        let all = self.flows[flow].sockets.iter().map(|&id| (id, &self.sockets[id.0 as usize]));
+        all.filter(|(_, socket)| socket.stage != Stage::Gone)
+    }
+
+    pub(super) fn live_socket(&self, flow: FlowId) -> Option<(ConnectionId, Host)> {
+        let live = self.sockets_of(flow).find(|(_, socket)| socket.stage == Stage::Live);
+        live.map(|(id, socket)| (id, socket.host))
+    }
+
+    pub(crate) fn connect(&mut self, player: usize, link: Link, url: &str) -> FlowId {
+        let pool = &self.plan.config.doors;
+        let to = match url {
+            BALANCER if pool.doors.is_empty() => {
+                Destination::Machine(self.rng.choice(self.staying()).expect("some always stay"))
+            }
+            BALANCER => Destination::Door(pool.doors[self.rng.usize(..pool.doors.len())]),
+            _ => match pool.doors.iter().find(|door| pool.url(**door) == url) {
+                Some(door) => Destination::Door(*door),
+                None => Destination::Machine(url[1..].parse().expect("a node's URL is its name")),
+            },
         };
-        if self.node_on(host).is_none() {
-            // A machine that is off says nothing, and the player's deadline passes.
-            return if self.rng.bool() { self.player_lost(player, link) } else { Ok(()) };
-        }
-        self.connection(id).served = true;
-        self.player_connected(player, link)
+        self.flows.push(Flow {
+            player,
+            link,
+            to,
+            sockets: Vec::new(),
+            used: true,
+            greeted: false,
+            congested: false,
+            up: Stream::new(),
+            down: Stream::new(),
+            written: 0,
+            delivered: BTreeMap::new(),
+        });
+        let delay = 3 * self.delay();
+        self.agenda.after(delay, Happening::Upstream(self.flows.len() - 1));
+        self.flows.len() - 1
     }
 
     /// The player writes a frame, or closes.
-    pub(crate) fn write(&mut self, id: ConnectionId, frame: Option<ClientFrame>) {
-        let (delay, connection) = (self.delay(), &mut self.connections[id.0 as usize]);
-        connection.used &= frame.is_some();
-        connection.up.push_back(frame);
-        if connection.up.len() == 1 {
+    pub(crate) fn write(&mut self, id: FlowId, frame: Option<ClientFrame>) {
+        let (delay, flow) = (self.delay(), &mut self.flows[id]);
+        flow.used &= frame.is_some();
+        flow.up.push_back(frame);
+        if flow.up.len() == 1 {
             self.agenda.after(delay, Happening::Upstream(id));
         }
     }
 
     /// The player vanishes, and the node isn't told.
-    pub(crate) fn abandon(&mut self, id: ConnectionId) {
-        self.connection(id).used = false;
+    pub(crate) fn abandon(&mut self, id: FlowId) {
+        self.flows[id].used = false;
     }
 
-    pub(super) fn upstream(&mut self, id: ConnectionId) {
-        loop {
-            let connection = self.connection(id);
-            // A driver that doesn't read still notices that the socket is closed.
-            if !connection.served || (connection.paused && connection.up.back() != Some(&None)) {
-                return;
-            }
-            let event = match connection.up.pop_front() {
-                None => return,
-                Some(None) => {
-                    connection.served = false;
-                    if !connection.greeted {
-                        return;
-                    }
-                    ClientEvent::Closed
-                }
-                Some(Some(_)) if connection.paused => continue,
-                Some(Some(ClientFrame::Hello { token, session, epoch })) => {
-                    connection.greeted = true;
-                    let grant = Grant { subject: token, actors: vec!["*".into()], backend: false };
-                    ClientEvent::Opened { grant, session, epoch }
-                }
-                Some(Some(frame)) => ClientEvent::Frame(frame),
-            };
-            let host = connection.host;
-            self.post(host, Event::Client(id, event));
-        }
+    /// Whether the player has something to send: its first packet, or frames.
+    fn has_packets(&self, id: FlowId) -> bool {
+        let flow = &self.flows[id];
+        let wanted = flow.used || self.sockets_of(id).next().is_some();
+        wanted && (flow.sockets.is_empty() || !flow.up.is_empty())
     }
 
-    pub(super) fn serve(&mut self, id: ConnectionId, action: ClientAction) -> Verdict {
-        let connection = self.connection(id);
-        if !connection.served {
+    /// The player's packets set out, and will again unless they arrive.
+    pub(super) fn upstream(&mut self, id: FlowId) -> Verdict {
+        if !self.has_packets(id) {
             return Ok(());
         }
-        match action {
-            ClientAction::Send(frame) => {
-                if let DoorFrame::Deliver { channel, seq, .. } = frame {
-                    let last = connection.delivered.insert(channel, seq);
-                    let next = last.is_none_or(|last| last + 1 == seq);
-                    ensure!(next, OnceInOrder, "{id:?} got delivery {seq} after {last:?}");
-                }
-                self.send_down(id, Some(frame));
+        match self.flows[id].to {
+            Destination::Machine(host) if self.node_on(host).is_some() => self.take_in(host, id)?,
+            Destination::Machine(_) => {}
+            Destination::Door(door) => self.knock(door, id)?,
+        }
+        if self.has_packets(id) {
+            self.agenda.after(RETRANSMIT, Happening::Upstream(id));
+        }
+        Ok(())
+    }
+
+    /// The flow's packets reach the kernel of a machine that listens for them.
+    pub(super) fn take_in(&mut self, host: Host, id: FlowId) -> Verdict {
+        let Flow { player, link, used, .. } = self.flows[id];
+        let here = self.sockets_of(id).find(|(_, socket)| socket.host == host);
+        match here.map(|(socket, it)| (socket, it.stage)) {
+            Some((socket, Stage::Live)) => self.read(socket),
+            Some(_) => {}
+            None if used && self.flows[id].sockets.is_empty() => {
+                self.add_socket(id, host, Stage::Live);
+                return self.player_connected(player, link);
             }
-            ClientAction::PauseReading => connection.paused = true,
-            ClientAction::ResumeReading => {
-                connection.paused = false;
-                self.agenda.after(0, Happening::Upstream(id));
-            }
-            ClientAction::Close => {
-                connection.served = false;
+            None => {
+                self.flows[id].up.clear();
                 self.send_down(id, None);
             }
         }
         Ok(())
     }
 
-    fn send_down(&mut self, id: ConnectionId, frame: Option<DoorFrame>) {
-        let (delay, connection) = (self.delay(), &mut self.connections[id.0 as usize]);
-        connection.down.push_back(frame);
-        if connection.down.len() == 1 {
+    fn read(&mut self, id: ConnectionId) {
+        let Socket { flow, host, paused, .. } = *self.socket(id);
+        // A driver that doesn't read still notices that the socket is closed.
+        if paused && self.flows[flow].up.back() != Some(&None) {
+            return;
+        }
+        while let Some(frame) = self.flows[flow].up.pop_front() {
+            let event = match frame {
+                None => return self.lose_socket(id),
+                Some(_) if paused => continue,
+                Some(ClientFrame::Hello { token, session, epoch }) => {
+                    self.flows[flow].greeted = true;
+                    let grant = Grant { subject: token, actors: vec!["*".into()], backend: false };
+                    ClientEvent::Opened { grant, session, epoch }
+                }
+                Some(frame) => ClientEvent::Frame(frame),
+            };
+            self.post(host, Event::Client(id, event));
+        }
+    }
+
+    /// Ends a socket, and tells its node.
+    pub(super) fn lose_socket(&mut self, id: ConnectionId) {
+        let socket = self.socket(id);
+        let (flow, host) = (socket.flow, socket.host);
+        socket.stage = Stage::Gone;
+        if self.flows[flow].greeted {
+            self.post(host, Event::Client(id, ClientEvent::Closed));
+        }
+    }
+
+    /// Lets a silent socket speak.
+    pub(super) fn revive(&mut self, id: ConnectionId) -> Verdict {
+        let Socket { flow, host, stage, .. } = *self.socket(id);
+        if let Stage::Silent(written) = stage {
+            let mut others = self.sockets_of(flow).map(|(_, socket)| socket.stage);
+            let alone = !others.any(|stage| matches!(stage, Stage::Live | Stage::Held));
+            ensure!(alone, OneSender, "{id:?} wakes while another socket of its flow is live");
+            ensure!(written == self.flows[flow].written, OneSender, "{id:?} would repeat a nonce");
+        } else if stage != Stage::Held {
+            return Ok(());
+        }
+        *self.socket(id) = Socket { flow, host, stage: Stage::Live, paused: false };
+        if self.flows[flow].congested {
+            self.post(host, Event::Client(id, ClientEvent::Congested));
+        }
+        self.agenda.after(0, Happening::Upstream(flow));
+        Ok(())
+    }
+
+    pub(super) fn serve(&mut self, id: ConnectionId, action: ClientAction) -> Verdict {
+        let Socket { flow, stage, .. } = *self.socket(id);
+        ensure!(!matches!(stage, Stage::Silent(_)), Contract, "{id:?} is silent: {action:?}");
+        match action {
+            _ if stage == Stage::Gone => {}
+            ClientAction::Send(frame) => {
+                if let DoorFrame::Deliver { channel, seq, .. } = frame {
+                    let last = self.flows[flow].delivered.insert(channel, seq);
+                    let next = last.is_none_or(|last| last + 1 == seq);
+                    ensure!(next, OnceInOrder, "{id:?} got delivery {seq} after {last:?}");
+                }
+                self.flows[flow].written += 1;
+                self.send_down(flow, Some(frame));
+            }
+            ClientAction::PauseReading => self.socket(id).paused = true,
+            ClientAction::ResumeReading => self.socket(id).paused = false,
+            ClientAction::Close => {
+                self.socket(id).stage = Stage::Gone;
+                self.send_down(flow, None);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn send_down(&mut self, id: FlowId, frame: Option<DoorFrame>) {
+        let (delay, flow) = (self.delay(), &mut self.flows[id]);
+        flow.down.push_back(frame);
+        if flow.down.len() == 1 {
             self.agenda.after(delay, Happening::Downstream(id));
         }
     }
 
-    pub(super) fn downstream(&mut self, id: ConnectionId) -> Verdict {
-        loop {
-            let connection = self.connection(id);
-            let (player, link) = (connection.player, connection.link);
-            if !connection.used || connection.congested {
-                return Ok(());
-            }
-            match connection.down.pop_front() {
+    pub(super) fn downstream(&mut self, id: FlowId) -> Verdict {
+        while let Flow { player, link, used: true, congested: false, .. } = self.flows[id] {
+            match self.flows[id].down.pop_front() {
                 Some(Some(frame)) => self.player_hears(player, link, frame)?,
                 Some(None) => return self.player_lost(player, link),
-                None => return Ok(()),
+                None => break,
             }
         }
+        Ok(())
     }
 
     /// The player stops reading, or reads again.
-    pub(crate) fn congest(&mut self, id: ConnectionId, congested: bool) {
-        let connection = self.connection(id);
-        let changed = std::mem::replace(&mut connection.congested, congested) != congested;
-        if let Connection { host, served: true, greeted: true, .. } = *connection
-            && changed
-        {
+    pub(crate) fn congest(&mut self, id: FlowId, congested: bool) {
+        let changed = std::mem::replace(&mut self.flows[id].congested, congested) != congested;
+        if let Some((socket, host)) = self.live_socket(id).filter(|_| changed) {
             let event = if congested { ClientEvent::Congested } else { ClientEvent::Writable };
-            self.post(host, Event::Client(id, event));
+            self.post(host, Event::Client(socket, event));
         }
         self.agenda.after(0, Happening::Downstream(id));
     }
 
-    /// The node's keep-alive finds the connections whose players vanished.
+    /// The nodes' keep-alives find the connections whose players are gone.
     pub(crate) fn reap_connections(&mut self) {
-        for id in (0..self.connections.len() as u64).map(ConnectionId) {
-            if self.connection(id).served && !self.connection(id).used {
-                self.write(id, None);
-                self.agenda.after(0, Happening::Upstream(id));
+        for id in 0..self.flows.len() {
+            if let Some((socket, _)) = self.live_socket(id).filter(|_| !self.flows[id].used) {
+                self.lose_socket(socket);
             }
         }
     }
 
     pub(super) fn drop_connections(&mut self, host: Host, death: Death) {
-        for id in (0..self.connections.len() as u64).map(ConnectionId) {
-            let connection = self.connection(id);
-            if connection.host != host || !std::mem::take(&mut connection.served) {
+        for id in (0..self.sockets.len() as u64).map(ConnectionId) {
+            let socket = self.socket(id);
+            if socket.host != host {
                 continue;
             }
-            match death {
-                Death::Killed => self.send_down(id, None),
-                Death::PowerLoss => connection.down.clear(),
+            let flow = socket.flow;
+            match (std::mem::replace(&mut socket.stage, Stage::Gone), death) {
+                (Stage::Live, Death::Killed) => self.send_down(flow, None),
+                (Stage::Live, Death::PowerLoss) => self.flows[flow].down.clear(),
+                _ => {}
             }
         }
     }
 
     /// Whether a player's connection leads nowhere, which a plain client can't tell by itself.
-    pub(crate) fn is_dead(&mut self, id: ConnectionId) -> bool {
-        let connection = self.connection(id);
-        !connection.served && connection.down.is_empty()
+    pub(crate) fn is_dead(&self, id: FlowId) -> bool {
+        let flow = &self.flows[id];
+        let dialling = flow.sockets.is_empty() && matches!(flow.to, Destination::Door(_));
+        !dialling && self.sockets_of(id).next().is_none() && flow.down.is_empty()
     }
 }

@@ -1,0 +1,173 @@
+//! Doors: addresses that the network sends to one machine, and sockets that move in batches.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use decant_core::api::Event;
+use decant_core::api::door::{DoorAction, DoorEvent, DoorId, Tenure};
+use decant_core::ids::{ConnectionId, NodeId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::connections::{Destination, FlowId, Stage};
+use super::{Happening, Host, World};
+use crate::agenda::Micros;
+use crate::check::Verdict;
+
+/// A door that is open in one process.
+pub(super) struct Door {
+    tenure: Tenure,
+    /// Whether packets that no socket here takes are passed on.
+    passing: bool,
+    /// The picked or frozen sockets of a source, or the restored ones of a target.
+    batch: Vec<ConnectionId>,
+}
+
+#[derive(Default)]
+pub(super) struct Doors {
+    open: BTreeMap<(DoorId, NodeId), Door>,
+    answering_until: BTreeMap<(DoorId, NodeId), Micros>,
+    /// Where the network sends each door's packets.
+    learned: BTreeMap<DoorId, NodeId>,
+}
+
+fn pack(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("numbers can be encoded").into()
+}
+
+fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> T {
+    postcard::from_bytes(bytes).expect("the protocol hands on bytes as they were")
+}
+
+impl World {
+    /// A flow's packets go to whoever the network thinks has the door.
+    pub(super) fn knock(&mut self, id: DoorId, flow: FlowId) -> Verdict {
+        let serves = |node| self.host_of(node).filter(|_| self.doors.open.contains_key(&(id, node)));
+        let learned = self.doors.learned.get(&id).and_then(|&node| Some((node, serves(node)?)));
+        let mut answers = self.doors.answering_until.iter();
+        let found = learned.or_else(|| {
+            answers.find_map(|(&(door, node), &until)| {
+                (door == id && until > self.now()).then_some((node, serves(node)?))
+            })
+        });
+        let Some((node, host)) = found else { return Ok(()) };
+        self.doors.learned.insert(id, node);
+        let door = &self.doors.open[&(id, node)];
+        if door.passing && self.sockets_of(flow).all(|(_, socket)| socket.host != host) {
+            self.post(host, Event::Door(door.tenure, DoorEvent::Packets(vec![pack(&flow)])));
+            return Ok(());
+        }
+        self.take_in(host, flow)
+    }
+
+    pub(super) fn announced(&mut self, node: NodeId, tenure: Tenure) {
+        if let Some(host) = self.host_of(node) {
+            self.doors.learned.insert(tenure.door, node);
+            self.post(host, Event::Door(tenure, DoorEvent::Announced));
+        }
+    }
+
+    pub(super) fn work_door(&mut self, node: NodeId, tenure: Tenure, action: DoorAction) -> Verdict {
+        use DoorAction::*;
+        let (host, key) = (self.hosts[&node], (tenure.door, node));
+        if matches!(action, Open | Restore(_) | Close) {
+            self.take_batch(key).into_iter().for_each(|id| self.socket(id).stage = Stage::Gone);
+        }
+        let failing = self.machines[host].doors_fail_until > self.now() && self.rng.bool();
+        let event = match action {
+            Open | Announce | Divert | Restore(_) if failing => {
+                Some(DoorEvent::Failed("the kernel refused".into()))
+            }
+            Open => {
+                self.doors.open.insert(key, Door { tenure, passing: false, batch: Vec::new() });
+                Some(DoorEvent::Opened { room: 1000 })
+            }
+            Announce => {
+                let delay = self.delay() << self.rng.u8(..6);
+                self.agenda.after(delay, Happening::Announced(node, tenure));
+                None
+            }
+            Answer(span) => {
+                self.doors.answering_until.insert(key, self.now() + span.as_micros() as Micros);
+                None
+            }
+            Close => {
+                self.doors.open.remove(&key);
+                for id in self.live_at(host, tenure.door) {
+                    let flow = self.socket(id).flow;
+                    self.send_down(flow, None);
+                    self.lose_socket(id);
+                }
+                None
+            }
+            _ if !self.doors.open.contains_key(&key) => None,
+            action => self.move_sockets(host, key, action)?,
+        };
+        event.into_iter().for_each(|event| self.post(host, Event::Door(tenure, event)));
+        Ok(())
+    }
+
+    fn move_sockets(
+        &mut self,
+        host: Host,
+        key: (DoorId, NodeId),
+        action: DoorAction,
+    ) -> Result<Option<DoorEvent>, crate::Violation> {
+        let live = self.live_at(host, key.0);
+        let (event, batch) = match action {
+            DoorAction::Divert => return Ok(Some(DoorEvent::Diverted { connections: live.len() })),
+            DoorAction::Pick => {
+                let batch = live[..self.rng.usize(..=2).min(live.len())].to_vec();
+                batch.iter().for_each(|&id| self.socket(id).stage = Stage::Held);
+                let (connections, left) = (batch.clone(), live.len() - batch.len());
+                (Some(DoorEvent::Picked { connections, left }), batch)
+            }
+            DoorAction::Freeze => {
+                let batch = self.take_batch(key);
+                (Some(DoorEvent::Frozen(batch.iter().map(|&id| self.freeze(id)).collect())), batch)
+            }
+            DoorAction::Restore(images) => {
+                let images = images.iter().map(|image| unpack(image));
+                let silent = |(flow, written)| self.add_socket(flow, host, Stage::Silent(written));
+                let batch: Vec<_> = images.map(silent).collect();
+                (Some(DoorEvent::Restored(batch.clone())), batch)
+            }
+            DoorAction::Thaw | DoorAction::Wake => {
+                self.take_batch(key).into_iter().try_for_each(|id| self.revive(id))?;
+                (None, Vec::new())
+            }
+            DoorAction::Release | DoorAction::Yield => {
+                if action == DoorAction::Yield {
+                    self.doors.answering_until.remove(&key);
+                }
+                self.take_batch(key).into_iter().for_each(|id| self.socket(id).stage = Stage::Gone);
+                self.doors.open.entry(key).and_modify(|door| door.passing = true);
+                (None, Vec::new())
+            }
+            DoorAction::Inject(packets) => {
+                packets.iter().try_for_each(|packet| self.take_in(host, unpack(packet)))?;
+                return Ok(None);
+            }
+            other => unreachable!("{other:?} concerns no socket"),
+        };
+        self.doors.open.entry(key).and_modify(|door| door.batch = batch);
+        Ok(event)
+    }
+
+    fn freeze(&mut self, id: ConnectionId) -> Option<Bytes> {
+        let flow = Some(self.socket(id)).filter(|socket| socket.stage == Stage::Held)?.flow;
+        let written = self.flows[flow].written;
+        self.socket(id).stage = Stage::Silent(written);
+        self.tally.sockets_frozen += 1;
+        Some(pack(&(flow, written)))
+    }
+
+    fn take_batch(&mut self, key: (DoorId, NodeId)) -> Vec<ConnectionId> {
+        self.doors.open.get_mut(&key).map(|door| std::mem::take(&mut door.batch)).unwrap_or_default()
+    }
+
+    fn live_at(&self, host: Host, door: DoorId) -> Vec<ConnectionId> {
+        let flows = (0..self.flows.len()).filter(|&id| self.flows[id].to == Destination::Door(door));
+        flows.filter_map(|id| self.live_socket(id)).filter(|it| it.1 == host).map(|it| it.0).collect()
+    }
+}
