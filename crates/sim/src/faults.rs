@@ -7,7 +7,7 @@ use decant_core::api::operator::{Command, Notice, Phase};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::Verdict;
 use crate::plan::pick;
-use crate::world::{Death, Disk, Happening, Host, World};
+use crate::world::{Death, Disk, Happening, Host, Process, World};
 
 /// The most machines that a run grows to.
 const MOST_MACHINES: usize = 9;
@@ -53,8 +53,14 @@ pub enum Fault {
     FailDisk,
     /// A machine restarts with an empty, an old or a damaged disk. Once in a run.
     LoseDisk,
+    /// A machine is gone for good, with its disk. It counts as the one lost disk.
+    Destroy,
+    /// A machine is killed and comes back with a newer game, as do all that start later.
+    Upgrade,
     /// Several machines restart with empty disks, which is more than the promises assume.
     LoseManyDisks,
+    /// The kernel refuses some of the work on doors.
+    DoorFailure,
     /// A wall clock jumps, either way.
     ClockJump,
     /// A player loses its connection, vanishes or stops reading.
@@ -81,6 +87,9 @@ impl Fault {
         Self::SlowDisk,
         Self::FailDisk,
         Self::LoseDisk,
+        Self::Destroy,
+        Self::Upgrade,
+        Self::DoorFailure,
         Self::ClockJump,
         Self::PlayerTrouble,
     ];
@@ -98,6 +107,7 @@ impl World {
         }
         let gap = self.rng.u64(..self.plan.fault_gap);
         self.agenda.after(gap, Happening::Fault);
+        self.survey_routes();
         // Half are orders, so that the rest has moves to disturb.
         let orders = self.rng.bool();
         let faults =
@@ -156,6 +166,7 @@ impl World {
             Fault::DirectoryCut => self.cut_directory(host, until),
             Fault::DirectoryFlaky => self.directory.flaky_until = until,
             Fault::WatchLag => self.machines[host].watch_lags_until = until,
+            Fault::DoorFailure => self.machines[host].doors_fail_until = until,
             Fault::SlowDisk => self.machines[host].slow_disk_until = until,
             Fault::FailDisk => {
                 if !std::mem::replace(&mut self.machines[host].disk.failing, true) {
@@ -163,6 +174,11 @@ impl World {
                 }
             }
             Fault::LoseDisk => self.lose_disk(host, span)?,
+            Fault::Destroy => self.destroy(host)?,
+            Fault::Upgrade => {
+                self.operator.upgraded = true;
+                self.crash(host, span)?;
+            }
             Fault::LoseManyDisks => {
                 for host in all.filter(|other| (other + host) % 3 != 1) {
                     self.crash(host, span)?;
@@ -220,6 +236,16 @@ impl World {
         Ok(())
     }
 
+    fn destroy(&mut self, host: Host) -> Verdict {
+        if self.operator.disk_lost || self.staying().len() <= self.plan.config.copies {
+            return Ok(());
+        }
+        (self.operator.disk_lost, self.operator.destroyed) = (true, Some(host));
+        self.retire(host)?;
+        self.machines[host].disk = Disk::empty(&mut self.rng);
+        Ok(())
+    }
+
     fn cut_directory(&mut self, host: Host, until: Micros) {
         self.machines[host].no_directory_until = until;
         self.stir_watch(host);
@@ -252,7 +278,7 @@ impl World {
         }
     }
 
-    /// Ends every fault. A node whose disk failed is restarted, as the runbook says.
+    /// Ends every fault. Nodes with a failed disk or the old game are restarted.
     pub(crate) fn heal(&mut self) -> Verdict {
         self.note(|| "HEAL".into());
         self.storming = false;
@@ -261,8 +287,9 @@ impl World {
         for host in 0..self.machines.len() {
             let machine = &mut self.machines[host];
             (machine.no_directory_until, machine.watch_lags_until) = (0, 0);
-            (machine.slow_disk_until, machine.wall_offset) = (0, 0);
-            if machine.disk.failing {
+            (machine.slow_disk_until, machine.doors_fail_until, machine.wall_offset) = (0, 0, 0);
+            let outdated = |process: &Process| process.upgraded != self.operator.upgraded;
+            if machine.disk.failing || machine.process.as_ref().is_some_and(outdated) {
                 self.stop(host, Death::Killed)?;
             }
             self.agenda.after(SECOND / 10, Happening::Start(host));

@@ -46,10 +46,17 @@ pub(crate) enum Deed {
     Tell(u16, Box<Deed>),
     Ask(u16, Box<Deed>),
     Both(Box<Deed>, Box<Deed>),
-    Timer { ms: u16, repeats: bool },
+    Timer {
+        ms: u16,
+        repeats: bool,
+    },
     CancelTimer,
     Effect,
-    Resize(u16),
+    Resize(u32),
+    /// Does nothing, at length.
+    Bulk(Bytes),
+    /// Tells another actor more than the runtime lets be on its way.
+    Flood(u16),
     Kick,
     End,
     Refuse,
@@ -57,6 +64,10 @@ pub(crate) enum Deed {
 }
 
 impl Deed {
+    pub(crate) fn bulk() -> Self {
+        Self::Bulk(Bytes::from_static(&[0; 100_000]))
+    }
+
     pub(crate) fn fails(&self) -> bool {
         matches!(self, Self::Refuse | Self::Panic)
     }
@@ -104,7 +115,7 @@ struct State {
     /// Each timer, with how often it is still to fire.
     timers: Vec<(TimerId, u8)>,
     /// How many bytes to add to a snapshot.
-    ballast: u16,
+    ballast: u32,
 }
 
 struct Actor {
@@ -142,7 +153,7 @@ impl Instance for Actor {
 
     fn save(&self, out: &mut Vec<u8>) -> Result<(), String> {
         out.extend(postcard::to_stdvec(&self.state).map_err(|error| error.to_string())?);
-        out.resize(out.len() + usize::from(self.state.ballast), 0);
+        out.resize(out.len() + self.state.ballast as usize, 0);
         Ok(())
     }
 }
@@ -196,6 +207,10 @@ impl Actor {
             (Deed::Both(first, second), _) => {
                 self.act(first, id, session, turn);
                 return self.act(second, id, session, turn);
+            }
+            (Deed::Flood(to), _) => {
+                let tell = Deed::Tell(*to, Box::new(Deed::bulk()));
+                return (0..12).for_each(|_| self.act(&tell, id, session, turn));
             }
             (&Deed::Timer { ms, repeats }, _) => {
                 let (id, after) = (TimerId(turn.random.u64(..)), Duration::from_millis(ms.into()));

@@ -36,7 +36,7 @@ fn main() -> ExitCode {
     let (tally, failures) = match Command::parse() {
         Command::Sweep { count, from, threads, failures } => {
             let cores = std::thread::available_parallelism().map_or(1, usize::from);
-            sweep(from..from + count, threads.unwrap_or(cores), failures)
+            sweep(from..from + count, Plan::of, threads.unwrap_or(cores), failures)
         }
         Command::Replay { seed, trace } => {
             println!("{:?}", Plan::of(seed));

@@ -4,8 +4,11 @@ use std::collections::BTreeMap;
 
 use decant_core::api::Event;
 use decant_core::api::operator::{
-    ClusterStatus, Command, NodeStatus, Refusal, Reply, Standing, Ticket,
+    ClusterStatus, Command, Location, NodeStatus, Refusal, Reply, Standing, Ticket,
 };
+
+use decant_core::ids::{Generation, NodeId};
+use decant_wire::Address;
 
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, ensure};
@@ -23,13 +26,19 @@ pub(crate) struct Operator {
     pub(crate) drains: BTreeMap<Host, Micros>,
     pub(crate) statuses: BTreeMap<Host, NodeStatus>,
     pub(crate) views: BTreeMap<Host, ClusterStatus>,
+    routes: BTreeMap<(Option<NodeId>, Address), Generation>,
     /// Whether a disk has lost synced data, which the promises allow one to do.
     pub(crate) disk_lost: bool,
+    pub(crate) destroyed: Option<Host>,
+    /// Whether any node has stopped that was meant to stay.
+    pub(crate) restarted: bool,
+    /// Whether nodes start with the newer game.
+    pub(crate) upgraded: bool,
 }
 
 impl World {
     pub(crate) fn order(&mut self, host: Host, command: Command) {
-        if !matches!(command, Command::Status | Command::Cluster) {
+        if !matches!(command, Command::Status | Command::Cluster | Command::Where(_)) {
             self.note(|| format!("operator to n{host}: {command:?}"));
         }
         let ticket = Ticket(self.operator.orders.len() as u64);
@@ -68,6 +77,27 @@ impl World {
         self.order(from, Command::Move { actor, to, hold_ms });
     }
 
+    /// Asks every node where the actors are, to see that no route ever gets older.
+    pub(crate) fn survey_routes(&mut self) {
+        let actors: Vec<_> = (0..self.plan.actors as u16).map(address).collect();
+        self.running()
+            .into_iter()
+            .for_each(|host| self.order(host, Command::Where(actors.clone())));
+    }
+
+    fn hear_locations(&mut self, host: Host, locations: Vec<Location>) -> Verdict {
+        for Location { actor, generation, .. } in locations {
+            let key = (self.node_on(host), actor.clone());
+            let last = self.operator.routes.insert(key, generation).unwrap_or_default();
+            ensure!(
+                last <= generation,
+                Routes,
+                "n{host}'s route to {actor}: {last}, then {generation}"
+            );
+        }
+        Ok(())
+    }
+
     pub(crate) fn unpark(&mut self, host: Host) {
         self.order(host, Command::Unpark);
     }
@@ -102,6 +132,8 @@ impl World {
                     self.order(owner, order);
                 }
             }
+            (Command::Where(_), Ok(Reply::Locations(found))) => self.hear_locations(host, found)?,
+            (Command::Where(_), _) => {}
             (Command::Move { .. }, Ok(_)) => self.tally.named_moves += 1,
             (order, reply) => self.note(|| format!("n{host} to operator: {order:?}: {reply:?}")),
         }
@@ -129,14 +161,28 @@ impl World {
     fn switch_off(&mut self, host: Host) -> Verdict {
         self.note(|| format!("n{host} is safe to switch off"));
         self.tally.drains += 1;
-        self.operator.drains.remove(&host);
-        self.stop(host, Death::PowerLoss)?;
-        let machine = &mut self.machines[host];
-        (machine.retired, machine.backup) = (true, None);
+        self.retire(host)?;
         if self.rng.bool() {
-            machine.disk = Disk::empty(&mut self.rng);
+            self.machines[host].disk = Disk::empty(&mut self.rng);
         }
         Ok(())
+    }
+
+    pub(crate) fn retire(&mut self, host: Host) -> Verdict {
+        self.operator.drains.remove(&host);
+        let machine = &mut self.machines[host];
+        (machine.retired, machine.backup) = (true, None);
+        self.stop(host, Death::PowerLoss)
+    }
+
+    /// Recovery does without a destroyed machine unless another keeper has restarted too. Then the
+    /// runbook has the operator start an empty one under its name.
+    pub(crate) fn replace_destroyed_machine(&mut self) {
+        let restarted = self.operator.restarted;
+        if let Some(host) = self.operator.destroyed.take_if(|_| restarted) {
+            self.machines[host].retired = false;
+            self.start(host);
+        }
     }
 
     /// Asks every node, and says what keeps the cluster from being at rest.

@@ -1,8 +1,10 @@
 //! What a seed decides before the run starts.
 
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use decant_core::api::config::Config;
+use decant_core::api::door::{DoorId, DoorPool};
 use fastrand::Rng;
 
 use crate::agenda::{MILLISECOND, Micros, SECOND};
@@ -41,6 +43,10 @@ pub struct Plan {
     pub ambush_percent: u32,
     /// Whether messages between nodes go through their encoding.
     pub encode: bool,
+    /// Whether some messages and states are larger than the runtime's windows and pieces.
+    pub heavy: bool,
+    /// Whether the storm begins before the cluster is founded.
+    pub early: bool,
 }
 
 pub(crate) fn pick<T: Copy>(rng: &mut Rng, options: &[T]) -> T {
@@ -51,7 +57,7 @@ impl Plan {
     /// The plan that this seed stands for.
     pub fn of(seed: u64) -> Self {
         let rng = &mut Rng::with_seed(seed ^ 0x706c_616e);
-        Self {
+        let mut plan = Self {
             seed,
             nodes: pick(rng, &[3, 4, 4, 5, 5, 6, 7]),
             zones: pick(rng, &[0, 0, 2, 3]),
@@ -62,17 +68,31 @@ impl Plan {
             latency: pick(rng, &[50, 300, 1_000, 4_000]),
             sync: pick(rng, &[100, 1_000, 6_000]),
             directory_latency: pick(rng, &[500, 3_000, 20_000]),
-            storm: rng.u64(4..=12) * SECOND,
+            // Shards merge only after a while.
+            storm: if rng.u8(..16) == 0 { 35 } else { rng.u64(4..=12) } * SECOND,
             fault_gap: pick(rng, &[200, 500, 1_000, 2_000]) * MILLISECOND,
             faults: faults(rng),
             ambush_percent: pick(rng, &[0, 1, 3, 10]),
             encode: rng.u8(..8) == 0,
+            heavy: rng.u8(..16) == 0,
+            early: false,
+        };
+        plan.early = !plan.is_gentle() && rng.u8(..8) == 0;
+        if !plan.is_ruinous() && rng.u8(..25) == 0 {
+            (plan.config.copies, plan.nodes) = (1, plan.nodes - 2);
+            plan.faults.retain(|fault| !matches!(fault, Fault::LoseDisk | Fault::Destroy));
         }
+        plan
     }
 
     /// Whether nothing in the plan excuses a failover, a reconnect or a long wait.
     pub(crate) fn is_gentle(&self) -> bool {
         self.faults.iter().all(|fault| Fault::ORDERS.contains(fault) || fault.is_of_directory())
+    }
+
+    /// Whether every connection must outlast the run, even that of a client with no library.
+    pub(crate) fn keeps_sockets(&self) -> bool {
+        self.is_gentle() && !self.config.doors.doors.is_empty()
     }
 
     /// Whether more may be lost than the promises assume, so that actors may stop for good.
@@ -82,6 +102,7 @@ impl Plan {
 }
 
 fn config(rng: &mut Rng) -> Config {
+    let door = |number| DoorId(SocketAddrV4::new([10, 0, 0, number].into(), 443));
     Config {
         commit_interval: Duration::from_micros(pick(rng, &[0, 1_000, 1_000, 5_000])),
         session_timeout: Duration::from_secs(pick(rng, &[4, 15, 120, 120])),
@@ -90,6 +111,7 @@ fn config(rng: &mut Rng) -> Config {
         log_trim_bytes: pick(rng, &[4 << 10, 32 << 10, 64 << 20]),
         rebalance: rng.u8(..4) > 0,
         hold_points: true,
+        doors: DoorPool { doors: (0..pick(rng, &[0, 0, 3, 8])).map(door).collect(), tls: false },
         ..Config::default()
     }
 }

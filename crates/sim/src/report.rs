@@ -23,6 +23,7 @@ pub struct Tally {
     pub directory_writes: u64,
     pub named_moves: u64,
     pub drains: u64,
+    pub sockets_frozen: u64,
     pub faults: BTreeMap<Fault, u64>,
     /// How often a move reached each step, which shows what the seeds cover.
     pub move_steps: BTreeMap<&'static str, u64>,
@@ -39,6 +40,7 @@ impl Tally {
         self.directory_writes += other.directory_writes;
         self.named_moves += other.named_moves;
         self.drains += other.drains;
+        self.sockets_frozen += other.sockets_frozen;
         for (fault, count) in other.faults {
             *self.faults.entry(fault).or_default() += count;
         }
@@ -78,15 +80,20 @@ pub fn run(plan: Plan, trace: Trace) -> Result<Tally, Failure> {
     Ok(Tally { seeds: 1, ..world.tally })
 }
 
-/// Runs the seeds on some threads, until `most_failures` have failed.
-pub fn sweep(seeds: Range<u64>, threads: usize, most_failures: usize) -> (Tally, Vec<Failure>) {
+/// Runs the plan of each seed on some threads, until `most_failures` have failed.
+pub fn sweep(
+    seeds: Range<u64>,
+    plan: fn(u64) -> Plan,
+    threads: usize,
+    most_failures: usize,
+) -> (Tally, Vec<Failure>) {
     let (seeds, results) = (Mutex::new(seeds), Mutex::new((Tally::default(), Vec::new())));
     let next_seed = || seeds.lock().expect("no thread panics").next();
     std::thread::scope(|scope| {
         for _ in 0..threads {
             scope.spawn(|| {
                 while let Some(seed) = next_seed() {
-                    let result = run(Plan::of(seed), Trace::Off);
+                    let result = run(plan(seed), Trace::Off);
                     let (total, failures) = &mut *results.lock().expect("no thread panics");
                     match result {
                         Ok(tally) => total.add(tally),

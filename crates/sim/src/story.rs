@@ -39,6 +39,9 @@ impl World {
             let delay = self.rng.u64(..100 * MILLISECOND);
             self.agenda.after(delay, Happening::Start(host));
         }
+        if self.plan.early {
+            return Ok(());
+        }
         self.wait_until("the cluster isn't founded", Self::unrest)
     }
 
@@ -50,7 +53,7 @@ impl World {
             let player = self.add_player(plain);
             self.agenda.after(0, Happening::Play(player));
         }
-        self.agenda.after(300 * MILLISECOND, Happening::Fault);
+        self.agenda.after(if self.plan.early { 0 } else { 300 * MILLISECOND }, Happening::Fault);
         self.run_for(self.plan.storm)
     }
 
@@ -61,6 +64,7 @@ impl World {
     ) -> Verdict {
         let since = self.now();
         while let Some(obstacle) = obstacle(self)? {
+            self.replace_destroyed_machine();
             let waited = self.now() - since;
             ensure!(waited < PATIENCE, Progress, "{complaint}: {obstacle}");
             self.run_for(100 * MILLISECOND + waited / 10)?;

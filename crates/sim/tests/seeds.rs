@@ -1,12 +1,30 @@
-//! A slice of the seeds. `make simulate` runs 100,000.
+//! A slice of the seeds, and a family of plans for each bug that the seeds have found.
+//!
+//! A bare seed would stop showing its bug at the next change to the protocol. `make mutants` puts
+//! each bug back, and shows that its family still finds it.
 
-use decant_sim::{Plan, Trace, run, sweep};
+use decant_sim::{Fault, Plan, Trace, run, sweep};
 
-const THREADS: usize = 4;
+#[track_caller]
+fn keeps_every_promise(seeds: u64, plan: fn(u64) -> Plan) {
+    let (_, failures) = sweep(0..seeds, plan, 4, 1);
+    if let Some(failure) = failures.first() {
+        // The story of the run is shown with the failure.
+        _ = run(plan(failure.seed), Trace::Story);
+        panic!("seed {} of this family: {:?}", failure.seed, failure.violation);
+    }
+}
+
+/// A short, dense storm of a few faults.
+fn family(seed: u64, faults: &[Fault]) -> Plan {
+    let mut plan = Plan { storm: 3_000_000, fault_gap: 300_000, ..Plan::of(seed) };
+    (plan.nodes, plan.config.copies, plan.faults) = (5, 3, faults.to_vec());
+    Plan { early: false, heavy: false, ..plan }
+}
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    let (_, failures) = sweep(0..600, THREADS, 3);
+    let (_, failures) = sweep(0..500, Plan::of, 4, 3);
     let failures: Vec<_> = failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
@@ -16,4 +34,29 @@ fn a_seed_always_gives_the_same_run() {
     for seed in 0..10 {
         assert_eq!(run(Plan::of(seed), Trace::Off), run(Plan::of(seed), Trace::Off));
     }
+}
+
+#[test]
+fn the_first_shard_survives_a_trim_during_the_founding() {
+    keeps_every_promise(100, |seed| {
+        let mut plan =
+            Plan { nodes: 7, directory_latency: 20_000, ..family(seed, &[Fault::Blackout]) };
+        plan.config.log_trim_bytes = 64 << 20;
+        plan
+    });
+}
+
+#[test]
+fn a_node_whose_join_went_unanswered_keeps_running() {
+    keeps_every_promise(40, |seed| family(seed, &[Fault::Join, Fault::DirectoryFlaky]));
+}
+
+#[test]
+fn a_message_that_was_resent_to_a_fenced_shard_is_redirected_once() {
+    keeps_every_promise(60, |seed| {
+        let mut plan =
+            family(seed, &[Fault::Move, Fault::Move, Fault::Drain, Fault::DirectoryFlaky]);
+        plan.config.session_timeout = std::time::Duration::from_secs(4);
+        Plan { ambush_percent: 10, ..plan }
+    });
 }

@@ -17,6 +17,8 @@ pub enum Promise {
     NothingLost,
     /// Each message runs or arrives once, and in its sender's order.
     OnceInOrder,
+    /// Only one copy of a socket ever sends, and never what another has sent.
+    OneSender,
     /// A timer fires as often as it was set to, and never early.
     Timers,
     /// A route is only replaced by a newer one.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use decant_client::session::{Event, Link, Options, Session, Timing};
-use decant_core::ids::{ConnectionId, SessionId};
+use decant_core::ids::SessionId;
 use decant_wire::{Channel, Code, Delivery, DoorFrame};
 
 use self::client::Client;
@@ -16,7 +16,7 @@ use self::plain::Plain;
 use crate::agenda::{Micros, SECOND};
 use crate::check::{ChannelLog, Heard, Verdict, ensure};
 use crate::game::Note;
-use crate::world::{BALANCER, Happening, Trace, World};
+use crate::world::{BALANCER, FlowId, Happening, Trace, World};
 
 /// The longest that a message may wait when only the directory fails.
 const GENTLE_WAIT: Micros = 3 * SECOND;
@@ -32,7 +32,7 @@ pub(crate) struct Players {
 struct Player {
     client: Client,
     session: Option<SessionId>,
-    links: BTreeMap<Link, ConnectionId>,
+    links: BTreeMap<Link, FlowId>,
     channels: BTreeMap<Channel, Open>,
     timeout_at: Micros,
     away: bool,
@@ -163,6 +163,8 @@ impl World {
                 if let Some(connection) = self.players.all[number].links.remove(&link) {
                     self.write(connection, None);
                 }
+                let broke = self.storming && self.plan.keeps_sockets();
+                ensure!(!broke, Undisturbed, "p{number}'s connection through a door ended");
                 if self.players.all[number].session.is_none() {
                     self.forget_plain_client(number);
                 }

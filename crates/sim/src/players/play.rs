@@ -22,6 +22,9 @@ fn deed(rng: &mut Rng, plan: &Plan, depth: u8) -> Deed {
     let actors = plan.actors as u16;
     let next = |rng: &mut Rng| Box::new(deed(rng, plan, depth + 1));
     match rng.u8(..if depth < 3 { 100 } else { 60 }) {
+        0 if plan.heavy => Deed::bulk(),
+        1 if plan.heavy && rng.u8(..4) == 0 => Deed::Flood(rng.u16(..actors)),
+        2 if plan.heavy => Deed::Resize(300_000),
         0..25 => Deed::Nothing,
         25..32 => Deed::Push,
         32..42 => Deed::Broadcast,

@@ -42,7 +42,8 @@ fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> T {
 impl World {
     /// A flow's packets go to whoever the network thinks has the door.
     pub(super) fn knock(&mut self, id: DoorId, flow: FlowId) -> Verdict {
-        let serves = |node| self.host_of(node).filter(|_| self.doors.open.contains_key(&(id, node)));
+        let serves =
+            |node| self.host_of(node).filter(|_| self.doors.open.contains_key(&(id, node)));
         let learned = self.doors.learned.get(&id).and_then(|&node| Some((node, serves(node)?)));
         let mut answers = self.doors.answering_until.iter();
         let found = learned.or_else(|| {
@@ -67,7 +68,12 @@ impl World {
         }
     }
 
-    pub(super) fn work_door(&mut self, node: NodeId, tenure: Tenure, action: DoorAction) -> Verdict {
+    pub(super) fn work_door(
+        &mut self,
+        node: NodeId,
+        tenure: Tenure,
+        action: DoorAction,
+    ) -> Verdict {
         use DoorAction::*;
         let (host, key) = (self.hosts[&node], (tenure.door, node));
         if matches!(action, Open | Restore(_) | Close) {
@@ -163,11 +169,20 @@ impl World {
     }
 
     fn take_batch(&mut self, key: (DoorId, NodeId)) -> Vec<ConnectionId> {
-        self.doors.open.get_mut(&key).map(|door| std::mem::take(&mut door.batch)).unwrap_or_default()
+        self.doors
+            .open
+            .get_mut(&key)
+            .map(|door| std::mem::take(&mut door.batch))
+            .unwrap_or_default()
     }
 
     fn live_at(&self, host: Host, door: DoorId) -> Vec<ConnectionId> {
-        let flows = (0..self.flows.len()).filter(|&id| self.flows[id].to == Destination::Door(door));
-        flows.filter_map(|id| self.live_socket(id)).filter(|it| it.1 == host).map(|it| it.0).collect()
+        let flows =
+            (0..self.flows.len()).filter(|&id| self.flows[id].to == Destination::Door(door));
+        flows
+            .filter_map(|id| self.live_socket(id))
+            .filter(|it| it.1 == host)
+            .map(|it| it.0)
+            .collect()
     }
 }

@@ -31,10 +31,12 @@ pub(crate) struct Machine {
     pub(crate) slow_disk_until: Micros,
     pub(crate) no_directory_until: Micros,
     pub(crate) watch_lags_until: Micros,
+    pub(crate) doors_fail_until: Micros,
 }
 
 pub(crate) struct Process {
     pub(crate) id: NodeId,
+    pub(crate) upgraded: bool,
     pub(super) watch: Watch,
     node: Node,
     /// What its monotonic clock is ahead of the simulation's.
@@ -67,6 +69,7 @@ impl World {
             slow_disk_until: 0,
             no_directory_until: 0,
             watch_lags_until: 0,
+            doors_fail_until: 0,
         });
         self.machines.len() - 1
     }
@@ -82,7 +85,7 @@ impl World {
         }
         // The last digits name the machine, for those who read traces.
         let id = NodeId(self.rng.u64(..) << 8 | host as u64 & 0xff);
-        let disk = &self.machines[host].disk;
+        let (disk, upgraded) = (&self.machines[host].disk, self.operator.upgraded);
         let identity = Identity {
             id,
             name: name(host),
@@ -92,15 +95,16 @@ impl World {
             admin_address: name(host),
             client_url: name(host),
             max_actors: 1_000_000,
-            game_version: 1,
-            takes_doors: false,
+            game_version: 1 + u32::from(upgraded),
+            takes_doors: !self.plan.config.doors.doors.is_empty(),
         };
         let game = Arc::new(Witness { node: id, history: self.history.clone() });
         let uptime = pick(&mut self.rng, &[0, 1000 * SECOND]);
         let (config, now) = (self.plan.config.clone(), self.clocks(host, uptime));
         let node = Node::new(config, identity, game, disk.inventory(), self.rng.u64(..), now);
         let (watch, inbox, wake_at) = (Watch::default(), VecDeque::new(), Micros::MAX);
-        self.machines[host].process = Some(Process { id, watch, node, uptime, inbox, wake_at });
+        self.machines[host].process =
+            Some(Process { id, upgraded, watch, node, uptime, inbox, wake_at });
         self.hosts.insert(id, host);
         self.note(|| format!("n{host} starts as {id}"));
         self.stir_watch(host);
@@ -111,6 +115,7 @@ impl World {
         let machine = &mut self.machines[host];
         let Some(process) = machine.process.take() else { return Ok(()) };
         machine.paused_until = 0;
+        self.operator.restarted |= !machine.retired;
         machine.disk.interrupt(&mut self.rng)?;
         self.note(|| format!("n{host} stops: {death:?}"));
         self.drop_links(process.id, death == Death::Killed);
@@ -199,7 +204,7 @@ impl World {
                 }
             }
             Action::Client(connection, action) => self.serve(connection, action)?,
-            Action::Door(..) => unreachable!("simulated nodes take no doors"),
+            Action::Door(tenure, action) => self.work_door(id, tenure, action)?,
             Action::RunEffect { actor, effect, work, .. } => {
                 self.history().see(Note::read(&work.body).stamp)?;
                 let delay = self.rng.u64(..SECOND) >> self.rng.u8(..8);

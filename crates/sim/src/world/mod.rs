@@ -3,6 +3,7 @@
 mod connections;
 mod directory;
 mod disk;
+mod doors;
 mod machine;
 mod network;
 
@@ -10,15 +11,16 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use decant_core::api::Event;
 use decant_core::api::directory::{Txn, TxnId};
-use decant_core::ids::{ConnectionId, NodeId};
+use decant_core::api::door::Tenure;
+use decant_core::ids::NodeId;
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::connections::BALANCER;
-use self::connections::Connection;
+pub(crate) use self::connections::{BALANCER, FlowId};
+use self::connections::{Flow, Socket};
 pub(crate) use self::disk::Disk;
 use self::machine::Machine;
-pub(crate) use self::machine::{Death, name};
+pub(crate) use self::machine::{Death, Process, name};
 use crate::agenda::{Agenda, Micros};
 use crate::check::{History, Verdict};
 use crate::operator::Operator;
@@ -52,9 +54,9 @@ pub(crate) enum Happening {
     /// A transaction reaches the directory, and someone may still wait for its outcome.
     Land(Option<(NodeId, TxnId)>, Txn),
     Watch(NodeId),
-    Accept(ConnectionId),
-    Upstream(ConnectionId),
-    Downstream(ConnectionId),
+    Announced(NodeId, Tenure),
+    Upstream(FlowId),
+    Downstream(FlowId),
     Play(usize),
     PlayerTimeout(usize),
     PlayerReturns(usize),
@@ -75,7 +77,9 @@ pub(crate) struct World {
     pub(crate) storming: bool,
     pub(crate) tally: Tally,
     pub(crate) trace: Trace,
-    connections: Vec<Connection>,
+    flows: Vec<Flow>,
+    sockets: Vec<Socket>,
+    doors: doors::Doors,
     /// The machine of every node that ever ran.
     hosts: FxHashMap<NodeId, Host>,
     history: Arc<Mutex<History>>,
@@ -95,7 +99,9 @@ impl World {
             storming: false,
             tally: Tally::default(),
             trace,
-            connections: Vec::new(),
+            flows: Vec::new(),
+            sockets: Vec::new(),
+            doors: Default::default(),
             hosts: FxHashMap::default(),
             history: Arc::default(),
         }
@@ -157,9 +163,9 @@ impl World {
             Happening::Arrive(from, to) => self.arrive(from, to),
             Happening::Land(asker, txn) => self.land(asker, txn),
             Happening::Watch(node) => self.watch(node),
-            Happening::Accept(connection) => self.accept(connection)?,
-            Happening::Upstream(connection) => self.upstream(connection),
-            Happening::Downstream(connection) => self.downstream(connection)?,
+            Happening::Announced(node, tenure) => self.announced(node, tenure),
+            Happening::Upstream(flow) => self.upstream(flow)?,
+            Happening::Downstream(flow) => self.downstream(flow)?,
             Happening::Play(player) => self.play(player)?,
             Happening::PlayerTimeout(player) => self.player_timeout(player)?,
             Happening::PlayerReturns(player) => self.player_returns(player)?,
