@@ -4,6 +4,7 @@ mod access;
 mod bad_input;
 mod configuration;
 mod development;
+mod doors;
 mod player;
 mod stopping;
 mod stuck_turns;
