@@ -11,7 +11,7 @@ use std::{
 };
 
 use decant_core::api::operator::{Command, DoorStatus, Parked, Phase};
-use decant_lab::cluster::{self, Cluster, DirectoryKind, Disk, Plan};
+use decant_lab::cluster::{self, Cluster, Disk, Plan};
 use tungstenite::Connector;
 
 use crate::{
@@ -19,8 +19,8 @@ use crate::{
     player::{Player, trusting},
 };
 
-fn start(directory: DirectoryKind) -> Option<Cluster> {
-    let mut plan = Plan { nodes: 5, directory, ..Plan::new(GAME) };
+fn start() -> Option<Cluster> {
+    let mut plan = Plan { nodes: 5, ..Plan::new(GAME) };
     cluster::set(&mut plan.settings, "protocol.hold_points=true").unwrap();
     let cluster = Cluster::start(plan).unwrap();
     if !cluster.moves_sockets() {
@@ -92,7 +92,7 @@ fn park_first_batch(cluster: &Cluster) -> Parked {
 
 #[test]
 fn plain_clients_outlive_every_node_and_the_doors_stay_spread() {
-    let Some(cluster) = start(DirectoryKind::Embedded) else { return };
+    let Some(cluster) = start() else { return };
     let crowd = Crowd::at(&cluster, &cluster.overview().unwrap().doors, 60);
     for node in cluster.running() {
         let had = doors_of(&cluster, &node);
@@ -111,7 +111,7 @@ fn plain_clients_outlive_every_node_and_the_doors_stay_spread() {
 
 #[test]
 fn sockets_whose_target_dies_before_their_release_are_given_back() {
-    let Some(cluster) = start(DirectoryKind::Embedded) else { return };
+    let Some(cluster) = start() else { return };
     let crowd = Crowd::at(&cluster, &doors_of(&cluster, "n1"), 40);
     let Parked { target, .. } = park_first_batch(&cluster);
     cluster.kill(&target).unwrap();
@@ -126,7 +126,7 @@ fn sockets_whose_target_dies_before_their_release_are_given_back() {
 
 #[test]
 fn a_move_that_has_begun_finishes_without_the_directory() {
-    let Some(cluster) = start(DirectoryKind::Etcd) else { return };
+    let Some(cluster) = start() else { return };
     let crowd = Crowd::at(&cluster, &doors_of(&cluster, "n1"), 40);
     park_first_batch(&cluster);
     cluster.directory().kill_all().unwrap();
@@ -145,7 +145,7 @@ fn a_move_that_has_begun_finishes_without_the_directory() {
 
 #[test]
 fn the_doors_of_a_source_that_dies_in_a_move_are_served_again() {
-    let Some(cluster) = start(DirectoryKind::Embedded) else { return };
+    let Some(cluster) = start() else { return };
     let doors = doors_of(&cluster, "n1");
     let _players: Vec<_> = doors.iter().map(|door| player_at(&cluster, &door.url, "old")).collect();
     park_first_batch(&cluster);
@@ -157,9 +157,10 @@ fn the_doors_of_a_source_that_dies_in_a_move_are_served_again() {
 
 #[test]
 fn the_doors_of_a_frozen_node_are_taken_over_and_it_does_no_harm_when_it_wakes() {
-    let Some(cluster) = start(DirectoryKind::Embedded) else { return };
+    let Some(cluster) = start() else { return };
     let doors = doors_of(&cluster, "n1");
     let mut stranded = player_at(&cluster, &doors[0].url, "stranded");
+    let first_run = cluster.status("n1").unwrap().id;
     cluster.pause("n1").unwrap();
     eventually("others serve its doors", || {
         let logs: String = cluster.unharmed().iter().map(|node| cluster.log(node)).collect();
@@ -175,14 +176,15 @@ fn the_doors_of_a_frozen_node_are_taken_over_and_it_does_no_harm_when_it_wakes()
     let _ = stranded.socket.send(tungstenite::Message::Ping([].as_slice().into()));
     assert_eq!(stranded.frame(), None, "the new owner resets the old connection");
     cluster.resume("n1").unwrap();
-    eventually("it has its share again", || (doors_of(&cluster, "n1").len() == 4).then_some(()));
+    eventually("it starts afresh", || cluster.status("n1").ok().filter(|it| it.id != first_run));
     cluster.wait_settled().unwrap();
+    assert_eq!(doors_of(&cluster, "n1").len(), 4);
     crowd.assert_unharmed();
 }
 
 #[test]
 fn a_plain_client_at_the_nodes_own_address_keeps_the_drain_from_being_safe() {
-    let Some(cluster) = start(DirectoryKind::Embedded) else { return };
+    let Some(cluster) = start() else { return };
     let mut player = Player::joined(&cluster, "n1", "counter/1");
     cluster.command("n1", Command::Drain).unwrap().unwrap();
     let drain = eventually("the drain says why it waits", || {
@@ -197,7 +199,7 @@ fn a_plain_client_at_the_nodes_own_address_keeps_the_drain_from_being_safe() {
 
 #[test]
 fn a_node_that_cannot_hold_doors_says_so_and_still_serves() {
-    let mut plan = Plan { nodes: 1, directory: DirectoryKind::Embedded, ..Plan::new(GAME) };
+    let mut plan = Plan { nodes: 1, ..Plan::new(GAME) };
     for setting in [r#"doors.interface="none""#, "doors.port=1", r#"doors.addresses=["192.0.2.1"]"#]
     {
         cluster::set(&mut plan.settings, setting).unwrap();

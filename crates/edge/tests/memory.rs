@@ -1,0 +1,39 @@
+//! What an idle connection costs. This reads the size of the process, so it has one to itself.
+
+#![allow(dead_code, reason = "the other tests use the rest of their helpers")]
+
+#[path = "edge/clients.rs"]
+mod clients;
+#[path = "edge/server.rs"]
+mod server;
+
+use std::{fs, net::TcpStream};
+
+use decant_edge::Limits;
+use server::{Server, config};
+
+/// Both ends of them fit under the usual limit of 1,024 open files.
+const CONNECTIONS: usize = 400;
+
+fn resident_kb() -> usize {
+    let status = fs::read_to_string("/proc/self/status").unwrap();
+    let mut words = status.split_whitespace().skip_while(|word| *word != "RssAnon:");
+    words.nth(1).unwrap().parse().unwrap()
+}
+
+#[test]
+fn an_idle_tls_connection_takes_at_most_20_kb() {
+    let server = Server::start(config(Limits::default()));
+    // The client's TLS state is dropped, and only its socket kept.
+    let connect = |_| {
+        let (mut client, _) = server.connect();
+        clients::assert_echoes(&mut client, vec![0; 100_000]);
+        client.into_inner().sock
+    };
+    let _warm_up: Vec<TcpStream> = (0..50).map(connect).collect();
+    let before = resident_kb();
+    let _sockets: Vec<TcpStream> = (0..CONNECTIONS).map(connect).collect();
+    let each = resident_kb().saturating_sub(before) as f64 / CONNECTIONS as f64;
+    println!("an idle TLS connection takes {each:.1} KB");
+    assert!(each <= 20.0);
+}
