@@ -34,6 +34,7 @@ use anyhow::{Context, Result};
 use decant_credentials::{Claims, Credentials};
 use parking_lot::Mutex;
 
+pub(crate) use self::operator::DRAIN_LIMIT;
 pub use self::site::retry;
 pub use self::{
     directory::Directory,

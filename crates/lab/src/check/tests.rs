@@ -1,0 +1,1 @@
+//! Errors planted in what clients get, each of which must be caught.

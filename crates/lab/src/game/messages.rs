@@ -1,0 +1,182 @@
+//! What the lab's clients, its backend and its actors say to each other.
+
+use decant::message;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use super::{Key, Traits};
+use crate::clock::Time;
+
+/// Who ran a turn, and where.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    /// From the actor's state, not from its address.
+    pub(crate) actor: Key,
+    /// The number in the node's name.
+    pub(crate) node: u32,
+    pub(crate) generation: u64,
+    /// Counts the actor's turns.
+    pub(crate) turn: u64,
+}
+
+/// A piece of an actor's state. The last piece brings it to life.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Seed {
+    pub(crate) bytes: ByteBuf,
+    pub(crate) traits: Option<Traits>,
+}
+message!(Seed, "seed" => Stamp);
+
+/// A client becomes a member of the actor that it has joined.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Enter {
+    pub(crate) client: Key,
+}
+message!(Enter, "enter" => Count);
+
+/// It stops being one.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Goodbye {
+    pub(crate) client: Key,
+}
+message!(Goodbye, "goodbye" => Count);
+
+/// What an actor has done so far.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Count {
+    /// How many of this client's plays it has run.
+    pub(crate) runs: u64,
+    pub(crate) broadcasts: u64,
+    pub(crate) stamp: Stamp,
+}
+
+/// The workload's message.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Play {
+    pub(crate) from: Key,
+    /// From 1, for each client and actor.
+    pub(crate) number: u64,
+    pub(crate) payload: ByteBuf,
+    /// Set if it is to be broadcast.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) shout: Option<Due>,
+}
+message!(Play, "play" => Played);
+
+/// When a broadcast was due to be sent, unless its sender stalls or drops on purpose.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Due {
+    pub(crate) at: Option<Time>,
+}
+
+/// A play on its way from a client to its own player.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Relay {
+    pub(crate) to: Key,
+    pub(crate) play: Play,
+}
+message!(Relay, "relay");
+
+/// The same from there to the joined actor, which pushes its answer to the client.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Relayed {
+    pub(crate) via: Stamp,
+    pub(crate) play: Play,
+}
+message!(Relayed, "relayed");
+
+/// The answer to a play.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Played {
+    pub(crate) to: Key,
+    pub(crate) number: u64,
+    /// How many of the client's plays have run. It differs from `number` after any slip.
+    pub(crate) runs: u64,
+    pub(crate) stamp: Stamp,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) via: Option<Stamp>,
+}
+message!(Played, "played");
+
+/// A broadcast, of a play or of a timer's firing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Shout {
+    /// From 1, for each actor.
+    pub(crate) number: u64,
+    pub(crate) due: Option<Time>,
+    pub(crate) payload: ByteBuf,
+    pub(crate) checksum: u32,
+    pub(crate) stamp: Stamp,
+}
+message!(Shout, "shout");
+
+/// Starts the repeating timer, after a wait that keeps actors from firing in step.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Wind;
+message!(Wind, "wind");
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Tick;
+message!(Tick, "tick");
+
+/// What a firing sends to another actor.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub(crate) from: Key,
+    pub(crate) to: Key,
+    pub(crate) number: u64,
+}
+message!(Report, "report");
+
+/// Follows the last report. Its answer shows that all of them have arrived.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct LastReport {
+    pub(crate) from: Key,
+}
+message!(LastReport, "last_report");
+
+/// Names the actor to report to. Answers whether all reports to earlier ones have arrived.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct ReportTo(pub(crate) Key);
+message!(ReportTo, "report_to" => bool);
+
+/// Stops the timer, but not while a firing is overdue, unless `now`. Answers whether it is stopped
+/// and all reports have arrived.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Stop {
+    pub(crate) now: bool,
+}
+message!(Stop, "stop" => bool);
+
+/// Asks for a summary, and may end the actor.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Inspect {
+    pub(crate) end: bool,
+}
+message!(Inspect, "inspect" => Summary);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    pub(crate) stamp: Stamp,
+    pub(crate) digest: u64,
+    pub(crate) firings: Firings,
+    pub(crate) reports_sent: Vec<(Key, u64)>,
+    pub(crate) reports: Reports,
+}
+
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Firings {
+    pub(crate) count: u64,
+    /// How many were due when the timer was stopped.
+    pub(crate) due: u64,
+    /// How many came before their time.
+    pub(crate) early: u64,
+}
+
+/// The reports that an actor got.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Reports {
+    pub(crate) count: u64,
+    pub(crate) out_of_turn: u64,
+    pub(crate) misrouted: u64,
+}

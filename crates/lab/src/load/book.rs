@@ -1,0 +1,73 @@
+//! What the clients of one generator share: the plan of the run, and their records.
+
+use std::collections::HashMap;
+
+use super::{Delay, Records, records::micros};
+use crate::{
+    clock::{self, NEVER, Time},
+    game::Key,
+    workload::Population,
+};
+
+pub(super) struct Book {
+    pub(super) population: Population,
+    pub(super) records: Records,
+    /// The end of the warm-up.
+    pub(super) timed_from: Time,
+    /// When the clients stopped sending.
+    pub(super) timed_until: Time,
+    /// The current life in each slot whose first actor was retired.
+    lives: HashMap<u32, u32>,
+    /// How many clients have a channel to each actor.
+    members: HashMap<Key, u32>,
+    /// Retired actors that have just lost their last member here.
+    pub(super) vacated: Vec<Key>,
+}
+
+impl Book {
+    pub(super) fn new(population: Population) -> Self {
+        let (records, lives, members, vacated) = Default::default();
+        Self { population, records, timed_from: NEVER, timed_until: NEVER, lives, members, vacated }
+    }
+
+    pub(super) fn is_timed(&self, due: Time) -> bool {
+        (self.timed_from..self.timed_until).contains(&due)
+    }
+
+    /// Something that was due then has arrived just now.
+    pub(super) fn time(&mut self, career: u32, due: Time, is_broadcast: bool) {
+        if self.is_timed(due) {
+            let micros = micros(clock::now().since(due));
+            self.records.delays.push(Delay { due, micros, career, is_broadcast });
+        }
+    }
+
+    /// Counts a new member of the actor that is now in this slot, and returns that actor.
+    pub(super) fn join(&mut self, slot: u32) -> Key {
+        let actor = self.current(slot);
+        *self.members.entry(actor).or_default() += 1;
+        actor
+    }
+
+    pub(super) fn leave(&mut self, actor: Key) {
+        self.members.entry(actor).and_modify(|members| *members -= 1);
+        self.note_vacancy(actor);
+    }
+
+    pub(super) fn retire(&mut self, actor: Key) {
+        self.lives.insert(actor.slot(), actor.next().life());
+        self.note_vacancy(actor);
+    }
+
+    fn current(&self, slot: u32) -> Key {
+        Key::new(slot, self.lives.get(&slot).copied().unwrap_or(0))
+    }
+
+    fn note_vacancy(&mut self, actor: Key) {
+        let is_empty = self.members.get(&actor).is_none_or(|members| *members == 0);
+        if is_empty && actor != self.current(actor.slot()) {
+            self.members.remove(&actor);
+            self.vacated.push(actor);
+        }
+    }
+}

@@ -1,0 +1,274 @@
+//! One client's sockets, joined to its session. Breaks are counted here, and frames are checked as
+//! they come off the wire, before the session can drop a repeat.
+
+use std::{sync::Arc, time::Instant};
+
+use decant_client::session::{Cause, Event, Link, Session};
+use decant_wire::{Channel, DoorFrame, binary};
+use mio::{Registry, Token};
+use rustls::ClientConfig;
+
+use super::{
+    Support,
+    book::Book,
+    player::Player,
+    socket::{Arrival, Socket},
+};
+use crate::{
+    check::{Break, Check, Findings, Sequence},
+    clock::{self, Time},
+    cluster,
+};
+
+/// The low bits of a socket's token are its link, and the rest its client.
+const LINK_BITS: u32 = 32;
+
+/// What all sockets of a generator use.
+pub(super) struct Io {
+    pub(super) registry: Registry,
+    pub(super) tls: Option<Arc<ClientConfig>>,
+    pub(super) buffer: Vec<u8>,
+}
+
+pub(super) struct Client {
+    index: usize,
+    pub(super) session: Session,
+    pub(super) player: Player,
+    connections: Vec<Connection>,
+    is_stalled: bool,
+    /// How many `drop` events hold it offline.
+    drops: u32,
+    pub(super) has_failed: bool,
+}
+
+struct Connection {
+    link: Link,
+    door: Arc<str>,
+    socket: Socket,
+    deliveries: Vec<(Channel, Sequence)>,
+    holders: Vec<(Time, u32)>,
+    last_heard: Time,
+    /// What the door said before it closed the connection.
+    last_words: Option<String>,
+}
+
+pub(super) fn client_of(token: Token) -> (usize, Link) {
+    (token.0 >> LINK_BITS, Link(token.0 as u32))
+}
+
+impl Client {
+    pub(super) fn new(index: usize, session: Session, player: Player) -> Self {
+        Self {
+            index,
+            session,
+            player,
+            connections: Vec::new(),
+            is_stalled: false,
+            drops: 0,
+            has_failed: false,
+        }
+    }
+
+    /// Takes in what a socket has. `to_the_end` is as for [`Socket::receive`].
+    pub(super) fn receive(&mut self, link: Link, to_the_end: bool, io: &mut Io, book: &mut Book) {
+        let Some(place) = self.place_of(link).filter(|_| !self.is_stalled) else { return };
+        let (connection, mut arrivals) = (&mut self.connections[place], Vec::new());
+        let mut outcome = connection.socket.receive(&mut io.buffer, to_the_end, &mut arrivals);
+        let now = Instant::now();
+        for arrival in arrivals {
+            connection.last_heard = clock::of(now);
+            let Arrival::Message(mut message) = arrival else {
+                self.session.handle_connected(now, link);
+                continue;
+            };
+            while !message.is_empty() {
+                let frame = match binary::decode_door(&mut message) {
+                    Ok(frame) => frame,
+                    Err(error) => {
+                        outcome = Err(std::io::Error::other(error));
+                        break;
+                    }
+                };
+                connection.check(&frame, &mut book.records.findings);
+                self.session.handle_frame(now, link, frame);
+            }
+        }
+        self.handle_events(io, book);
+        if let Err(error) = outcome {
+            self.broke(link, &error.to_string(), book);
+        }
+    }
+
+    /// Takes in what all its sockets have.
+    fn receive_all(&mut self, io: &mut Io, book: &mut Book) {
+        let links: Vec<_> = self.connections.iter().map(|connection| connection.link).collect();
+        links.into_iter().for_each(|link| self.receive(link, true, io, book));
+    }
+
+    pub(super) fn stall(&mut self, is_stalled: bool, io: &mut Io, book: &mut Book) {
+        self.is_stalled = is_stalled;
+        self.session.set_reading(Instant::now(), !is_stalled);
+        self.receive_all(io, book);
+    }
+
+    /// Loses its connection without a goodbye, until [`Client::come_back`].
+    pub(super) fn vanish(&mut self, book: &mut Book) {
+        self.drops += 1;
+        self.session.set_online(Instant::now(), false);
+        self.connections.drain(..).for_each(|connection| connection.socket.abort());
+        self.player.untie(Support::Stream, book);
+    }
+
+    pub(super) fn come_back(&mut self) {
+        self.drops = self.drops.saturating_sub(1);
+        if self.drops == 0 {
+            self.session.set_online(Instant::now(), true);
+        }
+    }
+
+    /// Does all that the session asks for. It must follow every other call.
+    pub(super) fn pump(&mut self, io: &mut Io, book: &mut Book) {
+        loop {
+            self.handle_events(io, book);
+            self.queue_frames();
+            let flush = |c: &mut Connection| Some((c.link, c.socket.flush().err()?));
+            let Some((link, error)) = self.connections.iter_mut().find_map(flush) else { return };
+            self.broke(link, &error.to_string(), book);
+        }
+    }
+
+    fn queue_frames(&mut self) {
+        let (now, mut message) = (Instant::now(), Vec::new());
+        while let Some((link, frame)) = self.session.poll_frame(now) {
+            if let Some(place) = self.place_of(link) {
+                message.clear();
+                binary::encode_client(&frame, &mut message);
+                self.connections[place].socket.send(&message);
+            }
+        }
+    }
+
+    fn handle_events(&mut self, io: &Io, book: &mut Book) {
+        let mut hung_up = None;
+        while let Some(event) = self.session.poll_event() {
+            let (player, session) = (&mut self.player, &mut self.session);
+            match event {
+                Event::Dial { link, url } => self.dial(link, url, io, book),
+                Event::Hangup { link } => {
+                    hung_up = self.place_of(link).map(|at| self.connections.remove(at))
+                }
+                Event::Disconnected { link, silent } => {
+                    let why = if silent { "it fell silent" } else { "the client gave it up" };
+                    if let Some(connection) = hung_up.take_if(|hung_up| hung_up.link == link) {
+                        self.record_break(connection, why, book);
+                    }
+                    self.player.untie(Support::Stream, book);
+                }
+                Event::Connected { link, node, cause } => {
+                    book.records.streams.resumes += u64::from(cause == Cause::Resume);
+                    book.records.streams.handovers += u64::from(cause == Cause::Handover);
+                    self.held_by(Some(link), &node, book);
+                }
+                Event::Moved { node } => {
+                    book.records.streams.moved += 1;
+                    self.held_by(self.session.link(), &node, book);
+                }
+                Event::Joined { .. } => {}
+                Event::Acked { channel, ack } => player.acknowledged(channel, ack),
+                Event::Delivered { channel, delivery, .. } => {
+                    player.delivered(channel, &delivery, session, book)
+                }
+                Event::Closed { channel, why, .. } => player.closed(channel, &why, session, book),
+                Event::Failed(why) => {
+                    let describe = || format!("the session of {:?} failed: {why}", player.key);
+                    book.records.findings.count(Check::Lost, 1, describe);
+                    self.has_failed = true;
+                }
+            }
+        }
+    }
+
+    fn dial(&mut self, link: Link, door: Arc<str>, io: &Io, book: &mut Book) {
+        let token = Token(self.index << LINK_BITS | link.0 as usize);
+        match Socket::dial(&door, io.tls.as_ref(), &io.registry, token) {
+            Ok(socket) => {
+                let (deliveries, holders, last_heard) = (Vec::new(), Vec::new(), clock::now());
+                self.connections.reserve_exact(1);
+                self.connections.push(Connection {
+                    link,
+                    door,
+                    socket,
+                    deliveries,
+                    holders,
+                    last_heard,
+                    last_words: None,
+                });
+            }
+            Err(_) => {
+                book.records.streams.failed_dials += 1;
+                self.session.handle_broken(Instant::now(), link);
+            }
+        }
+    }
+
+    fn held_by(&mut self, link: Option<Link>, node: &str, book: &mut Book) {
+        let node = cluster::number(node).unwrap_or(0) as u32;
+        self.player.untie(Support::Stream, book);
+        self.player.tie(Support::Stream, node, book);
+        if let Some(place) = link.and_then(|link| self.place_of(link)) {
+            self.connections[place].holders.push((clock::now(), node));
+        }
+    }
+
+    fn broke(&mut self, link: Link, why: &str, book: &mut Book) {
+        let Some(place) = self.place_of(link) else { return };
+        let connection = self.connections.remove(place);
+        if connection.socket.was_answered {
+            self.record_break(connection, why, book);
+        } else {
+            book.records.streams.failed_dials += 1;
+        }
+        self.session.handle_broken(Instant::now(), link);
+    }
+
+    fn record_break(&self, connection: Connection, why: &str, book: &mut Book) {
+        let Connection { door, holders, last_heard, last_words, .. } = connection;
+        let why = last_words.unwrap_or_else(|| why.into());
+        book.records.breaks.push(Break {
+            client: self.player.key,
+            door: door.to_string(),
+            holders,
+            last_heard,
+            at: clock::now(),
+            why,
+        });
+    }
+
+    fn place_of(&self, link: Link) -> Option<usize> {
+        self.connections.iter().position(|connection| connection.link == link)
+    }
+}
+
+impl Connection {
+    /// On one connection, a channel's deliveries must have neither a gap nor a repeat.
+    fn check(&mut self, frame: &DoorFrame, findings: &mut Findings) {
+        let what = || "the deliveries on one connection".to_owned();
+        let place_of = |wanted| self.deliveries.iter().position(|(channel, _)| channel == wanted);
+        match frame {
+            DoorFrame::Deliver { channel, seq, .. } => {
+                let place = place_of(channel).unwrap_or(self.deliveries.len());
+                if place == self.deliveries.len() {
+                    self.deliveries.push((*channel, Sequence::default()));
+                }
+                self.deliveries[place].1.arrive(*seq, findings, what);
+                // The session hangs up over a gap, so this connection will never fill it.
+                self.deliveries[place].1.write_off(findings, what);
+            }
+            DoorFrame::Closed { channel, .. } => {
+                drop(place_of(channel).map(|at| self.deliveries.remove(at)))
+            }
+            DoorFrame::Error { why } => self.last_words = Some(format!("the door said {why}")),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,266 @@
+//! The clients of one generator, and the timetable of all that they do.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, BinaryHeap, HashMap},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use decant_client::session::{Options, Session, Timing};
+use decant_credentials::{Claims, Minter};
+use fastrand::Rng;
+use mio::event::Event;
+use slab::Slab;
+
+use super::{
+    book::Book,
+    client::{Client, Io, client_of},
+    player::Player,
+    records::micros,
+    rhythm::Rhythm,
+};
+use crate::{
+    clock::{self, NEVER, Time, seconds},
+    game::Key,
+    workload::{Pace, Purpose, exponential},
+};
+
+pub(super) struct Crowd {
+    pub(super) book: Book,
+    pub(super) io: Io,
+    pub(super) minter: Minter,
+    pub(super) timing: Timing,
+    /// For each door, a list that starts with it.
+    pub(super) doors: Vec<Arc<[Arc<str>]>>,
+    /// For each `[[clients]]` block.
+    pub(super) paces: Vec<Pace>,
+    /// When the warm-up began.
+    pub(super) started_at: Option<Time>,
+    pub(super) roster: Roster,
+}
+
+#[derive(Default)]
+pub(super) struct Roster {
+    members: Slab<Member>,
+    timetable: BinaryHeap<Reverse<(Time, usize, Key, Duty)>>,
+    /// The newest client in each slot.
+    by_slot: HashMap<u32, usize>,
+    by_joined_slot: BTreeSet<(u32, usize)>,
+    pub(super) logging_in: usize,
+}
+
+struct Member {
+    client: Client,
+    random: Rng,
+    /// When it was to log in, until it has.
+    login_due: Option<Time>,
+    rhythm: Option<Rhythm>,
+    /// The earliest `Duty::Session` in the timetable.
+    session_due: Time,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Duty {
+    Session,
+    Play,
+    Probe,
+    Stall,
+    Read,
+    ComeBack,
+    LogOut,
+}
+
+impl Roster {
+    pub(super) fn len(&self) -> usize {
+        self.members.len()
+    }
+
+    pub(super) fn indices(&self) -> Vec<usize> {
+        self.members.iter().map(|(index, _)| index).collect()
+    }
+
+    pub(super) fn unanswered(&self) -> usize {
+        self.members.iter().map(|(_, member)| member.client.player.unanswered()).sum()
+    }
+
+    pub(super) fn next_due(&self) -> Time {
+        self.timetable.peek().map_or(NEVER, |Reverse((due, ..))| *due)
+    }
+
+    fn in_slot(&self, slot: u32) -> Option<usize> {
+        self.by_slot.get(&slot).copied()
+    }
+
+    fn plan(&mut self, due: Time, index: usize, duty: Duty) {
+        self.timetable.push(Reverse((due, index, self.members[index].client.player.key, duty)));
+    }
+}
+
+impl Crowd {
+    pub(super) fn log_in(&mut self, key: Key, due: Time) {
+        let mut random = self.book.population.draws.of(Purpose::Client, [key.0]);
+        let claims =
+            Claims::new(key.address().key(), ["figure/*"], Duration::from_secs(7 * 86_400));
+        let options = Options {
+            name: format!("{:x}", random.u64(..)),
+            token: self.minter.mint(&claims),
+            doors: self.doors[random.usize(..self.doors.len())].clone(),
+            seed: random.u64(..),
+            timing: self.timing,
+        };
+        let mut session = Session::new(Instant::now(), options);
+        let player = Player::log_in(key, &mut session, &mut self.book);
+        let index = self.roster.members.vacant_key();
+        self.roster.by_slot.insert(key.slot(), index);
+        self.roster.by_joined_slot.insert((player.seat.joins, index));
+        self.roster.logging_in += 1;
+        let client = Client::new(index, session, player);
+        let member =
+            Member { client, random, login_due: Some(due), rhythm: None, session_due: NEVER };
+        self.roster.members.insert(member);
+        self.with(index, |_, _, _| {});
+    }
+
+    /// Does something with a client, if it is still here, and then all that follows from that.
+    pub(super) fn with(&mut self, index: usize, act: impl FnOnce(&mut Client, &mut Io, &mut Book)) {
+        let Some(member) = self.roster.members.get_mut(index) else { return };
+        act(&mut member.client, &mut self.io, &mut self.book);
+        member.client.pump(&mut self.io, &mut self.book);
+        if member.client.player.has_left() || member.client.has_failed {
+            return self.remove(index);
+        }
+        let can_play = member.client.player.can_play();
+        if let Some(due) = member.login_due.take_if(|_| can_play) {
+            self.roster.logging_in -= 1;
+            if self.book.is_timed(due) {
+                self.book.records.logins_us.push(micros(clock::now().since(due)));
+            }
+        }
+        let needs_rhythm = can_play && member.rhythm.is_none();
+        let deadline = member.client.session.deadline().map_or(NEVER, clock::of);
+        if deadline < member.session_due {
+            member.session_due = deadline;
+            self.roster.plan(deadline, index, Duty::Session);
+        }
+        if let Some(started_at) = self.started_at.filter(|_| needs_rhythm) {
+            self.start_playing(index, started_at);
+        }
+    }
+
+    pub(super) fn handle_socket(&mut self, event: &Event) {
+        let (index, link) = client_of(event.token());
+        let is_over = event.is_read_closed() || event.is_error();
+        self.with(index, |client, io, book| {
+            if event.is_readable() || is_over {
+                client.receive(link, is_over, io, book);
+            }
+        });
+    }
+
+    /// Does the first thing in the timetable, if it is due.
+    pub(super) fn do_next_duty(&mut self) -> bool {
+        if self.roster.next_due() > clock::now() {
+            return false;
+        }
+        let Some(Reverse((due, index, key, duty))) = self.roster.timetable.pop() else {
+            return false;
+        };
+        let is_here = self.roster.members.get(index).is_some_and(|m| m.client.player.key == key);
+        let is_over = due >= self.book.timed_until
+            && !matches!(duty, Duty::Session | Duty::Read | Duty::ComeBack);
+        if is_here && !is_over {
+            self.do_duty(due, index, key, duty);
+        }
+        true
+    }
+
+    /// Has the members of a retired actor go over to the next.
+    pub(super) fn retire(&mut self, actor: Key) {
+        self.book.retire(actor);
+        let members =
+            self.roster.by_joined_slot.range((actor.slot(), 0)..=(actor.slot(), usize::MAX));
+        for (_, index) in members.copied().collect::<Vec<_>>() {
+            self.with(index, |client, _, book| client.player.enter(&mut client.session, book));
+        }
+    }
+
+    /// Takes the client in a slot offline for a while.
+    pub(super) fn vanish(&mut self, slot: u32, until: Time) {
+        if let Some(index) = self.roster.in_slot(slot) {
+            self.roster.plan(until, index, Duty::ComeBack);
+            self.with(index, |client, _, book| client.vanish(book));
+        }
+    }
+
+    pub(super) fn remove(&mut self, index: usize) {
+        let Member { client: Client { player, .. }, login_due, .. } =
+            self.roster.members.remove(index);
+        self.roster.logging_in -= usize::from(login_due.is_some());
+        self.roster.by_joined_slot.remove(&(player.seat.joins, index));
+        if self.roster.in_slot(player.key.slot()) == Some(index) {
+            self.roster.by_slot.remove(&player.key.slot());
+        }
+        player.end(&mut self.book);
+    }
+
+    fn do_duty(&mut self, due: Time, index: usize, key: Key, duty: Duty) {
+        let member = &mut self.roster.members[index];
+        let seat = member.client.player.seat;
+        let stall_s = self.book.population.workload.clients[seat.block].stall_s;
+        match duty {
+            Duty::Session if due == member.session_due => {
+                member.session_due = NEVER;
+                self.with(index, |client, _, _| client.session.handle_timeout(Instant::now()));
+            }
+            Duty::Play | Duty::Probe if member.client.player.can_play() => {
+                match duty {
+                    Duty::Play => self.plan_play(index),
+                    _ => self.roster.plan(due + seconds(1.0 / seat.probe_rate), index, duty),
+                }
+                self.with(index, |client, _, book| {
+                    client.player.play(due, &mut client.session, book)
+                });
+            }
+            Duty::Stall => {
+                self.roster.plan(due + seconds(stall_s), index, Duty::Read);
+                self.roster.plan(due + seconds(4.0 * stall_s), index, Duty::Stall);
+                self.with(index, |client, io, book| client.stall(true, io, book));
+            }
+            Duty::Read => self.with(index, |client, io, book| client.stall(false, io, book)),
+            Duty::ComeBack => self.with(index, |client, _, _| client.come_back()),
+            Duty::LogOut => {
+                self.with(index, |client, _, _| client.player.log_out(false, &mut client.session));
+                self.log_in(key.next(), due);
+            }
+            Duty::Session | Duty::Play | Duty::Probe => {}
+        }
+    }
+
+    fn start_playing(&mut self, index: usize, started_at: Time) {
+        let now = clock::now().max(started_at);
+        let Member { client, random, rhythm, .. } = &mut self.roster.members[index];
+        let seat = client.player.seat;
+        let block = &self.book.population.workload.clients[seat.block];
+        let now_s = now.since(started_at).as_secs_f64();
+        *rhythm = Some(Rhythm::new(block, seat.rate, &self.paces[seat.block], now_s));
+        let firsts = [
+            (seat.probe_rate > 0.0, random.f64() / seat.probe_rate, Duty::Probe),
+            (block.stall_s > 0.0, random.f64() * 4.0 * block.stall_s, Duty::Stall),
+            (block.stay_s > 0.0, exponential(random) * block.stay_s, Duty::LogOut),
+        ];
+        for (_, wait_s, duty) in firsts.into_iter().filter(|(is_wanted, ..)| *is_wanted) {
+            self.roster.plan(now + seconds(wait_s), index, duty);
+        }
+        self.plan_play(index);
+    }
+
+    fn plan_play(&mut self, index: usize) {
+        let Member { client, random, rhythm, .. } = &mut self.roster.members[index];
+        let pace = &self.paces[client.player.seat.block];
+        let due_s = rhythm.as_mut().and_then(|rhythm| rhythm.next(pace, random));
+        if let (Some(due_s), Some(started_at)) = (due_s, self.started_at) {
+            self.roster.plan(started_at + seconds(due_s), index, Duty::Play);
+        }
+    }
+}

@@ -1,0 +1,298 @@
+//! A generator: one process and one thread that runs some thousands of clients.
+
+use std::{
+    collections::VecDeque,
+    io::{ErrorKind, stdin, stdout},
+    os::fd::{AsFd, AsRawFd},
+    sync::{Arc, mpsc},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use decant_client::session::Timing;
+use decant_credentials::Minter;
+use mio::{Events, Interest, Poll, Token, Waker, unix::SourceFd};
+use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
+
+use super::{
+    book::Book,
+    client::Io,
+    crowd::{Crowd, Roster},
+    orders::{self, Brief, News, Order},
+};
+use crate::{
+    clock::{self, NEVER, Time, seconds},
+    game::Key,
+    workload::{Action, Pace, Population, Workload},
+};
+
+const WAKE: Token = Token(usize::MAX);
+/// How many clients log in or out at once, before and after the run.
+const AT_ONCE: usize = 64;
+/// How long the generator waits for what has stopped coming.
+const PATIENCE: Duration = Duration::from_secs(30);
+const REVIEW_EVERY: Duration = Duration::from_millis(50);
+
+enum Stage {
+    /// Holds those who haven't begun.
+    LoggingIn(Vec<Key>),
+    Playing,
+    Stopping,
+    Quiet,
+    LoggingOut(Vec<usize>),
+}
+
+/// What the workload has many clients do at once. They are taken one by one, between other work.
+enum Cue {
+    LogIn(Key),
+    /// The client in this slot is offline until then.
+    Vanish(u32, Time),
+}
+
+struct Generator {
+    brief: Brief,
+    crowd: Crowd,
+    stage: Stage,
+    cues: VecDeque<(Time, Cue)>,
+    /// How much the stage still waits for, and since when.
+    progress: (usize, Time),
+}
+
+/// Runs a generator, which takes its orders on standard input.
+pub fn generate() -> Result<()> {
+    let outcome = run();
+    if let Err(error) = &outcome {
+        tell(&News::Failed(format!("{error:#}")))?;
+    }
+    outcome
+}
+
+fn run() -> Result<()> {
+    let mut poll = Poll::new()?;
+    let mut generator = Generator::new(orders::read(&mut stdin())?, &poll)?;
+    let orders = listen(Waker::new(poll.registry(), WAKE)?);
+    // The poll's own timeout counts in milliseconds, which would show in every delay.
+    let alarm = TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::empty())?;
+    poll.registry().register(
+        &mut SourceFd(&alarm.as_fd().as_raw_fd()),
+        WAKE,
+        Interest::READABLE,
+    )?;
+    let (mut events, mut alarm_at, mut review_at) = (Events::with_capacity(256), NEVER, Time(0));
+    loop {
+        let due = generator.next_due().min(review_at);
+        let wait = due.since(clock::now());
+        if !wait.is_zero() && due != alarm_at {
+            alarm.set(Expiration::OneShot(wait.into()), TimerSetTimeFlags::empty())?;
+            alarm_at = due;
+        }
+        match poll.poll(&mut events, Some(if wait.is_zero() { wait } else { REVIEW_EVERY })) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+            outcome => outcome?,
+        }
+        for event in events.iter().filter(|event| event.token() != WAKE) {
+            generator.crowd.handle_socket(event);
+            generator.crowd.do_next_duty();
+        }
+        (0..64).take_while(|_| generator.crowd.do_next_duty()).count();
+        orders.try_iter().for_each(|order| generator.obey(order));
+        generator.take_cue();
+        for actor in generator.crowd.book.vacated.drain(..) {
+            tell(&News::Vacated(actor))?;
+        }
+        if review_at <= clock::now() {
+            review_at = clock::now() + REVIEW_EVERY;
+            if generator.review()? {
+                return tell(&News::Records(Box::new(generator.crowd.book.records)));
+            }
+        }
+    }
+}
+
+fn listen(waker: Waker) -> mpsc::Receiver<Order> {
+    let (sender, orders) = mpsc::channel();
+    std::thread::spawn(move || {
+        while let Ok(order) = orders::read(&mut stdin()) {
+            let _ = sender.send(order);
+            let _ = waker.wake();
+        }
+    });
+    orders
+}
+
+fn tell(news: &News) -> Result<()> {
+    orders::write(&mut stdout().lock(), news)
+}
+
+impl Generator {
+    fn new(brief: Brief, poll: &Poll) -> Result<Self> {
+        let mut workload = Workload::parse(&brief.workload)?;
+        workload.seed = brief.seed;
+        // The control times the same players, so it draws them with the events in place.
+        let mut population = Population::new(workload);
+        if !brief.with_events {
+            population.workload.events.clear();
+        }
+        let workload = &population.workload;
+        let paces = workload.clients.iter().map(|block| Pace::of(workload, &block.name)).collect();
+        let io = Io {
+            registry: poll.registry().try_clone()?,
+            tls: brief.ca.as_deref().map(tls_config).transpose()?,
+            buffer: vec![0; 64 << 10],
+        };
+        let crowd = Crowd {
+            book: Book::new(population),
+            io,
+            minter: Minter::new(&brief.token_key)?,
+            timing: Timing { idle: brief.idle_ping, ..Timing::default() },
+            doors: door_lists(&brief.doors),
+            paces,
+            started_at: None,
+            roster: Roster::default(),
+        };
+        let (stage, cues, progress) = (Stage::Playing, VecDeque::new(), (0, NEVER));
+        let mut generator = Self { brief, crowd, stage, cues, progress };
+        let early = generator.clients().filter(|(_, start_s)| *start_s == 0.0);
+        generator.stage = Stage::LoggingIn(early.map(|(key, _)| key).collect());
+        Ok(generator)
+    }
+
+    /// This generator's first clients, and the `start_s` of each.
+    fn clients(&self) -> impl Iterator<Item = (Key, f64)> {
+        let population = &self.crowd.book.population;
+        let slots = population.client_slots().filter(|slot| self.runs(*slot));
+        slots.map(|slot| (Key::new(slot, 0), population.client_block(slot).start_s))
+    }
+
+    fn runs(&self, slot: u32) -> bool {
+        slot as usize % self.brief.generators == self.brief.index
+    }
+
+    fn next_due(&self) -> Time {
+        let has_turn = match &self.stage {
+            Stage::LoggingIn(rest) => !rest.is_empty() && self.crowd.roster.logging_in < AT_ONCE,
+            Stage::LoggingOut(rest) => {
+                !rest.is_empty() && self.crowd.roster.len() < rest.len() + AT_ONCE
+            }
+            _ => false,
+        };
+        let cue = self.cues.front().map_or(NEVER, |(due, _)| *due);
+        if has_turn { Time(0) } else { cue.min(self.crowd.roster.next_due()) }
+    }
+
+    fn obey(&mut self, order: Order) {
+        match order {
+            Order::Go(at) => self.go(at),
+            Order::Doors(doors) => self.crowd.doors = door_lists(&doors),
+            Order::Retire(actor) => self.crowd.retire(actor),
+            Order::Stop => {
+                self.crowd.book.timed_until = clock::now();
+                self.cues.clear();
+                self.stage = Stage::Stopping;
+            }
+            Order::Finish => {
+                self.progress = (0, NEVER);
+                self.stage = Stage::LoggingOut(self.crowd.roster.indices());
+            }
+        }
+    }
+
+    fn go(&mut self, at: Time) {
+        let population = &self.crowd.book.population;
+        let zero = at + seconds(population.workload.warmup_s);
+        let late = self.clients().filter(|(_, start_s)| *start_s > 0.0);
+        let mut cues: Vec<_> =
+            late.map(|(key, start_s)| (zero + seconds(start_s), Cue::LogIn(key))).collect();
+        for (index, event) in population.workload.events.iter().enumerate() {
+            let Action::Drop { for_s, .. } = event.action else { continue };
+            for slot in population.dropped_by(index).into_iter().filter(|slot| self.runs(*slot)) {
+                let from = zero + seconds(event.at_s);
+                cues.push((from, Cue::Vanish(slot, from + seconds(for_s))));
+            }
+        }
+        cues.sort_by_key(|(due, _)| *due);
+        self.cues = cues.into();
+        self.crowd.book.timed_from = zero;
+        self.crowd.started_at = Some(at);
+        for index in self.crowd.roster.indices() {
+            self.crowd.with(index, |_, _, _| {});
+        }
+    }
+
+    fn take_cue(&mut self) {
+        let crowd = &mut self.crowd;
+        match &mut self.stage {
+            Stage::LoggingIn(rest) if crowd.roster.logging_in < AT_ONCE => {
+                rest.pop().into_iter().for_each(|key| crowd.log_in(key, clock::now()));
+            }
+            Stage::LoggingOut(rest) if crowd.roster.len() < rest.len() + AT_ONCE => {
+                if let Some(index) = rest.pop() {
+                    crowd.with(index, |client, _, _| {
+                        client.player.log_out(true, &mut client.session)
+                    });
+                }
+            }
+            _ => {}
+        }
+        if self.cues.front().is_none_or(|(due, _)| *due > clock::now()) {
+            return;
+        }
+        match self.cues.pop_front() {
+            Some((due, Cue::LogIn(key))) => crowd.log_in(key, due),
+            Some((_, Cue::Vanish(slot, until))) => crowd.vanish(slot, until),
+            None => {}
+        }
+    }
+
+    /// Tells the lab when a stage is over, and returns whether that was the last.
+    fn review(&mut self) -> Result<bool> {
+        let roster = &self.crowd.roster;
+        let remaining = match &self.stage {
+            Stage::LoggingIn(rest) => rest.len() + roster.logging_in,
+            Stage::Stopping => roster.unanswered() + roster.logging_in,
+            Stage::LoggingOut(_) => roster.len(),
+            Stage::Playing | Stage::Quiet => return Ok(false),
+        };
+        if remaining != self.progress.0 {
+            self.progress = (remaining, clock::now());
+        }
+        if remaining > 0 && clock::now().since(self.progress.1) < PATIENCE {
+            return Ok(false);
+        }
+        match self.stage {
+            Stage::LoggingIn(_) if remaining > 0 => {
+                let records = &self.crowd.book.records;
+                let (streams, broken) = (records.streams, records.breaks.last());
+                bail!(
+                    "{remaining} clients couldn't log in; {streams:?}; the last break: {broken:?}"
+                );
+            }
+            Stage::LoggingIn(_) => tell(&News::Ready).map(|()| self.stage = Stage::Playing)?,
+            Stage::Stopping => tell(&News::Quiet).map(|()| self.stage = Stage::Quiet)?,
+            _ => {
+                self.crowd.roster.indices().into_iter().for_each(|index| self.crowd.remove(index));
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+fn tls_config(ca: &str) -> Result<Arc<rustls::ClientConfig>> {
+    let config = decant_client::Config::new([""; 0], "").trust(ca)?;
+    let mut tls = Arc::unwrap_or_clone(config.tls.context("trusting sets it")?);
+    // Each client stands for a machine of its own, with no other's session to resume.
+    tls.resumption = rustls::client::Resumption::disabled();
+    Ok(Arc::new(tls))
+}
+
+fn door_lists(doors: &[String]) -> Vec<Arc<[Arc<str>]>> {
+    /// As many as a game's login service might hand out.
+    const LISTED: usize = 16;
+    let urls: Vec<Arc<str>> = doors.iter().map(|door| door.as_str().into()).collect();
+    let list = |first: &Arc<str>| {
+        let others = fastrand::choose_multiple(urls.iter().filter(|url| *url != first), LISTED);
+        [first].into_iter().chain(others).cloned().collect()
+    };
+    urls.iter().map(list).collect()
+}

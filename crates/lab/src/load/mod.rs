@@ -1,0 +1,163 @@
+//! The load: real WebSocket clients, in as many generator processes as it takes.
+
+mod book;
+mod client;
+mod crowd;
+mod generator;
+mod orders;
+mod player;
+mod records;
+mod rhythm;
+mod socket;
+
+use std::{
+    collections::HashMap,
+    io::BufReader,
+    process::{ChildStdin, ChildStdout, Stdio},
+    sync::{Arc, mpsc},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use nix::sys::resource::{Resource, getrlimit};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+pub use self::generator::generate;
+use self::orders::{Brief, News};
+pub(crate) use self::{
+    orders::Order,
+    records::{Career, Delay, Records, Support, Tie},
+};
+use crate::{
+    cluster::{Cluster, Process, Usage, tethered},
+    game::Key,
+    workload::Population,
+};
+
+/// What one generator sends and receives in a second with time to spare.
+const EVENTS_PER_GENERATOR: f64 = 12_000.0;
+
+/// For each retired actor, how many generators still have members in it, and who waits for that.
+type Vacancies = Mutex<HashMap<Key, (usize, oneshot::Sender<()>)>>;
+
+/// The generators of a run.
+pub(crate) struct Generators {
+    processes: Vec<(Process, Mutex<ChildStdin>)>,
+    news: Mutex<mpsc::Receiver<News>>,
+    vacancies: Arc<Vacancies>,
+}
+
+impl Generators {
+    /// Starts them, and their clients begin to log in.
+    pub(crate) fn start(
+        cluster: &Cluster,
+        population: &Population,
+        with_events: bool,
+        idle_ping: Duration,
+    ) -> Result<Self> {
+        let credentials = cluster.credentials();
+        let brief = Brief {
+            workload: population.workload.text.clone(),
+            seed: population.workload.seed,
+            index: 0,
+            generators: needed(population)?,
+            with_events,
+            doors: cluster.doors(),
+            ca: cluster.plan().tls.then(|| credentials.ca.clone()),
+            token_key: credentials.token_key.clone(),
+            idle_ping,
+        };
+        let ((sender, news), vacancies) = (mpsc::channel(), Arc::<Vacancies>::default());
+        let mut processes = Vec::new();
+        for index in 0..brief.generators {
+            let mut command = tethered(&cluster.plan().program);
+            command.arg("generator").stdin(Stdio::piped()).stdout(Stdio::piped());
+            let mut process = cluster.spawn_command(command)?;
+            let (mut input, output) =
+                process.0.stdin.take().zip(process.0.stdout.take()).context("no pipes")?;
+            orders::write(&mut input, &Brief { index, ..brief.clone() })?;
+            let (sender, vacancies) = (sender.clone(), vacancies.clone());
+            std::thread::spawn(move || relay(output, &sender, &vacancies));
+            processes.push((process, Mutex::new(input)));
+        }
+        Ok(Self { processes, news: Mutex::new(news), vacancies })
+    }
+
+    /// A generator that is gone can't hear it, which the next wait reports.
+    pub(crate) fn order(&self, order: &Order) {
+        for (_, input) in &self.processes {
+            let _ = orders::write(&mut *input.lock(), order);
+        }
+    }
+
+    /// Waits until all have done what they were last told, and returns the records if that was
+    /// `Finish`.
+    pub(crate) fn wait(&self) -> Result<Records> {
+        let (news, mut all) = (self.news.lock(), Records::default());
+        for _ in &self.processes {
+            match news.recv()? {
+                News::Failed(why) => bail!("a generator failed: {why}"),
+                News::Records(records) => all.merge(*records),
+                _ => {}
+            }
+        }
+        Ok(all)
+    }
+
+    /// Sends an actor's members over to the next life in its slot, and waits until all have left.
+    pub(crate) async fn vacate(&self, actor: Key) {
+        let (done, vacated) = oneshot::channel();
+        self.vacancies.lock().insert(actor, (self.processes.len(), done));
+        self.order(&Order::Retire(actor));
+        let _ = vacated.await;
+    }
+
+    pub(crate) fn usage(&self) -> Vec<Usage> {
+        self.processes.iter().map(|(process, _)| Usage::of(process.0.id())).collect()
+    }
+}
+
+fn relay(output: ChildStdout, sender: &mpsc::Sender<News>, vacancies: &Vacancies) {
+    let mut output = BufReader::new(output);
+    loop {
+        let news = orders::read(&mut output)
+            .unwrap_or_else(|why| News::Failed(format!("it ended: {why}")));
+        if let News::Vacated(actor) = news {
+            let mut vacancies = vacancies.lock();
+            if let Some((left @ 2.., done)) = vacancies.remove(&actor) {
+                vacancies.insert(actor, (left - 1, done));
+            }
+            continue;
+        }
+        let is_last = matches!(news, News::Records(_) | News::Failed(_));
+        if sender.send(news).is_err() || is_last {
+            return;
+        }
+    }
+}
+
+/// Enough for the open files, and for the traffic as far as there are cores.
+fn needed(population: &Population) -> Result<usize> {
+    let seats: Vec<_> =
+        population.client_slots().map(|slot| population.seat(Key::new(slot, 0))).collect();
+    let mut members = HashMap::<u32, f64>::new();
+    for seat in &seats {
+        *members.entry(seat.joins).or_default() += 1.0;
+    }
+    let events = seats.iter().map(|seat| {
+        let (block, joined) =
+            (&population.workload.clients[seat.block], population.actor_block(seat.joins));
+        let ticks = if joined.timer_broadcast == Default::default() {
+            0.0
+        } else {
+            1e3 / joined.timer_ms.max(1) as f64
+        };
+        (seat.rate + seat.probe_rate) * (2.0 + block.broadcast * members[&seat.joins]) + ticks
+    });
+    let cores = std::thread::available_parallelism()?.get();
+    let for_traffic = (events.sum::<f64>() / EVENTS_PER_GENERATOR).ceil() as usize;
+    // Clients that resume or hand over have several sockets for a moment.
+    let files = getrlimit(Resource::RLIMIT_NOFILE)?.0.min(20_000) as usize * 3 / 4;
+    Ok(for_traffic.clamp(1, cores.div_ceil(2)).max(seats.len().div_ceil(files)))
+}

@@ -1,0 +1,310 @@
+//! What one client does in the game: it seeds its player, enters an actor, plays, and logs out.
+
+use decant_client::session::Session;
+use decant_wire::{Channel, Code, Delivery, Failure, typed, typed::Message};
+
+use super::{Career, Support, Tie, book::Book, records::micros};
+use crate::{
+    check::{Check, Ledger, Plays},
+    clock::{self, NEVER, Time},
+    game::{
+        self, Count, Due, Enter, Goodbye, Inspect, Key, Play, Played, Relay, Shout, Stamp, Summary,
+    },
+    workload::Seat,
+};
+
+pub(super) struct Player {
+    pub(super) key: Key,
+    pub(super) seat: Seat,
+    career: u32,
+    /// The channel to its own player actor, until that is closed.
+    own: Option<Channel>,
+    own_ack: u64,
+    own_step: Step,
+    /// Oldest first. It has several while it goes over from a retired actor to the next.
+    stays: Vec<Stay>,
+    is_leaving: bool,
+}
+
+/// A membership of a joined actor.
+struct Stay {
+    channel: Channel,
+    ack: u64,
+    step: Step,
+    ledger: Ledger,
+    farewell: Option<Count>,
+}
+
+/// How far a channel has come. The number is that of the ask whose answer ends the step.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Step {
+    Opening(u64),
+    Open,
+    Closing(u64),
+    Closed,
+}
+
+impl Player {
+    pub(super) fn log_in(key: Key, session: &mut Session, book: &mut Book) -> Self {
+        let seat = book.population.seat(key);
+        let career = book.records.careers.len() as u32;
+        let (probe, via_player) = (seat.probe, seat.via_player);
+        book.records.careers.push(Career { client: key, probe, via_player, ties: Vec::new() });
+        let own = session.join(key.address(), false);
+        let seeds = game::seeds(&book.population.state(key), book.population.traits(key));
+        let last = seeds.iter().fold(0, |_, seed| send(session, own, seed, seed.traits.is_some()));
+        let (own, own_step) = (Some(own), Step::Opening(last));
+        let mut player = Self {
+            key,
+            seat,
+            career,
+            own,
+            own_ack: 0,
+            own_step,
+            stays: Vec::new(),
+            is_leaving: false,
+        };
+        player.enter(session, book);
+        player
+    }
+
+    /// Joins the actor that is now in its slot. It plays with the old one until that is done.
+    pub(super) fn enter(&mut self, session: &mut Session, book: &mut Book) {
+        if !self.is_leaving {
+            let actor = book.join(self.seat.joins);
+            let channel = session.join(actor.address(), true);
+            let step = Step::Opening(send(session, channel, &Enter { client: self.key }, true));
+            let ledger = Ledger::new(self.key, actor);
+            self.stays.push(Stay { channel, ack: 0, step, ledger, farewell: None });
+        }
+    }
+
+    pub(super) fn can_play(&self) -> bool {
+        self.own_step == Step::Open && !self.is_leaving && self.current().is_some()
+    }
+
+    pub(super) fn unanswered(&self) -> usize {
+        self.stays.iter().map(|stay| stay.ledger.unanswered()).sum()
+    }
+
+    pub(super) fn has_left(&self) -> bool {
+        self.own.is_none() && self.stays.is_empty()
+    }
+
+    pub(super) fn play(&mut self, due: Time, session: &mut Session, book: &mut Book) {
+        let (Some(place), Some(own)) = (self.current(), self.own) else { return };
+        let Stay { channel, ledger, .. } = &mut self.stays[place];
+        let (to, number) = (ledger.actor, ledger.sent + 1);
+        let (payload, is_shout) = book.population.message(self.key, to, number);
+        let shout = is_shout.then_some(Due { at: self.seat.timed.then_some(due) });
+        let play = Play { from: self.key, number, payload: payload.into(), shout };
+        let seq = match self.seat.via_player {
+            true => send(session, own, &Relay { to, play }, false),
+            false => send(session, *channel, &play, true),
+        };
+        ledger.send(due, seq);
+        if book.is_timed(due) {
+            book.records.lags_us.push(micros(clock::now().since(due)));
+        }
+    }
+
+    /// Logs out, once every answer is in, or at once if `is_impatient`.
+    pub(super) fn log_out(&mut self, is_impatient: bool, session: &mut Session) {
+        self.is_leaving = true;
+        self.advance(is_impatient, session);
+    }
+
+    pub(super) fn acknowledged(&mut self, channel: Channel, ack: u64) {
+        match self.stay_on(channel) {
+            Some(place) => self.stays[place].ack = ack,
+            None => self.own_ack = ack,
+        }
+    }
+
+    pub(super) fn delivered(
+        &mut self,
+        channel: Channel,
+        delivery: &Delivery,
+        session: &mut Session,
+        book: &mut Book,
+    ) {
+        let understood = match (self.stay_on(channel), delivery) {
+            (_, Delivery::Failed { .. }) => None,
+            (Some(place), _) => self.read_joined(place, delivery, session, book),
+            (None, _) => self.read_own(delivery, session, book),
+        };
+        if understood.is_none() {
+            let is_failure = matches!(delivery, Delivery::Failed { .. });
+            let check = if is_failure { Check::Lost } else { Check::Misrouted };
+            book.records.findings.count(check, 1, || format!("{:?} got {delivery:?}", self.key));
+        }
+        self.advance(false, session);
+    }
+
+    pub(super) fn closed(
+        &mut self,
+        channel: Channel,
+        why: &Failure,
+        session: &mut Session,
+        book: &mut Book,
+    ) {
+        let step = match self.stay_on(channel) {
+            Some(place) => self.end_stay(place, book),
+            None => {
+                self.own = None;
+                std::mem::replace(&mut self.own_step, Step::Closed)
+            }
+        };
+        if step != Step::Closed || !matches!(why.code, Code::Left | Code::Ended) {
+            let describe = || format!("a channel of {:?} was closed under it: {why}", self.key);
+            book.records.findings.count(Check::Lost, 1, describe);
+            self.is_leaving = true;
+        }
+        self.advance(false, session);
+    }
+
+    /// Closes the books, whether or not it could log out.
+    pub(super) fn end(mut self, book: &mut Book) {
+        while !self.stays.is_empty() {
+            self.end_stay(0, book);
+        }
+        let describe = || format!("{:?} has no summary of its player", self.key);
+        book.records.findings.count(
+            Check::Unanswered,
+            (self.own_step != Step::Closed).into(),
+            describe,
+        );
+        self.untie(Support::Player, book);
+        self.untie(Support::Stream, book);
+    }
+
+    pub(super) fn tie(&self, to: Support, node: u32, book: &mut Book) {
+        let tie = Tie { to, node, from: clock::now(), until: NEVER };
+        book.records.careers[self.career as usize].ties.push(tie);
+    }
+
+    pub(super) fn untie(&self, from: Support, book: &mut Book) {
+        let ties = &mut book.records.careers[self.career as usize].ties;
+        if let Some(tie) = ties.iter_mut().rfind(|tie| tie.to == from) {
+            tie.until = tie.until.min(clock::now());
+        }
+    }
+
+    fn read_own(
+        &mut self,
+        delivery: &Delivery,
+        session: &mut Session,
+        book: &mut Book,
+    ) -> Option<()> {
+        let Delivery::Answer { to, body } = delivery else { return None };
+        if self.own_step == Step::Opening(*to) {
+            let stamp: Stamp = typed::decode(body).ok()?;
+            book.records.owners.see(stamp);
+            self.tie(Support::Player, stamp.node, book);
+            self.own_step = Step::Open;
+        } else if self.own_step == Step::Closing(*to) {
+            let summary: Summary = typed::decode(body).ok()?;
+            book.records.owners.see(summary.stamp);
+            book.records.summaries.push((self.key, summary));
+            self.own_step = Step::Closed;
+            session.leave(self.own?);
+        } else {
+            return None;
+        }
+        Some(())
+    }
+
+    fn read_joined(
+        &mut self,
+        place: usize,
+        delivery: &Delivery,
+        session: &mut Session,
+        book: &mut Book,
+    ) -> Option<()> {
+        let stay = &mut self.stays[place];
+        let body = match delivery {
+            Delivery::Answer { to, body } if stay.step == Step::Opening(*to) => {
+                let count: Count = typed::decode(body).ok()?;
+                book.records.owners.see(count.stamp);
+                stay.ledger.count(&count, &mut book.records.findings);
+                stay.step = Step::Open;
+                let joined = Support::Joined(stay.ledger.actor);
+                self.tie(joined, count.stamp.node, book);
+                return Some(());
+            }
+            Delivery::Answer { to, body } if stay.step == Step::Closing(*to) => {
+                book.records.owners.see(stay.farewell.insert(typed::decode(body).ok()?).stamp);
+                stay.step = Step::Closed;
+                session.leave(stay.channel);
+                return Some(());
+            }
+            Delivery::Push(message) if message.name == Shout::NAME => {
+                let shout: Shout = typed::decode(&message.body).ok()?;
+                book.records.owners.see(shout.stamp);
+                stay.ledger.hear(&shout, &mut book.records.findings);
+                if let Some(due) = shout.due.filter(|_| self.seat.timed) {
+                    book.time(self.career, due, true);
+                }
+                return Some(());
+            }
+            Delivery::Push(message) => &message.body,
+            Delivery::Answer { body, .. } => body,
+            Delivery::Failed { .. } => return None,
+        };
+        let played: Played = typed::decode(body).ok()?;
+        played
+            .via
+            .into_iter()
+            .chain([played.stamp])
+            .for_each(|stamp| book.records.owners.see(stamp));
+        if let Some(due) = stay.ledger.answer(&played, &mut book.records.findings) {
+            book.records.answered += u64::from(book.is_timed(due));
+            if self.seat.timed {
+                book.time(self.career, due, false);
+            }
+        }
+        Some(())
+    }
+
+    /// Says goodbye to the actors that it is done with, and last of all ends its own.
+    fn advance(&mut self, is_impatient: bool, session: &mut Session) {
+        let done_with =
+            if self.is_leaving { self.stays.len() } else { self.current().unwrap_or(0) };
+        for stay in &mut self.stays[..done_with] {
+            if stay.step == Step::Open && (is_impatient || stay.ledger.unanswered() == 0) {
+                let goodbye = Goodbye { client: self.key };
+                stay.step = Step::Closing(send(session, stay.channel, &goodbye, true));
+            }
+        }
+        let is_last = self.is_leaving && self.stays.is_empty() && self.own_step == Step::Open;
+        if let Some(own) = self.own.filter(|_| is_last) {
+            self.own_step = Step::Closing(send(session, own, &Inspect { end: true }, true));
+        }
+    }
+
+    fn end_stay(&mut self, place: usize, book: &mut Book) -> Step {
+        let Stay { ack, step, ledger, farewell, .. } = self.stays.remove(place);
+        let (to, via_player) = (ledger.actor, self.seat.via_player);
+        book.records.plays.push(Plays { from: self.key, to, count: ledger.sent, via_player });
+        let ack = if via_player { self.own_ack } else { ack };
+        ledger.close(ack, farewell, &mut book.records.findings);
+        self.untie(Support::Joined(to), book);
+        book.leave(to);
+        step
+    }
+
+    /// The stay that its plays go to.
+    fn current(&self) -> Option<usize> {
+        self.stays.iter().rposition(|stay| stay.step == Step::Open)
+    }
+
+    fn stay_on(&self, channel: Channel) -> Option<usize> {
+        self.stays.iter().position(|stay| stay.channel == channel)
+    }
+}
+
+/// Returns the message's number. On a closed channel it is never sent, and so never acknowledged.
+fn send<M: Message>(session: &mut Session, channel: Channel, message: &M, ask: bool) -> u64 {
+    let message = typed::pack(message).expect("the lab's messages are plain data");
+    session.send(channel, message, ask).unwrap_or(u64::MAX)
+}

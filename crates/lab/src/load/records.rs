@@ -1,0 +1,106 @@
+//! What the clients of a run saw.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    check::{Break, Findings, Owners, Plays},
+    clock::Time,
+    game::{Key, Summary},
+};
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Records {
+    pub(crate) findings: Findings,
+    pub(crate) owners: Owners,
+    pub(crate) plays: Vec<Plays>,
+    pub(crate) summaries: Vec<(Key, Summary)>,
+    pub(crate) breaks: Vec<Break>,
+    pub(crate) careers: Vec<Career>,
+    /// Of timed clients, after the warm-up.
+    pub(crate) delays: Vec<Delay>,
+    /// How late each message was sent, in microseconds, after the warm-up.
+    pub(crate) lags_us: Vec<u32>,
+    /// How long each login took that was due after the warm-up, in microseconds.
+    pub(crate) logins_us: Vec<u32>,
+    /// Messages that were due after the warm-up, and were answered.
+    pub(crate) answered: u64,
+    pub(crate) streams: Streams,
+}
+
+/// What happened to connections.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Streams {
+    pub(crate) moved: u64,
+    pub(crate) resumes: u64,
+    pub(crate) handovers: u64,
+    /// Dials that reached no door, or were turned away.
+    pub(crate) failed_dials: u64,
+}
+
+/// One client's time in the game.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Career {
+    pub(crate) client: Key,
+    pub(crate) probe: bool,
+    pub(crate) via_player: bool,
+    pub(crate) ties: Vec<Tie>,
+}
+
+/// Something that a client depended on for a while.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Tie {
+    pub(crate) to: Support,
+    /// Where it was at first. For a stream, each node is a tie of its own.
+    pub(crate) node: u32,
+    pub(crate) from: Time,
+    pub(crate) until: Time,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Support {
+    Stream,
+    Player,
+    Joined(Key),
+}
+
+/// From when a message was due to be sent until its answer or its broadcast arrived.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Delay {
+    pub(crate) due: Time,
+    pub(crate) micros: u32,
+    /// The receiver's place in [`Records::careers`].
+    pub(crate) career: u32,
+    pub(crate) is_broadcast: bool,
+}
+
+impl Delay {
+    pub(crate) fn arrival(&self) -> Time {
+        Time(self.due.0 + u64::from(self.micros))
+    }
+}
+
+pub(super) fn micros(span: Duration) -> u32 {
+    span.as_micros().try_into().unwrap_or(u32::MAX)
+}
+
+impl Records {
+    pub(crate) fn merge(&mut self, other: Self) {
+        let first = self.careers.len() as u32;
+        self.delays.extend(other.delays.iter().map(|d| Delay { career: first + d.career, ..*d }));
+        self.careers.extend(other.careers);
+        self.findings.merge(other.findings);
+        self.owners.merge(other.owners);
+        self.plays.extend(other.plays);
+        self.summaries.extend(other.summaries);
+        self.breaks.extend(other.breaks);
+        self.lags_us.extend(other.lags_us);
+        self.logins_us.extend(other.logins_us);
+        self.answered += other.answered;
+        self.streams.moved += other.streams.moved;
+        self.streams.resumes += other.streams.resumes;
+        self.streams.handovers += other.streams.handovers;
+        self.streams.failed_dials += other.streams.failed_dials;
+    }
+}

@@ -1,0 +1,143 @@
+//! `decant-lab`: runs workloads. The same binary is also the nodes and the generators of a run.
+
+use std::{
+    ffi::CStr,
+    fs,
+    path::{Path, PathBuf},
+    process::ExitCode,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use clap::{Args, Parser};
+use decant_lab::{
+    cluster::{self, DirectoryKind, NetworkKind, Plan},
+    report::Report,
+    run::{self, Options},
+    workload::Workload,
+};
+
+/// Runs real Decant clusters on this machine, loads them, breaks them and checks them.
+///
+/// Exits with 0 if the run passed, 1 if it failed, and 2 if it couldn't be carried out.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Runs a workload file.
+    Run {
+        /// See workloads/README.md.
+        file: PathBuf,
+        /// Runs the control: nothing happens, but the same windows and players are timed.
+        #[arg(long)]
+        no_events: bool,
+        /// Has the control take its windows from this report. Otherwise its drains take no time.
+        #[arg(long, value_name = "REPORT.json", requires = "no_events")]
+        windows_of: Option<PathBuf>,
+        #[command(flatten)]
+        common: Common,
+    },
+    #[command(hide = true)]
+    Generator,
+}
+
+#[derive(Args)]
+struct Common {
+    /// Writes the report there, and as a page beside it, with .html for its extension.
+    #[arg(long, value_name = "OUT.json")]
+    report: Option<PathBuf>,
+    /// Replaces the workload's seed.
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Keeps the logs of the nodes and the directory in this folder.
+    #[arg(long, value_name = "FOLDER")]
+    logs: Option<PathBuf>,
+    /// Adds a key to every node's configuration, such as protocol.lease_ms=900.
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+    /// What joins the nodes.
+    #[arg(long, value_enum, default_value = "best")]
+    network: NetworkKind,
+    /// Which directory they use.
+    #[arg(long, value_enum, default_value = "etcd")]
+    directory: DirectoryKind,
+    /// The silence after which a client that waits for nothing pings. By default 2 s, and longer
+    /// beyond 50,000 streams.
+    #[arg(long, value_name = "MS")]
+    idle_ping_ms: Option<u64>,
+}
+
+fn main() -> ExitCode {
+    if std::env::args().nth(1).is_some_and(|first| first == "--config") {
+        name_process(c"decant-node");
+        return decant_lab::game().main();
+    }
+    let passed = match Command::parse() {
+        Command::Run { file, no_events, windows_of, common } => {
+            run(&file, no_events, windows_of.as_deref(), &common)
+        }
+        Command::Generator => {
+            name_process(c"decant-load");
+            decant_lab::generate().map(|()| true)
+        }
+    };
+    match passed {
+        Ok(passed) => ExitCode::from(u8::from(!passed)),
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}
+
+/// Tells the parts of a run apart in `top` and in profiles.
+fn name_process(name: &CStr) {
+    let _ = nix::sys::prctl::set_name(name);
+}
+
+fn run(file: &Path, is_control: bool, windows_of: Option<&Path>, common: &Common) -> Result<bool> {
+    let mut workload = Workload::load(file)?;
+    workload.seed = common.seed.unwrap_or(workload.seed);
+    let mut options = Options { is_control, ..common.options()? };
+    if let Some(path) = windows_of {
+        let report = fs::read(path).with_context(|| path.display().to_string())?;
+        let mut report: serde_json::Value = serde_json::from_slice(&report)?;
+        options.windows = serde_json::from_value(report["drains"]["windows"].take())?;
+    }
+    let report = run::run(workload, &options)?;
+    common.publish(&report, &file.file_name().unwrap_or_default().to_string_lossy())
+}
+
+impl Common {
+    fn options(&self) -> Result<Options> {
+        // This path stays good if the file is built anew during the run.
+        let program = format!("/proc/{}/exe", std::process::id());
+        let (network, directory, keep_logs) = (self.network, self.directory, self.logs.clone());
+        let mut plan = Plan { network, directory, keep_logs, ..Plan::new(program) };
+        self.set.iter().try_for_each(|setting| cluster::set(&mut plan.settings, setting))?;
+        Ok(Options {
+            idle_ping: self.idle_ping_ms.map(Duration::from_millis),
+            ..Options::new(plan)
+        })
+    }
+
+    fn publish(&self, report: &Report, title: &str) -> Result<bool> {
+        println!("{report}");
+        if let Some(path) = &self.report {
+            let write = || {
+                fs::create_dir_all(path.parent().unwrap_or(path))?;
+                fs::write(path, serde_json::to_vec_pretty(report)?)?;
+                // A report that goes to a device or a pipe has no "beside".
+                let has_room = path.is_file()
+                    && !path.is_symlink()
+                    && path.extension() != Some("html".as_ref());
+                if has_room {
+                    fs::write(path.with_extension("html"), report.html(title))
+                } else {
+                    Ok(())
+                }
+            };
+            write().with_context(|| format!("writing {}", path.display()))?;
+        }
+        Ok(report.passed)
+    }
+}

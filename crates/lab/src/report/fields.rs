@@ -1,0 +1,192 @@
+//! The report's shape. `workloads/README.md` and `docs/lab.md` say what each field means.
+#![allow(missing_docs, reason = "those two documents describe the fields")]
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{check::Check, cluster::DirectoryKind, run::history::MarkKind};
+
+/// What a run showed.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub passed: bool,
+    /// What failed the run, besides `checks`.
+    pub failures: Vec<String>,
+    pub seed: u64,
+    pub control: bool,
+    pub timed_s: f64,
+    pub cluster: ClusterReport,
+    pub checks: Checks,
+    pub streams: Streams,
+    pub drains: Drains,
+    pub quiet: Quiet,
+    pub directory: DirectoryReport,
+    pub faults: Faults,
+    pub cost: Cost,
+    pub error_examples: BTreeMap<Check, Vec<String>>,
+    pub node_problems: Vec<String>,
+    pub slowest: Vec<Slow>,
+    pub marks: Vec<MarkReport>,
+    pub delay_over_time: Vec<Moment>,
+    pub use_over_time: Vec<Use>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ClusterReport {
+    pub nodes: u64,
+    pub actors: u64,
+    pub streams: u64,
+    pub directory: DirectoryKind,
+    pub storage: &'static str,
+    pub tls: bool,
+    pub stream_move: &'static str,
+    pub settings: toml::Table,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Checks {
+    pub acknowledged: u64,
+    #[serde(flatten)]
+    pub errors: BTreeMap<Check, u64>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Streams {
+    pub moved: u64,
+    pub resumes: u64,
+    pub handovers: u64,
+    pub breaks: usize,
+    pub failed_dials: u64,
+    pub idle_ping_ms: u128,
+    pub logins: usize,
+    pub login_p99_ms: f64,
+    pub login_max_ms: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Drains {
+    pub count: usize,
+    pub actors_moved: u64,
+    pub slowest_s: f64,
+    pub worst_delay_p99_ms: f64,
+    pub worst_delay_max_ms: f64,
+    pub message_p99_ms: f64,
+    pub bystander_p99_ms: f64,
+    pub max_redirects_per_move: u64,
+    pub redirects: u64,
+    pub lookups: u64,
+    pub moves_aborted: u64,
+    pub events: Vec<EventReport>,
+    pub windows: Vec<WindowReport>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct EventReport {
+    pub event: usize,
+    pub at_s: f64,
+    pub affected_players: usize,
+    pub affected_probes: usize,
+    pub worst_delay_p50_ms: f64,
+    pub worst_delay_p99_ms: f64,
+    pub worst_delay_max_ms: f64,
+    pub message_p99_ms: f64,
+    pub bystander_p99_ms: f64,
+    pub worst_delay_p99_ms_by_cause: BTreeMap<String, f64>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct WindowReport {
+    pub event: usize,
+    pub nth: usize,
+    pub node: Option<String>,
+    pub from_s: f64,
+    pub done_s: f64,
+    pub took_s: f64,
+    pub actors_moved: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Quiet {
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub worst_delay_p99_ms: f64,
+    pub delays: usize,
+}
+
+#[derive(Debug, Serialize)]
+pub struct DirectoryReport {
+    pub writes: u64,
+    pub read_p99_ms_quiet: f64,
+    pub read_p99_ms_drain: f64,
+    pub claims_in_doubt: u64,
+    pub moves_refused: u64,
+    pub reads_failed: usize,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Faults {
+    pub count: u64,
+    pub worst_delay_max_ms: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Cost {
+    pub messages_per_s: f64,
+    pub cpu_us_per_message: f64,
+    pub rss_mb_per_node: f64,
+    pub generator_lag_p99_ms: f64,
+    pub generator_lag_max_ms: f64,
+    pub generators: usize,
+    pub cores: Cores,
+}
+
+/// CPU time for each second.
+#[derive(Debug, Clone, Copy, Default, Serialize)]
+pub struct Cores {
+    pub nodes: f64,
+    pub directory: f64,
+    pub generators: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Slow {
+    pub ms: f64,
+    pub due_s: f64,
+    pub block: String,
+    pub player: String,
+    pub joined: String,
+    pub stream_on: String,
+    pub probe: bool,
+    pub via_player: bool,
+    pub broadcast: bool,
+    pub affected_by: Vec<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct MarkReport {
+    pub kind: MarkKind,
+    pub label: String,
+    pub from_s: f64,
+    pub until_s: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Moment {
+    pub at_s: f64,
+    pub delays: usize,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub max_ms: f64,
+    pub affected_max_ms: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Use {
+    pub at_s: f64,
+    pub cores: Cores,
+    pub nodes_rss_mb: f64,
+    pub largest_rss_mb: f64,
+    pub directory_rss_mb: f64,
+    pub disk_mb: f64,
+}

@@ -1,0 +1,213 @@
+//! Turns what was seen in a run into its report: JSON, a few lines of text, and a page.
+
+mod affected;
+mod chart;
+mod delays;
+mod fields;
+mod html;
+mod summary;
+
+use std::time::Duration;
+
+use decant_core::api::operator::Counters;
+use rayon::slice::ParallelSliceMut;
+
+use self::delays::{Delays, quantile_ms};
+pub use self::fields::*;
+pub use crate::{check::Check, run::history::MarkKind};
+use crate::{
+    clock::Time,
+    cluster::{self, Cluster, DRAIN_LIMIT, Usage},
+    run::{
+        Options, Outcome,
+        history::{Subject, Window},
+        watch::{Read, Reading},
+    },
+};
+
+const MB: f64 = 1e6;
+
+impl Report {
+    pub(crate) fn new(mut outcome: Outcome, cluster: &Cluster, options: &Options) -> Self {
+        outcome.records.delays.par_sort_unstable_by_key(|delay| delay.due);
+        let Outcome { records, history, watch, timed: (zero, end), .. } = &outcome;
+        let (delays, findings) = (Delays::new(&outcome), &records.findings);
+        let marks = history.marks.iter().map(|mark| MarkReport {
+            kind: mark.kind,
+            label: mark.label.clone(),
+            from_s: seconds_from(*zero, mark.from),
+            until_s: seconds_from(*zero, mark.until),
+        });
+        Self {
+            passed: history.failures.is_empty()
+                && findings.errors.values().all(|errors| *errors == 0)
+                && history.windows.iter().all(|window| window.took < DRAIN_LIMIT),
+            failures: history.failures.clone(),
+            seed: outcome.population.workload.seed,
+            control: options.is_control,
+            timed_s: seconds_from(*zero, *end),
+            cluster: cluster_report(&outcome, cluster),
+            checks: Checks { acknowledged: findings.acknowledged, errors: findings.errors.clone() },
+            streams: streams(&outcome),
+            drains: drains(&outcome, delays.events(), options.is_control),
+            quiet: delays.quiet(),
+            directory: directory(&outcome, delays.quiet_until()),
+            faults: Faults {
+                count: history.faults,
+                worst_delay_max_ms: history.first_fault.map_or(0.0, |at| delays.worst_since(at)),
+            },
+            cost: cost(&outcome),
+            error_examples: findings.examples.clone(),
+            node_problems: watch.problems.clone(),
+            slowest: delays.slowest(),
+            marks: marks.collect(),
+            delay_over_time: delays.over_time(),
+            use_over_time: use_over_time(&outcome),
+        }
+    }
+}
+
+fn cluster_report(Outcome { census, .. }: &Outcome, cluster: &Cluster) -> ClusterReport {
+    ClusterReport {
+        nodes: census.nodes,
+        actors: census.actors,
+        streams: census.streams,
+        directory: cluster.plan().directory,
+        storage: if cluster.stores_in_memory() { "memory" } else { "disk" },
+        tls: cluster.plan().tls,
+        stream_move: if cluster.moves_sockets() { "socket" } else { "handover" },
+        settings: cluster.plan().settings.clone(),
+    }
+}
+
+fn streams(Outcome { records, idle_ping, .. }: &Outcome) -> Streams {
+    Streams {
+        moved: records.streams.moved,
+        resumes: records.streams.resumes,
+        handovers: records.streams.handovers,
+        breaks: records.breaks.len(),
+        failed_dials: records.streams.failed_dials,
+        idle_ping_ms: idle_ping.as_millis(),
+        logins: records.logins_us.len(),
+        login_p99_ms: quantile_ms(records.logins_us.iter().copied(), 0.99),
+        login_max_ms: quantile_ms(records.logins_us.iter().copied(), 1.0),
+    }
+}
+
+fn drains(outcome: &Outcome, events: Vec<EventReport>, is_control: bool) -> Drains {
+    let (windows, counters) = (&outcome.history.windows, || outcome.watch.counters.values());
+    let worst = |figure: fn(&EventReport) -> f64| events.iter().map(figure).fold(0.0, f64::max);
+    let total = |counter: fn(&Counters) -> u64| counters().map(counter).sum();
+    let describe = |window: &Window| WindowReport {
+        event: window.event,
+        nth: window.nth,
+        node: match window.subject {
+            Subject::Node(node, _) => Some(cluster::name(node as usize)),
+            Subject::Actors(_) => None,
+        },
+        from_s: seconds_from(outcome.timed.0, window.from),
+        done_s: seconds_from(outcome.timed.0, window.done),
+        took_s: window.took.as_secs_f64(),
+        actors_moved: window.actors_moved,
+    };
+    let described: Vec<_> = windows.iter().map(describe).collect();
+    Drains {
+        count: described.iter().filter(|window| window.node.is_some() && !is_control).count(),
+        actors_moved: windows.iter().map(|window| window.actors_moved).sum(),
+        slowest_s: described.iter().map(|window| window.took_s).fold(0.0, f64::max),
+        worst_delay_p99_ms: worst(|event| event.worst_delay_p99_ms),
+        worst_delay_max_ms: worst(|event| event.worst_delay_max_ms),
+        message_p99_ms: worst(|event| event.message_p99_ms),
+        bystander_p99_ms: worst(|event| event.bystander_p99_ms),
+        max_redirects_per_move: counters().map(|c| c.max_redirects_per_move).max().unwrap_or(0),
+        redirects: total(|counters| counters.redirects),
+        lookups: total(|counters| counters.lookups),
+        moves_aborted: total(|counters| counters.moves_aborted),
+        events,
+        windows: described,
+    }
+}
+
+fn directory(
+    Outcome { watch, history, timed, .. }: &Outcome,
+    quiet_until: Time,
+) -> DirectoryReport {
+    let mut reads = watch.reads.lock();
+    reads.sort_by_key(|read| read.due);
+    let is_in_drain =
+        |read: &Read| history.windows.iter().any(|w| (w.from..=w.done).contains(&read.due));
+    let p99 = |wanted: &dyn Fn(&Read) -> bool| {
+        quantile_ms(
+            reads.iter().filter(|read| wanted(read)).map(|read| read.took.as_micros() as u32),
+            0.99,
+        )
+    };
+    // Each transaction that writes raises etcd's revision by one.
+    let (mut highest, mut writes, mut was_in_drain) = (0, 0, false);
+    for (read, revision) in reads.iter().filter_map(|read| Some((read, read.revision?))) {
+        let in_drain = is_in_drain(read);
+        if highest > 0 && (in_drain || was_in_drain) {
+            writes += (revision - highest).max(0) as u64;
+        }
+        (highest, was_in_drain) = (highest.max(revision), in_drain);
+    }
+    DirectoryReport {
+        writes,
+        read_p99_ms_quiet: p99(&|read| timed.0 <= read.due && read.due + read.took < quiet_until),
+        read_p99_ms_drain: p99(&is_in_drain),
+        claims_in_doubt: watch.counters.values().map(|counters| counters.claims_in_doubt).sum(),
+        moves_refused: history.moves_refused,
+        reads_failed: reads.iter().filter(|read| read.revision.is_none()).count(),
+    }
+}
+
+fn cost(Outcome { records, watch, timed: (zero, end), .. }: &Outcome) -> Cost {
+    let first = watch.readings.iter().find(|reading| reading.at >= *zero);
+    let cores =
+        first.zip(watch.readings.last()).map(|(a, b)| cores_between(a, b)).unwrap_or_default();
+    let messages_per_s = records.answered as f64 / end.since(*zero).as_secs_f64().max(1e-3);
+    let nodes = watch.readings.last().into_iter().flat_map(|reading| &reading.nodes);
+    let cpu_us = (cores.nodes + cores.directory) * 1e6;
+    Cost {
+        messages_per_s,
+        cpu_us_per_message: if records.answered == 0 { 0.0 } else { cpu_us / messages_per_s },
+        rss_mb_per_node: nodes.map(|usage| usage.peak_rss_bytes).max().unwrap_or(0) as f64 / MB,
+        generator_lag_p99_ms: quantile_ms(records.lags_us.iter().copied(), 0.99),
+        generator_lag_max_ms: quantile_ms(records.lags_us.iter().copied(), 1.0),
+        generators: first.map_or(0, |reading| reading.generators.len()),
+        cores,
+    }
+}
+
+fn use_over_time(Outcome { watch, timed, .. }: &Outcome) -> Vec<Use> {
+    let rss =
+        |all: &[Usage]| all.iter().map(|usage| usage.rss_bytes as f64 / MB).collect::<Vec<_>>();
+    let pairs = watch.readings.iter().zip(watch.readings.iter().skip(1));
+    // The kernel counts CPU in hundredths of a second, too coarse for a last reading that came early.
+    let pairs = pairs
+        .filter(|(before, now)| now.at > timed.0 && now.at.since(before.at).as_secs_f64() > 0.5);
+    let describe = |(before, now): (&Reading, &Reading)| Use {
+        at_s: seconds_from(timed.0, now.at),
+        cores: cores_between(before, now),
+        nodes_rss_mb: rss(&now.nodes).into_iter().sum(),
+        largest_rss_mb: rss(&now.nodes).into_iter().fold(0.0, f64::max),
+        directory_rss_mb: rss(&now.directory).into_iter().sum(),
+        disk_mb: now.disk_bytes as f64 / MB,
+    };
+    pairs.map(describe).collect()
+}
+
+fn cores_between(before: &Reading, after: &Reading) -> Cores {
+    let span = after.at.since(before.at).max(Duration::from_millis(1));
+    let total = |all: &[Usage]| all.iter().map(|usage| usage.cpu).sum::<Duration>();
+    let cores = |before, after| total(after).saturating_sub(total(before)).div_duration_f64(span);
+    Cores {
+        nodes: cores(&before.nodes, &after.nodes),
+        directory: cores(&before.directory, &after.directory),
+        generators: cores(&before.generators, &after.generators),
+    }
+}
+
+fn seconds_from(zero: Time, time: Time) -> f64 {
+    (time.since(zero).as_secs_f64() * 1e3).round() / 1e3
+}

@@ -1,0 +1,192 @@
+//! The `drain` event.
+
+use std::{collections::BTreeSet, thread, time::Duration};
+
+use anyhow::{Context, Result, bail};
+use decant_core::{
+    api::operator::{Command, NodeStatus},
+    ids::{NodeId, Range},
+};
+use parking_lot::Mutex;
+
+use super::{Director, in_parallel, picks::end_of};
+use crate::{
+    clock::{self, Time},
+    cluster::{self, DRAIN_LIMIT, Disk},
+    run::history::{MarkKind, Subject, Window},
+    workload::Then,
+};
+
+/// What the lab has seen of a node since the order to drain it.
+#[derive(Default)]
+struct Progress {
+    ranges: Vec<Range>,
+    /// For each run of the node, its first and its last count of actors moved.
+    moved: Vec<(NodeId, u64, u64)>,
+    last: Option<NodeStatus>,
+}
+
+enum End {
+    Safe,
+    Recovered,
+}
+
+impl Director<'_> {
+    pub(super) fn drain_nodes(&self, index: usize, at_once: usize, then: Then) -> Result<()> {
+        let event = &self.population.workload.events[index];
+        let (count, pick, _) = event.action.picks().context("a drain picks")?;
+        let picked = Mutex::new(BTreeSet::new());
+        in_parallel(count, at_once, |nth| {
+            let copied = self.options.windows.iter().find(|w| (w.event, w.nth) == (index, nth));
+            clock::sleep_until(self.time(copied.map_or(event.at_s, |window| window.from_s)));
+            let mut picked = picked.lock();
+            let is_free = |node: &String| !self.stage.draining.lock().contains(node);
+            // A node is drained again only if the event has more drains than the cluster has nodes.
+            if self.cluster.running().iter().all(|node| picked.contains(node) || !is_free(node)) {
+                picked.clear();
+            }
+            let node = match event.action.hold_point().filter(|_| !self.options.is_control) {
+                Some(phase) => self.aim(event, phase, |parked| {
+                    let node = end_of(parked, pick);
+                    self.cluster.command(&node, Command::Drain).map(|_| node)
+                })?,
+                None => {
+                    self.pick(index, nth, pick, |node| is_free(node) && !picked.contains(node))?
+                }
+            };
+            picked.insert(node.clone());
+            self.stage.draining.lock().insert(node.clone());
+            drop(picked);
+            let outcome = match self.options.is_control {
+                true => {
+                    self.pretend_to_drain(index, nth, &node, copied.map(|w| self.time(w.done_s)))
+                }
+                false => self.drain(index, nth, &node, at_once, then),
+            };
+            if then == Then::Restart || !self.options.is_control {
+                self.stage.draining.lock().remove(&node);
+            }
+            outcome
+        })
+    }
+
+    fn pretend_to_drain(
+        &self,
+        event: usize,
+        nth: usize,
+        node: &str,
+        done: Option<Time>,
+    ) -> Result<()> {
+        let (from, ranges) = (clock::now(), self.cluster.status(node)?.ranges);
+        clock::sleep_until(done.unwrap_or(from));
+        let subject = Subject::Node(cluster::number(node)? as u32, ranges);
+        self.close_window(event, nth, subject, from, Duration::ZERO, 0);
+        self.mark(MarkKind::Drain, format!("no drain of {node}"), from);
+        Ok(())
+    }
+
+    fn drain(
+        &self,
+        event: usize,
+        nth: usize,
+        node: &str,
+        at_once: usize,
+        then: Then,
+    ) -> Result<()> {
+        let (from, mut progress) = (clock::now(), Progress::default());
+        let poll_every = Duration::from_millis(20) * at_once.div_ceil(10) as u32;
+        let end = self.follow_drain(node, from, poll_every, &mut progress);
+        let took = self.since(from);
+        if let Ok(End::Safe) = end {
+            self.cluster
+                .switch_off(node, if then == Then::Restart { Disk::Kept } else { Disk::Empty })?;
+        }
+        let moved = progress.moved.iter().map(|(_, first, last)| last - first).sum();
+        let subject = Subject::Node(cluster::number(node)? as u32, progress.ranges);
+        self.close_window(event, nth, subject, from, took, moved);
+        self.mark(MarkKind::Drain, format!("drain {node}"), from);
+        if matches!(end?, End::Safe) && then == Then::Restart {
+            self.revive(node)?;
+            self.wait_until_ready(node)?;
+        }
+        Ok(())
+    }
+
+    /// Gives the order, and gives it again whenever the node has refused or forgotten it.
+    fn follow_drain(
+        &self,
+        node: &str,
+        from: Time,
+        poll_every: Duration,
+        progress: &mut Progress,
+    ) -> Result<End> {
+        let kills = || self.stage.kills.lock().get(node).copied();
+        let (kills_before, mut refusal) = (kills(), None);
+        while self.since(from) < DRAIN_LIMIT {
+            if kills() != kills_before {
+                let is_listed = |id| progress.moved.iter().any(|(run, ..)| *run == id);
+                let overview = self.cluster.overview();
+                if overview.is_ok_and(|all| !all.members.iter().any(|m| is_listed(m.identity.id))) {
+                    return Ok(End::Recovered);
+                }
+            } else if let Ok(status) = self.cluster.status(node) {
+                self.watch.lock().note(&status);
+                let is_safe = status.drain.as_ref().map(|drain| drain.safe);
+                progress.see(status);
+                match is_safe {
+                    _ if kills() != kills_before => {}
+                    Some(true) => return Ok(End::Safe),
+                    Some(false) => {}
+                    None => {
+                        refusal =
+                            self.cluster.command(node, Command::Drain).ok().and_then(Result::err)
+                    }
+                }
+            }
+            thread::sleep(poll_every);
+        }
+        let drain = progress.last.as_ref().map(|status| (&status.drain, &status.moves));
+        bail!("the drain of {node} took over {DRAIN_LIMIT:?}: {drain:?}; refusal: {refusal:?}")
+    }
+
+    pub(super) fn close_window(
+        &self,
+        event: usize,
+        nth: usize,
+        subject: Subject,
+        from: Time,
+        took: Duration,
+        actors_moved: u64,
+    ) {
+        let done = clock::now();
+        let until = done + self.options.aftermath;
+        self.history.lock().windows.push(Window {
+            event,
+            nth,
+            subject,
+            from,
+            done,
+            until,
+            took,
+            actors_moved,
+        });
+    }
+}
+
+impl Progress {
+    fn see(&mut self, status: NodeStatus) {
+        // A move that was on its way in at the order can still add a shard.
+        for range in &status.ranges {
+            if !self.ranges.iter().any(|had| had.contains(range.first) && had.contains(range.last))
+            {
+                self.ranges.push(*range);
+            }
+        }
+        let moved = status.counters.actors_moved;
+        match self.moved.last_mut() {
+            Some((run, _, last)) if *run == status.id => *last = moved,
+            _ => self.moved.push((status.id, moved, moved)),
+        }
+        self.last = Some(status);
+    }
+}

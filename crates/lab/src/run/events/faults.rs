@@ -1,0 +1,211 @@
+//! The events that break things: `kill`, `pause`, `cut`, `directory` and `restart_all`.
+
+use std::{collections::HashMap, thread};
+
+use anyhow::{Context, Result};
+use decant_core::api::operator::Command;
+
+use super::{Director, picks::end_of};
+use crate::{
+    check::Excuse,
+    clock::{self, NEVER, Time, seconds},
+    cluster::{self, Disk, DiskImage},
+    run::history::MarkKind,
+    workload::{Action, DirectoryFault, DiskFate, Event},
+};
+
+impl Director<'_> {
+    pub(super) fn inflict(&self, index: usize, event: &Event) -> Result<()> {
+        if self.options.is_control {
+            clock::sleep_until(self.time(event.at_s));
+            self.history.lock().first_fault.get_or_insert(clock::now());
+            thread::sleep(seconds(event.action.lasts_s().unwrap_or(0.0)));
+            return Ok(());
+        }
+        match event.action {
+            Action::Directory { fault, for_s, .. } => self.break_directory(event, fault, for_s),
+            Action::RestartAll { for_s } => self.restart_all(for_s),
+            _ => self.harm_nodes(index, event),
+        }
+    }
+
+    fn harm_nodes(&self, index: usize, event: &Event) -> Result<()> {
+        let (count, pick, _) = event.action.picks().context("this event picks nodes")?;
+        let hold_point = event.action.hold_point();
+        let mut victims = Vec::new();
+        while hold_point.is_none() && victims.len() < count {
+            victims.push(self.pick(index, victims.len(), pick, |node| !victims.contains(node))?);
+        }
+        let mut images = HashMap::new();
+        if let Action::Kill { disk: DiskFate::Old, .. } = event.action {
+            // Which node a move will lead to is not known yet.
+            let candidates =
+                if hold_point.is_some() { self.cluster.running() } else { victims.clone() };
+            images.extend(
+                candidates.into_iter().map(|node| (node.clone(), self.cluster.copy_disk(&node))),
+            );
+        }
+        let Some(phase) = hold_point else {
+            clock::sleep_until(self.time(event.at_s));
+            let from = self.strike(&event.action, &victims)?;
+            return self.relent(&event.action, &victims, from, images);
+        };
+        thread::scope(|scope| {
+            let mut recoveries = Vec::new();
+            for _ in 0..count {
+                let (victim, from) = self.aim(event, phase, |parked| {
+                    let victim = [end_of(parked, pick)];
+                    self.strike(&event.action, &victim).map(|from| (victim, from))
+                })?;
+                let image = images.remove_entry(&victim[0]).into_iter().collect();
+                recoveries
+                    .push(scope.spawn(move || self.relent(&event.action, &victim, from, image)));
+            }
+            recoveries.into_iter().try_for_each(|task| task.join().expect("it doesn't panic"))
+        })
+    }
+
+    /// Lands a fault on nodes, and returns when that began.
+    fn strike(&self, action: &Action, victims: &[String]) -> Result<Time> {
+        let doors = self.doors_of(victims);
+        let from = clock::now();
+        match action {
+            Action::Pause { .. } => victims.iter().try_for_each(|node| self.cluster.pause(node))?,
+            Action::Cut { from, one_way, .. } => {
+                victims.iter().try_for_each(|node| self.cluster.cut(node, *from, *one_way))?;
+            }
+            _ => {
+                for node in victims {
+                    *self.stage.kills.lock().entry(node.clone()).or_default() += 1;
+                }
+                self.cluster.kill_together(victims)?;
+            }
+        }
+        let until = match action {
+            Action::Pause { for_s, .. } | Action::Cut { for_s, .. } => {
+                clock::now() + seconds(*for_s)
+            }
+            _ => clock::now(),
+        };
+        let nodes = victims.iter().map(|node| Ok(cluster::number(node)? as u32));
+        let excuse = Excuse { from, until, nodes: nodes.collect::<Result<_>>()?, doors };
+        self.history.lock().excuses.push(excuse);
+        self.count_fault(&format!("{} {}", verb(action), victims.join(", ")), from);
+        Ok(from)
+    }
+
+    /// Waits until the fault is to end, and ends it.
+    fn relent(
+        &self,
+        action: &Action,
+        victims: &[String],
+        from: Time,
+        mut images: HashMap<String, DiskImage>,
+    ) -> Result<()> {
+        // A door's move may have begun just as the fault landed.
+        let doors = self.doors_of(victims);
+        if let Some(excuse) = self.history.lock().excuses.iter_mut().find(|e| e.from == from) {
+            excuse.doors.extend(doors);
+        }
+        let label = format!("{} {}", verb(action), victims.join(", "));
+        let Some(for_s) = action.lasts_s() else {
+            self.mark(MarkKind::Fault, label, from);
+            return Ok(());
+        };
+        clock::sleep_until(from + seconds(for_s));
+        for node in victims {
+            match action {
+                Action::Kill { disk, .. } => {
+                    let disk = match disk {
+                        DiskFate::Kept => Disk::Kept,
+                        // A node that started after the copies were made had no disk then.
+                        _ => images.remove(node).map_or(Disk::Empty, Disk::Old),
+                    };
+                    self.cluster.set_disk(node, disk)?;
+                    self.revive(node)?;
+                }
+                Action::Pause { .. } => {
+                    self.cluster.resume(node)?;
+                    // It slept through the end of the hold. If it is gone by now, so is that.
+                    let _ = self.cluster.command(node, Command::Unpark);
+                }
+                _ => self.cluster.heal(node)?,
+            }
+        }
+        self.mark(MarkKind::Fault, label, from);
+        Ok(())
+    }
+
+    fn break_directory(&self, event: &Event, fault: DirectoryFault, for_s: f64) -> Result<()> {
+        let (directory, label) =
+            (self.cluster.directory(), format!("directory {fault:?}").to_lowercase());
+        let land = || {
+            let from = clock::now();
+            match fault {
+                DirectoryFault::Down => directory.kill_all(),
+                DirectoryFault::Pause => directory.pause_all(),
+                DirectoryFault::KillLeader => directory.kill_leader(),
+            }?;
+            self.count_fault(&label, from);
+            Ok(from)
+        };
+        let from = match event.action.hold_point() {
+            Some(phase) => self.aim(event, phase, |_| land()),
+            None => land(),
+        }?;
+        let until = from + seconds(for_s);
+        thread::scope(|scope| {
+            let asking = (fault != DirectoryFault::KillLeader).then(|| {
+                self.history.lock().outages.push((from, until));
+                scope.spawn(|| self.ask_for_a_move_in_vain(until))
+            });
+            clock::sleep_until(until);
+            if fault == DirectoryFault::Pause {
+                directory.resume_all()
+            } else {
+                directory.start_all()
+            }?;
+            self.mark(MarkKind::Fault, label.clone(), from);
+            asking.map_or(Ok(()), |asking| asking.join().expect("it doesn't panic"))
+        })
+    }
+
+    fn restart_all(&self, for_s: f64) -> Result<()> {
+        let (nodes, action) = (self.cluster.running(), Action::RestartAll { for_s });
+        let from = thread::scope(|scope| {
+            scope.spawn(|| self.cluster.directory().kill_all());
+            self.strike(&action, &nodes)
+        })?;
+        self.history.lock().outages.push((from, from + seconds(for_s)));
+        clock::sleep_until(from + seconds(for_s));
+        self.cluster.directory().start_all()?;
+        nodes.iter().try_for_each(|node| self.revive(node))?;
+        self.mark(MarkKind::Fault, "restart all".into(), from);
+        Ok(())
+    }
+
+    fn count_fault(&self, label: &str, from: Time) {
+        self.say(label);
+        let mut history = self.history.lock();
+        history.faults += 1;
+        history.first_fault = Some(history.first_fault.unwrap_or(NEVER).min(from));
+    }
+
+    /// The URLs of the doors that are on their way to or from these nodes.
+    fn doors_of(&self, nodes: &[String]) -> Vec<String> {
+        let doors = self.cluster.overview().map(|overview| overview.doors).unwrap_or_default();
+        let moving = doors.into_iter().filter(|door| door.moving_from.is_some());
+        let hit = moving.filter(|door| {
+            door.owner.iter().chain(&door.moving_from).any(|end| nodes.contains(end))
+        });
+        hit.map(|door| door.url).collect()
+    }
+}
+
+fn verb(action: &Action) -> &'static str {
+    match action {
+        Action::Pause { .. } => "pause",
+        Action::Cut { .. } => "cut",
+        _ => "kill",
+    }
+}

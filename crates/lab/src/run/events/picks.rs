@@ -1,0 +1,94 @@
+//! Which node an event hits, and at which step of a move.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use decant_core::api::operator::{Parked, Phase};
+
+use super::{ARM_AHEAD, Director, before};
+use crate::{
+    clock,
+    cluster::retry,
+    workload::{Event, Pick, Purpose},
+};
+
+/// How long an event waits for a node or a move that suits it, if the duration is over by then.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// A fault that lands this soon after its move was seen parked has hit it: a move's deadlines are
+/// all longer. One that takes longer must find the move still parked.
+const SURE_HIT: Duration = Duration::from_millis(250);
+
+impl Director<'_> {
+    /// Picks an event's `nth` node among the unharmed ones that `suits` allows.
+    pub(super) fn pick(
+        &self,
+        event: usize,
+        nth: usize,
+        pick: &Pick,
+        suits: impl Fn(&String) -> bool,
+    ) -> Result<String> {
+        retry(PATIENCE, || {
+            let mut random = self.population.draws.of(Purpose::Event, [event as u64, nth as u64]);
+            let mut nodes = self.cluster.unharmed();
+            nodes.retain(|node| suits(node) && Some(node) != self.options.spared.as_ref());
+            let picked = match pick {
+                // The control has no moves to pick from.
+                Pick::Random | Pick::MoveSource | Pick::MoveTarget => random.choice(nodes),
+                Pick::Busiest => {
+                    let watch = self.watch.lock();
+                    nodes.into_iter().max_by_key(|node| watch.recent_turns.get(node))
+                }
+                Pick::Hosting(block) => {
+                    let mut slots = random.choose_multiple(self.population.slots_of(block), 256);
+                    random.shuffle(&mut slots);
+                    let actors: Vec<_> =
+                        slots.iter().map(|slot| self.backend.current(*slot).address()).collect();
+                    let mut hosts = self.cluster.locate(&actors)?.into_iter().map(|at| at.node);
+                    hosts.find(|host| nodes.contains(host))
+                }
+            };
+            picked.with_context(|| format!("no node suits {pick:?}"))
+        })
+    }
+
+    /// Parks a move at `phase`, and keeps it there until `land` has done its work.
+    pub(super) fn aim<T>(
+        &self,
+        event: &Event,
+        phase: Phase,
+        land: impl FnOnce(&Parked) -> Result<T>,
+    ) -> Result<T> {
+        let at = self.time(event.at_s);
+        clock::sleep_until(before(at, ARM_AHEAD));
+        let _turn = self.stage.aiming.lock();
+        let outcome = (|| {
+            self.cluster.arm(phase)?;
+            clock::sleep_until(at);
+            let rest = self.time(self.population.workload.duration_s).since(clock::now());
+            let parked = self.cluster.park(phase, rest.max(PATIENCE))?;
+            let holder = match phase {
+                Phase::Prepared | Phase::Fenced | Phase::Sockets => &parked.source,
+                Phase::Transferred | Phase::Claiming | Phase::Claimed => &parked.target,
+            };
+            let is_parked =
+                || self.cluster.status(holder).is_ok_and(|s| s.parked.as_ref() == Some(&parked));
+            ensure!(parked.phase == phase && is_parked(), "the fault missed {parked:?}");
+            let seen = Instant::now();
+            let landed = land(&parked)?;
+            if seen.elapsed() > SURE_HIT && !is_parked() {
+                self.fail(format!(
+                    "a fault took {:?}, and may have missed {parked:?}",
+                    seen.elapsed()
+                ));
+            }
+            Ok(landed)
+        })();
+        self.cluster.unpark()?;
+        outcome
+    }
+}
+
+/// The end of a parked move that a pick means.
+pub(super) fn end_of(parked: &Parked, pick: &Pick) -> String {
+    if *pick == Pick::MoveSource { &parked.source } else { &parked.target }.clone()
+}

@@ -1,0 +1,77 @@
+//! What the lab did to the cluster, and when.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use decant_core::ids::Range;
+use serde::Serialize;
+
+use crate::{check::Excuse, clock::Time};
+
+#[derive(Default)]
+pub(crate) struct History {
+    pub(crate) windows: Vec<Window>,
+    pub(crate) marks: Vec<Mark>,
+    pub(crate) excuses: Vec<Excuse>,
+    /// When the directory was down or paused.
+    pub(crate) outages: Vec<(Time, Time)>,
+    /// The control has one too, though nothing happens then.
+    pub(crate) first_fault: Option<Time>,
+    pub(crate) faults: u64,
+    pub(crate) moves_refused: u64,
+    /// What fails the run, besides the checks.
+    pub(crate) failures: Vec<String>,
+}
+
+/// The time around one node's drain, or around a `move` event.
+pub(crate) struct Window {
+    /// The event's place in the workload, and the node's within the event.
+    pub(crate) event: usize,
+    pub(crate) nth: usize,
+    pub(crate) subject: Subject,
+    pub(crate) from: Time,
+    /// When the node was switched off, or the last move was done.
+    pub(crate) done: Time,
+    pub(crate) until: Time,
+    /// Until the node was safe, outages aside. For a `move` event, its slowest move.
+    pub(crate) took: Duration,
+    pub(crate) actors_moved: u64,
+}
+
+pub(crate) enum Subject {
+    /// A node, and every shard that it had during its drain.
+    Node(u32, Vec<Range>),
+    /// The slots of the actors that were moved.
+    Actors(BTreeSet<u32>),
+}
+
+/// Something to show on the timeline.
+pub(crate) struct Mark {
+    pub(crate) kind: MarkKind,
+    pub(crate) label: String,
+    pub(crate) from: Time,
+    pub(crate) until: Time,
+}
+
+/// What a mark on the timeline stands for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MarkKind {
+    /// A drain or a move.
+    Drain,
+    /// A fault.
+    Fault,
+    /// Any other event.
+    Other,
+}
+
+impl History {
+    /// The time from `from` to `until` in which the directory was up.
+    pub(super) fn outside_outages(&self, from: Time, until: Time) -> Duration {
+        let (mut counted_to, mut up) = (from, Duration::ZERO);
+        for (start, end) in &self.outages {
+            up += (*start).min(until).since(counted_to);
+            counted_to = counted_to.max(*end);
+        }
+        up + until.since(counted_to)
+    }
+}

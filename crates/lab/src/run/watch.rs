@@ -1,0 +1,108 @@
+//! Measures the cluster from outside while a run goes on.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use decant_core::{
+    api::operator::{Counters, NodeStatus},
+    ids::NodeId,
+};
+use parking_lot::Mutex;
+
+use crate::{
+    clock::{self, Time},
+    cluster::{Cluster, Usage},
+    load::{Generators, Order},
+};
+
+const READS_PER_SECOND: u32 = 200;
+
+#[derive(Default)]
+pub(crate) struct Watch {
+    /// The last that was seen of each run of each node.
+    pub(crate) counters: HashMap<NodeId, Counters>,
+    pub(crate) readings: Vec<Reading>,
+    pub(crate) reads: Arc<Mutex<Vec<Read>>>,
+    /// The turns that each node ran between the last two readings.
+    pub(super) recent_turns: HashMap<String, u64>,
+    pub(crate) problems: Vec<String>,
+    doors: Vec<String>,
+}
+
+/// What the processes have used so far.
+pub(crate) struct Reading {
+    pub(crate) at: Time,
+    pub(crate) nodes: Vec<Usage>,
+    pub(crate) directory: Vec<Usage>,
+    pub(crate) generators: Vec<Usage>,
+    pub(crate) disk_bytes: u64,
+}
+
+/// An outside client's linearizable read of the directory.
+pub(crate) struct Read {
+    pub(crate) due: Time,
+    pub(crate) took: Duration,
+    /// How many transactions have written to it. None if the read failed.
+    pub(crate) revision: Option<i64>,
+}
+
+/// Takes a reading. The lock is not held while the nodes answer.
+pub(super) fn look(watch: &Mutex<Watch>, cluster: &Cluster, generators: &Generators) {
+    let reading = Reading {
+        at: clock::now(),
+        nodes: cluster.usage(),
+        directory: cluster.directory().usage(),
+        generators: generators.usage(),
+        disk_bytes: cluster.running().iter().map(|node| cluster.disk_bytes(node)).sum(),
+    };
+    watch.lock().readings.push(reading);
+    let (statuses, doors) = (cluster.statuses(), cluster.doors());
+    let mut watch = watch.lock();
+    for status in &statuses {
+        let before = watch.counters.get(&status.id).map_or(0, |counters| counters.turns);
+        watch
+            .recent_turns
+            .insert(status.name.clone(), status.counters.turns.saturating_sub(before));
+        watch.note(status);
+    }
+    if !doors.is_empty() && doors != watch.doors {
+        watch.doors.clone_from(&doors);
+        generators.order(&Order::Doors(doors));
+    }
+}
+
+impl Watch {
+    /// Counters die with their node, so every status that the lab gets should come by here.
+    pub(super) fn note(&mut self, status: &NodeStatus) {
+        const MOST_PROBLEMS: usize = 50;
+        self.counters.insert(status.id, status.counters.clone());
+        for problem in status.problems.iter().map(|problem| format!("{}: {problem}", status.name)) {
+            if self.problems.len() < MOST_PROBLEMS && !self.problems.contains(&problem) {
+                self.problems.push(problem);
+            }
+        }
+    }
+}
+
+/// Reads from etcd's members in turn, open loop, until it is dropped.
+pub(super) async fn read_directory(
+    endpoints: Vec<String>,
+    reads: Arc<Mutex<Vec<Read>>>,
+) -> Result<()> {
+    let mut members = Vec::new();
+    for endpoint in endpoints {
+        members.push(etcd_client::Client::connect([endpoint], None).await?.kv_client());
+    }
+    let mut beat = tokio::time::interval(Duration::from_secs(1) / READS_PER_SECOND);
+    for member in members.iter().cycle() {
+        beat.tick().await;
+        let (mut member, reads, due) = (member.clone(), reads.clone(), clock::now());
+        tokio::spawn(async move {
+            let answer =
+                tokio::time::timeout(Duration::from_secs(5), member.get("bystander", None)).await;
+            let revision = answer.ok().and_then(|answer| Some(answer.ok()?.header()?.revision()));
+            reads.lock().push(Read { due, took: clock::now().since(due), revision });
+        });
+    }
+    Ok(())
+}

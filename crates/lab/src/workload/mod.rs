@@ -1,0 +1,255 @@
+//! The workload file, as `workloads/README.md` describes it, and all that is drawn from its seed.
+
+mod draws;
+mod event;
+mod pace;
+mod population;
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+
+pub(crate) use self::{
+    draws::{Draws, Purpose, exponential},
+    event::{Action, DirectoryFault, DiskFate, Event, Pick, Then},
+    pace::Pace,
+    population::{Population, Seat},
+};
+
+/// What `dirty` is unless a block says otherwise, and always for a client's own player.
+pub(crate) const DEFAULT_DIRTY: usize = 64;
+
+/// A cluster, a game's population, its traffic, and what happens to the machines meanwhile.
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    /// Every draw comes from it.
+    pub seed: u64,
+    pub(crate) warmup_s: f64,
+    pub(crate) duration_s: f64,
+    #[serde(default = "default_probes")]
+    pub(crate) probes: usize,
+    pub(crate) cluster: ClusterBlock,
+    #[serde(default)]
+    pub(crate) actors: Vec<ActorBlock>,
+    #[serde(default)]
+    pub(crate) clients: Vec<ClientBlock>,
+    /// In order of time, with one entry for each repeat.
+    #[serde(default, deserialize_with = "event::unroll")]
+    pub(crate) events: Vec<Event>,
+    /// The file itself, for the generators to read.
+    #[serde(skip)]
+    pub(crate) text: String,
+}
+
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ClusterBlock {
+    pub(crate) nodes: usize,
+    #[serde(default = "yes")]
+    pub(crate) tls: bool,
+}
+
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ActorBlock {
+    pub(crate) name: String,
+    #[expect(dead_code, reason = "it is checked, and the other keys say how the actors behave")]
+    kind: Kind,
+    pub(crate) count: u32,
+    pub(crate) state: Size,
+    #[serde(default = "default_dirty")]
+    pub(crate) dirty: usize,
+    #[serde(default)]
+    pub(crate) turn_us: u64,
+    #[serde(default)]
+    pub(crate) timer_ms: u64,
+    #[serde(default)]
+    pub(crate) timer_broadcast: Size,
+    #[serde(default)]
+    pub(crate) reports_to: String,
+    #[serde(default)]
+    pub(crate) lifetime_s: f64,
+}
+
+/// What a block stands for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Kind {
+    Room,
+    Lobby,
+    Player,
+}
+
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ClientBlock {
+    pub(crate) name: String,
+    pub(crate) count: u32,
+    pub(crate) player_state: Size,
+    pub(crate) joins: String,
+    #[serde(default)]
+    pub(crate) join_skew: f64,
+    pub(crate) rate: f64,
+    #[serde(default)]
+    pub(crate) rate_skew: f64,
+    #[serde(default)]
+    pub(crate) in_step: bool,
+    #[serde(default)]
+    pub(crate) start_s: f64,
+    pub(crate) payload: Size,
+    #[serde(default)]
+    pub(crate) via_player: f64,
+    #[serde(default)]
+    pub(crate) broadcast: f64,
+    #[serde(default)]
+    pub(crate) stay_s: f64,
+    #[serde(default)]
+    pub(crate) stall_s: f64,
+}
+
+/// A number of bytes.
+#[derive(Debug, Clone, Copy, PartialEq, serde::Serialize, Deserialize)]
+#[serde(untagged, deny_unknown_fields, expecting = "a number of bytes, or { median, p99, max }")]
+pub(crate) enum Size {
+    Fixed(usize),
+    LogNormal { median: f64, p99: f64, max: f64 },
+}
+
+impl Default for Size {
+    fn default() -> Self {
+        Self::Fixed(0)
+    }
+}
+
+impl Size {
+    pub(crate) fn draw(self, random: &mut fastrand::Rng) -> usize {
+        /// The 99th percentile of the standard normal distribution.
+        const Z99: f64 = 2.326_347_874;
+        match self {
+            Self::Fixed(bytes) => bytes,
+            Self::LogNormal { median, p99, max } => {
+                let radius = (2.0 * exponential(random)).sqrt();
+                let normal = radius * (std::f64::consts::TAU * random.f64()).cos();
+                (median * (p99 / median).powf(normal / Z99)).min(max).round() as usize
+            }
+        }
+    }
+
+    fn max(self) -> f64 {
+        match self {
+            Self::Fixed(bytes) => bytes as f64,
+            Self::LogNormal { max, .. } => max,
+        }
+    }
+
+    fn check(self, key: &str) -> Result<()> {
+        let Self::LogNormal { median, p99, max } = self else { return Ok(()) };
+        ensure!(0.0 < median && median <= p99 && 0.0 <= max, "{key} needs 0 < median <= p99");
+        Ok(())
+    }
+}
+
+fn default_probes() -> usize {
+    1000
+}
+
+fn default_dirty() -> usize {
+    DEFAULT_DIRTY
+}
+
+fn yes() -> bool {
+    true
+}
+
+impl Workload {
+    /// Reads a workload file.
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = std::fs::read_to_string(path).map_err(anyhow::Error::from);
+        text.and_then(|text| Self::parse(&text)).with_context(|| path.display().to_string())
+    }
+
+    /// Reads the text of one.
+    pub fn parse(text: &str) -> Result<Self> {
+        let workload = Self { text: text.into(), ..toml::from_str(text)? };
+        workload.check()?;
+        Ok(workload)
+    }
+
+    pub(crate) fn actor_block(&self, name: &str) -> Result<usize> {
+        let found = self.actors.iter().position(|block| block.name == name);
+        found.with_context(|| format!("no [[actors]] block is named {name:?}"))
+    }
+
+    pub(crate) fn client_block(&self, name: &str) -> Result<usize> {
+        let found = self.clients.iter().position(|block| block.name == name);
+        found.with_context(|| format!("no [[clients]] block is named {name:?}"))
+    }
+
+    /// Fails unless there is such a block with an actor in it.
+    fn check_has_actors(&self, name: &str) -> Result<()> {
+        ensure!(self.actors[self.actor_block(name)?].count > 0, "{name:?} has no actors");
+        Ok(())
+    }
+
+    fn check(&self) -> Result<()> {
+        not_negative(&[("warmup_s", self.warmup_s), ("duration_s", self.duration_s)])?;
+        ensure!(self.cluster.nodes > 0, "cluster.nodes must be at least 1");
+        for (index, block) in self.actors.iter().enumerate() {
+            let name = &block.name;
+            ensure!(self.actor_block(name)? == index, "two [[actors]] blocks are named {name:?}");
+            self.check_actors(block).with_context(|| format!("in [[actors]] {name:?}"))?;
+        }
+        for (index, block) in self.clients.iter().enumerate() {
+            let name = &block.name;
+            ensure!(self.client_block(name)? == index, "two [[clients]] blocks are named {name:?}");
+            self.check_clients(block).with_context(|| format!("in [[clients]] {name:?}"))?;
+        }
+        for event in &self.events {
+            event.check(self).with_context(|| format!("in the event at {} s", event.at_s))?;
+        }
+        Ok(())
+    }
+
+    fn check_actors(&self, block: &ActorBlock) -> Result<()> {
+        block.state.check("state")?;
+        block.timer_broadcast.check("timer_broadcast")?;
+        not_negative(&[("lifetime_s", block.lifetime_s)])?;
+        if block.reports_to.is_empty() { Ok(()) } else { self.check_has_actors(&block.reports_to) }
+    }
+
+    fn check_clients(&self, block: &ClientBlock) -> Result<()> {
+        /// Leaves room for the lab's own fields in a client's largest message.
+        const MAX_PAYLOAD: usize = decant_wire::MAX_MESSAGE_BYTES - 1024;
+        block.player_state.check("player_state")?;
+        block.payload.check("payload")?;
+        ensure!(block.payload.max() <= MAX_PAYLOAD as f64, "payload is at most {MAX_PAYLOAD}");
+        not_negative(&[
+            ("join_skew", block.join_skew),
+            ("rate", block.rate),
+            ("rate_skew", block.rate_skew),
+            ("start_s", block.start_s),
+            ("stay_s", block.stay_s),
+            ("stall_s", block.stall_s),
+        ])?;
+        is_share("via_player", block.via_player)?;
+        is_share("broadcast", block.broadcast)?;
+        self.check_has_actors(&block.joins)
+    }
+}
+
+fn not_negative(values: &[(&str, f64)]) -> Result<()> {
+    for (key, value) in values {
+        ensure!(value.is_finite() && *value >= 0.0, "{key} must be a number that is not negative");
+    }
+    Ok(())
+}
+
+fn is_share(key: &str, value: f64) -> Result<()> {
+    ensure!((0.0..=1.0).contains(&value), "{key} is a share, from 0 to 1");
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests;
