@@ -187,11 +187,27 @@ impl fmt::Display for Generation {
 
 /// The actor ids from `first` to `last`, both included.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "UncheckedRange")]
 pub struct Range {
     /// The lowest id.
     pub first: ActorId,
     /// The highest id.
     pub last: ActorId,
+}
+
+/// A range from a peer, a disk or the directory.
+#[derive(Deserialize)]
+struct UncheckedRange {
+    first: ActorId,
+    last: ActorId,
+}
+
+impl TryFrom<UncheckedRange> for Range {
+    type Error = &'static str;
+
+    fn try_from(UncheckedRange { first, last }: UncheckedRange) -> Result<Self, Self::Error> {
+        (first <= last).then_some(Self { first, last }).ok_or("a range ends before it begins")
+    }
 }
 
 impl Range {

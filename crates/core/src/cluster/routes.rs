@@ -49,9 +49,6 @@ impl Routes {
     }
 
     pub(crate) fn learn(&mut self, route: Route) {
-        if route.range.first > route.range.last {
-            return;
-        }
         let known: Vec<_> = self.map.within(route.range).collect();
         let older = known.iter().filter(|(_, (_, generation))| *generation < route.generation);
         let mut older: Vec<Range> = older.map(|(range, _)| *range).collect();

@@ -201,14 +201,14 @@ impl Handoffs {
         if !joined
             || cx.cordoned
             || !cx.view.reachable
-            || range.first > range.last
             || incoming().count() >= at_once
             || ranges.any(|other| other.overlaps(range))
             || matches!(offer.purpose, Purpose::Balance(source) if share + range.share() >= source)
         {
             return Some(Objection::Busy);
         }
-        let actors = host.actor_count() + incoming().map(|it| it.offer().actors).sum::<u64>();
+        let actors =
+            incoming().map(|it| it.offer().actors).fold(host.actor_count(), u64::saturating_add);
         let full = actors.saturating_add(offer.actors) > cx.me.max_actors;
         (full && offer.purpose != Purpose::Recovery).then_some(Objection::Full)
     }

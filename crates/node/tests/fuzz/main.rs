@@ -9,15 +9,23 @@
 mod counters;
 mod world;
 
-use std::{env, ops::Range, panic};
+use std::{env, panic};
 
+use decant_core::{api::PeerMessage, ids::Range};
 use fastrand::Rng;
 use world::World;
 
-fn seeds() -> Range<u64> {
-    let Ok(text) = env::var("DECANT_FUZZ_SEEDS") else { return 0..100 };
+const MUTANTS_OF_A_RARE_MESSAGE: usize = 50;
+
+/// These once overflowed the count of offered actors.
+const REGRESSIONS: [u64; 2] = [206, 246];
+
+fn seeds() -> Vec<u64> {
+    let Ok(text) = env::var("DECANT_FUZZ_SEEDS") else {
+        return (0..100).chain(REGRESSIONS).collect();
+    };
     let (first, end) = text.split_once("..").expect("FIRST..END");
-    first.parse().unwrap()..end.parse().unwrap()
+    (first.parse().unwrap()..end.parse().unwrap()).collect()
 }
 
 /// Most mutations keep the message decodable, so that they reach the protocol.
@@ -48,34 +56,48 @@ fn run(seed: u64, tally: &mut Tally) {
     // The lies begin at some point of the story, so that its late parts are reached in good order.
     let honest_until = random.u64(..world::STORY_MS);
     let one_in = [2, 10, 100][random.usize(..3)];
-    let mut earlier = vec![0];
+    let (mut earlier, mut seen, mut seen_of_kind) = (vec![0], 0, [0; 256]);
     World::new(seed).tell_story(|now_ms, message| {
         let honest = postcard::to_stdvec(message).unwrap();
-        if now_ms < honest_until || random.u32(..one_in) > 0 {
-            if random.u8(..50) == 0 {
-                earlier = honest;
+        let kind = usize::from(honest[0]);
+        (seen, seen_of_kind[kind]) = (seen + 1, seen_of_kind[kind] + 1);
+        // Moves and recoveries take few messages, and have most of the code.
+        let rare = seen_of_kind[kind] * 20 < seen;
+        let mut mutants = Vec::new();
+        if now_ms >= honest_until && random.u32(..one_in) == 0 {
+            for _ in 0..if rare { MUTANTS_OF_A_RARE_MESSAGE } else { 1 } {
+                let mut bytes = honest.clone();
+                mutate(&mut random, &mut bytes, &earlier);
+                tally.mutated += 1;
+                mutants.extend(postcard::from_bytes::<PeerMessage>(&bytes));
             }
-            return None;
+        } else if random.u8(..50) == 0 {
+            earlier = honest;
         }
-        let mut bytes = honest;
-        mutate(&mut random, &mut bytes, &earlier);
-        tally.mutated += 1;
-        postcard::from_bytes(&bytes).ok().inspect(|_| tally.decoded += 1)
+        tally.decoded += mutants.len() as u64;
+        mutants
     });
 }
 
 #[test]
 fn the_story_has_traffic_moves_and_a_recovery() {
     let mut world = World::new(0);
-    world.tell_story(|_, _| None);
+    world.tell_story(|_, _| Vec::new());
     assert!(world.answers > 500 && world.moves > 0, "{} {}", world.answers, world.moves);
     assert!(world.last_answer_ms > world::STORY_MS - 500, "the cluster didn't survive the kill");
+}
+
+#[test]
+fn a_range_that_ends_before_it_begins_is_not_decoded() {
+    let backwards = Range { first: Range::ALL.last, last: Range::ALL.first };
+    assert!(postcard::from_bytes::<Range>(&postcard::to_stdvec(&backwards).unwrap()).is_err());
 }
 
 #[test]
 fn no_message_of_a_peer_brings_a_node_down() {
     let mut tally = Tally::default();
     let failed: Vec<_> = seeds()
+        .into_iter()
         .filter(|&seed| {
             panic::catch_unwind(panic::AssertUnwindSafe(|| run(seed, &mut tally))).is_err()
         })

@@ -69,10 +69,10 @@ impl World {
     }
 
     /// A client talks to some actors while one node drains and another dies. `forge` sees every
-    /// message between nodes, and may send another ahead of it.
+    /// message between nodes, and may send others ahead of it.
     pub(crate) fn tell_story(
         &mut self,
-        mut forge: impl FnMut(u64, &PeerMessage) -> Option<PeerMessage>,
+        mut forge: impl FnMut(u64, &PeerMessage) -> Vec<PeerMessage>,
     ) {
         while self.now_ms < STORY_MS {
             self.now_ms += STEP_MS;
@@ -85,10 +85,10 @@ impl World {
             }
             for id in (1..=NODES).map(NodeId) {
                 for action in self.step(id) {
-                    if let Action::Send { to, message } = &action
-                        && let Some(message) = forge(self.now_ms, message)
-                    {
-                        self.post(*to, Event::Peer { from: id, message });
+                    if let Action::Send { to, message } = &action {
+                        for message in forge(self.now_ms, message) {
+                            self.post(*to, Event::Peer { from: id, message });
+                        }
                     }
                     self.act(id, action);
                 }
