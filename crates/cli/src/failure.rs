@@ -14,7 +14,7 @@ Exit codes:
   2    bad arguments, a missing file, or no such node
   3    no answer from the node
   4    the admin token is wrong
-  5    refused, or undone: nothing has changed
+  5    refused, or undone
   6    the cluster has a problem
   7    not finished in time; a drain goes on
   130  interrupted; a drain goes on";

@@ -86,8 +86,10 @@ impl Node {
     }
 
     pub(super) async fn locate(&self, actors: Vec<Address>) -> Answer<Vec<Location>> {
+        let asked = actors.len();
         match self.ask(Command::Where(actors)).await? {
-            Reply::Locations(locations) => Ok(locations),
+            Reply::Locations(locations) if locations.len() == asked => Ok(locations),
+            Reply::Locations(_) => Err(Refusal::NotReady.into()),
             other => Err(unexpected(&other)),
         }
     }
@@ -128,7 +130,9 @@ impl Node {
     }
 
     pub(super) async fn own_report(&self, seconds: u64) -> Answer<OwnReport> {
-        Ok(OwnReport { status: self.status().await?, delays: self.metrics.recent(seconds) })
+        // The shards of a thousand nodes would be most of the answer, and nobody looks at them.
+        let status = NodeStatus { ranges: Vec::new(), ..self.status().await? };
+        Ok(OwnReport { status, delays: self.metrics.recent(seconds) })
     }
 
     pub(super) async fn fleet(&self, seconds: u64) -> Answer<Fleet> {

@@ -4,8 +4,13 @@ mod commit;
 mod follow;
 mod probe;
 mod save;
+#[cfg(test)]
+mod tests;
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::{
+    path::PathBuf,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
 
 use decant_core::api::directory::{DirectoryEvent, Outcome, Txn, TxnId};
 use tokio::{
@@ -32,7 +37,18 @@ impl Directory {
         options: Options,
         on_event: impl FnMut(DirectoryEvent) + Send + 'static,
     ) -> Result<Self, Error> {
-        let memory = options.data_folder.as_deref().map(Memory::load).transpose()?;
+        match options.backend {
+            Backend::Etcd(etcd) => Self::on(Etcd::new(&etcd)?, options.data_folder, on_event),
+            Backend::Embedded(at) => Self::on(Embedded::new(at), options.data_folder, on_event),
+        }
+    }
+
+    fn on(
+        store: impl Store,
+        data_folder: Option<PathBuf>,
+        on_event: impl FnMut(DirectoryEvent) + Send + 'static,
+    ) -> Result<Self, Error> {
+        let memory = data_folder.as_deref().map(Memory::load).transpose()?;
         let shared = Arc::new(Shared {
             memory: Mutex::new(memory.unwrap_or_default()),
             on_event: Mutex::new(Box::new(on_event)),
@@ -43,18 +59,11 @@ impl Directory {
             outage: Notify::new(),
         });
         let mut tasks = JoinSet::new();
-        if let Some(folder) = options.data_folder {
+        if let Some(folder) = data_folder {
             tasks.spawn(save::run(shared.clone(), folder));
         }
         let (txns, queue) = mpsc::unbounded_channel();
-        match options.backend {
-            Backend::Etcd(etcd) => {
-                tokio::spawn(run(Etcd::new(&etcd)?, shared.clone(), queue, tasks))
-            }
-            Backend::Embedded(at) => {
-                tokio::spawn(run(Embedded::new(at), shared.clone(), queue, tasks))
-            }
-        };
+        tokio::spawn(run(store, shared.clone(), queue, tasks));
         Ok(Self { txns, shared })
     }
 

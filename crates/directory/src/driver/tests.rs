@@ -1,0 +1,115 @@
+//! The driver on a store whose watch misbehaves, as etcd's does too rarely to wait for.
+
+use std::{collections::BTreeMap, sync::Mutex, time::Duration};
+
+use decant_core::api::directory::DirectoryEvent;
+use tokio::time::sleep;
+
+use super::*;
+use crate::{
+    lineage::Lineage,
+    store::{Change, Committed, Head, Snapshot, Watch, Write},
+};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fault {
+    Skips(u64),
+    FallsSilentAfter(u64),
+    Repeats,
+}
+
+/// Transaction `n` sets the key `n`. Only the test adds transactions.
+#[derive(Clone)]
+struct Faulty {
+    fault: Fault,
+    count: Arc<Mutex<u64>>,
+    /// The next read of all keys is of this count, however old.
+    stale_read: Arc<Mutex<Option<u64>>>,
+}
+
+impl Faulty {
+    fn at(count: u64) -> Snapshot {
+        let lineage = Lineage { cluster: 1, store: 0, ends: Vec::new(), closed: None };
+        let head = Head { store: 0, count, lineage: Some(lineage.encode()) };
+        let entries = (1..=count).map(|n| (n.to_string(), String::new())).collect();
+        Snapshot { head, revision: count, entries }
+    }
+}
+
+impl Store for Faulty {
+    type Watch = (Self, u64);
+
+    async fn head(&self) -> Result<Head, Error> {
+        Ok(Self::at(*lock(&self.count)).head)
+    }
+
+    async fn snapshot(&self) -> Result<Snapshot, Error> {
+        Ok(Self::at(lock(&self.stale_read).take().unwrap_or(*lock(&self.count))))
+    }
+
+    async fn commit(&self, _: &Write) -> Result<Committed, Error> {
+        unreachable!("nothing here calls for a write")
+    }
+
+    async fn watch(&self, revision: u64) -> Result<Self::Watch, Error> {
+        Ok((self.clone(), revision))
+    }
+}
+
+impl Watch for (Faulty, u64) {
+    async fn next(&mut self) -> Result<Vec<Change>, Error> {
+        let (store, sent) = self;
+        while *sent == *lock(&store.count) || store.fault == Fault::FallsSilentAfter(*sent) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        *sent += 1;
+        let first = if store.fault == Fault::Repeats { 1 } else { *sent };
+        let counts = (first..=*sent).filter(|count| store.fault != Fault::Skips(*count));
+        let write = |count: u64| vec![(count.to_string(), Some(String::new()))];
+        Ok(counts.map(|count| Change { count, revision: count, write: write(count) }).collect())
+    }
+}
+
+/// Adds five transactions, and returns after how many of them each event left the node.
+async fn follow_five(fault: Fault) -> Vec<usize> {
+    let store = Faulty { fault, count: Arc::default(), stale_read: Arc::default() };
+    let (steps, seen) = std::sync::mpsc::channel();
+    let mut keys = BTreeMap::new();
+    let on_event = move |event| {
+        match event {
+            DirectoryEvent::Snapshot(all) => keys = all.into_iter().collect(),
+            DirectoryEvent::Changed(some) => crate::store::apply(&mut keys, &some),
+            _ => return,
+        }
+        let whole = keys == Faulty::at(keys.len() as u64).entries;
+        steps.send(if whole { keys.len() } else { usize::MAX }).unwrap();
+    };
+    let _directory = Directory::on(store.clone(), None, on_event).unwrap();
+    for count in 1..=5 {
+        sleep(Duration::from_millis(10)).await;
+        *lock(&store.count) = count;
+        *lock(&store.stale_read) = Some(1);
+    }
+    sleep(Duration::from_secs(5)).await;
+    seen.try_iter().collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_skipped_change_is_made_up_for_and_a_stale_snapshot_is_not_delivered() {
+    assert_eq!(follow_five(Fault::Skips(3)).await, [0, 1, 2, 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_skipped_change_is_noticed_though_no_other_follows_it() {
+    assert_eq!(follow_five(Fault::Skips(5)).await, [0, 1, 2, 3, 4, 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_that_falls_silent_is_given_up() {
+    assert_eq!(follow_five(Fault::FallsSilentAfter(2)).await, [0, 1, 2, 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_change_is_delivered_once() {
+    assert_eq!(follow_five(Fault::Repeats).await, [0, 1, 2, 3, 4, 5]);
+}

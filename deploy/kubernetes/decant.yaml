@@ -1,0 +1,131 @@
+# Tested: see ../README.md. It fits the API's schemas, and has not been applied to a cluster.
+#
+# It needs an etcd of your own (never the one behind Kubernetes), and the credentials:
+#   decant credentials keys --door play.example.com && mv keys/ca.key SOMEWHERE_SAFE
+#   kubectl create secret generic decant --from-file=keys
+#
+# A pod's address can't move, so there are no doors here: in a drain the client libraries hand over
+# to another node. For that they must reach each node directly, which is what hostPort is for.
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: decant
+data:
+  start.sh: |
+    set -eu
+    cat > "$RUN/node.toml" <<END
+    name = "$POD_NAME"
+    data_dir = "$DATA"
+    credentials.dir = "$DECANT_CREDENTIALS"
+    peers.listen = "$POD_IP:7400"
+    admin.listen = "$POD_IP:7480"
+    clients.listen = "$POD_IP:7443"
+    clients.url = "$CLIENT_URL"
+    directory.etcd = [$ETCD]
+    log.format = "json"
+    END
+    exec game --config "$RUN/node.toml"
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: decant
+spec:
+  clusterIP: None
+  selector: { app: decant }
+  ports:
+    - { name: admin, port: 7480 }
+---
+# Where clients connect first.
+apiVersion: v1
+kind: Service
+metadata:
+  name: decant-clients
+spec:
+  type: LoadBalancer
+  # Otherwise a connection passes through another machine, and breaks when that one is drained.
+  externalTrafficPolicy: Local
+  selector: { app: decant }
+  ports:
+    - { name: clients, port: 443, targetPort: clients }
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: decant
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: { app: decant }
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: decant
+spec:
+  serviceName: decant
+  replicas: 5
+  # No node is ready until three run, so they can't start one after the other.
+  podManagementPolicy: Parallel
+  minReadySeconds: 10
+  selector:
+    matchLabels: { app: decant }
+  template:
+    metadata:
+      labels: { app: decant }
+    spec:
+      # SIGTERM drains the node within 90 s.
+      terminationGracePeriodSeconds: 120
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext: { runAsNonRoot: true, runAsUser: 10001, fsGroup: 10001 }
+      containers:
+        - name: game
+          image: arcade
+          command: [sh, /etc/decant/start/start.sh]
+          env:
+            - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: MACHINE, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
+            # Players must be able to reach this name, and door.pem must be valid for it.
+            - { name: CLIENT_URL, value: "wss://$(MACHINE).play.example.com:7443/" }
+            - { name: ETCD, value: '"http://etcd-0.etcd:2379", "http://etcd-1.etcd:2379", "http://etcd-2.etcd:2379"' }
+            - { name: DATA, value: /var/lib/decant/node }
+            - { name: RUN, value: /run/decant }
+            # These two make `kubectl exec decant-0 -- decant status` work.
+            - { name: DECANT_ADMIN, value: "$(POD_IP):7480" }
+            - { name: DECANT_CREDENTIALS, value: /etc/decant/credentials }
+          ports:
+            - { name: peers, containerPort: 7400 }
+            # This also keeps two nodes, and so two copies of a log, off one machine.
+            - { name: clients, containerPort: 7443, hostPort: 7443 }
+            - { name: admin, containerPort: 7480 }
+          readinessProbe:
+            httpGet: { path: /readyz, port: admin, scheme: HTTPS }
+            periodSeconds: 2
+          # The node's own watchdog acts first, and knows which actor is to blame.
+          livenessProbe:
+            httpGet: { path: /healthz, port: admin, scheme: HTTPS }
+            failureThreshold: 12
+          # No CPU limit: throttling stops the event loop for tens of milliseconds at a time.
+          resources:
+            requests: { cpu: "2", memory: 2Gi }
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: data, mountPath: /var/lib/decant }
+            - { name: run, mountPath: /run/decant }
+            - { name: start, mountPath: /etc/decant/start }
+            - { name: credentials, mountPath: /etc/decant/credentials }
+      volumes:
+        - { name: run, emptyDir: {} }
+        - { name: start, configMap: { name: decant } }
+        - { name: credentials, secret: { secretName: decant, defaultMode: 288 } } # 0440
+  volumeClaimTemplates:
+    - metadata: { name: data }
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: { storage: 10Gi }

@@ -1,0 +1,27 @@
+# Each summary names a section of docs/runbook.md.
+groups:
+  - name: decant
+    rules:
+      - alert: DecantActorsStopped
+        expr: max(decant_dead_nodes) > 0
+        for: 1m
+        annotations: { summary: 'A dead node is not being recovered. See "Lost nodes and disks".' }
+      - alert: DecantDirectoryUnreachable
+        expr: count(decant_directory_reachable == 0) > 0
+        for: 30s
+        annotations: { summary: 'Nothing can move or fail over. See "etcd is down".' }
+      - alert: DecantCopiesShort
+        expr: decant_copies_short > 0
+        for: 2m
+        annotations: { summary: 'A log lacks copies. See "Lost nodes and disks".' }
+      - alert: DecantDrainLate
+        expr: decant_drain_seconds > 90
+        annotations: { summary: 'See "A drain that does not end".' }
+      - alert: DecantProblem
+        expr: decant_problems > 0 or decant_stuck == 1
+        for: 1m
+        annotations: { summary: 'Run `decant status`. See "Halted and quarantined actors".' }
+      - alert: DecantCommitsSlow
+        expr: histogram_quantile(0.99, sum by (le, instance) (rate(decant_commit_seconds_bucket[5m]))) > 0.016
+        for: 10m
+        annotations: { summary: 'Every message waits over a frame for its commit. See "Sizing".' }
