@@ -84,6 +84,13 @@ impl Directory {
         Ok(())
     }
 
+    /// Kills every member of etcd, and deletes its disk. [`Directory::start_all`] starts an empty one.
+    pub fn destroy(&self) -> Result<()> {
+        self.kill_all()?;
+        let folder = |member| self.site.scratch.path.join(format!("etcd{member}"));
+        Ok((0..MEMBERS).map(folder).try_for_each(std::fs::remove_dir_all)?)
+    }
+
     /// Kills etcd's leader. [`Directory::start_all`] brings it back.
     pub fn kill_leader(&self) -> Result<()> {
         let leader = self.leader()?;

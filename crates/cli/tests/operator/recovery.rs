@@ -1,0 +1,62 @@
+//! The runbook's way back from an etcd that was lost.
+
+use anyhow::{Result, ensure};
+use decant_core::api::operator::Phase;
+use decant_lab::cluster::{Cluster, Disk, retry, set};
+
+use crate::{
+    command::{Exits, PATIENCE, decant, has},
+    game::{Players, plan},
+};
+
+fn recover(cluster: &Cluster) -> String {
+    format!("directory recover --etcd {}", cluster.directory().endpoints().join(","))
+}
+
+fn start_an_empty_etcd(cluster: &Cluster) -> Result<()> {
+    cluster.directory().start_all()?;
+    retry(PATIENCE, || has(&decant(cluster, "status").exits_with(6)?, "closed, because it is empty"))
+}
+
+pub(crate) fn etcd_is_lost_in_a_drain_and_rebuilt_from_the_nodes() -> Result<()> {
+    let mut plan = plan(5)?;
+    set(&mut plan.settings, "protocol.hold_points=true")?;
+    let cluster = Cluster::start(plan)?;
+    let players = Players::start(&cluster)?;
+    has(&decant(&cluster, &recover(&cluster)).exits_with(5)?, "nothing to recover")?;
+
+    // The second loss is of the recovered directory.
+    for (node, phase) in [("n2", Phase::Claiming), ("n3", Phase::Claimed)] {
+        cluster.arm(phase)?;
+        retry(PATIENCE, || decant(&cluster, &format!("drain {node} --no-wait")).exits_with(0))?;
+        cluster.park(phase, PATIENCE)?;
+        cluster.directory().destroy()?;
+        cluster.unpark()?;
+        start_an_empty_etcd(&cluster)?;
+
+        // Until every node has noticed, the command refuses.
+        let words = retry(PATIENCE, || decant(&cluster, &recover(&cluster)).exits_with(0))?;
+        has(&words, &format!("as {} nodes knew them", cluster.running().len()))?;
+        decant(&cluster, &format!("drain {node}")).exits_with(0)?;
+        cluster.switch_off(node, Disk::Empty)?;
+        cluster.wait_settled()?;
+    }
+    retry(PATIENCE, || decant(&cluster, "status").exits_with(0))?;
+    ensure!(players.finish(&cluster)? == 0, "a connection broke");
+    Ok(())
+}
+
+pub(crate) fn a_node_that_died_with_etcd_must_be_named() -> Result<()> {
+    let cluster = Cluster::start(plan(5)?)?;
+    let players = Players::start(&cluster)?;
+    cluster.directory().destroy()?;
+    cluster.kill("n4")?;
+    start_an_empty_etcd(&cluster)?;
+
+    retry(PATIENCE, || has(&decant(&cluster, &recover(&cluster)).exits_with(5)?, "no answer from n4"))?;
+    decant(&cluster, &recover(&cluster)).args(["--without", "n4"]).exits_with(0)?;
+    cluster.wait_settled()?;
+    cluster.restart("n4")?;
+    cluster.wait_settled()?;
+    players.finish(&cluster).map(drop)
+}

@@ -1,0 +1,66 @@
+//! `decant roll`.
+
+use std::{fs, path::Path, process::Child};
+
+use anyhow::{Context, Result, ensure};
+use decant_lab::cluster::{Cluster, Disk, retry};
+
+use crate::{
+    command::{Exits, PATIENCE, decant, has},
+    game::{Players, plan},
+};
+
+/// The roll's command for a node makes a file of that name in `folder`, for the test to act on.
+fn start(cluster: &Cluster, line: &str, folder: &Path) -> Result<Child> {
+    Ok(decant(cluster, line).args(["--exec", "touch $NODE_NAME"]).current_dir(folder).spawn()?)
+}
+
+fn wait_for_command(folder: &Path, node: &str) -> Result<()> {
+    retry(PATIENCE, || fs::remove_file(folder.join(node)).context(format!("no command for {node}")))
+}
+
+pub(crate) fn every_node_is_restarted_and_no_player_notices() -> Result<()> {
+    let (cluster, folder) = (Cluster::start(plan(5)?)?, tempfile::tempdir()?);
+    let players = Players::start(&cluster)?;
+    let roll = start(&cluster, "roll --all --batch 2 --json", folder.path())?;
+    for batch in cluster.running().chunks(2) {
+        for node in batch {
+            wait_for_command(folder.path(), node)?;
+        }
+        for status in cluster.statuses() {
+            let safe = status.drain.map(|drain| drain.safe);
+            ensure!(safe == batch.contains(&status.name).then_some(true), "{}: {safe:?}", status.name);
+        }
+        batch.iter().try_for_each(|node| cluster.switch_off(node, Disk::Kept))?;
+        batch.iter().try_for_each(|node| cluster.restart(node))?;
+    }
+    ensure!(roll.json(0)?["rolled"] == serde_json::json!(["n1", "n2", "n3", "n4", "n5"]));
+    ensure!(players.finish(&cluster)? == 0, "a connection broke");
+    Ok(())
+}
+
+pub(crate) fn a_failing_command_stops_the_roll() -> Result<()> {
+    let cluster = Cluster::start(plan(4)?)?;
+    let mut roll = decant(&cluster, "roll n1 n2 n3 --no-restart --exec");
+    let said = roll.arg("test $NODE_NAME = n1").exits_with(1)?;
+    for words in ["the command for n2 ended with exit status: 1", "Done: n1.", "Not begun: n3."] {
+        has(&said, words)?;
+    }
+    let cordoned: Vec<_> = cluster.statuses().into_iter().filter(|it| it.drain.is_some()).collect();
+    ensure!(cordoned.len() == 1 && cordoned[0].name == "n2", "{cordoned:?}");
+    Ok(())
+}
+
+pub(crate) fn the_death_of_a_bystander_stops_the_roll() -> Result<()> {
+    let (cluster, folder) = (Cluster::start(plan(5)?)?, tempfile::tempdir()?);
+    let roll = start(&cluster, "roll n2 n3", folder.path())?;
+    wait_for_command(folder.path(), "n2")?;
+    cluster.kill("n5")?;
+    cluster.switch_off("n2", Disk::Kept)?;
+    cluster.restart("n2")?;
+    let said = roll.exits_with(6)?;
+    has(&said, "decant: n5")?;
+    has(&said, "Not begun: n3.")?;
+    ensure!(cluster.status("n3")?.drain.is_none());
+    Ok(())
+}
