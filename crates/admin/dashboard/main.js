@@ -37,7 +37,8 @@ function joinNodes(fleet, elapsedSeconds) {
     const { status } = fleet.nodes[index];
     const turnRate = status && turns.has(id) ? Math.max(0, status.counters.turns - turns.get(id)) / elapsedSeconds : null;
     const problems = fleet.problems.filter((problem) => problem.nodes.includes(name)).map(({ text }) => text);
-    return { ...member, id, name, status, turnRate, problems };
+    const doors = fleet.cluster.doors.filter((door) => door.owner === name).map(({ url }) => url);
+    return { ...member, id, name, status, turnRate, problems, doors };
   });
   turns = new Map(nodes.filter((node) => node.status).map((node) => [node.id, node.status.counters.turns]));
   const alive = (node) => +(node.standing !== "dead");

@@ -75,6 +75,7 @@ function drawDetails() {
     ["Actors", status && `${count(status.actors)}, with ${megabytes(status.state_bytes)} of state`],
     ["Shards", `${count(node.shards)}, or ${(100 * node.share).toFixed(1)}% of all actor ids`],
     ["Connections", status && count(status.connections)],
+    ["Doors", node.doors.join(" ")],
     ["Turns a second", status && count(node.turnRate)],
     ["Backlog", status && count(status.backlog)],
     ["Moves", status?.moves.length > 0 && `${status.moves.length} under way`],

@@ -24,8 +24,9 @@ impl Problem {
         let mut by_text = BTreeMap::<String, Vec<String>>::new();
         for (member, report) in cluster.members.iter().zip(reports) {
             let mut texts = report.status.as_ref().map_or(Vec::new(), |it| it.problems.clone());
-            // A drained node is expected to be switched off.
-            if member.standing != Standing::Drained {
+            // A drained node is expected to be switched off, and is then given up with nothing.
+            let emptied = member.standing == Standing::Dead && member.shards == 0;
+            if member.standing != Standing::Drained && !emptied {
                 texts.extend(report.error.clone());
             }
             if member.copies_short > 0 && member.standing == Standing::Active {
@@ -34,6 +35,9 @@ impl Problem {
             for text in texts {
                 by_text.entry(text).or_default().push(report.name.clone());
             }
+        }
+        for names in by_text.values_mut() {
+            names.sort_by_key(|name| (name.len(), name.clone()));
         }
         by_text.into_iter().map(|(text, nodes)| Self { nodes, text }).collect()
     }

@@ -106,7 +106,7 @@ pub(crate) async fn within<T>(
     limit: Duration,
     call: impl Future<Output = Result<T, Error>>,
 ) -> Result<T, Error> {
-    let late = |_| Error::Unreachable(format!("no answer within {} ms", limit.as_millis()));
+    let late = |_| Error::Unreachable("no answer in time".into());
     tokio::time::timeout(limit, call).await.map_err(late)?
 }
 

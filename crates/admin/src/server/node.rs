@@ -23,6 +23,8 @@ const COMMAND_TIME: Duration = Duration::from_secs(3);
 const STUCK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// One silent node holds up the account of all the others for this long.
 const REPORT_TIME: Duration = Duration::from_secs(2);
+/// The same for a drained node, which is silent whenever it is switched off.
+const DRAINED_REPORT_TIME: Duration = Duration::from_millis(500);
 /// How many owners a move is offered to, while the actor keeps moving ahead of the order.
 const MOST_OWNERS: usize = 3;
 
@@ -167,8 +169,9 @@ impl Node {
         let report = if identity.name == me {
             self.own_report(seconds).await
         } else {
-            let peer = self.peers.at(&identity.admin_address).with_timeout(REPORT_TIME);
-            peer.own_report(seconds).await
+            let limit =
+                if *standing == Standing::Drained { DRAINED_REPORT_TIME } else { REPORT_TIME };
+            self.peers.at(&identity.admin_address).with_timeout(limit).own_report(seconds).await
         };
         let report = report.map_err(|error| error.to_string())?;
         if report.status.name != identity.name {

@@ -8,6 +8,7 @@ use std::{
 
 use clap::{Args, Subcommand};
 use decant_admin::{Client, ClientError};
+use decant_core::api::operator::{MemberStatus, Standing};
 use decant_directory::{
     Backend, EtcdOptions, EtcdTls, Memory, Recovered, embedded::Server, recover,
 };
@@ -79,9 +80,11 @@ pub(crate) struct Recover {
 
 impl Recover {
     async fn run(self, access: &Access, output: Output) -> Result<(), Failure> {
-        let (names, memories): (Vec<_>, Vec<_>) =
-            collect(&access.client()?, &access.admin).await?.into_iter().unzip();
-        let recovered = recover(&self.backend(), &memories, |it| self.approve(it, &names)).await?;
+        let Survey { memories, drained } = survey(&access.client()?, &access.admin).await?;
+        let (names, memories): (Vec<_>, Vec<_>) = memories.into_iter().unzip();
+        let excused = [&*names, &*drained, &*self.without].concat();
+        let recovered =
+            recover(&self.backend(), &memories, |it| self.approve(it, &excused)).await?;
         let (keys, last) = (recovered.entries.len(), recovered.through_transaction);
         let result = json!({
             "keys": keys,
@@ -98,10 +101,9 @@ impl Recover {
         Ok(())
     }
 
-    fn approve(&self, recovered: &Recovered, asked: &[String]) -> Result<(), String> {
+    fn approve(&self, recovered: &Recovered, excused: &[String]) -> Result<(), String> {
         let live = recovered.entries.keys().filter_map(|key| key.strip_prefix(LIVE_PREFIX));
-        let excused = |name: &&str| asked.iter().chain(&self.without).any(|other| other == name);
-        let silent: Vec<_> = live.filter(|name| !excused(name)).collect();
+        let silent: Vec<_> = live.filter(|name| !excused.iter().any(|it| it == name)).collect();
         if !silent.is_empty() {
             return Err(format!(
                 "no answer from {}, and any node may know the newest; \
@@ -128,26 +130,41 @@ impl Recover {
     }
 }
 
-/// By name: the memories of the given nodes, of every node that any of those knows, and so on.
-async fn collect(client: &Client, first: &[String]) -> Result<BTreeMap<String, Memory>, Failure> {
+struct Survey {
+    /// By the node's name.
+    memories: BTreeMap<String, Memory>,
+    /// The nodes that all know as drained. Nobody has given them anything since, so they may be off.
+    drained: Vec<String>,
+}
+
+/// Asks the given nodes, every node that any of those knows, and so on.
+async fn survey(client: &Client, first: &[String]) -> Result<Survey, Failure> {
     let ask = async |address: &String| {
         let node = client.at(address);
         let (status, cluster) = (node.status().await?, node.cluster().await?);
-        Ok::<_, ClientError>((status.name, cluster, node.directory_memory().await?))
+        Ok::<_, ClientError>((status.name, cluster.members, node.directory_memory().await?))
     };
     let mut known: BTreeSet<_> = first.iter().cloned().collect();
-    let (mut next, mut memories, mut failure) = (first.to_vec(), BTreeMap::new(), None);
+    let (mut next, mut failure) = (first.to_vec(), None);
+    let (mut memories, mut is_drained) = (BTreeMap::new(), BTreeMap::new());
     while !next.is_empty() {
         for answer in join_all(std::mem::take(&mut next).iter().map(ask)).await {
-            match answer {
-                Ok((name, cluster, memory)) => {
-                    memories.insert(name, memory);
-                    let addresses = cluster.members.into_iter().map(|m| m.identity.admin_address);
-                    next.extend(addresses.filter(|address| known.insert(address.clone())));
+            let Ok((name, members, memory)) = answer else {
+                failure = answer.err();
+                continue;
+            };
+            memories.insert(name, memory);
+            for MemberStatus { identity, standing, .. } in members {
+                *is_drained.entry(identity.name).or_insert(true) &= standing == Standing::Drained;
+                if known.insert(identity.admin_address.clone()) {
+                    next.push(identity.admin_address);
                 }
-                Err(error) => failure = Some(error),
             }
         }
     }
-    failure.filter(|_| memories.is_empty()).map_or(Ok(memories), |error| Err(error.into()))
+    if let Some(error) = failure.filter(|_| memories.is_empty()) {
+        return Err(error.into());
+    }
+    let drained = is_drained.into_iter().filter_map(|(name, is)| is.then_some(name)).collect();
+    Ok(Survey { memories, drained })
 }

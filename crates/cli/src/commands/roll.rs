@@ -28,7 +28,7 @@ pub(crate) struct Roll {
     /// Their names, in the order in which they go
     #[arg(required_unless_present = "all")]
     nodes: Vec<String>,
-    /// Every node
+    /// Every active node
     #[arg(long, conflicts_with = "nodes")]
     all: bool,
     /// The shell command for a drained node, which finds it in $NODE_NAME and $NODE_HOST
@@ -48,7 +48,8 @@ pub(crate) struct Roll {
 impl Roll {
     pub(crate) async fn run(mut self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
         if self.all {
-            self.nodes = cluster.live().map(|member| member.identity.name.clone()).collect();
+            let active = cluster.live().filter(|member| member.standing == Standing::Active);
+            self.nodes = active.map(|member| member.identity.name.clone()).collect();
             self.nodes.sort_by_key(|name| (name.len(), name.clone()));
         }
         for (index, name) in self.nodes.iter().enumerate() {

@@ -17,6 +17,8 @@ struct Summary {
     nodes: Standings,
     actors: u64,
     connections: u64,
+    doors: usize,
+    doors_without_owner: usize,
     moves: u64,
     copies: usize,
     directory_reachable: bool,
@@ -45,6 +47,8 @@ pub(crate) async fn summary(cluster: &Cluster, output: Output) -> Result<(), Fai
         },
         actors: total(|node| node.actors),
         connections: total(|node| node.connections),
+        doors: fleet.cluster.doors.len(),
+        doors_without_owner: fleet.cluster.doors.iter().filter(|door| door.owner.is_none()).count(),
         // A move is listed at both of its ends.
         moves: total(|node| node.moves.len() as u64).div_ceil(2),
         copies: fleet.cluster.copies,
@@ -73,12 +77,18 @@ fn describe(summary: &Summary, fleet: &Fleet) -> String {
         1 => "one copy only: a lost disk loses its actors".into(),
         copies => format!("{copies} copies"),
     };
+    let doors = match (summary.doors, summary.doors_without_owner) {
+        (0, _) => "none, so clients hand over in a drain".into(),
+        (all, 0) => all.to_string(),
+        (all, closed) => format!("{all}, of which {closed} have no node"),
+    };
     let directory = if summary.directory_reachable { "reachable" } else { "UNREACHABLE" };
     let placement = if summary.settled { "settled" } else { "not settled" };
     let mut lines = vec![
         format!("nodes\t{}", nodes.join(", ")),
         format!("actors\t{}", count(summary.actors)),
         format!("connections\t{}", count(summary.connections)),
+        format!("doors\t{doors}"),
         format!("placement\t{placement}, {} moves under way", summary.moves),
         format!("logs\t{copies}"),
         format!("directory\t{directory}"),
@@ -101,34 +111,41 @@ struct Row<'a> {
     member: &'a MemberStatus,
     #[serde(flatten)]
     report: &'a Report,
+    doors: Vec<&'a str>,
 }
 
 pub(crate) async fn nodes(cluster: &Cluster, output: Output) -> Result<(), Failure> {
     let fleet = cluster.entry.fleet().await?;
     let rows = fleet.cluster.members.iter().zip(&fleet.nodes);
-    let mut rows: Vec<_> = rows.map(|(member, report)| Row { member, report }).collect();
+    let doors = |name: &String| {
+        let owned = fleet.cluster.doors.iter().filter(|door| door.owner.as_ref() == Some(name));
+        owned.map(|door| &*door.url).collect()
+    };
+    let mut rows: Vec<_> =
+        rows.map(|(member, report)| Row { member, report, doors: doors(&report.name) }).collect();
     // By length first, so that node-9 comes before node-10.
     rows.sort_by_key(|row| (row.report.name.len(), &row.report.name));
     output.result(&rows, || {
         let head =
-            "NAME\tSTANDING\tZONE\tVERSION\tSHARE\tACTORS\tSTATE\tCONNECTIONS\tBACKLOG\tADMIN";
+            "NAME\tSTANDING\tZONE\tVERSION\tSHARE\tACTORS\tSTATE\tCONNECTIONS\tBACKLOG\tDOORS\tADMIN";
         [head.into()].into_iter().chain(rows.iter().map(line)).collect::<Vec<_>>().join("\n")
     });
     Ok(())
 }
 
-fn line(Row { member, report }: &Row<'_>) -> String {
+fn line(Row { member, report, doors }: &Row<'_>) -> String {
     let load = report.status.as_ref().map_or("?\t?\t?\t?".into(), |node| {
         let (actors, state) = (count(node.actors), HumanBytes(node.state_bytes));
         format!("{actors}\t{state}\t{}\t{}", count(node.connections), count(node.backlog))
     });
     format!(
-        "{}\t{}\t{}\t{}\t{:.1}%\t{load}\t{}",
+        "{}\t{}\t{}\t{}\t{:.1}%\t{load}\t{}\t{}",
         report.name,
         format!("{:?}", member.standing).to_lowercase(),
         member.identity.zone.as_deref().unwrap_or("-"),
         member.identity.game_version,
         member.share * 100.0,
+        doors.len(),
         member.identity.admin_address,
     )
 }

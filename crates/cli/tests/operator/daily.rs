@@ -71,7 +71,10 @@ pub(crate) fn status_tells_of_an_outage_and_moves_are_refused() -> Result<()> {
     let players = Players::start(&cluster)?;
     cluster.directory().pause_all()?;
     retry(PATIENCE, || {
-        has(&decant(&cluster, "status").exits_with(6)?, "n1, n2, n3, n4: the directory is unreachable")
+        has(
+            &decant(&cluster, "status").exits_with(6)?,
+            "n1, n2, n3, n4: the directory is unreachable",
+        )
     })?;
     let refused = decant(&cluster, "drain n2 --json").json(5)?;
     has(&refused.to_string(), "messaging goes on")?;
@@ -93,7 +96,13 @@ pub(crate) fn a_stranger_can_neither_look_nor_drain() -> Result<()> {
     let guesses = [Credentials::generate(&[])?.admin_token, cluster.token("thief", &["*"], true)];
     for guess in &guesses {
         fs::write(folder.path().join("admin.token"), guess)?;
-        for line in ["status", "drain n2", "uncordon n2", "move counter/1 n2", "directory recover --etcd x:1"] {
+        for line in [
+            "status",
+            "drain n2",
+            "uncordon n2",
+            "move counter/1 n2",
+            "directory recover --etcd x:1",
+        ] {
             decant(&cluster, line).env("DECANT_CREDENTIALS", folder.path()).exits_with(4)?;
         }
     }
@@ -106,7 +115,8 @@ pub(crate) fn a_stranger_can_neither_look_nor_drain() -> Result<()> {
 }
 
 pub(crate) fn a_development_cluster_says_that_it_keeps_one_copy() -> Result<()> {
-    let cluster = Cluster::start(Plan { directory: DirectoryKind::Embedded, tls: false, ..plan(1)? })?;
+    let cluster =
+        Cluster::start(Plan { directory: DirectoryKind::Embedded, tls: false, ..plan(1)? })?;
     has(&decant(&cluster, "status").exits_with(0)?, "one copy only")?;
     has(&decant(&cluster, "quarantine").exits_with(0)?, "No actor")?;
     decant(&cluster, "quarantine lift counter/1").exits_with(2).map(drop)

@@ -92,7 +92,7 @@ async fn play(client: Client, number: usize, stop: Arc<AtomicBool>) -> Result<u6
         ensure!(generation >= highest, "counter/{number} went from {highest} back to {generation}");
         highest = generation;
         if last {
-            return Ok(client.status().resumes);
+            return Ok(client.status().borrow().resumes);
         }
         sleep(Duration::from_millis(20)).await;
     }

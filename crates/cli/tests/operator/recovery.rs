@@ -15,7 +15,9 @@ fn recover(cluster: &Cluster) -> String {
 
 fn start_an_empty_etcd(cluster: &Cluster) -> Result<()> {
     cluster.directory().start_all()?;
-    retry(PATIENCE, || has(&decant(cluster, "status").exits_with(6)?, "closed, because it is empty"))
+    retry(PATIENCE, || {
+        has(&decant(cluster, "status").exits_with(6)?, "closed, because it is empty")
+    })
 }
 
 pub(crate) fn etcd_is_lost_in_a_drain_and_rebuilt_from_the_nodes() -> Result<()> {
@@ -53,7 +55,9 @@ pub(crate) fn a_node_that_died_with_etcd_must_be_named() -> Result<()> {
     cluster.kill("n4")?;
     start_an_empty_etcd(&cluster)?;
 
-    retry(PATIENCE, || has(&decant(&cluster, &recover(&cluster)).exits_with(5)?, "no answer from n4"))?;
+    retry(PATIENCE, || {
+        has(&decant(&cluster, &recover(&cluster)).exits_with(5)?, "no answer from n4")
+    })?;
     decant(&cluster, &recover(&cluster)).args(["--without", "n4"]).exits_with(0)?;
     cluster.wait_settled()?;
     cluster.restart("n4")?;

@@ -29,7 +29,11 @@ pub(crate) fn every_node_is_restarted_and_no_player_notices() -> Result<()> {
         }
         for status in cluster.statuses() {
             let safe = status.drain.map(|drain| drain.safe);
-            ensure!(safe == batch.contains(&status.name).then_some(true), "{}: {safe:?}", status.name);
+            ensure!(
+                safe == batch.contains(&status.name).then_some(true),
+                "{}: {safe:?}",
+                status.name
+            );
         }
         batch.iter().try_for_each(|node| cluster.switch_off(node, Disk::Kept))?;
         batch.iter().try_for_each(|node| cluster.restart(node))?;

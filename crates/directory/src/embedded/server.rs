@@ -34,6 +34,12 @@ impl Server {
             let why = "the embedded directory has no credentials, so it listens on loopback only";
             return Err(Error::Options(format!("{why}; use etcd rather than {address}")));
         }
+        Self::bind_privately(address, folder).await
+    }
+
+    /// The same at any address, for a caller that knows that nothing outside can reach it, such as
+    /// one in a network namespace with no route out.
+    pub async fn bind_privately(address: SocketAddr, folder: &Path) -> Result<Self, Error> {
         let busy = |error| Error::Options(format!("can't listen at {address}: {error}"));
         let listener = TcpListener::bind(address).await.map_err(busy)?;
         let address = listener.local_addr().map_err(busy)?;

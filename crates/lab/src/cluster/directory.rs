@@ -158,8 +158,9 @@ impl Directory {
         let mut running = self.embedded.lock();
         if running.is_none() {
             let (address, folder) = (self.address(0), self.site.scratch.path.join("directory"));
-            let bind =
-                async move { decant_directory::embedded::Server::bind(address, &folder).await };
+            let bind = async move {
+                decant_directory::embedded::Server::bind_privately(address, &folder).await
+            };
             let server = self.site.wait(bind)?;
             *running = Some(self.site.tasks.spawn(async move {
                 let _ = server.run().await;
