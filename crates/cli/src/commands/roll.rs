@@ -148,7 +148,7 @@ impl Roll {
             member.identity.name == old.name
                 && (self.no_restart || member.identity.id != old.id)
                 && member.standing == Standing::Active
-                && report.status.as_ref().is_some_and(|status| status.ready)
+                && report.status.as_ref().is_some_and(|it| it.ready && it.problems.is_empty())
         })
     }
 
