@@ -11,6 +11,7 @@ use bytes::Bytes;
 use super::address::Address;
 use super::message::{Answer, BatchNumber, DoorMessage, Order, Parcel};
 use super::move_id;
+use super::tally::Tally;
 use crate::api::Action;
 use crate::api::door::{DoorAction, DoorEvent, Tenure};
 use crate::api::operator::{Notice, Phase};
@@ -87,6 +88,8 @@ pub(super) struct Departure {
     /// Whether the last pick found nothing to move.
     idle: bool,
     remind_at: Instant,
+    picked_at: Instant,
+    tally: Tally,
 }
 
 impl Departure {
@@ -105,6 +108,8 @@ impl Departure {
             give_backs: 0,
             idle: false,
             remind_at: cx.now.instant,
+            picked_at: cx.now.instant,
+            tally: Tally::default(),
         }
     }
 
@@ -177,12 +182,17 @@ impl Departure {
                 self.fail(cx, gateway, "its packets could not be diverted in time");
             }
             Stage::Resting(until) if cx.is_past(until) => {
+                self.picked_at = cx.now.instant;
                 self.enter(cx, Stage::Picking);
                 self.act(cx, DoorAction::Pick);
             }
             Stage::Resting(until) => cx.wake_at(until),
             Stage::Sent { restored } => self.decide_batch(cx, gateway, restored),
             Stage::Lingering { quiet_at } if cx.is_past(quiet_at) => {
+                cx.notice(Notice::Info(format!(
+                    "door {} has left, with {}",
+                    self.tenure.door, self.tally
+                )));
                 self.enter(cx, Stage::Finished);
                 self.act(cx, DoorAction::Close);
             }
@@ -219,7 +229,9 @@ impl Departure {
         if cx.is_past(deadline) {
             self.retry(cx, gateway, "the target didn't restore them in time");
         } else if restored {
-            cx.counters.sockets_moved += mem::take(&mut self.batch).len() as u64;
+            let sockets = mem::take(&mut self.batch).len();
+            cx.counters.sockets_moved += sockets as u64;
+            self.tally.add(sockets, self.picked_at, cx.now.instant);
             self.first_release.get_or_insert(cx.now.instant);
             (self.released, self.give_backs) = (self.number, 0);
             self.order(cx, Order::Inject(Vec::new()));

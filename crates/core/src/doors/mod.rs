@@ -12,6 +12,7 @@ mod message;
 mod placing;
 mod record;
 mod spread;
+mod tally;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -79,10 +80,13 @@ impl Doors {
     }
 
     pub(crate) fn obstacle(&self, cx: &Context) -> Option<String> {
-        self.here.values().find_map(|door| match &door.role {
-            Role::Leaving(departure) => departure.obstacle(cx),
-            Role::Keeping | Role::Arriving(_) => None,
-        })
+        self.here
+            .values()
+            .find_map(|door| match &door.role {
+                Role::Leaving(departure) => departure.obstacle(cx),
+                Role::Keeping | Role::Arriving(_) => None,
+            })
+            .or_else(|| self.placing.obstacle(cx).filter(|_| !self.here.is_empty()))
     }
 
     pub(crate) fn problems(&self) -> impl Iterator<Item = String> {
@@ -252,6 +256,9 @@ impl Doors {
             may_start &= !is_busy(door);
         }
         for (last, owner) in endings {
+            if owner != last.owner {
+                self.placing.shun(cx, last.owner);
+            }
             self.write(cx, Some(last), DoorRecord::after(last.door, Some(last), owner, None));
         }
     }

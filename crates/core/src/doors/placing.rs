@@ -16,6 +16,9 @@ const CALM: Duration = Duration::from_secs(1);
 /// A node that should claim a door and doesn't may be cut off, so after this long another tries.
 const CLAIM_TIMEOUT: Duration = Duration::from_millis(700);
 
+/// How long a node is offered no door after it failed to take one.
+const SHUN_FOR: Duration = Duration::from_secs(10);
+
 /// The nodes that should have doors.
 pub(super) fn takers(cx: &Context) -> impl Iterator<Item = NodeId> {
     cx.view.active().filter(|member| member.identity().takes_doors).map(|member| member.id())
@@ -73,6 +76,8 @@ pub(super) struct Placing {
     at_rest: bool,
     /// Since when each door has waited to be claimed.
     unclaimed: BTreeMap<DoorId, Instant>,
+    /// Until when each node is passed over.
+    shunned: BTreeMap<NodeId, Instant>,
 }
 
 impl Placing {
@@ -80,8 +85,20 @@ impl Placing {
         self.at_rest = false;
     }
 
+    pub(super) fn shun(&mut self, cx: &Context, node: NodeId) {
+        self.shunned.insert(node, cx.after(SHUN_FOR));
+    }
+
+    pub(super) fn obstacle(&self, cx: &Context) -> Option<String> {
+        let is_stuck =
+            !self.shunned.is_empty() && takers(cx).all(|node| self.shunned.contains_key(&node));
+        is_stuck
+            .then(|| "every other node has failed to take a door; this node's log says why".into())
+    }
+
     /// The records that this node should replace, each with its replacement.
     pub(super) fn my_part(&mut self, cx: &Context) -> Vec<(Option<DoorRecord>, DoorRecord)> {
+        self.shunned.retain(|_, until| !cx.is_past(*until));
         if self.at_rest {
             return Vec::new();
         }
@@ -97,12 +114,28 @@ impl Placing {
         let since = |door| self.unclaimed.get(&door).copied().unwrap_or(cx.now.instant);
         self.unclaimed = claims.map(|claim| (claim.door, since(claim.door))).collect();
         let mine = plan.into_iter().filter_map(|Transfer { door, from, to }| {
-            let to = if from.is_some() { to } else { self.claimant(cx, door, to) };
+            let to = match from {
+                Some(from) => self.target(from, to)?,
+                None => self.claimant(cx, door, to),
+            };
             let last = cx.view.door(door);
             (from.unwrap_or(to) == cx.me.id)
                 .then(|| (last, DoorRecord::after(door, last, to, from)))
         });
         mine.collect()
+    }
+
+    /// The planned node, unless it has just failed. Then a drain takes the next, and evening out waits.
+    fn target(&self, from: NodeId, planned: NodeId) -> Option<NodeId> {
+        let (before, after) =
+            self.takers.split_at(self.takers.partition_point(|&node| node < planned));
+        let choices = if self.takers.binary_search(&from).is_ok() { 1 } else { self.takers.len() };
+        after
+            .iter()
+            .chain(before)
+            .take(choices)
+            .copied()
+            .find(|node| !self.shunned.contains_key(node))
     }
 
     /// The planned node, and after each timeout the next one.

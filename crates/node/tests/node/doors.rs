@@ -11,7 +11,7 @@ use std::{
 };
 
 use decant_core::api::operator::{Command, DoorStatus, Parked, Phase};
-use decant_lab::cluster::{self, Cluster, Disk, Plan};
+use decant_lab::cluster::{self, Cluster, Cut, Disk, Plan};
 use tungstenite::Connector;
 
 use crate::{
@@ -121,6 +121,20 @@ fn sockets_whose_target_dies_before_their_release_are_given_back() {
     cluster.unpark().unwrap();
     cluster.drain("n1").unwrap();
     cluster.switch_off("n1", Disk::Empty).unwrap();
+    crowd.assert_unharmed();
+}
+
+#[test]
+fn a_door_goes_elsewhere_when_its_target_is_alive_but_cannot_take_it() {
+    let Some(cluster) = start() else { return };
+    let crowd = Crowd::at(&cluster, &doors_of(&cluster, "n1"), 8);
+    // Cut off from the directory, it never learns that a door is meant for it.
+    cluster.cut("n2", Cut::Directory, false).unwrap();
+    cluster.command("n1", Command::Drain).unwrap().unwrap();
+    eventually("all doors have left", || {
+        (cluster.log("n1").matches("has left, with 2 sockets").count() == 4).then_some(())
+    });
+    assert!(cluster.log("n1").contains("to n2 is undone"));
     crowd.assert_unharmed();
 }
 
