@@ -3,7 +3,7 @@ import type { Code, Failure } from "./frames.js";
 /**
  * Why a call failed. `scope` says what ended, and so what became of the message:
  * - `message`: it changed nothing, and the channel goes on.
- * - `channel`: what was unacknowledged never ran, unless the code is `expired`.
+ * - `channel`: what was unacknowledged never ran, unless the code is `expired` or `halted`.
  * - `session`: what was unacknowledged may have run.
  */
 export class DecantError extends Error {

@@ -66,8 +66,7 @@ pub enum DoorFrame {
     /// The next delivery of the channel: never a gap, never a repeat.
     Deliver { channel: Channel, seq: u64, ack: u64, delivery: Delivery },
     /// The channel is over. Messages after `ack` never ran, unless the code is `Expired` or
-    /// `Halted`, when
-    /// that is no longer known.
+    /// `Halted`, when that is no longer known.
     Closed { channel: Channel, ack: u64, why: Failure },
     /// This connection is now held by `node`. Only for display.
     Moved { node: String },

@@ -25,8 +25,8 @@ pub enum Error {
         /// The reason.
         why: Failure,
     },
-    /// The channel is over. What was unacknowledged never ran, unless the code is `Expired`, when
-    /// that is no longer known.
+    /// The channel is over. What was unacknowledged never ran, unless the code is `Expired` or
+    /// `Halted`, when that is no longer known.
     #[error("the channel is closed: {0}")]
     Closed(Failure),
     /// The whole session is over, as with a bad token. What was unacknowledged may have run.

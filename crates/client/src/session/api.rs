@@ -77,7 +77,8 @@ pub enum Event {
     Acked { channel: Channel, ack: u64 },
     /// The channel's next delivery.
     Delivered { channel: Channel, seq: u64, delivery: Delivery },
-    /// The channel is over. Messages after `ack` never ran, unless the code is `Expired`.
+    /// The channel is over. Messages after `ack` never ran, unless the code is `Expired` or
+    /// `Halted`.
     Closed { channel: Channel, ack: u64, why: Failure },
     /// The session is over, and with it every channel. Unacknowledged messages may have run.
     Failed(Failure),
