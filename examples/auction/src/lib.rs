@@ -1,0 +1,66 @@
+//! The actor of `docs/tutorial.md`, which quotes this file.
+
+use std::time::Duration;
+
+use decant::{Actor, Context, Handle, Inbox, TimerId, message};
+use serde::{Deserialize, Serialize};
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Auction {
+    price: u64,
+    leader: String,
+    hammer: Option<TimerId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Bid {
+    pub price: u64,
+}
+message!(Bid, "bid" => Verdict);
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub enum Verdict {
+    Leading { node: String },
+    TooLow { price: u64 },
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sold {
+    pub to: String,
+    pub price: u64,
+}
+message!(Sold, "sold");
+
+#[derive(Serialize, Deserialize)]
+struct Hammer;
+message!(Hammer, "hammer");
+
+impl Actor for Auction {
+    const KIND: &str = "auction";
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.public::<Bid>().internal::<Hammer>();
+    }
+}
+
+impl Handle<Bid> for Auction {
+    fn handle(&mut self, bid: Bid, cx: &mut Context<Self>) -> Verdict {
+        if bid.price <= self.price {
+            return Verdict::TooLow { price: self.price };
+        }
+        self.price = bid.price;
+        self.leader = cx.client().map_or("the house", |client| &client.subject).into();
+        if let Some(earlier) = self.hammer {
+            cx.cancel(earlier);
+        }
+        self.hammer = Some(cx.after(Duration::from_secs(30), Hammer));
+        Verdict::Leading { node: cx.node().into() }
+    }
+}
+
+impl Handle<Hammer> for Auction {
+    fn handle(&mut self, _: Hammer, cx: &mut Context<Self>) {
+        cx.broadcast(&Sold { to: self.leader.clone(), price: self.price });
+        cx.end();
+    }
+}
