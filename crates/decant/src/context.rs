@@ -188,7 +188,8 @@ impl<A: Actor> Context<'_, A> {
         self.set_timer(delay, None, &message)
     }
 
-    /// Sends a message to this actor at the end of every period, until it is cancelled.
+    /// Sends a message to this actor at the end of every period, until it is cancelled. Firings
+    /// that fall in a move or a recovery come late, and none is skipped.
     ///
     /// # Panics
     ///

@@ -207,17 +207,13 @@ impl Runtime {
         };
         let (seed, time, generation) = (self.random.u64(..), self.now, self.generation);
         let node = &format!("node-{generation}");
-        let (answer, outputs) = twin.run(&self.game.kinds, call, || {
+        let (answer, mut outputs) = twin.run(&self.game.kinds, call, || {
             let (random, outputs) = (Rng::with_seed(seed), Vec::new());
             Turn { address, time, node, generation, random, outputs }
         })?;
-        let ends = outputs.contains(&Output::End);
-        for output in outputs {
-            self.apply(address, output);
-        }
-        if ends {
-            self.end(address);
-        }
+        // As on a node, all that the turn sends goes out before it closes anything.
+        outputs.sort_by_key(|output| matches!(output, Output::Close { .. } | Output::End));
+        outputs.into_iter().for_each(|output| self.apply(address, output));
         Ok(answer)
     }
 
@@ -258,7 +254,7 @@ impl Runtime {
             Output::Effect { id, work } => {
                 self.effects.push((Job { actor: actor.clone(), id }, work));
             }
-            Output::End => {}
+            Output::End => self.end(actor),
         }
     }
 

@@ -1,0 +1,21 @@
+//! The games that the cluster tests in `tests/` run. They use the public API alone.
+
+#![allow(missing_docs, reason = "the fields of messages are described with their types")]
+
+pub mod ledger;
+pub mod puppet;
+pub mod upgrade;
+
+use decant::Game;
+
+/// The game that a node's first argument names.
+pub fn game(name: &str) -> Option<Game> {
+    let arcade_2 = Game::new(2).actor::<arcade::Lobby>().actor::<arcade::Room>();
+    let game = match name {
+        "arcade-1" => arcade::game(),
+        "arcade-2" => arcade_2.actor::<upgrade::Player<true>>(),
+        "arcade-2-botched" => arcade_2.actor::<upgrade::Player<false>>(),
+        _ => return None,
+    };
+    Some(game.actor::<ledger::Ledger>().actor::<puppet::Puppet>().effect(puppet::do_chore))
+}

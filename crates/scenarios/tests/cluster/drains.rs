@@ -1,0 +1,123 @@
+//! Drains, named moves and new nodes.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use decant::Actor;
+use decant_core::api::operator::{Command, Phase, Refusal, Standing};
+use decant_lab::cluster::Disk;
+use decant_scenarios::puppet::{Order, Puppet};
+
+use crate::support::{Crowd, Stage, eventually, plan};
+
+fn share_of(stage: &Stage, node: &str) -> Result<(Standing, f64)> {
+    let member = stage.overview()?.members.into_iter().find(|member| member.identity.name == node);
+    member.map(|member| (member.standing, member.share)).context("it is not a member")
+}
+
+#[test]
+fn an_actor_goes_a_b_a_c_during_a_drain_with_two_redirects_a_move_at_most() -> Result<()> {
+    let stage = Stage::start(plan(5, &[]))?;
+    let crowd = Crowd::start(&stage)?;
+    let ledger = Crowd::ledger(0);
+    let mut at = stage.location(&ledger)?;
+    let a = at.node.clone();
+    let [b, c, drained, ..] = &stage.others(&[&a])[..] else { unreachable!("there are five") };
+
+    let start = Instant::now();
+    stage.command(drained, Command::Drain)??;
+    for to in [b, &a, c] {
+        let next = stage.move_actor(ledger.address(), to, Duration::ZERO)?;
+        assert!(next.node == *to && next.generation > at.generation, "{at:?}, then {next:?}");
+        at = next;
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    assert!(start.elapsed() < Duration::from_secs(10));
+    stage.drain(drained)?;
+    let mut statuses = vec![stage.status(drained)?];
+    stage.switch_off(drained, Disk::Empty)?;
+    crowd.finish_undisturbed()?;
+
+    for node in stage.running() {
+        statuses.push(stage.status(&node)?);
+    }
+    let most = statuses.iter().map(|status| status.counters.max_redirects_per_move).max();
+    assert!(most <= Some(2), "a message met {most:?} redirects for one move");
+    Ok(())
+}
+
+#[test]
+fn a_cancelled_drain_leaves_the_node_with_its_share() -> Result<()> {
+    let stage = Stage::start(plan(4, &["protocol.hold_points=true"]))?;
+    let crowd = Crowd::start(&stage)?;
+    stage.command("n2", Command::Park(Phase::Prepared))??;
+    stage.command("n2", Command::Drain)??;
+    eventually(|| stage.status("n2")?.parked.context("no move has begun"))?;
+    assert!(stage.status("n2")?.drain.is_some_and(|drain| !drain.safe));
+
+    stage.command("n2", Command::Uncordon)??;
+    stage.command("n2", Command::Unpark)??;
+    eventually(|| {
+        let (standing, share) = share_of(&stage, "n2")?;
+        check!(standing == Standing::Active && share > 0.125, "{standing:?} with {share}")
+    })?;
+    stage.wait_settled()?;
+    assert_eq!(stage.status("n2")?.drain, None);
+    crowd.finish_undisturbed()
+}
+
+#[test]
+fn a_draining_node_is_never_a_target() -> Result<()> {
+    let stage = Stage::start(plan(5, &[]))?;
+    let crowd = Crowd::start(&stage)?;
+    stage.command("n1", Command::Drain)??;
+    stage.drain("n2")?;
+    stage.drain("n1")?;
+
+    let actor = Crowd::ledger(0);
+    let order = Command::Move { actor: actor.address().clone(), to: "n1".into(), hold_ms: 0 };
+    let refusal = stage.command(&stage.location(&actor)?.node, order)?;
+    assert!(matches!(refusal, Err(Refusal::BadTarget(_))), "{refusal:?}");
+    for node in ["n1", "n2"] {
+        assert_eq!(stage.status(node)?.actors, 0);
+        stage.switch_off(node, Disk::Empty)?;
+    }
+    crowd.finish_undisturbed()
+}
+
+#[test]
+fn a_drain_is_refused_at_once_if_the_others_have_no_room_for_its_actors() -> Result<()> {
+    let stage = Stage::start(plan(4, &["max_actors=15"]))?;
+    // The crowd's 60 ledgers fill the four nodes.
+    let crowd = Crowd::start(&stage)?;
+    crowd.finish_undisturbed()?;
+
+    let refusal = stage.command("n1", Command::Drain)?;
+    assert!(matches!(refusal, Err(Refusal::NoRoom(_))), "{refusal:?}");
+    assert_eq!(share_of(&stage, "n1")?.0, Standing::Active);
+    Ok(())
+}
+
+#[test]
+fn a_drain_is_refused_at_once_if_too_few_nodes_would_keep_the_logs() -> Result<()> {
+    let stage = Stage::start(plan(3, &[]))?;
+    let refusal = stage.command("n1", Command::Drain)?;
+    assert!(matches!(refusal, Err(Refusal::NoRoom(_))), "{refusal:?}");
+    stage.player("ann", &Puppet::at(1))?.ask(Order::Count).map(drop)
+}
+
+#[test]
+fn nodes_that_join_take_their_share() -> Result<()> {
+    let stage = Stage::start(plan(3, &[]))?;
+    let crowd = Crowd::start(&stage)?;
+    stage.add(3)?;
+    eventually(|| {
+        for node in stage.running() {
+            let (_, share) = share_of(&stage, &node)?;
+            ensure!((0.7..1.3).contains(&(share * 6.0)), "{node} has {share} of all actors");
+            ensure!(stage.status(&node)?.actors > 0, "{node} has no actor");
+        }
+        Ok(())
+    })?;
+    crowd.finish_undisturbed()
+}

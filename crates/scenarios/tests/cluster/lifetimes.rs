@@ -1,0 +1,189 @@
+//! Timers, effects, sessions and actors themselves, from their start to their end.
+
+use std::{fs, thread::sleep, time::Duration};
+
+use anyhow::{Result, ensure};
+use decant::{Actor, Code};
+use decant_lab::cluster::Plan;
+use decant_scenarios::ledger::{Account, Audit, Enter, Ledger};
+use decant_scenarios::puppet::{Chore, Order, Puppet};
+
+use crate::support::{Crowd, Line, Raw, Stage, eventually, plan};
+
+/// An order to end, which leaves an entry in `ledger/ends`.
+fn end(number: u64) -> Order {
+    Order::End(Ledger::at("ends"), Enter { writer: "puppet".into(), number, copy_to: None })
+}
+
+fn await_ends(ledger: &Line, count: u64) -> Result<()> {
+    eventually(|| {
+        let account = ledger.ask(Audit { writer: "puppet".into() })?;
+        check!(account == Account::clean(count), "{count} ends left {account:?}")
+    })
+}
+
+#[test]
+fn timers_are_neither_skipped_nor_doubled_by_a_move_or_a_crash() -> Result<()> {
+    const PERIOD_MS: u64 = 100;
+    const ONE_SHOTS: u64 = 30;
+    let stage = Stage::start(plan(4, &[]))?;
+    let crowd = Crowd::start(&stage)?;
+    let puppet = Puppet::at("clock");
+    let line = stage.player("ann", &puppet)?;
+    line.ask(Order::Every(PERIOD_MS, Order::Mark.into()))?;
+    for shot in 0..ONE_SHOTS {
+        line.ask(Order::After(shot * 150, Order::Count.into()))?;
+    }
+
+    stage.displace(&puppet)?;
+    sleep(Duration::from_millis(500));
+    stage.crash_owner(&puppet)?;
+    stage.displace(&puppet)?;
+
+    // Mark 0 is when the timer was set, so firing k is on time if it falls in period k.
+    let period_of = |marks: &[u64], k: usize| ((marks[k] - marks[0]) / PERIOD_MS) as usize;
+    let before = line.ask(Order::Show)?.marks.len();
+    eventually(|| {
+        let Puppet { marks, count, .. } = line.ask(Order::Show)?;
+        ensure!(count >= ONE_SHOTS, "only {count} one-shot timers fired");
+        let caught_up = (before..marks.len()).any(|k| period_of(&marks, k) == k);
+        check!(caught_up, "firings were skipped: {marks:?}")
+    })?;
+    let Puppet { marks, .. } = line.ask(Order::Cancel)?;
+    assert!((0..marks.len()).all(|k| period_of(&marks, k) >= k), "one came early: {marks:?}");
+
+    stage.displace(&puppet)?;
+    sleep(Duration::from_millis(3 * PERIOD_MS));
+    let last = line.ask(Order::Show)?;
+    assert_eq!((last.marks, last.count), (marks, ONE_SHOTS));
+    crowd.finish().map(drop)
+}
+
+#[test]
+fn an_effect_outlives_a_panic_a_move_and_a_crash_and_reports_once() -> Result<()> {
+    let stage = Stage::start(plan(4, &[]))?;
+    let crowd = Crowd::start(&stage)?;
+    let folder = tempfile::tempdir()?;
+    let chore = Chore { journal: folder.path().join("journal"), gate: folder.path().join("gate") };
+    let puppet = Puppet::at("worker");
+    let line = stage.player("ann", &puppet)?;
+    line.ask(Order::Start(chore.clone()))?;
+    let mut ids = line.ask(Order::Start(chore.clone()))?.chores_started;
+    let await_attempts = |count| {
+        eventually(|| {
+            let journal = fs::read_to_string(&chore.journal)?;
+            ensure!(journal.lines().all(|id| ids.iter().any(|known| known == id)), "{journal}");
+            check!(ids.iter().all(|id| journal.matches(id).count() >= count), "{journal}")
+        })
+    };
+
+    await_attempts(2)?;
+    stage.displace(&puppet)?;
+    await_attempts(3)?;
+    stage.crash_owner(&puppet)?;
+    await_attempts(4)?;
+
+    // Every attempt that still waits, on whichever node, now finishes.
+    fs::write(&chore.gate, "")?;
+    eventually(|| check!(line.ask(Order::Show)?.chores_done.len() >= 2, "no results"))?;
+    stage.displace(&puppet)?;
+    sleep(Duration::from_millis(500));
+    let mut done = line.ask(Order::Show)?.chores_done;
+    done.sort();
+    ids.sort();
+    assert_eq!(done, ids);
+    crowd.finish().map(drop)
+}
+
+#[test]
+fn an_actor_that_ends_at_every_letter_runs_each_once_through_moves_and_crashes() -> Result<()> {
+    const LIVES: u64 = 300;
+    let stage = Stage::start(plan(4, &[]))?;
+    let crowd = Crowd::start(&stage)?;
+    let (sender, mayfly) = (Puppet::at("sender"), Puppet::at("mayfly"));
+    let line = stage.player("ann", &sender)?;
+    for life in 1..=LIVES {
+        line.ask(Order::After(life * 30, Order::Tell(mayfly.clone(), end(life).into()).into()))?;
+    }
+
+    stage.displace(&mayfly)?;
+    stage.crash_owner(&mayfly)?;
+    stage.crash_owner(&sender)?;
+
+    let ledger = stage.backend(&Ledger::at("ends"))?;
+    eventually(|| {
+        let account = ledger.ask(Audit { writer: "puppet".into() })?;
+        check!(account.entries >= LIVES, "{account:?}")
+    })?;
+    crowd.finish()?;
+    await_ends(&ledger, LIVES)?;
+    assert_eq!(line.ask(Order::Show)?.failures, []);
+    Ok(())
+}
+
+#[test]
+fn a_clients_resend_does_not_run_in_the_actors_next_life() -> Result<()> {
+    let stage = Stage::start(Plan { tls: false, ..plan(4, &[]) })?;
+    let crowd = Crowd::start(&stage)?;
+    let (puppet, ledger) = (Puppet::at("phoenix"), stage.backend(&Ledger::at("ends"))?);
+    let mut first = Raw::connect(&stage, "ann", 1)?;
+    let binding = first.join(puppet.address())?;
+    first.tell(1, &end(1))?;
+    await_ends(&ledger, 1)?;
+    drop(first);
+    let next_life = stage.player("bob", &puppet)?;
+    next_life.ask(Order::Count)?;
+    stage.displace(&puppet)?;
+
+    let mut second = Raw::connect(&stage, "ann", 2)?;
+    second.resume(puppet.address(), binding)?;
+    second.tell(1, &end(1))?;
+    assert_eq!(second.read_to_end()?.1.code, Code::Ended);
+    assert_eq!(next_life.ask(Order::Show)?.count, 1);
+    await_ends(&ledger, 1)?;
+    crowd.finish_undisturbed()
+}
+
+#[test]
+fn a_sender_that_stays_away_expires_and_its_resend_is_refused() -> Result<()> {
+    let stage =
+        Stage::start(Plan { tls: false, ..plan(4, &["protocol.session_timeout_ms=3000"]) })?;
+    let crowd = Crowd::start(&stage)?;
+    let puppet = Puppet::at("patient");
+    let watcher = stage.player("watcher", &puppet)?;
+    let mut first = Raw::connect(&stage, "ann", 1)?;
+    let binding = first.join(puppet.address())?;
+    first.tell(1, &Order::Count)?;
+    eventually(|| check!(watcher.ask(Order::Show)?.count == 1, "it hasn't run"))?;
+    drop(first);
+    stage.displace(&puppet)?;
+
+    eventually(|| {
+        let departures = watcher.ask(Order::Show)?.departures;
+        check!(departures == [("ann".into(), Code::Expired)], "{departures:?}")
+    })?;
+    let mut second = Raw::connect(&stage, "ann", 2)?;
+    second.resume(puppet.address(), binding)?;
+    second.tell(1, &Order::Count)?;
+    assert_eq!(second.read_to_end()?.1.code, Code::Expired);
+    assert_eq!(watcher.ask(Order::Show)?.count, 1);
+    crowd.finish_undisturbed()
+}
+
+#[test]
+fn an_ended_actor_whose_sender_expired_leaves_nothing_behind() -> Result<()> {
+    let stage =
+        Stage::start(Plan { tls: false, ..plan(3, &["protocol.session_timeout_ms=2000"]) })?;
+    let actors = || stage.running().iter().map(|node| Ok(stage.status(node)?.actors)).sum();
+    let ledger = stage.backend(&Ledger::at("ends"))?;
+    for number in 1..=20 {
+        let mut client = Raw::connect(&stage, &format!("ghost-{number}"), 1)?;
+        client.join(Puppet::at(number).address())?;
+        client.tell(1, &end(number))?;
+        await_ends(&ledger, number)?;
+    }
+    eventually(|| {
+        let actors: Result<u64> = actors();
+        check!(matches!(actors, Ok(1)), "{actors:?} actors are left, counting the ledger")
+    })
+}

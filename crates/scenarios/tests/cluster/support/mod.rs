@@ -1,0 +1,165 @@
+//! A cluster with clients that block, so that a test reads from top to bottom.
+
+mod crowd;
+mod raw;
+
+use std::{ops::Deref, time::Duration};
+
+use anyhow::{Context, Result};
+use decant::{Message, Ref};
+use decant_client::{Client, Config};
+use decant_core::api::operator::Location;
+use decant_lab::cluster::{Cluster, Plan, retry, set};
+use tokio::runtime::{Handle, Runtime};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+pub(crate) use self::{crowd::Crowd, raw::Raw};
+
+pub(crate) const NODE: &str = env!("CARGO_BIN_EXE_scenario-node");
+
+/// How long a test waits for what should take a few seconds at most.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
+
+/// Clusters that starve each other of CPU would take each other's slowness for deaths.
+static CLUSTERS_AT_ONCE: Semaphore = Semaphore::const_new(4);
+
+/// This many nodes with etcd and TLS, and further settings written `KEY=VALUE`.
+pub(crate) fn plan(nodes: usize, settings: &[&str]) -> Plan {
+    let mut plan = Plan { nodes, ..Plan::new(NODE) };
+    for setting in settings {
+        set(&mut plan.settings, setting).expect("a setting");
+    }
+    plan
+}
+
+/// Checks again and again until the check passes, and fails with its last error.
+pub(crate) fn eventually<T>(check: impl FnMut() -> Result<T>) -> Result<T> {
+    retry(PATIENCE, check)
+}
+
+pub(crate) struct Stage {
+    tasks: Runtime,
+    cluster: Cluster,
+    _turn: SemaphorePermit<'static>,
+}
+
+impl Deref for Stage {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.cluster
+    }
+}
+
+impl Drop for Stage {
+    /// The test runner shows this only if the test failed.
+    fn drop(&mut self) {
+        for node in self.running() {
+            let log = self.log(&node);
+            let complaints: Vec<_> = log.lines().filter(|line| !line.contains(" INFO ")).collect();
+            let last = &complaints[complaints.len().saturating_sub(10)..];
+            last.iter().for_each(|line| println!("{node}: {line}"));
+        }
+    }
+}
+
+impl Stage {
+    pub(crate) fn start(plan: Plan) -> Result<Self> {
+        let waiting = tokio::runtime::Builder::new_current_thread().build()?;
+        let turn = waiting.block_on(CLUSTERS_AT_ONCE.acquire())?;
+        let cluster = Cluster::start(plan)?;
+        // Made after the cluster, so that its thread is in the clients' network.
+        let tasks =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        Ok(Self { tasks, cluster, _turn: turn })
+    }
+
+    /// A new client, subscribed to one actor.
+    pub(crate) fn player<A>(&self, subject: &str, actor: &Ref<A>) -> Result<Line> {
+        Line::join(self.tasks.handle(), &self.connect(subject, false)?, actor)
+    }
+
+    pub(crate) fn backend<A>(&self, actor: &Ref<A>) -> Result<Line> {
+        Line::join(self.tasks.handle(), &self.connect("backend", true)?, actor)
+    }
+
+    fn connect(&self, subject: &str, backend: bool) -> Result<Client> {
+        let config = Config::new(self.doors(), self.token(subject, &["*"], backend));
+        Ok(self.tasks.block_on(Client::connect(config.trust(&self.credentials().ca)?))?)
+    }
+
+    pub(crate) fn location<A>(&self, actor: &Ref<A>) -> Result<Location> {
+        self.locate(&[actor.address().clone()])?.pop().context("no location")
+    }
+
+    /// The running nodes but these.
+    pub(crate) fn others(&self, these: &[&str]) -> Vec<String> {
+        self.running().into_iter().filter(|node| !these.contains(&node.as_str())).collect()
+    }
+
+    /// Moves the actor to another node.
+    pub(crate) fn displace<A>(&self, actor: &Ref<A>) -> Result<()> {
+        let to = &self.others(&[&self.location(actor)?.node])[0];
+        self.move_actor(actor.address(), to, Duration::ZERO).map(drop)
+    }
+
+    /// Kills the actor's node, and starts it again once the actor is elsewhere.
+    pub(crate) fn crash_owner<A>(&self, actor: &Ref<A>) -> Result<()> {
+        let node = self.location(actor)?.node;
+        self.kill(&node)?;
+        eventually(|| check!(self.location(actor)?.node != node, "it is still on {node}"))?;
+        self.restart(&node)?;
+        self.wait_settled()
+    }
+
+    /// All that the running nodes say needs an operator.
+    pub(crate) fn problems(&self) -> Result<Vec<String>> {
+        let statuses: Result<Vec<_>> =
+            self.running().iter().map(|node| self.status(node)).collect();
+        Ok(statuses?.into_iter().flat_map(|status| status.problems).collect())
+    }
+}
+
+/// A client's channel to one actor.
+pub(crate) struct Line {
+    tasks: Handle,
+    pub(crate) channel: decant_client::Actor,
+}
+
+impl Line {
+    pub(crate) fn join<A>(tasks: &Handle, client: &Client, actor: &Ref<A>) -> Result<Self> {
+        let channel = within(tasks, PATIENCE, client.subscribe(actor.address().clone()));
+        let channel = channel.with_context(|| format!("joining {actor:?}"))?;
+        Ok(Self { tasks: tasks.clone(), channel })
+    }
+
+    pub(crate) fn ask<M: Message>(&self, message: M) -> Result<M::Reply> {
+        self.ask_within(PATIENCE, message)
+    }
+
+    pub(crate) fn ask_within<M: Message>(&self, limit: Duration, message: M) -> Result<M::Reply> {
+        within(&self.tasks, limit, self.channel.ask(&message))
+    }
+
+    /// Why the actor didn't run this message.
+    pub(crate) fn refusal<M: Message>(&self, message: M) -> Result<decant::Failure> {
+        match self.ask(message).err().context("the message ran")?.downcast()? {
+            decant_client::Error::Failed { why, .. } => Ok(why),
+            other => Err(other.into()),
+        }
+    }
+
+    /// The next push, which must be an `M`.
+    pub(crate) fn push<M: Message>(&self) -> Result<M> {
+        let push = within(&self.tasks, PATIENCE, self.channel.next_push())?;
+        push.read()?.with_context(|| format!("{:?} came instead of {:?}", push.name(), M::NAME))
+    }
+}
+
+fn within<T>(
+    tasks: &Handle,
+    limit: Duration,
+    call: impl Future<Output = Result<T, decant_client::Error>>,
+) -> Result<T> {
+    Ok(tasks.block_on(async { tokio::time::timeout(limit, call).await }).context("no answer")??)
+}

@@ -1,0 +1,132 @@
+//! The example game, from one version to the next.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::{thread, time::Duration};
+
+use anyhow::{Result, ensure};
+use arcade::player::{GetProfile, Matched, Play};
+use arcade::room::{Board, Direction, Step};
+use arcade::{Lobby, Player, Room};
+use decant::{Actor, Ref};
+use decant_core::api::operator::{Command, Refusal};
+use decant_lab::cluster::Disk;
+use decant_scenarios::upgrade::{BOTCHED, GIFT};
+
+use crate::support::{Crowd, Line, NODE, Stage, eventually, plan};
+
+struct Contestant {
+    name: String,
+    own: Line,
+    room: Ref<Room>,
+}
+
+/// Sends a dozen players through the lobby.
+fn contestants(stage: &Stage) -> Result<Vec<Contestant>> {
+    let queued = (0..12).map(|number| {
+        let name = format!("player-{number}");
+        let own = stage.player(&name, &Player::at(&name))?;
+        own.ask(Play { lobby: Lobby::at("main") })?;
+        Ok((name, own))
+    });
+    let queued: Vec<_> = queued.collect::<Result<_>>()?;
+    let matched = queued.into_iter().map(|(name, own)| {
+        let room = own.push::<Matched>()?.room;
+        Ok(Contestant { name, own, room })
+    });
+    matched.collect()
+}
+
+impl Contestant {
+    /// Paces about its room and looks at its profile, and checks each answer against the last.
+    fn play(&self, seat: &Line, stop: &AtomicBool) -> Result<()> {
+        let mut cell = seat.push::<Board>()?.players[&Player::at(&self.name)].cell;
+        let mut coins = 0;
+        let lap = [Direction::Up, Direction::Left, Direction::Down, Direction::Right];
+        for direction in lap.into_iter().cycle().take_while(|_| !stop.load(Ordering::Relaxed)) {
+            cell = cell.next(direction);
+            let position = seat.ask(Step { direction })?.map(|position| position.piece.cell);
+            ensure!(position == Some(cell), "{} is at {position:?}, not {cell:?}", self.name);
+
+            let profile = self.own.ask(GetProfile {})?;
+            ensure!(profile.room.as_ref() == Some(&self.room), "{profile:?}");
+            ensure!([coins, GIFT].contains(&profile.coins), "{profile:?} after {coins} coins");
+            coins = profile.coins;
+            thread::sleep(Duration::from_millis(50));
+        }
+        Ok(())
+    }
+}
+
+/// Drains a node and brings it back with another game.
+fn replace(stage: &Stage, node: &str, game: &str) -> Result<()> {
+    stage.drain(node)?;
+    stage.switch_off(node, Disk::Kept)?;
+    stage.restart_with(node, NODE, &[game])?;
+    eventually(|| check!(stage.status(node)?.ready, "{node} is not ready"))
+}
+
+fn roll(stage: &Stage) -> Result<()> {
+    for node in ["n1", "n2"] {
+        replace(stage, node, "arcade-2")?;
+        stage.wait_settled()?;
+    }
+    // One node of each version crashes, and returns as it was.
+    for node in ["n3", "n1"] {
+        stage.kill(node)?;
+        stage.restart(node)?;
+        stage.wait_settled()?;
+    }
+    for node in ["n3", "n4", "n5"] {
+        replace(stage, node, "arcade-2")?;
+        stage.wait_settled()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_game_rolls_to_its_next_version_under_load_with_crashes_midway() -> Result<()> {
+    let stage = Stage::start(plan(5, &[]))?;
+    let crowd = Crowd::start(&stage)?;
+    let contestants = contestants(&stage)?;
+    let seats = contestants.iter().map(|one| stage.player(&one.name, &one.room));
+    let seats: Vec<_> = seats.collect::<Result<_>>()?;
+
+    let stop = &AtomicBool::new(false);
+    thread::scope(|scope| {
+        let playing = contestants.iter().zip(&seats);
+        let playing: Vec<_> =
+            playing.map(|(one, seat)| scope.spawn(|| one.play(seat, stop))).collect();
+        let rolled = roll(&stage);
+        stop.store(true, Ordering::Relaxed);
+        rolled?;
+        playing.into_iter().try_for_each(|thread| thread.join().expect("a contestant panicked"))
+    })?;
+
+    for contestant in &contestants {
+        assert_eq!(contestant.own.ask(GetProfile {})?.coins, GIFT, "migrated exactly once");
+    }
+    crowd.finish().map(drop)
+}
+
+#[test]
+fn a_target_that_cannot_load_a_state_aborts_the_move_and_says_why() -> Result<()> {
+    let stage = Stage::start(plan(4, &[]))?;
+    let crowd = Crowd::start(&stage)?;
+    let Contestant { name, own, room } = contestants(&stage)?.remove(0);
+    replace(&stage, "n4", "arcade-2-botched")?;
+
+    let player = Player::at(name);
+    let refusal = eventually(|| {
+        let order = Command::Move { actor: player.address().clone(), to: "n4".into(), hold_ms: 0 };
+        match stage.command(&stage.location(&player)?.node, order)? {
+            // The source may not have seen the target return, or may have just passed the actor on.
+            Err(refusal @ (Refusal::BadTarget(_) | Refusal::NotOwner(_))) => Err(refusal.into()),
+            outcome => Ok(outcome),
+        }
+    })?;
+    assert!(matches!(&refusal, Err(Refusal::Aborted(why)) if why.contains(BOTCHED)), "{refusal:?}");
+
+    let profile = own.ask(GetProfile {})?;
+    assert!(profile.at.node != "n4" && profile.room == Some(room), "{profile:?}");
+    crowd.finish_undisturbed()
+}
