@@ -1,8 +1,6 @@
 # Each target installs what it lacks on a Debian machine. See scripts/install-tools.
 export PATH := $(HOME)/.cargo/bin:$(PATH):/usr/sbin:/sbin
 
-PACKAGES := $(wildcard clients/typescript/package.json)
-
 .PHONY: build test lint demo build-tools test-tools
 
 build: build-tools
@@ -10,7 +8,11 @@ build: build-tools
 
 test: lint
 	cargo test --workspace --locked --no-fail-fast
-	$(if $(PACKAGES),cd clients/typescript && npm test)
+	cd clients/typescript && npm test
+	target/debug/decant-lab run workloads/smoke.toml --report target/smoke.json
+
+demo: build-tools
+	cargo run --release --locked --package arcade --example demo
 
 lint: test-tools
 	cargo fmt --all --check

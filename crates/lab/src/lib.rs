@@ -12,7 +12,27 @@ mod game;
 mod load;
 pub mod report;
 pub mod run;
+pub mod soak;
 pub mod workload;
 
-pub use game::game;
-pub use load::generate;
+use std::process::ExitCode;
+
+/// The lab starts its own binary again for each node and each generator, so `main` calls this
+/// first. In such a process it returns the exit code, once its part is played.
+///
+/// The nodes run `game`, with the workload's actors added.
+pub fn play_part(game: decant::Game) -> Option<ExitCode> {
+    // The names tell the parts apart in `top` and in profiles.
+    let name = |name| nix::sys::prctl::set_name(name).unwrap_or_default();
+    match std::env::args().nth(1)?.as_str() {
+        "--config" => {
+            name(c"decant-node");
+            Some(game.actor::<game::Figure>().main())
+        }
+        load::GENERATOR_FLAG => {
+            name(c"decant-load");
+            Some(load::generate())
+        }
+        _ => None,
+    }
+}

@@ -1,7 +1,6 @@
 //! `decant-lab`: runs workloads. The same binary is also the nodes and the generators of a run.
 
 use std::{
-    ffi::CStr,
     fs,
     path::{Path, PathBuf},
     process::ExitCode,
@@ -14,6 +13,7 @@ use decant_lab::{
     cluster::{self, DirectoryKind, NetworkKind, Plan},
     report::Report,
     run::{self, Options},
+    soak,
     workload::Workload,
 };
 
@@ -36,8 +36,17 @@ enum Command {
         #[command(flatten)]
         common: Common,
     },
-    #[command(hide = true)]
-    Generator,
+    /// Runs random faults and drains for a long time, and checks that memory and disk use level off.
+    Soak {
+        /// How long.
+        #[arg(long, default_value_t = 60.0)]
+        minutes: f64,
+        /// Prints the workload that the seed gives, and runs nothing.
+        #[arg(long)]
+        print: bool,
+        #[command(flatten)]
+        common: Common,
+    },
 }
 
 #[derive(Args)]
@@ -67,18 +76,14 @@ struct Common {
 }
 
 fn main() -> ExitCode {
-    if std::env::args().nth(1).is_some_and(|first| first == "--config") {
-        name_process(c"decant-node");
-        return decant_lab::game().main();
+    if let Some(code) = decant_lab::play_part(decant::Game::new(1)) {
+        return code;
     }
     let passed = match Command::parse() {
         Command::Run { file, no_events, windows_of, common } => {
             run(&file, no_events, windows_of.as_deref(), &common)
         }
-        Command::Generator => {
-            name_process(c"decant-load");
-            decant_lab::generate().map(|()| true)
-        }
+        Command::Soak { minutes, print, common } => soak(minutes, print, &common),
     };
     match passed {
         Ok(passed) => ExitCode::from(u8::from(!passed)),
@@ -89,9 +94,13 @@ fn main() -> ExitCode {
     }
 }
 
-/// Tells the parts of a run apart in `top` and in profiles.
-fn name_process(name: &CStr) {
-    let _ = nix::sys::prctl::set_name(name);
+fn soak(minutes: f64, print: bool, common: &Common) -> Result<bool> {
+    let text = soak::workload(common.seed.unwrap_or(1), minutes * 60.0);
+    if print {
+        println!("{text}");
+        return Ok(true);
+    }
+    common.publish(&soak::run(Workload::parse(&text)?, common.options()?)?, "soak")
 }
 
 fn run(file: &Path, is_control: bool, windows_of: Option<&Path>, common: &Common) -> Result<bool> {
@@ -109,10 +118,8 @@ fn run(file: &Path, is_control: bool, windows_of: Option<&Path>, common: &Common
 
 impl Common {
     fn options(&self) -> Result<Options> {
-        // This path stays good if the file is built anew during the run.
-        let program = format!("/proc/{}/exe", std::process::id());
         let (network, directory, keep_logs) = (self.network, self.directory, self.logs.clone());
-        let mut plan = Plan { network, directory, keep_logs, ..Plan::new(program) };
+        let mut plan = Plan { network, directory, keep_logs, ..Plan::of_this_program() };
         self.set.iter().try_for_each(|setting| cluster::set(&mut plan.settings, setting))?;
         Ok(Options {
             idle_ping: self.idle_ping_ms.map(Duration::from_millis),

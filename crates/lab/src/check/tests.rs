@@ -1,1 +1,261 @@
-//! Errors planted in what clients get, each of which must be caught.
+//! The checker has teeth: the lab's real actors play a round, an error is planted on the way in, on
+//! the way out or in an actor, and exactly the right counts must rise.
+
+use std::time::Duration;
+
+use decant::{
+    Client, Game,
+    testing::{Session, World},
+};
+
+use super::{Check::*, *};
+use crate::{
+    clock::Time,
+    game::{self, *},
+    workload::{Population, Workload},
+};
+
+const ROOM: Key = Key(0);
+const LOBBY: Key = Key(1);
+const CLIENT: Key = Key(2);
+const PLAYS: [u64; 4] = [1, 2, 3, 4];
+
+const WORKLOAD: &str = r#"
+    seed = 1
+    warmup_s = 0
+    duration_s = 0
+    cluster.nodes = 1
+    actors = [
+        { name = "room", kind = "room", count = 1, state = 500000, timer_ms = 100, reports_to = "lobby" },
+        { name = "lobby", kind = "lobby", count = 1, state = 1000 },
+    ]
+    clients = [
+        { name = "c", count = 1, player_state = 100, joins = "room", rate = 1, payload = 64, broadcast = 1 },
+    ]
+"#;
+
+/// One client sends four plays, each of them a broadcast, while the room's timer runs.
+struct Round {
+    population: Population,
+    world: World,
+    via_player: bool,
+    /// Sessions with the room, the lobby and the player, by slot.
+    sessions: Vec<Session<Figure>>,
+    ledger: Ledger,
+    findings: Findings,
+    answers: Vec<Played>,
+    /// The last acknowledged play.
+    ack: u64,
+}
+
+fn game() -> Game {
+    Game::new(1).actor::<Figure>()
+}
+
+impl Round {
+    fn new(via_player: bool) -> Self {
+        let population = Population::new(Workload::parse(WORKLOAD).unwrap());
+        let mut world = World::new(game());
+        let sessions = Vec::from([ROOM, LOBBY, CLIENT].map(|actor| {
+            let client = Client { subject: "c".into(), backend: true, subscribed: true };
+            let session = world.join_as(&actor.figure(), client).unwrap();
+            for seed in game::seeds(&population.state(actor), population.traits(actor)) {
+                world.ask(&session, seed).unwrap();
+            }
+            session
+        }));
+        world.ask(&sessions[0], ReportTo(LOBBY)).unwrap();
+        let (mut ledger, mut findings) = (Ledger::new(CLIENT, ROOM), Findings::default());
+        ledger.count(&world.ask(&sessions[0], Enter { client: CLIENT }).unwrap(), &mut findings);
+        PLAYS.iter().for_each(|number| ledger.send(Time(0), *number));
+        world.advance(Duration::from_secs(1));
+        Self {
+            population,
+            world,
+            via_player,
+            sessions,
+            ledger,
+            findings,
+            answers: Vec::new(),
+            ack: 4,
+        }
+    }
+
+    /// The cluster runs these plays, in this order.
+    fn runs(mut self, numbers: &[u64]) -> Self {
+        for &number in numbers {
+            let payload = self.population.message(CLIENT, ROOM, number).0.into();
+            let play = Play { from: CLIENT, number, payload, shout: Some(Due { at: None }) };
+            if self.via_player {
+                self.world.ask(&self.sessions[2], Relay { to: ROOM, play }).unwrap();
+                self.answers.extend(self.world.received::<Played>(&self.sessions[0]));
+            } else {
+                self.answers.push(self.world.ask(&self.sessions[0], play).unwrap());
+            }
+        }
+        self
+    }
+
+    fn verdict(self) -> Vec<(Check, u64)> {
+        self.verdict_after(|_, _| {}, |_| {})
+    }
+
+    /// `on_wire` meddles with what the client gets, and `at_end` with the actors' summaries.
+    fn verdict_after(
+        mut self,
+        on_wire: impl FnOnce(&mut Vec<Played>, &mut Vec<Shout>),
+        at_end: impl FnOnce(&mut [(Key, Summary)]),
+    ) -> Vec<(Check, u64)> {
+        let (room, mut owners) = (&self.sessions[0], Owners::default());
+        let mut shouts = self.world.received::<Shout>(room);
+        on_wire(&mut self.answers, &mut shouts);
+        for played in &self.answers {
+            owners.see(played.stamp);
+            self.ledger.answer(played, &mut self.findings);
+        }
+        shouts.iter().for_each(|shout| self.ledger.hear(shout, &mut self.findings));
+        let farewell = self.world.ask(room, Goodbye { client: CLIENT }).unwrap();
+        self.ledger.close(self.ack, Some(farewell), &mut self.findings);
+        self.world.ask(room, Stop { now: true }).unwrap();
+        let mut summaries = [ROOM, LOBBY, CLIENT].map(|actor| {
+            (
+                actor,
+                self.world.ask(&self.sessions[actor.0 as usize], Inspect { end: false }).unwrap(),
+            )
+        });
+        at_end(&mut summaries);
+        let plays = [Plays { from: CLIENT, to: ROOM, count: 4, via_player: self.via_player }];
+        self.findings.merge(audit(&self.population, &plays, &summaries));
+        owners.judge(&mut self.findings);
+        self.findings.errors.into_iter().filter(|(_, errors)| *errors > 0).collect()
+    }
+}
+
+fn on_wire(meddle: impl FnOnce(&mut Vec<Played>, &mut Vec<Shout>)) -> Vec<(Check, u64)> {
+    Round::new(false).runs(&PLAYS).verdict_after(meddle, |_| {})
+}
+
+#[test]
+fn a_clean_round_has_no_error_even_across_a_move() {
+    for via_player in [false, true] {
+        let mut round = Round::new(via_player).runs(&[1, 2]);
+        round.world.move_to(game()).unwrap();
+        assert_eq!(round.runs(&[3, 4]).verdict(), []);
+    }
+}
+
+#[test]
+fn a_loss_is_caught() {
+    assert_eq!(Round::new(false).runs(&[1, 3, 4]).verdict(), [(Lost, 1), (StateErrors, 1)]);
+    assert_eq!(Round::new(true).runs(&[1, 3, 4]).verdict(), [(Lost, 1), (StateErrors, 2)]);
+    assert_eq!(on_wire(|answers, _| _ = answers.remove(1)), [(Lost, 1)]);
+    for nth in [0, 1, 3] {
+        assert_eq!(on_wire(|_, shouts| drop(shouts.remove(nth))), [(Lost, 1)]);
+    }
+}
+
+#[test]
+fn a_turn_that_was_answered_and_then_forgotten_is_a_loss() {
+    let answered = Round::new(false).runs(&PLAYS).answers;
+    let recovered = Round::new(false).runs(&[1, 2, 3]);
+    let verdict = recovered.verdict_after(|answers, _| answers.push(answered[3]), |_| {});
+    assert_eq!(verdict, [(Lost, 1), (StateErrors, 1)]);
+}
+
+#[test]
+fn a_play_that_was_never_acknowledged_is_unanswered() {
+    let round = Round { ack: 3, ..Round::new(false).runs(&[1, 2, 3]) };
+    assert_eq!(round.verdict(), [(Unanswered, 1), (StateErrors, 1)]);
+}
+
+#[test]
+fn a_duplicate_is_caught_even_if_its_answer_is_hidden() {
+    let twice = Round::new(false).runs(&[1, 2, 3, 4, 4]);
+    let verdict = twice.verdict_after(|answers, _| answers.truncate(4), |_| {});
+    assert_eq!(verdict, [(Duplicated, 1), (StateErrors, 1)]);
+    assert_eq!(on_wire(|answers, _| answers.push(answers[1])), [(Duplicated, 1)]);
+    assert_eq!(on_wire(|_, shouts| shouts.push(shouts[3].clone())), [(Duplicated, 1)]);
+}
+
+#[test]
+fn a_swap_is_caught_even_if_the_answers_come_in_order() {
+    for via_player in [false, true] {
+        let swapped = Round::new(via_player).runs(&[1, 3, 2, 4]);
+        assert_eq!(
+            swapped.verdict_after(|answers, _| answers.swap(1, 2), |_| {}),
+            [(Reordered, 2)]
+        );
+    }
+    assert_eq!(on_wire(|answers, _| answers.swap(1, 2)), [(Reordered, 1)]);
+    assert_eq!(on_wire(|_, shouts| shouts.swap(1, 2)), [(Reordered, 1)]);
+}
+
+#[test]
+fn a_misroute_is_caught() {
+    let expected = [(Lost, 1), (Misrouted, 1)];
+    assert_eq!(on_wire(|answers, _| answers[1].to = Key(7)), expected);
+    assert_eq!(on_wire(|answers, _| answers[1].stamp.actor = LOBBY), expected);
+    assert_eq!(on_wire(|_, shouts| shouts[1].stamp.actor = LOBBY), expected);
+}
+
+#[test]
+fn a_second_owner_and_a_generation_that_did_not_rise_are_caught() {
+    let caught = [(OwnerErrors, 1)];
+    assert_eq!(on_wire(|answers, _| answers[3].stamp.node += 1), caught);
+    assert_eq!(on_wire(|answers, _| answers[0].stamp.generation += 1), caught);
+    // The old owner runs a turn after the new one has.
+    let moved = |stamp: &mut Stamp| (stamp.node, stamp.generation) = (9, stamp.generation + 2);
+    assert_eq!(on_wire(|answers, _| moved(&mut answers[2].stamp)), caught);
+    assert_eq!(on_wire(|answers, _| moved(&mut answers[3].stamp)), []);
+}
+
+#[test]
+fn a_bad_state_is_caught_in_an_idle_actor_too() {
+    let mut round = Round::new(false).runs(&PLAYS);
+    round.world.ask(&round.sessions[2], Seed { bytes: vec![0].into(), traits: None }).unwrap();
+    assert_eq!(round.verdict(), [(StateErrors, 1)]);
+    assert_eq!(on_wire(|_, shouts| shouts[0].payload[5] ^= 1), [(StateErrors, 1)]);
+}
+
+#[test]
+fn a_skipped_and_a_doubled_timer_are_caught() {
+    let round = Round::new(false).runs(&PLAYS);
+    let skipped = round.verdict_after(|_, _| {}, |summaries| summaries[0].1.firings.due += 1);
+    assert_eq!(skipped, [(TimerErrors, 1)]);
+
+    let mut round = Round::new(false).runs(&PLAYS);
+    round.world.ask_as_actor(&ROOM.figure(), Tick).unwrap();
+    assert_eq!(round.verdict(), [(TimerErrors, 1)]);
+}
+
+#[test]
+fn a_report_between_actors_that_is_repeated_or_lost_is_caught() {
+    let mut round = Round::new(false).runs(&PLAYS);
+    round.world.ask_as_actor(&LOBBY.figure(), Report { from: ROOM, to: LOBBY, number: 1 }).unwrap();
+    assert_eq!(round.verdict(), [(Duplicated, 1), (StateErrors, 1)]);
+
+    let round = Round::new(false).runs(&PLAYS);
+    let lost = round.verdict_after(|_, _| {}, |summaries| summaries[0].1.reports_sent[0].1 += 1);
+    assert_eq!(lost, [(Lost, 1), (StateErrors, 1)]);
+}
+
+#[test]
+fn a_break_is_excused_only_by_a_fault_that_hit_its_socket() {
+    let at = |seconds: u64| Time(seconds * 1_000_000);
+    let excuses =
+        [Excuse { from: at(10), until: at(12), nodes: vec![3], doors: vec!["moving".into()] }];
+    let is_reconnect = |door: &str, holders: &[(u64, u32)], last_heard, broke| {
+        let holders = holders.iter().map(|(from, node)| (at(*from), *node)).collect();
+        let (door, last_heard, why) = (door.into(), at(last_heard), String::new());
+        let broken = Break { client: CLIENT, door, holders, last_heard, at: at(broke), why };
+        let mut findings = Findings::default();
+        judge_breaks(&[broken], &excuses, at(0), &mut findings);
+        findings.errors[&Reconnects] == 1
+    };
+    assert!(!is_reconnect("", &[(1, 3)], 9, 30), "a quiet client notices late");
+    assert!(!is_reconnect("moving", &[(1, 4)], 9, 13));
+    assert!(is_reconnect("", &[(1, 4)], 9, 13), "another node held it");
+    assert!(is_reconnect("", &[(1, 3), (5, 4)], 9, 13), "it had moved away");
+    assert!(is_reconnect("", &[(1, 3)], 8, 9), "it broke before");
+    assert!(is_reconnect("", &[(1, 3)], 20, 21), "it survived, and broke later");
+}

@@ -149,6 +149,8 @@ impl Directory {
             .arg(self.site.scratch.path.join(&name))
             // Proxy settings would send its members' traffic astray.
             .env_clear()
+            // With a thread for each core, it spends most of its time waking them.
+            .env("GOMAXPROCS", "4")
             .envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
         log_to(&mut command, &self.site.log_path(&name))?;
         Ok(command)

@@ -98,6 +98,11 @@ pub enum NetworkKind {
 }
 
 impl Plan {
+    /// The same as [`Plan::new`] for the running binary, even if its file is built anew meanwhile.
+    pub fn of_this_program() -> Self {
+        Self::new(format!("/proc/{}/exe", std::process::id()))
+    }
+
     /// Four nodes of this game, the fewest of which one can be drained, with etcd and TLS.
     pub fn new(program: impl Into<PathBuf>) -> Self {
         Self {

@@ -10,7 +10,7 @@ mod timer;
 
 use std::fmt;
 
-use decant::{Actor, Address, Game, Ref};
+use decant::{Actor, Address, Ref};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
@@ -22,11 +22,6 @@ use crate::workload::Size;
 
 /// Well under the largest message, so that seeding doesn't hold up a connection.
 const SEED_BYTES: usize = 192 << 10;
-
-/// The game, for a node to run.
-pub fn game() -> Game {
-    Game::new(1).actor::<Figure>()
-}
 
 /// Names an actor, or a client and its player: a slot in the population, and which life in it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ use std::{
     collections::VecDeque,
     io::{ErrorKind, stdin, stdout},
     os::fd::{AsFd, AsRawFd},
+    process::ExitCode,
     sync::{Arc, mpsc},
     time::Duration,
 };
@@ -59,12 +60,10 @@ struct Generator {
 }
 
 /// Runs a generator, which takes its orders on standard input.
-pub fn generate() -> Result<()> {
-    let outcome = run();
-    if let Err(error) = &outcome {
-        tell(&News::Failed(format!("{error:#}")))?;
-    }
-    outcome
+pub(crate) fn generate() -> ExitCode {
+    let Err(error) = run() else { return ExitCode::SUCCESS };
+    let _ = tell(&News::Failed(format!("{error:#}")));
+    ExitCode::FAILURE
 }
 
 fn run() -> Result<()> {

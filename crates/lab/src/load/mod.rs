@@ -23,9 +23,9 @@ use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-pub use self::generator::generate;
 use self::orders::{Brief, News};
 pub(crate) use self::{
+    generator::generate,
     orders::Order,
     records::{Career, Delay, Records, Support, Tie},
 };
@@ -34,6 +34,8 @@ use crate::{
     game::Key,
     workload::Population,
 };
+
+pub(crate) const GENERATOR_FLAG: &str = "--generator";
 
 /// What one generator sends and receives in a second with time to spare.
 const EVENTS_PER_GENERATOR: f64 = 12_000.0;
@@ -72,7 +74,7 @@ impl Generators {
         let mut processes = Vec::new();
         for index in 0..brief.generators {
             let mut command = tethered(&cluster.plan().program);
-            command.arg("generator").stdin(Stdio::piped()).stdout(Stdio::piped());
+            command.arg(GENERATOR_FLAG).stdin(Stdio::piped()).stdout(Stdio::piped());
             let mut process = cluster.spawn_command(command)?;
             let (mut input, output) =
                 process.0.stdin.take().zip(process.0.stdout.take()).context("no pipes")?;

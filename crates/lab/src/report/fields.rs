@@ -24,6 +24,8 @@ pub struct Report {
     pub directory: DirectoryReport,
     pub faults: Faults,
     pub cost: Cost,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub levels: Vec<Level>,
     pub error_examples: BTreeMap<Check, Vec<String>>,
     pub node_problems: Vec<String>,
     pub slowest: Vec<Slow>,
@@ -141,6 +143,15 @@ pub struct Cost {
     pub cores: Cores,
 }
 
+/// How the use of something changed in a soak.
+#[derive(Debug, Serialize)]
+pub struct Level {
+    pub of: &'static str,
+    pub earlier_mb: f64,
+    pub last_mb: f64,
+    pub is_level: bool,
+}
+
 /// CPU time for each second.
 #[derive(Debug, Clone, Copy, Default, Serialize)]
 pub struct Cores {
@@ -187,6 +198,7 @@ pub struct Use {
     pub cores: Cores,
     pub nodes_rss_mb: f64,
     pub largest_rss_mb: f64,
+    pub first_node_rss_mb: f64,
     pub directory_rss_mb: f64,
     pub disk_mb: f64,
 }

@@ -57,6 +57,7 @@ impl Report {
                 worst_delay_max_ms: history.first_fault.map_or(0.0, |at| delays.worst_since(at)),
             },
             cost: cost(&outcome),
+            levels: Vec::new(),
             error_examples: findings.examples.clone(),
             node_problems: watch.problems.clone(),
             slowest: delays.slowest(),
@@ -191,6 +192,7 @@ fn use_over_time(Outcome { watch, timed, .. }: &Outcome) -> Vec<Use> {
         cores: cores_between(before, now),
         nodes_rss_mb: rss(&now.nodes).into_iter().sum(),
         largest_rss_mb: rss(&now.nodes).into_iter().fold(0.0, f64::max),
+        first_node_rss_mb: rss(&now.nodes)[0],
         directory_rss_mb: rss(&now.directory).into_iter().sum(),
         disk_mb: now.disk_bytes as f64 / MB,
     };

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::Report;
+use super::{Level, Report};
 
 impl Report {
     /// Each error count that isn't zero, or `none`.
@@ -97,6 +97,10 @@ impl Report {
                 "faults",
                 format!("{} landed, worst delay {:.0} ms", faults.count, faults.worst_delay_max_ms),
             ));
+        }
+        for Level { of, earlier_mb, last_mb, is_level } in &self.levels {
+            let title = if *is_level { "level" } else { "growing" };
+            lines.push((title, format!("{of}: {earlier_mb:.0} MB, then {last_mb:.0} MB")));
         }
         lines.push((
             "errors",

@@ -28,7 +28,7 @@ use crate::{
 /// How to run a workload.
 #[derive(Debug, Clone)]
 pub struct Options {
-    /// Its program must be `decant-lab`. The workload sets the nodes and TLS.
+    /// Its program must call [`crate::play_part`]. The workload sets the nodes and TLS.
     pub plan: Plan,
     /// Nothing happens, but the same windows and players are timed.
     pub is_control: bool,
