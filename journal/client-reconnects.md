@@ -27,7 +27,11 @@ clock, for 20,000 clients. Times are from the break to the next welcome.
 Racing wins on time. It costs up to three handshakes for each client when doors are slow, which may be just when they are
 overloaded. The loser is `attempts/one-dial-at-a-time.patch`, for commit `4f82a9c`.
 
-A wrong guess: we first dialled all the doors of the last `welcome` before any configured one. But a socket outlives many drains,
+A wrong guess: at first every racing dial said hello, and the first welcome won. Under CPU load `every-key.toml` then counted
+thousands of reconnects. Two doors of one node both heard a hello, so the node closed the older connection just as the client
+chose it, again and again while a welcome took over 0.4 s. Now the first to open wins, and only it says hello.
+
+Another: we first dialled all the doors of the last `welcome` before any configured one. But a socket outlives many drains,
 so that list can name only machines that are gone. The two lists now take turns.
 
 **A caller that doesn't read.** The Rust client could stop reading its socket, and let TCP push back. Then a task that awaits an

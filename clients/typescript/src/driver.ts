@@ -97,7 +97,9 @@ export class Driver {
     }
     this.#sockets.set(link, socket);
     socket.binaryType = "arraybuffer";
-    socket.addEventListener("open", () => this.drive((session) => session.handleOpened(link)));
+    socket.addEventListener("open", () =>
+      this.drive((session, now) => session.handleOpened(now, link)),
+    );
     socket.addEventListener("close", broken);
     socket.addEventListener("error", broken);
     socket.addEventListener("message", ({ data }) => {

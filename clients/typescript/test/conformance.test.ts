@@ -91,7 +91,7 @@ class Player {
       case "token":
         return (session.token = input.token);
       case "opened":
-        return session.handleOpened(input.link);
+        return session.handleOpened(this.now, input.link);
       case "broken":
         return session.handleBroken(this.now, input.link);
       case "wait":

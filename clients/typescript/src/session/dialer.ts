@@ -1,7 +1,10 @@
 // Which door to try next, and when.
 //
 // A door that doesn't answer may be dead or only far away. So a dial isn't cut short: another is
-// started beside it, and the first to be welcomed wins.
+// started beside it, and the first to open wins. Only that one says hello, because a node that
+// hears two of one session closes the older connection, which may be the one in use by then.
+
+import type { Cause } from "./events.js";
 
 const MAX_DIALS = 3;
 /** The head start of each dial while a lost connection holds up the game, and otherwise. */
@@ -60,6 +63,15 @@ export class Dialer {
     return links;
   }
 
+  /** Gives a dial that has opened until `giveUpAt` to be welcomed, and returns its rivals. */
+  choose(link: number, giveUpAt: number): number[] {
+    const rivals = [...this.#dials.keys()].filter((other) => other !== link);
+    for (const rival of rivals) this.#dials.delete(rival);
+    for (const dial of this.#dials.values()) dial.giveUpAt = Math.max(dial.giveUpAt, giveUpAt);
+    this.#nextAt = Infinity;
+    return rivals;
+  }
+
   isDialling(link: number): boolean {
     return this.#dials.has(link);
   }
@@ -79,21 +91,24 @@ export class Dialer {
   }
 
   /** Starts a dial if one is due. */
-  dial(now: number, timeoutMs: number, urgent: boolean): { link: number; url: string } | undefined {
+  dial(now: number, timeoutMs: number, cause: Cause): { link: number; url: string } | undefined {
     if (this.#nextAt > now || this.#dials.size >= MAX_DIALS) return undefined;
-    if (this.#round.length === 0) this.#planRound();
+    if (this.#round.length === 0) this.#planRound(cause);
     const url = this.#round.shift();
     if (url === undefined) return undefined;
     const link = ++this.#lastLink;
     // Each full set of failed dials earns the next more time, for the sake of slow networks.
     const factor = Math.min(1 + Math.floor(this.#tries++ / MAX_DIALS), 5);
     this.#dials.set(link, { url, giveUpAt: now + timeoutMs * factor });
-    this.#nextAt = now + Math.max(urgent ? URGENT_STAGGER_MS : STAGGER_MS, this.#backoff());
+    const staggerMs = cause === "resume" ? URGENT_STAGGER_MS : STAGGER_MS;
+    this.#nextAt = now + Math.max(staggerMs, this.#backoff());
     return { link, url };
   }
 
   /** Offered and configured doors take turns, since either list may be out of date as a whole. */
-  #planRound(): void {
+  #planRound(cause: Cause): void {
+    // Any other door might lead to the node that the handover is leaving.
+    if (cause === "handover") return void (this.#round = shuffled(this.#offered));
     const configured = shuffled(this.configured).slice(0, CONFIGURED_PER_ROUND);
     const turns = shuffled(this.#offered).flatMap((door) => [door, ...configured.splice(0, 1)]);
     const doors = new Set([...turns, ...configured]);

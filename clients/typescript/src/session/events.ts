@@ -10,7 +10,7 @@ export interface Timing {
   idleMs: number;
   /** Silence after a ping before the connection is given up. It grows while that doesn't help. */
   patienceMs: number;
-  /** How long a door has to welcome a new connection. It grows likewise. */
+  /** How long a door has to open a new connection, and then to welcome it. It grows likewise. */
   dialMs: number;
 }
 
@@ -30,10 +30,13 @@ export interface SessionOptions {
   timing: Timing;
 }
 
+/** Why a connection is made. */
+export type Cause = "first" | "handover" | "resume";
+
 export type SessionEvent =
   | { type: "dial"; link: number; url: string }
   | { type: "hangup"; link: number }
-  | { type: "connected"; link: number; node: string; cause: "first" | "handover" | "resume" }
+  | { type: "connected"; link: number; node: string; cause: Cause }
   | { type: "disconnected"; link: number; silent: boolean }
   | { type: "moved"; node: string }
   | { type: "joined"; channel: number }

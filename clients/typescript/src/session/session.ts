@@ -14,7 +14,7 @@ import { Queue } from "../queue.js";
 import type { ChannelState } from "./channel.js";
 import { Channels } from "./channels.js";
 import { Dialer } from "./dialer.js";
-import type { SessionEvent, SessionOptions } from "./events.js";
+import type { Cause, SessionEvent, SessionOptions } from "./events.js";
 import { Heartbeat } from "./heartbeat.js";
 
 /** The most bytes that a message's name and body may have together. */
@@ -93,8 +93,11 @@ export class Session {
     this.events.push({ type: "failed", code, reason });
   }
 
-  handleOpened(link: number): void {
+  handleOpened(now: number, link: number): void {
     if (!this.#dialer.isDialling(link)) return;
+    const rivals = this.#dialer.choose(link, now + this.options.timing.dialMs);
+    this.#frames = this.#frames.filter(([to]) => !rivals.includes(to));
+    for (const rival of rivals) this.events.push({ type: "hangup", link: rival });
     const { token, options } = this;
     this.#frames.push([link, { type: "hello", token, session: options.name, epoch: link }]);
   }
@@ -126,6 +129,7 @@ export class Session {
       case "moved":
         return this.events.push(frame);
       case "handover":
+        if (frame.doors.length === 0) return;
         this.#dialer.offer(frame.doors);
         if (this.#dialer.deadline === Infinity) this.#dialer.start(now);
         return this.#dial(now);
@@ -155,7 +159,7 @@ export class Session {
 
   #handleGreeting(now: number, link: number, frame: DoorFrame): void {
     if (frame.type === "welcome") {
-      const cause = this.#current ? "handover" : this.#wasConnected ? "resume" : "first";
+      const cause = this.#cause();
       this.#dialer.succeed(link);
       this.#dialer.offer(frame.doors);
       this.#hangUpAll();
@@ -217,9 +221,13 @@ export class Session {
     if (this.#current) for (const frame of frames) this.#frames.push([this.#current.link, frame]);
   }
 
+  /** What a connection that is made now would be for. */
+  #cause(): Cause {
+    return this.#current ? "handover" : this.#wasConnected ? "resume" : "first";
+  }
+
   #dial(now: number): void {
-    const urgent = this.#wasConnected && !this.#current;
-    const dial = this.#dialer.dial(now, this.options.timing.dialMs, urgent);
+    const dial = this.#dialer.dial(now, this.options.timing.dialMs, this.#cause());
     if (dial) this.events.push({ type: "dial", ...dial });
   }
 

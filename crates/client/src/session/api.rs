@@ -27,7 +27,7 @@ pub struct Timing {
     pub idle: Duration,
     /// Silence after a ping before the connection is given up. It grows while that doesn't help.
     pub patience: Duration,
-    /// How long a door has to welcome a new connection. It grows likewise.
+    /// How long a door has to open a new connection, and then to welcome it. It grows likewise.
     pub dial: Duration,
 }
 

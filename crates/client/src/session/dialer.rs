@@ -1,14 +1,15 @@
 //! Which door to try next, and when.
 //!
 //! A door that doesn't answer may be dead or only far away. So a dial isn't cut short: another is
-//! started beside it, and the first to be welcomed wins.
+//! started beside it, and the first to open wins. Only that one says hello, because a node that
+//! hears two of one session closes the older connection, which may be the one in use by then.
 
 use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use super::Link;
+use super::{Cause, Link};
 
 const MAX_DIALS: usize = 3;
 /// The head start of each dial while a lost connection holds up the game, and otherwise.
@@ -82,6 +83,15 @@ impl Dialer {
         std::mem::take(&mut self.dials).into_iter().map(|dial| dial.link)
     }
 
+    /// Gives a dial that has opened until `give_up_at` to be welcomed, and returns its rivals.
+    pub(super) fn choose(&mut self, link: Link, give_up_at: Instant) -> Vec<Link> {
+        let rivals =
+            self.dials.extract_if(.., |dial| dial.link != link).map(|dial| dial.link).collect();
+        self.dials.iter_mut().for_each(|dial| dial.give_up_at = dial.give_up_at.max(give_up_at));
+        self.next_at = None;
+        rivals
+    }
+
     pub(super) fn is_dialling(&self, link: Link) -> bool {
         self.dials.iter().any(|dial| dial.link == link)
     }
@@ -110,13 +120,13 @@ impl Dialer {
         &mut self,
         now: Instant,
         timeout: Duration,
-        urgent: bool,
+        cause: Cause,
     ) -> Option<(Link, Arc<str>)> {
         if self.next_at? > now || self.dials.len() >= MAX_DIALS {
             return None;
         }
         if self.round.is_empty() {
-            self.plan_round();
+            self.plan_round(cause);
         }
         let url = self.round.pop()?;
         self.last_link += 1;
@@ -125,16 +135,21 @@ impl Dialer {
         // Each full set of failed dials earns the next more time, for the sake of slow networks.
         let timeout = timeout * (1 + (self.tries - 1) / MAX_DIALS as u32).min(5);
         self.dials.push(Dial { link, url: url.clone(), give_up_at: now + timeout });
-        let stagger = if urgent { URGENT_STAGGER } else { STAGGER };
+        let stagger = if cause == Cause::Resume { URGENT_STAGGER } else { STAGGER };
         self.next_at = Some(now + stagger.max(self.backoff()));
         Some((link, url))
     }
 
     /// Offered and configured doors take turns, since either list may be out of date as a whole.
-    fn plan_round(&mut self) {
+    /// A handover takes only offered ones: another might lead to the node that it is leaving.
+    fn plan_round(&mut self, cause: Cause) {
+        self.random.shuffle(&mut self.offered);
+        if cause == Cause::Handover {
+            self.round = self.offered.clone();
+            return;
+        }
         let mut configured = self.random.choose_multiple(&*self.configured, CONFIGURED_PER_ROUND);
         self.random.shuffle(&mut configured);
-        self.random.shuffle(&mut self.offered);
         let turns = 0..self.offered.len().max(configured.len());
         let doors = turns.flat_map(|at| [self.offered.get(at), configured.get(at).copied()]);
         self.round = self.previous.iter().cloned().collect();

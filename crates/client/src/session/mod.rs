@@ -150,8 +150,11 @@ impl Session {
     }
 
     /// The WebSocket of a [`Event::Dial`] is open.
-    pub fn handle_connected(&mut self, _now: Instant, link: Link) {
+    pub fn handle_connected(&mut self, now: Instant, link: Link) {
         if self.dialer.is_dialling(link) {
+            let rivals = self.dialer.choose(link, now + self.timing.dial);
+            self.frames.retain(|(to, _)| !rivals.contains(to));
+            self.events.extend(rivals.into_iter().map(|link| Event::Hangup { link }));
             let (token, session) = (self.token.clone(), Some(self.name.clone()));
             self.frames.push_back((link, ClientFrame::Hello { token, session, epoch: link.0 }));
         }
@@ -212,9 +215,17 @@ impl Session {
         self.events.pop_front()
     }
 
+    /// What a connection that is made now would be for.
+    fn cause(&self) -> Cause {
+        match (&self.current, self.was_connected) {
+            (Some(_), _) => Cause::Handover,
+            (None, true) => Cause::Resume,
+            (None, false) => Cause::First,
+        }
+    }
+
     fn dial(&mut self, now: Instant) {
-        let urgent = self.was_connected && self.current.is_none();
-        if let Some((link, url)) = self.dialer.dial(now, self.timing.dial, urgent) {
+        if let Some((link, url)) = self.dialer.dial(now, self.timing.dial, self.cause()) {
             self.events.push_back(Event::Dial { link, url });
         }
     }

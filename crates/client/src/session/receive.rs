@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use decant_wire::{Channel, Code, Delivery, DoorFrame, Failure};
 
-use super::{ACK_DELAY, Cause, Current, Event, Link, Session, heartbeat::Heartbeat};
+use super::{ACK_DELAY, Current, Event, Link, Session, heartbeat::Heartbeat};
 
 impl Session {
     /// A frame arrived. Those of a link that was hung up are ignored, and will come again.
@@ -36,6 +36,7 @@ impl Session {
                 self.events.extend(known.map(|ack| Event::Closed { channel, ack, why }));
             }
             DoorFrame::Moved { node } => self.events.push_back(Event::Moved { node }),
+            DoorFrame::Handover { doors } if doors.is_empty() => {}
             DoorFrame::Handover { doors } => {
                 self.dialer.offer(doors);
                 if self.dialer.deadline().is_none() {
@@ -56,11 +57,7 @@ impl Session {
     fn handle_greeting(&mut self, now: Instant, link: Link, frame: DoorFrame) {
         match frame {
             DoorFrame::Welcome { node, doors, window } => {
-                let cause = match (&self.current, self.was_connected) {
-                    (Some(_), _) => Cause::Handover,
-                    (None, true) => Cause::Resume,
-                    (None, false) => Cause::First,
-                };
+                let cause = self.cause();
                 self.dialer.succeed(link);
                 self.dialer.offer(doors);
                 self.hang_up_all();
