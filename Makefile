@@ -1,7 +1,7 @@
 # Each target installs what it lacks on a Debian machine. See scripts/install-tools.
 export PATH := $(HOME)/.cargo/bin:$(PATH):/usr/sbin:/sbin
 
-.PHONY: build test lint demo build-tools test-tools
+.PHONY: build test simulate mutants lint demo build-tools test-tools
 
 build: build-tools
 	cargo build --release --locked
@@ -13,6 +13,12 @@ test: lint
 
 demo: build-tools
 	cargo run --release --locked --package arcade --example demo
+
+simulate: build-tools
+	cargo run --release --locked -p decant-sim -- sweep 100000
+
+mutants: build-tools
+	scripts/mutants
 
 lint: test-tools
 	cargo fmt --all --check

@@ -196,7 +196,7 @@ impl World {
         Ok(())
     }
 
-    fn join_machine(&mut self) {
+    pub(crate) fn join_machine(&mut self) {
         let retired = self.machines.iter().position(|machine| machine.retired);
         let room = self.machines.len() < MOST_MACHINES;
         if let Some(host) = retired.or_else(|| room.then(|| self.add_machine())) {

@@ -23,7 +23,7 @@ pub(crate) fn registrar() -> Address {
 }
 
 /// Every third actor is a match, which may end.
-pub(crate) fn address(number: u16) -> Address {
+pub(crate) fn address(number: u32) -> Address {
     let kind = if number % 3 == 2 { "match" } else { "room" };
     Address::new(kind, &number.to_string()).expect("the address is short")
 }
@@ -43,8 +43,8 @@ pub(crate) enum Deed {
     Nothing,
     Push,
     Broadcast,
-    Tell(u16, Box<Deed>),
-    Ask(u16, Box<Deed>),
+    Tell(u32, Box<Deed>),
+    Ask(u32, Box<Deed>),
     Both(Box<Deed>, Box<Deed>),
     Timer {
         ms: u16,
@@ -56,7 +56,7 @@ pub(crate) enum Deed {
     /// Does nothing, at length.
     Bulk(Bytes),
     /// Tells another actor more than the runtime lets be on its way.
-    Flood(u16),
+    Flood(u32),
     Kick,
     End,
     Refuse,

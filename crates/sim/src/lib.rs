@@ -15,6 +15,7 @@ mod operator;
 mod plan;
 mod players;
 mod report;
+mod scale;
 mod story;
 mod world;
 
@@ -22,4 +23,5 @@ pub use check::{Promise, Violation};
 pub use faults::Fault;
 pub use plan::Plan;
 pub use report::{Failure, Tally, run, sweep};
+pub use scale::scale;
 pub use world::Trace;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use decant_sim::{Plan, Trace, run, sweep};
+use decant_sim::{Plan, Trace, run, scale, sweep};
 
 /// Runs Decant's protocol in a simulated world.
 #[derive(Parser)]
@@ -30,6 +30,15 @@ enum Command {
         #[arg(long, value_enum, default_value_t = Trace::Story)]
         trace: Trace,
     },
+    /// Takes a large cluster through a rolling drain, and prints what that costs.
+    Scale {
+        /// How many nodes. 1,000 take about 10 GB.
+        #[arg(value_parser = clap::value_parser!(u16).range(8..))]
+        nodes: u16,
+        /// How many doors there are for each.
+        #[arg(long, default_value_t = 4)]
+        doors: u32,
+    },
 }
 
 fn main() -> ExitCode {
@@ -37,6 +46,11 @@ fn main() -> ExitCode {
         Command::Sweep { count, from, threads, failures } => {
             let cores = std::thread::available_parallelism().map_or(1, usize::from);
             sweep(from..from + count, Plan::of, threads.unwrap_or(cores), failures)
+        }
+        Command::Scale { nodes, doors } => {
+            let Err(violation) = scale(nodes.into(), doors) else { return ExitCode::SUCCESS };
+            println!("{violation:?}");
+            return ExitCode::FAILURE;
         }
         Command::Replay { seed, trace } => {
             println!("{:?}", Plan::of(seed));

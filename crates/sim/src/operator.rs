@@ -18,14 +18,20 @@ use crate::world::{Death, Disk, Happening, Host, World, name};
 /// How long a drain may take while nothing fails.
 const DRAIN_LIMIT: Micros = 90 * SECOND;
 
+/// How many nodes are asked for their view of the whole cluster.
+const MOST_VIEWS: usize = 10;
+
 #[derive(Default)]
 pub(crate) struct Operator {
-    /// Every order, by its ticket.
-    orders: Vec<Command>,
+    /// The orders that await a reply.
+    orders: BTreeMap<Ticket, Command>,
+    tickets: u64,
     /// The machines being drained, and since when.
     pub(crate) drains: BTreeMap<Host, Micros>,
     pub(crate) statuses: BTreeMap<Host, NodeStatus>,
-    pub(crate) views: BTreeMap<Host, ClusterStatus>,
+    /// For each node that was asked, what it finds unsettled about the cluster.
+    doubts: BTreeMap<Host, Option<ClusterStatus>>,
+    pub(crate) locations: Vec<Location>,
     routes: BTreeMap<(Option<NodeId>, Address), Generation>,
     /// Whether a disk has lost synced data, which the promises allow one to do.
     pub(crate) disk_lost: bool,
@@ -41,8 +47,9 @@ impl World {
         if !matches!(command, Command::Status | Command::Cluster | Command::Where(_)) {
             self.note(|| format!("operator to n{host}: {command:?}"));
         }
-        let ticket = Ticket(self.operator.orders.len() as u64);
-        self.operator.orders.push(command.clone());
+        self.operator.tickets += 1;
+        let ticket = Ticket(self.operator.tickets);
+        self.operator.orders.insert(ticket, command.clone());
         self.post(host, Event::Command(ticket, command));
     }
 
@@ -71,7 +78,7 @@ impl World {
     }
 
     pub(crate) fn move_actor(&mut self, from: Host) {
-        let actor = address(self.rng.u16(..self.plan.actors as u16));
+        let actor = address(self.rng.u32(..self.plan.actors));
         let to = name(self.rng.usize(..self.machines.len()));
         let hold_ms = if self.rng.u8(..4) == 0 { self.rng.u64(..300) } else { 0 };
         self.order(from, Command::Move { actor, to, hold_ms });
@@ -79,7 +86,7 @@ impl World {
 
     /// Asks every node where the actors are, to see that no route ever gets older.
     pub(crate) fn survey_routes(&mut self) {
-        let actors: Vec<_> = (0..self.plan.actors as u16).map(address).collect();
+        let actors: Vec<_> = (0..self.plan.actors).map(address).collect();
         self.running()
             .into_iter()
             .for_each(|host| self.order(host, Command::Where(actors.clone())));
@@ -121,10 +128,16 @@ impl World {
         ticket: Ticket,
         reply: Result<Reply, Refusal>,
     ) -> Verdict {
-        let order = self.operator.orders[ticket.0 as usize].clone();
-        match (order, reply) {
+        let order = self.operator.orders.remove(&ticket);
+        ensure!(order.is_some(), Contract, "n{host} replied twice to {ticket:?}");
+        match (order.expect("just checked"), reply) {
             (_, Ok(Reply::Status(status))) => return self.hear_status(host, *status),
-            (_, Ok(Reply::Cluster(view))) => _ = self.operator.views.insert(host, view),
+            (_, Ok(Reply::Cluster(view))) => {
+                let active =
+                    view.members.iter().filter(|member| member.standing == Standing::Active);
+                let settled = view.settled && active.count() == self.staying().len();
+                self.operator.doubts.insert(host, (!settled).then_some(view));
+            }
             (order @ Command::Move { .. }, Err(Refusal::NotOwner(owner)))
                 if self.rng.u8(..8) > 0 =>
             {
@@ -132,7 +145,10 @@ impl World {
                     self.order(owner, order);
                 }
             }
-            (Command::Where(_), Ok(Reply::Locations(found))) => self.hear_locations(host, found)?,
+            (Command::Where(_), Ok(Reply::Locations(found))) if self.storming => {
+                self.hear_locations(host, found)?
+            }
+            (Command::Where(_), Ok(Reply::Locations(found))) => self.operator.locations = found,
             (Command::Where(_), _) => {}
             (Command::Move { .. }, Ok(_)) => self.tally.named_moves += 1,
             (order, reply) => self.note(|| format!("n{host} to operator: {order:?}: {reply:?}")),
@@ -185,33 +201,30 @@ impl World {
         }
     }
 
-    /// Asks every node, and says what keeps the cluster from being at rest.
+    /// Asks the nodes, and says what keeps the cluster from being at rest.
     pub(crate) fn unrest(&mut self) -> Result<Option<String>, crate::Violation> {
         self.operator.statuses.clear();
-        self.operator.views.clear();
-        for host in self.running() {
+        self.operator.doubts.clear();
+        for (number, host) in self.running().into_iter().enumerate() {
             self.order(host, Command::Status);
-            self.order(host, Command::Cluster);
+            if number < MOST_VIEWS {
+                self.order(host, Command::Cluster);
+            }
         }
         self.run_for(MILLISECOND)?;
-        let Operator { drains, statuses, views, .. } = &self.operator;
+        let Operator { drains, statuses, doubts, .. } = &self.operator;
         if let Some(host) = drains.keys().next() {
             return Ok(Some(format!("n{host} is still draining: {:?}", statuses.get(host))));
         }
-        let staying = self.staying();
-        Ok(staying.iter().find_map(|host| {
-            let (Some(status), Some(view)) = (statuses.get(host), views.get(host)) else {
-                return Some(format!("n{host} doesn't answer"));
-            };
-            let active = view.members.iter().filter(|member| member.standing == Standing::Active);
-            if !status.ready || !status.moves.is_empty() || status.drain.is_some() {
-                Some(format!("n{host} is busy: {status:?}"))
-            } else if !view.settled || active.count() != staying.len() {
-                let problems: Vec<_> = statuses.values().flat_map(|it| &it.problems).collect();
-                Some(format!("n{host} sees no settled cluster: {problems:?}, {view:?}"))
-            } else {
-                None
-            }
-        }))
+        let at_rest = |it: &NodeStatus| it.ready && it.moves.is_empty() && it.drain.is_none();
+        if let Some(host) =
+            self.staying().iter().find(|host| !statuses.get(host).is_some_and(at_rest))
+        {
+            return Ok(Some(format!("n{host} is busy: {:?}", statuses.get(host))));
+        }
+        let problems: Vec<_> = statuses.values().flat_map(|status| &status.problems).collect();
+        let doubt = doubts.iter().find_map(|(host, view)| Some((host, view.as_ref()?)));
+        Ok(doubt
+            .map(|(host, view)| format!("n{host} sees no settled cluster: {problems:?}, {view:?}")))
     }
 }

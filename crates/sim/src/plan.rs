@@ -24,7 +24,7 @@ pub struct Plan {
     /// How many clients play.
     pub players: usize,
     /// How many actors they play with.
-    pub actors: usize,
+    pub actors: u32,
     /// The mean time between a player's bursts of messages.
     pub think: Micros,
     /// The usual delay of a link.
@@ -63,7 +63,7 @@ impl Plan {
             zones: pick(rng, &[0, 0, 2, 3]),
             config: config(rng),
             players: rng.usize(2..=6),
-            actors: rng.usize(2..=12),
+            actors: rng.u32(2..=12),
             think: pick(rng, &[40, 100, 100, 300]) * MILLISECOND,
             latency: pick(rng, &[50, 300, 1_000, 4_000]),
             sync: pick(rng, &[100, 1_000, 6_000]),

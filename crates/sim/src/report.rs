@@ -21,6 +21,8 @@ pub struct Tally {
     pub messages_checked: u64,
     pub peer_messages: u64,
     pub directory_writes: u64,
+    /// Changed keys, summed over the nodes that were told of them.
+    pub watch_events: u64,
     pub named_moves: u64,
     pub drains: u64,
     pub sockets_frozen: u64,
@@ -38,6 +40,7 @@ impl Tally {
         self.messages_checked += other.messages_checked;
         self.peer_messages += other.peer_messages;
         self.directory_writes += other.directory_writes;
+        self.watch_events += other.watch_events;
         self.named_moves += other.named_moves;
         self.drains += other.drains;
         self.sockets_frozen += other.sockets_frozen;

@@ -21,19 +21,19 @@ impl World {
         self.heal()?;
         if self.plan.is_ruinous() {
             self.run_for(WAKE)?;
-            self.ask_all((0..self.plan.actors as u16).map(address))?;
+            self.ask_all((0..self.plan.actors).map(address))?;
             self.run_for(SECOND)?;
             return self.audit(false);
         }
         self.wait_until("the players can't finish", Self::players_left)?;
         self.wait_until("the cluster doesn't come to rest", Self::unrest)?;
         self.wait_until("the actors don't come to rest", Self::actors_busy)?;
-        self.ask_all((0..self.plan.actors as u16).map(address).chain([registrar()]))?;
+        self.ask_all((0..self.plan.actors).map(address).chain([registrar()]))?;
         self.wait_until("the actors don't answer", Self::players_left)?;
         self.audit(true)
     }
 
-    fn found(&mut self) -> Verdict {
+    pub(crate) fn found(&mut self) -> Verdict {
         for _ in 0..self.plan.nodes {
             let host = self.add_machine();
             let delay = self.rng.u64(..100 * MILLISECOND);
@@ -45,7 +45,7 @@ impl World {
         self.wait_until("the cluster isn't founded", Self::unrest)
     }
 
-    fn storm(&mut self) -> Verdict {
+    pub(crate) fn storm(&mut self) -> Verdict {
         self.note(|| "STORM".into());
         self.storming = true;
         for _ in 0..self.plan.players {
@@ -53,11 +53,14 @@ impl World {
             let player = self.add_player(plain);
             self.agenda.after(0, Happening::Play(player));
         }
-        self.agenda.after(if self.plan.early { 0 } else { 300 * MILLISECOND }, Happening::Fault);
+        if !self.plan.faults.is_empty() {
+            self.agenda
+                .after(if self.plan.early { 0 } else { 300 * MILLISECOND }, Happening::Fault);
+        }
         self.run_for(self.plan.storm)
     }
 
-    fn wait_until(
+    pub(crate) fn wait_until(
         &mut self,
         complaint: &str,
         mut obstacle: impl FnMut(&mut Self) -> Result<Option<String>, Violation>,
@@ -72,7 +75,7 @@ impl World {
         Ok(())
     }
 
-    fn players_left(&mut self) -> Result<Option<String>, Violation> {
+    pub(crate) fn players_left(&mut self) -> Result<Option<String>, Violation> {
         self.wind_down()?;
         Ok(self.players.open().next().map(|open| {
             let (sent, done) = (open.sent.len(), open.acknowledged);

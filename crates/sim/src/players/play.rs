@@ -19,11 +19,11 @@ const CHANNEL_NUMBERS: u64 = 1_000_000;
 const MOST_WAITING: usize = 200;
 
 fn deed(rng: &mut Rng, plan: &Plan, depth: u8) -> Deed {
-    let actors = plan.actors as u16;
+    let actors = plan.actors;
     let next = |rng: &mut Rng| Box::new(deed(rng, plan, depth + 1));
     match rng.u8(..if depth < 3 { 100 } else { 60 }) {
         0 if plan.heavy => Deed::bulk(),
-        1 if plan.heavy && rng.u8(..4) == 0 => Deed::Flood(rng.u16(..actors)),
+        1 if plan.heavy && rng.u8(..4) == 0 => Deed::Flood(rng.u32(..actors)),
         2 if plan.heavy => Deed::Resize(300_000),
         0..25 => Deed::Nothing,
         25..32 => Deed::Push,
@@ -38,11 +38,11 @@ fn deed(rng: &mut Rng, plan: &Plan, depth: u8) -> Deed {
         56 | 57 => Deed::End,
         58 => Deed::Refuse,
         59 => Deed::Panic,
-        60..78 => Deed::Tell(rng.u16(..actors), next(rng)),
-        78..92 => Deed::Ask(rng.u16(..actors), next(rng)),
+        60..78 => Deed::Tell(rng.u32(..actors), next(rng)),
+        78..92 => Deed::Ask(rng.u32(..actors), next(rng)),
         _ => {
-            let first = Deed::Tell(rng.u16(..actors), next(rng));
-            Deed::Both(Box::new(first), Box::new(Deed::Ask(rng.u16(..actors), next(rng))))
+            let first = Deed::Tell(rng.u32(..actors), next(rng));
+            Deed::Both(Box::new(first), Box::new(Deed::Ask(rng.u32(..actors), next(rng))))
         }
     }
 }
@@ -56,12 +56,12 @@ impl World {
         let think = self.rng.u64(..2 * self.plan.think);
         self.agenda.after(think, Happening::Play(number));
         self.close_idle_plain_client(number)?;
-        let actors = self.plan.actors as u16;
+        let actors = self.plan.actors;
         let open = self.players.all[number].channels.iter();
         let usable = open.filter(|(_, open)| !open.leaving && open.waiting.len() < MOST_WAITING);
         let usable: Vec<Channel> = usable.map(|(channel, _)| *channel).collect();
         if usable.len() < self.rng.usize(1..=3) && self.players.all[number].channels.len() < 8 {
-            let (actor, subscribe) = (address(self.rng.u16(..actors)), self.rng.bool());
+            let (actor, subscribe) = (address(self.rng.u32(..actors)), self.rng.bool());
             self.join(number, actor, subscribe);
         } else if let Some(&channel) = self.rng.choice(&usable) {
             for _ in 0..pick(&mut self.rng, &[1, 1, 1, 1, 1, 2, 3, 12]) {

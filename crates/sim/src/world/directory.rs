@@ -121,6 +121,9 @@ impl World {
                 Some(cursor) => {
                     let upto = if self.rng.bool() { all } else { self.rng.usize(cursor + 1..=all) };
                     watch.cursor = Some(upto);
+                    self.tally.watch_events +=
+                        self.directory.changes[cursor..upto].iter().map(Vec::len).sum::<usize>()
+                            as u64;
                     news.push(DirectoryEvent::Changed(
                         self.directory.changes[cursor..upto].concat(),
                     ));
