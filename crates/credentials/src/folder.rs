@@ -74,13 +74,13 @@ impl Credentials {
     pub fn generate(door_names: &[String]) -> Result<Self, CredentialsError> {
         use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 
-        let ca_key = KeyPair::generate()?;
+        let ca_key = key_pair()?;
         let mut ca = params("Decant cluster authority", Vec::new())?;
         ca.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         ca.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let issuer = Issuer::from_params(&ca, &ca_key);
         let issue = |title, names, purposes| {
-            let key = KeyPair::generate()?;
+            let key = key_pair()?;
             let mut leaf = params(title, names)?;
             leaf.extended_key_usages = purposes;
             leaf.use_authority_key_identifier_extension = true;
@@ -151,6 +151,11 @@ impl Credentials {
     pub fn mint(&self, claims: &Claims) -> String {
         Minter::new(&self.token_key).expect("the token key is a secret").mint(claims)
     }
+}
+
+/// Every handshake signs on the event loop, and the library's default, P-384, costs several times more.
+fn key_pair() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn params(title: &str, names: Vec<String>) -> Result<CertificateParams, rcgen::Error> {
