@@ -120,8 +120,12 @@ pub(crate) struct Receipt {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum News {
-    /// Answers a join or an attach, with the epoch of the holder that the actor now knows.
-    Attached(Epoch),
+    /// Answers a join or an attach, with the epoch of the holder that the actor now knows, and the
+    /// last of the client's messages that it has run or queued.
+    Attached {
+        epoch: Epoch,
+        taken: u64,
+    },
     Ack,
     Deliver(Delivery),
     /// The session is over, once the deliveries up to the receipt's are through.

@@ -111,7 +111,7 @@ impl Ledger {
             Input::Join { session: id, client, holder } => {
                 let session =
                     Session::new(client.clone(), Binding(random.u64(1..1 << 53)), *holder);
-                session.tell(*id, News::Attached(holder.epoch), out);
+                session.tell(*id, session.attached(), out);
                 self.sessions.insert(*id, Box::new(session));
             }
             Input::Send { session, seq, .. } => {

@@ -64,7 +64,7 @@ impl Actor {
                     }
                     SessionMail::Send { seq, received, ask, message } => {
                         session.hear(received);
-                        if seq == session.queued.max(session.ran) + 1 {
+                        if seq == session.taken() + 1 {
                             session.queued = seq;
                             let input = Input::Send { session: id, seq, ask, message };
                             mailbox.from_clients.push_back(input);

@@ -98,8 +98,7 @@ impl Session {
         out: &mut Vec<Outgoing>,
     ) {
         if by.epoch < self.holder.epoch {
-            let superseded = News::Attached(self.holder.epoch);
-            return out.push(Outgoing::news(by.node, self.receipt(id, 0), superseded));
+            return out.push(Outgoing::news(by.node, self.receipt(id, 0), self.attached()));
         }
         self.holder = by;
         let numbered = self.unread.iter().zip(self.forgotten() + 1..);
@@ -115,8 +114,17 @@ impl Session {
                 break;
             }
         }
-        self.tell(id, News::Attached(by.epoch), out);
+        self.tell(id, self.attached(), out);
         self.tell_if_closed(id, out);
+    }
+
+    pub(super) fn attached(&self) -> News {
+        News::Attached { epoch: self.holder.epoch, taken: self.taken() }
+    }
+
+    /// The last of the client's messages that ran or is in the mailbox.
+    pub(super) fn taken(&self) -> u64 {
+        self.queued.max(self.ran)
     }
 
     /// Closes the session behind its deliveries.

@@ -24,6 +24,9 @@ const TICKS_BETWEEN_PINGS: u32 = 3;
 const SUSPICION_LASTS: Duration = Duration::from_millis(300);
 /// How many timeouts pass before one watcher acts alone, because the others may be dead too.
 const TIMEOUTS_ALONE: u32 = 5;
+/// How many timeouts a node gets that sends other things but no pong. It may be overloaded, with
+/// its pongs in a queue; giving it up then would only overload the rest.
+const TIMEOUTS_BUSY: u32 = 6;
 /// How many timeouts a node gets to make its first links.
 const TIMEOUTS_STARTING: u32 = 4;
 
@@ -38,6 +41,7 @@ pub(crate) enum LivenessMessage {
 struct Watch {
     /// Counted in ticks, so that a watcher that was itself frozen accuses nobody on waking.
     silent_ticks: u32,
+    ticks_without_pong: u32,
     seconded_until: Instant,
     condemning: Option<Write>,
 }
@@ -69,6 +73,11 @@ impl Liveness {
         }
     }
 
+    /// Notes that something came from `node`.
+    pub(crate) fn hear(&mut self, node: NodeId) {
+        self.watches.get_mut(&node).into_iter().for_each(|watch| watch.silent_ticks = 0);
+    }
+
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         let watched = watched_by_me(cx);
         let unwatched = self.watches.extract_if(.., |node, _| !watched.contains(node));
@@ -80,6 +89,7 @@ impl Liveness {
         for node in watched {
             let watch = self.watches.entry(node).or_default();
             watch.silent_ticks += 1;
+            watch.ticks_without_pong += 1;
             if self.ticks.is_multiple_of(TICKS_BETWEEN_PINGS) {
                 cx.send(node, Traffic::Liveness(LivenessMessage::Ping));
             }
@@ -93,7 +103,7 @@ impl Watch {
         let Some(member) = cx.view.member(node) else { return };
         let starting = member.record.next_segment == 0;
         let timeout = cx.config.failure_timeout * if starting { TIMEOUTS_STARTING } else { 1 };
-        let silence = TICK * self.silent_ticks;
+        let silence = TICK * self.silent_ticks.max(self.ticks_without_pong / TIMEOUTS_BUSY);
         if silence < timeout {
             return;
         }

@@ -38,6 +38,9 @@ pub(super) struct ChannelState {
     /// Whether the last attach is unanswered.
     #[serde(skip)]
     pub(super) attaching: bool,
+    /// Whether it was sent in place of a resend, to ask what is missing.
+    #[serde(skip)]
+    pub(super) probing: bool,
     #[serde(skip)]
     pub(super) watched: bool,
     #[serde(skip)]
@@ -72,6 +75,7 @@ impl ChannelState {
             leaving: false,
             behind: false,
             attaching: false,
+            probing: false,
             watched: false,
             silent_ticks: 0,
         }

@@ -199,10 +199,15 @@ impl Connection {
         }
         let ack = state.ack;
         match news {
-            News::Attached(epoch) if epoch.connection > self.epoch.connection => {
+            News::Attached { epoch, .. } if epoch.connection > self.epoch.connection => {
                 return Err(superseded());
             }
-            News::Attached(epoch) if *epoch == self.epoch => state.attaching = false,
+            News::Attached { epoch, taken } if *epoch == self.epoch => {
+                state.attaching = false;
+                if std::mem::take(&mut state.probing) {
+                    state.send_from(cx, state.unacked.partition_point(|it| it.seq <= *taken));
+                }
+            }
             News::Deliver(delivery)
                 if Some(receipt.seq) == state.delivered.checked_add(1) && !self.congested =>
             {
@@ -295,7 +300,7 @@ impl Connection {
         state.silent_ticks += 1;
         if state.watched && resend::is_due(cx, state.actor, state.silent_ticks) {
             state.attach(cx, self.epoch);
-            state.send_from(cx, 0);
+            state.probing = true;
         }
         state.watched
     }

@@ -4,6 +4,7 @@
 //! log, the node opens a new segment, checkpoints every actor into it, and drops the older ones. The
 //! directory lists a segment before it is written to, and until it is no longer needed.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -27,6 +28,7 @@ const DRAIN_PATIENCE: Duration = Duration::from_secs(20);
 const TRIM_FACTOR: u64 = 4;
 /// The memory that batches may take while they wait for the slowest keeper.
 const RETAINED_BYTES: usize = 64 << 20;
+const YOUNG_BYTES: u64 = 256 << 10;
 
 pub(crate) struct Chain {
     record: MemberRecord,
@@ -111,7 +113,18 @@ impl Chain {
                 || segment.leader.retained_bytes() > RETAINED_BYTES
         });
         let current = self.record.segments.last().map_or(&[][..], |it| &it.keepers);
-        let better = self.score(cx, &best) > self.score(cx, current);
+        // The first keepers are whichever nodes were up first. That is cheap to put right early on.
+        let young = log.pace.state_bytes < YOUNG_BYTES
+            && log.segment.as_ref().is_some_and(|it| it.bytes < YOUNG_BYTES);
+        let better = match self.score(cx, &best).cmp(&self.score(cx, current)) {
+            Ordering::Equal => {
+                young
+                    && best != current
+                    && standing == Standing::Active
+                    && self.record.segments.len() == 1
+            }
+            unequal => unequal.is_gt(),
+        };
         if best.len() > cx.config.copies / 2 && (oversized || better) {
             self.extend(cx, log, best);
         }

@@ -93,7 +93,10 @@ impl Node {
         cx.wake_now();
         match event {
             Event::Peer { from, .. } | Event::LinkUp(from) if cx.view.is_dead(from) => {}
-            Event::Peer { from, message } => self.handle_traffic(from, message.0),
+            Event::Peer { from, message } => {
+                self.liveness.hear(from);
+                self.handle_traffic(from, message.0);
+            }
             Event::LinkUp(node) => {
                 self.replan |= cx.linked.insert(node);
                 cx.routes.link_reset(node);
