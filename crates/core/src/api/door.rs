@@ -65,8 +65,8 @@ pub enum DoorAction {
     Answer(Duration),
     /// Begin to look at every packet, so that any flow can be held. Reports `Diverted`.
     Divert,
-    /// Choose a batch, stop reading it and hold its packets. Reports `Picked`.
-    Pick,
+    /// Choose a batch of at most this many, stop reading it and hold its packets. Reports `Picked`.
+    Pick(usize),
     /// Pack the batch up and close its sockets without a sound. Reports `Frozen`.
     Freeze,
     /// Give the batch back: its connections go on here, under the ids that they had.

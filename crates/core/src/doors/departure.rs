@@ -182,9 +182,8 @@ impl Departure {
                 self.fail(cx, gateway, "its packets could not be diverted in time");
             }
             Stage::Resting(until) if cx.is_past(until) => {
-                self.picked_at = cx.now.instant;
                 self.enter(cx, Stage::Picking);
-                self.act(cx, DoorAction::Pick);
+                self.act(cx, DoorAction::Pick(self.tally.next_batch_size()));
             }
             Stage::Resting(until) => cx.wake_at(until),
             Stage::Sent { restored } => self.decide_batch(cx, gateway, restored),
@@ -333,7 +332,7 @@ impl Departure {
         connections: Vec<ConnectionId>,
         left: usize,
     ) {
-        self.idle = connections.is_empty();
+        (self.idle, self.picked_at) = (connections.is_empty(), cx.now.instant);
         match self.first_release.filter(|_| self.idle) {
             // Even an empty batch goes if it is the first: its release sends new connections on.
             None => {

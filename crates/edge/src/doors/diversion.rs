@@ -17,11 +17,9 @@ use crate::{
     kernel::tap::{Injector, Tap},
 };
 
-/// A player waits for the whole of its batch, on both nodes.
-const BATCH_CONNECTIONS: usize = 12;
 const BATCH_BYTES: usize = 256 << 10;
-const LOOKS_PER_PICK: usize = 64;
-const PACKETS_PER_PASS: usize = 128;
+const LOOKS_PER_CONNECTION: usize = 5;
+const PACKETS_PER_PASS: usize = 256;
 /// A flow is frozen only after this long without a packet. By then the kernel has long handled the
 /// last one, and the answer to it has most likely been written, so the player waits for nothing.
 const QUIET: Duration = Duration::from_millis(5);
@@ -58,6 +56,8 @@ pub(super) struct Diversion {
     door: SocketAddrV4,
     pub(super) tap: Tap,
     pub(super) readable: bool,
+    /// A pick waits for the next poll, so that its connections aren't held until they can be frozen.
+    pub(super) pick_wanted: Option<usize>,
     flows: FxHashMap<SocketAddrV4, Flow>,
     passing: Passing,
     waiting: VecDeque<Candidate>,
@@ -73,6 +73,7 @@ impl Diversion {
             door,
             tap,
             readable: true,
+            pick_wanted: None,
             flows: FxHashMap::default(),
             passing: Passing::Nothing,
             waiting: VecDeque::new(),
@@ -121,11 +122,16 @@ impl Diversion {
         }
     }
 
-    pub(super) fn pick(&mut self, table: &mut Table, injector: &Injector) -> Vec<ConnectionId> {
+    pub(super) fn pick(
+        &mut self,
+        most: usize,
+        table: &mut Table,
+        injector: &Injector,
+    ) -> Vec<ConnectionId> {
         assert!(self.batch.is_empty(), "one batch at a time");
         let (now, mut batch_bytes) = (Instant::now(), 0);
-        for _ in 0..self.waiting.len().min(LOOKS_PER_PICK) {
-            if self.batch.len() == BATCH_CONNECTIONS || batch_bytes >= BATCH_BYTES {
+        for _ in 0..self.waiting.len().min(most * LOOKS_PER_CONNECTION) {
+            if self.batch.len() == most || batch_bytes >= BATCH_BYTES {
                 break;
             }
             let Some(mut candidate) = self.waiting.pop_front() else { break };
@@ -185,6 +191,7 @@ impl Diversion {
     }
 
     pub(super) fn thaw(&mut self, table: &mut Table, injector: &Injector) {
+        self.pick_wanted = None;
         let mut images = self.images.take().unwrap_or_default().into_iter();
         for candidate in self.batch.drain(..) {
             table.thaw(candidate.id, images.next().flatten());

@@ -3,26 +3,24 @@
 //! This is the mechanism. When to do what is decided in `decant_core::doors`.
 
 mod diversion;
+mod door;
 mod hook;
 mod packet;
 mod worker;
 
-use std::{collections::BTreeMap, io, mem, net::SocketAddr, ops::Range, time::Instant};
+use std::{collections::BTreeMap, io, mem, ops::Range, time::Instant};
 
-use bytes::Bytes;
-use decant_core::{
-    api::door::{DoorAction, DoorEvent, DoorId, Tenure},
-    ids::ConnectionId,
-};
+use decant_core::api::door::{DoorAction, DoorEvent, DoorId, Tenure};
 use mio::{Interest, Token, unix::SourceFd};
 
 use self::{
     diversion::Diversion,
+    door::Door,
     worker::{Announcer, Job, Report, Worker},
 };
 use crate::{
     DoorConfig, DoorsUnavailable, EdgeEvent,
-    connection::{Dormant, Flow, Table},
+    connection::Table,
     kernel::{
         arp::Arp,
         netlink, repair,
@@ -32,16 +30,6 @@ use crate::{
 };
 
 const MAX_PACKET_BYTES: usize = 1 << 16;
-
-struct Door {
-    /// That of the last action.
-    tenure: Tenure,
-    /// For the listener and the tap alike.
-    token: Token,
-    listener: Listener,
-    diversion: Option<Diversion>,
-    restored: Vec<(ConnectionId, Dormant)>,
-}
 
 pub(crate) struct Doors {
     open: BTreeMap<DoorId, Door>,
@@ -106,11 +94,7 @@ impl Doors {
             return;
         }
         for door in self.open.values_mut() {
-            if let Some(diversion) = door.diversion.as_mut().filter(|diversion| diversion.readable)
-            {
-                diversion.steer_packets(&self.injector, &mut self.buffer);
-                door.pass_on(table);
-            }
+            door.poll(table, &self.injector, &mut self.buffer);
         }
     }
 
@@ -121,7 +105,7 @@ impl Doors {
 
     pub(crate) fn deadline(&self, now: Instant) -> Option<Instant> {
         let deadlines = self.open.values().map(|door| match &door.diversion {
-            Some(diversion) if diversion.readable => Some(now),
+            Some(diversion) if diversion.readable || diversion.pick_wanted.is_some() => Some(now),
             _ => door.listener.due,
         });
         deadlines.flatten().min()
@@ -179,9 +163,14 @@ impl Doors {
                 }
             }
             DoorAction::Divert => self.worker.submit(tenure, Job::Divert),
-            DoorAction::Pick | DoorAction::Freeze | DoorAction::Thaw | DoorAction::Release => {
-                door.move_batch(&action, table, &self.injector);
+            DoorAction::Pick(most) => {
+                door.diversion.iter_mut().for_each(|it| it.pick_wanted = Some(most))
             }
+            DoorAction::Freeze => door.freeze(table),
+            DoorAction::Thaw => {
+                door.diversion.iter_mut().for_each(|it| it.thaw(table, &self.injector))
+            }
+            DoorAction::Release => door.release(table, &self.injector),
             DoorAction::Yield => {
                 door.diversion.iter_mut().for_each(Diversion::pass_everything);
                 self.stop_answering(tenure.door);
@@ -234,85 +223,6 @@ impl Drop for Doors {
         for (id, door) in &self.open {
             self.stop_answering(*id);
             self.worker.submit(door.tenure, Job::Close);
-        }
-    }
-}
-
-impl Door {
-    fn accept(&mut self, table: &mut Table, now: Instant) {
-        let door = self.tenure.door.0;
-        self.listener.accept(table, now, |table, socket, client| {
-            let SocketAddr::V4(client) = client else { unreachable!("doors are IPv4") };
-            let id = table.accept(socket, Some(Flow { door, client }), now)?;
-            self.diversion.iter_mut().for_each(|diversion| diversion.add(id, client));
-            Ok(())
-        });
-    }
-
-    fn move_batch(&mut self, action: &DoorAction, table: &mut Table, injector: &Injector) {
-        if *action == DoorAction::Pick {
-            // Those who wait to be accepted count as left, so find out whether any do.
-            self.accept(table, Instant::now());
-        }
-        let Some(diversion) = &mut self.diversion else { return };
-        match action {
-            DoorAction::Pick => {
-                let connections = diversion.pick(table, injector);
-                let left = diversion.left() + usize::from(self.listener.due.is_some());
-                let event = DoorEvent::Picked { connections, left };
-                table.events.push_back(EdgeEvent::Door(self.tenure, event));
-            }
-            DoorAction::Freeze => {
-                // The protocol must hear of the batch before it hears that one of them has closed.
-                let position = table.events.len();
-                let event = DoorEvent::Frozen(diversion.freeze(table));
-                table.events.insert(position, EdgeEvent::Door(self.tenure, event));
-            }
-            DoorAction::Thaw => diversion.thaw(table, injector),
-            _ => {
-                diversion.release(table, injector);
-                self.pass_on(table);
-            }
-        }
-    }
-
-    fn pass_on(&mut self, table: &mut Table) {
-        let packets = self.diversion.as_mut().map(|diversion| mem::take(&mut diversion.for_target));
-        if let Some(packets) = packets.filter(|packets| !packets.is_empty()) {
-            table.events.push_back(EdgeEvent::Door(self.tenure, DoorEvent::Packets(packets)));
-        }
-    }
-
-    fn restore(&mut self, images: &[Bytes], table: &mut Table) {
-        self.drop_restored(table);
-        let restored: io::Result<Vec<_>> =
-            images.iter().map(|image| table.restore(image)).collect();
-        let event = match restored {
-            Ok(restored) => {
-                self.restored = restored.into_iter().map(|one| (table.reserve(), one)).collect();
-                DoorEvent::Restored(self.restored.iter().map(|(id, _)| *id).collect())
-            }
-            Err(error) => DoorEvent::Failed(format!("can't restore a socket: {error}")),
-        };
-        table.events.push_back(EdgeEvent::Door(self.tenure, event));
-    }
-
-    fn drop_restored(&mut self, table: &mut Table) {
-        self.restored.drain(..).for_each(|(id, _)| table.free_reserved(id));
-    }
-
-    /// Delivers what the tap still has, and has the worker close it.
-    fn end_diversion(
-        &mut self,
-        table: &mut Table,
-        injector: &Injector,
-        buffer: &mut [u8],
-        worker: &Worker,
-    ) {
-        if let Some(mut diversion) = self.diversion.take() {
-            diversion.undo(table, injector);
-            diversion.steer_packets(injector, buffer);
-            worker.submit(self.tenure, Job::CloseTap(diversion.tap));
         }
     }
 }

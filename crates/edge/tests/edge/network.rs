@@ -107,7 +107,9 @@ impl Host {
 
     /// Freezes the next batch, and restores it at `target`. Returns its size, and how many are left.
     pub(crate) fn send_batch(&self, target: &Self) -> (usize, usize) {
-        let DoorEvent::Picked { left, .. } = self.ask(DoorAction::Pick) else { panic!("no pick") };
+        let DoorEvent::Picked { left, .. } = self.ask(DoorAction::Pick(12)) else {
+            panic!("no pick")
+        };
         let DoorEvent::Frozen(images) = self.ask(DoorAction::Freeze) else { panic!("no images") };
         let images: Vec<Bytes> = images.into_iter().flatten().collect();
         match target.ask(DoorAction::Restore(images)) {

@@ -122,7 +122,7 @@ impl World {
         let live = self.live_at(host, key.0);
         let (event, batch) = match action {
             DoorAction::Divert => return Ok(Some(DoorEvent::Diverted { connections: live.len() })),
-            DoorAction::Pick => {
+            DoorAction::Pick(_) => {
                 let batch = live[..self.rng.usize(..=2).min(live.len())].to_vec();
                 batch.iter().for_each(|&id| self.socket(id).stage = Stage::Held);
                 let (connections, left) = (batch.clone(), live.len() - batch.len());

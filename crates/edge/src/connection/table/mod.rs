@@ -16,8 +16,9 @@ use crate::{EdgeEvent, Kind, Limits, tls::Acceptor};
 
 /// The most connections that are read in one pass of the event loop.
 const TURNS_PER_PASS: usize = 256;
-/// The time that one pass may spend on newcomers. It is overrun by one signature at most.
-const NEWCOMER_TIME_PER_PASS: Duration = Duration::from_micros(300);
+/// The time that one pass may spend on newcomers, which one signature can overrun. While some wait
+/// it is a quarter of the last pass, within these bounds, or long passes would starve them.
+const NEWCOMER_TIME: (Duration, Duration) = (Duration::from_micros(300), Duration::from_millis(5));
 const READ_BYTES: usize = 32 << 10;
 /// How long a client has to take our last words and hang up.
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(2);
@@ -51,6 +52,8 @@ pub(crate) struct Table {
     unfinished: Vec<ConnectionId>,
     turns_left: usize,
     newcomer_time_left: Duration,
+    /// Whether the last pass left some, so that the loop has not slept since.
+    newcomers_waited: bool,
     to_write: Vec<ConnectionId>,
     handshake_deadlines: VecDeque<(Instant, ConnectionId)>,
     closing_deadlines: VecDeque<(Instant, ConnectionId)>,
@@ -79,7 +82,8 @@ impl Table {
             newcomers: VecDeque::new(),
             unfinished: Vec::new(),
             turns_left: TURNS_PER_PASS,
-            newcomer_time_left: NEWCOMER_TIME_PER_PASS,
+            newcomer_time_left: NEWCOMER_TIME.0,
+            newcomers_waited: false,
             to_write: Vec::new(),
             handshake_deadlines: VecDeque::new(),
             closing_deadlines: VecDeque::new(),
@@ -271,7 +275,10 @@ impl Table {
 
     /// Writes all that this pass has produced, and begins the next.
     pub(crate) fn flush(&mut self, now: Instant) {
-        self.now = now;
+        let pass = now.saturating_duration_since(mem::replace(&mut self.now, now));
+        let was_busy = mem::replace(&mut self.newcomers_waited, !self.newcomers.is_empty());
+        let share = if was_busy { pass / 4 } else { Duration::ZERO };
+        self.newcomer_time_left = share.clamp(NEWCOMER_TIME.0, NEWCOMER_TIME.1);
         self.expire(now);
         while let Some(id) = self.to_write.pop() {
             self.write(id);
@@ -280,7 +287,6 @@ impl Table {
             self.want_turn(id);
         }
         self.turns_left = TURNS_PER_PASS;
-        self.newcomer_time_left = NEWCOMER_TIME_PER_PASS;
     }
 
     fn write(&mut self, id: ConnectionId) {

@@ -1,0 +1,118 @@
+//! One door that is open on this host.
+
+use std::{io, mem, net::SocketAddr, time::Instant};
+
+use bytes::Bytes;
+use decant_core::{
+    api::door::{DoorEvent, Tenure},
+    ids::ConnectionId,
+};
+use mio::Token;
+
+use super::{
+    diversion::Diversion,
+    worker::{Job, Worker},
+};
+use crate::{
+    EdgeEvent,
+    connection::{Dormant, Flow, Table},
+    kernel::tap::Injector,
+    listener::Listener,
+};
+
+pub(super) struct Door {
+    /// That of the last action.
+    pub(super) tenure: Tenure,
+    /// For the listener and the tap alike.
+    pub(super) token: Token,
+    pub(super) listener: Listener,
+    pub(super) diversion: Option<Diversion>,
+    pub(super) restored: Vec<(ConnectionId, Dormant)>,
+}
+
+impl Door {
+    pub(super) fn accept(&mut self, table: &mut Table, now: Instant) {
+        let door = self.tenure.door.0;
+        self.listener.accept(table, now, |table, socket, client| {
+            let SocketAddr::V4(client) = client else { unreachable!("doors are IPv4") };
+            let id = table.accept(socket, Some(Flow { door, client }), now)?;
+            self.diversion.iter_mut().for_each(|diversion| diversion.add(id, client));
+            Ok(())
+        });
+    }
+
+    /// Steers the packets that have come, and then picks a batch if one is wanted.
+    pub(super) fn poll(&mut self, table: &mut Table, injector: &Injector, buffer: &mut [u8]) {
+        let Some(diversion) = &mut self.diversion else { return };
+        if diversion.readable {
+            diversion.steer_packets(injector, buffer);
+        }
+        let wanted = diversion.pick_wanted.take();
+        self.pass_on(table);
+        wanted.into_iter().for_each(|most| self.pick(most, table, injector));
+    }
+
+    fn pick(&mut self, most: usize, table: &mut Table, injector: &Injector) {
+        // Those who wait to be accepted count as left, so find out whether any do.
+        self.accept(table, Instant::now());
+        let Some(diversion) = &mut self.diversion else { return };
+        let connections = diversion.pick(most, table, injector);
+        let left = diversion.left() + usize::from(self.listener.due.is_some());
+        table
+            .events
+            .push_back(EdgeEvent::Door(self.tenure, DoorEvent::Picked { connections, left }));
+    }
+
+    pub(super) fn freeze(&mut self, table: &mut Table) {
+        let Some(diversion) = &mut self.diversion else { return };
+        // The protocol must hear of the batch before it hears that one of them has closed.
+        let position = table.events.len();
+        let event = DoorEvent::Frozen(diversion.freeze(table));
+        table.events.insert(position, EdgeEvent::Door(self.tenure, event));
+    }
+
+    pub(super) fn release(&mut self, table: &mut Table, injector: &Injector) {
+        self.diversion.iter_mut().for_each(|diversion| diversion.release(table, injector));
+        self.pass_on(table);
+    }
+
+    fn pass_on(&mut self, table: &mut Table) {
+        let packets = self.diversion.as_mut().map(|diversion| mem::take(&mut diversion.for_target));
+        if let Some(packets) = packets.filter(|packets| !packets.is_empty()) {
+            table.events.push_back(EdgeEvent::Door(self.tenure, DoorEvent::Packets(packets)));
+        }
+    }
+
+    pub(super) fn restore(&mut self, images: &[Bytes], table: &mut Table) {
+        self.drop_restored(table);
+        let restored: io::Result<Vec<_>> =
+            images.iter().map(|image| table.restore(image)).collect();
+        let event = match restored {
+            Ok(restored) => {
+                self.restored = restored.into_iter().map(|one| (table.reserve(), one)).collect();
+                DoorEvent::Restored(self.restored.iter().map(|(id, _)| *id).collect())
+            }
+            Err(error) => DoorEvent::Failed(format!("can't restore a socket: {error}")),
+        };
+        table.events.push_back(EdgeEvent::Door(self.tenure, event));
+    }
+
+    pub(super) fn drop_restored(&mut self, table: &mut Table) {
+        self.restored.drain(..).for_each(|(id, _)| table.free_reserved(id));
+    }
+
+    /// Delivers what the tap still has, and has the worker close it.
+    pub(super) fn end_diversion(
+        &mut self,
+        table: &mut Table,
+        injector: &Injector,
+        buffer: &mut [u8],
+        worker: &Worker,
+    ) {
+        if let Some(mut diversion) = self.diversion.take() {
+            diversion.undo(table, injector);
+            diversion.steer_packets(injector, buffer);
+            worker.submit(self.tenure, Job::CloseTap(diversion.tap));
+        }
+    }
+}
