@@ -2,7 +2,8 @@
 
 use decant_core::api::Event;
 use decant_core::api::disk::DiskEvent;
-use decant_core::api::operator::{Command, Notice, Phase};
+use decant_core::api::operator::{Command, Phase};
+use decant_core::ids::NodeId;
 
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::Verdict;
@@ -120,14 +121,11 @@ impl World {
     }
 
     /// Strikes just as a move or a recovery takes a step, which random times seldom do.
-    pub(crate) fn ambush(&mut self, host: Host, notice: &Notice) -> Verdict {
+    pub(crate) fn ambush(&mut self, host: Host, peer: Option<NodeId>) -> Verdict {
         if !self.storming || self.rng.u32(..100) >= self.plan.ambush_percent {
             return Ok(());
         }
-        let victim = match notice {
-            Notice::Move { peer, .. } if self.rng.bool() => self.host_of(*peer).unwrap_or(host),
-            _ => host,
-        };
+        let victim = peer.and_then(|peer| self.host_of(peer)).filter(|_| self.rng.bool()).unwrap_or(host);
         let faults = self.plan.faults.iter().filter(|fault| !Fault::ORDERS.contains(fault));
         let faults: Vec<_> = faults.copied().collect();
         self.rng.choice(faults).map_or(Ok(()), |fault| self.inflict(fault, victim))

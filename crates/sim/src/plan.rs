@@ -39,7 +39,7 @@ pub struct Plan {
     pub fault_gap: Micros,
     /// The faults to draw from.
     pub faults: Vec<Fault>,
-    /// The chance in 100 that a step of a move brings a fault on one of its nodes at once.
+    /// The chance in 100 that a step of a move, or a write to the directory, brings a fault on one of its nodes at once.
     pub ambush_percent: u32,
     /// Whether messages between nodes go through their encoding.
     pub encode: bool,
@@ -126,7 +126,10 @@ fn faults(rng: &mut Rng) -> Vec<Fault> {
         1 | 2 => faults.extend(mishaps.filter(|fault| fault.is_of_directory())),
         3 => faults.extend([Fault::LoseManyDisks, Fault::Crash]),
         4..=6 => faults.extend(mishaps),
-        _ => faults.extend(mishaps.filter(|_| rng.u8(..3) == 0)),
+        7..=11 => faults.extend((0..3).map(|_| pick(rng, Fault::MISHAPS))),
+// What makes one reading of a dead log differ from the next.
+12 => faults.extend([Fault::Crash, Fault::Crash, Fault::SlowDisk, Fault::OneWayCut, Fault::LoseDisk]),
+_ => faults.extend(mishaps.filter(|_| rng.u8(..3) == 0)),
     }
     faults
 }

@@ -70,7 +70,7 @@ impl World {
         self.agenda.after(delay, Happening::Post(node, event));
     }
 
-    pub(super) fn land(&mut self, asker: Option<(NodeId, TxnId)>, txn: Txn) {
+    pub(super) fn land(&mut self, asker: Option<(NodeId, TxnId)>, txn: Txn) -> Verdict {
         let keys = &mut self.directory.keys;
         let outcome = if txn.expect.iter().all(|(key, value)| keys.get(key) == value.as_ref()) {
             for (key, value) in &txn.write {
@@ -91,10 +91,11 @@ impl World {
                 named.map(|key| (key.clone(), keys.get(key).cloned())).collect();
             Outcome::Lost(found.into_iter().collect())
         };
-        if let Some((node, id)) = asker {
-            let heard = self.reaches_directory(self.hosts[&node]) && !self.is_flaky();
-            self.answer(node, id, if heard { outcome } else { Outcome::Unknown });
-        }
+        let Some((node, id)) = asker else { return Ok(()) };
+self.ambush(self.hosts[&node], None)?;
+let heard = self.reaches_directory(self.hosts[&node]) && !self.is_flaky();
+self.answer(node, id, if heard { outcome } else { Outcome::Unknown });
+Ok(())
     }
 
     /// Has the watch look for news soon.

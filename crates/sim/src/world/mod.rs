@@ -161,7 +161,7 @@ impl World {
             Happening::Sync(node) => self.sync(node)?,
             Happening::Dial(from, to) => self.dial(from, to),
             Happening::Arrive(from, to) => self.arrive(from, to),
-            Happening::Land(asker, txn) => self.land(asker, txn),
+            Happening::Land(asker, txn) => self.land(asker, txn)?,
             Happening::Watch(node) => self.watch(node),
             Happening::Announced(node, tenure) => self.announced(node, tenure),
             Happening::Upstream(flow) => self.upstream(flow)?,
