@@ -125,7 +125,8 @@ impl World {
         if !self.storming || self.rng.u32(..100) >= self.plan.ambush_percent {
             return Ok(());
         }
-        let victim = peer.and_then(|peer| self.host_of(peer)).filter(|_| self.rng.bool()).unwrap_or(host);
+        let victim =
+            peer.and_then(|peer| self.host_of(peer)).filter(|_| self.rng.bool()).unwrap_or(host);
         let faults = self.plan.faults.iter().filter(|fault| !Fault::ORDERS.contains(fault));
         let faults: Vec<_> = faults.copied().collect();
         self.rng.choice(faults).map_or(Ok(()), |fault| self.inflict(fault, victim))

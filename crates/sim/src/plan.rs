@@ -127,9 +127,15 @@ fn faults(rng: &mut Rng) -> Vec<Fault> {
         3 => faults.extend([Fault::LoseManyDisks, Fault::Crash]),
         4..=6 => faults.extend(mishaps),
         7..=11 => faults.extend((0..3).map(|_| pick(rng, Fault::MISHAPS))),
-// What makes one reading of a dead log differ from the next.
-12 => faults.extend([Fault::Crash, Fault::Crash, Fault::SlowDisk, Fault::OneWayCut, Fault::LoseDisk]),
-_ => faults.extend(mishaps.filter(|_| rng.u8(..3) == 0)),
+        // What makes one reading of a dead log differ from the next.
+        12 => faults.extend([
+            Fault::Crash,
+            Fault::Crash,
+            Fault::SlowDisk,
+            Fault::OneWayCut,
+            Fault::LoseDisk,
+        ]),
+        _ => faults.extend(mishaps.filter(|_| rng.u8(..3) == 0)),
     }
     faults
 }

@@ -92,10 +92,10 @@ impl World {
             Outcome::Lost(found.into_iter().collect())
         };
         let Some((node, id)) = asker else { return Ok(()) };
-self.ambush(self.hosts[&node], None)?;
-let heard = self.reaches_directory(self.hosts[&node]) && !self.is_flaky();
-self.answer(node, id, if heard { outcome } else { Outcome::Unknown });
-Ok(())
+        self.ambush(self.hosts[&node], None)?;
+        let heard = self.reaches_directory(self.hosts[&node]) && !self.is_flaky();
+        self.answer(node, id, if heard { outcome } else { Outcome::Unknown });
+        Ok(())
     }
 
     /// Has the watch look for news soon.

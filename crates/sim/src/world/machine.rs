@@ -206,10 +206,12 @@ impl World {
             }
             Action::Client(connection, action) => self.serve(connection, action)?,
             Action::Door(tenure, action) => {
- let moves_sockets = matches!(action, Freeze | Restore(_) | Release | Wake | Yield);
- self.work_door(id, tenure, action)?;
- if moves_sockets { self.ambush(host, None)?; }
-}
+                let moves_sockets = matches!(action, Freeze | Restore(_) | Release | Wake | Yield);
+                self.work_door(id, tenure, action)?;
+                if moves_sockets {
+                    self.ambush(host, None)?;
+                }
+            }
             Action::RunEffect { actor, effect, work, .. } => {
                 self.history().see(Note::read(&work.body).stamp)?;
                 let delay = self.rng.u64(..SECOND) >> self.rng.u8(..8);
@@ -220,9 +222,11 @@ impl World {
             Action::Notice(Notice::Commit(_) | Notice::Pause(_)) => {}
             Action::Notice(notice) => {
                 self.note(|| format!("n{host} {notice:?}"));
-                let Notice::Move { step, peer, .. } = notice else { return self.ambush(host, None) };
-*self.tally.move_steps.entry(step).or_default() += 1;
-self.ambush(host, Some(peer))?;
+                let Notice::Move { step, peer, .. } = notice else {
+                    return self.ambush(host, None);
+                };
+                *self.tally.move_steps.entry(step).or_default() += 1;
+                self.ambush(host, Some(peer))?;
             }
             Action::Restart { reason } => {
                 self.note(|| format!("n{host} restarts itself: {reason}"));
