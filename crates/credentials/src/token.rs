@@ -82,6 +82,8 @@ pub enum BadToken {
     Expired,
     #[error("the token is not signed with this cluster's key")]
     Signature,
+    #[error("the token names an audience, so it is meant for another service")]
+    Audience,
     #[error("the token must be a JWT that is valid now, with the claims sub, exp and actors")]
     Malformed,
 }
@@ -121,6 +123,7 @@ impl Verifier {
         decoded.map(|token| token.claims).map_err(|why| match why.kind() {
             ErrorKind::ExpiredSignature => BadToken::Expired,
             ErrorKind::InvalidSignature | ErrorKind::InvalidAlgorithm => BadToken::Signature,
+            ErrorKind::InvalidAudience => BadToken::Audience,
             _ => BadToken::Malformed,
         })
     }

@@ -65,6 +65,20 @@ fn a_public_key_checks_tokens_and_cannot_sign_them() {
 }
 
 #[test]
+fn a_token_for_another_service_is_refused() {
+    #[derive(serde::Serialize)]
+    struct ForTheShop {
+        aud: &'static str,
+        #[serde(flatten)]
+        claims: Claims,
+    }
+    let key = EncodingKey::from_secret(SECRET.as_bytes()).unwrap();
+    let claims = ForTheShop { aud: "shop", claims: claims() };
+    let token = jsonwebtoken::encode(&Header::default(), &claims, &key).unwrap();
+    assert_eq!(verify(&token), Err(BadToken::Audience));
+}
+
+#[test]
 fn a_short_secret_is_refused() {
     assert_eq!(Verifier::new("hunter2").err(), Some(BadKey));
 }

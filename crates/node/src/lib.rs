@@ -107,9 +107,7 @@ pub fn run(config: Config, app: App) -> Result<(), Error> {
 
 /// Sets up what the whole process shares.
 fn in_process(config: &Config, run: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
-    logging::start(&config.log);
+    let _logs = logging::start(&config.log);
     watchdog::quieten_panics_in_turns();
-    let result = run();
-    logging::finish();
-    result
+    run()
 }

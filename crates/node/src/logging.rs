@@ -17,8 +17,17 @@ const TALKATIVE: [&str; 8] =
 
 static WRITER: Mutex<Option<WorkerGuard>> = Mutex::new(None);
 
+/// Writes out the last lines when it is dropped, which matters most after a panic.
+pub(crate) struct Logs;
+
+impl Drop for Logs {
+    fn drop(&mut self) {
+        finish();
+    }
+}
+
 /// Does nothing if the game has set up its own logs.
-pub(crate) fn start(config: &Log) {
+pub(crate) fn start(config: &Log) -> Logs {
     let level = match config.level {
         LogLevel::Error => Level::ERROR,
         LogLevel::Warn => Level::WARN,
@@ -42,6 +51,7 @@ pub(crate) fn start(config: &Log) {
     {
         *writer = Some(guard);
     }
+    Logs
 }
 
 /// Writes out the last lines, before the process ends or is replaced.

@@ -30,8 +30,14 @@ fn listeners(pid: u32) -> Vec<String> {
 #[test]
 fn development_mode_works_alone_stays_on_the_loopback_and_leaves_nothing_behind() {
     let mut command = tethered(GAME);
-    let mut node =
-        Process(command.args(["--dev", "--port=0"]).stdout(Stdio::piped()).spawn().unwrap());
+    let mut node = Process(
+        command
+            .args(["--dev", "--port=0"])
+            .stdout(Stdio::piped())
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap(),
+    );
     let mut lines = BufReader::new(node.0.stdout.take().unwrap()).lines().map(Result::unwrap);
     assert!(lines.next().unwrap().contains("one copy"));
     let [url, token, _admin, credentials] =

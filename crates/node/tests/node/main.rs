@@ -5,6 +5,7 @@ mod bad_input;
 mod configuration;
 mod development;
 mod doors;
+mod links;
 mod player;
 mod stopping;
 mod stuck_turns;
@@ -21,7 +22,11 @@ const GAME: &str = env!("CARGO_BIN_EXE_decant-troublemaker");
 const PATIENCE: Duration = Duration::from_secs(30);
 
 fn start(nodes: usize, settings: &[&str]) -> Cluster {
-    let (directory, network) = (DirectoryKind::Embedded, NetworkKind::Loopback);
+    start_on(NetworkKind::Loopback, nodes, settings)
+}
+
+fn start_on(network: NetworkKind, nodes: usize, settings: &[&str]) -> Cluster {
+    let directory = DirectoryKind::Embedded;
     let mut plan = Plan { nodes, directory, network, ..Plan::new(GAME) };
     for setting in settings {
         cluster::set(&mut plan.settings, setting).unwrap();
