@@ -1,0 +1,201 @@
+"""Reads one record, and judges what each client was told, frame by frame."""
+
+import collections
+import json
+import sys
+from dataclasses import dataclass, field
+
+Entry = collections.namedtuple("Entry", "n node generation at kind id by to value chain")
+# Something waited from `start` to `end`. `nodes` are those that it depended on when it began, None where unknown.
+Wait = collections.namedtuple("Wait", "start end what nodes")
+Break = collections.namedtuple("Break", "start end client node why")
+Sent = collections.namedtuple("Sent", "time ask deed to nodes")
+# Shorter waits are only counted.
+NOTABLE_S = 0.1
+
+
+@dataclass
+class Client:
+    name: str
+    plain: bool
+    timed: bool
+    heard: float
+    born: float
+    node: str = None
+    broke: bool = False
+
+
+@dataclass
+class Channel:
+    client: Client
+    name: str
+    key: str
+    subscribed: bool
+    joined: bool = False
+    leaving: bool = False
+    closed: bool = False
+    owner: str = None
+    ack: int = 0
+    received: int = 0
+    last_entry: int = 0
+    last_broadcast: int = 0
+    last_answer: int = 0
+    sent: list = field(default_factory=list)
+    replied: set = field(default_factory=set)
+
+
+class Record:
+    def __init__(self, lines, findings):
+        self.findings = findings
+        self.clients, self.channels = {}, {}
+        self.histories = collections.defaultdict(dict)
+        self.openings, self.rounds = {}, []
+        self.waits, self.breaks, self.stalls = [], [], []
+        self.delays_ms = collections.Counter()
+        self.end = None
+        for line in lines:
+            self.now, name, event, data = json.loads(line)
+            getattr(self, f"on_{event}")(name, data)
+        if self.end is None:
+            raise ValueError("the record is cut short")
+
+    def flag(self, kind, channel, text):
+        self.findings.add(kind, self.now, f"{channel.name} to {channel.key}: {text}")
+
+    def on_client(self, name, data):
+        self.clients[name] = Client(name, data["plain"], data["timed"], self.now, self.now)
+
+    def on_connected(self, name, data):
+        self.clients[name].node, self.clients[name].heard = data["node"], self.now
+        self.findings.checked[f"connections_{data['cause']}"] += 1
+
+    def on_broke(self, name, data):
+        client = self.clients[name]
+        client.broke = client.plain
+        # A client that wasn't reading may not have heard where its socket went.
+        self.breaks.append(Break(client.heard, self.now, name, client.node if client.timed else None, data["why"]))
+
+    def on_dropped(self, name, data):
+        self.findings.checked["connections_dropped_on_purpose"] += 1
+
+    def on_stalled(self, name, data):
+        self.stalls.append((self.now, data["seconds"]))
+
+    def on_end(self, name, data):
+        self.end = self.now
+
+    def on_join(self, name, frame):
+        number, key = frame["channel"], frame["actor"].partition("/")[2]
+        self.channels[name, number] = Channel(self.clients[name], f"{name}.{number}", key, frame["subscribe"])
+
+    def on_leave(self, name, frame):
+        self.channels[name, frame["channel"]].leaving = True
+
+    def on_sent(self, name, frame):
+        channel, body = self.channels[name, frame["channel"]], frame["body"]
+        deed, start = sys.intern(body.get("deed", frame["name"])), self.now
+        if deed == "open":
+            self.openings[channel.key] = body
+            start = channel.client.born
+        elif deed == "round":
+            self.rounds.append([body["jars"], None])
+        nodes = (channel.client.node, channel.owner)
+        channel.sent.append(Sent(start, frame["type"] == "ask", deed, body.get("to", ""), nodes))
+
+    def on_got(self, name, frame):
+        client, kind = self.clients[name], frame["type"]
+        client.heard = self.now
+        if kind == "moved":
+            client.node = frame["node"]
+            self.findings.checked["sockets_moved"] += 1
+        elif kind == "handover" and client.plain:
+            self.findings.add("protocol", self.now, f"{name} is plain, and was sent a handover")
+        elif kind not in ("handover", "error"):
+            channel = self.channels.get((name, frame.get("channel")))
+            if channel is None or channel.closed:
+                return self.findings.add("protocol", self.now, f"{name} has no channel for {frame}")
+            self.on_channel_frame(channel, kind, frame)
+
+    def on_channel_frame(self, channel, kind, frame):
+        if kind == "joined":
+            channel.joined = True
+            return
+        self.acknowledge(channel, frame["ack"])
+        if kind == "closed":
+            channel.closed = True
+            # A leave that is sent again on a new connection may find the channel gone.
+            if not (channel.leaving and frame["code"] in ("left", "expired")):
+                self.flag("closed", channel, frame)
+        elif kind != "ack":
+            self.deliver(channel, kind, frame)
+
+    def acknowledge(self, channel, ack):
+        if ack > len(channel.sent):
+            return self.flag("invented", channel, f"ack {ack} of {len(channel.sent)} sent")
+        for seq in range(channel.ack + 1, ack + 1):
+            self.findings.checked["acknowledged"] += 1
+            if not channel.sent[seq - 1].ask:
+                self.time(channel, seq)
+        channel.ack = max(channel.ack, ack)
+
+    def time(self, channel, seq):
+        sent = channel.sent[seq - 1]
+        if channel.client.timed:
+            self.delays_ms[round(1000 * (self.now - sent.time))] += 1
+            if self.now - sent.time > NOTABLE_S:
+                self.waits.append(Wait(sent.time, self.now, f"{channel.name}.{seq} to {channel.key}", sent.nodes))
+
+    def deliver(self, channel, kind, frame):
+        self.findings.checked["deliveries"] += 1
+        if not channel.joined:
+            self.flag("protocol", channel, "a delivery before joined")
+        if frame["seq"] != channel.received + 1:
+            wrong = "duplicated" if frame["seq"] <= channel.received else "lost"
+            self.flag(wrong, channel, f"delivery {frame['seq']} after {channel.received}")
+        channel.received = frame["seq"]
+        if kind != "push":
+            self.reply(channel, kind, frame)
+        elif frame["name"] == "counted":
+            self.rounds[-1][1] = frame["body"]
+        else:
+            n = self.learn(channel, frame["body"])
+            if not channel.subscribed:
+                self.flag("misrouted", channel, "a broadcast, though it didn't subscribe")
+            elif channel.last_broadcast and n != channel.last_broadcast + 1:
+                wrong = "duplicated" if n <= channel.last_broadcast else "lost"
+                self.flag(wrong, channel, f"broadcast {n} after {channel.last_broadcast}")
+            channel.last_broadcast = n
+
+    def reply(self, channel, kind, frame):
+        to = frame["to"]
+        if not 1 <= to <= len(channel.sent):
+            return self.flag("invented", channel, f"a reply to {to}, which was never sent")
+        if to in channel.replied:
+            return self.flag("duplicated", channel, f"a second reply to {to}")
+        channel.replied.add(to)
+        sent = channel.sent[to - 1]
+        if sent.ask:
+            self.time(channel, to)
+        if kind == "failed" or sent.deed == "panic":
+            self.findings.checked["panics"] += 1
+            if sent.deed != "panic" or frame.get("code") != "panicked":
+                self.flag("bad_input", channel, f"a {sent.deed} was met with {frame}")
+        elif not sent.ask:
+            self.flag("invented", channel, f"an answer to the tell {to}")
+        elif sent.deed != "round":
+            channel.last_answer = self.learn(channel, frame["body"])
+            if frame["body"]["id"] != f"{channel.name}.{to}":
+                self.flag("misrouted", channel, f"the answer to {to} is for {frame['body']['id']}")
+
+    def learn(self, channel, body):
+        """Adds an entry to its ledger's history. Whoever is told of a turn must be told the same."""
+        entry = Entry._make(body[name] for name in Entry._fields)
+        if body["actor"] != channel.key:
+            self.flag("misrouted", channel, f"an entry of {body['actor']}")
+        if entry.n < channel.last_entry:
+            self.flag("reordered", channel, f"turn {entry.n} was delivered after turn {channel.last_entry}")
+        channel.last_entry, channel.owner = entry.n, sys.intern(entry.node)
+        known = self.histories[body["actor"]].setdefault(entry.n, entry)
+        if known != entry:
+            self.flag("two_histories", channel, f"{entry}, and another client was told {known}")
+        return entry.n

@@ -1,0 +1,162 @@
+"""The checker can fail: a real record passes, and each error that is planted in it is named.
+
+The record is from `drive --workers 1 --ledgers 4 --rate 70 --steady --plain --idle-actors 10`, with a node killed.
+"""
+
+import json
+import lzma
+import unittest
+from pathlib import Path
+
+from . import verdict
+from .record import Break, Wait
+
+LINES = lzma.decompress(Path(__file__).with_name("honest.record.xz").read_bytes()).splitlines()
+
+
+class Planted(unittest.TestCase):
+    def setUp(self):
+        self.events = [json.loads(line) for line in LINES]
+
+    def summary(self):
+        return verdict.judge_lines(map(json.dumps, self.events))
+
+    def expect(self, kind, text, summary=None):
+        examples = (summary or self.summary()).findings.examples
+        self.assertTrue(any(text in example for _, example in examples.get(kind, ())), dict(examples))
+
+    def got(self, kind, role=""):
+        return [event for event in self.events if event[2] == "got" and event[3]["type"] == kind and role in event[1]]
+
+    def bodies(self):
+        return [event[3]["body"] for event in self.got("push") + self.got("answer") if "chain" in (event[3]["body"] or ())]
+
+    def history(self, *kinds):
+        """The entries of one ledger."""
+        witness = self.got("answer", "witness")[0][1]
+        return [event[3]["body"] for event in self.got("push", witness) if event[3]["body"]["kind"] in kinds]
+
+    def rewrite(self, entry, **changes):
+        """Changes a turn in every telling of it, as a runtime that really did wrong would."""
+        turn = (entry["actor"], entry["n"])
+        for body in [body for body in self.bodies() if (body["actor"], body["n"]) == turn]:
+            body.update(changes)
+
+    def two_from_one_sender(self, *kinds):
+        entries = self.history(*kinds)
+        first = next(entry for entry in entries if sum(other["by"] == entry["by"] for other in entries) > 1)
+        return [entry for entry in entries if entry["by"] == first["by"]][:2]
+
+    def swap(self, first, second):
+        first_id, second_id = first["id"], second["id"]
+        first_to, second_to = first["to"], second["to"]
+        self.rewrite(first, id=second_id, to=second_to)
+        self.rewrite(second, id=first_id, to=first_to)
+
+    def test_the_honest_record_passes(self):
+        self.assertEqual(self.summary().findings.violations, {})
+
+    def test_an_acknowledged_message_that_never_ran(self):
+        self.rewrite(self.history("note")[3], kind="tick", id="")
+        self.expect("lost", "is not in the history")
+
+    def test_a_message_that_ran_twice(self):
+        first, second = self.two_from_one_sender("note")
+        self.rewrite(second, id=first["id"], to=first["to"])
+        self.expect("duplicated", "it ran before")
+
+    def test_two_messages_swapped(self):
+        self.swap(*self.two_from_one_sender("note"))
+        self.expect("reordered", "it ran after number")
+
+    def test_a_message_at_the_wrong_actor(self):
+        here = self.history("note")[0]
+        there = next(body for body in self.bodies() if body["kind"] == "note" and body["actor"] != here["actor"])
+        self.rewrite(here, id=there["id"], by=there["by"], to=there["to"])
+        self.expect("misrouted", "sent this to")
+
+    def test_a_message_that_nobody_sent(self):
+        self.rewrite(self.history("note")[0], id="nobody.0.1")
+        self.expect("invented", "nobody sent this")
+
+    def test_a_lost_delivery(self):
+        self.events.remove(self.got("push", "witness")[40])
+        self.expect("lost", "delivery")
+
+    def test_a_repeated_delivery(self):
+        event = self.got("answer", "player")[5]
+        self.events.insert(self.events.index(event), event)
+        self.expect("duplicated", "a second reply")
+
+    def test_an_ask_with_no_answer(self):
+        self.events.remove(self.got("answer", "witness")[-1])
+        self.expect("unanswered", "witness")
+
+    def test_a_turn_that_was_told_in_two_ways(self):
+        self.got("answer", "player")[5][3]["body"]["node"] = "another"
+        self.expect("two_histories", "another")
+
+    def test_two_owners_of_one_generation(self):
+        self.rewrite(self.history("note")[5], node="another")
+        self.expect("two_owners", "the same generation")
+
+    def test_a_generation_that_falls(self):
+        self.rewrite(self.history("note")[5], generation=0)
+        self.expect("generation_fell", "after generation")
+
+    def test_a_broken_chain(self):
+        self.rewrite(self.history("note")[5], chain=1)
+        self.expect("wrong_state", "doesn't follow")
+
+    def test_a_damaged_state(self):
+        self.rewrite(self.history("close")[0], value=1)
+        self.expect("wrong_state", "add up")
+
+    def test_an_idle_actor_that_forgot(self):
+        self.got("push", "shelf")[-1][3]["body"] = {"right": 9, "wrong": 1}
+        self.expect("wrong_state", "idle actors")
+
+    def test_a_letter_repeated_and_another_lost(self):
+        first, second = self.two_from_one_sender("letter")
+        self.rewrite(second, id=first["id"])
+        self.expect("duplicated", "it ran before")
+        self.expect("lost", "no letter came")
+
+    def test_two_letters_swapped(self):
+        self.swap(*self.two_from_one_sender("letter"))
+        self.expect("reordered", "after a letter")
+
+    def test_an_early_timer(self):
+        tick = self.history("tick")[2]
+        self.rewrite(tick, at=tick["at"] - 200_000)
+        self.expect("timer", "not due")
+
+    def test_a_skipped_tick(self):
+        self.rewrite(self.history("tick")[2], kind="note", id="nobody.0.1")
+        self.expect("timer", "ticks")
+
+    def test_a_channel_that_closes_unasked(self):
+        self.got("answer", "player")[-1][3].update(type="closed", code="expired")
+        self.expect("closed", "expired")
+
+    def test_effects_and_secrets_in_the_logs(self):
+        honest = "".join(f"audit-effect {cause} {key}\n" for cause, key in self.summary().effect_keys.items())
+        cases = [("effect", honest + "audit-effect uncommitted 1\n"), ("effect", honest.partition("\n")[2])]
+        for kind, log in [(None, honest + honest), ("access", honest + "hunter2"), *cases]:
+            summary = self.summary()
+            verdict.judge_logs(summary, log, {"a key": "hunter2"}, 0)
+            self.assertEqual(list(summary.findings.violations), [kind] if kind else [])
+
+    def test_a_connection_may_break_only_at_a_harmed_node(self):
+        for victims, end, count in ((["n1"], 9, 0), (["n2"], 9, 1), ([], 9, 1), (["n1"], 3, 1)):
+            summary = verdict.Summary()
+            summary.breaks = [Break(4, 5, "player", "n1", "reset")]
+            verdict.judge_breaks(summary, [{"start": 0, "end": end, "victims": victims}])
+            self.assertEqual(summary.findings.violations["connection_broke"], count)
+
+    def test_a_wait_beyond_its_bound(self):
+        for end, spared, count in ((5.9, [], 0), (6.1, [], 1), (6.1, ["n1"], 0), (6.1, ["n3"], 1)):
+            summary = verdict.Summary()
+            summary.client_waits = [Wait(0, end, "a note", ("n1", "n2"))]
+            verdict.judge_bounds(summary, {"bounds": [{"start": 1, "end": 99, "seconds": 5, "except": spared}]})
+            self.assertEqual(summary.findings.violations["late"], count)

@@ -1,0 +1,161 @@
+"""A cluster of real processes on this machine, and the things that can be done to it."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+
+from . import machine
+from .admin import Admin
+from .network import DIRECTORY
+
+
+def wait_for(condition, patience_s):
+    """The first true value of `condition`, or None."""
+    deadline = time.time() + patience_s
+    while not (value := condition()):
+        if time.time() > deadline:
+            return None
+        time.sleep(0.1)
+    return value
+
+
+class Cluster:
+    def __init__(self, folder, programs, network, nodes, settings, with_doors):
+        self.folder, self.programs, self.network = folder, programs, network
+        self.addresses = {f"n{index}": f"{network.prefix}.1.{index}" for index in range(1, nodes + 1)}
+        self.names = list(self.addresses)
+        self.members = {f"etcd{index}": f"{network.prefix}.2.{index}" for index in (1, 2, 3)}
+        self.doors = [f"{network.prefix}.128.{index + 1}" for index in range(3 * nodes)] if with_doors else []
+        self.settings = ["protocol.hold_points = true", *settings]
+        if self.doors:
+            self.settings += [f"doors.addresses = {json.dumps(self.doors)}", 'doors.interface = "eth0"']
+            self.settings += [f"doors.port = {machine.DOOR_PORT}"]
+        self.credentials = folder / "credentials"
+        self.processes, self.paused = {}, set()
+        for part in ("logs", "disks"):
+            (folder / part).mkdir(parents=True)
+        subprocess.run([programs / "decant", "credentials", self.credentials], check=True, capture_output=True)
+        self.admin = Admin(self.credentials)
+
+    def urls(self):
+        if self.doors:
+            return [f"wss://{door}:{machine.DOOR_PORT}/" for door in self.doors]
+        return [self.url(name) for name in self.names]
+
+    def url(self, name):
+        return f"wss://{self.addresses[name]}:{machine.CLIENT_PORT}/"
+
+    def disk(self, name):
+        return self.folder / "disks" / name
+
+    def log(self, name):
+        return self.folder / "logs" / f"{name}.log"
+
+    def running(self):
+        return [name for name in self.names if name in self.processes and name not in self.paused]
+
+    def start(self, *names):
+        for name in names:
+            if name in self.processes:
+                continue
+            members = list(self.members.values())
+            if name in self.members:
+                host, addresses = DIRECTORY, members
+                command = machine.etcd_command(self.members[name], members, self.disk(name))
+            else:
+                host, addresses = name, [self.addresses[name]]
+                file = self.folder / f"{name}.toml"
+                text = machine.node_configuration(
+                    name, self.addresses[name], members, self.disk(name), self.credentials, self.settings
+                )
+                file.write_text(text)
+                command = [self.programs / "audit-game", "--config", file]
+            self.network.plug(host, addresses)
+            with open(self.log(name), "ab") as log:
+                command = ["setpriv", "--pdeathsig", "KILL", *self.network.inside(host), *command]
+                self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+
+    def signal(self, number, *names):
+        for name in names:
+            self.processes[name].send_signal(number)
+
+    def kill(self, *names):
+        names = [name for name in names if name in self.processes]
+        self.signal(signal.SIGKILL, *names)
+        for name in names:
+            self.processes.pop(name).wait()
+            self.paused.discard(name)
+
+    def switch_off(self, *names):
+        for name in names:
+            self.network.unplug(name)
+        self.kill(*names)
+
+    def pause(self, *names):
+        self.signal(signal.SIGSTOP, *names)
+        self.paused.update(names)
+
+    def resume(self, *names):
+        self.signal(signal.SIGCONT, *(name for name in names if name in self.paused))
+        self.paused.difference_update(names)
+
+    def exited(self):
+        """The processes that ended by themselves since the last call, with their exit codes."""
+        codes = {name: process.poll() for name, process in self.processes.items() if process.poll() is not None}
+        self.kill(*codes)
+        return codes
+
+    def copy_disk(self, name):
+        copy = self.disk(f"{name}-copy-{time.time_ns()}")
+        copy.mkdir()
+        for file in self.disk(name).iterdir():
+            try:
+                shutil.copy(file, copy)
+            except FileNotFoundError:
+                pass
+        return copy
+
+    def replace_disk(self, name, copy=None):
+        shutil.rmtree(self.disk(name))
+        if copy:
+            copy.rename(self.disk(name))
+
+    def corrupt_disk(self, name, random):
+        for path in self.disk(name).iterdir():
+            if size := path.stat().st_size:
+                with open(path, "r+b") as file:
+                    for _ in range(20):
+                        os.pwrite(file.fileno(), random.randbytes(16), random.randrange(size))
+
+    def get(self, name, path):
+        return self.admin.get(self.addresses[name], path)
+
+    def order(self, name, verb, body=None):
+        return self.admin.call(self.addresses[name], f"/v1/nodes/{name}/{verb}", body or {}, timeout_s=3)
+
+    def where(self, name, actors):
+        status, answer = self.admin.call(self.addresses[name], "/v1/where", {"actors": actors}, timeout_s=3)
+        return answer if status == 200 else None
+
+    def move(self, through, actor, to, timeout_s=15):
+        return self.admin.call(self.addresses[through], "/v1/move", {"actor": actor, "to": to}, timeout_s)
+
+    def settled(self):
+        """Whether every node is a member, and says that the cluster needs nothing more."""
+        for name in self.names:
+            view, status = self.get(name, "/v1/cluster"), self.get(name, "/v1/status")
+            if not (view and view["settled"] and view["directory_reachable"]):
+                return False
+            if not (status and status["ready"] and not status["moves"] and len(view["members"]) == len(self.names)):
+                return False
+        return True
+
+    def describe(self):
+        return {name: [self.get(name, "/v1/status"), self.get(name, "/v1/cluster")] for name in self.names}
+
+    def stop(self):
+        self.kill(*self.processes)
+        shutil.rmtree(self.folder / "disks")

@@ -1,0 +1,289 @@
+"""The episodes. Each begins on a whole cluster, draws its details from the seed, and stays within the assumptions."""
+
+import signal
+import subprocess
+import time
+from functools import partial
+
+from ..cluster.launcher import wait_for
+from ..cluster.network import CLIENTS, DIRECTORY
+from .stage import DRAIN_S, NO_NODE_LOST_S, NODE_LOST_S, Missed
+
+# Long enough that a wait which ends only with the fault is over its bound.
+LOST_FOR_S, OUTAGE_S = NODE_LOST_S + 1.5, NO_NODE_LOST_S + 2
+DISKS = ("kept", "empty", "old", "corrupt")
+PHASES = ("prepared", "fenced", "transferred", "claiming", "claimed", "sockets")
+
+
+def drain(stage):
+    nodes = stage.nodes[: stage.random.randint(1, 2)]
+    orders = [stage.drain(node) for node in nodes]
+    for node, since in zip(nodes, orders):
+        stage.retire(node, since)
+    stage.sleep(2.5)
+
+
+def terminate(stage):
+    node, cancelled = stage.nodes[:2]
+    stage.drain(cancelled)
+    stage.sleep(0, 0.4)
+    stage.say(f"uncordon {cancelled}: {stage.cluster.order(cancelled, 'uncordon')}")
+    stage.say(f"SIGTERM {node}")
+    stage.cluster.signal(signal.SIGTERM, node)
+    try:
+        if code := stage.cluster.processes[node].wait(DRAIN_S):
+            stage.flag("drain", f"{node} exited with {code} after SIGTERM")
+    except subprocess.TimeoutExpired:
+        stage.flag("drain", f"{node} still ran {DRAIN_S} s after SIGTERM")
+    stage.cluster.switch_off(node)
+    stage.replaced.add(node)
+    stage.sleep(2.5)
+
+
+def moves(stage):
+    """A to B to A to C, for the 4 MB ledger and two others."""
+    for actor in (stage.ledgers[0], *stage.random.sample(stage.ledgers[1:], 2)):
+        home = stage.owner(actor)
+        away = [node for node in stage.nodes if node != home]
+        for target in (away[0], home, away[1]):
+            status, answer = stage.cluster.move(stage.random.choice(stage.nodes), actor, target)
+            stage.say(f"move {actor} to {target}: {status} {answer}")
+            if status == 200 and answer["node"] != target or status not in (200, 409):
+                stage.flag("move", f"the move of {actor} to {target} was met with {status} {answer}")
+
+
+def kill(stage, disk):
+    node = stage.nodes[0]
+    old = stage.cluster.copy_disk(node) if disk == "old" else None
+    stage.sleep(1)
+    stage.promise(NODE_LOST_S)
+    stage.kill(node)
+    stage.spoil_disk(node, disk, old)
+    stage.sleep(stage.random.choice([0, 1.5, LOST_FOR_S]))
+
+
+def pause(stage):
+    stage.promise(NODE_LOST_S)
+    stage.pause(stage.nodes[0])
+    stage.sleep(*stage.random.choice([(1, 2.5), (LOST_FOR_S, LOST_FOR_S)]))
+
+
+def cut(stage, ways):
+    reach = stage.random.choice([("peers",), ("peers", DIRECTORY), ("peers", DIRECTORY, CLIENTS)])
+    stage.promise(NODE_LOST_S)
+    stage.cut(stage.nodes[0], reach, **ways)
+    stage.sleep(LOST_FOR_S)
+
+
+def cut_pair(stage):
+    """Neither is given up, and what passes between them waits."""
+    stage.promise(None)
+    stage.separate(stage.nodes[:1], stage.nodes[1:2])
+    stage.sleep(OUTAGE_S)
+    stage.cluster.network.heal()
+    stage.promise(NODE_LOST_S)
+
+
+def cut_from_directory(stage):
+    stage.separate(stage.nodes[: stage.random.randint(1, 3)], [DIRECTORY])
+    stage.sleep(OUTAGE_S)
+
+
+def outage(stage):
+    actor = stage.random.choice(stage.ledgers)
+    home = stage.owner(actor)
+    target = next(node for node in stage.nodes if node != home)
+    stage.fail_directory()
+    stage.sleep(OUTAGE_S)
+    status, answer = stage.cluster.move(home, actor, target)
+    stage.say(f"move {actor}: {status} {answer}")
+    if status != 409 or answer["detail"]["refusal"] != "directory_unreachable":
+        stage.flag("move", f"a move {OUTAGE_S} s into an outage was met with {status} {answer}")
+
+
+def drain_through_outage(stage):
+    node = stage.nodes[0]
+    stage.drain(node)
+    stage.sleep(0, 0.6)
+    stage.fail_directory()
+    stage.sleep(OUTAGE_S)
+    stage.restore_directory()
+    stage.retire(node, time.time())
+    stage.sleep(1)
+
+
+def death_in_outage(stage):
+    node = stage.nodes[0]
+    stage.fail_directory()
+    stage.sleep(0, 1)
+    stage.promise(NO_NODE_LOST_S, except_by_way_of=[node])
+    stage.kill(node)
+    stage.sleep(OUTAGE_S)
+    stage.restore_directory()
+    stage.promise(None)
+    wait_for(lambda: (stage.cluster.get(stage.nodes[1], "/v1/cluster") or {}).get("directory_reachable"), 20)
+    stage.promise(NODE_LOST_S)
+    stage.sleep(LOST_FOR_S)
+
+
+def death_in_drain(stage):
+    draining, other = stage.nodes[:2]
+    since = stage.drain(draining)
+    stage.sleep(0, 0.8)
+    stage.promise(NODE_LOST_S)
+    stage.kill(other)
+    stage.spoil_disk(other, "empty")
+    # The dead node may have been taking sockets that were already released.
+    stage.episode["victims"].append(draining)
+    stage.retire(draining, since)
+    stage.sleep(4)
+
+
+def death_after_drain(stage):
+    """If anything still depended on the drained disk, this is the second one lost."""
+    drained, other = stage.nodes[:2]
+    stage.retire(drained, stage.drain(drained))
+    stage.promise(NODE_LOST_S)
+    stage.kill(other)
+    stage.spoil_disk(other, "empty")
+    stage.sleep(LOST_FOR_S)
+
+
+def death_in_recovery(stage):
+    first, second = stage.nodes[:2]
+    stage.promise(None)
+    stage.kill(first)
+    stage.spoil_disk(first, "empty")
+    stage.sleep(1.4, 2.6)
+    stage.kill(second)
+    stage.sleep(0, 2)
+
+
+def restart_all(stage):
+    """Everything at once, in mid-drain, and one disk may come back the worse for it."""
+    draining, unlucky = stage.nodes[0], stage.random.choice(stage.nodes)
+    disk = stage.random.choice(DISKS)
+    old = stage.cluster.copy_disk(unlucky) if disk == "old" else None
+    stage.drain(draining)
+    stage.sleep(0, 0.8)
+    stage.promise(None)
+    stage.harm("kill the directory and", *stage.nodes)
+    stage.cluster.kill(*stage.nodes, *stage.cluster.members)
+    stage.spoil_disk(unlucky, disk, old)
+    names = [*stage.nodes, *stage.cluster.members]
+    for name in stage.random.sample(names, len(names)):
+        stage.start(name)
+        stage.sleep(0, 0.4)
+
+
+def park(stage, phase):
+    """Starts a move, and returns its source and target once it waits at `phase`."""
+    cluster, actor = stage.cluster, stage.random.choice(stage.ledgers)
+    source = stage.owner(actor)
+    target = next(node for node in stage.nodes if node != source)
+    holder = source if phase in ("prepared", "fenced", "sockets") else target
+    stage.promise(None)
+    cluster.order(holder, "park", {"phase": phase})
+    if phase == "sockets":
+        stage.drain(source)
+    else:
+        stage.background.submit(cluster.move, source, actor, target)
+    parked = wait_for(lambda: (cluster.get(holder, "/v1/status") or {}).get("parked"), 20)
+    if not parked:
+        raise Missed(f"no move reached {phase} at {holder}")
+    stage.say(f"parked {parked}")
+    stage.findings.checked["faults_at_a_phase"] += 1
+    return parked["source"], parked["target"]
+
+
+def at_phase(stage, phase, fault):
+    source, target = park(stage, phase)
+    if fault == "directory":
+        stage.fail_directory()
+    elif fault == "restart_all":
+        stage.harm("kill the directory and", *stage.nodes)
+        stage.cluster.kill(*stage.nodes, *stage.cluster.members)
+        return stage.spoil_disk(stage.random.choice([source, target]), "empty")
+    else:
+        verb, end = fault.split("_")
+        node = source if end == "source" else target
+        getattr(stage, verb)(node)
+        if verb == "kill":
+            stage.spoil_disk(node, "empty")
+    stage.promise(NO_NODE_LOST_S if fault == "directory" else NODE_LOST_S)
+    stage.unpark()
+    stage.sleep(OUTAGE_S if fault == "directory" else LOST_FOR_S)
+
+
+def death_in_doubt(stage):
+    """A claim is in doubt, its move is undone without the directory, and then one of its two nodes is lost."""
+    node = stage.random.choice(park(stage, stage.random.choice(["transferred", "claiming"])))
+    stage.fail_directory()
+    stage.unpark()
+    stage.sleep(0.3, 2.5)
+    stage.kill(node)
+    stage.spoil_disk(node, "empty")
+    stage.sleep(0, 1)
+    stage.restore_directory()
+    stage.sleep(0, 4)
+
+
+def storm(stage):
+    """Faults that overlap freely. No time is promised, and only one disk is spoiled, unless it was called safe."""
+    cluster, random = stage.cluster, stage.random
+    unlucky, disk = stage.nodes[0], random.choice(DISKS)
+    old = cluster.copy_disk(unlucky) if disk == "old" else None
+    stage.promise(None)
+    stage.episode["victims"] += stage.nodes
+    for _ in range(14):
+        node, other = random.sample(stage.nodes, 2)
+        step = random.choice(["kill", "kill", "pause", "cut", "split", "drain", "drain", "move", "directory", "ease", "ease"])
+        actor = random.choice(stage.ledgers)
+        if step == "ease":
+            stage.say("ease")
+            cluster.network.heal()
+            cluster.resume(*cluster.paused)
+            cluster.start(*cluster.members, *cluster.names)
+        elif step == "directory" and all(member in cluster.processes for member in cluster.members):
+            stage.fail_directory()
+        elif node not in cluster.running():
+            cluster.resume(node)
+            stage.start(node)
+        elif step == "kill":
+            stage.kill(node)
+            if node == unlucky:
+                stage.spoil_disk(node, disk, old)
+                unlucky = None
+        elif step == "pause":
+            stage.pause(node)
+        elif step == "cut" and cluster.network.isolated:
+            stage.cut(node, ("peers",), hearing=random.random() < 0.5)
+        elif step == "split" and cluster.network.isolated:
+            stage.separate([node, other], sorted(set(stage.nodes) - {node, other}))
+        elif step == "drain":
+            stage.say(f"drain {node}")
+            stage.background.submit(cluster.order, node, "drain")
+        elif step == "move":
+            stage.say(f"move {actor} to {other}")
+            stage.background.submit(cluster.move, node, actor, other, 3)
+        stage.sleep(0, 1.5)
+
+
+PHASE_FAULTS = [f"{verb}_{end}" for verb in ("kill", "pause", "cut") for end in ("source", "target")]
+PHASE_FAULTS += ["directory", "restart_all"]
+PLAIN = (drain, terminate, moves, pause, cut_pair, cut_from_directory, outage, drain_through_outage, death_in_outage)
+OVERLAPPING = (death_in_drain, death_after_drain, death_in_recovery, death_in_doubt, restart_all, storm)
+CATALOGUE = {
+    **{episode.__name__: episode for episode in (*PLAIN, *OVERLAPPING)},
+    **{f"kill:{disk}": partial(kill, disk=disk) for disk in DISKS},
+    "cut:both_ways": partial(cut, ways={}),
+    "cut:mute": partial(cut, ways={"hearing": False}),
+    "cut:deaf": partial(cut, ways={"sending": False}),
+    **{f"{phase}:{fault}": partial(at_phase, phase=phase, fault=fault) for phase in PHASES for fault in PHASE_FAULTS},
+}
+# A standard run draws one episode from the catalogue for each of these patterns.
+STANDARD = [
+    *("drain", "terminate", "moves", "kill:(kept|empty)", "kill:(old|corrupt)", "pause", "cut:.*", "cut_.*", "outage"),
+    *("claiming:directory", "(prepared|fenced):.*", "(transferred|claiming|claimed):.*_(source|target)", "sockets:.*"),
+    *("drain_through_outage|death_in_(outage|doubt)", "death_(in_drain|after_drain|in_recovery)", "restart_all", "storm"),
+]

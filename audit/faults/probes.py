@@ -1,0 +1,182 @@
+"""Bad input and break-ins, tried while the load runs, and the loss of too many disks, tried after it."""
+
+import asyncio
+import os
+import socket as sockets
+import ssl
+import time
+
+from ..client import token, websocket
+from ..client.websocket import Socket
+from ..cluster.launcher import wait_for
+from ..cluster.machine import PEER_PORT
+
+NOTE = {"id": "probe", "deed": "note", "to": "", "pad": 0}
+
+
+class Prober:
+    def __init__(self, stage):
+        self.stage, self.cluster = stage, stage.cluster
+        self.tls = websocket.trusting(self.cluster.credentials / "ca.pem")
+        self.secret = token.secret_in(self.cluster.credentials)
+        self.sockets = []
+
+    def hello(self, subject="probe", **fields):
+        return {"type": "hello", "token": token.mint(self.secret, subject), **fields}
+
+    async def open(self, *frames):
+        """Sends frames, or raw bytes, on a new connection. Returns a function that waits for a frame of some types."""
+        socket = await Socket.dial(self.cluster.url(self.stage.random.choice(self.cluster.running())), self.tls)
+        self.sockets.append(socket)
+        heard = asyncio.Queue()
+        socket.on_frame = lambda frame, text: heard.put_nowait(frame)
+        socket.on_close = lambda why: heard.put_nowait({"type": "hangup"})
+        for frame in frames:
+            socket.write(frame) if isinstance(frame, bytes) else socket.send(frame)
+
+        async def until(*types, patience_s=5):
+            try:
+                while (frame := await asyncio.wait_for(heard.get(), patience_s))["type"] not in (*types, "hangup"):
+                    pass
+                return frame
+            except asyncio.TimeoutError:
+                return {"type": "silence"}
+
+        return until
+
+    async def expect(self, kind, what, frames, *wanted):
+        until = await self.open(*frames)
+        got = await until("error", "closed", "failed", "answer", "push")
+        self.judge(kind, what, f"{got['type']} {got.get('code', '')}".strip() in wanted, got)
+
+    def judge(self, kind, what, held, evidence):
+        self.stage.findings.checked["probes"] += 1
+        if not held:
+            self.stage.flag(kind, f"{what}: {evidence}")
+
+    async def bad_input(self):
+        joined = [self.hello(), {"type": "join", "actor": "ledger/probed", "subscribe": False}]
+        deep = websocket.encode(1, b'{"type":"ask","name":"note","body":' + b"[" * 9999 + b"]" * 9999 + b"}")
+        cases = {
+            "no hello": (joined[1:], "error malformed", "error denied"),
+            "not JSON": ([*joined, websocket.encode(1, b"{")], "error malformed"),
+            "random bytes": ([*joined, websocket.encode(2, b"\x7f" + os.urandom(999))], "error malformed"),
+            "an unknown field": ([*joined, {"type": "ping", "sender": "x"}], "error malformed"),
+            "a message of 2 MiB": ([*joined, websocket.encode(1, b" " * (2 << 20))], "error too_large", "hangup"),
+            "a long name": ([joined[0], {"type": "join", "actor": "ledger/" + "x" * 300}], "error malformed", "error too_large"),
+            "deep nesting": ([*joined, deep], "error malformed", "error too_large", "failed malformed"),
+            "an unknown message": ([*joined, {"type": "ask", "name": "nothing"}], "failed unknown"),
+            "a body of the wrong shape": ([*joined, {"type": "ask", "name": "note", "body": 7}], "failed malformed"),
+            "a gap in seq": ([*joined, {"type": "ask", "seq": 9, "name": "note", "body": NOTE}], "error malformed", "closed malformed"),
+            "65 channels": ([joined[0], *({**joined[1], "channel": n} for n in range(65))], "closed too_large"),
+        }
+        for what, (frames, *wanted) in cases.items():
+            await self.expect("bad_input", what, frames, *wanted)
+
+    async def slow_reader(self):
+        """A client that never acknowledges is closed with a reason, after deliveries that have no gap."""
+        until = await self.open(self.hello(session="slow"), {"type": "join", "actor": "ledger/slow", "subscribe": False})
+        await until("joined")
+        for _ in range(100):
+            self.sockets[-1].send({"type": "ask", "name": "note", "body": {**NOTE, "pad": 60_000}})
+        seq = 0
+        while (frame := await until("answer", "closed")).get("seq") == seq + 1:
+            seq += 1
+        self.judge("bad_input", "6 MB left unacknowledged", frame.get("code") == "too_slow", str(frame)[:200])
+
+    async def break_in(self):
+        join, ask = {"type": "join", "actor": "ledger/probed"}, {"type": "ask", "name": "note", "body": NOTE}
+        forged = {
+            "no token": "",
+            "another key": token.mint(b"k" * 32, "probe"),
+            "an unsigned token": token.mint(b"", "probe", algorithm="none"),
+            "an expired token": token.mint(self.secret, "probe", valid_s=-600),
+        }
+        for what, text in forged.items():
+            await self.expect("access", what, [{"type": "hello", "token": text}, join, ask], "error denied")
+        narrow = {"type": "hello", "token": token.mint(self.secret, "probe", ["ledger/probe"])}
+        await self.expect("access", "an actor outside the token", [narrow, join, ask], "closed denied")
+        private = [self.hello(), {**join, "actor": "ledger/private"}, ask]
+        await self.expect("access", "an actor that refuses", private, "closed denied")
+        letter = {**ask, "name": "cause", "body": {"kind": "letter", "id": "", "by": "", "to": "", "value": 0}}
+        await self.expect("access", "a forged letter", [self.hello(), join, letter], "failed denied", "failed unknown")
+
+        owner = await self.open(self.hello("owner", session="shared", epoch=1), join)
+        owners_socket, binding = self.sockets[-1], (await owner("joined"))["binding"]
+        resume = {"type": "resume", "actor": join["actor"], "binding": binding, "ack": 0, "received": 0}
+        theft = [self.hello("thief", session="shared", epoch=2), resume, {**ask, "seq": 1}]
+        await self.expect("access", "another's session", theft, "closed expired", "closed denied", "error denied")
+        owners_socket.send({**ask, "seq": 1})
+        got = await owner("answer", "closed", "error")
+        self.judge("access", "a session after an attempt on it", got.get("body", {}).get("by") == "owner", got)
+
+    def break_in_behind(self):
+        address = self.cluster.addresses[self.stage.nodes[0]]
+        for path, body in (("/v1/status", None), ("/metrics", None), (f"/v1/nodes/{self.stage.nodes[0]}/drain", {})):
+            status, _ = self.cluster.admin.call(address, path, body, timeout_s=5, token="wrong")
+            self.judge("access", f"{path} with a wrong token", status == 401, status)
+        for what, files in (("no", None), ("the door's", ("door.pem", "door.key"))):
+            tls = websocket.trusting(self.cluster.credentials / "ca.pem")
+            if files:
+                tls.load_cert_chain(*(self.cluster.credentials / file for file in files))
+            try:
+                with tls.wrap_socket(sockets.create_connection((address, PEER_PORT), 3)) as peer:
+                    outcome = peer.recv(99)
+            except (ssl.SSLError, ConnectionError):
+                outcome = b""
+            except TimeoutError:
+                outcome = "the link stayed open"
+            self.judge("access", f"a peer with {what} certificate", outcome == b"", outcome)
+
+    async def turns(self, actors):
+        """The number of each actor's next turn, for those that answer."""
+
+        async def one(actor):
+            frames = (self.hello(), {"type": "join", "actor": actor}, {"type": "ask", "name": "note", "body": NOTE})
+            try:
+                until = await asyncio.wait_for(self.open(*frames), 5)
+            except (OSError, asyncio.TimeoutError):
+                return None
+            return (await until("answer", "closed", patience_s=3)).get("body", {}).get("n")
+
+        return dict(zip(actors, await asyncio.gather(*map(one, actors))))
+
+    def run(self, *coroutines):
+        async def in_turn():
+            outcomes = [await coroutine for coroutine in coroutines]
+            for socket in self.sockets:
+                socket.abort()
+            self.sockets.clear()
+            return outcomes[-1]
+
+        return asyncio.run(in_turn())
+
+
+def hostile(stage):
+    prober = Prober(stage)
+    prober.run(prober.bad_input(), prober.slow_reader(), prober.break_in())
+    prober.break_in_behind()
+
+
+def lose_too_much(stage):
+    """All but two disks are lost at once. An actor may stop, and then a node must say why, but none may forget."""
+    cluster, prober = stage.cluster, Prober(stage)
+    before = prober.run(prober.turns(stage.ledgers))
+    cluster.kill(*cluster.names)
+    for node in stage.nodes[2:]:
+        cluster.replace_disk(node)
+    cluster.start(*cluster.names)
+
+    def problems():
+        return [problem for node in cluster.names for problem in (cluster.get(node, "/v1/status") or {}).get("problems", [])]
+
+    wait_for(problems, 10)
+    time.sleep(4)
+    after = prober.run(prober.turns(stage.ledgers))
+    stopped = [actor for actor, n in after.items() if n is None]
+    stage.findings.checked["actors_stopped_for_lost_disks"] += len(stopped)
+    for actor, n in after.items():
+        if n is not None and n <= (before[actor] or 0):
+            stage.findings.add("restarted_empty", time.time(), f"{actor} ran turn {before[actor]}, and then turn {n}")
+    if stopped and not problems():
+        stage.findings.add("restarted_empty", time.time(), f"{len(stopped)} ledgers stopped, and no node says why")

@@ -1,0 +1,187 @@
+"""Where an episode is played: it does things to the cluster, and says what is promised meanwhile."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from ..cluster.launcher import wait_for
+from ..cluster.network import DIRECTORY
+
+# The longest waits that docs/guarantees.md allows: with a node lost, and with none.
+NODE_LOST_S, NO_NODE_LOST_S = 5, 2
+DRAIN_S = 90
+SETTLE_S = 60
+
+
+class Stuck(Exception):
+    """The cluster did not come back, so no further episode would mean anything."""
+
+
+class Missed(Exception):
+    """A fault could not be placed where it was meant to be."""
+
+
+class Stage:
+    def __init__(self, cluster, findings, ledgers):
+        self.cluster, self.findings, self.ledgers = cluster, findings, ledgers
+        self.episodes = []
+        self.background = ThreadPoolExecutor(8)
+
+    def play(self, name, episode, random):
+        self.random = random
+        self.nodes = random.sample(self.cluster.names, len(self.cluster.names))
+        self.episode = {"name": name, "start": time.time(), "victims": [], "bounds": [], "steps": []}
+        self.episodes.append(self.episode)
+        before = self.identities()
+        self.promise(NO_NODE_LOST_S)
+        self.replaced = set()
+        try:
+            episode(self)
+            self.mend()
+            for node, identity in self.identities().items():
+                if identity != before[node] and node not in {*self.episode["victims"], *self.replaced}:
+                    self.flag("failed_over", f"{node} was given up, though nothing was done to it")
+        finally:
+            self.episode["end"] = self.episode["bounds"][-1]["end"] = time.time()
+
+    def identities(self):
+        def identity(node):
+            status = wait_for(lambda: self.cluster.get(node, "/v1/status"), 5)
+            return status and status["id"]
+
+        return {node: identity(node) for node in self.cluster.names}
+
+    def say(self, text):
+        self.episode["steps"].append([round(time.time(), 3), text])
+
+    def flag(self, kind, text):
+        self.say(f"VIOLATION {kind}: {text}")
+        self.findings.add(kind, time.time(), text)
+
+    def promise(self, seconds, except_by_way_of=()):
+        """From now on nothing may wait for longer than `seconds`. None promises nothing."""
+        now, bounds = time.time(), self.episode["bounds"]
+        if bounds:
+            bounds[-1]["end"] = now
+        bounds.append({"start": now, "seconds": seconds, "except": list(except_by_way_of)})
+
+    def harm(self, text, *nodes):
+        self.say(f"{text} {' '.join(nodes)}")
+        self.episode["victims"] += nodes
+        self.findings.checked["faults"] += 1
+
+    def sleep(self, least_s, most_s=None):
+        time.sleep(self.random.uniform(least_s, most_s or least_s))
+
+    def kill(self, *nodes):
+        """Kills the process and leaves its kernel to answer, or switches the machine off."""
+        if self.random.random() < 0.5:
+            self.harm("kill", *nodes)
+            self.cluster.kill(*nodes)
+        else:
+            self.harm("switch off", *nodes)
+            self.cluster.switch_off(*nodes)
+
+    def pause(self, node):
+        self.harm("pause", node)
+        self.cluster.pause(node)
+
+    def cut(self, node, reach=("peers", DIRECTORY), sending=True, hearing=True):
+        others = [other for part in reach for other in (self.cluster.names if part == "peers" else [part])]
+        way = "" if sending and hearing else " (what it sends)" if sending else " (what it hears)"
+        self.harm(f"cut from {', '.join(reach)}{way}:", node)
+        if sending:
+            self.cluster.network.drop([node], others)
+        if hearing:
+            self.cluster.network.drop(others, [node])
+
+    def separate(self, some, others):
+        """A cut that must cost nobody a connection or a node."""
+        self.harm(f"separate {' '.join(some)} from {' '.join(others)}")
+        self.cluster.network.drop(some, others)
+        self.cluster.network.drop(others, some)
+
+    def fail_directory(self):
+        members = self.cluster.members
+        how = self.random.choice(["kill", "pause", "kill two of"])
+        self.harm(f"{how} the directory's members")
+        if how == "pause":
+            self.cluster.pause(*members)
+        else:
+            self.cluster.kill(*self.random.sample(list(members), 3 if how == "kill" else 2))
+
+    def restore_directory(self):
+        self.say("restore the directory")
+        self.cluster.resume(*self.cluster.members)
+        self.cluster.start(*self.cluster.members)
+
+    def spoil_disk(self, node, how, old_copy=None):
+        self.say(f"{node}'s disk is {how}")
+        if how == "corrupt":
+            self.cluster.corrupt_disk(node, self.random)
+        elif how != "kept":
+            self.cluster.replace_disk(node, old_copy if how == "old" else None)
+
+    def start(self, *names):
+        self.say(f"start {' '.join(names)}")
+        self.cluster.start(*names)
+
+    def owner(self, actor):
+        found = wait_for(lambda: self.cluster.where(self.random.choice(self.cluster.running()), [actor]), 5)
+        if not found:
+            raise Missed(f"nobody knows where {actor} is")
+        return found[0]["node"]
+
+    def drain(self, node):
+        status, answer = self.cluster.order(node, "drain")
+        self.say(f"drain {node}: {status} {answer or ''}")
+        if status != 200:
+            self.flag("drain", f"the order to drain {node} was met with {status} {answer}")
+        return time.time()
+
+    def await_safe(self, node, since):
+        def safe():
+            self.last_drain = (self.cluster.get(node, "/v1/status") or {}).get("drain")
+            return self.last_drain and self.last_drain["safe"]
+
+        if wait_for(safe, since + DRAIN_S - time.time()):
+            self.say(f"{node} is safe after {time.time() - since:.1f} s")
+            self.findings.checked["drains"] += 1
+            return True
+        self.flag("drain", f"{node} was not safe after {DRAIN_S} s: {self.last_drain}")
+        return False
+
+    def retire(self, node, since):
+        """Switches a drained machine off the moment that it says it may, and throws its disk away."""
+        if self.await_safe(node, since):
+            self.cluster.switch_off(node)
+            self.cluster.replace_disk(node)
+            self.replaced.add(node)
+
+    def unpark(self):
+        for node in self.cluster.running():
+            self.background.submit(self.cluster.order, node, "unpark")
+
+    def mend(self):
+        """Ends every fault, and waits until the cluster is whole."""
+        cluster = self.cluster
+        self.say("mend")
+        cluster.network.heal()
+        cluster.resume(*cluster.paused)
+
+        def whole():
+            for name, code in cluster.exited().items():
+                self.flag("crashed", f"{name} exited with {code}")
+            cluster.start(*cluster.members, *cluster.names)
+            for node in cluster.names:
+                status = cluster.get(node, "/v1/status") or {}
+                if status.get("parked"):
+                    cluster.order(node, "unpark")
+                if status.get("drain"):
+                    cluster.order(node, "uncordon")
+            return cluster.settled()
+
+        self.unpark()
+        if not wait_for(lambda: whole() and (time.sleep(0.5) or whole()), SETTLE_S):
+            self.flag("unsettled", f"the cluster was not whole {SETTLE_S} s after the last fault ended")
+            self.episode["statuses"] = cluster.describe()
+            raise Stuck

@@ -1,0 +1,114 @@
+"""The whole audit on this machine."""
+
+import json
+import random
+import re
+import shutil
+import time
+
+from .check import verdict
+from .check.findings import Findings
+from .client import token
+from .client.crowd import Crowd
+from .client.load import Plan
+from .cluster import network
+from .cluster.launcher import Cluster, wait_for
+from .faults import episodes, probes
+from .faults.stage import Missed, Stage, Stuck
+
+CATALOGUE = {**episodes.CATALOGUE, "hostile": probes.hostile}
+GROUPS = ("a", "b", "c")
+
+
+def programme(options, isolated):
+    """The names of the episodes to play, in order."""
+    draw = random.Random(options.seed)
+    possible = [name for name in CATALOGUE if isolated or "cut" not in name]
+    possible = [name for name in possible if isolated and not options.no_doors or "sockets" not in name]
+    names = []
+    for _ in range(options.rounds):
+        if options.only:
+            chosen = [name for name in possible if re.fullmatch(options.only, name)]
+        else:
+            matches = ([name for name in possible if re.fullmatch(pattern, name)] for pattern in episodes.STANDARD)
+            chosen = [draw.choice(match) for match in matches if match] + ["hostile"]
+        names += draw.sample(chosen, len(chosen))
+    if not names:
+        raise SystemExit(f"--only matches none of: {' '.join(possible)}")
+    return names
+
+
+def play(stage, names, seed):
+    """Returns why the programme was not finished, if it wasn't."""
+    for index, name in enumerate(names):
+        try:
+            stage.play(name, CATALOGUE[name], random.Random(f"{seed}/{index}"))
+        except Stuck:
+            return f"the cluster did not recover from {name}"
+        except Missed as missed:
+            return f"{name} could not be played: {missed}"
+        finally:
+            steps = "; ".join(text for _, text in stage.episode["steps"] if text != "mend")
+            print(f"{index + 1:3}/{len(names)} {name} ({time.time() - stage.episode['start']:.0f} s): {steps[:400]}", flush=True)
+    return None
+
+
+def secrets_of(cluster):
+    secrets = {name: (cluster.credentials / name).read_text().strip() for name in ("token.key", "admin.token")}
+    secrets.update({name: (cluster.credentials / name).read_text().splitlines()[1] for name in ("peer.key", "door.key")})
+    return {**secrets, "a client's token": token.mint(b"", "").partition(".")[0]}
+
+
+def audit(options, cluster):
+    names = programme(options, cluster.network.isolated)
+    cluster.start(*cluster.members, *cluster.names)
+    if not wait_for(cluster.settled, 60):
+        raise SystemExit(f"The cluster did not start. Its logs are in {cluster.folder}/logs.")
+    share = {"rate": options.rate / len(GROUPS), "jars": options.nodes * options.idle_actors // len(GROUPS)}
+    share["plain"] = bool(cluster.doors)
+    plans = [
+        Plan(cluster.urls(), str(cluster.credentials), group, options.seed, record=str(cluster.folder / f"{group}.record"), **share)
+        for group in GROUPS
+    ]
+    plans[0].large_ledger = True
+    crowd, findings = Crowd(plans), Findings()
+    crowd.start()
+    time.sleep(2)
+    stage = Stage(cluster, findings, [f"ledger/{key}" for plan in plans for key in plan.keys()])
+    unfinished = play(stage, names, options.seed)
+    time.sleep(2)
+    records = crowd.finish()
+    log = "".join(cluster.log(node).read_text(errors="replace") for node in cluster.names)
+    if not unfinished:
+        probes.lose_too_much(stage)
+    cluster.kill(*cluster.processes)
+
+    summary = verdict.judge_files(records)
+    summary.findings.merge(findings)
+    for episode in stage.episodes:
+        verdict.judge_bounds(summary, episode)
+    verdict.judge_breaks(summary, stage.episodes)
+    verdict.judge_logs(summary, log, secrets_of(cluster), time.time())
+    report = verdict.report(summary, stage.episodes)
+    return {"seed": options.seed, **report, "passed": report["passed"] and not unfinished, "unfinished": unfinished}
+
+
+def run(options):
+    isolated = network.isolate()
+    folder = options.out.resolve() / str(options.seed)
+    shutil.rmtree(folder, ignore_errors=True)
+    print(f"Seed {options.seed}. The records, logs and verdict go to {folder}.")
+    if not isolated:
+        print("Without root this runs on loopback: no cuts, and no doors, so drains hand clients over.")
+    with_doors = isolated and not options.no_doors
+    hub = network.Bridge() if isolated else network.Loopback()
+    cluster = Cluster(folder, options.programs.resolve(), hub, options.nodes, options.set, with_doors)
+    try:
+        report = audit(options, cluster)
+    finally:
+        cluster.stop()
+    (folder / "verdict.json").write_text(json.dumps(report, indent=1))
+    if report["passed"]:
+        for record in folder.glob("*.record"):
+            record.unlink()
+    return report
