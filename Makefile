@@ -1,7 +1,7 @@
 # Each target installs what it lacks on a Debian machine. See scripts/install-tools.
 export PATH := $(HOME)/.cargo/bin:$(PATH):/usr/sbin:/sbin
 
-.PHONY: build test simulate mutants lint demo build-tools test-tools
+.PHONY: build test simulate mutants audit lint demo build-tools test-tools
 
 build: build-tools
 	cargo build --release --locked
@@ -19,6 +19,11 @@ simulate: build-tools
 
 mutants: build-tools
 	scripts/mutants
+
+audit: build-tools
+	cargo build --release --locked -p audit-game -p decant-cli
+	python3 -m unittest audit.check.test_planted
+	python3 -m audit run $(AUDIT)
 
 lint: test-tools
 	cargo fmt --all --check

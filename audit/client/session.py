@@ -5,6 +5,8 @@ Neither drops a repeat or sorts anything. They record what they were given, and 
 
 import asyncio
 import collections
+import contextlib
+import itertools
 import time
 
 from .websocket import Socket
@@ -77,38 +79,33 @@ class Client:
             self.socket.abort()
         self.socket = None
 
-    async def greet(self, url):
-        socket = await Socket.dial(url, self.world.tls)
-        heard = asyncio.Queue()
-        socket.on_frame = lambda frame, text: heard.put_nowait((frame, text))
-        socket.on_close = lambda why: heard.put_nowait(({"type": "lost"}, why))
-        try:
-            socket.send(self.hello())
-            first, text = await heard.get()
-            if first["type"] != "welcome":
-                raise ConnectionError(text)
-        except BaseException:
-            socket.abort()
-            raise
-        return socket, first, heard
-
-    async def connect(self, urls, cause):
-        """Dials `urls` in turn, a new one every 0.4 s while none answers, and adopts the first that says welcome."""
-        dials, turn = set(), 0
-        while not self.over:
-            dials.add(asyncio.create_task(asyncio.wait_for(self.greet(urls[turn % len(urls)]), DIAL_S)))
-            turn += 1
+    async def first_to_open(self, urls):
+        """Dials the next of `urls` every 0.4 s while none has answered."""
+        dials = set()
+        while True:
+            dials.add(asyncio.create_task(asyncio.wait_for(Socket.dial(next(urls), self.world.tls), DIAL_S)))
             done, dials = await asyncio.wait(dials, timeout=NEXT_DIAL_S, return_when=asyncio.FIRST_COMPLETED)
-            welcomed = [dial.result() for dial in done if not dial.exception()]
-            if welcomed:
-                for dial in dials:
-                    dial.add_done_callback(discard)
-                    dial.cancel()
-                for socket, _, _ in welcomed[1:]:
-                    socket.abort()
-                return self.adopt(*welcomed[0], cause)
+            if winner := next((dial for dial in done if not dial.exception()), None):
+                for rival in dials | done - {winner}:
+                    rival.add_done_callback(discard)
+                    rival.cancel()
+                return winner.result()
             if done:
                 await asyncio.sleep(self.world.random.uniform(0.02, 0.1))
+
+    async def connect(self, urls, cause):
+        urls = itertools.cycle(urls)
+        while not self.over:
+            socket, heard = await self.first_to_open(urls), asyncio.Queue()
+            socket.on_frame = lambda frame, text: heard.put_nowait((frame, text))
+            socket.on_close = lambda why: heard.put_nowait(({"type": "lost"}, why))
+            socket.send(self.hello())
+            with contextlib.suppress(asyncio.TimeoutError):
+                first, _ = await asyncio.wait_for(heard.get(), PATIENCE_S)
+                if first["type"] == "welcome":
+                    return self.adopt(socket, first, heard, cause)
+            socket.abort()
+            await asyncio.sleep(self.world.random.uniform(0.02, 0.1))
 
     def adopt(self, socket, welcome, early, cause):
         if self.over:
@@ -267,7 +264,7 @@ class ResumingClient(Client):
         self.dial(self.world.random.sample(doors, len(doors)) + self.world.doors, "handover")
 
     def dial(self, urls, cause):
-        if self.dialling is None or self.dialling.done():
+        if self.dialling is None or self.dialling.done() or self.dialling is asyncio.current_task():
             self.dialling = asyncio.create_task(self.connect(urls, cause))
 
     def tick(self, now):
