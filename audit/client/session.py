@@ -188,6 +188,8 @@ class PlainClient(Client):
         self.finish()
 
     def tick(self, now):
+        if self.socket and self.world.stopping:
+            self.socket.write(b"")
         if self.socket and self.socket.transport.is_reading():
             self.watch(now, PLAIN_PATIENCE_S)
 
