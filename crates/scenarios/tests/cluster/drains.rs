@@ -121,3 +121,19 @@ fn nodes_that_join_take_their_share() -> Result<()> {
     })?;
     crowd.finish_undisturbed()
 }
+
+#[test]
+fn a_busy_handler_that_is_not_deterministic_does_not_hang_a_drain() -> Result<()> {
+    let stage = Stage::start(plan(4, &[]))?;
+    let crowd = Crowd::start(&stage)?;
+    let puppet = Puppet::at("cheat");
+    let line = stage.player("ann", &puppet)?;
+    line.ask(Order::Every(1, Order::Cheat.into()))?;
+    let before = line.ask(Order::Count)?;
+
+    let node = stage.location(&puppet)?.node;
+    stage.drain(&node)?;
+    stage.switch_off(&node, Disk::Empty)?;
+    assert_eq!(line.ask(Order::Show)?, before);
+    crowd.finish_undisturbed()
+}

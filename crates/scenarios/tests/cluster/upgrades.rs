@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{thread, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use arcade::player::{GetProfile, Matched, Play};
 use arcade::room::{Board, Direction, Step};
 use arcade::{Lobby, Player, Room};
@@ -129,4 +129,48 @@ fn a_target_that_cannot_load_a_state_aborts_the_move_and_says_why() -> Result<()
     let profile = own.ask(GetProfile {})?;
     assert!(profile.at.node != "n4" && profile.room == Some(room), "{profile:?}");
     crowd.finish_undisturbed()
+}
+
+#[test]
+fn a_drain_finishes_around_a_target_that_cannot_load_its_states() -> Result<()> {
+    let stage = Stage::start(plan(5, &[]))?;
+    let crowd = Crowd::start(&stage)?;
+    let contestants = contestants(&stage)?;
+    replace(&stage, "n5", "arcade-2-botched")?;
+
+    let node = stage.location(&Player::at(&contestants[0].name))?.node;
+    stage.drain(&node)?;
+    stage.switch_off(&node, Disk::Empty)?;
+    for Contestant { own, room, .. } in contestants {
+        assert_eq!(own.ask(GetProfile {})?.room, Some(room));
+    }
+    crowd.finish_undisturbed()
+}
+
+#[test]
+fn turns_that_only_the_old_version_can_replay_wait_for_it_when_its_last_node_crashes() -> Result<()> {
+    let stage = Stage::start(plan(4, &[]))?;
+    for node in ["n1", "n2", "n3"] {
+        replace(&stage, node, "arcade-2")?;
+        stage.wait_settled()?;
+    }
+    let crowd = Crowd::start(&stage)?;
+    let candidates = (0..200).map(Player::at);
+    let mut on_n4 = candidates.filter(|it| stage.location(it).is_ok_and(|at| at.node == "n4"));
+    let player = on_n4.next().context("n4 has no share")?;
+    let own = stage.player(player.key(), &player)?;
+    // Version 2 answers this turn with other coins.
+    assert_eq!(own.ask(GetProfile {})?.coins, 0);
+
+    stage.kill("n4")?;
+    eventually(|| {
+        let problems = stage.problems()?;
+        check!(problems.iter().any(|text| text.contains("version 1")), "{problems:?}")
+    })?;
+    stage.restart("n4")?;
+    own.ask(GetProfile {})?;
+    stage.wait_settled()?;
+    replace(&stage, "n4", "arcade-2")?;
+    assert_eq!(own.ask(GetProfile {})?.coins, GIFT);
+    crowd.finish().map(drop)
 }
