@@ -11,10 +11,16 @@ pub const GIFT: u64 = 100;
 /// The reason that a botched release gives for every old state.
 pub const BOTCHED: &str = "this release forgot its migration";
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Player<const MIGRATES: bool> {
     purse: u64,
     seat: Option<Ref<Room>>,
+}
+
+impl<const MIGRATES: bool> Default for Player<MIGRATES> {
+    fn default() -> Self {
+        Self { purse: GIFT, seat: None }
+    }
 }
 
 #[derive(Deserialize)]

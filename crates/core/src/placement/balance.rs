@@ -4,7 +4,7 @@
 //! A move is only made if it leaves the target lighter than the source was, so none is ever undone
 //! by the next.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, ops::RangeBounds, time::Duration};
 
 use super::targets::{self, Targets};
 use super::{Choice, can_follow, is_idle};
@@ -37,10 +37,22 @@ pub(super) struct Balancer {
     hot: Option<(ActorId, Instant)>,
 }
 
-/// Whether every active node has about its share.
+/// Whether every active node has about its share, as far as moves can see to that: during an upgrade
+/// nothing moves to a node of an older version.
 pub(crate) fn is_balanced(view: &View) -> bool {
     let (fair, slack) = (targets::fair_share(view), TOLERANCE * targets::grain(view));
-    view.active().all(|member| (view.holding(member.id()).share - fair).abs() <= slack)
+    let versions: BTreeSet<u32> = view.active().map(|it| it.identity().game_version).collect();
+    versions.into_iter().all(|version| {
+        let surplus = shares(view, version..=version).fold(fair, f64::max) - fair;
+        let lack = fair - shares(view, version..).fold(fair, f64::min);
+        surplus.max(lack) <= slack || surplus.min(lack) == 0.0
+    })
+}
+
+/// The shares of the active nodes that run these versions of the game.
+fn shares(view: &View, versions: impl RangeBounds<u32>) -> impl Iterator<Item = f64> {
+    let members = view.active().filter(move |it| versions.contains(&it.identity().game_version));
+    members.map(|member| view.holding(member.id()).share)
 }
 
 impl Balancer {
@@ -110,11 +122,11 @@ fn share_out(
     let (fair, grain) = (targets::fair_share(&cx.view), targets::grain(&cx.view));
     let idle = || host.shards().filter(|shard| is_idle(shard)).map(|shard| shard.record);
     let mine: f64 = idle().map(|shard| shard.range.share()).sum();
-    let shares = || cx.view.active().map(|member| cx.view.holding(member.id()).share);
+    let version = cx.me.game_version;
     // One new node needs a few grains, not one from each of a thousand nodes: the fullest give.
     let grains_lacking: f64 =
-        shares().filter(|it| fair - it > TOLERANCE * grain).map(|it| (fair - it) / grain).sum();
-    let fuller = shares().filter(|share| *share > mine + grain / 1000.0).count();
+        shares(&cx.view, version..).filter(|it| fair - it > TOLERANCE * grain).map(|it| (fair - it) / grain).sum();
+    let fuller = shares(&cx.view, ..=version).filter(|share| *share > mine + grain / 1000.0).count();
     if mine <= fair || (mine - fair <= TOLERANCE * grain && fuller as f64 >= grains_lacking) {
         return None;
     }
