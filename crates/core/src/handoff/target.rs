@@ -204,6 +204,10 @@ impl Arrival {
         }
         chunk.advance(size);
         match self.actors.get(&id).and_then(|actor| actor.halted.as_deref()) {
+            // Halting it here would be for good, since nothing moves back to an older version.
+            Some(reason) if self.is_recovery() && !self.is_from_this_version(cx) => {
+                return Err(Objection::Unfit(reason.into()));
+            }
             Some(reason) if self.is_recovery() && !was_halted => {
                 cx.notice(Notice::Warning(format!("halted {reason}")))
             }
@@ -338,6 +342,11 @@ impl Arrival {
 
     fn doom(&mut self, why: &str) {
         self.doomed.get_or_insert_with(|| Objection::Failed(why.into()));
+    }
+
+    fn is_from_this_version(&self, cx: &Context) -> bool {
+        let owner = cx.view.member(self.offer.record.owner);
+        owner.is_some_and(|owner| owner.identity().game_version == cx.me.game_version)
     }
 
     fn is_recovery(&self) -> bool {

@@ -124,9 +124,12 @@ fn share_out(
     let mine: f64 = idle().map(|shard| shard.range.share()).sum();
     let version = cx.me.game_version;
     // One new node needs a few grains, not one from each of a thousand nodes: the fullest give.
-    let grains_lacking: f64 =
-        shares(&cx.view, version..).filter(|it| fair - it > TOLERANCE * grain).map(|it| (fair - it) / grain).sum();
-    let fuller = shares(&cx.view, ..=version).filter(|share| *share > mine + grain / 1000.0).count();
+    let grains_lacking: f64 = shares(&cx.view, version..)
+        .filter(|it| fair - it > TOLERANCE * grain)
+        .map(|it| (fair - it) / grain)
+        .sum();
+    let fuller =
+        shares(&cx.view, ..=version).filter(|share| *share > mine + grain / 1000.0).count();
     if mine <= fair || (mine - fair <= TOLERANCE * grain && fuller as f64 >= grains_lacking) {
         return None;
     }

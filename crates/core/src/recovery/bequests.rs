@@ -8,7 +8,7 @@ use crate::api::config::Identity;
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::writes::Write;
 use crate::context::{Budget, Context};
-use crate::handoff::{Offer, Purpose, ToSource, ToTarget, Transfer};
+use crate::handoff::{Objection, Offer, Purpose, ToSource, ToTarget, Transfer};
 use crate::ids::{ActorId, MoveId, NodeId};
 use crate::log::Copier;
 use crate::placement::targets::{self, Targets};
@@ -41,13 +41,15 @@ pub(super) struct Bequests {
     targets: Targets,
     seen_updates: u64,
     problem: Option<String>,
+    /// Why a node could not run one of the actors.
+    unfit: Option<String>,
 }
 
 impl Bequests {
     pub(super) fn new(dead: &Identity, estate: Estate) -> Self {
-        let (under_way, targets) = Default::default();
+        let (under_way, targets, problem, unfit) = Default::default();
         let (dead, game_version) = (dead.id, dead.game_version);
-        Self { dead, game_version, estate, under_way, targets, seen_updates: 0, problem: None }
+        Self { dead, game_version, estate, under_way, targets, seen_updates: 0, problem, unfit }
     }
 
     pub(super) fn handle(&mut self, cx: &mut Context, id: MoveId, message: &ToSource) {
@@ -58,6 +60,9 @@ impl Bequests {
                 ToSource::Progress(chunk) => transfer.progress(cx, *chunk),
                 ToSource::Opened => *bequest = Bequest::Done(cx.after(VIEW_LAG)),
                 ToSource::Renounced(why) => {
+                    if let Objection::Unfit(what) = why {
+                        self.unfit = Some(what.clone());
+                    }
                     self.targets.avoid(cx, transfer.target, why);
                     *bequest = Bequest::Done(cx.now.instant);
                 }
@@ -68,7 +73,13 @@ impl Bequests {
     /// Returns what keeps the recovery from ending, if anything does.
     pub(super) fn tick(&mut self, cx: &mut Context) -> Option<String> {
         self.begin_more(cx);
-        self.problem.clone()
+        self.problem.clone().or_else(|| {
+            let (version, what) = (self.game_version, self.unfit.as_ref()?);
+            Some(format!(
+                "some wait for a node with version {version} of the game, so start one; \
+                 the others can't run {what}"
+            ))
+        })
     }
 
     pub(super) fn advance(&mut self, cx: &mut Context, budget: Budget) {

@@ -148,7 +148,8 @@ fn a_drain_finishes_around_a_target_that_cannot_load_its_states() -> Result<()> 
 }
 
 #[test]
-fn turns_that_only_the_old_version_can_replay_wait_for_it_when_its_last_node_crashes() -> Result<()> {
+fn turns_that_only_the_old_version_can_replay_wait_for_it_when_its_last_node_crashes() -> Result<()>
+{
     let stage = Stage::start(plan(4, &[]))?;
     for node in ["n1", "n2", "n3"] {
         replace(&stage, node, "arcade-2")?;
@@ -173,4 +174,18 @@ fn turns_that_only_the_old_version_can_replay_wait_for_it_when_its_last_node_cra
     replace(&stage, "n4", "arcade-2")?;
     assert_eq!(own.ask(GetProfile {})?.coins, GIFT);
     crowd.finish().map(drop)
+}
+
+#[test]
+fn a_cluster_settles_though_a_newer_node_cannot_give_its_surplus_back() -> Result<()> {
+    let stage = Stage::start(plan(4, &[]))?;
+    // The drain leaves a third of all actors on the one node of version 2.
+    for (node, game) in [("n1", "arcade-2"), ("n2", "arcade-1")] {
+        replace(&stage, node, game)?;
+        stage.wait_settled()?;
+    }
+    let members = stage.overview()?.members;
+    let share = |node| members.iter().find(|it| it.identity.name == node).map(|it| it.share);
+    assert!(share("n1") > Some(0.29) && share("n2") > Some(0.15), "{members:?}");
+    Ok(())
 }
