@@ -67,6 +67,8 @@ pub(crate) fn generate() -> ExitCode {
 }
 
 fn run() -> Result<()> {
+    // Real clients don't queue for the nodes' cores. This takes privileges, and can do without.
+    let _ = rustix::process::setpriority_process(None, -10);
     let mut poll = Poll::new()?;
     let mut generator = Generator::new(orders::read(&mut stdin())?, &poll)?;
     let orders = listen(Waker::new(poll.registry(), WAKE)?);

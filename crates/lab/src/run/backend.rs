@@ -7,7 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicU32, Ordering::SeqCst},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -26,8 +26,9 @@ use crate::{
 
 /// How long one errand may take. Longer than any fault that a cluster should survive.
 const PATIENCE: Duration = Duration::from_secs(180);
-/// How long a timer has to catch up before its missing firings count as skipped.
-const CATCH_UP: Duration = Duration::from_secs(10);
+/// How often a timer may be found behind before its missing firings count as skipped. It counts
+/// answers and not time, because an actor that doesn't run can't catch up.
+const CHANCES_TO_CATCH_UP: u32 = 300;
 const ERRANDS_PER_CONNECTION: usize = 128;
 
 pub(super) struct Backend {
@@ -191,12 +192,11 @@ impl Backend {
     async fn point_reports(&self, actor: Key) -> Result<()> {
         let Some(slot) = self.population.reports_to(actor.slot()) else { return Ok(()) };
         let to = self.current(slot);
-        self.visit(actor, |channel| ask_until_done(channel, move || ReportTo(to))).await
+        self.visit(actor, |channel| ask_until_done(channel, move |_| ReportTo(to))).await
     }
 
     async fn stop(&self, actor: Key) -> Result<()> {
-        let begun = Instant::now();
-        let stop = move || Stop { now: begun.elapsed() > CATCH_UP };
+        let stop = |asked| Stop { now: asked >= CHANCES_TO_CATCH_UP };
         self.visit(actor, |channel| ask_until_done(channel, stop)).await
     }
 
@@ -243,9 +243,11 @@ impl Backend {
 
 async fn ask_until_done<M: Message<Reply = bool>>(
     channel: Actor,
-    message: impl Fn() -> M,
+    message: impl Fn(u32) -> M,
 ) -> Result<()> {
-    while !channel.ask(&message()).await? {
+    let mut asked = 0;
+    while !channel.ask(&message(asked)).await? {
+        asked += 1;
         // At random, so as not to fall in step with the actor's timer.
         tokio::time::sleep(Duration::from_millis(fastrand::u64(1..30))).await;
     }
