@@ -218,7 +218,10 @@ impl Departure {
         let restored = self.restored();
         let Step::Transferred { deadline, undo } = &mut self.step else { return };
         let cx = &mut *parts.cx;
-        if cx.is_past(*deadline) {
+        // A test that parks moves at their targets must find them there, however slow it is.
+        let is_held =
+            matches!(cx.park_at, Some(Phase::Transferred | Phase::Claiming | Phase::Claimed));
+        if cx.is_past(*deadline) && !is_held {
             *deadline = cx.after(TICK);
             undo.get_or_insert_with(|| cx.submit(records::swap(&[self.before], &[restored])));
             self.transfer.send(cx, ToTarget::Abort);

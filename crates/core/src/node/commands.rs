@@ -53,6 +53,8 @@ impl Node {
 
     fn status(&self) -> NodeStatus {
         let Self { cx, host, .. } = self;
+        let moves: Vec<_> = self.handoffs.status(cx).chain(self.doors.moves(cx)).collect();
+        let parked = cx.parked.as_ref().filter(|(id, _)| moves.iter().any(|it| it.id == *id));
         NodeStatus {
             name: cx.me.name.clone(),
             id: cx.me.id,
@@ -63,8 +65,8 @@ impl Node {
             connections: self.gateway.connection_count(),
             backlog: host.backlog(),
             drain: self.placement.drain.status(cx, self.remains(), self.drain_obstacle()),
-            moves: self.handoffs.status(cx).chain(self.doors.moves(cx)).collect(),
-            parked: cx.parked.as_ref().map(|(_, parked)| parked.clone()),
+            moves,
+            parked: parked.map(|(_, parked)| parked.clone()),
             hottest: host.census.hottest.clone(),
             problems: self.problems(),
             counters: cx.counters.clone(),

@@ -21,6 +21,8 @@ pub(crate) struct Break {
     /// The last sign of life, or else when it was dialled.
     pub(crate) last_heard: Time,
     pub(crate) at: Time,
+    /// How late the client may have read what it heard, because it stalls on purpose.
+    pub(crate) stall: Duration,
     pub(crate) why: String,
 }
 
@@ -37,7 +39,8 @@ pub(crate) struct Excuse {
 
 impl Excuse {
     fn covers(&self, broken: &Break) -> bool {
-        if broken.at < self.from || broken.last_heard > self.until + AFTERMATH {
+        let over = self.until + AFTERMATH + broken.stall;
+        if broken.at < self.from || broken.last_heard > over {
             return false;
         }
         let held_until = broken.holders.iter().skip(1).map(|(from, _)| *from).chain([broken.at]);
@@ -45,7 +48,7 @@ impl Excuse {
         broken.holders.is_empty()
             || self.doors.contains(&broken.door)
             || spells.any(|((from, node), until)| {
-                self.nodes.contains(node) && *from <= self.until + AFTERMATH && self.from <= until
+                self.nodes.contains(node) && *from <= over && self.from <= until
             })
     }
 }

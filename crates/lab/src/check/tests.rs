@@ -247,7 +247,15 @@ fn a_break_is_excused_only_by_a_fault_that_hit_its_socket() {
     let is_reconnect = |door: &str, holders: &[(u64, u32)], last_heard, broke| {
         let holders = holders.iter().map(|(from, node)| (at(*from), *node)).collect();
         let (door, last_heard, why) = (door.into(), at(last_heard), String::new());
-        let broken = Break { client: CLIENT, door, holders, last_heard, at: at(broke), why };
+        let broken = Break {
+            client: CLIENT,
+            door,
+            holders,
+            last_heard,
+            at: at(broke),
+            stall: Duration::ZERO,
+            why,
+        };
         let mut findings = Findings::default();
         judge_breaks(&[broken], &excuses, at(0), &mut findings);
         findings.errors[&Reconnects] == 1

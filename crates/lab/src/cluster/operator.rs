@@ -126,8 +126,10 @@ impl Cluster {
 
     /// Lets every parked move go on, except on paused nodes.
     pub fn unpark(&self) -> Result<()> {
-        self.ask_all(async |admin| admin.command(Command::Unpark).await);
-        Ok(())
+        let once = || self.ask_all(async |admin| admin.command(Command::Unpark).await);
+        retry(Duration::from_secs(30), || {
+            once().into_iter().try_for_each(|answer| Ok(answer.map(drop)?))
+        })
     }
 
     fn any_admin(&self) -> Result<Client> {

@@ -240,6 +240,7 @@ impl Client {
             holders,
             last_heard,
             at: clock::now(),
+            stall: clock::seconds(book.population.client_block(self.player.key.slot()).stall_s),
             why,
         });
     }

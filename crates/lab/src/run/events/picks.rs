@@ -1,6 +1,6 @@
 //! Which node an event hits, and at which step of a move.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use decant_core::api::operator::{Parked, Phase};
@@ -14,9 +14,6 @@ use crate::{
 
 /// How long an event waits for a node or a move that suits it, if the duration is over by then.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// A fault that lands this soon after its move was seen parked has hit it: a move's deadlines are
-/// all longer. One that takes longer must find the move still parked.
-const SURE_HIT: Duration = Duration::from_millis(250);
 
 impl Director<'_> {
     /// Picks an event's `nth` node among the unharmed ones that `suits` allows.
@@ -70,18 +67,13 @@ impl Director<'_> {
                 Phase::Prepared | Phase::Fenced | Phase::Sockets => &parked.source,
                 Phase::Transferred | Phase::Claiming | Phase::Claimed => &parked.target,
             };
-            let is_parked =
-                || self.cluster.status(holder).is_ok_and(|s| s.parked.as_ref() == Some(&parked));
-            ensure!(parked.phase == phase && is_parked(), "the fault missed {parked:?}");
-            let seen = Instant::now();
-            let landed = land(&parked)?;
-            if seen.elapsed() > SURE_HIT && !is_parked() {
-                self.fail(format!(
-                    "a fault took {:?}, and may have missed {parked:?}",
-                    seen.elapsed()
-                ));
-            }
-            Ok(landed)
+            // No deadline ends a parked move, so if it is still there, the fault will find it.
+            let still = retry(PATIENCE, || self.cluster.status(holder))?.parked;
+            ensure!(
+                parked.phase == phase && still.as_ref() == Some(&parked),
+                "the fault missed {parked:?}"
+            );
+            land(&parked)
         })();
         self.cluster.unpark()?;
         outcome

@@ -1,0 +1,26 @@
+# How the lab checks and cleans up
+
+**The problem.** Every figure and every "no error" of the project comes from the lab, so a check that can't fail, or a
+lab that disturbs its cluster, would spoil them all.
+
+**Checking state.** The lab must know what each actor's state should be, without knowing how senders interleaved.
+- A hash chain over the turns needs the order, and so a log of every turn from the nodes. That trusts what is on trial.
+- XOR of each message into the state needs no order, but three runs of a message look like one.
+- Chosen: each turn *adds* bytes at a place drawn from its message. The lab replays all messages in any order, and
+  compares a real hash. Order is checked apart: each answer carries the count of its sender's messages that have run.
+
+**Who is affected.** Asking `where` for 400,000 players would load the cluster inside the timed window, and stamps on
+answers are too sparse for slow clients. So a node lists its shards in its status, and the lab hashes addresses
+afterwards. Streams are followed by the `Welcome` and `Moved` frames that their clients get.
+
+**Cleaning up.** Named namespaces and exit handlers leak after SIGKILL. Namespaces here have no names, children die
+with the thread that started them, and a shell that waits on a pipe deletes the folder. 200 namespaces with static
+neighbours, and etcd, took 8.3 s to start; switching one off took 52 ms (both on a busy machine).
+
+**Wrong guesses.**
+- A timer first had 10 s to catch up before its missing firings counted as skipped. The 10 s ran while the actor's node
+  was down, and `every-key.toml` counted 1,526 timer errors for timers that were only late. Now it gets 300 answers.
+- A fault first counted as on target if it landed within 250 ms of seeing its move parked. On a starved machine 5 of 54
+  cases took longer, and nothing could tell whether they had missed. Now no deadline ends a parked move, and a node
+  lists one as parked only while it is under way, so a hit doesn't depend on the lab's speed.
+- The generators ran at the nodes' priority, and on an overloaded machine sent seconds late.
