@@ -11,7 +11,7 @@ use decant_core::api::directory::{DirectoryEvent, Outcome, Txn};
 use decant_directory::{Backend, Directory, Error, EtcdOptions, Options};
 use tokio::time::sleep;
 
-#[tokio::main(flavor = "current_thread")]
+#[tokio::main]
 async fn main() -> Result<(), Error> {
     let mut arguments = std::env::args().skip(1);
     let nodes = arguments.next().and_then(|it| it.parse().ok()).unwrap_or(1);

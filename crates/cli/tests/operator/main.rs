@@ -36,6 +36,7 @@ fn main() -> ExitCode {
         roll::the_death_of_a_bystander_stops_the_roll,
         recovery::etcd_is_lost_in_a_drain_and_rebuilt_from_the_nodes,
         recovery::a_node_that_died_with_etcd_must_be_named,
+        recovery::nodes_that_restarted_after_the_loss_remember_enough,
     ];
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }

@@ -1,5 +1,7 @@
 //! The runbook's way back from an etcd that was lost.
 
+use std::{fs, time::SystemTime};
+
 use anyhow::{Result, ensure};
 use decant_core::api::operator::Phase;
 use decant_lab::cluster::{Cluster, Disk, retry, set};
@@ -61,6 +63,32 @@ pub(crate) fn a_node_that_died_with_etcd_must_be_named() -> Result<()> {
     decant(&cluster, &recover(&cluster)).args(["--without", "n4"]).exits_with(0)?;
     cluster.wait_settled()?;
     cluster.restart("n4")?;
+    cluster.wait_settled()?;
+    players.finish(&cluster).map(drop)
+}
+
+pub(crate) fn nodes_that_restarted_after_the_loss_remember_enough() -> Result<()> {
+    let cluster = Cluster::start(plan(4)?)?;
+    let players = Players::start(&cluster)?;
+    let (nodes, lost) = (cluster.running(), SystemTime::now());
+    cluster.directory().destroy()?;
+    for node in &nodes {
+        let memory = cluster.data_dir(node).join("directory-memory.json");
+        retry(PATIENCE, || {
+            ensure!(fs::metadata(&memory)?.modified()? > lost, "{node} has not saved its memory");
+            Ok(())
+        })?;
+    }
+    cluster.kill_together(&nodes)?;
+    cluster.directory().start_all()?;
+    nodes.iter().try_for_each(|node| cluster.restart(node))?;
+
+    retry(PATIENCE, || {
+        has(&decant(&cluster, &recover(&cluster)).exits_with(5)?, "no answer from n2, n3, n4")
+    })?;
+    let all: Vec<_> = nodes.iter().map(|node| cluster.admin_address(node).to_string()).collect();
+    let line = format!("{} --admin {}", recover(&cluster), all.join(","));
+    retry(PATIENCE, || decant(&cluster, &line).exits_with(0))?;
     cluster.wait_settled()?;
     players.finish(&cluster).map(drop)
 }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use decant_core::api::directory::DirectoryEvent;
 use tokio::{sync::watch, time::sleep};
 
-use super::Shared;
+use super::{Shared, about};
 use crate::{
     Error,
     lineage::{Mark, judge},
@@ -13,12 +13,14 @@ use crate::{
     store::{Change, LINEAGE_KEY, Store, Watch, within},
 };
 
-const SNAPSHOT_DEADLINE: Duration = Duration::from_secs(10);
+/// It doubles with each failure: the member may be paused, or the directory may be large.
+const FIRST_SNAPSHOT_DEADLINE: Duration = Duration::from_secs(2);
+const LAST_SNAPSHOT_DEADLINE: Duration = Duration::from_secs(32);
 /// How long a watch may say nothing while the store is known to be ahead of it.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// After this many such watches in a row, the directory is read afresh.
 const MOST_STALLS: u32 = 3;
-const RETRY: Duration = Duration::from_millis(100);
+const RETRY: Duration = Duration::from_millis(200);
 
 /// What has been delivered.
 struct Cursor {
@@ -28,13 +30,14 @@ struct Cursor {
 }
 
 pub(super) async fn run<S: Store>(store: Arc<S>, shared: Arc<Shared>, loaded: watch::Sender<bool>) {
-    let mut trusted = shared.trusted.subscribe();
+    let (mut trusted, mut deadline) = (shared.trusted.subscribe(), FIRST_SNAPSHOT_DEADLINE);
     loop {
         let Ok(Some(mark)) = trusted.wait_for(Option::is_some).await.map(|m| m.clone()) else {
             return;
         };
-        match load(&*store, &shared, mark).await {
+        match within(deadline, load(&*store, &shared, mark)).await {
             Ok(mut cursor) => {
+                deadline = FIRST_SNAPSHOT_DEADLINE;
                 if !loaded.send_replace(true) {
                     shared.probe_now.notify_one();
                 }
@@ -47,15 +50,23 @@ pub(super) async fn run<S: Store>(store: Arc<S>, shared: Arc<Shared>, loaded: wa
             }
             Err(error) => {
                 tracing::debug!(%error, "no snapshot of the directory");
-                sleep(RETRY).await;
+                deadline = LAST_SNAPSHOT_DEADLINE.min(deadline * 2);
+                pause(&shared).await;
             }
         }
     }
 }
 
+/// After a failure the store may be down, or replaced, so the probe looks at it first.
+async fn pause(shared: &Shared) {
+    shared.probe_now.notify_one();
+    sleep(about(RETRY)).await;
+    let _ = shared.answering.subscribe().wait_for(|answering| *answering).await;
+}
+
 /// `mark` covers all that was delivered, so a snapshot that passes it is never older than that.
 async fn load<S: Store>(store: &S, shared: &Shared, mark: Mark) -> Result<Cursor, Error> {
-    let snapshot = within(SNAPSHOT_DEADLINE, store.snapshot()).await?;
+    let snapshot = store.snapshot().await?;
     let stale = || Error::Unreachable("it gave a snapshot of another time".into());
     if judge(Some(&mark), &snapshot.head).ok().flatten().as_ref() != Some(&mark.lineage) {
         return Err(stale());
@@ -80,11 +91,7 @@ async fn follow<S: Store>(store: &S, shared: &Shared, cursor: &mut Cursor) -> Er
         }
         match watch_once(store, shared, cursor).await {
             Err(gap @ Error::Gap(_)) => return gap,
-            Err(_) => {
-                // The store may have been replaced, so let the probe look at it first.
-                shared.probe_now.notify_one();
-                sleep(RETRY).await;
-            }
+            Err(_) => pause(shared).await,
             Ok(()) if cursor.stalls >= MOST_STALLS => return Error::Gap("it is stuck".into()),
             Ok(()) => {}
         }

@@ -10,6 +10,7 @@ mod tests;
 use std::{
     path::PathBuf,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
 };
 
 use decant_core::api::directory::{DirectoryEvent, Outcome, Txn, TxnId};
@@ -54,6 +55,7 @@ impl Directory {
             on_event: Mutex::new(Box::new(on_event)),
             trusted: watch::Sender::new(None),
             problem: Mutex::new(Some("the directory has not answered yet".into())),
+            answering: watch::Sender::new(false),
             probe_now: Notify::new(),
             reload: Notify::new(),
             outage: Notify::new(),
@@ -116,6 +118,8 @@ struct Shared {
     /// The mark, unless the store has not been judged yet, or was found unsound.
     trusted: watch::Sender<Option<Mark>>,
     problem: Mutex<Option<String>>,
+    /// Whether the last probe got an answer. While none does, only the probe knocks.
+    answering: watch::Sender<bool>,
     probe_now: Notify,
     reload: Notify,
     outage: Notify,
@@ -162,6 +166,11 @@ async fn run<S: Store>(
         tasks.spawn(commit::run(store.clone(), shared.clone(), txn, asker));
         while tasks.try_join_next().is_some() {}
     }
+}
+
+/// Between half of `time` and all of it, so that nodes that failed together don't retry together.
+fn about(time: Duration) -> Duration {
+    time.mul_f64(0.5 + fastrand::f64() / 2.0)
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

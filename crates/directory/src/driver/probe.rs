@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use decant_core::api::directory::DirectoryEvent;
 use tokio::{sync::watch, time::sleep};
 
-use super::{Shared, lock};
+use super::{Shared, about, lock};
 use crate::{
     Error,
     lineage::{Distrust, Lineage, Mark, judge},
@@ -23,14 +23,20 @@ pub(super) async fn run<S: Store>(
     first_snapshot: watch::Receiver<bool>,
 ) {
     loop {
-        match probe(&*store, &shared).await {
+        let verdict = probe(&*store, &shared).await;
+        shared.answering.send_replace(verdict.is_ok());
+        match verdict {
             Ok(Some(distrust)) => {
                 shared.trusted.send_replace(None);
                 report(&shared, Some(format!("the directory can't be trusted: {distrust}")));
             }
             Ok(None) if *first_snapshot.borrow() => report(&shared, None),
             Ok(None) => {}
-            Err(error) => report(&shared, Some(error.to_string())),
+            Err(error) => {
+                report(&shared, Some(error.to_string()));
+                sleep(about(INTERVAL)).await;
+                continue;
+            }
         }
         sleep(LEAST_INTERVAL).await;
         tokio::select! {
