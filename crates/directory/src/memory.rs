@@ -1,12 +1,13 @@
 //! All that a node has learnt from the directory, kept in case the directory is lost.
 
-use std::{collections::BTreeMap, io, path::Path};
+use std::{collections::BTreeMap, path::Path};
 
 use decant_core::api::directory::Entry;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Error, files,
+    files,
     lineage::{Lineage, Mark},
     store::{self, Change},
 };
@@ -48,14 +49,14 @@ pub(crate) struct Glimpse {
 }
 
 impl Memory {
-    pub(crate) fn load(folder: &Path) -> Result<Self, Error> {
-        let mark: Option<Mark> = parse(&folder.join(MARK_FILE))?;
-        let saved: Self = parse(&folder.join(MEMORY_FILE))?.unwrap_or_default();
+    pub(crate) fn load(folder: &Path) -> Self {
+        let mark: Option<Mark> = read(&folder.join(MARK_FILE));
+        let saved: Self = read(&folder.join(MEMORY_FILE)).unwrap_or_default();
         let mut memory = Self { first_hand: false, reachable: false, ..saved };
         if let Some(mark) = mark.filter(|mark| memory.era() <= Some(mark.lineage.era())) {
             memory.adopt(mark.lineage, mark.count);
         }
-        Ok(memory)
+        memory
     }
 
     pub(crate) fn era(&self) -> Option<usize> {
@@ -109,8 +110,46 @@ impl Memory {
     }
 }
 
-fn parse<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Error> {
-    let damaged = |error| io::Error::other(format!("{error}; it is damaged, so delete it"));
-    let parsed = files::read(path)?.map(|bytes| serde_json::from_slice(&bytes).map_err(damaged));
-    parsed.transpose().map_err(Error::file(path))
+/// The contents of either file: a line of JSON, and a line with its checksum. Without that, one
+/// changed digit could make a node believe that a sound directory went back, and close it.
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    let json = serde_json::to_string(value).expect("plain data");
+    format!("{json}\n{}\n", xxh3_64(json.as_bytes())).into_bytes()
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let (json, checksum) = str::from_utf8(bytes).ok()?.trim_end().split_once('\n')?;
+    (checksum.parse() == Ok(xxh3_64(json.as_bytes()))).then(|| serde_json::from_str(json).ok())?
+}
+
+/// A damaged file counts as none: the node then knows as little as one with an empty disk.
+fn read<T: DeserializeOwned>(path: &Path) -> Option<T> {
+    let value = files::read(path).transpose()?.ok().and_then(|bytes| decode(&bytes));
+    if value.is_none() {
+        tracing::warn!("{} is damaged, and the node goes on without it", path.display());
+    }
+    value
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_damaged_mark_is_ignored_rather_than_believed() {
+        let folder = tempfile::tempdir().unwrap();
+        let mark = Mark { lineage: Lineage::new(7), count: 50 };
+        let load = |bytes: &[u8]| {
+            std::fs::write(folder.path().join(MARK_FILE), bytes).unwrap();
+            Memory::load(folder.path()).mark
+        };
+        let sound = encode(&mark);
+        assert_eq!(load(&sound), Some(mark));
+        for index in 0..sound.len() - 1 {
+            let mut flipped = sound.clone();
+            flipped[index] ^= 1;
+            assert_eq!(load(&flipped), None);
+            assert_eq!(load(&sound[..index]), None);
+        }
+    }
 }

@@ -38,18 +38,18 @@ impl Directory {
         options: Options,
         on_event: impl FnMut(DirectoryEvent) + Send + 'static,
     ) -> Result<Self, Error> {
-        match options.backend {
+        Ok(match options.backend {
             Backend::Etcd(etcd) => Self::on(Etcd::new(&etcd)?, options.data_folder, on_event),
             Backend::Embedded(at) => Self::on(Embedded::new(at), options.data_folder, on_event),
-        }
+        })
     }
 
     fn on(
         store: impl Store,
         data_folder: Option<PathBuf>,
         on_event: impl FnMut(DirectoryEvent) + Send + 'static,
-    ) -> Result<Self, Error> {
-        let memory = data_folder.as_deref().map(Memory::load).transpose()?;
+    ) -> Self {
+        let memory = data_folder.as_deref().map(Memory::load);
         let shared = Arc::new(Shared {
             memory: Mutex::new(memory.unwrap_or_default()),
             on_event: Mutex::new(Box::new(on_event)),
@@ -66,7 +66,7 @@ impl Directory {
         }
         let (txns, queue) = mpsc::unbounded_channel();
         tokio::spawn(run(store, shared.clone(), queue, tasks));
-        Ok(Self { txns, shared })
+        Self { txns, shared }
     }
 
     /// Runs a transaction. Exactly one outcome follows, within 700 ms.

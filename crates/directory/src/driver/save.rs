@@ -8,7 +8,7 @@ use tokio::{task::spawn_blocking, time::sleep};
 use super::Shared;
 use crate::{
     files,
-    memory::{MARK_FILE, MEMORY_FILE},
+    memory::{MARK_FILE, MEMORY_FILE, encode},
 };
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -36,7 +36,7 @@ pub(super) async fn run(shared: Arc<Shared>, folder: PathBuf) {
 }
 
 async fn save(path: PathBuf, value: impl Serialize + Send + 'static) {
-    let write = move || files::replace(&path, &serde_json::to_vec(&value).expect("plain data"));
+    let write = move || files::replace(&path, &encode(&value));
     if let Ok(Err(error)) = spawn_blocking(write).await {
         tracing::warn!(%error, "could not note how far the directory has come");
     }

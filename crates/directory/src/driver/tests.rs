@@ -84,7 +84,7 @@ async fn follow_five(fault: Fault) -> Vec<usize> {
         let whole = keys == Faulty::at(keys.len() as u64).entries;
         steps.send(if whole { keys.len() } else { usize::MAX }).unwrap();
     };
-    let _directory = Directory::on(store.clone(), None, on_event).unwrap();
+    let _directory = Directory::on(store.clone(), None, on_event);
     for count in 1..=5 {
         sleep(Duration::from_millis(10)).await;
         *lock(&store.count) = count;
