@@ -3,3 +3,6 @@
 - **Racing dials superseded the winner.** Under CPU load `every-key.toml` counted thousands of reconnects: two dials said hello to one node, which closed the older just as the client chose it. Now only the first to open says hello. Tests: the two cases on hello in `clients/conformance/connecting.script`.
 - **A crash late in an upgrade halted actors for good.** When the last node of the old version died, a new one replayed its turns, got other answers, and halted those actors as not deterministic; and nothing moves back to an older version. Now the new node refuses the shard, which waits for a node of the old version, and `decant status` says so. The price is that the shard's other actors wait too. Test: `turns_that_only_the_old_version_can_replay_wait_for_it_when_its_last_node_crashes`.
 - **A half-upgraded cluster never settled**, which `decant roll` waits for. It wanted even shares, but a newer node can't give its surplus to an older one. Now only differences that a move could remove count. Test: `a_cluster_settles_though_a_newer_node_cannot_give_its_surplus_back`.
+- **A corrupt disk kept a node from starting.** The audit damaged every file, and the node exited over `directory-mark.json`, for ever. Worse, a changed digit that still parsed would have made it close a sound directory. Both of its files now have a checksum, and a damaged one counts as none. Test: `a_damaged_mark_is_ignored_rather_than_believed`.
+- **A roll stopped at its own work.** It took the emptied last run of a restarted node for a dead node, and the moment before a new run's first commit for a failed log. Test: `every_node_is_restarted_and_no_player_notices`.
+- **A lost etcd could not be recovered just after a drain.** The command waited for the drained node, which was off. Nodes that all others know as drained are now excused. Test: `etcd_is_lost_in_a_drain_and_rebuilt_from_the_nodes`.
