@@ -60,3 +60,21 @@ fn a_message_that_was_resent_to_a_fenced_shard_is_redirected_once() {
         Plan { ambush_percent: 10, ..plan }
     });
 }
+
+#[test]
+fn a_late_join_brings_no_buried_node_back() {
+    keeps_every_promise(60, |seed| {
+        let faults = [Fault::Join, Fault::Drain, Fault::DirectoryFlaky];
+        Plan { storm: 6_000_000, players: 1, ambush_percent: 10, ..family(seed, &faults) }
+    });
+}
+
+#[test]
+fn the_only_heir_of_a_shard_is_not_drained() {
+    keeps_every_promise(100, |seed| {
+        let faults = [Fault::Move, Fault::Drain, Fault::Crash];
+        let mut plan = Plan { nodes: 2, ambush_percent: 10, ..family(seed, &faults) };
+        plan.config.copies = 1;
+        plan
+    });
+}

@@ -83,7 +83,7 @@ fn join(cx: &mut Context) -> Write {
         Some(id) => records::live(&cx.me.name, id),
         None => (live.0.clone(), None),
     };
-    let expect = vec![last_run, (member.0.clone(), None)];
+    let expect = vec![last_run, (member.0.clone(), None), records::grave(&cx.view, &cx.me.name)];
     cx.submit_unguarded(Txn { expect, write: vec![live, member] })
 }
 

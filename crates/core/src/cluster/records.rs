@@ -4,6 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::view::View;
 use crate::api::config::Identity;
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::Standing;
@@ -23,6 +24,18 @@ pub(crate) const SHARD: &str = "shard/";
 pub(crate) const DOOR: &str = "door/";
 /// `quarantine/ADDRESS` holds the name of a message on which that actor once hung a node.
 pub(crate) const QUARANTINE: &str = "quarantine/";
+
+/// The key that holds the last buried run of the nodes whose names hash alike, and its entry now.
+///
+/// A burial leaves the node's other keys absent, as they were before it joined. Without this one, a
+/// late copy of its join would bring it back to life, and its other late writes with it.
+pub(crate) fn grave(view: &View, name: &str) -> Entry {
+    let key = format!("grave/{:02x}", xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u8);
+    match view.value::<NodeId>(&key) {
+        Some(last) => entry(key, &last),
+        None => (key, None),
+    }
+}
 
 /// The entry that gives `key` this value.
 pub(crate) fn entry(key: String, value: &impl Serialize) -> Entry {

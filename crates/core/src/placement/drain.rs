@@ -7,7 +7,7 @@
 use super::can_follow;
 use crate::api::directory::Txn;
 use crate::api::operator::{DrainStatus, Notice, Refusal, Standing};
-use crate::cluster::records::{self, StandingRecord};
+use crate::cluster::records::{self, ShardRecord, StandingRecord};
 use crate::cluster::view::Member;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
@@ -127,6 +127,11 @@ impl Drain {
             return Some(Refusal::NoRoom(format!(
                 "{staying} nodes would be left, and a log needs {copies}; add a node"
             )));
+        }
+        // The source of a move can't inherit that shard, so a dead target needs one node more.
+        let unsettled = |it: &ShardRecord| it.source.is_some() && cx.view.is_dead(it.owner);
+        if staying == 1 && cx.view.shards().any(unsettled) {
+            return Some(Refusal::NoRoom("it is needed to recover a dead node; try again".into()));
         }
         let my_share = cx.view.holding(cx.me.id).share;
         if actors == 0 || my_share <= 0.0 {

@@ -167,7 +167,9 @@ impl Bequests {
             Bequest::Sending { transfer, .. } => Some((transfer.target, shard.range)),
             _ => None,
         });
-        let Some(target) = self.targets.pick(cx, sending, |it| fits(it.game_version)) else {
+        // A source keeps its own copy until the record lets it go, so it would refuse.
+        let able = |it: &Identity| fits(it.game_version) && Some(it.id) != shard.source;
+        let Some(target) = self.targets.pick(cx, sending, able) else {
             return Ok(None);
         };
         let offer =

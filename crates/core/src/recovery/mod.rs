@@ -23,7 +23,7 @@ use crate::api::directory::Txn;
 use crate::api::operator::{Notice, Standing};
 use crate::cluster::records::{self, MemberRecord};
 use crate::cluster::view::Member;
-use crate::cluster::writes::Write;
+use crate::cluster::writes::{Verdict, Write};
 use crate::context::{Budget, Context};
 use crate::handoff::ToSource;
 use crate::ids::{MoveId, NodeId};
@@ -156,10 +156,20 @@ impl Case {
             },
             Stage::Bequeathing(bequests) => bequests.advance(cx, budget),
             Stage::Confirming { snapshots }
-                if cx.view.snapshots > *snapshots && !cx.view.names(node) =>
+                if cx.view.snapshots > *snapshots
+                    && !cx.view.names(node)
+                    && cx.view.member(node).is_some() =>
             {
-                let write = vec![(self.dead.entry().0, None), records::standing(node, None)];
-                self.stage = Stage::Burying(cx.submit(Txn { expect: Vec::new(), write }));
+                let grave = records::grave(&cx.view, &self.dead.identity.name);
+                let buried = records::entry(grave.0.clone(), &node);
+                let write =
+                    vec![(self.dead.entry().0, None), records::standing(node, None), buried];
+                self.stage = Stage::Burying(cx.submit(Txn { expect: vec![grave], write }));
+            }
+            Stage::Burying(write) => {
+                if let Some(Verdict::Lost(_)) = cx.writes.verdict(*write) {
+                    self.stage = Stage::Inquest(Inquest::new(cx));
+                }
             }
             _ => {}
         }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use decant_core::api::Event;
 use decant_core::api::directory::{DirectoryEvent, Entry, Outcome, Txn, TxnId};
 use decant_core::ids::NodeId;
+use rustc_hash::FxHashSet;
 
 use super::{Happening, Host, World};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
@@ -17,6 +18,7 @@ pub(crate) struct Directory {
     pub(crate) keys: BTreeMap<String, String>,
     /// The writes of every transaction that won.
     changes: Vec<Vec<Entry>>,
+    written: FxHashSet<Entry>,
     /// Until when answers are lost and transactions are late, now and then.
     pub(crate) flaky_until: Micros,
 }
@@ -73,7 +75,11 @@ impl World {
     pub(super) fn land(&mut self, asker: Option<(NodeId, TxnId)>, txn: Txn) -> Verdict {
         let keys = &mut self.directory.keys;
         let outcome = if txn.expect.iter().all(|(key, value)| keys.get(key) == value.as_ref()) {
-            for (key, value) in &txn.write {
+            for entry @ (key, value) in &txn.write {
+                // The protocol repeats transactions freely, which is only safe because of this.
+                let changes = value.is_some() && keys.get(key) != value.as_ref();
+                let is_new = !changes || self.directory.written.insert(entry.clone());
+                ensure!(is_new, Contract, "a value came back to the directory: {entry:?}");
                 match value {
                     Some(value) => keys.insert(key.clone(), value.clone()),
                     None => keys.remove(key),
