@@ -6,3 +6,8 @@
 - **A corrupt disk kept a node from starting.** The audit damaged every file, and the node exited over `directory-mark.json`, for ever. Worse, a changed digit that still parsed would have made it close a sound directory. Both of its files now have a checksum, and a damaged one counts as none. Test: `a_damaged_mark_is_ignored_rather_than_believed`.
 - **A roll stopped at its own work.** It took the emptied last run of a restarted node for a dead node, and the moment before a new run's first commit for a failed log. Test: `every_node_is_restarted_and_no_player_notices`.
 - **A lost etcd could not be recovered just after a drain.** The command waited for the drained node, which was off. Nodes that all others know as drained are now excused. Test: `etcd_is_lost_in_a_drain_and_rebuilt_from_the_nodes`.
+- **A trim during the founding dropped the first shard.** The founder's hold was in its log but not yet in its host, so a new segment left it out, and the shard was lost when the founder died. Now nothing is trimmed until the directory has answered. Simulator: `the_first_shard_survives_a_trim_during_the_founding`.
+- **A join whose answer was lost restarted a working node.** The repeat found the node's record changed, by the node itself, and took that for a loss. Now it looks at the live key. Simulator: `a_node_whose_join_went_unanswered_keeps_running`.
+- **One message got three redirects for one move**, one for each copy in the fenced queue. Now each sender is told once. Simulator: `a_message_that_was_resent_to_a_fenced_shard_is_redirected_once`.
+- **A late copy of a join brought a buried node back.** A burial left its keys absent, which is what the join expected; the cluster never settled, and the node's other late writes could have won. Now a burial changes a key that the join expects, and the simulator checks that no value ever comes back. Simulator: `a_late_join_brings_no_buried_node_back`.
+- **With one copy, a drain could take a shard's only heir.** The target of a move died, and its source may not inherit. Now that drain is refused until the recovery is done. Simulator: `the_only_heir_of_a_shard_is_not_drained`.
