@@ -3,7 +3,7 @@
 mod crowd;
 mod raw;
 
-use std::{ops::Deref, time::Duration};
+use std::{ops::Deref, sync::LazyLock, time::Duration};
 
 use anyhow::{Context, Result};
 use decant::{Message, Ref};
@@ -21,7 +21,10 @@ pub(crate) const NODE: &str = env!("CARGO_BIN_EXE_scenario-node");
 pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Clusters that starve each other of CPU would take each other's slowness for deaths.
-static CLUSTERS_AT_ONCE: Semaphore = Semaphore::const_new(4);
+static CLUSTERS_AT_ONCE: LazyLock<Semaphore> = LazyLock::new(|| {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    Semaphore::new((cores / 2).clamp(1, 4))
+});
 
 /// This many nodes with etcd and TLS, and further settings written `KEY=VALUE`.
 pub(crate) fn plan(nodes: usize, settings: &[&str]) -> Plan {
