@@ -137,8 +137,12 @@ impl Director<'_> {
     }
 
     fn break_directory(&self, event: &Event, fault: DirectoryFault, for_s: f64) -> Result<()> {
-        let (directory, label) =
-            (self.cluster.directory(), format!("directory {fault:?}").to_lowercase());
+        let directory = self.cluster.directory();
+        let label = match fault {
+            DirectoryFault::Down => "directory down",
+            DirectoryFault::Pause => "pause directory",
+            DirectoryFault::KillLeader => "kill directory's leader",
+        };
         let land = || {
             let from = clock::now();
             match fault {
@@ -146,7 +150,7 @@ impl Director<'_> {
                 DirectoryFault::Pause => directory.pause_all(),
                 DirectoryFault::KillLeader => directory.kill_leader(),
             }?;
-            self.count_fault(&label, from);
+            self.count_fault(label, from);
             Ok(from)
         };
         let from = match event.action.hold_point() {
@@ -165,7 +169,7 @@ impl Director<'_> {
             } else {
                 directory.start_all()
             }?;
-            self.mark(MarkKind::Fault, label.clone(), from);
+            self.mark(MarkKind::Fault, label.into(), from);
             asking.map_or(Ok(()), |asking| asking.join().expect("it doesn't panic"))
         })
     }

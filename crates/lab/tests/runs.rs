@@ -1,0 +1,237 @@
+//! The lab itself, on real clusters: its keys and events, its report, its teeth and its cleaning up.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+    thread,
+    time::Duration,
+};
+
+use anyhow::ensure;
+use decant_lab::{
+    cluster::{Disk, NetworkKind, Plan, retry},
+    report::Check,
+    run::{self, Options},
+    workload::Workload,
+};
+use serde_json::Value;
+
+const LAB: &str = env!("CARGO_BIN_EXE_decant-lab");
+
+const SMALL: &str = r#"
+seed = 1
+warmup_s = 0.5
+duration_s = 3
+probes = 10
+cluster.nodes = 4
+
+[[actors]]
+name = "rooms"
+kind = "room"
+count = 20
+state = 3000
+
+[[clients]]
+name = "players"
+count = 100
+player_state = 100
+joins = "rooms"
+rate = 2
+payload = 64
+"#;
+
+const DRAIN: &str = "[[events]]\nat_s = 1\ndo = 'drain'\npick = 'hosting:rooms'";
+
+/// Mortal actors that report to mortal actors, and clients that do all that clients can.
+const RESTLESS: &str = r#"
+[[actors]]
+name = "matches"
+kind = "room"
+count = 10
+state = { median = 2000, p99 = 500000, max = 600000 }
+timer_ms = 50
+timer_broadcast = 20
+reports_to = "lobbies"
+lifetime_s = 1
+
+[[actors]]
+name = "lobbies"
+kind = "lobby"
+count = 2
+state = 0
+lifetime_s = 1
+
+[[clients]]
+name = "restless"
+count = 40
+player_state = 300000
+joins = "matches"
+rate = 4
+in_step = true
+payload = { median = 64, p99 = 2000, max = 30000 }
+via_player = 0.5
+broadcast = 0.1
+stay_s = 4
+
+[[clients]]
+name = "late and slow"
+count = 10
+player_state = 100
+joins = "matches"
+rate = 2
+payload = 64
+start_s = 0.5
+stall_s = 0.3
+
+[[events]]
+at_s = 0.5
+do = "drop"
+clients = "players"
+share = 0.2
+for_s = 1
+
+[[events]]
+at_s = 0.5
+do = "surge"
+clients = "restless"
+factor = 2
+for_s = 1
+
+[[events]]
+at_s = 1
+do = "add"
+
+[[events]]
+at_s = 1
+do = "move"
+actors = "rooms"
+count = 3
+times = 2
+every_s = 1
+"#;
+
+fn options(network: NetworkKind) -> Options {
+    Options {
+        aftermath: Duration::from_secs(1),
+        ..Options::new(Plan { network, ..Plan::new(LAB) })
+    }
+}
+
+fn small_with(more: &str) -> Workload {
+    Workload::parse(&format!("{SMALL}{more}")).unwrap()
+}
+
+fn fresh_folder(name: &str) -> PathBuf {
+    let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
+    let _ = fs::remove_dir_all(&folder);
+    fs::create_dir_all(&folder).unwrap();
+    folder
+}
+
+#[test]
+fn actors_and_clients_that_come_and_go_cause_no_error() {
+    let report = run::run(small_with(RESTLESS), &options(NetworkKind::Best)).unwrap();
+    assert!(report.passed, "{report}");
+    assert_eq!((report.streams.resumes, report.drains.actors_moved), (20, 6));
+    assert!(report.streams.logins > 10, "{:?}", report.streams);
+}
+
+#[test]
+fn on_loopback_and_without_tls_a_drain_hands_clients_over() {
+    let text =
+        format!("{SMALL}{DRAIN}").replace("cluster.nodes", "cluster.tls = false\ncluster.nodes");
+    let report =
+        run::run(Workload::parse(&text).unwrap(), &options(NetworkKind::Loopback)).unwrap();
+    assert!(report.passed, "{report}");
+    assert_eq!((report.cluster.stream_move, report.cluster.tls), ("handover", false));
+    assert_eq!(
+        (report.cluster.nodes, report.cluster.actors, report.cluster.streams),
+        (4, 120, 100)
+    );
+    assert!(report.streams.handovers > 0 && report.drains.actors_moved > 0, "{report}");
+}
+
+#[test]
+fn a_node_that_is_switched_off_without_a_drain_shows_as_reconnects() {
+    let (workload, options) = (small_with(""), options(NetworkKind::Best));
+    let cluster = run::start_cluster(&workload, &options).unwrap();
+    let report = thread::scope(|scope| {
+        scope.spawn(|| {
+            let is_playing = || {
+                let turns: u64 =
+                    cluster.statuses().iter().map(|status| status.counters.turns).sum();
+                ensure!(turns > 900, "seeding and logging in take under 500");
+                Ok(())
+            };
+            retry(Duration::from_secs(120), is_playing).unwrap();
+            cluster.switch_off("n2", Disk::Empty).unwrap();
+        });
+        run::run_on(&cluster, workload, &options).unwrap()
+    });
+    assert!(!report.passed && report.checks.errors[&Check::Reconnects] > 0, "{report}");
+    assert_eq!(report.checks.errors[&Check::Lost], 0, "{report}");
+}
+
+#[test]
+fn the_control_moves_nothing_and_reports_every_field_of_the_definition() {
+    let folder = fresh_folder("control");
+    let (file, out) = (folder.join("workload.toml"), folder.join("out.json"));
+    fs::write(&file, format!("{SMALL}{DRAIN}")).unwrap();
+    let mut lab = Command::new(LAB);
+    lab.arg("run").arg(file).args(["--no-events", "--seed", "7", "--report"]).arg(&out);
+    assert!(lab.status().unwrap().success());
+
+    let report: Value = serde_json::from_slice(&fs::read(&out).unwrap()).unwrap();
+    assert_eq!(
+        [&report["seed"], &report["drains"]["count"], &report["streams"]["moved"]],
+        [7, 0, 0]
+    );
+    assert!(report["drains"]["worst_delay_p99_ms"].as_f64().unwrap() > 0.0);
+    assert!(fs::read_to_string(out.with_extension("html")).unwrap().contains("<svg"));
+
+    let definition = include_str!("../../../workloads/README.md");
+    let (_, table) = definition.split_once("| field | meaning |").unwrap();
+    let (mut section, mut fields) = ("", 0);
+    for cell in table.lines().filter_map(|line| line.split('|').nth(1)) {
+        for (first, field) in
+            cell.split('`').skip(1).step_by(2).filter_map(|name| name.split_once('.'))
+        {
+            section = if first.is_empty() { section } else { first };
+            assert!(!report[section][field].is_null(), "{section}.{field} is missing");
+            fields += 1;
+        }
+    }
+    assert!(fields > 40);
+}
+
+#[test]
+fn a_lab_that_is_killed_leaves_no_process_and_no_file() {
+    let folder = fresh_folder("killed");
+    let mut lab = Command::new(LAB)
+        .args(["run", concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/smoke.toml")])
+        .env("DECANT_LAB_DIR", &folder)
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut progress = BufReader::new(lab.stderr.take().unwrap()).lines();
+    assert!(progress.any(|line| line.unwrap().starts_with("logged in")));
+
+    // Nodes, directory members and generators all inherit this variable or name the folder.
+    let mark = folder.to_str().unwrap();
+    let has_mark =
+        |file: PathBuf| String::from_utf8_lossy(&fs::read(file).unwrap_or_default()).contains(mark);
+    let processes = || {
+        let all = fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path());
+        all.filter(|path| has_mark(path.join("environ")) || has_mark(path.join("cmdline"))).count()
+    };
+    assert!(processes() >= 10);
+    lab.kill().unwrap();
+    lab.wait().unwrap();
+    let is_clean = || {
+        ensure!((processes(), fs::read_dir(&folder)?.count()) == (0, 0));
+        Ok(())
+    };
+    retry(Duration::from_secs(60), is_clean).unwrap();
+}
