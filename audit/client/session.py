@@ -167,7 +167,7 @@ class Client:
 
 def discard(dial):
     if not dial.cancelled() and not dial.exception():
-        dial.result()[0].abort()
+        dial.result().abort()
 
 
 class PlainClient(Client):

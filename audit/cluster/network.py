@@ -95,5 +95,10 @@ class Bridge:
         script = "".join(f"add rule bridge cuts {rule} drop\n" for rule in rules)
         subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
 
+    def lose(self, percent):
+        """Drops a share of all packets, the clients' too."""
+        for hook in ("input", "forward", "output"):
+            shell(f"nft add rule bridge cuts {hook} numgen random mod 100 '<' {percent} drop")
+
     def heal(self):
         shell("nft flush table bridge cuts")

@@ -112,6 +112,71 @@ def drain_through_outage(stage):
     stage.sleep(1)
 
 
+def drain_too_many(stage):
+    """Two nodes can't keep three copies, so some drain must be refused or say that it is blocked."""
+    nodes = stage.nodes[2:]
+    refused = [node for node in nodes if stage.cluster.order(node, "drain")[0] == 409]
+
+    def blocked():
+        return [drain["blocked"] for drain in map(stage.drain_status, nodes) if drain and drain["blocked"]]
+
+    reasons = refused or wait_for(blocked, 5)
+    stage.say(f"drain {' '.join(nodes)}: held up by {reasons}")
+    if not reasons:
+        stage.flag("drain", f"nothing was said to block them: {list(map(stage.drain_status, nodes))}")
+    stage.sleep(2)
+
+
+def drain_with_cut(stage, what):
+    """A drain ends in time whatever else is wrong, and then not even a node with a stale view depends on it."""
+    node, other = stage.nodes[:2]
+    if what == "directory":
+        stage.separate([other], [DIRECTORY])
+    elif what == "pair":
+        stage.promise(None)
+        stage.separate([node], [other])
+    else:
+        stage.promise(None)
+        stage.harm("lose 1% of all packets")
+        stage.cluster.network.lose(1)
+    stage.sleep(0, 2)
+    stage.retire(node, stage.drain(node))
+    stage.sleep(3)
+
+
+def death_with_cut(stage, what):
+    """The directory works, but one survivor can't reach it, or can't reach another survivor."""
+    node, one, another = stage.nodes[:3]
+    stage.promise(NODE_LOST_S if what == "directory" else None)
+    stage.separate([one], [DIRECTORY if what == "directory" else another])
+    stage.sleep(0, 2)
+    stage.kill(node)
+    stage.sleep(LOST_FOR_S)
+
+
+def death_with_member(stage):
+    """One member of the directory freezes, which is no outage, and a node dies."""
+    member = stage.random.choice(list(stage.cluster.members))
+    stage.harm(f"pause {member}")
+    stage.cluster.pause(member)
+    stage.sleep(OUTAGE_S)
+    stage.promise(NODE_LOST_S)
+    stage.kill(stage.nodes[0])
+    stage.sleep(LOST_FOR_S)
+
+
+def pause_many(stage):
+    """Freezes of about the failure timeout, of any number of nodes, so that they give each other up on waking."""
+    stage.promise(None)
+    for _ in range(4):
+        nodes = stage.random.sample(stage.nodes, stage.random.randint(2, len(stage.nodes)))
+        stage.harm("pause", *nodes)
+        stage.cluster.pause(*nodes)
+        stage.sleep(1, 2.2)
+        stage.cluster.resume(*nodes)
+        stage.sleep(0, 1)
+
+
 def death_in_outage(stage):
     node = stage.nodes[0]
     stage.fail_directory()
@@ -211,7 +276,9 @@ def at_phase(stage, phase, fault):
         if verb == "kill":
             stage.spoil_disk(node, "empty")
     stage.promise(NO_NODE_LOST_S if fault == "directory" else NODE_LOST_S)
-    stage.unpark()
+    # Let go, the source would release its batch to a target that it can't yet know to be lost, and that batch may break.
+    if not (phase == "sockets" and fault.endswith("target")):
+        stage.unpark()
     stage.sleep(OUTAGE_S if fault == "directory" else LOST_FOR_S)
 
 
@@ -276,6 +343,9 @@ OVERLAPPING = (death_in_drain, death_after_drain, death_in_recovery, death_in_do
 CATALOGUE = {
     **{episode.__name__: episode for episode in (*PLAIN, *OVERLAPPING)},
     **{f"kill:{disk}": partial(kill, disk=disk) for disk in DISKS},
+    **{episode.__name__: episode for episode in (drain_too_many, death_with_member, pause_many)},
+    **{f"drain_with_cut:{what}": partial(drain_with_cut, what=what) for what in ("directory", "pair", "loss")},
+    **{f"death_with_cut:{what}": partial(death_with_cut, what=what) for what in ("directory", "pair")},
     "cut:both_ways": partial(cut, ways={}),
     "cut:mute": partial(cut, ways={"hearing": False}),
     "cut:deaf": partial(cut, ways={"sending": False}),
@@ -283,7 +353,8 @@ CATALOGUE = {
 }
 # A standard run draws one episode from the catalogue for each of these patterns.
 STANDARD = [
-    *("drain", "terminate", "moves", "kill:(kept|empty)", "kill:(old|corrupt)", "pause", "cut:.*", "cut_.*", "outage"),
+    *("drain", "terminate", "moves", "kill:(kept|empty)", "kill:(old|corrupt)", "pause.*", "cut:.*", "cut_.*", "outage"),
+    *("drain_(too_many|with_.*)", "death_with_.*"),
     *("claiming:directory", "(prepared|fenced):.*", "(transferred|claiming|claimed):.*_(source|target)", "sockets:.*"),
     *("drain_through_outage|death_in_(outage|doubt)", "death_(in_drain|after_drain|in_recovery)", "restart_all", "storm"),
 ]

@@ -138,16 +138,15 @@ class Stage:
             self.flag("drain", f"the order to drain {node} was met with {status} {answer}")
         return time.time()
 
-    def await_safe(self, node, since):
-        def safe():
-            self.last_drain = (self.cluster.get(node, "/v1/status") or {}).get("drain")
-            return self.last_drain and self.last_drain["safe"]
+    def drain_status(self, node):
+        return (self.cluster.get(node, "/v1/status") or {}).get("drain")
 
-        if wait_for(safe, since + DRAIN_S - time.time()):
+    def await_safe(self, node, since):
+        if wait_for(lambda: (self.drain_status(node) or {}).get("safe"), since + DRAIN_S - time.time()):
             self.say(f"{node} is safe after {time.time() - since:.1f} s")
             self.findings.checked["drains"] += 1
             return True
-        self.flag("drain", f"{node} was not safe after {DRAIN_S} s: {self.last_drain}")
+        self.flag("drain", f"{node} was not safe after {DRAIN_S} s: {self.drain_status(node)}")
         return False
 
     def retire(self, node, since):
