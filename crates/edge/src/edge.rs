@@ -17,12 +17,15 @@ use crate::{
     DoorConfig, DoorsUnavailable, EdgeConfig, Kind, StartError,
     connection::Table,
     doors::Doors,
+    kernel,
     listener::{self, Listener},
     tls::Acceptor,
 };
 
 /// Tokens at the start of the range that are not for connections.
 const RESERVED_TOKENS: usize = 1 << 16;
+/// An allowance for the process's files that are not clients' sockets.
+const OTHER_FILES: usize = 4096;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Something that clients did.
@@ -65,6 +68,7 @@ impl Edge {
         assert!(tokens.len() >= RESERVED_TOKENS + limits.max_connections, "too few tokens");
         let acceptor = tls.as_ref().map(Acceptor::new).transpose();
         let acceptor = acceptor.map_err(|error| StartError::Tls(error.to_string()))?;
+        kernel::grow_file_table(registry, limits.max_connections + OTHER_FILES);
         let registry = registry.try_clone().map_err(StartError::Registry)?;
         let table = Table::new(registry, tokens.start + RESERVED_TOKENS, acceptor, limits);
         let (local_address, listener) = listener::tcp_socket(listen)

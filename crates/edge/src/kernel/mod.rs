@@ -10,4 +10,4 @@ pub(crate) mod repair;
 mod syscalls;
 pub(crate) mod tap;
 
-pub(crate) use syscalls::wait_for_packets_in_flight;
+pub(crate) use syscalls::{grow_file_table, wait_for_packets_in_flight};

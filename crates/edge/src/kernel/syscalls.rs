@@ -104,3 +104,19 @@ pub(crate) fn wait_for_packets_in_flight() {
         thread::sleep(Duration::from_millis(100));
     }
 }
+
+/// Grows the process's table of open files to `files` now, or as far as its limit allows.
+///
+/// Left to itself it doubles when it is full, and in a process with threads that waits for an RCU
+/// grace period: some 20 ms, in the middle of taking another node's sockets.
+pub(crate) fn grow_file_table(any_file: &impl AsRawFd, files: usize) {
+    // SAFETY: these calls take no pointers, and the duplicate is ours alone to close.
+    unsafe {
+        let limit = libc::sysconf(libc::_SC_OPEN_MAX).try_into().unwrap_or(c_int::MAX);
+        let highest = files.try_into().unwrap_or(limit).min(limit - 1);
+        let duplicate = libc::fcntl(any_file.as_raw_fd(), libc::F_DUPFD_CLOEXEC, highest);
+        if duplicate >= 0 {
+            libc::close(duplicate);
+        }
+    }
+}

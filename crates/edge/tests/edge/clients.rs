@@ -15,8 +15,11 @@ pub(crate) type Client = WebSocket<StreamOwned<ClientConnection, TcpStream>>;
 /// How long a test waits for what must happen.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
 
-static CERTIFICATE: LazyLock<rcgen::CertifiedKey<rcgen::KeyPair>> =
-    LazyLock::new(|| rcgen::generate_simple_self_signed(["door".to_owned()]).unwrap());
+static CERTIFICATE: LazyLock<rcgen::CertifiedKey<rcgen::KeyPair>> = LazyLock::new(|| {
+    let signing_key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
+    let names = rcgen::CertificateParams::new(["door".to_owned()]).unwrap();
+    rcgen::CertifiedKey { cert: names.self_signed(&signing_key).unwrap(), signing_key }
+});
 
 pub(crate) fn identity() -> TlsIdentity {
     TlsIdentity {
