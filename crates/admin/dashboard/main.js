@@ -46,8 +46,12 @@ function joinNodes(fleet, elapsedSeconds) {
 }
 
 function remember(fresh) {
-  // The oldest second of an answer may lack the nodes that answered a moment later.
-  fresh.forEach((delay, index) => (index > 0 || !delays.has(delay.second)) && delays.set(delay.second, delay));
+  // A later answer has more of the current second, but lacks any node that was switched off since.
+  for (const delay of fresh) {
+    const known = delays.get(delay.second) ?? delay;
+    const fuller = delay.commits >= known.commits ? delay : known;
+    delays.set(delay.second, { ...fuller, pause_max_us: Math.max(known.pause_max_us, delay.pause_max_us) });
+  }
   const newest = Math.max(...delays.keys());
   for (const second of delays.keys()) if (second < newest - WINDOW_SECONDS) delays.delete(second);
   return [...delays.values()].sort((a, b) => a.second - b.second);
