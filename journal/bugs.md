@@ -12,3 +12,4 @@
 - **A late copy of a join brought a buried node back.** A burial left its keys absent, which is what the join expected; the cluster never settled, and the node's other late writes could have won. Now a burial changes a key that the join expects, and the simulator checks that no value ever comes back. Simulator: `a_late_join_brings_no_buried_node_back`.
 - **With one copy, a drain could take a shard's only heir.** The target of a move died, and its source may not inherit. Now that drain is refused until the recovery is done. Simulator: `the_only_heir_of_a_shard_is_not_drained`.
 - **A peer's bad numbers overflowed.** Fuzzing found that a range that ends before it begins reached an estate, and that offers' counts of actors were summed unchecked. Now such a range can't be decoded, and the sum saturates. Tests: `a_range_that_ends_before_it_begins_is_not_decoded`, and seeds 206 and 246 of `no_message_of_a_peer_brings_a_node_down`.
+- **On a busy machine a spinning turn stopped several nodes.** The watchdog waited for a second of CPU time, and peers recovered the actor first. Now it counts its own looks. Test: `a_turn_that_spins_on_a_third_of_a_core_stops_no_second_node`.

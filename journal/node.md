@@ -54,8 +54,10 @@ That workload is nearly idle, so it says little about a full node. mimalloc is t
 A turn that never ends can't be interrupted, and its message would stop each node that inherits the actor. So the
 watchdog writes `quarantine/ACTOR` and restarts the process before the peers give the node up.
 
-- It charges a turn for CPU time and for time asleep, never for the clock. Otherwise SIGSTOP would condemn an innocent
-  actor. The price: on a starved machine a spinning turn is found late, and may stop a second node first.
+- It can't go by the clock, or SIGSTOP would condemn an innocent actor. The first version went by the turn's CPU time and
+  time asleep. With a third of a core, a spinning turn was then found too late, and stopped two or three nodes of four.
+  Now it goes by its own looks, a late one counting for two at most, and asks only that a tenth of the limit be the
+  turn's own. The price: a turn of 100 ms that gets a tenth of a core is quarantined.
 - A condemned turn never returns, even if it was only slow. If it were logged, its replay would stall the next node.
 - While the directory is down it only reports, since a restarted node couldn't join, and the turn may still end.
 - It watches turns only. A `save` or `load` that never ends stops the node, which its peers replace, and is not named.

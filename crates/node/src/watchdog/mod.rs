@@ -9,7 +9,7 @@ mod watched;
 
 use std::{
     sync::{Arc, Mutex, PoisonError},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use decant_core::api::directory::{Outcome, Txn, TxnId};
@@ -46,6 +46,16 @@ pub(crate) struct Watchdog {
     pub(crate) outcomes: mpsc::UnboundedReceiver<Outcome>,
 }
 
+/// A turn since the watchdog first saw it.
+#[derive(Default)]
+struct Suspect {
+    turn: u64,
+    /// The thread's CPU time at that moment.
+    cpu: Duration,
+    watched: Duration,
+    asleep: Duration,
+}
+
 struct Stuck {
     turn: u64,
     actor: Address,
@@ -77,24 +87,31 @@ impl Watchdog {
         }
     }
 
-    /// A turn is charged only for the time in which it ran or chose to wait. By the clock, a stopped
-    /// process or a starved machine would condemn whichever actor was running.
+    /// By the clock alone, a stopped process would condemn whichever actor was running, so a late
+    /// look counts for two at most. By CPU time alone, a busy machine would find the turn only after
+    /// its message had reached other nodes, so a tenth of the limit is enough of that.
     async fn find_stuck_turn(&self) -> Stuck {
         let gap = self.limit / LOOKS_PER_LIMIT;
-        let (mut turn, mut charged, mut cpu_before) = (0, Duration::ZERO, None);
+        let mut suspect: Option<Suspect> = None;
         loop {
+            let before = Instant::now();
             sleep(gap).await;
+            let passed = before.elapsed().min(gap * 2);
             let running = self.slate.lock().clone();
             let Some(actor) = running.actor else { continue };
             let Some(state) = self.thread.state() else { continue };
-            if running.number != turn {
-                (turn, charged, cpu_before) = (running.number, Duration::ZERO, None);
+            let Some(seen) = suspect.as_mut().filter(|seen| seen.turn == running.number) else {
+                suspect =
+                    Some(Suspect { turn: running.number, cpu: state.cpu, ..Suspect::default() });
+                continue;
+            };
+            seen.watched += passed;
+            if state.waiting {
+                seen.asleep += passed;
             }
-            if let Some(before) = cpu_before.replace(state.cpu) {
-                charged += if state.waiting { gap } else { state.cpu.saturating_sub(before) };
-            }
-            if charged >= self.limit {
-                return Stuck { turn, actor, message: running.message };
+            let own = seen.asleep + state.cpu.saturating_sub(seen.cpu);
+            if seen.watched >= self.limit && own >= gap {
+                return Stuck { turn: seen.turn, actor, message: running.message };
             }
         }
     }

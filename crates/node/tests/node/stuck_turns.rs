@@ -1,10 +1,11 @@
 //! Game code that doesn't return.
 
-use std::{thread, time::Duration};
+use std::{sync::Arc, thread, time::Duration};
 
 use decant_admin::Quarantined;
 use decant_lab::cluster::Cluster;
 use decant_wire::Code;
+use rustix::thread::{CpuSet, Pid, sched_getcpu, sched_setaffinity};
 
 use crate::{actor_on, eventually, player::Player, start};
 
@@ -17,20 +18,19 @@ fn quarantined(cluster: &Cluster) -> Vec<Quarantined> {
     cluster.tasks().block_on(cluster.admin("n1").quarantined()).unwrap()
 }
 
-fn costs_one_restart_and_is_named(message: &str) {
-    let cluster = start(4, &[]);
-    let (actor, pid) = (actor_on(&cluster, "n2"), cluster.pid("n2").unwrap());
+fn costs_one_restart_and_is_named(cluster: &Cluster, message: &str) {
+    let (actor, pid) = (actor_on(cluster, "n2"), cluster.pid("n2").unwrap());
     // This player's gateway survives, and so sends the message again to the next owner.
-    let mut player = Player::joined(&cluster, "n1", &actor);
+    let mut player = Player::joined(cluster, "n1", &actor);
     assert_eq!(player.ask("add"), Ok(1));
     assert_eq!(player.ask(message).unwrap_err().code, Code::Halted);
     assert_eq!(player.ask("add"), Ok(2));
 
-    let listed = quarantined(&cluster);
+    let listed = quarantined(cluster);
     assert_eq!(listed, [Quarantined { actor: actor.clone(), message: message.into() }]);
     assert!(cluster.log("n2").contains(&format!("a turn of {actor} for the message {message:?}")));
     eventually("n2 is back", || cluster.status("n2").ok().filter(|status| status.ready));
-    assert_eq!((restarts(&cluster), cluster.pid("n2").unwrap()), (1, pid));
+    assert_eq!((restarts(cluster), cluster.pid("n2").unwrap()), (1, pid));
     cluster.check_processes().unwrap();
 
     // The handler is as bad as before, so lifting the quarantine lets it stop a node again.
@@ -40,18 +40,34 @@ fn costs_one_restart_and_is_named(message: &str) {
     cluster.tasks().block_on(admin.lift_quarantine(&address)).unwrap();
     eventually("the message runs again", || {
         assert_eq!(player.ask(message).unwrap_err().code, Code::Halted);
-        (restarts(&cluster) == 2).then_some(())
+        (restarts(cluster) == 2).then_some(())
     });
 }
 
 #[test]
 fn a_turn_that_spins_is_quarantined() {
-    costs_one_restart_and_is_named("spin");
+    costs_one_restart_and_is_named(&start(4, &[]), "spin");
+}
+
+#[test]
+fn a_turn_that_spins_on_a_third_of_a_core_stops_no_second_node() {
+    let (cluster, test) = (start(4, &[]), Arc::new(()));
+    let mut core = CpuSet::new();
+    core.set(sched_getcpu());
+    sched_setaffinity(Pid::from_raw(cluster.pid("n2").unwrap() as i32), &core).unwrap();
+    for _ in 0..2 {
+        let test = Arc::downgrade(&test);
+        thread::spawn(move || {
+            sched_setaffinity(None, &core).unwrap();
+            while test.strong_count() > 0 {}
+        });
+    }
+    costs_one_restart_and_is_named(&cluster, "spin");
 }
 
 #[test]
 fn a_turn_that_blocks_is_quarantined() {
-    costs_one_restart_and_is_named("hang");
+    costs_one_restart_and_is_named(&start(4, &[]), "hang");
 }
 
 #[test]
@@ -93,8 +109,12 @@ fn a_process_stopped_in_mid_turn_quarantines_nobody() {
 #[test]
 fn an_effect_that_panics_runs_again_and_ones_that_block_stall_no_move() {
     let cluster = start(3, &["protocol.rebalance=false"]);
-    let actor = actor_on(&cluster, "n1");
-    let mut player = Player::joined(&cluster, "n1", &actor);
+    let actor = "counter/1";
+    // Without rebalancing, whichever node founded the cluster has every actor.
+    if cluster.locate(&[actor.parse().unwrap()]).unwrap()[0].node != "n1" {
+        cluster.move_actor(&actor.parse().unwrap(), "n1", Duration::ZERO).unwrap();
+    }
+    let mut player = Player::joined(&cluster, "n1", actor);
     player.ask("flaky_effect").unwrap();
     eventually("the result comes", || (player.ask("read") == Ok(1)).then_some(()));
 
