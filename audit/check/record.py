@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 Entry = collections.namedtuple("Entry", "n node generation at kind id by to value chain")
 # Something waited from `start` to `end`. `nodes` are those that it depended on when it began, None where unknown.
 Wait = collections.namedtuple("Wait", "start end what nodes")
-Break = collections.namedtuple("Break", "start end client node why")
+Break = collections.namedtuple("Break", "start end client plain node why")
 Sent = collections.namedtuple("Sent", "time ask deed to nodes")
 # Shorter waits are only counted.
 NOTABLE_S = 0.1
@@ -73,7 +73,8 @@ class Record:
         client = self.clients[name]
         client.broke = client.plain
         # A client that wasn't reading may not have heard where its socket went.
-        self.breaks.append(Break(client.heard, self.now, name, client.node if client.timed else None, data["why"]))
+        node = client.node if client.timed else None
+        self.breaks.append(Break(client.heard, self.now, name, client.plain, node, data["why"]))
 
     def on_dropped(self, name, data):
         self.findings.checked["connections_dropped_on_purpose"] += 1

@@ -150,7 +150,7 @@ class Planted(unittest.TestCase):
     def test_a_connection_may_break_only_at_a_harmed_node(self):
         for victims, end, count in ((["n1"], 9, 0), (["n2"], 9, 1), ([], 9, 1), (["n1"], 3, 1)):
             summary = verdict.Summary()
-            summary.breaks = [Break(4, 5, "player", "n1", "reset")]
+            summary.breaks = [Break(4, 5, "player", False, "n1", "reset")]
             verdict.judge_breaks(summary, [{"start": 0, "end": end, "victims": victims}])
             self.assertEqual(summary.findings.violations["connection_broke"], count)
 

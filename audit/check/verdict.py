@@ -70,8 +70,10 @@ def judge_bounds(summary, episode):
 def judge_breaks(summary, episodes):
     """A connection may break only if the node that held it was harmed meanwhile."""
     for broken in summary.breaks:
-        during = (each for each in episodes if each["start"] <= broken.end and broken.start <= each["end"])
+        during = [each for each in episodes if each["start"] <= broken.end and broken.start <= each["end"]]
         victims = {victim for episode in during for victim in episode["victims"]}
+        if broken.why == "silent" and not broken.plain:
+            victims.update(node for episode in during for node in episode.get("silenced", ()))
         if not (victims and broken.node in (None, *victims)):
             summary.findings.add("connection_broke", broken.end, f"{broken.client} at {broken.node}: {broken.why}")
 

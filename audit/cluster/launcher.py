@@ -143,6 +143,10 @@ class Cluster:
     def move(self, through, actor, to, timeout_s=15):
         return self.admin.call(self.addresses[through], "/v1/move", {"actor": actor, "to": to}, timeout_s)
 
+    def is_member(self, name, asking):
+        members = (self.get(asking, "/v1/cluster") or {}).get("members", [])
+        return any(member["identity"]["name"] == name and member["standing"] != "dead" for member in members)
+
     def settled(self):
         """Whether every node is a member, and says that the cluster needs nothing more."""
         for name in self.names:

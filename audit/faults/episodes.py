@@ -276,9 +276,12 @@ def at_phase(stage, phase, fault):
         if verb == "kill":
             stage.spoil_disk(node, "empty")
     stage.promise(NO_NODE_LOST_S if fault == "directory" else NODE_LOST_S)
-    # Let go, the source would release its batch to a target that it can't yet know to be lost, and that batch may break.
-    if not (phase == "sockets" and fault.endswith("target")):
-        stage.unpark()
+    if phase == "sockets" and fault.endswith("target"):
+        # Let go any sooner, the source would release its batch to a target that it can't know to be lost.
+        # Meanwhile it is we who keep the batch frozen, so a client may give up on it; but no socket may die.
+        stage.episode["silenced"] = [source]
+        wait_for(lambda: not stage.cluster.is_member(target, source), NODE_LOST_S)
+    stage.unpark()
     stage.sleep(OUTAGE_S if fault == "directory" else LOST_FOR_S)
 
 
