@@ -121,7 +121,7 @@ class Cluster:
     def replace_disk(self, name, copy=None):
         shutil.rmtree(self.disk(name))
         if copy:
-            copy.rename(self.disk(name))
+            shutil.copytree(copy, self.disk(name))
 
     def corrupt_disk(self, name, random):
         for path in self.disk(name).iterdir():

@@ -54,7 +54,7 @@ def moves(stage):
 
 def kill(stage, disk):
     node = stage.nodes[0]
-    old = stage.cluster.copy_disk(node) if disk == "old" else None
+    old = stage.old_disk(node)
     stage.sleep(1)
     stage.promise(NODE_LOST_S)
     stage.kill(node)
@@ -215,20 +215,41 @@ def death_after_drain(stage):
 
 
 def death_in_recovery(stage):
+    """The first may be back, with a spoiled disk and eager to vote, by the time that the second dies."""
     first, second = stage.nodes[:2]
+    old = stage.old_disk(first)
+    stage.sleep(0.5)
     stage.promise(None)
     stage.kill(first)
-    stage.spoil_disk(first, "empty")
-    stage.sleep(1.4, 2.6)
+    stage.spoil_disk(first, stage.random.choice(DISKS[1:]), old)
+    if stage.random.random() < 0.5:
+        stage.start(first)
+    stage.sleep(0, 2.6)
     stage.kill(second)
-    stage.sleep(0, 2)
+    stage.sleep(0, 3)
+
+
+def hiccup_in_outage(stage):
+    """Nobody can be given up without the directory, so a node that comes back by itself must simply go on."""
+    node = stage.nodes[0]
+    stage.fail_directory()
+    stage.promise(NO_NODE_LOST_S, except_by_way_of=[node])
+    if stage.cluster.network.isolated and stage.random.random() < 0.5:
+        stage.cut(node, ("peers",))
+    else:
+        stage.pause(node)
+    stage.sleep(2, 3)
+    stage.cluster.network.heal()
+    stage.cluster.resume(node)
+    stage.promise(NODE_LOST_S)
+    stage.sleep(LOST_FOR_S)
 
 
 def restart_all(stage):
     """Everything at once, in mid-drain, and one disk may come back the worse for it."""
     draining, unlucky = stage.nodes[0], stage.random.choice(stage.nodes)
     disk = stage.random.choice(DISKS)
-    old = stage.cluster.copy_disk(unlucky) if disk == "old" else None
+    old = stage.old_disk(unlucky)
     stage.drain(draining)
     stage.sleep(0, 0.8)
     stage.promise(None)
@@ -302,7 +323,7 @@ def storm(stage):
     """Faults that overlap freely. No time is promised, and only one disk is spoiled, unless it was called safe."""
     cluster, random = stage.cluster, stage.random
     unlucky, disk = stage.nodes[0], random.choice(DISKS)
-    old = cluster.copy_disk(unlucky) if disk == "old" else None
+    old = stage.old_disk(unlucky)
     stage.promise(None)
     stage.episode["victims"] += stage.nodes
     for _ in range(14):
@@ -341,12 +362,14 @@ def storm(stage):
 
 PHASE_FAULTS = [f"{verb}_{end}" for verb in ("kill", "pause", "cut") for end in ("source", "target")]
 PHASE_FAULTS += ["directory", "restart_all"]
-PLAIN = (drain, terminate, moves, pause, cut_pair, cut_from_directory, outage, drain_through_outage, death_in_outage)
-OVERLAPPING = (death_in_drain, death_after_drain, death_in_recovery, death_in_doubt, restart_all, storm)
+SINGLE = (drain, drain_too_many, terminate, moves, pause, cut_pair, cut_from_directory, outage)
+OVERLAPPING = (
+    *(drain_through_outage, hiccup_in_outage, death_in_outage, death_in_doubt, death_with_member),
+    *(death_in_drain, death_after_drain, death_in_recovery, pause_many, restart_all, storm),
+)
 CATALOGUE = {
-    **{episode.__name__: episode for episode in (*PLAIN, *OVERLAPPING)},
+    **{episode.__name__: episode for episode in (*SINGLE, *OVERLAPPING)},
     **{f"kill:{disk}": partial(kill, disk=disk) for disk in DISKS},
-    **{episode.__name__: episode for episode in (drain_too_many, death_with_member, pause_many)},
     **{f"drain_with_cut:{what}": partial(drain_with_cut, what=what) for what in ("directory", "pair", "loss")},
     **{f"death_with_cut:{what}": partial(death_with_cut, what=what) for what in ("directory", "pair")},
     "cut:both_ways": partial(cut, ways={}),
@@ -359,5 +382,5 @@ STANDARD = [
     *("drain", "terminate", "moves", "kill:(kept|empty)", "kill:(old|corrupt)", "pause.*", "cut:.*", "cut_.*", "outage"),
     *("drain_(too_many|with_.*)", "death_with_.*"),
     *("claiming:directory", "(prepared|fenced):.*", "(transferred|claiming|claimed):.*_(source|target)", "sockets:.*"),
-    *("drain_through_outage|death_in_(outage|doubt)", "death_(in_drain|after_drain|in_recovery)", "restart_all", "storm"),
+    *(".*_outage|death_in_doubt", "death_(in_drain|after_drain|in_recovery)", "restart_all", "storm"),
 ]

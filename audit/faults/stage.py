@@ -24,6 +24,7 @@ class Stage:
     def __init__(self, cluster, findings, ledgers):
         self.cluster, self.findings, self.ledgers = cluster, findings, ledgers
         self.episodes = []
+        self.first_disks = {node: cluster.copy_disk(node) for node in cluster.names}
         self.background = ThreadPoolExecutor(8)
 
     def play(self, name, episode, random):
@@ -113,6 +114,10 @@ class Stage:
         self.say("restore the directory")
         self.cluster.resume(*self.cluster.members)
         self.cluster.start(*self.cluster.members)
+
+    def old_disk(self, node):
+        """The node's disk as it is now, or as it was before the first episode, many runs of the node ago."""
+        return self.first_disks[node] if self.random.random() < 0.5 else self.cluster.copy_disk(node)
 
     def spoil_disk(self, node, how, old_copy=None):
         self.say(f"{node}'s disk is {how}")
