@@ -35,7 +35,7 @@ Nothing on the path of a message or of one move. Three things grow with the clus
 
 - **The watch.** Every node hears every write: 72 events for each drain anywhere.
 - **Planning.** Each tick walks all members for balance and keepers, and while any door moves, every node plans all doors
-  again. Those walks are most of the last two CPU rows.
+  again. In a profile, such walks are the largest part of the two CPU rows.
 - **Links.** Every pair has one, so 499,500 in all, and each new link walks the routes once.
 
 ## What would give out first
