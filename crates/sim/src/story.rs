@@ -28,6 +28,7 @@ impl World {
         self.wait_until("the players can't finish", Self::players_left)?;
         self.wait_until("the cluster doesn't come to rest", Self::unrest)?;
         self.wait_until("the actors don't come to rest", Self::actors_busy)?;
+        self.empty_limbo()?;
         self.ask_all((0..self.plan.actors).map(address).chain([registrar()]))?;
         self.wait_until("the actors don't answer", Self::players_left)?;
         self.audit(true)

@@ -19,6 +19,8 @@ use crate::time::Instant;
 
 /// How many grains a share may be off. Above 1, so that moving a grain always helps.
 const TOLERANCE: f64 = 1.1;
+/// Nodes round differently, so a share that its owner leaves alone must look fine to all.
+const LENIENCE: f64 = 1.001;
 /// Nodes tend to join in groups, so balancing waits for the last.
 const CALM: Duration = Duration::from_millis(500);
 /// Shards that have been left alone for this long are merged.
@@ -40,7 +42,11 @@ pub(super) struct Balancer {
 /// Whether every active node has about its share, as far as moves can see to that: during an upgrade
 /// nothing moves to a node of an older version.
 pub(crate) fn is_balanced(view: &View) -> bool {
-    let (fair, slack) = (targets::fair_share(view), TOLERANCE * targets::grain(view));
+    is_within(view, TOLERANCE * LENIENCE)
+}
+
+fn is_within(view: &View, grains: f64) -> bool {
+    let (fair, slack) = (targets::fair_share(view), grains * targets::grain(view));
     let versions: BTreeSet<u32> = view.active().map(|it| it.identity().game_version).collect();
     versions.into_iter().all(|version| {
         let surplus = shares(view, version..=version).fold(fair, f64::max) - fair;
@@ -73,7 +79,7 @@ impl Balancer {
         if !cx.config.rebalance || !cx.is_past(self.calm_from) {
             return merge(cx, host);
         }
-        if !is_balanced(&cx.view) {
+        if !is_within(&cx.view, TOLERANCE) {
             return share_out(cx, host, handoffs, targets);
         }
         self.relieve(cx, host).or_else(|| merge(cx, host)).or_else(|| return_stray(cx, host))
@@ -183,4 +189,45 @@ fn return_stray(cx: &Context, host: &Host) -> Option<Choice> {
         let able = neighbour.takes_actors() && can_follow(&cx.me)(neighbour.identity());
         able.then(|| Choice::Move { range, target: neighbour.id(), purpose: Purpose::Required })
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::config::Identity;
+    use crate::cluster::records::{self, MemberRecord, SegmentRecord};
+    use crate::ids::{DiskId, Generation, Index};
+
+    fn join(view: &mut View, owner: NodeId, range: Range) {
+        let identity = Identity {
+            id: owner,
+            name: owner.to_string(),
+            disk: DiskId(0),
+            zone: None,
+            peer_address: String::new(),
+            admin_address: String::new(),
+            client_url: String::new(),
+            max_actors: 0,
+            game_version: 1,
+            takes_doors: false,
+        };
+        let live = records::live(&identity.name, owner);
+        let segments = vec![SegmentRecord { number: 0, keepers: Vec::new() }];
+        let member = MemberRecord { identity, log_start: Index(1), segments, next_segment: 1 };
+        let shard = ShardRecord { range, owner, generation: Generation(1), source: None };
+        view.apply([live, member.entry(), shard.entry()]);
+    }
+
+    #[test]
+    fn a_share_that_is_over_the_limit_by_a_rounding_error_counts_as_balanced() {
+        let balanced_at = |grains: f64| {
+            let cut = ((0.5 + grains / 32.0) * u128::MAX as f64) as u128;
+            let mut view = View::default();
+            join(&mut view, NodeId(1), Range { last: ActorId(cut), ..Range::ALL });
+            join(&mut view, NodeId(2), Range { first: ActorId(cut + 1), ..Range::ALL });
+            is_balanced(&view)
+        };
+        assert!(balanced_at(TOLERANCE + 1e-12));
+        assert!(!balanced_at(TOLERANCE + 0.1));
+    }
 }

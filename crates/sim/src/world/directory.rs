@@ -19,6 +19,8 @@ pub(crate) struct Directory {
     /// The writes of every transaction that won.
     changes: Vec<Vec<Entry>>,
     written: FxHashSet<Entry>,
+    /// Transactions that land only when the cluster has long forgotten them.
+    limbo: Vec<Txn>,
     /// Until when answers are lost and transactions are late, now and then.
     pub(crate) flaky_until: Micros,
 }
@@ -57,12 +59,20 @@ impl World {
             self.agenda.after(delay, Happening::Land(Some((node, id)), txn));
             return Ok(());
         }
-        if self.rng.bool() {
+        if self.rng.u8(..4) == 0 {
+            self.directory.limbo.push(txn);
+        } else if self.rng.bool() {
             let late = self.rng.u64(..6 * SECOND) >> self.rng.u8(..6);
             self.agenda.after(late, Happening::Land(None, txn));
         }
         self.answer(node, id, Outcome::Unknown);
         Ok(())
+    }
+
+    pub(crate) fn empty_limbo(&mut self) -> Verdict {
+        std::mem::take(&mut self.directory.limbo)
+            .into_iter()
+            .try_for_each(|txn| self.land(None, txn))
     }
 
     fn answer(&mut self, node: NodeId, id: TxnId, outcome: Outcome) {
