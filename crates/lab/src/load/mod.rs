@@ -32,7 +32,7 @@ pub(crate) use self::{
 use crate::{
     cluster::{Cluster, Process, Usage, tethered},
     game::Key,
-    workload::Population,
+    workload::{Pace, Population},
 };
 
 pub(crate) const GENERATOR_FLAG: &str = "--generator";
@@ -147,15 +147,19 @@ fn needed(population: &Population) -> Result<usize> {
     for seat in &seats {
         *members.entry(seat.joins).or_default() += 1.0;
     }
+    let workload = &population.workload;
+    let peaks: Vec<_> =
+        workload.clients.iter().map(|block| Pace::of(workload, &block.name).peak()).collect();
     let events = seats.iter().map(|seat| {
-        let (block, joined) =
-            (&population.workload.clients[seat.block], population.actor_block(seat.joins));
+        let (block, joined) = (&workload.clients[seat.block], population.actor_block(seat.joins));
         let ticks = if joined.timer_broadcast == Default::default() {
             0.0
         } else {
             1e3 / joined.timer_ms.max(1) as f64
         };
-        (seat.rate + seat.probe_rate) * (2.0 + block.broadcast * members[&seat.joins]) + ticks
+        (seat.rate * peaks[seat.block] + seat.probe_rate)
+            * (2.0 + block.broadcast * members[&seat.joins])
+            + ticks
     });
     let cores = std::thread::available_parallelism()?.get();
     let for_traffic = (events.sum::<f64>() / EVENTS_PER_GENERATOR).ceil() as usize;

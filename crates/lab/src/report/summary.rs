@@ -3,6 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use super::{Level, Report};
+use crate::cluster::DirectoryKind;
 
 impl Report {
     /// Each error count that isn't zero, or `none`.
@@ -92,6 +93,9 @@ impl Report {
                 ),
             ),
         ];
+        // The lab reads only from etcd, so it has no figures of the embedded directory.
+        lines
+            .retain(|(title, _)| *title != "directory" || cluster.directory == DirectoryKind::Etcd);
         if faults.count > 0 {
             lines.push((
                 "faults",

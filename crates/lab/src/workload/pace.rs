@@ -39,6 +39,11 @@ impl Pace {
         pace
     }
 
+    /// The highest factor.
+    pub(crate) fn peak(&self) -> f64 {
+        self.stretches.iter().map(|stretch| stretch.factor).fold(1.0, f64::max)
+    }
+
     pub(crate) fn paced(&self, real_s: f64) -> f64 {
         let stretch = self.last_where(|stretch| stretch.from_s <= real_s);
         stretch.paced_s + (real_s - stretch.from_s) * stretch.factor
