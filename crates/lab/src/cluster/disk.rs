@@ -54,22 +54,24 @@ fn files(folder: &Path) -> Vec<PathBuf> {
 /// A fresh folder that is deleted when the lab ends, however it ends.
 pub(super) struct Scratch {
     pub(super) path: PathBuf,
-    /// Waits for its input to close, which the kernel sees to, and then deletes the folder.
+    /// Waits for its input to close, which the kernel sees to, and then cleans up.
     janitor: Child,
 }
 
 impl Scratch {
     /// It goes under `$DECANT_LAB_DIR`, or `/var/tmp`, since `/tmp` is often memory.
-    pub(super) fn new() -> Result<Self> {
+    /// The process `group` that uses the folder is killed before it is deleted.
+    pub(super) fn new(group: u32) -> Result<Self> {
         let parent = std::env::var_os("DECANT_LAB_DIR").unwrap_or_else(|| "/var/tmp".into());
         let path =
             std::path::absolute(parent)?.join(format!("decant-lab-{:08x}", fastrand::u32(..)));
         fs::create_dir(&path)
             .with_context(|| format!("making {}; set DECANT_LAB_DIR", path.display()))?;
         // A node that is still dying can make a file, and so defeat the first try.
-        let script = r#"trap '' INT TERM HUP; read _; for _ in 1 2 3; do rm -rf "$0" && break; sleep 1; done"#;
+        let script = r#"trap '' INT TERM HUP; read _; kill -KILL "-$1"
+            for _ in 1 2 3; do rm -rf "$0" && break; sleep 1; done"#;
         let mut janitor = Command::new("sh");
-        janitor.args(["-c", script]).arg(&path).process_group(0);
+        janitor.args(["-c", script]).arg(&path).arg(group.to_string()).process_group(0);
         let janitor = janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
         Ok(Self { janitor: janitor.spawn()?, path })
     }

@@ -1,6 +1,7 @@
 //! What can be done to a node's machine: start it, kill it, freeze it, cut it off, switch it off.
 
 use std::{
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::ExitStatus,
     sync::Arc,
@@ -68,6 +69,7 @@ impl Cluster {
         ensure!(machine.runs.current.is_none(), "{node} is running already");
         let mut command = tethered(&machine.program);
         command.args(&machine.arguments).arg("--config").arg(self.configure(number(node)?)?);
+        command.process_group(self.site.leader.0.id() as i32);
         log_to(&mut command, &self.site.log_path(node))?;
         machine.runs.current = Some(self.site.launcher.start(command, &network)?);
         Ok(())

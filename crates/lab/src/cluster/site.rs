@@ -16,7 +16,11 @@ use tokio::{
 };
 
 use super::{
-    NetworkKind, Plan, disk::Scratch, namespace::Namespace, network::Network, process::Launcher,
+    NetworkKind, Plan,
+    disk::Scratch,
+    namespace::Namespace,
+    network::Network,
+    process::{Launcher, Process, tethered},
 };
 
 pub(super) struct Site {
@@ -27,6 +31,9 @@ pub(super) struct Site {
     pub(super) tasks: Handle,
     runtime: Option<Runtime>,
     pub(super) scratch: Scratch,
+    /// Leads the nodes' process group. A node that restarts itself from another thread than its
+    /// first is no longer [`tethered`], but stays in the group.
+    pub(super) leader: Process,
 }
 
 impl Site {
@@ -40,7 +47,10 @@ impl Site {
                 Network::loopback()
             })?,
         };
-        let scratch = Scratch::new()?;
+        let (launcher, mut idle) = (Launcher::new(), tethered("sleep"));
+        idle.arg("infinity");
+        let leader = launcher.start(idle, &network.outside)?;
+        let scratch = Scratch::new(leader.0.id())?;
         let logs = plan.keep_logs.clone().unwrap_or_else(|| scratch.path.join("logs"));
         fs::create_dir_all(&logs).with_context(|| format!("making {}", logs.display()))?;
         let outside = network.outside.clone();
@@ -50,7 +60,7 @@ impl Site {
             .enable_all()
             .build()?;
         let (tasks, runtime) = (runtime.handle().clone(), Some(runtime));
-        Ok(Self { network, launcher: Launcher::new(), logs, tasks, runtime, scratch })
+        Ok(Self { network, launcher, logs, tasks, runtime, scratch, leader })
     }
 
     /// Waits for `work`. Unlike `block_on`, this may be called from a test's own runtime.
