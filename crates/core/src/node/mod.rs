@@ -128,6 +128,8 @@ impl Node {
         let has_lease = self.log.has_lease(&self.cx);
         self.doors.advance(&mut self.cx, &mut self.gateway, has_lease);
         self.advance_moves(has_time);
+        // Before the turns, which on a busy node would leave it one batch of the dead log a pass.
+        self.recovery.advance(&mut self.cx, has_time);
         self.host.run(&mut self.cx, &mut self.log, has_time);
         self.advance_upkeep(has_time);
         self.log.flush(&mut self.cx);
@@ -184,7 +186,6 @@ impl Node {
 
     fn advance_upkeep(&mut self, budget: Budget) {
         let Self { cx, log, host, .. } = self;
-        self.recovery.advance(cx, budget);
         host.write_checkpoints(cx, log);
         // The first shard is only in the log until the directory answers, so a trim would drop it.
         if !self.membership.is_founding() {
