@@ -16,3 +16,4 @@
 - **A share right at the balancer's limit never settled.** Its owner rounded it to just inside, and another node to just outside. Now the status is a little more lenient than the balancer. Found by the simulator; test: `a_share_that_is_over_the_limit_by_a_rounding_error_counts_as_balanced`.
 - **A busy node took 12 s to read a dead node's log.** Turns used up each pass, which left the recovery one batch a pass. Now it goes before the turns, and the same read took 0.6 s. Found by `faults.toml` and `every-key.toml`, which are its only tests.
 - **A raced dial broke the connection that won.** Two dials reached one node, which closed the first as superseded just as the client chose it. Now the first dial to open wins, and no other says `Hello`. Found by `every-key.toml` on a starved machine.
+- **A busy node took 12 s to read a dead node's log.** Turns used up each pass, which left the recovery one batch a pass. Now it goes before the turns; a later read, of 6,293 actors, took 0.6 s (both on a starved machine). Found by `every-key.toml`. It is a matter of speed, so the worst delay of `faults.toml` is its only test.

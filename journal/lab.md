@@ -23,4 +23,8 @@ neighbours, and etcd, took 8.3 s to start; switching one off took 52 ms (both on
 - A fault first counted as on target if it landed within 250 ms of seeing its move parked. On a starved machine 5 of 54
   cases took longer, and nothing could tell whether they had missed. Now no deadline ends a parked move, and a node
   lists one as parked only while it is under way, so a hit doesn't depend on the lab's speed.
+- Copying ten disks for an `old` one held up its event until the drain that it aimed at was over. Now they are copied
+  on the side.
+- A node that restarts itself from its watchdog's thread loses the signal that ties it to the lab, so the shell also
+  kills the nodes' process group.
 - The generators ran at the nodes' priority, and on an overloaded machine sent seconds late.

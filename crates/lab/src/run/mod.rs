@@ -38,7 +38,7 @@ pub struct Options {
     pub aftermath: Duration,
     /// The silence after which a client that waits for nothing pings. See [`default_idle_ping`].
     pub idle_ping: Option<Duration>,
-    /// A node that no random pick hits, so that a leak has time to show.
+    /// A node that no pick hits, so that a leak has time to show.
     pub spared: Option<String>,
     /// Deletes destroyed disks as the run goes on, though that holds up the nodes' syncs.
     pub sweeps_disks: bool,
@@ -216,6 +216,9 @@ impl Run<'_> {
             }
             if is_last {
                 return;
+            }
+            if let Some(news) = director.watch.lock().news() {
+                director.say(&news);
             }
             if self.options.sweeps_disks {
                 self.cluster.sweep_disks();

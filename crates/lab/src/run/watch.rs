@@ -72,6 +72,16 @@ pub(super) fn look(watch: &Mutex<Watch>, cluster: &Cluster, generators: &Generat
 }
 
 impl Watch {
+    /// A line for those who follow a long run, after every sixtieth reading.
+    pub(super) fn news(&self) -> Option<String> {
+        let last = self.readings.last().filter(|_| self.readings.len().is_multiple_of(60))?;
+        let memory = last.nodes.iter().map(|usage| usage.rss_bytes).sum::<u64>() / 1_000_000;
+        Some(format!(
+            "the nodes use {memory} MB of memory and {} MB of disk",
+            last.disk_bytes / 1_000_000
+        ))
+    }
+
     /// Counters die with their node, so every status that the lab gets should come by here.
     pub(super) fn note(&mut self, status: &NodeStatus) {
         const MOST_PROBLEMS: usize = 50;

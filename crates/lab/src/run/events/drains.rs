@@ -9,7 +9,7 @@ use decant_core::{
 };
 use parking_lot::Mutex;
 
-use super::{Director, in_parallel, picks::end_of};
+use super::{Director, in_parallel};
 use crate::{
     clock::{self, Time},
     cluster::{self, DRAIN_LIMIT, Disk},
@@ -47,7 +47,7 @@ impl Director<'_> {
             }
             let node = match event.action.hold_point().filter(|_| !self.options.is_control) {
                 Some(phase) => self.aim(event, phase, |parked| {
-                    let node = end_of(parked, pick);
+                    let node = self.end_of(parked, pick);
                     self.cluster.command(&node, Command::Drain).map(|_| node)
                 })?,
                 None => {

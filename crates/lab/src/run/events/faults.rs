@@ -5,7 +5,7 @@ use std::{collections::HashMap, thread};
 use anyhow::{Context, Result};
 use decant_core::api::operator::Command;
 
-use super::{Director, picks::end_of};
+use super::{Director, joined};
 use crate::{
     check::Excuse,
     clock::{self, NEVER, Time, seconds},
@@ -36,32 +36,41 @@ impl Director<'_> {
         while hold_point.is_none() && victims.len() < count {
             victims.push(self.pick(index, victims.len(), pick, |node| !victims.contains(node))?);
         }
-        let mut images = HashMap::new();
-        if let Action::Kill { disk: DiskFate::Old, .. } = event.action {
+        let copied = match event.action {
             // Which node a move will lead to is not known yet.
-            let candidates =
-                if hold_point.is_some() { self.cluster.running() } else { victims.clone() };
-            images.extend(
-                candidates.into_iter().map(|node| (node.clone(), self.cluster.copy_disk(&node))),
-            );
-        }
-        let Some(phase) = hold_point else {
-            clock::sleep_until(self.time(event.at_s));
-            let from = self.strike(&event.action, &victims)?;
-            return self.relent(&event.action, &victims, from, images);
+            Action::Kill { disk: DiskFate::Old, .. } if hold_point.is_some() => {
+                self.cluster.running()
+            }
+            Action::Kill { disk: DiskFate::Old, .. } => victims.clone(),
+            _ => Vec::new(),
         };
         thread::scope(|scope| {
+            // On the side, because a large disk mustn't make the fault late.
+            let copies =
+                copied.iter().map(|node| (node, scope.spawn(|| self.cluster.copy_disk(node))));
+            let mut copies: HashMap<_, _> = copies.collect();
             let mut recoveries = Vec::new();
-            for _ in 0..count {
-                let (victim, from) = self.aim(event, phase, |parked| {
-                    let victim = [end_of(parked, pick)];
-                    self.strike(&event.action, &victim).map(|from| (victim, from))
-                })?;
-                let image = images.remove_entry(&victim[0]).into_iter().collect();
-                recoveries
-                    .push(scope.spawn(move || self.relent(&event.action, &victim, from, image)));
+            let mut relent_later = |victims: Vec<String>, from| {
+                let copies: Vec<_> =
+                    victims.iter().flat_map(|node| copies.remove_entry(node)).collect();
+                recoveries.push(scope.spawn(move || {
+                    let images =
+                        copies.into_iter().map(|(node, copy)| (node.clone(), joined(copy)));
+                    self.relent(&event.action, &victims, from, images.collect())
+                }));
+            };
+            if let Some(phase) = hold_point {
+                for _ in 0..count {
+                    self.aim(event, phase, |parked| {
+                        let victim = vec![self.end_of(parked, pick)];
+                        self.strike(&event.action, &victim).map(|from| relent_later(victim, from))
+                    })?;
+                }
+            } else {
+                clock::sleep_until(self.time(event.at_s));
+                self.strike(&event.action, &victims).map(|from| relent_later(victims, from))?;
             }
-            recoveries.into_iter().try_for_each(|task| task.join().expect("it doesn't panic"))
+            recoveries.into_iter().try_for_each(joined)
         })
     }
 
@@ -170,7 +179,7 @@ impl Director<'_> {
                 directory.start_all()
             }?;
             self.mark(MarkKind::Fault, label.into(), from);
-            asking.map_or(Ok(()), |asking| asking.join().expect("it doesn't panic"))
+            asking.map_or(Ok(()), joined)
         })
     }
 

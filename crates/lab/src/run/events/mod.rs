@@ -28,8 +28,8 @@ use crate::{
 
 /// How long before an event its hold point is armed, so that a drain at the same time can't slip by.
 const ARM_AHEAD: Duration = Duration::from_millis(200);
-/// How much older than the kill an `old` disk is, at least.
-const DISK_AGE: Duration = Duration::from_secs(3);
+/// How long before its kill an `old` disk is copied.
+const DISK_AGE: Duration = Duration::from_secs(5);
 
 pub(super) struct Director<'a> {
     pub(super) cluster: &'a Cluster,
@@ -154,7 +154,7 @@ impl Director<'_> {
         self.history.lock().marks.push(Mark { kind, label, from, until });
     }
 
-    fn say(&self, news: &str) {
+    pub(super) fn say(&self, news: &str) {
         self.options
             .say(&format!("at {:.1} s, {news}", clock::now().since(self.zero).as_secs_f64()));
     }
@@ -167,6 +167,10 @@ impl Director<'_> {
     fn time(&self, at_s: f64) -> Time {
         self.zero + seconds(at_s)
     }
+}
+
+fn joined<T>(thread: thread::ScopedJoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 fn before(time: Time, span: Duration) -> Time {
@@ -183,6 +187,6 @@ fn in_parallel(
     let worker = || std::iter::from_fn(|| numbers.lock().next()).try_for_each(&work);
     thread::scope(|scope| {
         let workers: Vec<_> = (0..at_once.min(count)).map(|_| scope.spawn(worker)).collect();
-        workers.into_iter().try_for_each(|worker| worker.join().expect("it doesn't panic"))
+        workers.into_iter().try_for_each(joined)
     })
 }

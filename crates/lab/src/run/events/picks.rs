@@ -78,9 +78,11 @@ impl Director<'_> {
         self.cluster.unpark()?;
         outcome
     }
-}
 
-/// The end of a parked move that a pick means.
-pub(super) fn end_of(parked: &Parked, pick: &Pick) -> String {
-    if *pick == Pick::MoveSource { &parked.source } else { &parked.target }.clone()
+    /// The end of a parked move that a pick means, or the other if that one is spared.
+    pub(super) fn end_of(&self, Parked { source, target, .. }: &Parked, pick: &Pick) -> String {
+        let (meant, other) =
+            if *pick == Pick::MoveSource { (source, target) } else { (target, source) };
+        if Some(meant) == self.options.spared.as_ref() { other } else { meant }.clone()
+    }
 }
