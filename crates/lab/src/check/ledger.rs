@@ -86,11 +86,13 @@ impl Ledger {
     pub(crate) fn close(mut self, ack: u64, farewell: Option<Count>, findings: &mut Findings) {
         let (client, actor, sent) = (self.client, self.actor, self.sent);
         let waiting = self.waiting.len() as u64;
-        let lost = self.waiting.iter().filter(|play| play.seq <= ack).count() as u64;
+        let acknowledged = self.waiting.iter().filter(|play| play.seq <= ack).count() as u64;
+        // If the actor doesn't answer at all, its answers may only be held up.
+        let lost = if farewell.is_some() { acknowledged } else { 0 };
         let first = self.waiting.front().map_or(0, |play| play.number);
         let describe =
             || format!("{client:?} has no answer from {actor:?} to play {first} of {sent}");
-        findings.acknowledged += lost;
+        findings.acknowledged += acknowledged;
         findings.count(Check::Lost, lost, describe);
         findings.count(Check::Unanswered, waiting - lost, describe);
         if let Some(count) = farewell {
