@@ -16,6 +16,8 @@ mod plan;
 mod players;
 mod report;
 mod scale;
+#[cfg(test)]
+mod scenes;
 mod story;
 mod world;
 

@@ -68,13 +68,3 @@ fn a_late_join_brings_no_buried_node_back() {
         Plan { storm: 6_000_000, players: 1, ambush_percent: 10, ..family(seed, &faults) }
     });
 }
-
-#[test]
-fn the_only_heir_of_a_shard_is_not_drained() {
-    keeps_every_promise(400, |seed| {
-        let faults = [Fault::Move, Fault::Move, Fault::Move, Fault::Drain, Fault::Crash];
-        let mut plan = Plan { nodes: 2, players: 0, ambush_percent: 10, ..family(seed, &faults) };
-        (plan.config.copies, plan.fault_gap) = (1, 1_000_000);
-        plan
-    });
-}

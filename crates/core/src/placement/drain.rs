@@ -121,6 +121,10 @@ impl Drain {
         if !cx.view.reachable {
             return Some(Refusal::DirectoryUnreachable);
         }
+        // Until the view has this run's join, it doesn't show that the last run is dead.
+        if cx.view.member(cx.me.id).is_none() {
+            return Some(Refusal::NotReady);
+        }
         let (staying, copies) =
             (cx.view.active().filter(|it| it.id() != cx.me.id).count(), cx.config.copies);
         if staying < copies {

@@ -1,0 +1,45 @@
+//! Cases that random faults reach too seldom, played by hand in the same world.
+
+use decant_core::api::operator::{Command, Phase};
+
+use crate::agenda::SECOND;
+use crate::check::{Verdict, ensure};
+use crate::game::address;
+use crate::world::{Death, World, name};
+use crate::{Fault, Plan, Trace};
+
+/// Plays the scene in a founded cluster, which must then come to rest.
+fn play(plan: fn(u64) -> Plan, scene: fn(&mut World) -> Verdict) {
+    for seed in 0..10 {
+        let mut world = World::new(Plan { early: false, ..plan(seed) }, Trace::Story);
+        let verdict = world
+            .found()
+            .and_then(|()| scene(&mut world))
+            .and_then(|()| world.wait_until("the cluster doesn't come to rest", World::unrest));
+        verdict.unwrap_or_else(|violation| panic!("seed {seed} of this scene: {violation:?}"));
+    }
+}
+
+#[test]
+fn the_only_heir_of_a_shard_is_not_drained() {
+    let plan = |seed| {
+        let mut plan = Plan { nodes: 2, faults: vec![Fault::Crash], ..Plan::of(seed) };
+        plan.config.copies = 1;
+        plan
+    };
+    play(plan, |world| {
+        world.order(0, Command::Where(vec![address(0)]));
+        world.run_for(SECOND)?;
+        let source = usize::from(world.operator.locations[0].node == name(1));
+        let target = 1 - source;
+        world.order(target, Command::Park(Phase::Claimed));
+        world.order(source, Command::Move { actor: address(0), to: name(target), hold_ms: 0 });
+        world.run_for(SECOND / 2)?;
+        world.unrest()?;
+        ensure!(world.operator.statuses[&target].parked.is_some(), Progress, "nothing is parked");
+        world.stop(target, Death::PowerLoss)?;
+        world.start(target);
+        world.drain(target);
+        Ok(())
+    });
+}
