@@ -2,12 +2,11 @@
 //! decides what becomes of a batch.
 
 use bytes::Bytes;
-use decant_wire::DoorFrame;
 
 use super::address::Address;
 use super::message::{Answer, BatchNumber, DoorMessage, Order};
 use crate::api::Action;
-use crate::api::client::ClientAction;
+
 use crate::api::door::{DoorAction, DoorEvent, Tenure};
 use crate::context::Context;
 use crate::gateway::Gateway;
@@ -73,11 +72,7 @@ impl Arrival {
         let connections = batch.connections.expect("a batch is released only once it is restored");
         cx.act(Action::Door(self.tenure, DoorAction::Wake));
         for (id, session) in connections.into_iter().zip(batch.sessions) {
-            if let Some(session) = session {
-                gateway.import(cx, id, &session);
-                let moved = DoorFrame::Moved { node: cx.me.name.clone() };
-                cx.act(Action::Client(id, ClientAction::Send(moved)));
-            }
+            session.into_iter().for_each(|session| gateway.import(cx, id, &session));
         }
     }
 

@@ -25,10 +25,6 @@ use crate::time::Instant;
 const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 /// The same when no connection was ready.
 const STRAGGLER_INTERVAL: Duration = Duration::from_millis(5);
-/// A batch is given back before its clients would begin to retransmit. Each time that happens the
-/// wait is doubled, or a slow target would never get any.
-const BATCH_TIMEOUT: Duration = Duration::from_millis(100);
-const MAX_DOUBLINGS: u32 = 4;
 /// A move that has released nothing is undone after this many give-backs, or this long a silence.
 const MAX_GIVE_BACKS: u32 = 3;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -186,7 +182,7 @@ impl Departure {
                 self.act(cx, DoorAction::Pick(self.tally.next_batch_size()));
             }
             Stage::Resting(until) => cx.wake_at(until),
-            Stage::Sent { restored } => self.decide_batch(cx, gateway, restored),
+            Stage::Sent { restored } => self.watch_batch(cx, gateway, restored),
             Stage::Lingering { quiet_at } if cx.is_past(quiet_at) => {
                 cx.notice(Notice::Info(format!(
                     "door {} has left, with {}",
@@ -219,26 +215,34 @@ impl Departure {
         cx.wake_at(cx.after(span));
     }
 
-    fn decide_batch(&mut self, cx: &mut Context, gateway: &mut Gateway, restored: bool) {
-        let (id, me) = (move_id(self.tenure), cx.me.id);
-        if !self.batch.is_empty() && cx.parks(id, Phase::Sockets, me, self.target) {
+    fn is_parked(&self, cx: &mut Context) -> bool {
+        !self.batch.is_empty()
+            && cx.parks(move_id(self.tenure), Phase::Sockets, cx.me.id, self.target)
+    }
+
+    fn watch_batch(&mut self, cx: &mut Context, gateway: &mut Gateway, restored: bool) {
+        if self.is_parked(cx) {
             return;
         }
-        let deadline = self.since + BATCH_TIMEOUT * (1 << self.give_backs.min(MAX_DOUBLINGS));
+        let deadline = self.since + self.tally.batch_timeout(self.give_backs);
         if cx.is_past(deadline) {
             self.retry(cx, gateway, "the target didn't restore them in time");
         } else if restored {
-            let sockets = mem::take(&mut self.batch).len();
-            cx.counters.sockets_moved += sockets as u64;
-            self.tally.add(sockets, self.picked_at, cx.now.instant);
-            self.first_release.get_or_insert(cx.now.instant);
-            (self.released, self.give_backs) = (self.number, 0);
-            self.order(cx, Order::Inject(Vec::new()));
-            self.act(cx, DoorAction::Release);
-            self.rest(cx, BATCH_INTERVAL);
+            self.release(cx);
         } else {
             cx.wake_at(deadline);
         }
+    }
+
+    fn release(&mut self, cx: &mut Context) {
+        let sockets = mem::take(&mut self.batch).len();
+        cx.counters.sockets_moved += sockets as u64;
+        self.tally.add(sockets, self.picked_at, cx.now.instant);
+        self.first_release.get_or_insert(cx.now.instant);
+        (self.released, self.give_backs) = (self.number, 0);
+        self.order(cx, Order::Inject(Vec::new()));
+        self.act(cx, DoorAction::Release);
+        self.rest(cx, BATCH_INTERVAL);
     }
 
     /// Gives the batch back, and freezes no other until the target has been heard again.
@@ -282,7 +286,10 @@ impl Departure {
             (Answer::Ready { room }, Stage::Waiting) => self.ready = Some((cx.now.instant, room)),
             (Answer::Restored(number), Stage::Sent { .. }) if number == self.number => {
                 self.stage = Stage::Sent { restored: true };
-                self.decide_batch(cx, gateway, true);
+                // However late this is, the players' quickest way is now forward.
+                if !self.is_parked(cx) {
+                    self.release(cx);
+                }
             }
             (Answer::NotRestored(number, reason), Stage::Sent { .. }) if number == self.number => {
                 self.retry(cx, gateway, &reason);

@@ -13,6 +13,8 @@ mod placing;
 mod record;
 mod spread;
 mod tally;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,4 +1,4 @@
-//! How long a door's batches were held, which sizes the next one and goes in the log.
+//! How long a door's batches were held, which sets the size and the timeout of the next, and goes in the log.
 
 use std::fmt;
 use std::time::Duration;
@@ -9,7 +9,11 @@ use crate::time::Instant;
 /// that wait is for the network or for a busy machine, a larger one adds little and ends sooner.
 const BATCH_SIZES: (usize, usize) = (12, 128);
 const HOLD_PER_SOCKET: Duration = Duration::from_micros(400);
-/// The shortest hold of this many batches counts, so that one stall changes nothing.
+/// A batch is given back before its clients would begin to retransmit, unless the last ones were
+/// slow too: then that would only hold the same players again and again.
+const BATCH_TIMEOUTS: (Duration, Duration) =
+    (Duration::from_millis(100), Duration::from_millis(1600));
+/// How many batches count. The size follows the shortest hold, so one stall changes nothing.
 const RECENT: usize = 3;
 
 #[derive(Debug, Default)]
@@ -20,6 +24,12 @@ pub(super) struct Tally {
 }
 
 impl Tally {
+    pub(super) fn batch_timeout(&self, give_backs: u32) -> Duration {
+        let slowest = self.batches.iter().rev().take(RECENT).map(|&(_, held)| held).max();
+        let usual = (slowest.unwrap_or_default() * 4).max(BATCH_TIMEOUTS.0);
+        usual.saturating_mul(2u32.saturating_pow(give_backs)).min(BATCH_TIMEOUTS.1)
+    }
+
     pub(super) fn next_batch_size(&self) -> usize {
         let recent = self.batches.last_chunk::<RECENT>().into_iter().flatten();
         let hold = recent.map(|&(_, held)| held).min().unwrap_or_default();

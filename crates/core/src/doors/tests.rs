@@ -1,0 +1,130 @@
+//! One departure, step by step. The simulator and the cluster tests cover whole moves.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::address::Address;
+use super::departure::{Departure, Ending};
+use super::message::{Answer, BatchNumber};
+use crate::api::Action;
+use crate::api::config::{Config, Identity};
+use crate::api::door::{DoorAction, DoorEvent, DoorId, Tenure};
+use crate::context::Context;
+use crate::gateway::Gateway;
+use crate::ids::{ConnectionId, DiskId, Generation, NodeId};
+use crate::time::{Instant, Now, WallTime};
+
+struct Source {
+    cx: Context,
+    gateway: Gateway,
+    departure: Departure,
+    batches: u32,
+}
+
+impl Source {
+    fn diverted() -> Self {
+        let me = Identity {
+            id: NodeId(1),
+            name: "source".into(),
+            disk: DiskId(1),
+            zone: None,
+            peer_address: String::new(),
+            admin_address: String::new(),
+            client_url: String::new(),
+            max_actors: 0,
+            game_version: 1,
+            takes_doors: true,
+        };
+        let cx =
+            Context::new(Config::default(), me, 0, Now { instant: Instant(0), wall: WallTime(0) });
+        let tenure =
+            Tenure { door: DoorId("10.0.0.1:443".parse().unwrap()), generation: Generation(2) };
+        let departure = Departure::new(&cx, tenure, NodeId(2));
+        let mut source = Self { cx, gateway: Gateway::default(), departure, batches: 0 };
+        source.hear(Answer::Ready { room: 9 });
+        assert_eq!(source.after_ms(0), [DoorAction::Divert]);
+        source.handle(DoorEvent::Diverted { connections: 9 });
+        source
+    }
+
+    fn handle(&mut self, event: DoorEvent) {
+        self.departure.handle(&mut self.cx, &mut self.gateway, &mut Address::new(), event);
+    }
+
+    fn hear(&mut self, answer: Answer) {
+        self.departure.hear(&mut self.cx, &mut self.gateway, answer);
+    }
+
+    fn stall_ms(&mut self, ms: u64) {
+        self.cx.now.instant = self.cx.after(Duration::from_millis(ms));
+    }
+
+    /// What the driver has been asked to do by then.
+    fn after_ms(&mut self, ms: u64) -> Vec<DoorAction> {
+        self.stall_ms(ms);
+        self.departure.advance(&mut self.cx, &mut self.gateway, true);
+        let on_door = |action| if let Action::Door(_, it) = action { Some(it) } else { None };
+        self.cx.actions.drain(..).filter_map(on_door).collect()
+    }
+
+    fn send_batch(&mut self) -> BatchNumber {
+        self.hear(Answer::Ready { room: 9 });
+        assert!((0..3).any(|_| matches!(self.after_ms(1)[..], [.., DoorAction::Pick(_)])));
+        self.handle(DoorEvent::Picked { connections: vec![ConnectionId(1)], left: 8 });
+        self.handle(DoorEvent::Frozen(vec![Some(Bytes::new())]));
+        assert_eq!(self.after_ms(0), [DoorAction::Freeze]);
+        self.batches += 1;
+        BatchNumber(self.batches)
+    }
+}
+
+#[test]
+fn a_source_that_was_itself_late_releases_a_restored_batch() {
+    let mut source = Source::diverted();
+    let batch = source.send_batch();
+    source.stall_ms(500);
+    source.hear(Answer::Restored(batch));
+    assert_eq!(source.after_ms(0), [DoorAction::Release]);
+}
+
+#[test]
+fn a_target_that_is_always_slow_costs_one_give_back() {
+    let mut source = Source::diverted();
+    source.send_batch();
+    assert_eq!(source.after_ms(150), [DoorAction::Thaw]);
+    for _ in 0..5 {
+        let batch = source.send_batch();
+        assert_eq!(source.after_ms(150), []);
+        source.hear(Answer::Restored(batch));
+        assert_eq!(source.after_ms(0), [DoorAction::Release]);
+    }
+}
+
+#[test]
+fn the_answer_for_a_batch_that_was_given_back_releases_nothing() {
+    let mut source = Source::diverted();
+    let old = source.send_batch();
+    assert_eq!(source.after_ms(100), [DoorAction::Thaw]);
+    source.hear(Answer::Restored(old));
+    source.send_batch();
+    source.hear(Answer::Restored(old));
+    assert_eq!(source.after_ms(0), []);
+}
+
+#[test]
+fn give_backs_undo_a_move_only_until_its_first_release() {
+    for (released_one, ending) in [(false, Some(Ending::Undone)), (true, None)] {
+        let mut source = Source::diverted();
+        if released_one {
+            let batch = source.send_batch();
+            source.hear(Answer::Restored(batch));
+        }
+        for _ in 0..3 {
+            source.send_batch();
+            assert_eq!(source.after_ms(2000)[0], DoorAction::Thaw);
+        }
+        source.after_ms(60_000);
+        assert_eq!(source.departure.ending(), ending);
+    }
+}
