@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Level, Report};
+use super::{ClusterReport, Cores, DirectoryReport, Faults, Level, Report, Streams};
 use crate::cluster::DirectoryKind;
 
 impl Report {
@@ -15,102 +15,81 @@ impl Report {
 
     /// The summary, as a title and a text for each line.
     pub(super) fn lines(&self) -> Vec<(&'static str, String)> {
-        let Self { cluster, streams, drains, quiet, directory, faults, cost, .. } = self;
-        let mut lines = vec![
-            (
-                "cluster",
-                format!(
-                    "{} nodes, {} actors, {} streams; {}, {}, tls {}, by {}",
-                    cluster.nodes,
-                    cluster.actors,
-                    cluster.streams,
-                    format!("{:?}", cluster.directory).to_lowercase(),
-                    cluster.storage,
-                    cluster.tls,
-                    cluster.stream_move
-                ),
-            ),
-            (
-                "streams",
-                format!(
-                    "{} moved, {} handovers, {} resumes",
-                    streams.moved, streams.handovers, streams.resumes
-                ),
-            ),
-            (
-                "directory",
-                format!(
-                    "{} writes; read p99 {:.1} ms quiet, {:.1} in drains; {} claims in doubt, {} moves refused",
-                    directory.writes,
-                    directory.read_p99_ms_quiet,
-                    directory.read_p99_ms_drain,
-                    directory.claims_in_doubt,
-                    directory.moves_refused
-                ),
-            ),
-            (
-                "cost",
-                format!(
-                    "{:.1} us a message at {:.0} a second; {:.0} MB a node; generator lag p99 {:.2} ms",
-                    cost.cpu_us_per_message,
-                    cost.messages_per_s,
-                    cost.rss_mb_per_node,
-                    cost.generator_lag_p99_ms
-                ),
-            ),
-            (
-                "cores",
-                format!(
-                    "nodes {:.2}, directory {:.2}, generators {:.2}",
-                    cost.cores.nodes, cost.cores.directory, cost.cores.generators
-                ),
-            ),
-            (
-                "quiet",
-                format!(
-                    "p50 {:.1} ms, p99 {:.1} ms, worst delay p99 {:.1} ms",
-                    quiet.p50_ms, quiet.p99_ms, quiet.worst_delay_p99_ms
-                ),
-            ),
-            (
-                "drains",
-                format!(
-                    "{} drained, {} actors moved, slowest {:.2} s, at most {} redirects a move",
-                    drains.count,
-                    drains.actors_moved,
-                    drains.slowest_s,
-                    drains.max_redirects_per_move
-                ),
-            ),
-            (
-                "main number",
-                format!(
-                    "{:.1} ms; worst {:.1} ms, messages p99 {:.1} ms, bystanders p99 {:.1} ms",
-                    drains.worst_delay_p99_ms,
-                    drains.worst_delay_max_ms,
-                    drains.message_p99_ms,
-                    drains.bystander_p99_ms
-                ),
-            ),
-        ];
-        // The lab reads only from etcd, so it has no figures of the embedded directory.
-        lines
-            .retain(|(title, _)| *title != "directory" || cluster.directory == DirectoryKind::Etcd);
-        if faults.count > 0 {
+        let mut lines = self.setting_lines();
+        lines.extend(self.speed_lines());
+        let Faults { count, worst_delay_max_ms } = self.faults;
+        if count > 0 {
             lines.push((
                 "faults",
-                format!("{} landed, worst delay {:.0} ms", faults.count, faults.worst_delay_max_ms),
+                format!("{count} landed, worst delay {worst_delay_max_ms:.0} ms"),
             ));
         }
         for Level { of, earlier_mb, last_mb, is_level } in &self.levels {
             let title = if *is_level { "level" } else { "growing" };
             lines.push((title, format!("{of}: {earlier_mb:.0} MB, then {last_mb:.0} MB")));
         }
-        lines.push((
-            "errors",
-            format!("{} in {} acknowledged messages", self.errors(), self.checks.acknowledged),
-        ));
+        let (errors, acknowledged) = (self.errors(), self.checks.acknowledged);
+        lines.push(("errors", format!("{errors} in {acknowledged} acknowledged messages")));
         lines
+    }
+
+    fn setting_lines(&self) -> Vec<(&'static str, String)> {
+        let ClusterReport { nodes, actors, streams, storage, tls, stream_move, .. } = self.cluster;
+        let kind = format!("{:?}", self.cluster.directory).to_lowercase();
+        let size = format!("{nodes} nodes, {actors} actors, {streams} streams");
+        let Streams { moved, handovers, resumes, .. } = self.streams;
+        let mut lines = vec![
+            ("cluster", format!("{size}; {kind}, {storage}, tls {tls}, by {stream_move}")),
+            ("streams", format!("{moved} moved, {handovers} handovers, {resumes} resumes")),
+        ];
+        // The lab reads only from etcd, so it has no figures of the embedded directory.
+        if self.cluster.directory == DirectoryKind::Etcd {
+            let DirectoryReport { writes, claims_in_doubt, moves_refused, .. } = self.directory;
+            let (quiet, drain) =
+                (self.directory.read_p99_ms_quiet, self.directory.read_p99_ms_drain);
+            let text = format!(
+                "{writes} writes; read p99 {quiet:.1} ms quiet, {drain:.1} in drains; \
+                 {claims_in_doubt} claims in doubt, {moves_refused} moves refused"
+            );
+            lines.push(("directory", text));
+        }
+        lines
+    }
+
+    fn speed_lines(&self) -> [(&'static str, String); 5] {
+        let Self { cost, quiet, drains, .. } = self;
+        let Cores { nodes, directory, generators } = cost.cores;
+        let cores =
+            format!("nodes {nodes:.2}, directory {directory:.2}, generators {generators:.2}");
+        let cost = format!(
+            "{:.1} us a message at {:.0} a second; {:.0} MB a node; generator lag p99 {:.2} ms",
+            cost.cpu_us_per_message,
+            cost.messages_per_s,
+            cost.rss_mb_per_node,
+            cost.generator_lag_p99_ms
+        );
+        let quiet = format!(
+            "p50 {:.1} ms, p99 {:.1} ms, worst delay p99 {:.1} ms",
+            quiet.p50_ms, quiet.p99_ms, quiet.worst_delay_p99_ms
+        );
+        let main = format!(
+            "{:.1} ms; worst {:.1} ms, messages p99 {:.1} ms, bystanders p99 {:.1} ms",
+            drains.worst_delay_p99_ms,
+            drains.worst_delay_max_ms,
+            drains.message_p99_ms,
+            drains.bystander_p99_ms
+        );
+        let drains = format!(
+            "{} drained, {} actors moved, slowest {:.2} s, at most {} redirects a move",
+            drains.count, drains.actors_moved, drains.slowest_s, drains.max_redirects_per_move
+        );
+        [
+            ("cost", cost),
+            ("cores", cores),
+            ("quiet", quiet),
+            ("drains", drains),
+            ("main number", main),
+        ]
     }
 
     pub(super) fn verdict(&self) -> &'static str {
