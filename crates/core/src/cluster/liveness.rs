@@ -13,6 +13,7 @@ use super::records;
 use super::view::Member;
 use super::writes::Write;
 use crate::api::directory::Txn;
+use crate::api::operator::Notice;
 use crate::context::{Context, TICK};
 use crate::ids::NodeId;
 use crate::peer::Traffic;
@@ -22,7 +23,7 @@ const WATCHERS: usize = 3;
 const TICKS_BETWEEN_PINGS: u32 = 3;
 /// How long another watcher's suspicion counts.
 const SUSPICION_LASTS: Duration = Duration::from_millis(300);
-/// How many timeouts pass before one watcher acts alone, because the others may be dead too.
+/// How many timeouts pass before one watcher acts alone, if no other speaks: they may be dead too.
 const TIMEOUTS_ALONE: u32 = 5;
 /// How many timeouts a node gets that sends other things but no pong. It may be overloaded, with
 /// its pongs in a queue; giving it up then would only overload the rest.
@@ -33,8 +34,12 @@ const TIMEOUTS_STARTING: u32 = 4;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum LivenessMessage {
     Ping,
-    Pong { turns_per_second: u64 },
+    Pong {
+        turns_per_second: u64,
+    },
     Suspect(NodeId),
+    /// Answers a suspicion: the sender still hears that node.
+    Vouch(NodeId),
 }
 
 #[derive(Debug, Default)]
@@ -43,6 +48,8 @@ struct Watch {
     silent_ticks: u32,
     ticks_without_pong: u32,
     seconded_until: Instant,
+    /// Ticks of the silence before another watcher last vouched for the node.
+    vouched_ticks: u32,
     condemning: Option<Write>,
 }
 
@@ -68,6 +75,14 @@ impl Liveness {
             LivenessMessage::Suspect(node) => {
                 if let Some(watch) = self.watches.get_mut(&node) {
                     watch.seconded_until = cx.now.instant + SUSPICION_LASTS;
+                    if TICK * watch.silent_ticks() < cx.config.failure_timeout / 2 {
+                        cx.send(from, Traffic::Liveness(LivenessMessage::Vouch(node)));
+                    }
+                }
+            }
+            LivenessMessage::Vouch(node) => {
+                if let Some(watch) = self.watches.get_mut(&node) {
+                    watch.vouched_ticks = watch.silent_ticks();
                 }
             }
         }
@@ -99,11 +114,15 @@ impl Liveness {
 }
 
 impl Watch {
+    fn silent_ticks(&self) -> u32 {
+        self.silent_ticks.max(self.ticks_without_pong / TIMEOUTS_BUSY)
+    }
+
     fn judge(&mut self, cx: &mut Context, node: NodeId) {
         let Some(member) = cx.view.member(node) else { return };
         let starting = member.record.next_segment == 0;
         let timeout = cx.config.failure_timeout * if starting { TIMEOUTS_STARTING } else { 1 };
-        let silence = TICK * self.silent_ticks.max(self.ticks_without_pong / TIMEOUTS_BUSY);
+        let silence = TICK * self.silent_ticks();
         if silence < timeout {
             return;
         }
@@ -114,8 +133,12 @@ impl Watch {
         }
         let agreed = others.is_empty()
             || self.seconded_until > cx.now.instant
-            || silence >= timeout * TIMEOUTS_ALONE;
+            || silence >= timeout * TIMEOUTS_ALONE + TICK * self.vouched_ticks;
         if agreed && cx.view.reachable && self.condemning.is_none() {
+            let name = cx.view.name(node);
+            cx.notice(Notice::Warning(format!(
+                "giving {name} up for dead, after {silence:?} of silence"
+            )));
             let write = vec![(live.0.clone(), None)];
             self.condemning = Some(cx.submit(Txn { expect: vec![live], write }));
         }
