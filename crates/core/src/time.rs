@@ -32,6 +32,12 @@ impl Instant {
 }
 
 impl WallTime {
+    /// How long it is until the next multiple of `period`: more than zero, and at most `period`.
+    pub fn until_multiple_of(self, period: Duration) -> Duration {
+        let period = micros(period).max(1);
+        Duration::from_micros(period - self.0 % period)
+    }
+
     /// How long after `earlier` this is, or zero.
     pub fn since(self, earlier: Self) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))

@@ -13,7 +13,7 @@ use std::{
 use decant_admin::Metrics;
 use decant_core::{
     Node,
-    api::{Action, Event, PeerMessage, disk::DiskRequest, operator::Ticket},
+    api::{Action, Event, PeerMessage, disk::DiskRequest, door::DoorAction, operator::Ticket},
     ids::NodeId,
 };
 use decant_directory::Directory;
@@ -22,6 +22,7 @@ use mio::{Events, Poll, Token};
 use rustc_hash::FxHashMap;
 
 use crate::{
+    beat::Beat,
     clients::Clients,
     clock::{Alarm, Clock},
     effects::Effects,
@@ -32,6 +33,7 @@ use crate::{
 
 pub(crate) const INBOX_TOKEN: Token = Token(0);
 pub(crate) const ALARM_TOKEN: Token = Token(1);
+pub(crate) const BEAT_TOKEN: Token = Token(2);
 pub(crate) const CLIENT_TOKENS: Range<usize> = 1 << 32..1 << 33;
 
 /// How long the protocol may run turns before the sockets are looked at again.
@@ -49,6 +51,7 @@ pub(crate) struct EventLoop {
     pub(crate) clock: Clock,
     pub(crate) poll: Poll,
     pub(crate) alarm: Alarm,
+    pub(crate) beat: Beat,
     pub(crate) inbox: Inbox,
     pub(crate) peers: Peers<PeerMessage>,
     pub(crate) clients: Clients,
@@ -85,11 +88,17 @@ impl EventLoop {
 
     fn wait(&mut self, events: &mut Events) -> io::Result<()> {
         let now = Instant::now();
-        let deadline = [self.clock.instant_of(self.node.deadline()), self.peers.deadline(now)]
-            .into_iter()
-            .flatten()
-            .fold(now + self.clients.timeout(now), Instant::min);
-        let sleep = deadline > now && self.inbox.may_sleep();
+        let deadline = [
+            self.clock.instant_of(self.node.deadline()),
+            self.peers.deadline(now),
+            self.beat.deadline(now),
+        ]
+        .into_iter()
+        .flatten()
+        .fold(now + self.clients.timeout(now), Instant::min);
+        let rest = self.beat.take_rest().filter(|cut| *cut > now && deadline > now);
+        rest.into_iter().for_each(|cut| std::thread::sleep(cut - now));
+        let sleep = deadline > now && rest.is_none() && self.inbox.may_sleep();
         if sleep {
             self.alarm.ring_by(deadline, now)?;
         }
@@ -98,13 +107,11 @@ impl EventLoop {
             Err(why) if why.kind() == ErrorKind::Interrupted => return self.wait(events),
             result => result?,
         }
-        for event in events.iter() {
-            if CLIENT_TOKENS.contains(&event.token().0) {
-                self.clients.note(event);
-            } else if peers::TOKENS.contains(&event.token().0) {
-                self.peers.note(event);
-            }
-        }
+        let from_peers = events.iter().filter(|event| peers::TOKENS.contains(&event.token().0));
+        from_peers.for_each(|event| self.peers.note(event));
+        let (woken, now) = (events.iter().any(|event| event.token() == BEAT_TOKEN), Instant::now());
+        let ready = self.beat.ready(self.poll.registry(), woken, now, self.clock.read(now).wall)?;
+        ready.iter().for_each(|event| self.clients.note(event));
         Ok(())
     }
 
@@ -166,7 +173,12 @@ impl EventLoop {
                 Action::ReloadDirectory => self.directory.reload(),
                 Action::Disk(request) => self.pending.disk.push(request),
                 Action::Client(connection, action) => self.clients.act(connection, action),
-                Action::Door(tenure, action) => self.clients.act_on_door(tenure, action),
+                Action::Door(tenure, action) => {
+                    if !matches!(action, DoorAction::Answer(_)) {
+                        self.beat.suspend(now);
+                    }
+                    self.clients.act_on_door(tenure, action);
+                }
                 Action::RunEffect { actor, address, effect, work } => {
                     self.effects.start(actor, address, effect, work)?;
                 }

@@ -10,6 +10,7 @@
 //!
 //! The others reach the loop through its inbox, and the loop never waits for them.
 
+mod beat;
 mod clients;
 mod clock;
 mod config;

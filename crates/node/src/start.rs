@@ -13,11 +13,12 @@ use mio::{Poll, Registry};
 
 use crate::{
     App, Config, ConfigError, Error, Mode,
+    beat::Beat,
     clients::Clients,
     clock::{Alarm, Clock},
     config::Secrets,
     effects::Effects,
-    event_loop::{ALARM_TOKEN, CLIENT_TOKENS, Ending, EventLoop, INBOX_TOKEN, Pending},
+    event_loop::{ALARM_TOKEN, BEAT_TOKEN, CLIENT_TOKENS, Ending, EventLoop, INBOX_TOKEN, Pending},
     inbox::{Inbox, Mail},
     peers::{Greeter, PeerTls, Peers},
     process,
@@ -46,7 +47,13 @@ impl Started {
         let (store, disk, inventory) = Store::open(&config.data_dir, report)
             .map_err(|why| ConfigError::key("data_dir", why))?;
         let peers = listen_for_peers(config, &secrets, id, poll.registry())?;
-        let mut edge = listen_for_clients(config, &secrets, poll.registry())?;
+        let beat = Beat::new(
+            &config.settings(),
+            config.protocol.read_lead(),
+            poll.registry(),
+            BEAT_TOKEN,
+        )?;
+        let mut edge = listen_for_clients(config, &secrets, beat.registry())?;
         let takes_doors = enable_doors(config, &mut edge);
         let services = Services::start(config, mode, &secrets, &inbox)?;
 
@@ -69,6 +76,7 @@ impl Started {
             clock,
             alarm: Alarm::new(poll.registry(), ALARM_TOKEN)?,
             poll,
+            beat,
             effects: Effects::new(app.effects, inbox.clone()),
             inbox,
             peers,

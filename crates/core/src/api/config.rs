@@ -37,7 +37,7 @@ pub struct Identity {
 pub struct Config {
     /// How many nodes keep a copy of each log: 3, or 1 for development.
     pub copies: usize,
-    /// The least time between two batches of the log. Longer saves CPU and adds delay.
+    /// The beat on which batches of the log are cut. Longer saves CPU and adds delay.
     pub commit_interval: Duration,
     /// How long a node may start turns after its last commit.
     pub lease: Duration,

@@ -78,6 +78,10 @@ impl Host {
         self.shards().map(|shard| shard.actors.len() as u64).sum()
     }
 
+    pub(crate) fn has_ready(&self) -> bool {
+        !self.agenda.ready.is_empty()
+    }
+
     /// How many messages wait for a turn.
     pub(crate) fn backlog(&self) -> u64 {
         let waiting = self.agenda.ready.iter().chain(&self.agenda.congested);

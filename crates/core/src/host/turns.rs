@@ -31,7 +31,10 @@ impl Host {
     fn ring_alarms(&mut self, cx: &mut Context) {
         while let Some(&(due, id)) = self.agenda.alarms.first() {
             if due > cx.now.wall {
-                return cx.wake_at(cx.after(due.since(cx.now.wall)));
+                // What the turn does can't leave before the log's next beat anyway.
+                let wait =
+                    due.since(cx.now.wall) + due.until_multiple_of(cx.config.commit_interval);
+                return cx.wake_at(cx.after(wait));
             }
             self.agenda.alarms.pop_first();
             if let Some(actor) = self.shards.running(id) {

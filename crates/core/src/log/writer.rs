@@ -45,6 +45,8 @@ pub(crate) struct Log {
     open: Vec<u8>,
     /// Whether the next batch is needed even if it stays empty.
     wanted: bool,
+    /// When it goes.
+    due: Option<Instant>,
     proposed: Index,
     proposed_at: Instant,
     in_flight: VecDeque<Proposal>,
@@ -101,21 +103,42 @@ impl Log {
         }
     }
 
-    /// Sends the next batch if it is time.
-    pub(crate) fn flush(&mut self, cx: &mut Context) {
-        let Some(segment) = &mut self.segment else { return };
-        let (pause, room) = match self.wanted {
-            true => (cx.config.commit_interval, BATCHES_IN_FLIGHT),
-            false => (cx.config.lease / RENEWALS_PER_LEASE, 1),
-        };
-        if self.in_flight.len() >= room {
-            return;
+    /// Has the next batch go without waiting for the beat, because a move holds players up.
+    pub(crate) fn hurry(&mut self) {
+        (self.wanted, self.due) = (true, Some(Instant::default()));
+    }
+
+    /// Whether it is time for a batch. Nodes cut theirs on the same multiples of the wall clock, so
+    /// that one sync serves all three logs on a disk.
+    fn is_due(&mut self, cx: &mut Context, more_coming: bool) -> bool {
+        let (interval, renewal) =
+            (cx.config.commit_interval, self.proposed_at + cx.config.lease / RENEWALS_PER_LEASE);
+        if !self.wanted && self.in_flight.is_empty() {
+            self.wanted = cx.is_past(renewal);
+            cx.wake_at(renewal);
         }
-        if !cx.is_past(self.proposed_at + pause) {
-            return cx.wake_at(self.proposed_at + pause);
+        if !self.wanted || self.in_flight.len() >= BATCHES_IN_FLIGHT {
+            return false;
         }
-        (self.proposed, self.proposed_at, self.wanted) =
-            (self.proposed.next(), cx.now.instant, false);
+        let to_beat = cx.now.wall.until_multiple_of(interval);
+        let since_beat = interval.saturating_sub(to_beat);
+        let on_beat =
+            since_beat < interval / 3 && cx.now.instant.since(self.proposed_at) > since_beat;
+        let due = *self.due.get_or_insert(if on_beat { cx.now.instant } else { cx.after(to_beat) });
+        // Turns that are ready now would otherwise wait for a whole interval.
+        let due = if more_coming { due + interval / 3 } else { due };
+        if !cx.is_past(due) {
+            cx.wake_at(due);
+        }
+        cx.is_past(due)
+    }
+
+    /// Sends the next batch if it is time. `more_coming` says that turns are waiting to run.
+    pub(crate) fn flush(&mut self, cx: &mut Context, more_coming: bool) {
+        let due = self.is_open() && self.is_due(cx, more_coming);
+        let Some(segment) = self.segment.as_mut().filter(|_| due) else { return };
+        (self.proposed, self.proposed_at) = (self.proposed.next(), cx.now.instant);
+        (self.wanted, self.due) = (false, None);
         let batch = Bytes::copy_from_slice(&self.open);
         self.open.clear();
         self.open.shrink_to(1 << 20);

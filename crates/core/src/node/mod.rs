@@ -132,7 +132,7 @@ impl Node {
         self.recovery.advance(&mut self.cx, has_time);
         self.host.run(&mut self.cx, &mut self.log, has_time);
         self.advance_upkeep(has_time);
-        self.log.flush(&mut self.cx);
+        self.log.flush(&mut self.cx, self.host.has_ready());
         self.deliver_locally();
     }
 

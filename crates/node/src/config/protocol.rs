@@ -10,6 +10,7 @@ use serde::Deserialize;
 pub(crate) struct Protocol {
     copies: Option<usize>,
     commit_interval_us: Option<u64>,
+    read_lead_us: Option<u64>,
     lease_ms: Option<u64>,
     failure_timeout_ms: Option<u64>,
     session_timeout_ms: Option<u64>,
@@ -21,6 +22,10 @@ pub(crate) struct Protocol {
 }
 
 impl Protocol {
+    pub(crate) fn read_lead(&self) -> Duration {
+        Duration::from_micros(self.read_lead_us.unwrap_or(500))
+    }
+
     pub(crate) fn settings(&self) -> Config {
         fn set<T>(setting: &mut T, value: Option<T>) {
             if let Some(value) = value {
