@@ -149,7 +149,8 @@ impl EventLoop {
     }
 
     fn work(&mut self, now: Instant) -> io::Result<()> {
-        let until = now + WORK_PER_PASS;
+        let read_due = self.beat.deadline(now).filter(|due| *due > now);
+        let until = read_due.into_iter().fold(now + WORK_PER_PASS, Instant::min);
         self.node.advance(self.clock.read(now), &mut || Instant::now() < until);
         self.act(now)
     }

@@ -17,8 +17,8 @@ use crate::time::Instant;
 /// What may be on its way to the target, and so in front of other messages on the link.
 const WINDOW_BYTES: usize = 256 << 10;
 /// The target replays what it lacks at the fence inside the pause, so the fence waits until that is
-/// this little; but no longer than this, for an actor that runs as fast as it can be replayed.
-const FENCE_LAG_BYTES: usize = 64 << 10;
+/// this little beyond a commit; but no longer than this, for an actor that runs as fast as a replay.
+const FENCE_LAG: Duration = Duration::from_millis(3);
 const CATCH_UP: Duration = Duration::from_secs(1);
 /// How long the source waits for the outcome of the claim before it races it.
 const CLAIM_DEADLINE: Duration = Duration::from_secs(1);
@@ -175,7 +175,8 @@ impl Departure {
     /// Step 2: stops the shard, once the target has caught up.
     fn fence(&mut self, cx: &mut Context, shard: &mut Shard) {
         let Step::CatchingUp { last_image, until } = self.step else { return };
-        let close = self.transfer.unacked_bytes() < FENCE_LAG_BYTES || cx.is_past(until);
+        let close =
+            self.transfer.lag(cx) < cx.config.commit_interval + FENCE_LAG || cx.is_past(until);
         if self.transfer.has_acked(last_image) && close && !self.parks(cx, Phase::Prepared) {
             self.stop(cx, shard);
             self.step = Step::Fenced { until: cx.after(self.hold) };

@@ -279,7 +279,7 @@ impl Arrival {
         let gate = Gate::Fenced { queue: std::mem::take(&mut self.queue), forward_to: None };
         let shard = Shard { actors, gate, busy: true, ..Shard::new(cx, self.claim) };
         host.open(cx, log, shard);
-        log.hurry();
+        log.hurry(cx);
         self.send(cx, ToSource::Opened);
         self.notice(cx, "opened");
         self.step = Step::Open(hold);

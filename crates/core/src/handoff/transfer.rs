@@ -23,8 +23,8 @@ pub(crate) struct Transfer {
     sent: u32,
     /// The last chunk that the target has committed; `None` until it takes the offer.
     acked: Option<u32>,
-    /// The sizes of the chunks after that.
-    unacked: VecDeque<usize>,
+    /// The sizes of the chunks after that, and when they were sent.
+    unacked: VecDeque<(usize, Instant)>,
 }
 
 impl Transfer {
@@ -56,7 +56,7 @@ impl Transfer {
                 self.heard = cx.now.instant;
             }
             self.sent += 1;
-            self.unacked.push_back(records.len());
+            self.unacked.push_back((records.len(), cx.now.instant));
             self.send(cx, ToTarget::Chunk(self.sent, records));
         }
         self.sent
@@ -67,7 +67,12 @@ impl Transfer {
     }
 
     pub(crate) fn unacked_bytes(&self) -> usize {
-        self.unacked.iter().sum()
+        self.unacked.iter().map(|(bytes, _)| bytes).sum()
+    }
+
+    /// How far the target is behind.
+    pub(crate) fn lag(&self, cx: &Context) -> Duration {
+        self.unacked.front().map_or(Duration::ZERO, |(_, sent)| cx.now.instant.since(*sent))
     }
 
     pub(crate) fn is_lost(&self, cx: &Context) -> bool {

@@ -91,7 +91,7 @@ impl Chain {
     }
 
     /// Opens a new segment if there is a reason to, or closes the log if it is not `needed`.
-    pub(crate) fn review(&mut self, cx: &mut Context, log: &Log, needed: bool) {
+    pub(crate) fn review(&mut self, cx: &mut Context, log: &mut Log, needed: bool) {
         let Some(standing) = cx.view.member(cx.me.id).map(|me| me.standing) else { return };
         if standing == Standing::Active {
             self.active_at = cx.now.instant;
@@ -157,12 +157,16 @@ impl Chain {
         self.pending = Some((write, record));
     }
 
-    fn find_slow_keepers(&mut self, cx: &Context, log: &Log) {
-        let (Some(segment), Some(listed)) = (&log.segment, self.record.segments.last()) else {
+    fn find_slow_keepers(&mut self, cx: &Context, log: &mut Log) {
+        let (Some(segment), Some(listed)) = (&mut log.segment, self.record.segments.last()) else {
             return;
         };
         if !cx.is_past(self.mark.0 + SLOW_KEEPER) {
             return;
+        }
+        // Without the directory the keeper can't be replaced, and memory must not wait for that.
+        if segment.leader.retained_bytes() > 2 * RETAINED_BYTES {
+            segment.leader.write_off(self.mark.1);
         }
         self.shunned.retain(|_, until| !cx.is_past(*until));
         for keeper in listed.keepers.iter().filter(|keeper| keeper.id != cx.me.id) {

@@ -104,8 +104,8 @@ impl Log {
     }
 
     /// Has the next batch go without waiting for the beat, because a move holds players up.
-    pub(crate) fn hurry(&mut self) {
-        (self.wanted, self.due) = (true, Some(Instant::default()));
+    pub(crate) fn hurry(&mut self, cx: &Context) {
+        (self.wanted, self.due) = (true, Some(cx.now.instant));
     }
 
     /// Whether it is time for a batch. Nodes cut theirs on the same multiples of the wall clock, so

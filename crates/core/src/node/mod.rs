@@ -53,6 +53,7 @@ pub struct Node {
     next_tick: Instant,
     /// Whether something has happened that the node's plans depend on.
     replan: bool,
+    bulk_is_owed: bool,
     disk_failure: Option<String>,
 }
 
@@ -81,6 +82,7 @@ impl Node {
             placement: Placement::default(),
             next_tick: now.instant,
             replan: false,
+            bulk_is_owed: false,
             disk_failure: None,
             cx,
         }
@@ -127,11 +129,15 @@ impl Node {
         self.deliver_locally();
         let has_lease = self.log.has_lease(&self.cx);
         self.doors.advance(&mut self.cx, &mut self.gateway, has_lease);
-        self.advance_moves(has_time);
-        // Before the turns, which on a busy node would leave it one batch of the dead log a pass.
-        self.recovery.advance(&mut self.cx, has_time);
-        self.host.run(&mut self.cx, &mut self.log, has_time);
-        self.advance_upkeep(has_time);
+        // Players' turns come first. If they take all the time, bulk work goes first in the next pass.
+        if std::mem::take(&mut self.bulk_is_owed) {
+            self.advance_bulk(has_time);
+            self.host.run(&mut self.cx, &mut self.log, has_time);
+        } else {
+            self.host.run(&mut self.cx, &mut self.log, has_time);
+            self.bulk_is_owed = !has_time();
+            self.advance_bulk(has_time);
+        }
         self.log.flush(&mut self.cx, self.host.has_ready());
         self.deliver_locally();
     }
@@ -164,6 +170,12 @@ impl Node {
         }
     }
 
+    fn advance_bulk(&mut self, budget: Budget) {
+        self.advance_moves(budget);
+        self.recovery.advance(&mut self.cx, budget);
+        self.advance_upkeep(budget);
+    }
+
     fn advance_moves(&mut self, budget: Budget) {
         let Self { cx, log, host, .. } = self;
         self.membership.advance(cx, log, host);
@@ -175,7 +187,7 @@ impl Node {
         }
         if replan {
             let needs_log = !self.cx.cordoned || self.has_work();
-            self.chain.review(&mut self.cx, &self.log, needs_log);
+            self.chain.review(&mut self.cx, &mut self.log, needs_log);
         }
         if replan && self.cx.cordoned {
             let remains = self.remains();

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, fmt};
 
 use bytes::Bytes;
 use raft::{
-    Progress, RawNode,
+    Progress, ProgressState, RawNode,
     eraftpb::{Entry, Message, MessageType},
 };
 
@@ -99,6 +99,24 @@ impl Leader {
         self.behind = behind;
     }
 
+    /// Stops keeping batches for the keepers that lack committed ones from before `horizon`. Their
+    /// copies end where they are, and the others must commit without them.
+    pub(crate) fn write_off(&mut self, horizon: Index) {
+        let horizon = self.group.position(horizon.min(self.committed())).unwrap_or(0);
+        let me = self.raft.raft.id;
+        for (_, progress) in self
+            .raft
+            .raft
+            .mut_prs()
+            .iter_mut()
+            .filter(|(id, it)| **id != me && it.matched < horizon)
+        {
+            // Raft sends nothing to a follower that waits for a snapshot, and none ever comes.
+            progress.become_snapshot(u64::MAX);
+        }
+        self.advance();
+    }
+
     /// The last batch that most keepers have synced, or the index before the first.
     pub(crate) fn committed(&self) -> Index {
         self.group.index(self.raft.raft.raft_log.committed)
@@ -120,7 +138,11 @@ impl Leader {
     }
 
     fn follower(&self, keeper: NodeId) -> Option<u64> {
-        self.group.id(keeper).filter(|&id| id != self.raft.raft.id)
+        self.group.id(keeper).filter(|&id| id != self.raft.raft.id && self.is_served(id))
+    }
+
+    fn is_served(&self, id: u64) -> bool {
+        self.progress(id).state != ProgressState::Snapshot
     }
 
     fn progress(&self, id: u64) -> &Progress {
@@ -169,7 +191,8 @@ impl Leader {
             self.unsynced.push_back((last, ready.number()));
         }
         self.raft.advance_append_async(ready);
-        let everywhere = self.group.ids().map(|id| self.progress(id).matched).min().unwrap_or(0);
+        let served = self.group.ids().filter(|&id| self.is_served(id));
+        let everywhere = served.map(|id| self.progress(id).matched).min().unwrap_or(0);
         while self.raft.mut_store().release(everywhere).is_some() {}
     }
 }

@@ -166,6 +166,22 @@ fn two_followers_commit_without_the_writers_disk() {
 }
 
 #[test]
+fn a_keeper_that_is_written_off_holds_no_memory_and_stops_nothing() {
+    let mut segment = Segment::new(3);
+    for round in 1..=3 {
+        segment.propose(100);
+        segment.sync();
+        segment.exchange(0);
+        assert_eq!(segment.leader.committed(), after(round));
+        segment.leader.write_off(after(1));
+        segment.leader.tick();
+        segment.exchange(1);
+        assert_eq!(segment.leader.retained_bytes(), 0);
+    }
+    assert_eq!(segment.peers[1].written.len(), 1);
+}
+
+#[test]
 fn a_batch_costs_one_message_each_way_and_no_copy() {
     let mut segment = Segment::new(3);
     for _ in 0..1000 {
