@@ -16,7 +16,8 @@ use crate::ids::{DiskId, Index, NodeId, SegmentId};
 use crate::peer::Traffic;
 use crate::time::Instant;
 
-const PAGE_BYTES: usize = 1 << 20;
+/// Large, because an executor waits for one page before it asks for the next.
+const PAGE_BYTES: usize = 4 << 20;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum ToKeeper {
