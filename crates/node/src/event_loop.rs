@@ -1,19 +1,18 @@
-//! The one thread that runs the protocol, the clients' sockets and the links to peers.
+//! The one thread that runs the protocol and the links to peers.
 //!
 //! A pass reads what is ready, lets the protocol work for a moment, and then writes once to each
 //! socket. Under load the passes grow, so the system calls for each message become fewer.
 
 use std::{
     io::{self, ErrorKind},
-    iter, mem,
-    ops::Range,
+    iter, mem, thread,
     time::{Duration, Instant},
 };
 
 use decant_admin::Metrics;
 use decant_core::{
     Node,
-    api::{Action, Event, PeerMessage, disk::DiskRequest, door::DoorAction, operator::Ticket},
+    api::{Action, Event, PeerMessage, disk::DiskRequest, operator::Ticket},
     ids::NodeId,
 };
 use decant_directory::Directory;
@@ -22,8 +21,7 @@ use mio::{Events, Poll, Token};
 use rustc_hash::FxHashMap;
 
 use crate::{
-    beat::Beat,
-    clients::Clients,
+    clients::{Clients, Order},
     clock::{Alarm, Clock},
     effects::Effects,
     inbox::{Inbox, Mail, Replier},
@@ -33,11 +31,10 @@ use crate::{
 
 pub(crate) const INBOX_TOKEN: Token = Token(0);
 pub(crate) const ALARM_TOKEN: Token = Token(1);
-pub(crate) const BEAT_TOKEN: Token = Token(2);
-pub(crate) const CLIENT_TOKENS: Range<usize> = 1 << 32..1 << 33;
 
 /// How long the protocol may run turns before the sockets are looked at again.
 const WORK_PER_PASS: Duration = Duration::from_micros(500);
+const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 const EVENTS_PER_PASS: usize = 1024;
 
 /// Why the loop ended.
@@ -51,7 +48,6 @@ pub(crate) struct EventLoop {
     pub(crate) clock: Clock,
     pub(crate) poll: Poll,
     pub(crate) alarm: Alarm,
-    pub(crate) beat: Beat,
     pub(crate) inbox: Inbox,
     pub(crate) peers: Peers<PeerMessage>,
     pub(crate) clients: Clients,
@@ -69,6 +65,7 @@ pub(crate) struct Pending {
     disk: Vec<DiskRequest>,
     repliers: FxHashMap<Ticket, Replier>,
     tickets: u64,
+    beat: Option<Instant>,
     ending: Option<Ending>,
 }
 
@@ -88,17 +85,12 @@ impl EventLoop {
 
     fn wait(&mut self, events: &mut Events) -> io::Result<()> {
         let now = Instant::now();
-        let deadline = [
-            self.clock.instant_of(self.node.deadline()),
-            self.peers.deadline(now),
-            self.beat.deadline(now),
-        ]
-        .into_iter()
-        .flatten()
-        .fold(now + self.clients.timeout(now), Instant::min);
-        let rest = self.beat.take_rest().filter(|cut| *cut > now && deadline > now);
-        rest.into_iter().for_each(|cut| std::thread::sleep(cut - now));
-        let sleep = deadline > now && rest.is_none() && self.inbox.may_sleep();
+        let deadlines = [self.clock.instant_of(self.node.deadline()), self.peers.deadline(now)];
+        let deadline = deadlines.into_iter().flatten().fold(now + LONGEST_SLEEP, Instant::min);
+        // What peers send until the beat waits for it anyway, so it is read in one pass.
+        let beat = self.pending.beat.take().filter(|beat| *beat > now && deadline > now);
+        beat.into_iter().for_each(|beat| thread::sleep(beat - now));
+        let sleep = deadline > now && beat.is_none() && self.inbox.may_sleep();
         if sleep {
             self.alarm.ring_by(deadline, now)?;
         }
@@ -109,9 +101,6 @@ impl EventLoop {
         }
         let from_peers = events.iter().filter(|event| peers::TOKENS.contains(&event.token().0));
         from_peers.for_each(|event| self.peers.note(event));
-        let (woken, now) = (events.iter().any(|event| event.token() == BEAT_TOKEN), Instant::now());
-        let ready = self.beat.ready(self.poll.registry(), woken, now, self.clock.read(now).wall)?;
-        ready.iter().for_each(|event| self.clients.note(event));
         Ok(())
     }
 
@@ -127,6 +116,11 @@ impl EventLoop {
                     self.pending.repliers.insert(ticket, replier);
                     self.node.handle(time, Event::Command(ticket, command));
                 }
+                Mail::Clients(mut gathered) => {
+                    gathered.events.drain(..).for_each(|event| self.node.handle(time, event));
+                    self.pending.beat = gathered.beat;
+                }
+                Mail::Failed(why) => return Err(why),
                 Mail::Exit => self.pending.ending = Some(Ending::Exit),
             }
         }
@@ -139,18 +133,11 @@ impl EventLoop {
             };
             self.node.handle(time, event);
         }
-        self.act(now)?;
-
-        // Acting in between lets a pause or a close take hold before the client's next message.
-        while self.clients.poll(now, |event| self.node.handle(time, event)) {
-            self.act(now)?;
-        }
-        Ok(())
+        self.act(now)
     }
 
     fn work(&mut self, now: Instant) -> io::Result<()> {
-        let read_due = self.beat.deadline(now).filter(|due| *due > now);
-        let until = read_due.into_iter().fold(now + WORK_PER_PASS, Instant::min);
+        let until = now + WORK_PER_PASS;
         self.node.advance(self.clock.read(now), &mut || Instant::now() < until);
         self.act(now)
     }
@@ -160,8 +147,8 @@ impl EventLoop {
         if !self.pending.disk.is_empty() {
             self.store.submit(mem::take(&mut self.pending.disk));
         }
+        self.clients.flush();
         self.peers.flush(now);
-        self.clients.flush(now);
     }
 
     fn act(&mut self, now: Instant) -> io::Result<()> {
@@ -173,13 +160,10 @@ impl EventLoop {
                 Action::Directory(id, txn) => self.directory.submit(id, txn),
                 Action::ReloadDirectory => self.directory.reload(),
                 Action::Disk(request) => self.pending.disk.push(request),
-                Action::Client(connection, action) => self.clients.act(connection, action),
-                Action::Door(tenure, action) => {
-                    if !matches!(action, DoorAction::Answer(_)) {
-                        self.beat.suspend(now);
-                    }
-                    self.clients.act_on_door(tenure, action);
+                Action::Client(connection, action) => {
+                    self.clients.order(Order::Client(connection, action))
                 }
+                Action::Door(tenure, action) => self.clients.order(Order::Door(tenure, action)),
                 Action::RunEffect { actor, address, effect, work } => {
                     self.effects.start(actor, address, effect, work)?;
                 }

@@ -12,45 +12,23 @@ use decant_core::api::{
 use mio::{Registry, Token, Waker};
 use tokio::sync::oneshot;
 
+use crate::clients::Gathered;
+
 pub(crate) type Replier = oneshot::Sender<Result<Reply, Refusal>>;
 
 pub(crate) enum Mail {
     Event(Event),
     Command(Command, Replier),
+    Clients(Gathered),
     /// End the loop, and then the process.
     Exit,
+    /// The same, because another thread can't go on.
+    Failed(io::Error),
 }
 
-/// A queue that costs a system call only when the loop sleeps, and then only for the first mail.
-#[derive(Clone)]
-pub(crate) struct Inbox(Arc<Shared>);
-
-struct Shared {
-    state: Mutex<State>,
-    waker: Waker,
-}
-
-#[derive(Default)]
-struct State {
-    mail: Vec<Mail>,
-    asleep: bool,
-}
+pub(crate) type Inbox = Queue<Mail>;
 
 impl Inbox {
-    pub(crate) fn new(registry: &Registry, token: Token) -> io::Result<Self> {
-        let waker = Waker::new(registry, token)?;
-        Ok(Self(Arc::new(Shared { state: Mutex::default(), waker })))
-    }
-
-    pub(crate) fn post(&self, mail: Mail) {
-        let mut state = self.lock();
-        state.mail.push(mail);
-        if mem::take(&mut state.asleep) {
-            drop(state);
-            self.0.waker.wake().expect("an open eventfd can be written");
-        }
-    }
-
     pub(crate) fn ask(&self, command: Command) -> oneshot::Receiver<Result<Reply, Refusal>> {
         let (replier, reply) = oneshot::channel();
         self.post(Mail::Command(command, replier));
@@ -64,6 +42,45 @@ impl Inbox {
             _ => None,
         }
     }
+}
+
+/// A queue that costs a system call only when its loop sleeps, and then only for the first mail.
+pub(crate) struct Queue<T>(Arc<Shared<T>>);
+
+struct Shared<T> {
+    state: Mutex<State<T>>,
+    waker: Waker,
+}
+
+struct State<T> {
+    mail: Vec<T>,
+    asleep: bool,
+}
+
+impl<T> Clone for Queue<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<T> Queue<T> {
+    pub(crate) fn new(registry: &Registry, token: Token) -> io::Result<Self> {
+        let state = Mutex::new(State { mail: Vec::new(), asleep: false });
+        Ok(Self(Arc::new(Shared { state, waker: Waker::new(registry, token)? })))
+    }
+
+    pub(crate) fn post(&self, mail: T) {
+        self.post_all([mail]);
+    }
+
+    pub(crate) fn post_all(&self, mail: impl IntoIterator<Item = T>) {
+        let mut state = self.lock();
+        state.mail.extend(mail);
+        if !state.mail.is_empty() && mem::take(&mut state.asleep) {
+            drop(state);
+            self.0.waker.wake().expect("an open eventfd can be written");
+        }
+    }
 
     /// Whether the loop may sleep. If so, the next mail wakes it.
     pub(crate) fn may_sleep(&self) -> bool {
@@ -73,13 +90,13 @@ impl Inbox {
     }
 
     /// Swaps all mail for an empty list.
-    pub(crate) fn collect(&self, into: &mut Vec<Mail>) {
+    pub(crate) fn collect(&self, into: &mut Vec<T>) {
         let mut state = self.lock();
         state.asleep = false;
         mem::swap(&mut state.mail, into);
     }
 
-    fn lock(&self) -> MutexGuard<'_, State> {
+    fn lock(&self) -> MutexGuard<'_, State<T>> {
         self.0.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

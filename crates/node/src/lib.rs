@@ -2,7 +2,8 @@
 //!
 //! | thread | what it runs |
 //! | --- | --- |
-//! | the caller's | The event loop: the protocol with its turns, clients, and links to peers. |
+//! | the caller's | The event loop: the protocol with its turns, and the links to peers. |
+//! | `clients` | Clients' sockets, with their TLS, frames and tokens. |
 //! | `services` | The directory, the admin API, signals and the watchdog. |
 //! | the store's | Writes, syncs and reads of the log. |
 //! | `effects` | The game's outside work, once it has any. |
@@ -10,7 +11,6 @@
 //!
 //! The others reach the loop through its inbox, and the loop never waits for them.
 
-mod beat;
 mod clients;
 mod clock;
 mod config;

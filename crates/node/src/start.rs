@@ -13,12 +13,11 @@ use mio::{Poll, Registry};
 
 use crate::{
     App, Config, ConfigError, Error, Mode,
-    beat::Beat,
-    clients::Clients,
+    clients::{ClientLoop, SOCKET_TOKENS},
     clock::{Alarm, Clock},
     config::Secrets,
     effects::Effects,
-    event_loop::{ALARM_TOKEN, BEAT_TOKEN, CLIENT_TOKENS, Ending, EventLoop, INBOX_TOKEN, Pending},
+    event_loop::{ALARM_TOKEN, Ending, EventLoop, INBOX_TOKEN, Pending},
     inbox::{Inbox, Mail},
     peers::{Greeter, PeerTls, Peers},
     process,
@@ -47,13 +46,8 @@ impl Started {
         let (store, disk, inventory) = Store::open(&config.data_dir, report)
             .map_err(|why| ConfigError::key("data_dir", why))?;
         let peers = listen_for_peers(config, &secrets, id, poll.registry())?;
-        let beat = Beat::new(
-            &config.settings(),
-            config.protocol.read_lead(),
-            poll.registry(),
-            BEAT_TOKEN,
-        )?;
-        let mut edge = listen_for_clients(config, &secrets, beat.registry())?;
+        let client_loop = ClientLoop::new(config)?;
+        let mut edge = listen_for_clients(config, &secrets, client_loop.registry())?;
         let takes_doors = enable_doors(config, &mut edge);
         let services = Services::start(config, mode, &secrets, &inbox)?;
 
@@ -76,11 +70,10 @@ impl Started {
             clock,
             alarm: Alarm::new(poll.registry(), ALARM_TOKEN)?,
             poll,
-            beat,
             effects: Effects::new(app.effects, inbox.clone()),
+            clients: client_loop.spawn(edge, secrets.verifier, inbox.clone())?,
             inbox,
             peers,
-            clients: Clients::new(edge, secrets.verifier),
             store,
             directory: services.directory.clone(),
             metrics: services.metrics.clone(),
@@ -153,7 +146,7 @@ fn listen_for_clients(
             ..Default::default()
         },
     };
-    Edge::new(edge, registry, CLIENT_TOKENS).map_err(|why| match why {
+    Edge::new(edge, registry, SOCKET_TOKENS).map_err(|why| match why {
         StartError::Listen(..) => ConfigError::key("clients.listen", why).into(),
         StartError::Tls(_) => ConfigError::key("credentials.door_key", why).into(),
         StartError::Registry(why) => why.into(),

@@ -32,6 +32,9 @@ const WAKE: Token = Token(usize::MAX);
 const AT_ONCE: usize = 64;
 /// How long the generator waits for what has stopped coming.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// A generator is busy if its next duty is this near. Its looks add up to their gap to a delay.
+const BUSY_BELOW: Duration = Duration::from_millis(1);
+const LOOK_EVERY: Duration = Duration::from_micros(100);
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 
 enum Stage {
@@ -83,11 +86,17 @@ fn run() -> Result<()> {
     loop {
         let due = generator.next_due().min(review_at);
         let wait = due.since(clock::now());
-        if !wait.is_zero() && due != alarm_at {
+        if wait >= BUSY_BELOW && due != alarm_at {
             alarm.set(Expiration::OneShot(wait.into()), TimerSetTimeFlags::empty())?;
             alarm_at = due;
         }
-        match poll.poll(&mut events, Some(if wait.is_zero() { wait } else { REVIEW_EVERY })) {
+        // Whoever sends to a sleeping process pays for waking it, and here that is a node, which
+        // real clients never make pay. So a busy generator looks at its sockets by the clock.
+        let is_busy = wait < BUSY_BELOW;
+        if is_busy && !wait.is_zero() && events.iter().count() < events.capacity() {
+            std::thread::sleep(LOOK_EVERY);
+        }
+        match poll.poll(&mut events, Some(if is_busy { Duration::ZERO } else { REVIEW_EVERY })) {
             Err(error) if error.kind() == ErrorKind::Interrupted => continue,
             outcome => outcome?,
         }

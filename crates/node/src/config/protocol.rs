@@ -23,7 +23,7 @@ pub(crate) struct Protocol {
 
 impl Protocol {
     pub(crate) fn read_lead(&self) -> Duration {
-        Duration::from_micros(self.read_lead_us.unwrap_or(500))
+        Duration::from_micros(self.read_lead_us.unwrap_or(700))
     }
 
     pub(crate) fn settings(&self) -> Config {

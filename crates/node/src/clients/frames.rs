@@ -21,30 +21,33 @@ use decant_wire::{ClientFrame, Code, DoorFrame, Failure, MAX_FRAMES_PER_MESSAGE,
 const STRANGER: u32 = 0;
 const SPEAKS_BINARY: u32 = 1;
 const SPEAKS_JSON: u32 = 2;
+/// Added once it has its `Welcome`, which no `Pong` may overtake.
+const WELCOMED: u32 = 4;
 
 /// The size of a stranger's token bounds what checking it costs.
 const MAX_TOKEN_BYTES: usize = 16 << 10;
 
-pub(crate) struct Clients {
+pub(super) struct Frames {
     edge: Edge,
     verifier: Verifier,
     scratch: Vec<u8>,
 }
 
-impl Clients {
-    pub(crate) fn new(edge: Edge, verifier: Verifier) -> Self {
+impl Frames {
+    pub(super) fn new(edge: Edge, verifier: Verifier) -> Self {
         Self { edge, verifier, scratch: Vec::new() }
     }
 
-    pub(crate) fn note(&mut self, event: &mio::event::Event) {
+    pub(super) fn note(&mut self, event: &mio::event::Event) {
         self.edge.note(event);
     }
 
-    /// Hands what one client did to `handle`. Returns false once this pass has no more.
-    pub(crate) fn poll(&mut self, now: Instant, mut handle: impl FnMut(Event)) -> bool {
-        let Some(event) = self.edge.poll(now) else { return false };
-        match event {
+    /// Hands what one client did to `handle`. Returns its size, until this pass has no more.
+    pub(super) fn poll(&mut self, now: Instant, mut handle: impl FnMut(Event)) -> Option<usize> {
+        let mut size = 0;
+        match self.edge.poll(now)? {
             EdgeEvent::Message { connection, kind, payload, .. } => {
+                size = payload.len();
                 let mut emit = |event| handle(Event::Client(connection, event));
                 if let Err(why) = self.receive(connection, kind, payload, &mut emit) {
                     self.refuse(connection, kind, why);
@@ -56,12 +59,16 @@ impl Clients {
             EdgeEvent::Writable(id) => handle(Event::Client(id, ClientEvent::Writable)),
             EdgeEvent::Closed(id) => handle(Event::Client(id, ClientEvent::Closed)),
         }
-        true
+        Some(size)
     }
 
-    pub(crate) fn act(&mut self, connection: ConnectionId, action: ClientAction) {
+    pub(super) fn act(&mut self, connection: ConnectionId, action: ClientAction) {
         match action {
             ClientAction::Send(frame) => {
+                if let (DoorFrame::Welcome { .. }, Some(tag)) = (&frame, self.edge.tag(connection))
+                {
+                    self.edge.set_tag(connection, tag | WELCOMED);
+                }
                 if let Some(kind) = self.kind_of(connection) {
                     self.send(connection, kind, &frame);
                 }
@@ -72,21 +79,25 @@ impl Clients {
         }
     }
 
-    pub(crate) fn act_on_door(&mut self, tenure: Tenure, action: DoorAction) {
+    pub(super) fn act_on_door(&mut self, tenure: Tenure, action: DoorAction) {
         self.edge.act(tenure, action);
     }
 
-    pub(crate) fn flush(&mut self, now: Instant) {
+    pub(super) fn flush(&mut self, now: Instant) {
         self.edge.flush(now);
     }
 
-    pub(crate) fn timeout(&self, now: Instant) -> Duration {
+    pub(super) fn timeout(&self, now: Instant) -> Duration {
         self.edge.timeout(now)
+    }
+
+    fn welcomed(&self, connection: ConnectionId) -> bool {
+        self.edge.tag(connection).is_some_and(|tag| tag & WELCOMED != 0)
     }
 
     /// The kind of message that the client said `Hello` in.
     fn kind_of(&self, connection: ConnectionId) -> Option<Kind> {
-        match self.edge.tag(connection)? {
+        match self.edge.tag(connection)? & !WELCOMED {
             SPEAKS_BINARY => Some(Kind::Binary),
             SPEAKS_JSON => Some(Kind::Text),
             _ => None,
@@ -102,11 +113,11 @@ impl Clients {
     ) -> Result<(), Failure> {
         if kind == Kind::Text {
             let text = str::from_utf8(&payload).map_err(|_| malformed("text must be UTF-8"))?;
-            emit(self.admit(connection, kind, json::decode_client(text)?)?);
+            self.admit(connection, kind, json::decode_client(text)?)?.map(emit);
             return Ok(());
         }
         for _ in 0..MAX_FRAMES_PER_MESSAGE {
-            emit(self.admit(connection, kind, binary::decode_client(&mut payload)?)?);
+            self.admit(connection, kind, binary::decode_client(&mut payload)?)?.map(&mut *emit);
             if payload.is_empty() {
                 return Ok(());
             }
@@ -120,18 +131,22 @@ impl Clients {
         connection: ConnectionId,
         kind: Kind,
         frame: ClientFrame,
-    ) -> Result<ClientEvent, Failure> {
+    ) -> Result<Option<ClientEvent>, Failure> {
         let stranger = self.edge.tag(connection) == Some(STRANGER);
         match frame {
             ClientFrame::Hello { token, session, epoch } if stranger => {
                 let grant = self.grant(&token)?;
                 let tag = if kind == Kind::Text { SPEAKS_JSON } else { SPEAKS_BINARY };
                 self.edge.set_tag(connection, tag);
-                Ok(ClientEvent::Opened { grant, session, epoch })
+                Ok(Some(ClientEvent::Opened { grant, session, epoch }))
             }
             ClientFrame::Hello { .. } => Err(malformed("a connection says hello only once")),
             _ if stranger => Err(Failure::new(Code::Denied, "say hello, with a token, first")),
-            frame => Ok(ClientEvent::Frame(frame)),
+            ClientFrame::Ping if self.welcomed(connection) => {
+                self.act(connection, ClientAction::Send(DoorFrame::Pong));
+                Ok(None)
+            }
+            frame => Ok(Some(ClientEvent::Frame(frame))),
         }
     }
 

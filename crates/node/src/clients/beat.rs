@@ -19,7 +19,7 @@ const BUSY_SOCKETS: f64 = 4.0;
 const COUNTED_FOR: Duration = Duration::from_millis(50);
 const EVENTS_PER_READ: usize = 1024;
 
-pub(crate) struct Beat {
+pub(super) struct Beat {
     /// The clients' sockets have a poll of their own, which wakes the loop's only off the beat.
     poll: Poll,
     events: Events,
@@ -36,7 +36,7 @@ pub(crate) struct Beat {
 }
 
 impl Beat {
-    pub(crate) fn new(
+    pub(super) fn new(
         config: &Config,
         lead: Duration,
         outer: &Registry,
@@ -57,27 +57,27 @@ impl Beat {
         })
     }
 
-    pub(crate) fn registry(&self) -> &Registry {
+    pub(super) fn registry(&self) -> &Registry {
         self.poll.registry()
     }
 
     /// Stays off the beat for a while, because sockets are moving and their packets must not wait.
-    pub(crate) fn suspend(&mut self, now: Instant) {
+    pub(super) fn suspend(&mut self, now: Instant) {
         self.off_until = now + COUNTED_FOR * 2;
         self.next_read = self.next_read.map(|_| now);
     }
 
-    pub(crate) fn deadline(&self, now: Instant) -> Option<Instant> {
+    pub(super) fn deadline(&self, now: Instant) -> Option<Instant> {
         if self.events.iter().count() == EVENTS_PER_READ { Some(now) } else { self.next_read }
     }
 
-    /// The moment until which nothing that could wake the loop is worth it, once after each read.
-    pub(crate) fn take_rest(&mut self) -> Option<Instant> {
+    /// The cut that the sockets were just read for.
+    pub(super) fn take_cut(&mut self) -> Option<Instant> {
         self.cut.take()
     }
 
     /// The sockets that are ready, if it is time to look. `woken` says that the outer poll saw some.
-    pub(crate) fn ready(
+    pub(super) fn ready(
         &mut self,
         outer: &Registry,
         woken: bool,

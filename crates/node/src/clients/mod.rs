@@ -1,0 +1,206 @@
+//! The thread that serves clients' sockets.
+//!
+//! System calls and TLS for clients are over half of a node's work. Apart from the event loop, they
+//! neither wait for a turn nor delay a commit, and a ping is answered however busy the actors are.
+//! The two threads trade batches through two queues, each of which keeps its order.
+
+mod beat;
+mod frames;
+
+use std::{
+    io::{self, ErrorKind},
+    mem,
+    ops::Range,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use decant_core::{
+    api::{
+        Event,
+        client::ClientAction,
+        door::{DoorAction, Tenure},
+    },
+    ids::ConnectionId,
+};
+use decant_credentials::Verifier;
+use decant_edge::Edge;
+use mio::{Events, Poll, Registry, Token};
+
+use self::{beat::Beat, frames::Frames};
+use crate::{
+    Config,
+    clock::{Alarm, Clock},
+    inbox::{Inbox, Mail, Queue},
+};
+
+const ORDERS_TOKEN: Token = Token(0);
+const ALARM_TOKEN: Token = Token(1);
+const BEAT_TOKEN: Token = Token(2);
+pub(crate) const SOCKET_TOKENS: Range<usize> = 0..1 << 32;
+
+/// No socket is read while the event loop has this much yet to take, so a busy node slows its
+/// clients down instead of queueing for them.
+const UNTAKEN_BYTES: usize = 4 << 20;
+const UNTAKEN_WAIT: Duration = Duration::from_micros(500);
+
+pub(crate) enum Order {
+    Client(ConnectionId, ClientAction),
+    Door(Tenure, DoorAction),
+    Stop,
+}
+
+/// What clients did in one pass.
+pub(crate) struct Gathered {
+    pub(crate) events: Vec<Event>,
+    /// The beat that they were read for. Until then the event loop has nothing better to do.
+    pub(crate) beat: Option<Instant>,
+    bytes: usize,
+    untaken: Arc<AtomicUsize>,
+}
+
+impl Drop for Gathered {
+    fn drop(&mut self) {
+        self.untaken.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+/// The event loop's handle on the thread. Dropping it closes every connection.
+pub(crate) struct Clients {
+    pending: Vec<Order>,
+    orders: Queue<Order>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Clients {
+    pub(crate) fn order(&mut self, order: Order) {
+        self.pending.push(order);
+    }
+
+    pub(crate) fn flush(&mut self) {
+        self.orders.post_all(self.pending.drain(..));
+    }
+}
+
+impl Drop for Clients {
+    fn drop(&mut self) {
+        self.order(Order::Stop);
+        self.flush();
+        self.thread.take().map(JoinHandle::join);
+    }
+}
+
+/// The thread's own loop.
+pub(crate) struct ClientLoop {
+    poll: Poll,
+    alarm: Alarm,
+    beat: Beat,
+    clock: Clock,
+    orders: Queue<Order>,
+    untaken: Arc<AtomicUsize>,
+}
+
+impl ClientLoop {
+    pub(crate) fn new(config: &Config) -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let (settings, lead) = (config.settings(), config.protocol.read_lead());
+        Ok(Self {
+            alarm: Alarm::new(poll.registry(), ALARM_TOKEN)?,
+            beat: Beat::new(&settings, lead, poll.registry(), BEAT_TOKEN)?,
+            clock: Clock::new(),
+            orders: Queue::new(poll.registry(), ORDERS_TOKEN)?,
+            untaken: Arc::default(),
+            poll,
+        })
+    }
+
+    /// Where the edge registers its sockets, with [`SOCKET_TOKENS`].
+    pub(crate) fn registry(&self) -> &Registry {
+        self.beat.registry()
+    }
+
+    pub(crate) fn spawn(
+        mut self,
+        edge: Edge,
+        verifier: Verifier,
+        inbox: Inbox,
+    ) -> io::Result<Clients> {
+        let orders = self.orders.clone();
+        let thread = thread::Builder::new().name("clients".into()).spawn(move || {
+            let run = AssertUnwindSafe(|| self.run(Frames::new(edge, verifier), &inbox));
+            let panicked = |_| Err(io::Error::other("the thread of the clients panicked"));
+            if let Err(why) = catch_unwind(run).unwrap_or_else(panicked) {
+                inbox.post(Mail::Failed(why));
+            }
+        })?;
+        Ok(Clients { pending: Vec::new(), orders, thread: Some(thread) })
+    }
+
+    fn run(&mut self, mut frames: Frames, inbox: &Inbox) -> io::Result<()> {
+        let (mut events, mut orders) = (Events::with_capacity(4), Vec::new());
+        loop {
+            self.orders.collect(&mut orders);
+            for order in orders.drain(..) {
+                match order {
+                    Order::Client(connection, action) => frames.act(connection, action),
+                    Order::Door(tenure, action) => {
+                        if !matches!(action, DoorAction::Answer(_)) {
+                            self.beat.suspend(Instant::now());
+                        }
+                        frames.act_on_door(tenure, action);
+                    }
+                    Order::Stop => return Ok(frames.flush(Instant::now())),
+                }
+            }
+            if self.untaken.load(Relaxed) < UNTAKEN_BYTES {
+                self.read(&mut frames, inbox);
+            } else {
+                thread::sleep(UNTAKEN_WAIT);
+            }
+            frames.flush(Instant::now());
+            self.wait(&mut frames, &mut events)?;
+        }
+    }
+
+    fn read(&mut self, frames: &mut Frames, inbox: &Inbox) {
+        let (now, mut events, mut bytes) = (Instant::now(), Vec::new(), 0);
+        while let Some(size) = frames.poll(now, |event| events.push(event)) {
+            bytes += size;
+        }
+        let beat = self.beat.take_cut();
+        if !events.is_empty() {
+            bytes += mem::size_of_val(&events[..]);
+            self.untaken.fetch_add(bytes, Relaxed);
+            inbox.post(Mail::Clients(Gathered {
+                events,
+                beat,
+                bytes,
+                untaken: self.untaken.clone(),
+            }));
+        }
+    }
+
+    fn wait(&mut self, frames: &mut Frames, events: &mut Events) -> io::Result<()> {
+        let now = Instant::now();
+        let deadline =
+            self.beat.deadline(now).into_iter().fold(now + frames.timeout(now), Instant::min);
+        let sleep = deadline > now && self.orders.may_sleep();
+        if sleep {
+            self.alarm.ring_by(deadline, now)?;
+        }
+        match self.poll.poll(events, (!sleep).then_some(Duration::ZERO)) {
+            // The process was stopped. Look at the sockets before any deadline is acted on.
+            Err(why) if why.kind() == ErrorKind::Interrupted => return self.wait(frames, events),
+            result => result?,
+        }
+        let (woken, now) = (events.iter().any(|event| event.token() == BEAT_TOKEN), Instant::now());
+        let ready = self.beat.ready(self.poll.registry(), woken, now, self.clock.read(now).wall)?;
+        ready.iter().for_each(|event| frames.note(event));
+        Ok(())
+    }
+}
