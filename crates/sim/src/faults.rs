@@ -13,6 +13,9 @@ use crate::world::{Death, Disk, Happening, Host, Process, World};
 /// The most machines that a run grows to.
 const MOST_MACHINES: usize = 9;
 
+/// Each crash leads to writes that can be ambushed in turn, so ambushes stop after this many faults.
+const MOST_FAULTS: u64 = 300;
+
 /// Something that an operator or bad luck does to the cluster.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
@@ -123,6 +126,9 @@ impl World {
     /// Strikes just as a move or a recovery takes a step, which random times seldom do.
     pub(crate) fn ambush(&mut self, host: Host, peer: Option<NodeId>) -> Verdict {
         if !self.storming || self.rng.u32(..100) >= self.plan.ambush_percent {
+            return Ok(());
+        }
+        if self.tally.faults.values().sum::<u64>() > MOST_FAULTS {
             return Ok(());
         }
         let victim =
