@@ -13,10 +13,12 @@ must keep their ids and connections. That rule found the second bug below; the s
 
 **What it found.**
 - A node with a corrupt disk never started again, because it refused a damaged `directory-mark.json`. `kill:corrupt` holds it.
-- Of two nodes that were cut from each other, one was given up 95 ms after the cut healed, and 56 connections broke. Nothing
-  was lost. The episode is `death_with_cut:pair`.
+- Of two nodes that are cut from each other, one was given up after 7.5 s and its connections broke, though the guarantees
+  said that neither is. Nothing was lost. `cut_pair` had lasted only 4 s; it now lasts 10.
 
 **Wrong guesses.**
+- That node was first seen to go 95 ms after its cut healed, and a stale suspicion was blamed. Eight more cuts showed that
+  only the time since the cut began matters.
 - The first resuming client said `hello` on every raced dial, as the protocol's document then described, and superseded its
   own connection. The document and the libraries had the same fault.
 - `sockets:pause_target` let the parked batch go as soon as the target was paused, and counted its 12 broken sockets. But the

@@ -79,7 +79,7 @@ def cut_pair(stage):
     """Neither is given up, and what passes between them waits."""
     stage.promise(None)
     stage.separate(stage.nodes[:1], stage.nodes[1:2])
-    stage.sleep(OUTAGE_S)
+    stage.sleep(10)
     stage.cluster.network.heal()
     stage.promise(NODE_LOST_S)
 
