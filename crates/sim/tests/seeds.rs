@@ -68,3 +68,13 @@ fn a_late_join_brings_no_buried_node_back() {
         Plan { storm: 6_000_000, players: 1, ambush_percent: 10, ..family(seed, &faults) }
     });
 }
+
+#[test]
+fn a_node_that_is_closing_its_log_founds_no_cluster() {
+    keeps_every_promise(1500, |seed| {
+        let faults = [Fault::FailDisk, Fault::Blackout];
+        let mut plan = Plan { early: true, players: 0, ..family(seed, &faults) };
+        (plan.storm, plan.fault_gap, plan.ambush_percent) = (250_000, 250_000, 10);
+        Plan { directory_latency: 20_000, latency: 300, sync: 100, ..plan }
+    });
+}

@@ -54,7 +54,8 @@ impl Membership {
                 Some(Verdict::Lost(_)) => return cx.restart("its name changed hands as it joined"),
             },
             Self::Waiting if cx.view.is_founded() => Self::Joined,
-            Self::Waiting if is_founder(cx) && log.is_open() => {
+            // A node whose disk has failed is draining, and may be closing its log already.
+            Self::Waiting if is_founder(cx) && log.is_open() && !cx.cordoned => {
                 let hold = Record::Hold { range: Range::ALL, generation: first_shard.generation };
                 Self::Logging(log.append(&hold))
             }
