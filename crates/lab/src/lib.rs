@@ -3,11 +3,12 @@
 //!
 //! [`cluster`] starts and breaks clusters of any game. [`run`] plays a [`workload`] on one: the
 //! clients of `load` talk to the actors of `game`, `check` judges what they saw, and [`report`]
-//! sums it up.
+//! sums it up. [`floor`] times the same traffic without Decant.
 
 mod check;
 mod clock;
 pub mod cluster;
+pub mod floor;
 mod game;
 mod load;
 pub mod report;
@@ -33,6 +34,14 @@ pub fn play_part(game: decant::Game) -> Option<ExitCode> {
             name(c"decant-load");
             Some(load::generate())
         }
+        floor::SERVER_FLAG => Some(exit_code(floor::serve(std::env::args().next_back()?.as_ref()))),
+        floor::CALLERS_FLAG => Some(exit_code(floor::call())),
         _ => None,
     }
+}
+
+fn exit_code(outcome: anyhow::Result<()>) -> ExitCode {
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    eprintln!("error: {error:#}");
+    ExitCode::FAILURE
 }

@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Parser};
 use decant_lab::{
     cluster::{self, DirectoryKind, NetworkKind, Plan},
+    floor::{self, Comparison},
     report::Report,
     run::{self, Options},
     soak,
@@ -33,6 +34,16 @@ enum Command {
         /// Has the control take its windows from this report. Otherwise its drains take no time.
         #[arg(long, value_name = "REPORT.json", requires = "no_events")]
         windows_of: Option<PathBuf>,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Times a bare echo and a bare replicated sync, then the workload without its events, and compares.
+    Floor {
+        /// The workload whose nodes, streams and rates are used.
+        file: PathBuf,
+        /// How long each bare step is timed.
+        #[arg(long, default_value_t = 10)]
+        seconds: u64,
         #[command(flatten)]
         common: Common,
     },
@@ -83,6 +94,9 @@ fn main() -> ExitCode {
         Command::Run { file, no_events, windows_of, common } => {
             run(&file, no_events, windows_of.as_deref(), &common)
         }
+        Command::Floor { file, seconds, common } => {
+            compare(&file, Duration::from_secs(seconds), &common)
+        }
         Command::Soak { minutes, print, common } => soak(minutes, print, &common),
     };
     match passed {
@@ -104,8 +118,7 @@ fn soak(minutes: f64, print: bool, common: &Common) -> Result<bool> {
 }
 
 fn run(file: &Path, is_control: bool, windows_of: Option<&Path>, common: &Common) -> Result<bool> {
-    let mut workload = Workload::load(file)?;
-    workload.seed = common.seed.unwrap_or(workload.seed);
+    let workload = common.load(file)?;
     let mut options = Options { is_control, ..common.options()? };
     if let Some(path) = windows_of {
         let report = fs::read(path).with_context(|| path.display().to_string())?;
@@ -116,7 +129,25 @@ fn run(file: &Path, is_control: bool, windows_of: Option<&Path>, common: &Common
     common.publish(&report, &file.file_name().unwrap_or_default().to_string_lossy())
 }
 
+fn compare(file: &Path, span: Duration, common: &Common) -> Result<bool> {
+    let options = Options { is_control: true, ..common.options()? };
+    let floor = floor::measure(common.load(file)?, &options.plan, span)?;
+    let comparison = Comparison { floor, run: run::run(common.load(file)?, &options)? };
+    println!("{comparison}");
+    if let Some(path) = &common.report {
+        fs::write(path, serde_json::to_vec_pretty(&comparison)?)
+            .with_context(|| format!("writing {}", path.display()))?;
+    }
+    Ok(comparison.run.passed)
+}
+
 impl Common {
+    fn load(&self, file: &Path) -> Result<Workload> {
+        let mut workload = Workload::load(file)?;
+        workload.seed = self.seed.unwrap_or(workload.seed);
+        Ok(workload)
+    }
+
     fn options(&self) -> Result<Options> {
         let (network, directory, keep_logs) = (self.network, self.directory, self.logs.clone());
         let mut plan = Plan { network, directory, keep_logs, ..Plan::of_this_program() };

@@ -12,6 +12,7 @@ use std::{
 use anyhow::ensure;
 use decant_lab::{
     cluster::{Disk, NetworkKind, Plan, retry},
+    floor,
     report::Check,
     run::{self, Options},
     workload::Workload,
@@ -234,4 +235,13 @@ fn a_lab_that_is_killed_leaves_no_process_and_no_file() {
         Ok(())
     };
     retry(Duration::from_secs(60), is_clean).unwrap();
+}
+
+#[test]
+fn the_floor_echoes_at_the_workloads_rate_and_commits_every_batch() {
+    let floor = floor::measure(small_with(""), &Plan::new(LAB), Duration::from_secs(2)).unwrap();
+    // 100 clients at 2 a second, and 10 probes at 20 more. Both counts follow from the schedule.
+    assert!((340.0..460.0).contains(&floor.echo.per_s), "{floor:?}");
+    let interval = decant_core::api::config::Config::default().commit_interval;
+    assert!((floor.sync.per_s - 1.0 / interval.as_secs_f64()).abs() < 1.0, "{floor:?}");
 }

@@ -288,7 +288,7 @@ impl Generator {
     }
 }
 
-fn tls_config(ca: &str) -> Result<Arc<rustls::ClientConfig>> {
+pub(crate) fn tls_config(ca: &str) -> Result<Arc<rustls::ClientConfig>> {
     let config = decant_client::Config::new([""; 0], "").trust(ca)?;
     let mut tls = Arc::unwrap_or_clone(config.tls.context("trusting sets it")?);
     // Each client stands for a machine of its own, with no other's session to resume.

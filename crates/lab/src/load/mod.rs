@@ -4,7 +4,7 @@ mod book;
 mod client;
 mod crowd;
 mod generator;
-mod orders;
+pub(crate) mod orders;
 mod player;
 mod records;
 mod rhythm;
@@ -25,9 +25,10 @@ use tokio::sync::oneshot;
 
 use self::orders::{Brief, News};
 pub(crate) use self::{
-    generator::generate,
+    generator::{generate, tls_config},
     orders::Order,
-    records::{Career, Delay, Records, Support, Tie},
+    records::{Career, Delay, Records, Support, Tie, micros},
+    socket::{Arrival, Socket},
 };
 use crate::{
     cluster::{Cluster, Process, Usage, tethered},
@@ -63,7 +64,7 @@ impl Generators {
             workload: population.workload.text.clone(),
             seed: population.workload.seed,
             index: 0,
-            generators: needed(population)?,
+            generators: generators_needed(population)?,
             with_events,
             doors: cluster.doors(),
             ca: cluster.plan().tls.then(|| credentials.ca.clone()),
@@ -140,7 +141,7 @@ fn relay(output: ChildStdout, sender: &mpsc::Sender<News>, vacancies: &Vacancies
 }
 
 /// Enough for the open files, and for the traffic as far as there are cores.
-fn needed(population: &Population) -> Result<usize> {
+pub(crate) fn generators_needed(population: &Population) -> Result<usize> {
     let seats: Vec<_> =
         population.client_slots().map(|slot| population.seat(Key::new(slot, 0))).collect();
     let mut members = HashMap::<u32, f64>::new();

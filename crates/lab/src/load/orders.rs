@@ -54,14 +54,14 @@ pub(super) enum News {
     Failed(String),
 }
 
-pub(super) fn write(to: &mut impl Write, value: &impl Serialize) -> Result<()> {
+pub(crate) fn write(to: &mut impl Write, value: &impl Serialize) -> Result<()> {
     let bytes = postcard::to_stdvec(value)?;
     to.write_all(&bytes.len().to_le_bytes())?;
     to.write_all(&bytes)?;
     Ok(to.flush()?)
 }
 
-pub(super) fn read<T: DeserializeOwned>(from: &mut impl Read) -> Result<T> {
+pub(crate) fn read<T: DeserializeOwned>(from: &mut impl Read) -> Result<T> {
     let mut length = [0; size_of::<usize>()];
     from.read_exact(&mut length)?;
     let mut bytes = vec![0; usize::from_le_bytes(length)];

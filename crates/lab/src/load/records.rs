@@ -81,7 +81,7 @@ impl Delay {
     }
 }
 
-pub(super) fn micros(span: Duration) -> u32 {
+pub(crate) fn micros(span: Duration) -> u32 {
     span.as_micros().try_into().unwrap_or(u32::MAX)
 }
 

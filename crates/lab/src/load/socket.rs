@@ -18,7 +18,7 @@ use tungstenite::{
     },
 };
 
-pub(super) struct Socket {
+pub(crate) struct Socket {
     tcp: TcpStream,
     tls: Option<Box<ClientConnection>>,
     is_upgraded: bool,
@@ -32,13 +32,13 @@ pub(super) struct Socket {
     unsent: Vec<u8>,
 }
 
-pub(super) enum Arrival {
+pub(crate) enum Arrival {
     Upgraded,
     Message(Bytes),
 }
 
 impl Socket {
-    pub(super) fn dial(
+    pub(crate) fn dial(
         url: &str,
         tls: Option<&Arc<ClientConfig>>,
         registry: &Registry,
@@ -67,12 +67,12 @@ impl Socket {
     }
 
     /// Queues one binary message.
-    pub(super) fn send(&mut self, message: &[u8]) {
+    pub(crate) fn send(&mut self, message: &[u8]) {
         self.send_frame(OpCode::Data(Data::Binary), message);
     }
 
     /// Writes as much as the kernel takes.
-    pub(super) fn flush(&mut self) -> io::Result<()> {
+    pub(crate) fn flush(&mut self) -> io::Result<()> {
         loop {
             let written = match &mut self.tls {
                 Some(tls) if tls.wants_write() => tls.write_tls(&mut self.tcp).map(drop),
@@ -89,7 +89,7 @@ impl Socket {
 
     /// Reads all that the kernel has. Unless `to_the_end`, a short read is taken to show that, which
     /// saves a system call but would miss a close.
-    pub(super) fn receive(
+    pub(crate) fn receive(
         &mut self,
         buffer: &mut [u8],
         to_the_end: bool,

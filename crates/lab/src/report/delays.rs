@@ -33,7 +33,7 @@ pub(super) struct Delays<'a> {
 }
 
 /// The value that this share of the values doesn't exceed, in milliseconds; zero if there are none.
-pub(super) fn quantile_ms(micros: impl IntoIterator<Item = u32>, share: f64) -> f64 {
+pub(crate) fn quantile_ms(micros: impl IntoIterator<Item = u32>, share: f64) -> f64 {
     let mut micros: Vec<_> = micros.into_iter().collect();
     if micros.is_empty() {
         return 0.0;

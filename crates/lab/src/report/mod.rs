@@ -12,7 +12,8 @@ use std::time::Duration;
 use decant_core::api::operator::Counters;
 use rayon::slice::ParallelSliceMut;
 
-use self::delays::{Delays, quantile_ms};
+use self::delays::Delays;
+pub(crate) use self::delays::quantile_ms;
 pub use self::fields::*;
 pub use crate::{check::Check, run::history::MarkKind};
 use crate::{

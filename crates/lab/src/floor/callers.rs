@@ -1,0 +1,152 @@
+//! Clients of the bare servers, which send open loop and check every echo.
+
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, VecDeque},
+    io::{stdin, stdout},
+    os::fd::{AsFd, AsRawFd},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use mio::{Events, Interest, Poll, Token, unix::SourceFd};
+use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    WARM_UP,
+    server::{DISK, ECHO},
+};
+use crate::{
+    clock::{self, NEVER, Time, seconds},
+    load::{Arrival, Socket, micros, orders, tls_config},
+    workload::exponential,
+};
+
+const ALARM: Token = Token(usize::MAX);
+const CONNECTING_AT_ONCE: usize = 64;
+pub(super) const PATIENCE: Duration = Duration::from_secs(30);
+
+/// The first thing that a process of callers reads. It answers once all are connected, is then told
+/// when to start, and answers that with [`Timings`].
+#[derive(Serialize, Deserialize)]
+pub(super) struct Brief {
+    pub(super) seed: u64,
+    pub(super) servers: Vec<String>,
+    pub(super) ca: Option<String>,
+    /// The messages a second of each, and their size.
+    pub(super) streams: Vec<(f64, usize)>,
+    pub(super) span: Duration,
+}
+
+/// In microseconds.
+pub(super) type Timings = Vec<u32>;
+
+/// Streams to bare servers, and a wait for them that is finer than a millisecond.
+pub(super) struct Streams {
+    pub(super) poll: Poll,
+    events: Events,
+    alarm: (TimerFd, Time),
+    sockets: Vec<Socket>,
+    buffer: Vec<u8>,
+}
+
+impl Streams {
+    /// Opens `count` streams, to the servers in turn. Each has had one echo.
+    pub(super) fn open(servers: &[String], ca: Option<&str>, count: usize) -> Result<Self> {
+        let tls: Option<Arc<_>> = ca.map(tls_config).transpose()?;
+        let (poll, alarm) =
+            (Poll::new()?, TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::empty())?);
+        let source = &mut SourceFd(&alarm.as_fd().as_raw_fd());
+        poll.registry().register(source, ALARM, Interest::READABLE)?;
+        let (events, buffer) = (Events::with_capacity(256), vec![0; 64 << 10]);
+        let mut this = Self { poll, events, alarm: (alarm, NEVER), sockets: Vec::new(), buffer };
+        let (mut echoed, mut give_up) = (0, clock::now() + PATIENCE);
+        while echoed < count {
+            for stream in this.sockets.len()..count.min(echoed + CONNECTING_AT_ONCE) {
+                let (url, token) = (&servers[stream % servers.len()], Token(stream + 1));
+                this.sockets.push(Socket::dial(url, tls.as_ref(), this.poll.registry(), token)?);
+            }
+            for (stream, arrival) in this.wait(give_up)? {
+                match arrival {
+                    Arrival::Upgraded => this.send(stream, &[ECHO])?,
+                    Arrival::Message(_) => {
+                        (echoed, give_up) = (echoed + 1, clock::now() + PATIENCE)
+                    }
+                }
+            }
+            ensure!(clock::now() < give_up, "only {echoed} of {count} streams opened");
+        }
+        Ok(this)
+    }
+
+    pub(super) fn send(&mut self, stream: usize, message: &[u8]) -> Result<()> {
+        self.sockets[stream].send(message);
+        Ok(self.sockets[stream].flush()?)
+    }
+
+    /// What has arrived on each stream. It may return early, with nothing.
+    pub(super) fn wait(&mut self, until: Time) -> Result<Vec<(usize, Arrival)>> {
+        let wait = until.since(clock::now());
+        if !wait.is_zero() && until != self.alarm.1 {
+            self.alarm.0.set(Expiration::OneShot(wait.into()), TimerSetTimeFlags::empty())?;
+            self.alarm.1 = until;
+        }
+        self.poll
+            .poll(&mut self.events, Some(if wait.is_zero() { wait } else { seconds(0.05) }))?;
+        let (mut all, mut arrivals) = (Vec::new(), Vec::new());
+        for event in self.events.iter().filter(|event| ![ALARM, DISK].contains(&event.token())) {
+            let stream = event.token().0 - 1;
+            if event.is_readable() {
+                self.sockets[stream].receive(&mut self.buffer, false, &mut arrivals)?;
+            }
+            self.sockets[stream].flush()?;
+            all.extend(arrivals.drain(..).map(|arrival| (stream, arrival)));
+        }
+        Ok(all)
+    }
+}
+
+/// Runs one process of callers.
+pub(crate) fn call() -> Result<()> {
+    // The same as a generator.
+    let _ = rustix::process::setpriority_process(None, -10);
+    let brief: Brief = orders::read(&mut stdin())?;
+    let mut streams = Streams::open(&brief.servers, brief.ca.as_deref(), brief.streams.len())?;
+    orders::write(&mut stdout(), &())?;
+    let start: Time = orders::read(&mut stdin())?;
+    let (timed_from, end) = (start + WARM_UP, start + WARM_UP + brief.span);
+
+    let mut random = fastrand::Rng::with_seed(brief.seed);
+    let next = |stream: usize, after: Time, random: &mut _| {
+        let gap = seconds(exponential(random) / brief.streams[stream].0);
+        (gap < end.since(after)).then(|| Reverse((after + gap, stream)))
+    };
+    let mut agenda: BinaryHeap<_> =
+        (0..brief.streams.len()).filter_map(|stream| next(stream, start, &mut random)).collect();
+    let mut sent = vec![VecDeque::<(Time, Bytes)>::new(); brief.streams.len()];
+    let (mut unanswered, mut timings) = (0, Timings::new());
+    while unanswered > 0 || !agenda.is_empty() {
+        let due = agenda.peek().map_or(end + PATIENCE, |first| first.0.0);
+        for (stream, arrival) in streams.wait(due)? {
+            let (due, message) = sent[stream].pop_front().context("an echo of nothing")?;
+            ensure!(matches!(arrival, Arrival::Message(echo) if echo == message), "a wrong echo");
+            timings.extend((due >= timed_from).then(|| micros(clock::now().since(due))));
+            unanswered -= 1;
+        }
+        ensure!(clock::now() < end + PATIENCE, "{unanswered} messages had no echo");
+        while let Some(&Reverse((due, stream))) = agenda.peek().filter(|it| it.0.0 <= clock::now())
+        {
+            let mut message = vec![ECHO; 1 + brief.streams[stream].1];
+            random.fill(&mut message[1..]);
+            streams.send(stream, &message)?;
+            sent[stream].push_back((due, message.into()));
+            unanswered += 1;
+            agenda.pop();
+            agenda.extend(next(stream, due, &mut random));
+        }
+    }
+    orders::write(&mut stdout(), &timings)
+}
