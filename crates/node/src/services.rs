@@ -74,7 +74,9 @@ impl Services {
     ) -> Result<Self, Error> {
         let (runtime, stop) = spawn_runtime()?;
         runtime.block_on(async {
-            let (directory, outcomes) = start_directory(config, mode, inbox.clone()).await?;
+            let slate = Slate::default();
+            let (directory, outcomes) =
+                start_directory(config, mode, inbox.clone(), slate.clone()).await?;
             let (metrics, report) = (Metrics::default(), Report::default());
             let handle = Admin {
                 inbox: inbox.clone(),
@@ -83,7 +85,7 @@ impl Services {
             };
             let admin_address = start_admin(config, secrets, handle, metrics.clone()).await?;
 
-            let (slate, leave) = (Slate::default(), Leave::default());
+            let leave = Leave::default();
             let watchdog = Watchdog {
                 slate: slate.clone(),
                 thread: LoopThread::current(),
@@ -113,6 +115,7 @@ async fn start_directory(
     config: &Config,
     mode: Mode,
     inbox: Inbox,
+    slate: Slate,
 ) -> Result<(Directory, mpsc::UnboundedReceiver<Outcome>), Error> {
     let settings = config.directory.clone();
     let backend = match settings.embedded {
@@ -135,7 +138,10 @@ async fn start_directory(
     let (for_watchdog, outcomes) = mpsc::unbounded_channel();
     let directory = Directory::start(options, move |event| match event {
         DirectoryEvent::Outcome(watchdog::TXN, outcome) => drop(for_watchdog.send(outcome)),
-        event => inbox.post(Mail::Event(Event::Directory(event))),
+        event => {
+            slate.follow(&event);
+            inbox.post(Mail::Event(Event::Directory(event)));
+        }
     })?;
     Ok((directory, outcomes))
 }

@@ -3,7 +3,7 @@
 //! Turns change it, and replaying them gives the same changes. Between turns it only forgets what
 //! was acknowledged and notes who holds a session; no turn depends on that, so it needs no record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -38,7 +38,8 @@ pub(crate) struct Ledger {
     pub(crate) sessions: BTreeMap<SessionId, Box<Session>>,
     pub(crate) letters: Letters,
     pub(super) timers: BTreeMap<TimerId, Box<Timer>>,
-    next_timer: Option<(WallTime, TimerId)>,
+    /// The timers, in the order of firing.
+    schedule: BTreeSet<(WallTime, TimerId)>,
     pub(super) effects: BTreeMap<EffectId, Message>,
     #[serde(skip)]
     pub(crate) changed_between_turns: bool,
@@ -53,14 +54,14 @@ impl Ledger {
             sessions: BTreeMap::new(),
             letters: Letters::default(),
             timers: BTreeMap::new(),
-            next_timer: None,
+            schedule: BTreeSet::new(),
             effects: BTreeMap::new(),
             changed_between_turns: false,
         }
     }
 
     pub(crate) fn next_timer(&self) -> Option<(WallTime, TimerId)> {
-        self.next_timer
+        self.schedule.first().copied()
     }
 
     /// Whether the actor could vanish without anyone noticing.
@@ -124,12 +125,13 @@ impl Ledger {
             }
             Input::Letter(letter) => self.letters.ran(&self.address, letter, out),
             Input::Timer(id) => {
-                // Counting from when it was due, so that a pause skips no firing.
-                match self.timers.get_mut(id).and_then(|it| Some((it.every?, it))) {
-                    Some((every, timer)) => timer.due = timer.due + every.max(SHORTEST_PERIOD),
-                    None => _ = self.timers.remove(id),
+                if let Some(mut timer) = self.take_timer(*id)
+                    && let Some(every) = timer.every
+                {
+                    // Counting from when it was due, so that a pause skips no firing.
+                    timer.due = timer.due + every.max(SHORTEST_PERIOD);
+                    self.set_timer(*id, timer);
                 }
-                self.find_next_timer();
             }
             Input::EffectDone { effect, .. } => _ = self.effects.remove(effect),
             Input::CloseStream(to) => self.letters.close(&self.address, *to, out),
@@ -154,20 +156,16 @@ impl Ledger {
                 }
             }
             Output::SetTimer { id, after, every, message } => {
-                self.timers.insert(id, Box::new(Timer { due: self.time + after, every, message }));
-                self.find_next_timer();
+                self.set_timer(id, Box::new(Timer { due: self.time + after, every, message }));
             }
-            Output::CancelTimer(id) => {
-                self.timers.remove(&id);
-                self.find_next_timer();
-            }
+            Output::CancelTimer(id) => _ = self.take_timer(id),
             Output::Effect { id: effect, work } => {
                 self.effects.insert(effect, work.clone());
                 out.push(Outgoing::Effect { address: self.address.clone(), effect, work });
             }
             Output::End => {
-                (self.started, self.next_timer) = (false, None);
-                (self.timers, self.effects) = Default::default();
+                self.started = false;
+                (self.timers, self.schedule, self.effects) = Default::default();
                 for (&id, session) in &mut self.sessions {
                     session.close(id, Failure::new(Code::Ended, "the actor ended"), out);
                 }
@@ -211,7 +209,13 @@ impl Ledger {
         }
     }
 
-    fn find_next_timer(&mut self) {
-        self.next_timer = self.timers.iter().map(|(id, timer)| (timer.due, *id)).min();
+    fn set_timer(&mut self, id: TimerId, timer: Box<Timer>) {
+        self.take_timer(id);
+        self.schedule.insert((timer.due, id));
+        self.timers.insert(id, timer);
+    }
+
+    fn take_timer(&mut self, id: TimerId) -> Option<Box<Timer>> {
+        self.timers.remove(&id).inspect(|timer| _ = self.schedule.remove(&(timer.due, id)))
     }
 }

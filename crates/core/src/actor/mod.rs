@@ -24,6 +24,9 @@ use crate::log::{Image, Record, encode_into};
 use crate::mail::Outgoing;
 use crate::time::WallTime;
 
+/// How much of a panic's message is kept. It is logged, and may quote a whole state.
+const PANIC_CHARS: usize = 1000;
+
 pub(crate) struct Actor {
     pub(crate) ledger: Ledger,
     /// Absent while the snapshot has the same state, or the actor has none.
@@ -98,8 +101,11 @@ impl Actor {
         veto: Option<Failure>,
         out: &mut Vec<Outgoing>,
     ) -> Option<&[u8]> {
-        let result = veto.map_or_else(|| self.call(game, &moment, &input), Err);
-        if result.as_ref().is_err_and(|why| why.code == Code::Panicked) {
+        let mut result = veto.map_or_else(|| self.call(game, &moment, &input), Err);
+        if let Ok(Err(why)) = result.as_ref().map(Effects::check_size) {
+            result = Err(why);
+            self.roll_back(game);
+        } else if result.as_ref().is_err_and(|why| why.code == Code::Panicked) {
             self.roll_back(game);
         }
         if self.halted.is_some() {
@@ -205,7 +211,7 @@ impl Actor {
         _ = self.snapshot();
     }
 
-    fn halt(&mut self, reason: &str) {
+    pub(crate) fn halt(&mut self, reason: &str) {
         self.instance = None;
         self.halted.get_or_insert_with(|| format!("{}: {reason}", self.ledger.address).into());
     }
@@ -221,9 +227,9 @@ impl Actor {
         encode_into(&mut bytes, &self.ledger);
         let state_at = bytes.len();
         match &self.instance {
-            Some(instance) => catching(|| instance.save(&mut bytes)).flatten().map_err(|why| {
-                format!("{}: its state can't be saved: {why}", self.ledger.address)
-            })?,
+            Some(instance) => catching(|| instance.save(&mut bytes))
+                .flatten()
+                .map_err(|why| format!("its state can't be saved: {why}"))?,
             None if self.ledger.started => {
                 bytes.extend_from_slice(&self.image.snapshot[self.state_at..]);
             }
@@ -250,6 +256,6 @@ fn catching<T>(code: impl FnOnce() -> T) -> Result<T, String> {
     catch_unwind(AssertUnwindSafe(code)).map_err(|panic| {
         let text = panic.downcast_ref::<&str>().copied();
         let text = text.or(panic.downcast_ref::<String>().map(String::as_str));
-        text.unwrap_or("the handler panicked").to_owned()
+        text.unwrap_or("the handler panicked").chars().take(PANIC_CHARS).collect()
     })
 }

@@ -9,6 +9,10 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{EffectId, Generation, SessionId, TimerId};
 use crate::time::WallTime;
 
+/// The largest body of a message that a turn or an effect may make. A turn that makes a larger one
+/// is undone, and fails with [`Code::TooLarge`](decant_wire::Code::TooLarge).
+pub const MAX_BODY_BYTES: usize = 4 << 20;
+
 /// Makes and loads the game's actors.
 pub trait Game {
     /// The actor as it is before its first message. Fails if the game has no such kind.

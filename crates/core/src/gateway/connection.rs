@@ -1,6 +1,7 @@
 //! One client connection: its frames in, and its actors' news out.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use decant_wire::{Address, Channel, ClientFrame, Code, DoorFrame, Failure, Message};
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,10 @@ pub(super) const WINDOW: usize = 4096;
 const WINDOW_BYTES: usize = (2 << 20) + WINDOW * 128;
 const PLAYER_CHANNELS: usize = 64;
 const BACKEND_CHANNELS: usize = 16_384;
+/// An actor remembers a closed session for a while, so a player that joined and left at full speed
+/// would fill it up. It may join this many times at once, and then once in each gap.
+const JOINS_AT_ONCE: u32 = 4 * PLAYER_CHANNELS as u32;
+const JOIN_GAP: Duration = Duration::from_millis(50);
 
 type Watched = Vec<(ConnectionId, Channel)>;
 
@@ -42,6 +47,9 @@ pub(super) struct Connection {
     /// When it may next be asked to hand over.
     #[serde(skip)]
     pub(super) ask_again_at: Instant,
+    /// When its joins so far would be over, if each took a gap.
+    #[serde(skip)]
+    joined_until: Instant,
 }
 
 impl Connection {
@@ -58,6 +66,7 @@ impl Connection {
             paused: false,
             congested: false,
             ask_again_at: Instant::default(),
+            joined_until: Instant::default(),
         }
     }
 
@@ -119,15 +128,7 @@ impl Connection {
         if self.channels.contains_key(&channel) {
             return Err(malformed(format!("channel {} is open already", channel.0)));
         }
-        let most = if self.grant.backend { BACKEND_CHANNELS } else { PLAYER_CHANNELS };
-        let refusal = if !self.grant.covers(address) {
-            Some(Failure::new(Code::Denied, format!("the token doesn't cover {address}")))
-        } else {
-            let why =
-                || Failure::new(Code::TooLarge, format!("at most {most} channels may be open"));
-            (self.channels.len() >= most).then(why)
-        };
-        if let Some(mut why) = refusal {
+        if let Err(mut why) = self.admit(cx, address, &stage) {
             if matches!(stage, Stage::Bound(_)) {
                 // Messages after `ack` may have run over the old connection, and only this code says so.
                 why.code = Code::Expired;
@@ -140,6 +141,28 @@ impl Connection {
             .insert(channel, Box::new(ChannelState::new(session, actor, stage, ack, received)));
         indexes.by_actor.insert((actor, id, channel));
         self.resend(cx, id, channel, &mut indexes.watched);
+        Ok(())
+    }
+
+    fn admit(&mut self, cx: &Context, address: &Address, stage: &Stage) -> Result<(), Failure> {
+        if !self.grant.covers(address) {
+            return Err(Failure::new(Code::Denied, format!("the token doesn't cover {address}")));
+        }
+        let most = if self.grant.backend { BACKEND_CHANNELS } else { PLAYER_CHANNELS };
+        if self.channels.len() >= most {
+            return Err(Failure::new(
+                Code::TooLarge,
+                format!("at most {most} channels may be open"),
+            ));
+        }
+        if matches!(stage, Stage::Joining(_)) && !self.grant.backend {
+            let until = self.joined_until.max(cx.now.instant) + JOIN_GAP;
+            if until > cx.after(JOIN_GAP * JOINS_AT_ONCE) {
+                let reason = format!("too many joins; leave {JOIN_GAP:?} between them");
+                return Err(Failure::new(Code::TooLarge, reason));
+            }
+            self.joined_until = until;
+        }
         Ok(())
     }
 

@@ -40,16 +40,20 @@ impl Checkpoints {
     ) {
         let limit = (2 * actor.image().snapshot.len()).clamp(LEAST_BYTES, MOST_BYTES);
         let due = actor.books.logged_bytes > limit || actor.books.logged_turns > MOST_TURNS;
-        if due && self.writing.iter().all(|pieces| pieces.actor != id) {
-            self.take(cx, log, id, actor);
+        if !due || self.writing.iter().any(|pieces| pieces.actor == id) {
+            return;
+        }
+        let Err(why) = actor.snapshot() else { return self.take(log, id, actor) };
+        // Its turns stand in for its state, for as long as they fit in one batch and one chunk.
+        (actor.books.logged_bytes, actor.books.logged_turns) = (0, 0);
+        cx.notice(Notice::Warning(format!("{}: {why}", actor.ledger.address)));
+        if actor.image().turns.len() > MOST_BYTES {
+            actor.halt(&why);
         }
     }
 
     /// Begins a checkpoint. Its first piece marks its place among the actor's turns.
-    fn take(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, actor: &mut Actor) {
-        if let Err(why) = actor.snapshot() {
-            cx.notice(Notice::Warning(why));
-        }
+    fn take(&mut self, log: &mut Log, id: ActorId, actor: &mut Actor) {
         let mut pieces = Pieces::new(id, actor.image().snapshot.clone());
         actor.books.checkpoint = write_piece(log, &mut pieces);
         (actor.books.logged_bytes, actor.books.logged_turns) = (0, 0);
@@ -123,7 +127,9 @@ impl Host {
             if let Some(actor) =
                 shard.actors.get_mut(&id).filter(|it| it.books.checkpoint < segment_start)
             {
-                self.checkpoints.take(cx, log, id, actor);
+                // If it can't be saved, its older snapshot and the turns since do as well.
+                _ = actor.snapshot();
+                self.checkpoints.take(log, id, actor);
             }
             if !budget() {
                 cx.wake_now();

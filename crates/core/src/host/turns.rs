@@ -82,16 +82,16 @@ impl Host {
                 actor.shed_slow_clients(cx.config.session_backlog_bytes);
             }
             (turns, has_time) = (turns + 1, budget());
-            if turns == SLICE || !has_time {
+            if turns == SLICE || !has_time || !log.has_room() {
                 self.agenda.make_ready(id, actor);
                 break self.agenda.note_letters(id, actor);
             }
         }
         log.hold(cx, actor.books.last_batch, &mut self.outputs);
+        self.checkpoints.take_if_due(cx, log, id, actor);
         if let Some(reason) = actor.halted.as_deref().filter(|_| turns > 0) {
             cx.notice(Notice::Warning(format!("halted {reason}")));
         }
-        self.checkpoints.take_if_due(cx, log, id, actor);
         has_time
     }
 }

@@ -72,6 +72,11 @@ impl Log {
         !cx.is_past(self.lease_until)
     }
 
+    /// Whether a batch has waited for a whole lease. A new log has no lease yet, and isn't stuck.
+    pub(crate) fn is_stuck(&self, cx: &Context) -> bool {
+        self.in_flight.front().is_some_and(|oldest| cx.is_past(oldest.sent + cx.config.lease))
+    }
+
     pub(crate) fn has_room(&self) -> bool {
         let in_flight: usize = self.in_flight.iter().map(|it| it.batch.len()).sum();
         in_flight + self.open.len() < UNCOMMITTED_BYTES

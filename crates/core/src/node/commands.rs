@@ -87,7 +87,7 @@ impl Node {
             self.host.census.halted.iter().take(HALTED_NAMED).map(|it| format!("halted {it}"));
         let mut problems: Vec<_> = self.recovery.problems().chain(halted).collect();
         problems.extend(self.disk_failure.clone().into_iter().chain(self.doors.problems()));
-        if self.membership.is_joined() && self.log.is_open() && !self.log.has_lease(&self.cx) {
+        if self.membership.is_joined() && self.log.is_open() && self.log.is_stuck(&self.cx) {
             problems.push(
                 "its log doesn't commit, so no turn runs; look at its keepers and its network"
                     .into(),

@@ -10,7 +10,7 @@ use crate::api::client::ClientEvent;
 use crate::api::config::{Config, Identity};
 use crate::api::directory::DirectoryEvent;
 use crate::api::disk::{DiskEvent, Inventory};
-use crate::api::game::Game;
+use crate::api::game::{Game, MAX_BODY_BYTES};
 use crate::api::operator::Notice;
 use crate::api::{Action, Event};
 use crate::cluster::liveness::Liveness;
@@ -108,7 +108,13 @@ impl Node {
             Event::Disk(event) => self.handle_disk(event),
             Event::Client(id, event) => self.handle_client(id, event),
             Event::Door(tenure, event) => self.doors.handle(cx, &mut self.gateway, tenure, event),
-            Event::EffectDone { actor, effect, result } => {
+            Event::EffectDone { actor, effect, mut result } => {
+                if result.body.len() > MAX_BODY_BYTES {
+                    let name = &result.name;
+                    let why = format!("{name} fails: an effect may return {MAX_BODY_BYTES} bytes");
+                    cx.notice(Notice::Warning(why));
+                    result.body = Default::default();
+                }
                 cx.post(actor, Mail::EffectDone { effect, result })
             }
             Event::Command(ticket, command) => self.handle_command(ticket, command),

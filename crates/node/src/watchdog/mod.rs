@@ -21,6 +21,7 @@ pub(crate) use watched::{Slate, quieten_panics_in_turns};
 
 /// The watchdog's transactions. The protocol counts its own from zero.
 pub(crate) const TXN: TxnId = TxnId(u64::MAX);
+const QUARANTINE: &str = "quarantine/";
 const LOOKS_PER_LIMIT: u32 = 10;
 
 /// What the admin API says while a turn is stuck.
@@ -137,7 +138,7 @@ impl Watchdog {
     /// The write has no condition, since the cluster may have given this node up already.
     async fn quarantine(&mut self, stuck: &Stuck) {
         let name = serde_json::Value::from(stuck.message.as_str()).to_string();
-        let write = vec![(format!("quarantine/{}", stuck.actor), Some(name))];
+        let write = vec![(format!("{QUARANTINE}{}", stuck.actor), Some(name))];
         loop {
             self.directory.submit(TXN, Txn { expect: Vec::new(), write: write.clone() });
             if let None | Some(Outcome::Won) = self.outcomes.recv().await {

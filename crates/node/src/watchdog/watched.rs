@@ -2,14 +2,20 @@
 
 use std::{
     cell::Cell,
+    collections::BTreeMap,
     panic,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     thread,
 };
 
 use bytes::Bytes;
-use decant_core::api::game::{Call, Game, Instance, Turn};
-use decant_wire::{Address, Failure};
+use decant_core::api::{
+    directory::DirectoryEvent,
+    game::{Call, Game, Instance, Turn},
+};
+use decant_wire::{Address, Code, Failure};
+
+use super::QUARANTINE;
 
 thread_local! {
     static IN_TURN: Cell<bool> = const { Cell::new(false) };
@@ -28,15 +34,55 @@ pub(super) struct Running {
 
 /// Where the loop notes its turns for the watchdog.
 #[derive(Default, Clone)]
-pub(crate) struct Slate(Arc<Mutex<Running>>);
+pub(crate) struct Slate(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    running: Mutex<Running>,
+    /// The directory's quarantines, by actor.
+    quarantined: Mutex<BTreeMap<Address, String>>,
+}
 
 impl Slate {
     pub(crate) fn watch(&self, game: Arc<dyn Game + Send + Sync>) -> Arc<dyn Game + Send + Sync> {
-        Arc::new(Watched { inner: game, slate: self.clone() })
+        Arc::new(WatchedGame { inner: game, slate: self.clone() })
     }
 
     pub(super) fn lock(&self) -> MutexGuard<'_, Running> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.0.running.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Keeps the quarantines in step with the directory.
+    pub(crate) fn follow(&self, event: &DirectoryEvent) {
+        let mut quarantined = self.quarantined();
+        let entries = match event {
+            DirectoryEvent::Snapshot(entries) => {
+                quarantined.clear();
+                entries
+            }
+            DirectoryEvent::Changed(entries) => entries,
+            DirectoryEvent::Reachable(_) | DirectoryEvent::Outcome(..) => return,
+        };
+        for (key, value) in entries {
+            let Some(Ok(actor)) = key.strip_prefix(QUARANTINE).map(str::parse) else { continue };
+            match value.as_deref().and_then(|value| serde_json::from_str(value).ok()) {
+                Some(name) => quarantined.insert(actor, name),
+                None => quarantined.remove(&actor),
+            };
+        }
+    }
+
+    fn quarantined(&self) -> MutexGuard<'_, BTreeMap<Address, String>> {
+        self.0.quarantined.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Game code outside a turn is watched like one. The protocol vetoes only turns, since it must
+    /// log that; a chore that is in quarantine simply fails here.
+    fn begin_chore(&self, actor: &Address, chore: &str) -> Result<Noted<'_>, String> {
+        if self.quarantined().get(actor).is_some_and(|name| name == chore) {
+            return Err(format!("{chore} is quarantined here, since it once never ended"));
+        }
+        Ok(self.begin(actor, chore))
     }
 
     fn begin(&self, actor: &Address, message: &str) -> Noted<'_> {
@@ -67,34 +113,44 @@ impl Drop for Noted<'_> {
     }
 }
 
-struct Watched<T> {
-    inner: T,
+struct WatchedGame {
+    inner: Arc<dyn Game + Send + Sync>,
     slate: Slate,
 }
 
-impl Watched<Arc<dyn Game + Send + Sync>> {
-    fn wrap(&self, inner: Box<dyn Instance>) -> Box<dyn Instance> {
-        Box::new(Watched { inner, slate: self.slate.clone() })
+struct WatchedInstance {
+    inner: Box<dyn Instance>,
+    address: Address,
+    slate: Slate,
+}
+
+impl WatchedGame {
+    fn wrap(&self, address: &Address, inner: Box<dyn Instance>) -> Box<dyn Instance> {
+        Box::new(WatchedInstance { inner, address: address.clone(), slate: self.slate.clone() })
     }
 }
 
-impl Game for Watched<Arc<dyn Game + Send + Sync>> {
+impl Game for WatchedGame {
     fn create(&self, address: &Address) -> Result<Box<dyn Instance>, Failure> {
-        self.inner.create(address).map(|instance| self.wrap(instance))
+        let noted = self.slate.begin_chore(address, "(create)");
+        let _noted = noted.map_err(|why| Failure::new(Code::Halted, why))?;
+        self.inner.create(address).map(|instance| self.wrap(address, instance))
     }
 
     fn load(&self, address: &Address, state: &[u8]) -> Result<Box<dyn Instance>, String> {
-        self.inner.load(address, state).map(|instance| self.wrap(instance))
+        let _noted = self.slate.begin_chore(address, "(load)")?;
+        self.inner.load(address, state).map(|instance| self.wrap(address, instance))
     }
 }
 
-impl Instance for Watched<Box<dyn Instance>> {
+impl Instance for WatchedInstance {
     fn turn(&mut self, call: Call<'_>, turn: &mut Turn<'_>) -> Result<Option<Bytes>, Failure> {
         let _noted = self.slate.begin(turn.address, call.name());
         self.inner.turn(call, turn)
     }
 
     fn save(&self, out: &mut Vec<u8>) -> Result<(), String> {
+        let _noted = self.slate.begin_chore(&self.address, "(save)")?;
         self.inner.save(out)
     }
 }

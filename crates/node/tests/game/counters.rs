@@ -12,13 +12,21 @@ use decant_wire::{Address, Code, Failure, Message, typed};
 pub(crate) struct Counters;
 struct Counter(u64);
 
+/// Values at which the code around the handlers goes wrong.
+const SAVE_FAILS: u64 = 1 << 40;
+const SAVE_HANGS: u64 = 1 << 41;
+const LOAD_HANGS: u64 = 1 << 42;
+
 impl Game for Counters {
     fn create(&self, _: &Address) -> Result<Box<dyn Instance>, Failure> {
         Ok(Box::new(Counter(0)))
     }
 
     fn load(&self, _: &Address, state: &[u8]) -> Result<Box<dyn Instance>, String> {
-        Ok(Box::new(Counter(typed::decode(state).map_err(|why| why.to_string())?)))
+        match typed::decode(state).map_err(|why| why.to_string())? {
+            LOAD_HANGS => hang(),
+            value => Ok(Box::new(Counter(value))),
+        }
     }
 }
 
@@ -47,9 +55,23 @@ impl Instance for Counter {
             "spin" => loop {
                 hint::spin_loop();
             },
-            "hang" => loop {
-                thread::park();
-            },
+            "hang" => hang(),
+            "fail_to_save" => self.0 = SAVE_FAILS,
+            "hang_in_save" => self.0 = SAVE_HANGS,
+            "hang_in_load" => self.0 = LOAD_HANGS,
+            // A letter that no link can carry.
+            "bloat" => {
+                self.0 += 1000;
+                let message = Message { name: "add".into(), body: vec![0; 65 << 20].into() };
+                turn.outputs.push(Output::Tell { to: turn.address.clone(), message });
+            }
+            // The odd ones fire at once.
+            "many_timers" => turn.outputs.extend((0..200_000).map(|id| Output::SetTimer {
+                id: TimerId(id),
+                after: Duration::from_secs(if id % 2 == 0 { 3600 } else { 0 }),
+                every: None,
+                message: Message { name: "add".into(), body: message.body.clone() },
+            })),
             // Makes the file that the body names, and then takes a while.
             "dawdle" => {
                 let _ = fs::write(typed::decode::<String>(&message.body).unwrap_or_default(), "");
@@ -65,7 +87,17 @@ impl Instance for Counter {
     }
 
     fn save(&self, out: &mut Vec<u8>) -> Result<(), String> {
-        out.extend(typed::encode(&self.0).map_err(|why| why.to_string())?);
+        match self.0 {
+            SAVE_FAILS => return Err("as requested".into()),
+            SAVE_HANGS => hang(),
+            value => out.extend(typed::encode(&value).map_err(|why| why.to_string())?),
+        }
         Ok(())
+    }
+}
+
+fn hang() -> ! {
+    loop {
+        thread::park();
     }
 }

@@ -5,6 +5,7 @@ mod bad_input;
 mod configuration;
 mod development;
 mod doors;
+mod extremes;
 mod links;
 mod player;
 mod stopping;

@@ -4,12 +4,12 @@ use std::{sync::Arc, thread, time::Duration};
 
 use decant_admin::Quarantined;
 use decant_lab::cluster::Cluster;
-use decant_wire::Code;
+use decant_wire::{Code, Failure};
 use rustix::thread::{CpuSet, Pid, sched_getcpu, sched_setaffinity};
 
 use crate::{actor_on, eventually, player::Player, start};
 
-fn restarts(cluster: &Cluster) -> usize {
+pub(crate) fn restarts(cluster: &Cluster) -> usize {
     let starts = |node: &String| cluster.log(node).matches(" started ").count();
     cluster.running().iter().map(|node| starts(node) - 1).sum()
 }
@@ -125,4 +125,35 @@ fn an_effect_that_panics_runs_again_and_ones_that_block_stall_no_move() {
         cluster.move_actor(&actor.parse().unwrap(), to, Duration::ZERO).unwrap();
     }
     assert_eq!(player.ask("add"), Ok(2));
+}
+
+/// Enough to make a checkpoint due.
+fn fill_the_log(player: &mut Player) -> Result<u64, Failure> {
+    player.post(None, "read", "x".repeat(64 << 10));
+    player.answer()
+}
+
+#[test]
+fn a_save_that_hangs_is_quarantined_and_the_actor_goes_on() {
+    let cluster = start(4, &[]);
+    let actor = actor_on(&cluster, "n2");
+    let mut player = Player::joined(&cluster, "n1", &actor);
+    let value = player.ask("hang_in_save").unwrap();
+    assert_eq!(fill_the_log(&mut player), Ok(value));
+    assert_eq!(player.ask("add"), Ok(value + 1));
+    assert_eq!(quarantined(&cluster), [Quarantined { actor, message: "(save)".into() }]);
+    assert_eq!(restarts(&cluster), 1);
+}
+
+#[test]
+fn a_load_that_hangs_is_quarantined_and_halts_the_actor() {
+    let cluster = start(4, &[]);
+    let actor = actor_on(&cluster, "n2");
+    let mut player = Player::joined(&cluster, "n1", &actor);
+    player.ask("hang_in_load").unwrap();
+    fill_the_log(&mut player).unwrap();
+    // Undoing it loads the checkpoint.
+    assert_eq!(player.ask("panic").unwrap_err().code, Code::Halted);
+    assert_eq!(quarantined(&cluster), [Quarantined { actor, message: "(load)".into() }]);
+    assert_eq!(restarts(&cluster), 1);
 }
