@@ -14,6 +14,7 @@ use crate::cluster::writes::{Write, Writes};
 use crate::ids::{ActorId, MoveId, NodeId};
 use crate::mail::{Envelope, Mail, Outgoing};
 use crate::peer::{PeerMessage, Traffic};
+use crate::resend::Ration;
 use crate::time::{Instant, Now};
 
 /// How often deadlines are looked at, and whatever is stuck is sent again.
@@ -48,6 +49,9 @@ pub(crate) struct Context {
     /// Whether the node is being drained, whatever the directory says yet.
     pub(crate) cordoned: bool,
     pub(crate) restarting: bool,
+    /// Until when the targets of moves get more time, since a live one has missed a deadline.
+    pub(crate) strained_until: Instant,
+    pub(crate) ration: Ration,
     lookups_left: u32,
 }
 
@@ -71,12 +75,15 @@ impl Context {
             parked: None,
             cordoned: false,
             restarting: false,
+            strained_until: Instant::default(),
+            ration: Ration::default(),
             lookups_left: 0,
         }
     }
 
     pub(crate) fn tick(&mut self) {
         self.lookups_left = LOOKUPS_PER_TICK;
+        self.ration.tick();
         for (id, txn) in self.writes.repeats() {
             self.run_txn(id, txn);
         }

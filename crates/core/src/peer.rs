@@ -16,6 +16,14 @@ use crate::mail::{Dispatch, Envelope};
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct PeerMessage(pub(crate) Traffic);
 
+impl PeerMessage {
+    /// Whether it is to or from an actor. Mail must stay in order, and so must all else; but all
+    /// else should overtake mail, or an overloaded cluster would stop committing.
+    pub fn is_mail(&self) -> bool {
+        matches!(self.0, Traffic::ToActor(_) | Traffic::ToGateway(_))
+    }
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Traffic {
     ToActor(Envelope),

@@ -8,15 +8,56 @@ use crate::ids::ActorId;
 
 const FIRST_TICKS: u32 = 5;
 const MOST_TICKS: u32 = 40;
+/// How many of a node's senders may resend in a tick, on average.
+const PER_TICK: u32 = 16;
+
+/// Keeps the cost of resending the same however many senders wait. When too many are due, chance
+/// picks among them, so that those who wait in vain can't crowd out one whose mail was lost.
+#[derive(Debug, Default)]
+pub(crate) struct Ration {
+    due_now: u32,
+    /// A falling maximum, since senders that fell silent together are due together.
+    due_lately: u32,
+}
+
+impl Ration {
+    pub(crate) fn tick(&mut self) {
+        self.due_lately = self.due_now.max(self.due_lately - self.due_lately.div_ceil(8));
+        self.due_now = 0;
+    }
+
+    fn grants(&mut self, random: &mut fastrand::Rng) -> bool {
+        self.due_now += 1;
+        let rivals = self.due_now.max(self.due_lately);
+        rivals <= PER_TICK || random.u32(..rivals) < PER_TICK
+    }
+}
 
 /// Whether it is time, after this many ticks of silence from `actor`. If so, peers are also asked
 /// where it is, in case it has moved and this node's watch is behind.
 pub(crate) fn is_due(cx: &mut Context, actor: ActorId, silent_ticks: u32) -> bool {
     let doubled =
         silent_ticks.is_multiple_of(FIRST_TICKS) && (silent_ticks / FIRST_TICKS).is_power_of_two();
-    let due = doubled || silent_ticks.is_multiple_of(MOST_TICKS);
-    if due {
-        cx.look_up(actor);
+    if !doubled && !silent_ticks.is_multiple_of(MOST_TICKS) {
+        return false;
     }
-    due
+    cx.look_up(actor);
+    cx.ration.grants(&mut cx.random)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowd_resends_little_and_each_gets_a_turn() {
+        let (mut ration, mut random) = (Ration::default(), fastrand::Rng::with_seed(1));
+        let mut grants = [0; 1000];
+        for _ in 0..1000 {
+            ration.tick();
+            grants.iter_mut().for_each(|count| *count += u32::from(ration.grants(&mut random)));
+        }
+        assert!(grants.iter().sum::<u32>() < 2 * PER_TICK * 1000);
+        assert!(grants.iter().all(|count| *count > 0));
+    }
 }

@@ -26,14 +26,13 @@ use crate::{
     effects::Effects,
     inbox::{Inbox, Mail, Replier},
     logging,
-    peers::{self, PeerEvent, Peers},
+    peers::{self, Lane, PeerEvent, Peers},
+    share::Share,
 };
 
 pub(crate) const INBOX_TOKEN: Token = Token(0);
 pub(crate) const ALARM_TOKEN: Token = Token(1);
 
-/// How long the protocol may run turns before the sockets are looked at again.
-const WORK_PER_PASS: Duration = Duration::from_micros(500);
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 const EVENTS_PER_PASS: usize = 1024;
 
@@ -66,6 +65,7 @@ pub(crate) struct Pending {
     repliers: FxHashMap<Ticket, Replier>,
     tickets: u64,
     beat: Option<Instant>,
+    share: Share,
     ending: Option<Ending>,
 }
 
@@ -137,8 +137,10 @@ impl EventLoop {
     }
 
     fn work(&mut self, now: Instant) -> io::Result<()> {
-        let until = now + WORK_PER_PASS;
+        let until = now + self.pending.share.span(now);
         self.node.advance(self.clock.read(now), &mut || Instant::now() < until);
+        let end = Instant::now();
+        self.pending.share.note(end, end >= until);
         self.act(now)
     }
 
@@ -154,7 +156,10 @@ impl EventLoop {
     fn act(&mut self, now: Instant) -> io::Result<()> {
         while let Some(action) = self.node.poll_action() {
             match action {
-                Action::Send { to, message } => self.peers.send(to, &message, now),
+                Action::Send { to, message } => {
+                    let lane = if message.is_mail() { Lane::Slow } else { Lane::Fast };
+                    self.peers.send(to, lane, &message, now);
+                }
                 Action::Link { node, address } => self.link(node, &address, now),
                 Action::Unlink(node) => self.peers.unlink(node),
                 Action::Directory(id, txn) => self.directory.submit(id, txn),

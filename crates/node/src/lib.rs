@@ -22,6 +22,7 @@ mod logging;
 mod peers;
 mod process;
 mod services;
+mod share;
 mod shutdown;
 mod start;
 mod watchdog;

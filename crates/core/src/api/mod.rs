@@ -3,7 +3,8 @@
 //! The driver feeds [`Event`]s in and carries [`Action`]s out. It owes the protocol this:
 //!
 //! 1. A link delivers a prefix of what was sent on it, in order. When it is made again, both ends
-//!    get [`Event::LinkUp`]. Messages for a node with no link may be dropped.
+//!    get [`Event::LinkUp`]. Messages for a node with no link may be dropped. The one exception is
+//!    that mail may fall behind all else: see [`PeerMessage::is_mail`].
 //! 2. The disk works through its requests in order, and reports `Synced` only after a real sync.
 //! 3. Every directory transaction gets exactly one outcome, within a second or so.
 //! 4. After [`Action::Restart`] the node is dropped, and a new one starts with a new id.

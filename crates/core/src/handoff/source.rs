@@ -20,6 +20,9 @@ const WINDOW_BYTES: usize = 256 << 10;
 /// this little beyond a commit; but no longer than this, for an actor that runs as fast as a replay.
 const FENCE_LAG: Duration = Duration::from_millis(3);
 const CATCH_UP: Duration = Duration::from_secs(1);
+/// New turns that keep the window full for this long come faster than the target replays them. The
+/// images would never get through, so the shard is stopped first.
+const CROWDED_OUT: Duration = Duration::from_secs(2);
 /// How long the source waits for the outcome of the claim before it races it.
 const CLAIM_DEADLINE: Duration = Duration::from_secs(1);
 
@@ -68,6 +71,8 @@ pub(super) struct Departure {
     hold: Duration,
     /// Whether the target gets only snapshots taken behind the fence, and has nothing to replay.
     stop_first: bool,
+    /// When the window last had room for an image.
+    had_room: Instant,
     fenced_at: Option<Instant>,
     step: Step,
 }
@@ -91,6 +96,7 @@ impl Departure {
             transfer: Transfer::offer(cx, id, plan.target, offer),
             hold: plan.hold,
             stop_first,
+            had_room: cx.now.instant,
             fenced_at: None,
             step: Step::Copying,
         }
@@ -145,6 +151,10 @@ impl Departure {
 
     /// Step 1: sends the images at the node's pace, and every new turn at once.
     fn prepare(&mut self, cx: &mut Context, log: &mut Log, shard: &mut Shard) {
+        if self.transfer.unacked_bytes() < WINDOW_BYTES {
+            self.had_room = cx.now.instant;
+        }
+        self.stop_first |= cx.is_past(self.had_room + CROWDED_OUT);
         if matches!(self.step, Step::Copying) && self.stop_first && self.transfer.has_acked(0) {
             self.stop(cx, shard);
         }

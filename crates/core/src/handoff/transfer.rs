@@ -13,6 +13,10 @@ use crate::time::Instant;
 
 /// The deadline on each step before the fence: a target that is silent for this long is given up.
 const SILENCE: Duration = Duration::from_secs(2);
+/// If it was alive, the cluster may be overloaded, and starting again and again would keep it so.
+/// For a while after that, targets get longer.
+const STRAINED_SILENCE: Duration = Duration::from_secs(8);
+const STRAIN_LASTS: Duration = Duration::from_secs(20);
 
 pub(crate) struct Transfer {
     pub(crate) id: MoveId,
@@ -75,8 +79,16 @@ impl Transfer {
         self.unacked.front().map_or(Duration::ZERO, |(_, sent)| cx.now.instant.since(*sent))
     }
 
-    pub(crate) fn is_lost(&self, cx: &Context) -> bool {
-        cx.is_past(self.heard + SILENCE) || cx.view.is_dead(self.target)
+    pub(crate) fn is_lost(&self, cx: &mut Context) -> bool {
+        if cx.view.is_dead(self.target) {
+            return true;
+        }
+        let silence = if cx.is_past(cx.strained_until) { SILENCE } else { STRAINED_SILENCE };
+        let silent = cx.is_past(self.heard + silence);
+        if silent {
+            cx.strained_until = cx.after(STRAIN_LASTS);
+        }
+        silent
     }
 
     pub(crate) fn notice(&self, cx: &mut Context, step: &'static str) {

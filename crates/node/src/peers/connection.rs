@@ -9,13 +9,20 @@ use std::{
 use decant_core::ids::NodeId;
 use mio::{event::Event, net::TcpStream};
 use rustix::net::sockopt;
+use serde::Serialize;
+use socket2::SockRef;
 
-use super::frames::{Frames, invalid};
+use super::{
+    Lane,
+    frames::{Frames, invalid},
+};
 
 /// After a cut, TCP's own retries soon lie many seconds apart. A new connection is quicker.
 const UNACKNOWLEDGED_LIMIT_MS: u32 = 2000;
 /// What one link may write in one pass, so that bulk doesn't hold up the rest of the loop.
 const WRITE_BYTES_PER_PASS: usize = 256 << 10;
+/// Once this much waits to be written, here and again in the kernel, mail waits behind all else.
+const SHORT_QUEUE_BYTES: usize = 128 << 10;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -36,6 +43,8 @@ pub(super) struct Connection {
     pub(super) since: Instant,
     pub(super) input: Frames,
     pub(super) output: Frames,
+    /// Mail that joins `output` when that is short again.
+    slow_lane: Frames,
     tls: Option<Box<rustls::Connection>>,
     connected: bool,
     readable: bool,
@@ -53,6 +62,7 @@ impl Connection {
     ) -> io::Result<Self> {
         socket.set_nodelay(true)?;
         sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_LIMIT_MS)?;
+        SockRef::from(&socket).set_tcp_notsent_lowat(SHORT_QUEUE_BYTES as u32)?;
         Ok(Self {
             socket,
             remote,
@@ -60,6 +70,7 @@ impl Connection {
             since: now,
             input: Frames::default(),
             output: Frames::default(),
+            slow_lane: Frames::default(),
             tls: tls.map(Box::new),
             connected: false,
             readable: false,
@@ -73,6 +84,19 @@ impl Connection {
         self.readable |= event.is_readable() || self.closing;
         self.writable |= event.is_writable();
         self.connected |= event.is_writable() && !self.closing;
+    }
+
+    pub(super) fn queue(&mut self, lane: Lane, message: &impl Serialize) -> io::Result<()> {
+        let is_short =
+            self.slow_lane.bytes().is_empty() && self.output.bytes().len() < SHORT_QUEUE_BYTES;
+        match lane {
+            Lane::Slow if !is_short => self.slow_lane.push(message),
+            Lane::Slow | Lane::Fast => self.output.push(message),
+        }
+    }
+
+    pub(super) fn queued_bytes(&self) -> usize {
+        self.output.bytes().len() + self.slow_lane.bytes().len()
     }
 
     pub(super) fn is_connected(&self) -> bool {
@@ -89,7 +113,7 @@ impl Connection {
 
     fn can_write(&self) -> bool {
         let records = self.tls.as_ref().is_some_and(|tls| tls.wants_write());
-        self.writable && (records || !self.output.bytes().is_empty())
+        self.writable && (records || self.queued_bytes() > 0)
     }
 
     /// Reads once, at most as much as `scratch` holds, into `input`.
@@ -141,6 +165,7 @@ impl Connection {
     }
 
     fn write_once(&mut self) -> io::Result<usize> {
+        self.output.fill_from(&mut self.slow_lane, SHORT_QUEUE_BYTES);
         let bytes = self.output.bytes();
         let bytes = &bytes[..bytes.len().min(WRITE_BYTES_PER_PASS)];
         match &mut self.tls {

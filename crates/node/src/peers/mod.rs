@@ -38,11 +38,19 @@ pub(crate) const TOKENS: Range<usize> = 1 << 48..1 << 49;
 const LISTENER: Token = Token(TOKENS.start);
 
 /// What one link may read in one pass, so that bulk doesn't starve small messages on the others.
-const READ_BYTES_PER_PASS: usize = 128 << 10;
+/// It is more than a link writes in one, so that queues form at the sender, where there are lanes.
+const READ_BYTES_PER_PASS: usize = 512 << 10;
 /// A peer that falls this far behind loses its link, and the protocol sends again what matters.
 const MAX_OUTPUT_BYTES: usize = 4 * MAX_FRAME_BYTES;
 const MAX_WAITING_BYTES: usize = 4 << 20;
 const COMPLAINT_GAP: Duration = Duration::from_secs(1);
+
+/// Messages stay in order within a lane. On a link that is behind, the fast lane overtakes.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Lane {
+    Fast,
+    Slow,
+}
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum PeerEvent<M> {
@@ -119,15 +127,15 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
     }
 
     /// Queues a message. [`Peers::flush`] writes it.
-    pub(crate) fn send(&mut self, to: NodeId, message: &M, now: Instant) {
+    pub(crate) fn send(&mut self, to: NodeId, lane: Lane, message: &M, now: Instant) {
         let Some(link) = self.links.get_mut(&to) else { return };
         let connection = link.connection.and_then(|token| self.connections.get_mut(&token));
         match (link.connection, connection) {
             (Some(token), Some(connection)) if connection.stage == Stage::Up(to) => {
                 self.busy.insert(token);
-                if let Err(why) = connection.output.push(message) {
+                if let Err(why) = connection.queue(lane, message) {
                     self.close(token, &why, now);
-                } else if connection.output.bytes().len() > MAX_OUTPUT_BYTES {
+                } else if connection.queued_bytes() > MAX_OUTPUT_BYTES {
                     self.close(token, &invalid("it doesn't read what it is sent"), now);
                 }
             }

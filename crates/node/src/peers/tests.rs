@@ -43,7 +43,7 @@ impl End {
     }
 
     fn send(&mut self, to: NodeId, text: &str) {
-        self.peers.send(to, &text.to_owned(), Instant::now());
+        self.peers.send(to, Lane::Fast, &text.to_owned(), Instant::now());
     }
 
     fn pass(&mut self) {
@@ -110,6 +110,21 @@ fn small_and_huge_messages_arrive_in_order_at_a_node_that_never_heard_of_the_sen
         run(&mut a, &mut b, |a, _| a.heard.len() > sizes.len());
         assert!(a.heard[1..] == texts.map(|text| Message(b.id, text)));
     }
+}
+
+#[test]
+fn the_fast_lane_overtakes_a_backlog_which_stays_in_order() {
+    let [mut a, mut b] = pair(true);
+    a.link(&b);
+    run(&mut a, &mut b, |a, b| a.heard == [Up(b.id)] && b.heard == [Up(a.id)]);
+    let backlog: Vec<_> = (0..10_000).map(|number| format!("{number:1000}")).collect();
+    backlog.iter().for_each(|text| b.peers.send(a.id, Lane::Slow, text, Instant::now()));
+    b.send(a.id, "ping");
+    run(&mut a, &mut b, |a, _| a.heard.len() == backlog.len() + 2);
+    let place = a.heard.iter().position(|it| *it == Message(b.id, "ping".into())).unwrap();
+    assert!(place < 200, "it waited for {place} others");
+    a.heard.remove(place);
+    assert!(a.heard.drain(1..).eq(backlog.into_iter().map(|text| Message(b.id, text))));
 }
 
 #[test]

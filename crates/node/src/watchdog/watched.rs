@@ -55,17 +55,19 @@ impl Slate {
     /// Keeps the quarantines in step with the directory.
     pub(crate) fn follow(&self, event: &DirectoryEvent) {
         let mut quarantined = self.quarantined();
-        let entries = match event {
+        let entries: Vec<(&String, Option<&String>)> = match event {
             DirectoryEvent::Snapshot(entries) => {
                 quarantined.clear();
-                entries
+                entries.iter().map(|(key, value)| (key, Some(value))).collect()
             }
-            DirectoryEvent::Changed(entries) => entries,
+            DirectoryEvent::Changed(entries) => {
+                entries.iter().map(|(key, value)| (key, value.as_ref())).collect()
+            }
             DirectoryEvent::Reachable(_) | DirectoryEvent::Outcome(..) => return,
         };
         for (key, value) in entries {
             let Some(Ok(actor)) = key.strip_prefix(QUARANTINE).map(str::parse) else { continue };
-            match value.as_deref().and_then(|value| serde_json::from_str(value).ok()) {
+            match value.and_then(|value| serde_json::from_str(value).ok()) {
                 Some(name) => quarantined.insert(actor, name),
                 None => quarantined.remove(&actor),
             };

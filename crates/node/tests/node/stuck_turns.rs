@@ -152,8 +152,9 @@ fn a_load_that_hangs_is_quarantined_and_halts_the_actor() {
     let mut player = Player::joined(&cluster, "n1", &actor);
     player.ask("hang_in_load").unwrap();
     fill_the_log(&mut player).unwrap();
-    // Undoing it loads the checkpoint.
-    assert_eq!(player.ask("panic").unwrap_err().code, Code::Halted);
+    // This drops the state, so the next turn loads the checkpoint.
+    assert_eq!(player.ask("panic").unwrap_err().code, Code::Panicked);
+    assert_eq!(player.ask("add").unwrap_err().code, Code::Halted);
     assert_eq!(quarantined(&cluster), [Quarantined { actor, message: "(load)".into() }]);
     assert_eq!(restarts(&cluster), 1);
 }

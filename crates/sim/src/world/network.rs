@@ -1,4 +1,5 @@
-//! Links between nodes: each delivers a prefix of what was sent on it, late or never.
+//! Links between nodes: each delivers a prefix of what was sent on it, late or never. Only mail
+//! may be overtaken.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -87,10 +88,13 @@ impl World {
     fn enqueue(&mut self, from: NodeId, to: NodeId, event: Event) {
         let arrival = self.now() + self.delay();
         let Some(pipe) = self.network.pipes.get_mut(&(from, to)) else { return };
-        if pipe.queue.is_empty() {
+        let overtakes =
+            |(at, ahead): &&(Micros, Event)| *at > arrival && is_mail(ahead) && !is_mail(&event);
+        let place = pipe.queue.len() - pipe.queue.iter().rev().take_while(overtakes).count();
+        if place == 0 {
             self.agenda.at(arrival, Happening::Arrive(from, to));
         }
-        pipe.queue.push_back((arrival, event));
+        pipe.queue.insert(place, (arrival, event));
     }
 
     pub(super) fn arrive(&mut self, from: NodeId, to: NodeId) {
@@ -139,4 +143,8 @@ impl World {
         let until = self.network.cut_until(from, to).max(self.now() + span);
         self.network.cuts.insert((from, to), until);
     }
+}
+
+fn is_mail(event: &Event) -> bool {
+    matches!(event, Event::Peer { message, .. } if message.is_mail())
 }
