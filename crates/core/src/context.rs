@@ -15,6 +15,7 @@ use crate::ids::{ActorId, MoveId, NodeId};
 use crate::mail::{Envelope, Mail, Outgoing};
 use crate::peer::{PeerMessage, Traffic};
 use crate::resend::Ration;
+use crate::strain::Strain;
 use crate::time::{Instant, Now};
 
 /// How often deadlines are looked at, and whatever is stuck is sent again.
@@ -50,7 +51,8 @@ pub(crate) struct Context {
     pub(crate) cordoned: bool,
     pub(crate) restarting: bool,
     /// Until when the targets of moves get more time, since a live one has missed a deadline.
-    pub(crate) strained_until: Instant,
+    pub(crate) patient_until: Instant,
+    pub(crate) strain: Strain,
     pub(crate) ration: Ration,
     lookups_left: u32,
 }
@@ -75,7 +77,8 @@ impl Context {
             parked: None,
             cordoned: false,
             restarting: false,
-            strained_until: Instant::default(),
+            patient_until: Instant::default(),
+            strain: Strain::default(),
             ration: Ration::default(),
             lookups_left: 0,
         }

@@ -25,5 +25,6 @@ mod range_map;
 mod recovery;
 mod resend;
 mod status;
+mod strain;
 
 pub use node::Node;

@@ -28,14 +28,15 @@ const TIMEOUTS_ALONE: u32 = 5;
 /// How many timeouts a node gets that sends other things but no pong. It may be overloaded, with
 /// its pongs in a queue; giving it up then would only overload the rest.
 const TIMEOUTS_BUSY: u32 = 6;
-/// How many timeouts a node gets to make its first links.
-const TIMEOUTS_STARTING: u32 = 4;
+/// How many timeouts a node gets to make its first links, or when it or its watcher is overloaded.
+const TIMEOUTS_SLOW: u32 = 4;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum LivenessMessage {
     Ping,
     Pong {
         turns_per_second: u64,
+        strained: bool,
     },
     Suspect(NodeId),
     /// Answers a suspicion: the sender still hears that node.
@@ -47,6 +48,8 @@ struct Watch {
     /// Counted in ticks, so that a watcher that was itself frozen accuses nobody on waking.
     silent_ticks: u32,
     ticks_without_pong: u32,
+    /// Whether its last pong said that it is overloaded.
+    strained: bool,
     seconded_until: Instant,
     /// Ticks of the silence before another watcher last vouched for the node.
     vouched_ticks: u32,
@@ -64,12 +67,16 @@ impl Liveness {
         match message {
             LivenessMessage::Ping => {
                 let turns_per_second = cx.loads.get(&cx.me.id).copied().unwrap_or(0);
-                cx.send(from, Traffic::Liveness(LivenessMessage::Pong { turns_per_second }));
+                let strained = cx.strain.is_felt(cx.now.instant);
+                cx.send(
+                    from,
+                    Traffic::Liveness(LivenessMessage::Pong { turns_per_second, strained }),
+                );
             }
-            LivenessMessage::Pong { turns_per_second } => {
+            LivenessMessage::Pong { turns_per_second, strained } => {
                 cx.loads.insert(from, turns_per_second);
                 if let Some(watch) = self.watches.get_mut(&from) {
-                    std::mem::take(watch).stop(cx);
+                    std::mem::replace(watch, Watch { strained, ..Watch::default() }).stop(cx);
                 }
             }
             LivenessMessage::Suspect(node) => {
@@ -121,7 +128,8 @@ impl Watch {
     fn judge(&mut self, cx: &mut Context, node: NodeId) {
         let Some(member) = cx.view.member(node) else { return };
         let starting = member.record.next_segment == 0;
-        let timeout = cx.config.failure_timeout * if starting { TIMEOUTS_STARTING } else { 1 };
+        let slow = starting || self.strained || cx.strain.is_felt(cx.now.instant);
+        let timeout = cx.config.failure_timeout * if slow { TIMEOUTS_SLOW } else { 1 };
         let silence = TICK * self.silent_ticks();
         if silence < timeout {
             return;

@@ -14,9 +14,9 @@ use crate::time::Instant;
 /// The deadline on each step before the fence: a target that is silent for this long is given up.
 const SILENCE: Duration = Duration::from_secs(2);
 /// If it was alive, the cluster may be overloaded, and starting again and again would keep it so.
-/// For a while after that, targets get longer.
-const STRAINED_SILENCE: Duration = Duration::from_secs(8);
-const STRAIN_LASTS: Duration = Duration::from_secs(20);
+/// For a while after that, and while this node is overloaded itself, targets get longer.
+const LONG_SILENCE: Duration = Duration::from_secs(8);
+const PATIENCE_LASTS: Duration = Duration::from_secs(20);
 
 pub(crate) struct Transfer {
     pub(crate) id: MoveId,
@@ -83,10 +83,11 @@ impl Transfer {
         if cx.view.is_dead(self.target) {
             return true;
         }
-        let silence = if cx.is_past(cx.strained_until) { SILENCE } else { STRAINED_SILENCE };
+        let is_patient = !cx.is_past(cx.patient_until) || cx.strain.is_felt(cx.now.instant);
+        let silence = if is_patient { LONG_SILENCE } else { SILENCE };
         let silent = cx.is_past(self.heard + silence);
         if silent {
-            cx.strained_until = cx.after(STRAIN_LASTS);
+            cx.patient_until = cx.after(PATIENCE_LASTS);
         }
         silent
     }

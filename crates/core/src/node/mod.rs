@@ -144,6 +144,7 @@ impl Node {
             self.bulk_is_owed = !has_time();
             self.advance_bulk(has_time);
         }
+        self.cx.strain.note_pass(now.instant, !has_time());
         self.log.flush(&mut self.cx, self.host.has_ready());
         self.deliver_locally();
     }
@@ -160,6 +161,7 @@ impl Node {
 
     fn tick(&mut self) {
         let cx = &mut self.cx;
+        cx.strain.note_tick(cx.now.instant, self.next_tick);
         self.next_tick = cx.after(TICK);
         self.replan = true;
         cx.tick();

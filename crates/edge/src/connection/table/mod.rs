@@ -16,6 +16,9 @@ use crate::{EdgeEvent, Kind, Limits, tls::Acceptor};
 
 /// The most connections that are read in one pass of the event loop.
 const TURNS_PER_PASS: usize = 256;
+/// And the longest that they take together. When each has a backlog, a pass would otherwise last
+/// long enough for peers to give the node up.
+const PLAYER_TIME: Duration = Duration::from_millis(5);
 /// The time that one pass may spend on newcomers, which one signature can overrun. While some wait
 /// it is a quarter of the last pass, within these bounds, or long passes would starve them.
 const NEWCOMER_TIME: (Duration, Duration) = (Duration::from_micros(300), Duration::from_millis(5));
@@ -51,6 +54,8 @@ pub(crate) struct Table {
     /// Had a turn in this pass, and want one in the next.
     unfinished: Vec<ConnectionId>,
     turns_left: usize,
+    /// Set by the first of these turns in a pass.
+    turns_end: Option<Instant>,
     newcomer_time_left: Duration,
     /// Whether the last pass left some, so that the loop has not slept since.
     newcomers_waited: bool,
@@ -82,6 +87,7 @@ impl Table {
             newcomers: VecDeque::new(),
             unfinished: Vec::new(),
             turns_left: TURNS_PER_PASS,
+            turns_end: None,
             newcomer_time_left: NEWCOMER_TIME.0,
             newcomers_waited: false,
             to_write: Vec::new(),
@@ -190,7 +196,9 @@ impl Table {
         if self.turns_left > 0
             && let Some(id) = self.players.pop_front()
         {
-            self.turns_left -= 1;
+            let now = Instant::now();
+            let has_time = now < *self.turns_end.get_or_insert(now + PLAYER_TIME);
+            self.turns_left = if has_time { self.turns_left - 1 } else { 0 };
             self.read(id);
         } else if !self.newcomer_time_left.is_zero()
             && let Some(id) = self.newcomers.pop_front()
@@ -286,7 +294,7 @@ impl Table {
         while let Some(id) = self.unfinished.pop() {
             self.want_turn(id);
         }
-        self.turns_left = TURNS_PER_PASS;
+        (self.turns_left, self.turns_end) = (TURNS_PER_PASS, None);
     }
 
     fn write(&mut self, id: ConnectionId) {
