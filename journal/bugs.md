@@ -20,3 +20,4 @@
 - **Slow nodes froze the same players again and again.** In a starved run of `every-key.toml`, the wait for a batch of sockets fell back to 100 ms after each success, and a source that was itself late gave back batches that had been restored. Now the wait follows the last holds, and an answer always releases. Tests: `a_target_that_is_always_slow_costs_one_give_back`, `a_source_that_was_itself_late_releases_a_restored_batch`.
 - **One watcher gave up a healthy node.** After 7.5 s a watcher acts alone, in case the others are dead, and it did so when only its own link was cut. Now a watcher that still hears the node vouches for it. Found by the audit; test: `make audit AUDIT="--only death_with_cut:pair"`.
 - **A node whose disk failed at its start founded the cluster in a log that it was closing.** The first shard's hold went with the closed segment, and the shard was lost when the node died. Now a draining node founds nothing. Simulator: `a_node_that_is_closing_its_log_founds_no_cluster`.
+- **A letter ran twice after a log stalled.** The letter waited for the source's commit while its sender moved, sent it again and closed the stream; when the log recovered, the receiver had forgotten the stream. It takes a stall of twice `session_timeout`. Now a letter that was held for half of one is dropped. Found by the simulator; test: `a_letter_that_waited_until_its_stream_could_be_forgotten_is_dropped`.

@@ -173,6 +173,8 @@ impl World {
             Fault::WatchLag => self.machines[host].watch_lags_until = until,
             Fault::DoorFailure => self.machines[host].doors_fail_until = until,
             Fault::SlowDisk => self.machines[host].slow_disk_until = until,
+            // A node that is down could not be told.
+            Fault::FailDisk if self.node_on(host).is_none() => {}
             Fault::FailDisk => {
                 if !std::mem::replace(&mut self.machines[host].disk.failing, true) {
                     self.post(host, Event::Disk(DiskEvent::Failed("no space left".into())));

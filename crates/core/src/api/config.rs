@@ -32,6 +32,24 @@ pub struct Identity {
     pub takes_doors: bool,
 }
 
+#[cfg(test)]
+impl Identity {
+    pub(crate) fn for_test(id: NodeId) -> Self {
+        Self {
+            id,
+            name: id.to_string(),
+            disk: DiskId(0),
+            zone: None,
+            peer_address: String::new(),
+            admin_address: String::new(),
+            client_url: String::new(),
+            max_actors: 0,
+            game_version: 1,
+            takes_doors: false,
+        }
+    }
+}
+
 /// The settings of the protocol.
 #[derive(Debug, Clone)]
 pub struct Config {

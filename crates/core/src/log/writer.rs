@@ -13,7 +13,7 @@ use crate::api::disk::DiskRequest;
 use crate::api::operator::Notice;
 use crate::context::Context;
 use crate::ids::{Index, NodeId, SegmentId};
-use crate::mail::Outgoing;
+use crate::mail::{Mail, Outgoing};
 use crate::peer::Traffic;
 use crate::time::Instant;
 
@@ -52,8 +52,8 @@ pub(crate) struct Log {
     in_flight: VecDeque<Proposal>,
     committed: Index,
     lease_until: Instant,
-    /// Outputs, by the batch that they wait for.
-    held: BTreeMap<Index, Vec<Outgoing>>,
+    /// Outputs, by the batch that they wait for, and since when they do.
+    held: BTreeMap<Index, (Instant, Vec<Outgoing>)>,
     pub(crate) pace: Pace,
 }
 
@@ -104,7 +104,7 @@ impl Log {
         if index <= self.committed {
             outputs.drain(..).for_each(|outgoing| cx.release(outgoing));
         } else if !outputs.is_empty() {
-            self.held.entry(index).or_default().append(outputs);
+            self.held.entry(index).or_insert((cx.now.instant, Vec::new())).1.append(outputs);
         }
     }
 
@@ -193,9 +193,21 @@ impl Log {
         while let Some(proposal) = self.in_flight.front().filter(|it| it.index <= self.committed) {
             self.lease_until = proposal.sent + cx.config.lease;
             cx.notice(Notice::Commit(cx.now.instant.since(proposal.sent)));
-            let outputs = self.held.remove(&proposal.index).into_iter().flatten();
-            outputs.for_each(|outgoing| cx.release(outgoing));
+            let (since, outputs) = self.held.remove(&proposal.index).unwrap_or_default();
+            release(cx, since, outputs);
             self.in_flight.pop_front();
+        }
+    }
+}
+
+/// Lets outputs leave, except for letters that a stalled log has held for long. Their sender may
+/// have moved and finished the stream meanwhile, and a receiver that has forgotten it would run
+/// them again. A sender that is still here sends them anew.
+fn release(cx: &mut Context, since: Instant, outputs: Vec<Outgoing>) {
+    let stale = cx.is_past(since + cx.config.session_timeout / 2);
+    for outgoing in outputs {
+        if !(stale && matches!(outgoing, Outgoing::ToActor(_, Mail::Letter { .. }))) {
+            cx.release(outgoing);
         }
     }
 }
@@ -217,5 +229,39 @@ impl Segment {
                 Traffic::ToKeeper(ToKeeper::Append { segment, first, keepers, message }),
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::api::config::{Config, Identity};
+    use crate::cluster::routes::Route;
+    use crate::ids::{ActorId, Generation, Range, StreamId};
+    use crate::mail::{Content, Letter};
+    use crate::time::{Now, WallTime};
+
+    fn leaves_after(stall: Duration) -> bool {
+        let (me, now) = (NodeId(1), Now { instant: Instant(1_000_000), wall: WallTime(0) });
+        let cx = &mut Context::new(Config::default(), Identity::for_test(me), 0, now);
+        cx.routes.learn(Route { range: Range::ALL, owner: me, generation: Generation(1) });
+        let (mut log, segment) = (Log::default(), SegmentId { writer: me, number: 0 });
+        log.open_segment(cx, segment, vec![me]);
+        let (from, to) = ("room/1".parse().unwrap(), "room/2".parse().unwrap());
+        let letter = Letter { from, stream: StreamId(1), seq: 1, content: Content::Goodbye };
+        let batch = log.next_batch();
+        log.hold(cx, batch, &mut vec![Outgoing::ToActor(ActorId(2), Mail::Letter { to, letter })]);
+        log.flush(cx, false);
+        cx.now.instant = cx.after(stall);
+        log.synced(cx, segment, batch);
+        !cx.loopback.is_empty()
+    }
+
+    #[test]
+    fn a_letter_that_waited_until_its_stream_could_be_forgotten_is_dropped() {
+        assert!(leaves_after(Duration::from_secs(1)));
+        assert!(!leaves_after(Config::default().session_timeout));
     }
 }

@@ -196,21 +196,10 @@ mod tests {
     use super::*;
     use crate::api::config::Identity;
     use crate::cluster::records::{self, MemberRecord, SegmentRecord};
-    use crate::ids::{DiskId, Generation, Index};
+    use crate::ids::{Generation, Index};
 
     fn join(view: &mut View, owner: NodeId, range: Range) {
-        let identity = Identity {
-            id: owner,
-            name: owner.to_string(),
-            disk: DiskId(0),
-            zone: None,
-            peer_address: String::new(),
-            admin_address: String::new(),
-            client_url: String::new(),
-            max_actors: 0,
-            game_version: 1,
-            takes_doors: false,
-        };
+        let identity = Identity::for_test(owner);
         let live = records::live(&identity.name, owner);
         let segments = vec![SegmentRecord { number: 0, keepers: Vec::new() }];
         let member = MemberRecord { identity, log_start: Index(1), segments, next_segment: 1 };

@@ -1,0 +1,69 @@
+# The simulator
+
+`crates/sim` runs the production core and the production client library in one thread, with simulated links, disks,
+directory, doors and clocks. A seed picks the cluster (1 to 9 machines), its settings and a mix of the
+21 kinds of fault in `Fault`. After the storm everything heals, and the cluster must come to rest within 90 s.
+
+```sh
+make simulate                                                  # 100,000 seeds; each takes about 0.1 s of one core
+cargo run --release -p decant-sim -- replay 7 --trace turns    # one seed, told in full
+make mutants                                                   # breaks one rule at a time
+```
+
+## How it judges
+
+A counter in each actor would miss an actor that forks and counts the same on both sides. So the game's only state is a hash
+of its last turn and all before it, and everything that it sends carries that hash. The judge learns each turn from the
+handler, and each visible turn from what clients and effects get. It never reads the runtime's state.
+
+- **At every turn:** one node for each generation, rising; the turn descends from all that was seen; no actor starts empty.
+- **At the end:** messages, deliveries, letters, answers, timers and effects each happened once, in order, and sessions are freed.
+- **Throughout:** no route gets older, no value comes back to the directory, and only one copy of a socket sends.
+- **When only orders and the directory's faults are in the mix:** no failover, no reconnect, no wait of 3 s, at most 2 redirects.
+
+Random times seldom hit a move, which lasts milliseconds. So faults also *ambush*: they strike as a move takes a step, a
+transaction lands or a batch of sockets changes hands.
+
+## Counts
+
+Seeds 0 to 99,999 were run once each, in three parts (to 29,999, to 39,999, and the rest), with fixes between the parts.
+Five failed: two by one bug, two by a bug each, and one because the simulator failed a disk without telling its node. All are
+fixed; 3,000 seeds were run after the last fix. The 99,995 that passed had:
+
+| | |
+| --- | --- |
+| faults | 3,297,628 |
+| orders: moves, drains, cancels, joins | 1,996,854 |
+| drains that ended in a switch-off | 125,872 |
+| shards handed over, and moves aborted | 2,719,537 and 232,004 |
+| sockets frozen for a move | 96,243 |
+| turns | 208,224,184 |
+| messages checked | 267,561,924 |
+| simulated time | 26 days |
+
+In all it has found eight bugs, which are in [bugs.md](bugs.md). Two lost a shard and one ran a letter twice. That one showed
+in a single seed of the 100,000, so the slice in `make test` is no substitute for the whole.
+
+## Teeth
+
+Each patch in `crates/sim/mutants` removes a rule. These are the first seeds that caught them, when they were last run.
+
+| removed | seed | how it showed |
+| --- | --- | --- |
+| the fence | 3 | an actor ran on a state that lacked a turn already seen |
+| the duplicate check, for clients and for letters | 0, 0 | a message ran twice |
+| the sync | 106 | a player's last message could never finish |
+| the generation check on routes | 34 | a node's route went from generation 5 to 3 |
+| the wait for the commit | 1 | as for the fence |
+| the lease | 210 | a deposed node ran a turn after its heir |
+| the wait before settling | 2 | the cluster never came to rest |
+| the distrust of restarted keepers | 48 | a player could never finish |
+| the wait for the release of sockets | 322 | two copies of a socket were live |
+
+## What it doesn't do
+
+- Work takes no time, so it says nothing about overload or delay, and a process is only ever paused between passes.
+- Monotonic clocks all run at one rate. A watch may lag, but never skips a change.
+- Sockets are streams of frames: TCP, TLS and the kernel are left to the tests of `crates/edge`.
+- One disk is lost in a run at most. The runs that lose more only check that nothing wrong is answered.
+- It kept missing one known bug, even in 7,000 seeds aimed at it. Such cases are played by hand, in `scenes.rs`.
