@@ -58,7 +58,7 @@ Each patch in `crates/sim/mutants` removes a rule. These are the first seeds tha
 | the lease | 210 | a deposed node ran a turn after its heir |
 | the wait before settling | 2 | the cluster never came to rest |
 | the distrust of restarted keepers | 48 | a player could never finish |
-| the wait for the release of sockets | 322 | two copies of a socket were live |
+| the wait for the release of sockets | 307 | two copies of a socket were live |
 
 ## What it doesn't do
 
