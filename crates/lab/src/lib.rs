@@ -4,6 +4,7 @@
 //! [`cluster`] starts and breaks clusters of any game. [`run`] plays a [`workload`] on one: the
 //! clients of `load` talk to the actors of `game`, `check` judges what they saw, and [`report`]
 //! sums it up. [`floor`] times the same traffic without Decant.
+//! [`push`] loads a cluster on other machines.
 
 mod check;
 mod clock;
@@ -11,6 +12,7 @@ pub mod cluster;
 pub mod floor;
 mod game;
 mod load;
+pub mod push;
 pub mod report;
 pub mod run;
 pub mod soak;

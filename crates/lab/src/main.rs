@@ -12,6 +12,7 @@ use clap::{Args, Parser};
 use decant_lab::{
     cluster::{self, DirectoryKind, NetworkKind, Plan},
     floor::{self, Comparison},
+    push,
     report::Report,
     run::{self, Options},
     soak,
@@ -58,6 +59,8 @@ enum Command {
         #[command(flatten)]
         common: Common,
     },
+    /// Loads a cluster that runs elsewhere, checks every answer, and prints the result as JSON.
+    Push(push::Options),
 }
 
 #[derive(Args)]
@@ -98,6 +101,7 @@ fn main() -> ExitCode {
             compare(&file, Duration::from_secs(seconds), &common)
         }
         Command::Soak { minutes, print, common } => soak(minutes, print, &common),
+        Command::Push(options) => push(&options),
     };
     match passed {
         Ok(passed) => ExitCode::from(u8::from(!passed)),
@@ -106,6 +110,12 @@ fn main() -> ExitCode {
             ExitCode::from(2)
         }
     }
+}
+
+fn push(options: &push::Options) -> Result<bool> {
+    let outcome = push::run(options)?;
+    println!("{}", serde_json::to_string_pretty(&outcome)?);
+    Ok(outcome.errors == 0)
 }
 
 fn soak(minutes: f64, print: bool, common: &Common) -> Result<bool> {
