@@ -21,3 +21,4 @@
 - **One watcher gave up a healthy node.** After 7.5 s a watcher acts alone, in case the others are dead, and it did so when only its own link was cut. Now a watcher that still hears the node vouches for it. Found by the audit; test: `make audit AUDIT="--only death_with_cut:pair"`.
 - **A node whose disk failed at its start founded the cluster in a log that it was closing.** The first shard's hold went with the closed segment, and the shard was lost when the node died. Now a draining node founds nothing. Simulator: `a_node_that_is_closing_its_log_founds_no_cluster`.
 - **A letter ran twice after a log stalled.** The letter waited for the source's commit while its sender moved, sent it again and closed the stream; when the log recovered, the receiver had forgotten the stream. It takes a stall of twice `session_timeout`. Now a letter that was held for half of one is dropped. Found by the simulator; test: `a_letter_that_waited_until_its_stream_could_be_forgotten_is_dropped`.
+- **One clock that was an hour ahead stopped timers for an hour**, in every actor that had been on its node. An actor's time never goes back, and its timers waited for the wall clock. On separate machines 1,603 alarms had not rung 40 s after the load. Now an actor that is ahead goes on by the monotonic clock, a little slowly. Test: `a_clock_that_was_an_hour_ahead_hardly_delays_a_timer`.

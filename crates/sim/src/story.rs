@@ -89,7 +89,7 @@ impl World {
         let turns = self.history().len();
         let timeout = self.plan.config.session_timeout.as_micros() as Micros;
         let wait = if self.frees_sessions() { timeout + timeout / 2 } else { 0 };
-        // An actor's time never goes back, so a clock that was ahead delays its timers.
+        // An actor's time never goes back, so a clock that was ahead can delay its timers.
         let skew = if self.plan.faults.contains(&crate::Fault::ClockJump) { 5 * SECOND } else { 0 };
         self.run_for(wait.max(LONGEST_TIMER) + skew)?;
         let more = self.history().len() - turns;

@@ -34,7 +34,7 @@ pub(crate) struct Ledger {
     pub(crate) address: Address,
     /// Whether the game's state exists: from the first handler that ran, until the actor ends.
     pub(crate) started: bool,
-    pub(super) time: WallTime,
+    pub(crate) time: WallTime,
     pub(crate) sessions: BTreeMap<SessionId, Box<Session>>,
     pub(crate) letters: Letters,
     pub(super) timers: BTreeMap<TimerId, Box<Timer>>,

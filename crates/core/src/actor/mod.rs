@@ -3,6 +3,7 @@
 //! The image is a snapshot and the turns since. It is what a move sends, what recovery finds in
 //! the log, and what undoes a panic. An idle actor keeps its state only there.
 
+mod clock;
 mod ledger;
 mod letters;
 mod mailbox;
@@ -14,6 +15,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use bytes::Bytes;
 use decant_wire::{Address, Code, Failure};
 
+use self::clock::Clock;
 pub(crate) use self::ledger::Ledger;
 pub(crate) use self::mailbox::{Mailbox, Next};
 use self::turn::{Effects, TurnRecord};
@@ -22,7 +24,7 @@ use crate::api::game::{Game, Instance};
 use crate::ids::{ActorId, Index};
 use crate::log::{Image, Record, encode_into};
 use crate::mail::Outgoing;
-use crate::time::WallTime;
+use crate::time::{Instant, WallTime};
 
 /// How much of a panic's message is kept. It is logged, and may quote a whole state.
 const PANIC_CHARS: usize = 1000;
@@ -49,7 +51,9 @@ pub(crate) struct Books {
     pub(crate) checkpoint: Index,
     pub(crate) logged_bytes: usize,
     pub(crate) logged_turns: u32,
-    pub(crate) alarm: Option<WallTime>,
+    pub(crate) clock: Clock,
+    /// When its next timer is due by its own clock, and when that is on the agenda.
+    pub(crate) alarm: Option<(WallTime, Instant)>,
     pub(crate) ready: bool,
     pub(crate) turns_this_sweep: u32,
     pub(crate) idle_sweeps: u32,

@@ -20,7 +20,7 @@ use crate::ids::{ActorId, Range};
 use crate::log::{Log, Record};
 use crate::mail::{Envelope, Mail, Outgoing};
 use crate::peer::Traffic;
-use crate::time::WallTime;
+use crate::time::{Instant, Now};
 
 pub(crate) struct Host {
     pub(crate) game: Arc<dyn Game + Send + Sync>,
@@ -44,7 +44,7 @@ struct Shards(BTreeMap<ActorId, Shard>);
 #[derive(Default)]
 struct Agenda {
     ready: VecDeque<ActorId>,
-    alarms: BTreeSet<(WallTime, ActorId)>,
+    alarms: BTreeSet<(Instant, ActorId)>,
     /// Those with unacknowledged letters.
     writing: BTreeSet<ActorId>,
     congested: BTreeSet<ActorId>,
@@ -143,7 +143,8 @@ impl Host {
             actor.ledger.resend(&mut self.outputs);
             log.hold(cx, actor.books.last_batch, &mut self.outputs);
             (actor.books.alarm, actor.books.ready) = (None, false);
-            self.agenda.note(id, actor);
+            actor.books.clock.reach(actor.ledger.time, cx.now.instant);
+            self.agenda.note(cx.now, id, actor);
             if actor.mailbox.len() > 0 {
                 self.agenda.make_ready(id, actor);
             }
@@ -246,13 +247,14 @@ impl Agenda {
     }
 
     /// Notes the actor's next timer, and whether it has letters under way.
-    fn note(&mut self, id: ActorId, actor: &mut Actor) {
-        let alarm = actor.ledger.next_timer().map(|(due, _)| due);
-        if alarm != actor.books.alarm {
-            if let Some(old) = std::mem::replace(&mut actor.books.alarm, alarm) {
+    fn note(&mut self, now: Now, id: ActorId, actor: &mut Actor) {
+        let due = actor.ledger.next_timer().map(|(due, _)| due);
+        if due != actor.books.alarm.map(|(due, _)| due) {
+            let alarm = due.map(|due| (due, actor.books.clock.when(due, now)));
+            if let Some((_, old)) = std::mem::replace(&mut actor.books.alarm, alarm) {
                 self.alarms.remove(&(old, id));
             }
-            self.alarms.extend(alarm.map(|due| (due, id)));
+            self.alarms.extend(alarm.map(|(_, rings)| (rings, id)));
         }
         self.note_letters(id, actor);
     }

@@ -30,11 +30,10 @@ impl Host {
 
     fn ring_alarms(&mut self, cx: &mut Context) {
         while let Some(&(due, id)) = self.agenda.alarms.first() {
-            if due > cx.now.wall {
+            if due > cx.now.instant {
                 // What the turn does can't leave before the log's next beat anyway.
-                let wait =
-                    due.since(cx.now.wall) + due.until_multiple_of(cx.config.commit_interval);
-                return cx.wake_at(cx.after(wait));
+                let by_the_wall = cx.now.wall + due.since(cx.now.instant);
+                return cx.wake_at(due + by_the_wall.until_multiple_of(cx.config.commit_interval));
             }
             self.agenda.alarms.pop_first();
             if let Some(actor) = self.shards.running(id) {
@@ -50,18 +49,20 @@ impl Host {
         let Some(actor) = shard.actors.get_mut(&id) else { return true };
         actor.books.ready = false;
         self.agenda.congested.remove(&id);
+        let time = actor.books.clock.read(cx.now);
+        actor.books.clock.reach(time, cx.now.instant);
         let (mut turns, mut has_time) = (0, true);
         loop {
-            let input = match actor.next_input(cx.now.wall, &mut self.outputs) {
+            let input = match actor.next_input(time, &mut self.outputs) {
                 Next::Run(input) => input,
-                Next::Idle => break self.agenda.note(id, actor),
+                Next::Idle => break self.agenda.note(cx.now, id, actor),
                 Next::Congested => {
                     self.agenda.congested.insert(id);
                     break self.agenda.note_letters(id, actor);
                 }
             };
             let moment = Moment {
-                time: cx.now.wall,
+                time,
                 seed: cx.random.u64(..),
                 node: self.name.clone(),
                 generation: shard.record.generation,

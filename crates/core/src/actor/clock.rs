@@ -1,0 +1,75 @@
+//! An actor's time, which never goes back and never stands still.
+
+use std::time::Duration;
+
+use crate::time::{Instant, Now, WallTime};
+
+/// An actor that is ahead of the wall clock loses one part in this many, until the two agree.
+const SLEW: u32 = 16;
+
+/// It is the wall clock, unless the actor has seen a later time: on another node, or before this
+/// node's clock was set back. Waiting for the wall clock would then stop its timers for as long as
+/// a clock was wrong, so it goes on from that time by the monotonic clock.
+#[derive(Debug, Default)]
+pub(crate) struct Clock {
+    /// The actor's time at `since`.
+    was: WallTime,
+    since: Instant,
+}
+
+impl Clock {
+    /// Never reads less than `time` from now on.
+    pub(crate) fn reach(&mut self, time: WallTime, now: Instant) {
+        if time > self.own(now) {
+            *self = Self { was: time, since: now };
+        }
+    }
+
+    pub(crate) fn read(&self, now: Now) -> WallTime {
+        now.wall.max(self.own(now.instant))
+    }
+
+    /// When it will read `time`, if the wall clock isn't set meanwhile.
+    pub(crate) fn when(&self, time: WallTime, now: Now) -> Instant {
+        let left = time.since(self.own(now.instant));
+        let by_own = left.saturating_add(left / (SLEW - 1) + Duration::from_micros(1));
+        now.instant + time.since(now.wall).min(by_own)
+    }
+
+    fn own(&self, now: Instant) -> WallTime {
+        let passed = now.0.saturating_sub(self.since.0);
+        WallTime(self.was.0.saturating_add(passed - passed / u64::from(SLEW)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: u64 = 1_000_000;
+    const NOON: u64 = 1_800_000_000 * SECOND;
+    const HOUR: u64 = 3600 * SECOND;
+
+    fn at(micros: u64) -> Now {
+        Now { instant: Instant(micros), wall: WallTime(NOON + micros) }
+    }
+
+    #[test]
+    fn it_is_the_wall_clock_while_that_is_right() {
+        let mut clock = Clock::default();
+        clock.reach(at(5).wall, at(5).instant);
+        assert_eq!(clock.read(at(SECOND)), at(SECOND).wall);
+        assert_eq!(clock.when(at(HOUR).wall, at(SECOND)), at(HOUR).instant);
+    }
+
+    #[test]
+    fn a_clock_that_was_an_hour_ahead_hardly_delays_a_timer() {
+        let mut clock = Clock::default();
+        clock.reach(WallTime(NOON + HOUR), Instant(0));
+        let due = WallTime(NOON + HOUR + 15 * SECOND);
+        let rings = clock.when(due, at(0)).0;
+        assert_eq!(rings / SECOND, 16);
+        assert!(clock.read(at(rings - 10)) < due && due <= clock.read(at(rings)));
+        assert_eq!(clock.read(at(16 * HOUR)), at(16 * HOUR).wall);
+    }
+}
