@@ -22,3 +22,11 @@
 - **A node whose disk failed at its start founded the cluster in a log that it was closing.** The first shard's hold went with the closed segment, and the shard was lost when the node died. Now a draining node founds nothing. Simulator: `a_node_that_is_closing_its_log_founds_no_cluster`.
 - **A letter ran twice after a log stalled.** The letter waited for the source's commit while its sender moved, sent it again and closed the stream; when the log recovered, the receiver had forgotten the stream. It takes a stall of twice `session_timeout`. Now a letter that was held for half of one is dropped. Found by the simulator; test: `a_letter_that_waited_until_its_stream_could_be_forgotten_is_dropped`.
 - **One clock that was an hour ahead stopped timers for an hour**, in every actor that had been on its node. An actor's time never goes back, and its timers waited for the wall clock. On separate machines 1,603 alarms had not rung 40 s after the load. Now an actor that is ahead goes on by the monotonic clock, a little slowly. Test: `a_clock_that_was_an_hour_ahead_hardly_delays_a_timer`.
+- **Overload fed itself**, and could end in a false death that blocked recovery: see [overload](overload.md). Tests: `a_surge_with_a_drain_and_a_kill_in_it_is_worked_off`, `the_fast_lane_overtakes_a_backlog_which_stays_in_order`.
+- **A letter too large for a link would have broken it for ever**, or the log if it was local. Now a turn with a message over 4 MiB is undone and fails. Found by reading, like the next six. Test: `a_turn_with_a_huge_output_fails_and_is_undone`.
+- **An actor that couldn't be saved rewrote all its turns at every checkpoint**, until a batch outgrew the links and its node's log stopped. Now nothing is rewritten, and the actor halts at 16 MiB of turns. Test: `an_actor_that_cannot_be_saved_goes_on_for_a_while_and_then_halts`.
+- **A `save` or `load` that hung stopped one node after another**, in silence: the watchdog saw only turns. Now they are quarantined too. Tests: `a_save_that_hangs_is_quarantined_and_the_actor_goes_on`, `a_load_that_hangs_is_quarantined_and_halts_the_actor`.
+- **A move never ended if an actor ran faster than its replay.** Its new turns kept the images out of the window, and piled up at the target. Now the shard is stopped after 2 s of that. The test for this then found that a target counted as silent while it replayed one long chunk; now it gives signs of life, and is told of the fence only once it has nearly caught up. Test: `an_actor_that_runs_faster_than_it_is_replayed_can_be_moved`.
+- **Setting or firing a timer looked at all of the actor's timers**, so one turn that set many could stop its node. Test: `an_actor_may_have_very_many_timers`.
+- **One player could fill an actor with closed sessions**, by joining and leaving at full speed. Joins now have a rate. Test: `a_player_that_joins_without_end_is_slowed_down`.
+- **A new node said that its log doesn't commit**, before its first commit. Now it says so once a batch has waited for a lease. No test of its own.

@@ -70,7 +70,7 @@ pub(crate) enum ToTarget {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum ToSource {
-    /// The offer is taken, and the chunks up to this one are replayed and committed.
+    /// The offer is taken, and at least the chunks up to this one are replayed and committed.
     Progress(u32),
     Opened,
     /// The target never ran the shard in this move, and never will.

@@ -20,6 +20,9 @@ const WINDOW_BYTES: usize = 256 << 10;
 /// this little beyond a commit; but no longer than this, for an actor that runs as fast as a replay.
 const FENCE_LAG: Duration = Duration::from_millis(3);
 const CATCH_UP: Duration = Duration::from_secs(1);
+/// A target that is further behind would miss the deadline on its claim, so it catches up on a
+/// stopped shard before it is told of the fence.
+const LONGEST_LAG: Duration = Duration::from_millis(250);
 /// New turns that keep the window full for this long come faster than the target replays them. The
 /// images would never get through, so the shard is stopped first.
 const CROWDED_OUT: Duration = Duration::from_secs(2);
@@ -155,7 +158,8 @@ impl Departure {
             self.had_room = cx.now.instant;
         }
         self.stop_first |= cx.is_past(self.had_room + CROWDED_OUT);
-        if matches!(self.step, Step::Copying) && self.stop_first && self.transfer.has_acked(0) {
+        let is_sending = matches!(self.step, Step::Copying | Step::CatchingUp { .. });
+        if is_sending && self.stop_first && self.transfer.has_acked(0) {
             self.stop(cx, shard);
         }
         let Some(copier) = shard.copier.as_mut().filter(|_| self.transfer.has_acked(0)) else {
@@ -185,8 +189,9 @@ impl Departure {
     /// Step 2: stops the shard, once the target has caught up.
     fn fence(&mut self, cx: &mut Context, shard: &mut Shard) {
         let Step::CatchingUp { last_image, until } = self.step else { return };
-        let close =
-            self.transfer.lag(cx) < cx.config.commit_interval + FENCE_LAG || cx.is_past(until);
+        let (lag, overdue) = (self.transfer.lag(cx), cx.is_past(until));
+        let close = lag < cx.config.commit_interval + FENCE_LAG || (overdue && lag < LONGEST_LAG);
+        self.stop_first |= overdue && !close && self.transfer.has_acked(last_image);
         if self.transfer.has_acked(last_image) && close && !self.parks(cx, Phase::Prepared) {
             self.stop(cx, shard);
             self.step = Step::Fenced { until: cx.after(self.hold) };

@@ -22,6 +22,8 @@ use crate::time::Instant;
 
 /// A source that sends nothing for this long is given up.
 const SILENCE: Duration = Duration::from_secs(10);
+/// One chunk can take long to replay. Meanwhile the source hears this often that the work goes on.
+const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
 /// How long actors wait for the directory's answer before they go back to their source.
 const CLAIM_DEADLINE: Duration = Duration::from_millis(800);
 
@@ -58,6 +60,7 @@ pub(super) struct Arrival {
     claim: ShardRecord,
     began: Instant,
     heard: Instant,
+    next_sign: Instant,
     first_batch: Index,
     /// The chunks that came and aren't applied yet, and the number of the last.
     chunks: VecDeque<Bytes>,
@@ -87,6 +90,7 @@ impl Arrival {
             claim: offer.claim(cx.me.id),
             began: cx.now.instant,
             heard: cx.now.instant,
+            next_sign: cx.after(SIGN_OF_LIFE),
             first_batch: log.append(&Record::Clear(offer.record.range)),
             offer,
             chunks: VecDeque::new(),
@@ -141,6 +145,10 @@ impl Arrival {
         {
             if let Err(why) = self.apply_one(cx, log, &*host.game, &mut chunk) {
                 self.doomed = Some(why);
+            }
+            if cx.is_past(self.next_sign) && !log.is_stuck(cx) {
+                (self.heard, self.next_sign) = (cx.now.instant, cx.after(SIGN_OF_LIFE));
+                self.send(cx, ToSource::Progress(0));
             }
             match chunk.is_empty() {
                 true => self

@@ -65,6 +65,21 @@ impl Instance for Counter {
                 let message = Message { name: "add".into(), body: vec![0; 65 << 20].into() };
                 turn.outputs.push(Output::Tell { to: turn.address.clone(), message });
             }
+            "grow" => turn.outputs.extend((0..8).map(|id| Output::SetTimer {
+                id: TimerId(id),
+                after: Duration::from_secs(3600),
+                every: None,
+                message: Message { name: "add".into(), body: vec![0; 4 << 20].into() },
+            })),
+            // Goes round for ever, and is slow on any node but the process that the body names.
+            "toil" => {
+                let (pid, _): (u32, String) = typed::decode(&message.body).unwrap_or_default();
+                if pid != std::process::id() {
+                    thread::sleep(Duration::from_millis(10));
+                }
+                let to = turn.address.clone();
+                turn.outputs.push(Output::Tell { to, message: message.clone() });
+            }
             // The odd ones fire at once.
             "many_timers" => turn.outputs.extend((0..200_000).map(|id| Output::SetTimer {
                 id: TimerId(id),

@@ -1,5 +1,7 @@
 //! Games and clients that go to extremes, which must cost no node its life.
 
+use std::time::Duration;
+
 use decant_wire::{Channel, ClientFrame, Code, DoorFrame};
 
 use crate::{actor_on, eventually, player::Player, start, stuck_turns::restarts};
@@ -34,6 +36,19 @@ fn an_actor_that_cannot_be_saved_goes_on_for_a_while_and_then_halts() {
     let why = (0..20).find_map(|_| read().err()).expect("its turns pile up without end");
     assert!(why.code == Code::Halted && why.reason.contains("can't be saved"), "{why}");
     assert_eq!(restarts(&cluster), 0);
+}
+
+#[test]
+fn an_actor_that_runs_faster_than_it_is_replayed_can_be_moved() {
+    let cluster = start(3, &[]);
+    let actor = actor_on(&cluster, "n2");
+    let mut player = Player::joined(&cluster, "n1", &actor);
+    player.ask("grow").unwrap();
+    player.post(None, "toil", (cluster.pid("n2").unwrap(), "x".repeat(16 << 10)));
+    player.answer().unwrap();
+    let moved = cluster.move_actor(&actor.parse().unwrap(), "n3", Duration::ZERO).unwrap();
+    assert_eq!(moved.node, "n3");
+    assert_eq!(player.ask("add"), Ok(1));
 }
 
 #[test]
