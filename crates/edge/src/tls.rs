@@ -63,7 +63,9 @@ impl Acceptor {
             .set_config(self.0.clone())?
             // Otherwise one bad record would put the event loop to sleep for 10 s or more.
             .set_blinding(Blinding::SelfService)?
-            .set_receive_callback(Some(receive))?
+            // Small records, since each write has a buffer of that size made and wiped for it.
+.prefer_low_latency()?
+.set_receive_callback(Some(receive))?
             .set_send_callback(Some(send))?;
         Ok(Tls { connection, established: false })
     }
