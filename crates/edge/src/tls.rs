@@ -64,8 +64,8 @@ impl Acceptor {
             // Otherwise one bad record would put the event loop to sleep for 10 s or more.
             .set_blinding(Blinding::SelfService)?
             // Small records, since each write has a buffer of that size made and wiped for it.
-.prefer_low_latency()?
-.set_receive_callback(Some(receive))?
+            .prefer_low_latency()?
+            .set_receive_callback(Some(receive))?
             .set_send_callback(Some(send))?;
         Ok(Tls { connection, established: false })
     }
