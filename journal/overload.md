@@ -28,7 +28,8 @@ feed itself, in these ways.
 
 - **Commits queued behind mail.** A link was one queue. With seconds of mail in it no lease held and no turn ran: every node said
   that its log doesn't commit, and the nodes burnt four cores while clients got next to nothing. Now mail has a slow lane at the
-  sender, which all else overtakes. The simulator's links reorder in the same way.
+  sender, which all else overtakes. The simulator's links reorder in the same way. Mail that is overtaken for 30 to 60 s breaks
+  its link, since a very late letter could run twice.
 - **Turns had 500 µs of a pass, however long its reading took.** After 50 ms behind they now get three times the rest of the pass.
   Reading from players ends after 5 ms.
 - **Every waiting channel and stream resent on a timer.** Now about 160 a second do, on each node, picked at random. Resending

@@ -154,7 +154,10 @@ impl ClientLoop {
                         }
                         frames.act_on_door(tenure, action);
                     }
-                    Order::Stop => return Ok(frames.flush(Instant::now())),
+                    Order::Stop => {
+                        frames.flush(Instant::now());
+                        return Ok(());
+                    }
                 }
             }
             if self.untaken.load(Relaxed) < UNTAKEN_BYTES {

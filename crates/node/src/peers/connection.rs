@@ -3,7 +3,7 @@
 use std::{
     io::{self, BufRead, ErrorKind, Read, Write},
     net::SocketAddr,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use decant_core::ids::NodeId;
@@ -23,6 +23,9 @@ const UNACKNOWLEDGED_LIMIT_MS: u32 = 2000;
 const WRITE_BYTES_PER_PASS: usize = 256 << 10;
 /// Once this much waits to be written, here and again in the kernel, mail waits behind all else.
 const SHORT_QUEUE_BYTES: usize = 128 << 10;
+/// Actors forget a stream some time after its end, so mail must not be on its way for ever. The link
+/// breaks unless what is in the slow lane at one look has left it by the next.
+const BETWEEN_LOOKS: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -45,6 +48,8 @@ pub(super) struct Connection {
     pub(super) output: Frames,
     /// Mail that joins `output` when that is short again.
     slow_lane: Frames,
+    /// What is left of the mail that was there at the last look, and when that was.
+    old_mail: (usize, Instant),
     tls: Option<Box<rustls::Connection>>,
     connected: bool,
     readable: bool,
@@ -71,6 +76,7 @@ impl Connection {
             input: Frames::default(),
             output: Frames::default(),
             slow_lane: Frames::default(),
+            old_mail: (0, now),
             tls: tls.map(Box::new),
             connected: false,
             readable: false,
@@ -152,7 +158,12 @@ impl Connection {
         Ok(())
     }
 
-    pub(super) fn write(&mut self) -> io::Result<()> {
+    pub(super) fn write(&mut self, now: Instant) -> io::Result<()> {
+        match self.old_mail {
+            (_, looked) if now < looked + BETWEEN_LOOKS => {}
+            (0, _) => self.old_mail = (self.slow_lane.bytes().len(), now),
+            _ => return Err(invalid("its mail has waited for too long")),
+        }
         let mut written = 0;
         while self.can_write() && written < WRITE_BYTES_PER_PASS {
             match self.write_once() {
@@ -165,7 +176,9 @@ impl Connection {
     }
 
     fn write_once(&mut self) -> io::Result<usize> {
+        let before = self.slow_lane.bytes().len();
         self.output.fill_from(&mut self.slow_lane, SHORT_QUEUE_BYTES);
+        self.old_mail.0 = self.old_mail.0.saturating_sub(before - self.slow_lane.bytes().len());
         let bytes = self.output.bytes();
         let bytes = &bytes[..bytes.len().min(WRITE_BYTES_PER_PASS)];
         match &mut self.tls {

@@ -180,7 +180,7 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
     /// Writes what was queued, once a pass.
     pub(crate) fn flush(&mut self, now: Instant) {
         self.for_each_busy(now, |peers, token| {
-            peers.connections.get_mut(&token).map_or(Ok(()), Connection::write)
+            peers.connections.get_mut(&token).map_or(Ok(()), |it| it.write(now))
         });
     }
 

@@ -128,6 +128,20 @@ fn the_fast_lane_overtakes_a_backlog_which_stays_in_order() {
 }
 
 #[test]
+fn mail_that_is_overtaken_for_too_long_breaks_the_link() {
+    let [mut a, mut b] = pair(false);
+    a.link(&b);
+    run(&mut a, &mut b, |a, b| a.heard == [Up(b.id)] && b.heard == [Up(a.id)]);
+    b.send(a.id, &"x".repeat(8 << 20));
+    for (minutes, connections) in [(1, 1), (2, 0)] {
+        let now = Instant::now() + Duration::from_secs(60 * minutes);
+        b.peers.send(a.id, Lane::Slow, &"mail".to_owned(), now);
+        b.peers.flush(now);
+        assert_eq!(b.peers.connections.len(), connections);
+    }
+}
+
+#[test]
 fn garbage_ends_the_link_and_both_ends_hear_that_it_is_made_again() {
     let [mut a, mut b] = pair(true);
     a.link(&b);
