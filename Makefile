@@ -1,5 +1,5 @@
 # Each target installs what it lacks on a Debian machine. See scripts/install-tools.
-export PATH := $(HOME)/.cargo/bin:$(PATH):/usr/sbin:/sbin
+export PATH := $(CURDIR)/target/node/node_modules/.bin:$(HOME)/.cargo/bin:$(PATH):/usr/sbin:/sbin
 
 .PHONY: build test simulate mutants audit lint demo build-tools test-tools
 
