@@ -19,12 +19,3 @@ pub const MAX_FRAMES_PER_MESSAGE: usize = 16_384;
 
 /// How many levels of arrays and objects a body may have. Each takes stack to read.
 pub const MAX_DEPTH: usize = 64;
-
-/// How a connection's frames are written. The door answers in the encoding of the `Hello`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub enum Encoding {
-    /// [`binary`], in WebSocket binary messages.
-    Binary,
-    /// [`json`], in WebSocket text messages.
-    Json,
-}

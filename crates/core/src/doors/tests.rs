@@ -12,7 +12,7 @@ use crate::api::config::{Config, Identity};
 use crate::api::door::{DoorAction, DoorEvent, DoorId, Tenure};
 use crate::context::Context;
 use crate::gateway::Gateway;
-use crate::ids::{ConnectionId, DiskId, Generation, NodeId};
+use crate::ids::{ConnectionId, Generation, NodeId};
 use crate::time::{Instant, Now, WallTime};
 
 struct Source {
@@ -24,18 +24,7 @@ struct Source {
 
 impl Source {
     fn diverted() -> Self {
-        let me = Identity {
-            id: NodeId(1),
-            name: "source".into(),
-            disk: DiskId(1),
-            zone: None,
-            peer_address: String::new(),
-            admin_address: String::new(),
-            client_url: String::new(),
-            max_actors: 0,
-            game_version: 1,
-            takes_doors: true,
-        };
+        let me = Identity { takes_doors: true, ..Identity::for_test(NodeId(1)) };
         let cx =
             Context::new(Config::default(), me, 0, Now { instant: Instant(0), wall: WallTime(0) });
         let tenure =

@@ -200,11 +200,6 @@ impl Cluster {
         !self.doors.is_empty()
     }
 
-    /// Whether each node has a network of its own, which [`Cluster::cut`] needs.
-    pub fn can_cut(&self) -> bool {
-        self.site.network.is_bridged()
-    }
-
     /// Whether the nodes' folders are in memory rather than on a disk.
     pub fn stores_in_memory(&self) -> bool {
         self.site.scratch.is_memory()
