@@ -1,6 +1,6 @@
 # A record for each shard, or for each actor
 
-The brief swaps one record for each actor, and names the result: 600,000 swaps in a rolling drain. We keep one record for a
+The obvious design swaps one record for each actor, which makes 600,000 swaps in a rolling drain. We keep one record for a
 range of hashed ids. This is what the other choice would cost the directory.
 
 **Method.** Real etcd (3 members, the lab's batch limit), the production directory driver, 84 watchers as in
@@ -29,7 +29,7 @@ Fed to a real node, the map of 84 nodes is:
 | actors | 1,008,000 | 192 MB | 285 MB | 2.9 s |
 
 **Why shards.** With a record for each actor no node could hold or watch the whole map, so it would need a cache and lookups.
-Then a first message waits for the directory, and no actor can start during an outage, which the brief's last promise forbids.
+Then a first message waits for the directory, and no actor can start during an outage, which [promise 6](../docs/guarantees.md) forbids.
 
 **What shards cost.**
 
