@@ -1,0 +1,32 @@
+# The journal
+
+Why Decant is as it is: each problem, the options with their numbers, and what failed. Read the
+[architecture](../docs/architecture.md) first, and then these, in this order.
+
+**The protocol**
+
+- [Delivery](delivery.md): exactly once and in order, with nothing left on a drained node.
+- [Shards or actors](shards-or-actors.md): why the directory has a record for each range of ids.
+- [Segments](segments.md): a log whose keepers are listed in the directory.
+- [Replication](replication.md): raft-rs against plain quorum appends.
+- [Overload](overload.md): what a starved cluster does, and what kept it from coming back.
+
+**Around it**
+
+- [The store](store.md): what a sync costs, and how the disk is laid out.
+- [The directory](directory.md): trusting etcd as little as possible.
+- [Doors](doors.md): moving TCP, TLS and WebSocket without dropping a packet.
+- [The node](node.md): the event loop, the links and the watchdog.
+- [Reconnects](client-reconnects.md): how a client notices a dead door, and finds another.
+- [The typed API](typed-api.md): the shape of the library that a game links.
+
+**How we know**
+
+- [The model](model.md): three arguments, checked in every reachable state.
+- [The simulator](simulator.md): the real protocol under seeded faults.
+- [A thousand nodes](thousand-nodes.md): what grows with the cluster, simulated.
+- [The lab](lab.md): how real clusters are checked and cleaned up.
+- [The audit](audit.md): a judge that shares no code with the rest.
+- [Bugs](bugs.md): what the fault tests found, each with its regression test.
+
+[`attempts/`](attempts) keeps the designs that lost, as patches.
