@@ -33,6 +33,7 @@ use crate::{
 pub(crate) const INBOX_TOKEN: Token = Token(0);
 pub(crate) const ALARM_TOKEN: Token = Token(1);
 
+const LONGEST_REST: Duration = Duration::from_millis(1);
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 const EVENTS_PER_PASS: usize = 1024;
 
@@ -88,7 +89,11 @@ impl EventLoop {
         let deadlines = [self.clock.instant_of(self.node.deadline()), self.peers.deadline(now)];
         let deadline = deadlines.into_iter().flatten().fold(now + LONGEST_SLEEP, Instant::min);
         // What peers send until the beat waits for it anyway, so it is read in one pass.
-        let beat = self.pending.beat.take().filter(|beat| *beat > now && deadline > now);
+        let beat = self
+            .pending
+            .beat
+            .take()
+            .filter(|beat| (now..now + LONGEST_REST).contains(beat) && deadline > now);
         beat.into_iter().for_each(|beat| thread::sleep(beat - now));
         let sleep = deadline > now && beat.is_none() && self.inbox.may_sleep();
         if sleep {

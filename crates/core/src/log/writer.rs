@@ -1,6 +1,7 @@
 //! This node's own log: group commit, the gate on outputs, and the lease.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -23,6 +24,8 @@ const BATCHES_IN_FLIGHT: usize = 2;
 const UNCOMMITTED_BYTES: usize = 8 << 20;
 /// An idle node commits an empty batch this many times in a lease, to keep it.
 const RENEWALS_PER_LEASE: u32 = 3;
+/// How late after the beat a batch may still be cut for it.
+const LONGEST_GRACE: Duration = Duration::from_millis(2);
 
 struct Proposal {
     index: Index,
@@ -126,12 +129,12 @@ impl Log {
             return false;
         }
         let to_beat = cx.now.wall.until_multiple_of(interval);
+        let grace = LONGEST_GRACE.min(interval / 3);
         let since_beat = interval.saturating_sub(to_beat);
-        let on_beat =
-            since_beat < interval / 3 && cx.now.instant.since(self.proposed_at) > since_beat;
+        let on_beat = since_beat < grace && cx.now.instant.since(self.proposed_at) > since_beat;
         let due = *self.due.get_or_insert(if on_beat { cx.now.instant } else { cx.after(to_beat) });
         // Turns that are ready now would otherwise wait for a whole interval.
-        let due = if more_coming { due + interval / 3 } else { due };
+        let due = if more_coming { due + grace } else { due };
         if !cx.is_past(due) {
             cx.wake_at(due);
         }

@@ -27,6 +27,13 @@ fn merge(base: &mut Table, over: Table) {
     }
 }
 
+/// Here all nodes share one disk, which gives about 25,000 syncs a second, and each takes two or
+/// three a beat. So beyond 18 nodes the beat slows down from its default, to leave the disk some room.
+fn commit_interval_us(nodes: usize) -> i64 {
+    let default = decant_core::api::config::Config::default().commit_interval.as_micros();
+    (default as i64).max(160 * nodes as i64)
+}
+
 impl Cluster {
     /// Writes the file for this node, and returns its path.
     pub(super) fn configure(&self, number: usize) -> Result<PathBuf> {
@@ -41,6 +48,7 @@ impl Cluster {
             clients.listen = (format!("{host}:{CLIENT_PORT}"))
             admin.listen = (format!("{host}:{ADMIN_PORT}"))
             protocol.copies = (if self.plan.nodes < 3 { 1 } else { 3 })
+            protocol.commit_interval_us = (commit_interval_us(self.plan.nodes))
         };
         let directory = match self.plan.directory {
             DirectoryKind::Etcd => toml! { directory.etcd = (self.directory.endpoints()) },
