@@ -1,7 +1,5 @@
 //! What goes wrong, and when.
 
-use decant_core::api::Event;
-use decant_core::api::disk::DiskEvent;
 use decant_core::api::operator::{Command, Phase};
 use decant_core::ids::NodeId;
 
@@ -173,11 +171,9 @@ impl World {
             Fault::WatchLag => self.machines[host].watch_lags_until = until,
             Fault::DoorFailure => self.machines[host].doors_fail_until = until,
             Fault::SlowDisk => self.machines[host].slow_disk_until = until,
-            // A node that is down could not be told.
-            Fault::FailDisk if self.node_on(host).is_none() => {}
             Fault::FailDisk => {
                 if !std::mem::replace(&mut self.machines[host].disk.failing, true) {
-                    self.post(host, Event::Disk(DiskEvent::Failed("no space left".into())));
+                    self.report_failed_disk(host);
                 }
             }
             Fault::LoseDisk => self.lose_disk(host, span)?,
@@ -299,6 +295,8 @@ impl World {
             if machine.disk.failing || machine.process.as_ref().is_some_and(outdated) {
                 self.stop(host, Death::Killed)?;
             }
+            // The disks of machines that are down are mended too.
+            self.machines[host].disk.failing = false;
             self.agenda.after(SECOND / 10, Happening::Start(host));
         }
         Ok(())

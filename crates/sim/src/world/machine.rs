@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use decant_core::Node;
 use decant_core::api::config::Identity;
+use decant_core::api::disk::DiskEvent;
 use decant_core::api::door::DoorAction::{Freeze, Release, Restore, Wake, Yield};
 use decant_core::api::operator::Notice;
 use decant_core::api::{Action, Event};
@@ -108,8 +109,16 @@ impl World {
             Some(Process { id, upgraded, watch, node, uptime, inbox, wake_at });
         self.hosts.insert(id, host);
         self.note(|| format!("n{host} starts as {id}"));
+        if self.machines[host].disk.failing {
+            self.report_failed_disk(host);
+        }
         self.stir_watch(host);
         self.wake_by(host, self.now());
+    }
+
+    /// A node that is down hears of it when it starts, as it does from the real store.
+    pub(crate) fn report_failed_disk(&mut self, host: Host) {
+        self.post(host, Event::Disk(DiskEvent::Failed("no space left".into())));
     }
 
     pub(crate) fn stop(&mut self, host: Host, death: Death) -> Verdict {
@@ -233,8 +242,9 @@ impl World {
                 // A node with no log yet lost a race for its name, which no player can notice.
                 let logs = self.machines[host].disk.inventory().copies;
                 let worked = logs.iter().any(|(segment, _)| segment.writer == id);
+                let lost_race = !worked && reason.contains("its name changed hands");
                 ensure!(
-                    !(worked && self.plan.is_gentle()),
+                    lost_race || !self.plan.is_gentle(),
                     Undisturbed,
                     "n{host} restarted: {reason}"
                 );
