@@ -16,6 +16,8 @@ use crate::time::Instant;
 
 /// What may be on its way to the target, and so in front of other messages on the link.
 const WINDOW_BYTES: usize = 256 << 10;
+/// The same when players wait for the images.
+const STOPPED_WINDOW_BYTES: usize = 4 << 20;
 /// The target replays what it lacks at the fence inside the pause, so the fence waits until that is
 /// this little beyond a commit; but no longer than this, for an actor that runs as fast as a replay.
 const FENCE_LAG: Duration = Duration::from_millis(3);
@@ -165,8 +167,9 @@ impl Departure {
         let Some(copier) = shard.copier.as_mut().filter(|_| self.transfer.has_acked(0)) else {
             return;
         };
+        let window = if self.stop_first { STOPPED_WINDOW_BYTES } else { WINDOW_BYTES };
         if !copier.has_all()
-            && self.transfer.unacked_bytes() < WINDOW_BYTES
+            && self.transfer.unacked_bytes() < window
             && (self.stop_first || log.pace.allows(cx))
         {
             let bytes = copier.copy(|cursor| {
