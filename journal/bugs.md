@@ -14,8 +14,6 @@
 - **A peer's bad numbers overflowed.** Fuzzing found that a range that ends before it begins reached an estate, and that offers' counts of actors were summed unchecked. Now such a range can't be decoded, and the sum saturates. Tests: `a_range_that_ends_before_it_begins_is_not_decoded`, and seeds 206 and 246 of `no_message_of_a_peer_brings_a_node_down`.
 - **On a busy machine a spinning turn stopped several nodes.** The watchdog waited for a second of CPU time, and peers recovered the actor first. Now it counts its own looks. Test: `a_turn_that_spins_on_a_third_of_a_core_stops_no_second_node`.
 - **A share right at the balancer's limit never settled.** Its owner rounded it to just inside, and another node to just outside. Now the status is a little more lenient than the balancer. Found by the simulator; test: `a_share_that_is_over_the_limit_by_a_rounding_error_counts_as_balanced`.
-- **A busy node took 12 s to read a dead node's log.** Turns used up each pass, which left the recovery one batch a pass. Now it goes before the turns, and the same read took 0.6 s. Found by `faults.toml` and `every-key.toml`, which are its only tests.
-- **A raced dial broke the connection that won.** Two dials reached one node, which closed the first as superseded just as the client chose it. Now the first dial to open wins, and no other says `Hello`. Found by `every-key.toml` on a starved machine.
 - **A busy node took 12 s to read a dead node's log.** Turns used up each pass, which left the recovery one batch a pass. Now it goes before the turns; a later read, of 6,293 actors, took 0.6 s (both on a starved machine). Found by `every-key.toml`. It is a matter of speed, so the worst delay of `faults.toml` is its only test.
 - **Slow nodes froze the same players again and again.** In a starved run of `every-key.toml`, the wait for a batch of sockets fell back to 100 ms after each success, and a source that was itself late gave back batches that had been restored. Now the wait follows the last holds, and an answer always releases. Tests: `a_target_that_is_always_slow_costs_one_give_back`, `a_source_that_was_itself_late_releases_a_restored_batch`.
 - **One watcher gave up a healthy node.** After 7.5 s a watcher acts alone, in case the others are dead, and it did so when only its own link was cut. Now a watcher that still hears the node vouches for it. Found by the audit; test: `make audit AUDIT="--only death_with_cut:pair"`.

@@ -2,12 +2,13 @@
 
 All figures are from one 32-core machine that was busy with other work (load average 60 to 130). Times are noisy; counts less so.
 
-## One thread for the protocol and all sockets
+## One thread for the protocol
 
 A message costs more in system calls and wake-ups than in our code. So one thread reads what is ready, runs turns for at
 most 500 µs, and writes once to each socket. Other threads wake it only if it sleeps. Deadlines use a timerfd, since
 `epoll_wait` rounds up to a millisecond, and the timer is set again only for an earlier deadline. A shared runtime and a
-thread for each core were not built, so this is reasoned and not compared.
+thread for each core were not built, so this is reasoned and not compared. The clients' sockets later got a thread of their
+own, in `crates/node/src/clients`; the figures below are from before that.
 
 | an idle node | 8 nodes | 50 nodes |
 | --- | --- | --- |
@@ -60,7 +61,7 @@ watchdog writes `quarantine/ACTOR` and restarts the process before the peers giv
   turn's own. The price: a turn of 100 ms that gets a tenth of a core is quarantined.
 - A condemned turn never returns, even if it was only slow. If it were logged, its replay would stall the next node.
 - While the directory is down it only reports, since a restarted node couldn't join, and the turn may still end.
-- It watches turns only. A `save` or `load` that never ends stops the node, which its peers replace, and is not named.
+- At first it watched turns only, and a `save` or `load` that never ended stopped one node after another. It now sees those too.
 
 ## Fuzzing the peer protocol
 
