@@ -77,6 +77,9 @@ struct Common {
     /// Adds a key to every node's configuration, such as protocol.lease_ms=900.
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
+    /// Gives each node's event loop, its other threads and each generator a core, as far as they go.
+    #[arg(long)]
+    pin: bool,
     /// What joins the nodes.
     #[arg(long, value_enum, default_value = "best")]
     network: NetworkKind,
@@ -160,7 +163,8 @@ impl Common {
 
     fn options(&self) -> Result<Options> {
         let (network, directory, keep_logs) = (self.network, self.directory, self.logs.clone());
-        let mut plan = Plan { network, directory, keep_logs, ..Plan::of_this_program() };
+        let mut plan =
+            Plan { network, directory, keep_logs, pin: self.pin, ..Plan::of_this_program() };
         self.set.iter().try_for_each(|setting| cluster::set(&mut plan.settings, setting))?;
         Ok(Options {
             idle_ping: self.idle_ping_ms.map(Duration::from_millis),

@@ -11,6 +11,7 @@
 //!
 //! Any number of clusters can run at once. Each leaves nothing behind, even if its process is killed.
 
+mod cores;
 mod directory;
 mod disk;
 mod machines;
@@ -72,6 +73,8 @@ pub struct Plan {
     pub zones: usize,
     /// Further keys for every node's configuration. See [`set`].
     pub settings: toml::Table,
+    /// Whether a run gives its first nodes and its generators cores of their own.
+    pub pin: bool,
     /// A folder for the logs, if they should outlast the cluster.
     pub keep_logs: Option<PathBuf>,
 }
@@ -114,6 +117,7 @@ impl Plan {
             tls: true,
             zones: 0,
             settings: toml::Table::new(),
+            pin: false,
             keep_logs: None,
         }
     }

@@ -119,6 +119,9 @@ fn time_echoes(cluster: &Cluster, population: &Population, span: Duration) -> Re
     for (_, _, output) in &mut callers {
         orders::read::<()>(output).context("the callers couldn't connect")?;
     }
+    if cluster.plan().pin {
+        cluster.pin(callers.iter().map(|(process, ..)| process.0.id()))?;
+    }
     let start = clock::now() + seconds(0.1);
     callers.iter_mut().try_for_each(|(_, input, _)| orders::write(input, &start))?;
     clock::sleep_until(start + WARM_UP);

@@ -117,7 +117,11 @@ impl Generators {
     }
 
     pub(crate) fn usage(&self) -> Vec<Usage> {
-        self.processes.iter().map(|(process, _)| Usage::of(process.0.id())).collect()
+        self.pids().map(Usage::of).collect()
+    }
+
+    pub(crate) fn pids(&self) -> impl Iterator<Item = u32> {
+        self.processes.iter().map(|(process, _)| process.0.id())
     }
 }
 

@@ -43,6 +43,7 @@ pub struct ClusterReport {
     pub storage: &'static str,
     pub tls: bool,
     pub stream_move: &'static str,
+    pub pinned: bool,
     pub settings: toml::Table,
 }
 

@@ -78,6 +78,7 @@ fn cluster_report(Outcome { census, .. }: &Outcome, cluster: &Cluster) -> Cluste
         storage: if cluster.stores_in_memory() { "memory" } else { "disk" },
         tls: cluster.plan().tls,
         stream_move: if cluster.moves_sockets() { "socket" } else { "handover" },
+        pinned: cluster.plan().pin,
         settings: cluster.plan().settings.clone(),
     }
 }

@@ -133,6 +133,9 @@ pub fn run_on(cluster: &Cluster, workload: Workload, options: &Options) -> Resul
     let generators =
         Arc::new(Generators::start(cluster, &population, !options.is_control, idle_ping)?);
     let processes = generators.usage().len();
+    if cluster.plan().pin {
+        cluster.pin(generators.pids())?;
+    }
     step(options, &format!("logged in from {processes} generators"), || generators.wait())
         .map_err(explain)?;
     step(options, "settled", || cluster.wait_settled())?;
