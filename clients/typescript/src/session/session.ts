@@ -21,7 +21,7 @@ import { Heartbeat } from "./heartbeat.js";
 export const MAX_SEND_BYTES = MAX_MESSAGE_BYTES - 64;
 
 /** How long deliveries wait for a message to carry their acknowledgement. */
-const ACK_DELAY_MS = 4000;
+const ACK_DELAY_MS = 20_000;
 
 /** A connection that lasts less than this counts as a failed dial, so that retries back off. */
 const STABLE_MS = 1000;

@@ -30,7 +30,7 @@ use self::{
 pub const MAX_SEND_BYTES: usize = MAX_MESSAGE_BYTES - 64;
 
 /// How long deliveries wait for a message to carry their acknowledgement.
-const ACK_DELAY: Duration = Duration::from_secs(4);
+const ACK_DELAY: Duration = Duration::from_secs(20);
 
 /// A connection that lasts less than this counts as a failed dial, so that retries back off.
 const STABLE: Duration = Duration::from_secs(1);

@@ -65,7 +65,7 @@ pub struct Config {
     pub session_timeout: Duration,
     /// The bytes that an actor keeps for a client that doesn't read, before it ends the session.
     pub session_backlog_bytes: usize,
-    /// The pace of copying state ahead of a move, and of checkpoints.
+    /// The top pace of copying state ahead of a move, and of checkpoints.
     pub bulk_bytes_per_second: u64,
     /// The least size at which a log is trimmed.
     pub log_trim_bytes: u64,
@@ -81,7 +81,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             copies: 3,
-            commit_interval: Duration::from_millis(3),
+            commit_interval: Duration::from_millis(2),
             lease: Duration::from_millis(1200),
             failure_timeout: Duration::from_millis(1500),
             session_timeout: Duration::from_secs(120),

@@ -21,9 +21,7 @@ use crate::ids::{ConnectionId, NodeId};
 use crate::peer::Traffic;
 use crate::time::Instant;
 
-/// The rest between two batches, which leaves both event loops mostly to their players.
-const BATCH_INTERVAL: Duration = Duration::from_millis(1);
-/// The same when no connection was ready.
+/// The rest between two batches when no connection was ready.
 const STRAGGLER_INTERVAL: Duration = Duration::from_millis(5);
 /// A move that has released nothing is undone after this many give-backs, or this long a silence.
 const MAX_GIVE_BACKS: u32 = 3;
@@ -199,7 +197,7 @@ impl Departure {
         let heard = self.ready.map(|(at, _)| at);
         let is_fresh = heard.is_some_and(|at| !cx.is_past(at + TICK * 3));
         if is_fresh && self.diverted {
-            self.rest(cx, BATCH_INTERVAL);
+            self.rest_after_batch(cx);
         } else if is_fresh && may_start {
             self.enter(cx, Stage::Diverting);
             self.act(cx, DoorAction::Divert);
@@ -208,6 +206,11 @@ impl Departure {
         {
             self.fail(cx, gateway, "the target doesn't answer");
         }
+    }
+
+    /// Half a beat, which leaves both nodes mostly to their players.
+    fn rest_after_batch(&mut self, cx: &mut Context) {
+        self.rest(cx, cx.config.commit_interval / 2);
     }
 
     fn rest(&mut self, cx: &mut Context, span: Duration) {
@@ -242,7 +245,7 @@ impl Departure {
         (self.released, self.give_backs) = (self.number, 0);
         self.order(cx, Order::Inject(Vec::new()));
         self.act(cx, DoorAction::Release);
-        self.rest(cx, BATCH_INTERVAL);
+        self.rest_after_batch(cx);
     }
 
     /// Gives the batch back, and freezes no other until the target has been heard again.

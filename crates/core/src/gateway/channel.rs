@@ -10,6 +10,8 @@ use crate::context::Context;
 use crate::ids::{ActorId, SessionId};
 use crate::mail::{Epoch, Mail, SessionMail, message_weight};
 
+const REPORT_BYTES: usize = 2 << 10;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Unacked {
     pub(super) seq: u64,
@@ -31,6 +33,8 @@ pub(super) struct ChannelState {
     pub(super) delivered: u64,
     pub(super) received: u64,
     pub(super) reported: u64,
+    /// The weight of what was delivered since the actor was last told of all.
+    pub(super) unreported_bytes: usize,
     pub(super) leaving: bool,
     /// Whether the actor has deliveries that didn't get through.
     #[serde(skip)]
@@ -72,6 +76,7 @@ impl ChannelState {
             delivered: received,
             received,
             reported: 0,
+            unreported_bytes: 0,
             leaving: false,
             behind: false,
             attaching: false,
@@ -88,7 +93,8 @@ impl ChannelState {
 
     /// Tells the actor that this node holds the session, and asks for what was missed.
     pub(super) fn attach(&mut self, cx: &mut Context, epoch: Epoch) {
-        (self.attaching, self.behind, self.reported) = (true, false, self.received);
+        (self.attaching, self.behind) = (true, false);
+        self.note_reported();
         if let Stage::Joining(joining) = &self.stage {
             let (actor, client) = (**joining).clone();
             cx.post(self.actor, Mail::Join { session: self.session, epoch, actor, client });
@@ -104,7 +110,9 @@ impl ChannelState {
         for Unacked { seq, ask, message } in self.unacked.range(position..) {
             let (seq, ask, message) = (*seq, *ask, message.clone());
             self.post(cx, SessionMail::Send { seq, received: self.received, ask, message });
-            self.reported = self.received;
+        }
+        if position < self.unacked.len() {
+            self.note_reported();
         }
         self.leave_if_done(cx);
     }
@@ -121,9 +129,22 @@ impl ChannelState {
         (count, bytes)
     }
 
+    /// Whether the actor keeps enough that the client has to be worth a message of its own. Less is
+    /// reported with the next message, or the next attach.
+    pub(super) fn owes_report(&self) -> bool {
+        self.received > self.reported && self.unreported_bytes >= REPORT_BYTES
+    }
+
+    fn note_reported(&mut self) {
+        self.reported = self.received;
+        if self.reported == self.delivered {
+            self.unreported_bytes = 0;
+        }
+    }
+
     pub(super) fn report_received(&mut self, cx: &mut Context) {
-        if self.received > self.reported {
-            self.reported = self.received;
+        if self.owes_report() {
+            self.note_reported();
             self.post(cx, SessionMail::Received(self.received));
         }
     }

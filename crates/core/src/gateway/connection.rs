@@ -13,7 +13,7 @@ use crate::api::client::{ClientAction, Grant};
 use crate::api::game::Client;
 use crate::context::Context;
 use crate::ids::{ActorId, ConnectionId, SessionId};
-use crate::mail::{Epoch, News, Receipt, SessionMail, message_weight};
+use crate::mail::{Epoch, News, Receipt, SessionMail, delivery_weight, message_weight};
 use crate::resend;
 use crate::time::Instant;
 
@@ -235,6 +235,7 @@ impl Connection {
                 if Some(receipt.seq) == state.delivered.checked_add(1) && !self.congested =>
             {
                 (state.delivered, owes_ack) = (receipt.seq, false);
+                state.unreported_bytes += delivery_weight(delivery);
                 send(
                     cx,
                     id,
@@ -263,7 +264,7 @@ impl Connection {
         if state.behind && !state.attaching && !self.congested {
             state.attach(cx, self.epoch);
         }
-        if state.attaching || state.received > state.reported {
+        if state.attaching || state.owes_report() {
             self.watch(id, channel, &mut indexes.watched);
         }
         self.regulate(cx, id);

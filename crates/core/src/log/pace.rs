@@ -1,4 +1,8 @@
 //! The pace of bulk work, so that a snapshot never queues in front of a player's turn for long.
+//!
+//! It follows the delay that it causes. Bulk work starts slowly, speeds up while commits are about
+//! as quick as they were without it, and backs off when they aren't. So many nodes that drain onto
+//! one disk or network share it without being told of each other.
 
 use std::time::Duration;
 
@@ -7,7 +11,12 @@ use crate::context::Context;
 use crate::time::Instant;
 
 /// However large the node's state is, one pass over it takes no longer than this.
-const LONGEST_PASS_SECONDS: u64 = 15;
+const LONGEST_PASS_SECONDS: u64 = 12;
+/// Bulk work begins at the configured pace halved this many times, or more on a slow beat.
+const FIRST_HALVINGS: u32 = 2;
+const MOST_HALVINGS: u32 = 6;
+/// Commits may take this much longer than they do without bulk work, on average.
+const TOLERANCE: Duration = Duration::from_millis(3);
 
 /// A token bucket of bytes, which may go into debt by one piece.
 #[derive(Debug, Default)]
@@ -16,18 +25,27 @@ pub(crate) struct Pace {
     refilled: Instant,
     /// The node's state, as of the last count.
     pub(crate) state_bytes: u64,
+    halvings: u32,
+    /// Whether the pace has held anything back in this tick, and for how many ticks it hasn't.
+    held_back: bool,
+    idle_ticks: u32,
+    /// The count and the sum of this tick's commits, and their usual mean.
+    commits: (u32, Duration),
+    usual: Duration,
 }
 
 impl Pace {
     /// Whether another piece may go now. If not, the node wakes when one may.
     pub(crate) fn allows(&mut self, cx: &mut Context) -> bool {
-        let rate = cx.config.bulk_bytes_per_second.max(self.state_bytes / LONGEST_PASS_SECONDS);
+        let rate = cx.config.bulk_bytes_per_second >> self.halvings;
+        let rate = rate.max(self.state_bytes / LONGEST_PASS_SECONDS).max(1);
         let earned = cx.now.instant.since(self.refilled).as_secs_f64() * rate as f64;
         if earned >= 1.0 {
             self.refilled = cx.now.instant;
             self.earn(earned as usize);
         }
         if self.credit < 0 {
+            self.held_back = true;
             let wait = Duration::from_secs_f64(-self.credit as f64 / rate as f64);
             cx.wake_at(cx.after(wait + Duration::from_micros(10)));
         }
@@ -41,5 +59,43 @@ impl Pace {
     /// Busy actors need checkpoints in step with their turns, so turns earn credit too.
     pub(crate) fn earn(&mut self, bytes: usize) {
         self.credit = self.credit.saturating_add_unsigned(bytes as u64).min(PIECE_BYTES as i64 / 2);
+    }
+
+    pub(super) fn note_commit(&mut self, took: Duration) {
+        self.commits = (self.commits.0 + 1, self.commits.1 + took);
+    }
+
+    pub(super) fn tick(&mut self, beat: Duration) {
+        let (count, sum) = std::mem::take(&mut self.commits);
+        self.idle_ticks = if std::mem::take(&mut self.held_back) { 0 } else { self.idle_ticks + 1 };
+        let Some(mean) = sum.checked_div(count) else { return };
+        if self.idle_ticks == 0 && mean > self.usual * 2 + TOLERANCE {
+            self.halvings = MOST_HALVINGS.min(self.halvings + 1);
+        } else if self.idle_ticks == 0 {
+            self.halvings = self.halvings.saturating_sub(1);
+        } else if self.idle_ticks > 2 {
+            self.usual = (self.usual * 7 + mean) / 8;
+            // A long beat says that the disk is scarce.
+            let slowness = (beat.as_millis() / 4).max(1).ilog2();
+            self.halvings = MOST_HALVINGS.min(FIRST_HALVINGS + slowness);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bulk_work_speeds_up_until_commits_slow_down() {
+        let mut pace = Pace::default();
+        let mut tick = |commit_ms, held_back| {
+            pace.note_commit(Duration::from_millis(commit_ms));
+            pace.held_back = held_back;
+            pace.tick(Duration::from_millis(2));
+            pace.halvings
+        };
+        assert_eq!((0..20).map(|_| tick(1, false)).last(), Some(FIRST_HALVINGS));
+        assert_eq!([2, 2, 2, 9, 9, 2].map(|commit_ms| tick(commit_ms, true)), [1, 0, 0, 1, 2, 1]);
     }
 }

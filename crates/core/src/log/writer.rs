@@ -178,6 +178,7 @@ impl Log {
     }
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {
+        self.pace.tick(cx.config.commit_interval);
         self.drive(cx, None, Leader::tick);
     }
 
@@ -195,7 +196,9 @@ impl Log {
         self.committed = self.committed.max(segment.leader.committed());
         while let Some(proposal) = self.in_flight.front().filter(|it| it.index <= self.committed) {
             self.lease_until = proposal.sent + cx.config.lease;
-            cx.notice(Notice::Commit(cx.now.instant.since(proposal.sent)));
+            let took = cx.now.instant.since(proposal.sent);
+            self.pace.note_commit(took);
+            cx.notice(Notice::Commit(took));
             let (since, outputs) = self.held.remove(&proposal.index).unwrap_or_default();
             release(cx, since, outputs);
             self.in_flight.pop_front();

@@ -28,7 +28,7 @@ fn merge(base: &mut Table, over: Table) {
 }
 
 /// Here all nodes share one disk, which gives about 25,000 syncs a second, and each takes two or
-/// three a beat. So beyond 18 nodes the beat slows down from its default, to leave the disk some room.
+/// three a beat. So beyond 12 nodes the beat slows down from its default, to leave the disk some room.
 fn commit_interval_us(nodes: usize) -> i64 {
     let default = decant_core::api::config::Config::default().commit_interval.as_micros();
     (default as i64).max(160 * nodes as i64)

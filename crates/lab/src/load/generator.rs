@@ -35,6 +35,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 /// A generator is busy if its next duty is this near. Its looks add up to their gap to a delay.
 const BUSY_BELOW: Duration = Duration::from_millis(1);
 const LOOK_EVERY: Duration = Duration::from_micros(100);
+/// Many generators look less often, or their looks alone would take cores.
+const GENERATORS_AT_FULL_PACE: u32 = 12;
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 
 enum Stage {
@@ -73,7 +75,10 @@ fn run() -> Result<()> {
     // Real clients don't queue for the nodes' cores. This takes privileges, and can do without.
     let _ = rustix::process::setpriority_process(None, -10);
     let mut poll = Poll::new()?;
-    let mut generator = Generator::new(orders::read(&mut stdin())?, &poll)?;
+    let brief: orders::Brief = orders::read(&mut stdin())?;
+    let look_every =
+        LOOK_EVERY * (brief.generators as u32).div_ceil(GENERATORS_AT_FULL_PACE).pow(2);
+    let mut generator = Generator::new(brief, &poll)?;
     let orders = listen(Waker::new(poll.registry(), WAKE)?);
     // The poll's own timeout counts in milliseconds, which would show in every delay.
     let alarm = TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::empty())?;
@@ -94,7 +99,7 @@ fn run() -> Result<()> {
         // real clients never make pay. So a busy generator looks at its sockets by the clock.
         let is_busy = wait < BUSY_BELOW;
         if is_busy && !wait.is_zero() && events.iter().count() < events.capacity() {
-            std::thread::sleep(LOOK_EVERY);
+            std::thread::sleep(look_every);
         }
         match poll.poll(&mut events, Some(if is_busy { Duration::ZERO } else { REVIEW_EVERY })) {
             Err(error) if error.kind() == ErrorKind::Interrupted => continue,

@@ -91,8 +91,7 @@ pub(crate) struct Census {
 /// A client that only listens notices a dead door no sooner than it pings. Every 2 s meets the
 /// promise of recovery within 5 s, but one machine can afford only so many pings in all.
 pub fn default_idle_ping(streams: usize) -> Duration {
-    const PINGS_PER_SECOND: f64 = 25_000.0;
-    seconds((streams as f64 / PINGS_PER_SECOND).max(2.0))
+    if streams <= 50_000 { seconds(2.0) } else { decant_client::session::Timing::default().idle }
 }
 
 /// Starts a cluster, and runs the workload on it.
