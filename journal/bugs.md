@@ -28,3 +28,4 @@
 - **Setting or firing a timer looked at all of the actor's timers**, so one turn that set many could stop its node. Test: `an_actor_may_have_very_many_timers`.
 - **One player could fill an actor with closed sessions**, by joining and leaving at full speed. Joins now have a rate. Test: `a_player_that_joins_without_end_is_slowed_down`.
 - **A new node said that its log doesn't commit**, before its first commit. Now it says so once a batch has waited for a lease. No test of its own.
+- **A backed-off pace never let a log be trimmed, so a drain never ended.** A node that was never idle never learned how long its commits usually take, stayed at a 64th of the pace, and its checkpoints ran up a debt. Now the pace has a floor, the debt a bound, and the usual time is learned at the floor too. Found by seed 285 before the change landed; it is in the slice of `make test`.

@@ -12,13 +12,15 @@ use crate::time::Instant;
 
 /// However large the node's state is, one pass over it takes no longer than this.
 const LONGEST_PASS_SECONDS: u64 = 12;
+const LEAST_BYTES_PER_SECOND: u64 = 256 << 10;
 /// Bulk work begins at the configured pace halved this many times, or more on a slow beat.
 const FIRST_HALVINGS: u32 = 2;
 const MOST_HALVINGS: u32 = 6;
 /// Commits may take this much longer than they do without bulk work, on average.
 const TOLERANCE: Duration = Duration::from_millis(3);
 
-/// A token bucket of bytes, which may go into debt by one piece.
+/// A token bucket of bytes, which may go into debt by a few pieces. Checkpoints that are due don't
+/// ask, and more debt than that would keep a trim waiting long after them.
 #[derive(Debug, Default)]
 pub(crate) struct Pace {
     credit: i64,
@@ -38,7 +40,7 @@ impl Pace {
     /// Whether another piece may go now. If not, the node wakes when one may.
     pub(crate) fn allows(&mut self, cx: &mut Context) -> bool {
         let rate = cx.config.bulk_bytes_per_second >> self.halvings;
-        let rate = rate.max(self.state_bytes / LONGEST_PASS_SECONDS).max(1);
+        let rate = rate.max(self.state_bytes / LONGEST_PASS_SECONDS).max(LEAST_BYTES_PER_SECOND);
         let earned = cx.now.instant.since(self.refilled).as_secs_f64() * rate as f64;
         if earned >= 1.0 {
             self.refilled = cx.now.instant;
@@ -53,7 +55,7 @@ impl Pace {
     }
 
     pub(crate) fn spend(&mut self, bytes: usize) {
-        self.credit -= bytes as i64;
+        self.credit = (self.credit - bytes as i64).max(-4 * PIECE_BYTES as i64);
     }
 
     /// Busy actors need checkpoints in step with their turns, so turns earn credit too.
@@ -71,6 +73,10 @@ impl Pace {
         let Some(mean) = sum.checked_div(count) else { return };
         if self.idle_ticks == 0 && mean > self.usual * 2 + TOLERANCE {
             self.halvings = MOST_HALVINGS.min(self.halvings + 1);
+            if self.halvings == MOST_HALVINGS {
+                // So little can't be what slows them down.
+                self.usual = (self.usual * 7 + mean) / 8;
+            }
         } else if self.idle_ticks == 0 {
             self.halvings = self.halvings.saturating_sub(1);
         } else if self.idle_ticks > 2 {
