@@ -1,17 +1,39 @@
 //! One clock for all of the lab's processes and for the nodes' turns, which share a machine.
 
 use std::{
+    env,
+    process::Command,
     sync::LazyLock,
     time::{Duration, Instant, SystemTime},
 };
 
 pub(crate) use decant_core::time::WallTime as Time;
+use nix::time::{ClockId, clock_gettime};
 
-/// The wall clock is read once, so that a later step in it doesn't show as a delay.
-static ORIGIN: LazyLock<(Instant, Time)> =
-    LazyLock::new(|| (Instant::now(), of_wall(SystemTime::now())));
+const BOOT_VARIABLE: &str = "DECANT_LAB_BOOT_US";
+
+/// When the monotonic clock began. Only the lab's first process asks the wall clock, and only once,
+/// so that a later step in it neither shows as a delay nor sets the lab's processes apart.
+static BOOT: LazyLock<Time> = LazyLock::new(|| {
+    let inherited = env::var(BOOT_VARIABLE).ok().and_then(|text| text.parse().ok());
+    inherited.map_or_else(|| of_wall(SystemTime::now() - monotonic()), Time)
+});
+
+static ORIGIN: LazyLock<(Instant, Time)> = LazyLock::new(|| {
+    let boot = *BOOT;
+    (Instant::now(), boot + monotonic())
+});
 
 pub(crate) const NEVER: Time = Time(u64::MAX);
+
+fn monotonic() -> Duration {
+    clock_gettime(ClockId::CLOCK_MONOTONIC).expect("Linux has this clock").into()
+}
+
+/// Gives a child this process's clock.
+pub(crate) fn share_with(child: &mut Command) {
+    child.env(BOOT_VARIABLE, BOOT.0.to_string());
+}
 
 pub(crate) fn now() -> Time {
     of(Instant::now())
@@ -31,4 +53,15 @@ pub(crate) fn seconds(seconds: f64) -> Duration {
 
 pub(crate) fn sleep_until(time: Time) {
     std::thread::sleep(time.since(now()));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_child_is_given_this_clock() {
+        let child = crate::cluster::tethered("printenv").arg(BOOT_VARIABLE).output().unwrap();
+        assert_eq!(String::from_utf8_lossy(&child.stdout).trim(), BOOT.0.to_string());
+    }
 }

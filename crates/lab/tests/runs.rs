@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
     process::{Command, Stdio},
     thread,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::ensure;
@@ -17,6 +17,7 @@ use decant_lab::{
     run::{self, Options},
     workload::Workload,
 };
+use nix::time::{ClockId, clock_gettime};
 use serde_json::Value;
 
 const LAB: &str = env!("CARGO_BIN_EXE_decant-lab");
@@ -244,4 +245,15 @@ fn the_floor_echoes_at_the_workloads_rate_and_commits_every_batch() {
     assert!((340.0..460.0).contains(&floor.echo.per_s), "{floor:?}");
     let interval = decant_core::api::config::Config::default().commit_interval;
     assert!((floor.sync.per_s - 1.0 / interval.as_secs_f64()).abs() < 1.0, "{floor:?}");
+}
+
+#[test]
+fn a_run_with_a_kill_passes_though_the_labs_clock_is_behind_the_wall() {
+    let file = fresh_folder("stepped").join("workload.toml");
+    fs::write(&file, format!("{SMALL}[[events]]\nat_s = 1\ndo = 'kill'")).unwrap();
+    let up = Duration::from(clock_gettime(ClockId::CLOCK_MONOTONIC).unwrap());
+    let boot = UNIX_EPOCH.elapsed().unwrap() - up - Duration::from_secs(100);
+    let mut lab = Command::new(LAB);
+    lab.arg("run").arg(file).env("DECANT_LAB_BOOT_US", boot.as_micros().to_string());
+    assert!(lab.status().unwrap().success());
 }

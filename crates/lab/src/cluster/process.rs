@@ -49,6 +49,7 @@ impl Launcher {
 /// A command whose process dies with the lab, and doesn't hear the terminal's Ctrl-C first.
 pub fn tethered(program: impl AsRef<OsStr>) -> Command {
     let mut command = Command::new("setpriv");
+    crate::clock::share_with(&mut command);
     command.args(["--pdeathsig", "KILL", "--"]).arg(program).process_group(0).stdin(Stdio::null());
     command
 }
