@@ -6,9 +6,11 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 **The protocol**
 
 - [Delivery](delivery.md): exactly once and in order, with nothing left on a drained node.
+- [The handoff](handoff.md): what lies inside the pause, and stop-and-copy against copying ahead.
 - [Shards or actors](shards-or-actors.md): why the directory has a record for each range of ids.
 - [Segments](segments.md): a log whose keepers are listed in the directory.
 - [Replication](replication.md): raft-rs against plain quorum appends.
+- [The beat](beat.md): each step from the baseline to an invisible drain, and the wrong guesses.
 - [Overload](overload.md): what a starved cluster does, and what kept it from coming back.
 
 **Around it**
