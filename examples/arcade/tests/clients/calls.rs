@@ -27,7 +27,9 @@ fn say(text: impl ToString) -> Say {
 #[test]
 fn the_typescript_calls_keep_their_promises() -> Result<()> {
     let cluster = one_node()?;
-    assert!(program::command(&cluster, &cluster.doors(), "calls").status()?.success());
+    let std::process::Output { status, stdout, stderr } =
+        program::command(&cluster, &cluster.doors(), "calls").output()?;
+    assert!(status.success(), "{}", String::from_utf8_lossy(&[stdout, stderr].concat()));
     Ok(())
 }
 

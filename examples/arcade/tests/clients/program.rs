@@ -1,9 +1,10 @@
 //! The Node programs in `clients/typescript/test/cluster`.
 
 use std::{
-    io::{BufRead, BufReader, Write},
+    io::{self, BufRead, BufReader, Write},
     process::{Child, ChildStdout, Command, Stdio},
     sync::Once,
+    thread,
 };
 
 use anyhow::{Context, Result};
@@ -42,8 +43,14 @@ pub(crate) struct Program {
 
 impl Program {
     pub(crate) fn start(cluster: &Cluster, doors: &[String], name: &str) -> Result<Self> {
-        let mut child =
-            command(cluster, doors, name).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        let mut child = command(cluster, doors, name)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()?;
+        // Node makes a pipe that it inherits non-blocking, which would fail later tests' output.
+        let mut errors = child.stderr.take().context("no error output")?;
+        thread::spawn(move || io::copy(&mut errors, &mut io::stderr()));
         let reports = BufReader::new(child.stdout.take().context("no output")?);
         let mut program = Self { child, reports };
         // It answers only once it has subscribed.
