@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, ErrorKind},
-    net::{SocketAddr, SocketAddrV4},
+    net::{Shutdown, SocketAddr, SocketAddrV4},
     time::{Duration, Instant},
 };
 
@@ -10,7 +10,7 @@ use mio::{
     Interest, Token,
     net::{TcpListener, TcpStream},
 };
-use socket2::{Domain, Socket, TcpKeepalive, Type};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 use crate::{Limits, connection::Table};
 
@@ -99,5 +99,27 @@ impl Listener {
                 }
             }
         }
+    }
+}
+
+/// Closing is not enough: a child that is being started, such as a hook, holds every file until it
+/// runs its program, and a door that came back meanwhile would find its address in use.
+impl Drop for Listener {
+    fn drop(&mut self) {
+        let _ = SockRef::from(&self.socket).shutdown(Shutdown::Read);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_is_free_once_its_listener_is_gone_though_a_child_still_holds_the_file() {
+        // An address that no other test takes ports of.
+        let socket = std::net::TcpListener::bind("127.0.77.1:0").unwrap();
+        let (address, _inherited) = (socket.local_addr().unwrap(), socket.try_clone().unwrap());
+        drop(Listener { socket: TcpListener::from_std(socket), due: None });
+        std::net::TcpListener::bind(address).unwrap();
     }
 }

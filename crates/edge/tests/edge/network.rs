@@ -91,7 +91,8 @@ impl Host {
     }
 
     pub(crate) fn open(&self) {
-        assert!(matches!(self.ask(DoorAction::Open), DoorEvent::Opened { .. }));
+        let event = self.ask(DoorAction::Open);
+        assert!(matches!(event, DoorEvent::Opened { .. }), "{event:?}");
     }
 
     pub(crate) fn announce(&self) {
