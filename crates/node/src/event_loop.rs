@@ -37,6 +37,17 @@ const LONGEST_REST: Duration = Duration::from_millis(1);
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 const EVENTS_PER_PASS: usize = 1024;
 
+/// How long the loop stays asleep after a pass, whatever comes. On a long beat, waking for each
+/// packet of each of many peers is most of a node's work, and gains nothing.
+pub(crate) fn doze(commit_interval: Duration) -> Duration {
+    let doze = commit_interval / 16;
+    if doze < Duration::from_micros(400) {
+        Duration::ZERO
+    } else {
+        doze.min(Duration::from_millis(2))
+    }
+}
+
 /// Why the loop ended.
 pub(crate) enum Ending {
     Exit,
@@ -48,6 +59,8 @@ pub(crate) struct EventLoop {
     pub(crate) clock: Clock,
     pub(crate) poll: Poll,
     pub(crate) alarm: Alarm,
+    /// See [`doze`].
+    pub(crate) doze: Duration,
     pub(crate) inbox: Inbox,
     pub(crate) peers: Peers<PeerMessage>,
     pub(crate) clients: Clients,
@@ -95,6 +108,10 @@ impl EventLoop {
             .take()
             .filter(|beat| (now..now + LONGEST_REST).contains(beat) && deadline > now);
         beat.into_iter().for_each(|beat| thread::sleep(beat - now));
+        if deadline > now && beat.is_none() {
+            thread::sleep(self.doze);
+        }
+        let now = if self.doze.is_zero() { now } else { Instant::now() };
         let sleep = deadline > now && beat.is_none() && self.inbox.may_sleep();
         if sleep {
             self.alarm.ring_by(deadline, now)?;

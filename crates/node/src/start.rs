@@ -68,6 +68,7 @@ impl Started {
         let event_loop = EventLoop {
             node: Node::new(settings, identity.clone(), game, inventory, seed, now),
             clock,
+            doze: crate::event_loop::doze(config.settings().commit_interval),
             alarm: Alarm::new(poll.registry(), ALARM_TOKEN)?,
             poll,
             effects: Effects::new(app.effects, inbox.clone()),
