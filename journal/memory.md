@@ -1,0 +1,50 @@
+# Memory of idle actors and idle streams
+
+The goals are 1 KB for an idle actor and 20 KB for an idle TLS stream, beyond the game's state. The first is about met
+at the margin. The second is met by the connection alone, and has not been shown for a whole player.
+
+Each figure is the difference in the nodes' resident memory (`use_over_time[].nodes_rss_mb`) between two sizes, on four
+nodes. The machine was very busy, which changes how many actors are awake at once during the seeding.
+
+```sh
+decant-lab run workloads/idle-actors.toml --set protocol.session_timeout_ms=16000 --report large.json
+sed s/400000/100000/ workloads/idle-actors.toml > small.toml      # and the same for this
+decant-lab run workloads/idle-streams.toml --report large.json    # and with count = 10000
+```
+
+## An idle actor
+
+Each has 1,000 bytes of state. The lab's game adds about 80 of its own, which count against us here.
+
+| run | 100,000 actors, MB | 400,000, MB | bytes beyond the state | the same against 1,000 actors (121 MB) |
+| --- | --- | --- | --- | --- |
+| the file's seed, an earlier commit | 341 | 956 | 1,050 | 1,090 |
+| seed 101 | 509 | 1,076 | 890 | 1,390 |
+| seed 102 | 497 | 1,035 | 790 | 1,290 |
+| seed 103 | 469 | 1,045 | 920 | 1,320 |
+
+The last three flatter us in the fourth column, because their small runs kept the pages of the seeding. So an idle actor
+takes about 1.0 KB, and up to 1.4 KB with what the allocator keeps.
+
+- The first measurement gave 1,640 bytes, and did not fall when the sessions expired. A node with no traffic never gives
+  freed pages back: at 100,000 actors it held 495 MB, and 334 MB with `MIMALLOC_PURGE_DELAY=0`. So the workload has a
+  little traffic.
+- A sleeping actor's snapshot still holds the session that seeded it. Taking it again when that expires gained nothing
+  (354 MB against 341, one run each), and was dropped.
+- Not tried: an actor with no session, timer or letter could keep only its snapshot, and drop its ledger and mailbox.
+
+## An idle stream
+
+The connection alone takes 15.3 KB ([doors](doors.md); `crates/edge/tests/memory.rs` holds it to 20). A client of the lab
+also has a player actor and two sessions. The kernel's memory for the socket is in neither figure.
+
+| seed | 10,000 streams, MB | 40,000, MB | KB for each | reconnects in the two runs |
+| --- | --- | --- | --- | --- |
+| 101 | 408 | 1,855 | 48 | 0, 108,120 |
+| 102 | 405 | 1,469 | 35 | 166, 83,078 |
+| 103 | 402 | 1,407 | 34 | 241, 69,048 |
+
+**Five of these six runs failed**, so the differences hold the remains of a storm. They ran at once, beside builds and
+tests. Starved nodes fell silent, clients dialled again, and the handshakes kept the nodes starved for up to four minutes.
+The one run that passed has about 29 KB for each player, against a cluster of 1,000 actors. s2n-tls can free a
+connection's handshake state, but its Rust binding doesn't offer that call. That is the next thing to try.
