@@ -22,6 +22,12 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [Reconnects](client-reconnects.md): how a client notices a dead door, and finds another.
 - [The typed API](typed-api.md): the shape of the library that a game links.
 
+**What it costs**
+
+- [The floor](floor.md): a bare echo and a bare sync, and our ratio to them.
+- [Top rates](throughput.md): one room, eight nodes, and a drain beside Pekko.
+- [Memory](memory.md): an idle actor and an idle stream.
+
 **How we know**
 
 - [The model](model.md): three arguments, checked in every reachable state.
