@@ -32,6 +32,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 
 - [The model](model.md): three arguments, checked in every reachable state.
 - [The simulator](simulator.md): the real protocol under seeded faults.
+- [Two hundred nodes](two-hundred-nodes.md): what gave out on one machine.
 - [A thousand nodes](thousand-nodes.md): what grows with the cluster, simulated.
 - [The lab](lab.md): how real clusters are checked and cleaned up.
 - [The audit](audit.md): a judge that shares no code with the rest.

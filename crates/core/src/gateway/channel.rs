@@ -42,6 +42,9 @@ pub(super) struct ChannelState {
     /// Whether the last attach is unanswered.
     #[serde(skip)]
     pub(super) attaching: bool,
+    /// What was delivered when it was sent.
+    #[serde(skip)]
+    pub(super) asked_after: u64,
     /// Whether it was sent in place of a resend, to ask what is missing.
     #[serde(skip)]
     pub(super) probing: bool,
@@ -80,6 +83,7 @@ impl ChannelState {
             leaving: false,
             behind: false,
             attaching: false,
+            asked_after: 0,
             probing: false,
             watched: false,
             silent_ticks: 0,
@@ -93,7 +97,7 @@ impl ChannelState {
 
     /// Tells the actor that this node holds the session, and asks for what was missed.
     pub(super) fn attach(&mut self, cx: &mut Context, epoch: Epoch) {
-        (self.attaching, self.behind) = (true, false);
+        (self.attaching, self.behind, self.asked_after) = (true, false, self.delivered);
         self.note_reported();
         if let Stage::Joining(joining) = &self.stage {
             let (actor, client) = (**joining).clone();

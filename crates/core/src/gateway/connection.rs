@@ -226,7 +226,10 @@ impl Connection {
                 return Err(superseded());
             }
             News::Attached { epoch, taken } if *epoch == self.epoch => {
-                state.attaching = false;
+                // An attach that brought nothing is only repeated after a while. The actor may have
+                // forgotten what this connection lacks, on the word of a newer one.
+                state.attaching =
+                    receipt.seq > state.delivered && state.delivered == state.asked_after;
                 if std::mem::take(&mut state.probing) {
                     state.send_from(cx, state.unacked.partition_point(|it| it.seq <= *taken));
                 }

@@ -144,3 +144,35 @@ fn secrets_never_reach_the_log() {
     }
     serde_json::from_str::<serde_json::Value>(log.lines().next().unwrap()).unwrap();
 }
+
+#[test]
+fn resuming_from_before_what_was_acknowledged_holds_up_nobody() {
+    let cluster = start(1, &[]);
+    let token = cluster.token("eve", &["counter/*"], false);
+    let mut eve = Player::stranger(&cluster, "n1");
+    eve.hello(&token, Some("mine")).unwrap();
+    let binding = eve.join("counter/1").unwrap();
+    eve.post(Some(1), "add", ());
+    assert_eq!(eve.answer(), Ok(1));
+    let message = decant_wire::Message { name: "add".into(), body: vec![0xc0].into() };
+    eve.send(&ClientFrame::Send {
+        channel: CHANNEL,
+        seq: Some(2),
+        received: 1,
+        ask: true,
+        message,
+    });
+    assert_eq!(eve.answer(), Ok(2));
+
+    // The actor has forgotten the first answer, so asking for it again can never succeed.
+    let mut again = Player::stranger(&cluster, "n1");
+    again.hello(&token, Some("mine")).unwrap();
+    let actor = "counter/1".parse().unwrap();
+    again.send(&ClientFrame::Resume { channel: CHANNEL, actor, binding, ack: 2, received: 0 });
+
+    let mut ada = Player::stranger(&cluster, "n1");
+    ada.hello(&cluster.token("ada", &["counter/*"], false), Some("hers")).unwrap();
+    ada.join("counter/1").unwrap();
+    ada.post(Some(1), "add", ());
+    assert_eq!(ada.answer(), Ok(3));
+}
