@@ -39,7 +39,7 @@ feed itself, in these ways.
   its keepers is killed for good at about that time, its actors wait for an operator to start that one, as promise 9 says. The
   collapsed run with the blocked drain, in which nodes were given up 21 times, showed the same message. Now a node whose tick is
   300 ms late, or that has been behind for 1 s, says so in its pongs, and gets four timeouts; and it gives as many to others.
-  The price is that a real death under overload is found after 6 s.
+  That found a real death only after 6 s, and the audit caught it doing so after a mere burst. So it is two timeouts now.
 
 The fixes were not measured one by one, so some may add little. `crates/lab/tests/overload.rs` is a small run of the same kind.
 
@@ -48,4 +48,4 @@ The fixes were not measured one by one, so some may add little. `crates/lab/test
 - Clients still reconnect when a starved node, or a starved client, misses a ping. In the last run the generators lagged by 6 s.
 - Memory is bounded for each connection, by its window, and not for each node. A client that keeps opening new sessions to an
   actor that is stuck can leave a window of messages in its mailbox each time.
-- A node that is starved outright for over 6 s is still given up.
+- A node that is starved outright for over 3 s is still given up.

@@ -28,8 +28,11 @@ const TIMEOUTS_ALONE: u32 = 5;
 /// How many timeouts a node gets that sends other things but no pong. It may be overloaded, with
 /// its pongs in a queue; giving it up then would only overload the rest.
 const TIMEOUTS_BUSY: u32 = 6;
-/// How many timeouts a node gets to make its first links, or when it or its watcher is overloaded.
-const TIMEOUTS_SLOW: u32 = 4;
+/// How many timeouts a node gets to make its first links.
+const TIMEOUTS_STARTING: u32 = 4;
+/// How many it gets if it or its watcher is strained. A mere burst strains a node for a while, so
+/// this must still leave time to recover it within 5 s.
+const TIMEOUTS_STRAINED: u32 = 2;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum LivenessMessage {
@@ -128,8 +131,13 @@ impl Watch {
     fn judge(&mut self, cx: &mut Context, node: NodeId) {
         let Some(member) = cx.view.member(node) else { return };
         let starting = member.record.next_segment == 0;
-        let slow = starting || self.strained || cx.strain.is_felt(cx.now.instant);
-        let timeout = cx.config.failure_timeout * if slow { TIMEOUTS_SLOW } else { 1 };
+        let strained = self.strained || cx.strain.is_felt(cx.now.instant);
+        let timeouts = match (starting, strained) {
+            (true, _) => TIMEOUTS_STARTING,
+            (false, true) => TIMEOUTS_STRAINED,
+            (false, false) => 1,
+        };
+        let timeout = cx.config.failure_timeout * timeouts;
         let silence = TICK * self.silent_ticks();
         if silence < timeout {
             return;
