@@ -13,7 +13,8 @@
 //! ```
 //!
 //! Players wait only from 2 to 5, and the one sync in there is the directory's. `source` and
-//! `target` each tell their side of this from top to bottom.
+//! `target` each tell their side of this from top to bottom; `transfer` and `intake` are the two ends of
+//! the stream of chunks.
 //!
 //! Until the `Fence` message is sent the source can simply go on. After it, the target may claim at
 //! any time, so the source goes on, at g+3, only once one of these shows that the target never runs:
@@ -25,6 +26,7 @@
 //! Recovery is the same handoff with an executor as the source, but for one rule: the target
 //! commits its `Hold` before it claims, and never renounces, because there is no source to go back to.
 
+mod intake;
 mod repair;
 mod source;
 mod target;

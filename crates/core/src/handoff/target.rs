@@ -1,21 +1,17 @@
 //! The target's side of a handoff.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
-
+use super::intake::Intake;
 use super::repair::Repair;
 use super::{Objection, Offer, Parts, Purpose, ToSource, ToTarget};
-use crate::actor::Actor;
-use crate::api::game::Game;
 use crate::api::operator::{MoveStatus, Notice, Phase};
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::{Budget, Context};
 use crate::host::{Gate, Queue, Shard};
-use crate::ids::{ActorId, Index, MoveId, NodeId};
-use crate::log::{Assembly, Log, Record};
+use crate::ids::{Index, MoveId, NodeId};
+use crate::log::{Log, Record};
 use crate::mail::Envelope;
 use crate::peer::Traffic;
 use crate::time::Instant;
@@ -62,16 +58,9 @@ pub(super) struct Arrival {
     heard: Instant,
     next_sign: Instant,
     first_batch: Index,
-    /// The chunks that came and aren't applied yet, and the number of the last.
-    chunks: VecDeque<Bytes>,
-    received: u32,
-    /// Applied chunks, with the batches that they wait for.
-    uncommitted: VecDeque<(u32, Index)>,
-    fenced: bool,
+    intake: Intake,
     /// A reason to renounce at the next step.
     doomed: Option<Objection>,
-    assembly: Assembly,
-    actors: BTreeMap<ActorId, Box<Actor>>,
     queue: Queue,
     step: Step,
 }
@@ -93,13 +82,8 @@ impl Arrival {
             next_sign: cx.after(SIGN_OF_LIFE),
             first_batch: log.append(&Record::Clear(offer.record.range)),
             offer,
-            chunks: VecDeque::new(),
-            received: 0,
-            uncommitted: VecDeque::new(),
-            fenced: false,
+            intake: Intake::default(),
             doomed: None,
-            assembly: Assembly::default(),
-            actors: BTreeMap::new(),
             queue: Queue::default(),
             step: Step::Receiving,
         };
@@ -110,18 +94,17 @@ impl Arrival {
 
     pub(super) fn handle(&mut self, cx: &mut Context, message: ToTarget) {
         self.heard = cx.now.instant;
-        match message {
-            ToTarget::Chunk(number, records) if number == self.received + 1 && !self.fenced => {
-                self.received = number;
-                self.chunks.push_back(records);
-            }
-            ToTarget::Fence(last) if last == self.received => self.fenced = true,
-            ToTarget::Chunk(..) | ToTarget::Fence(_) => self.doom("a chunk was lost with its link"),
+        let is_in_order = match message {
+            ToTarget::Chunk(number, records) => self.intake.receive(number, records),
+            ToTarget::Fence(last) => self.intake.fence(last),
             ToTarget::Abort if matches!(self.step, Step::Open(_) | Step::Settling(_)) => {
-                self.send(cx, ToSource::Opened)
+                return self.send(cx, ToSource::Opened);
             }
-            ToTarget::Abort => self.doom("the source called it off"),
-            ToTarget::Offer(_) => {}
+            ToTarget::Abort => return self.doom("the source called it off"),
+            ToTarget::Offer(_) => return,
+        };
+        if !is_in_order {
+            self.doom("a chunk was lost with its link");
         }
     }
 
@@ -137,39 +120,29 @@ impl Arrival {
     }
 
     /// Steps 1 to 3: logs and replays what comes, until the fence.
-    fn prepare(&mut self, Parts { cx, log, host }: &mut Parts, budget: Budget) {
+    fn prepare(&mut self, parts: &mut Parts, budget: Budget) {
         let Step::Receiving = self.step else { return };
-        while self.doomed.is_none()
-            && log.has_room()
-            && let Some(mut chunk) = self.chunks.pop_front()
-        {
-            if let Err(why) = self.apply_one(cx, log, &*host.game, &mut chunk) {
-                self.doomed = Some(why);
-            }
+        while self.doomed.is_none() && parts.log.has_room() && self.intake.has_records() {
+            self.doomed = self.intake.apply_next(parts, &self.offer).err();
+            let Parts { cx, log, .. } = parts;
             if cx.is_past(self.next_sign) && !log.is_stuck(cx) {
                 (self.heard, self.next_sign) = (cx.now.instant, cx.after(SIGN_OF_LIFE));
                 self.send(cx, ToSource::Progress(0));
-            }
-            match chunk.is_empty() {
-                true => self
-                    .uncommitted
-                    .push_back((self.received - self.chunks.len() as u32, log.next_batch())),
-                false => self.chunks.push_front(chunk),
             }
             if !budget() {
                 cx.wake_now();
                 break;
             }
         }
-        let committed = self.uncommitted.partition_point(|(_, batch)| *batch <= log.committed());
-        if let Some((chunk, _)) = self.uncommitted.drain(..committed).next_back() {
-            cx.send(self.source, Traffic::ToSource(self.id, ToSource::Progress(chunk)));
+        let Parts { cx, log, .. } = parts;
+        if let Some(chunk) = self.intake.poll_committed(log) {
+            self.send(cx, ToSource::Progress(chunk));
         }
         if cx.is_past(self.heard + SILENCE) || cx.view.is_dead(self.source) {
             self.doom("the source fell silent");
         }
-        let complete = self.fenced && self.chunks.is_empty();
-        if complete && !self.assembly.is_empty() {
+        let complete = self.intake.is_complete();
+        if complete && self.intake.lacks_pieces() {
             self.doom("a snapshot is incomplete");
         }
         if let Some(why) = self.doomed.take() {
@@ -178,53 +151,6 @@ impl Arrival {
             let ShardRecord { range, generation, .. } = self.claim;
             self.step = Step::Complete(log.append(&Record::Hold { range, generation }));
         }
-    }
-
-    /// Takes the first record off `chunk`, logs it as it is, and applies it.
-    fn apply_one(
-        &mut self,
-        cx: &mut Context,
-        log: &mut Log,
-        game: &dyn Game,
-        chunk: &mut Bytes,
-    ) -> Result<(), Objection> {
-        let mut rest = &chunk[..];
-        let record = Record::take(&mut rest).map_err(Objection::Failed)?;
-        let size = chunk.len() - rest.len();
-        let id = record.actor().filter(|id| self.claim.range.contains(*id));
-        let id = id.ok_or_else(|| Objection::Failed("a record is not of this shard".into()))?;
-        log.append_encoded(&chunk[..size]);
-        let was_halted = self.actors.get(&id).is_some_and(|actor| actor.halted.is_some());
-        match (record, self.actors.get_mut(&id)) {
-            (Record::Piece { offset, total, bytes, .. }, _) => {
-                if let Some(snapshot) = self.assembly.add(id, offset, total, bytes) {
-                    let mut actor = Actor::restore(snapshot).map_err(Objection::Unfit)?;
-                    actor.wake(game);
-                    self.actors.insert(id, Box::new(actor));
-                }
-            }
-            (Record::Turn { turn, .. }, Some(actor)) => {
-                actor.replay(game, id, turn);
-                actor.books.count_turn(size);
-            }
-            (Record::Gone(_), _) => _ = self.actors.remove(&id),
-            _ => return Err(Objection::Failed("a turn came before its actor".into())),
-        }
-        chunk.advance(size);
-        match self.actors.get(&id).and_then(|actor| actor.halted.as_deref()) {
-            // Halting it here would be for good, since nothing moves back to an older version.
-            Some(reason) if self.is_recovery() && !self.is_from_this_version(cx) => {
-                return Err(Objection::Unfit(reason.into()));
-            }
-            Some(reason) if self.is_recovery() && !was_halted => {
-                cx.notice(Notice::Warning(format!("halted {reason}")))
-            }
-            Some(reason) if !self.is_recovery() && !self.offer.halted.contains(&id) => {
-                return Err(Objection::Unfit(reason.into()));
-            }
-            _ => {}
-        }
-        Ok(())
     }
 
     /// Step 4: swaps the record. A live source still has the state, so the log needn't be waited for.
@@ -280,7 +206,7 @@ impl Arrival {
         if self.parks(cx, Phase::Claimed) {
             return;
         }
-        let mut actors = std::mem::take(&mut self.actors);
+        let mut actors = self.intake.take_actors();
         for actor in actors.values_mut() {
             (actor.books.checkpoint, actor.books.last_batch) = (self.first_batch, hold);
         }
@@ -314,7 +240,7 @@ impl Arrival {
     }
 
     fn renounce(&mut self, cx: &mut Context, log: &mut Log, why: Objection, in_doubt: bool) {
-        (self.actors, self.chunks, self.assembly) = Default::default();
+        self.intake.discard();
         let batch = log.append(&Record::Clear(self.claim.range));
         self.step = Step::Renouncing { batch, why, in_doubt };
         self.notice(cx, "renouncing");
@@ -351,11 +277,6 @@ impl Arrival {
 
     fn doom(&mut self, why: &str) {
         self.doomed.get_or_insert_with(|| Objection::Failed(why.into()));
-    }
-
-    fn is_from_this_version(&self, cx: &Context) -> bool {
-        let owner = cx.view.member(self.offer.record.owner);
-        owner.is_some_and(|owner| owner.identity().game_version == cx.me.game_version)
     }
 
     fn is_recovery(&self) -> bool {
