@@ -107,7 +107,8 @@ At 300,000 a second the VMs are full, and the 5 s were missed. In the last run, 
 connections on the nodes that are rolled last (1,100 to 1,700 where all began with 500), and those fall behind. Nothing hands
 connections back to a node that has returned. **That is not fixed.** The audit's 3.1 s came before the loss, and is not explained.
 
-Balancing also wastes offers while nodes return: 7,096 of 7,909 were declined as busy in the second half of one roll.
+Balancing also wasted offers while nodes returned: 7,096 of 7,909 were declined as busy in the second half of one roll. Givers now
+[back off](balancing.md#declined-offers); that was not run on these machines.
 
 ## Reading before the beat
 

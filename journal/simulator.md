@@ -70,4 +70,4 @@ Each patch in `crates/sim/mutants` removes a rule. These are the first seeds tha
 - Sockets are streams of frames: TCP, TLS and the kernel are left to the tests of `crates/edge`.
 - One disk is lost in a run at most. The runs that lose more only check that nothing wrong is answered.
   No actor ends in those: the judge learns of an end from a registrar, which may be among the lost.
-- It kept missing one known bug, even in 7,000 seeds aimed at it. Such cases are played by hand, in `scenes.rs`.
+- It kept missing one known bug, even in 7,000 seeds aimed at it. Such cases are played by hand, in `scenes/`.

@@ -69,7 +69,7 @@ pub struct Config {
     pub bulk_bytes_per_second: u64,
     /// The least size at which a log is trimmed.
     pub log_trim_bytes: u64,
-    /// Whether nodes even out their shares by themselves.
+    /// Whether nodes even out their shares, and move hot actors, by themselves.
     pub rebalance: bool,
     /// Whether tests may park moves with [`Command::Park`](super::operator::Command::Park).
     pub hold_points: bool,

@@ -77,8 +77,8 @@ impl Liveness {
                 );
             }
             LivenessMessage::Pong { turns_per_second, strained } => {
-                cx.loads.insert(from, turns_per_second);
                 if let Some(watch) = self.watches.get_mut(&from) {
+                    cx.loads.insert(from, turns_per_second);
                     std::mem::replace(watch, Watch { strained, ..Watch::default() }).stop(cx);
                 }
             }

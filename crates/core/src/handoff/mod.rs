@@ -58,6 +58,8 @@ const ARRIVALS_AT_ONCE: usize = 2;
 const RECOVERIES_AT_ONCE: usize = 8;
 /// How long a target remembers that it renounced, for a source that didn't hear.
 const RENUNCIATION_KEPT: Duration = Duration::from_secs(60);
+/// By this long after a move, the loads that its two nodes report show all of it.
+pub(crate) const MEASURED_AFTER: Duration = Duration::from_secs(15);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum ToTarget {
@@ -96,6 +98,8 @@ pub(crate) enum Purpose {
     Balance(f64),
     /// The owner is dead.
     Recovery,
+    /// To take a hot actor off a busier node.
+    Relief,
 }
 
 /// Why a move didn't happen.
@@ -137,6 +141,8 @@ pub(crate) struct Handoffs {
     arrivals: BTreeMap<MoveId, Arrival>,
     renounced: BTreeMap<MoveId, (Instant, Objection)>,
     ended: Vec<Ended>,
+    /// Until when this node looks idler to its neighbours than it is, since a hot actor came.
+    underrated_until: Instant,
 }
 
 impl Handoffs {
@@ -206,6 +212,7 @@ impl Handoffs {
             || incoming().count() >= at_once
             || ranges.any(|other| other.overlaps(range))
             || matches!(offer.purpose, Purpose::Balance(source) if share + range.share() >= source)
+            || (offer.purpose == Purpose::Relief && self.is_underrated(cx))
         {
             return Some(Objection::Busy);
         }
@@ -213,6 +220,11 @@ impl Handoffs {
             incoming().map(|it| it.offer().actors).fold(host.actor_count(), u64::saturating_add);
         let full = actors.saturating_add(offer.actors) > cx.me.max_actors;
         (full && offer.purpose != Purpose::Recovery).then_some(Objection::Full)
+    }
+
+    fn is_underrated(&self, cx: &Context) -> bool {
+        !cx.is_past(self.underrated_until)
+            || self.arrivals.values().any(|it| it.offer().purpose == Purpose::Relief)
     }
 
     /// Queues mail for a shard that is on its way in, or gives it back.
@@ -229,6 +241,9 @@ impl Handoffs {
     pub(crate) fn advance(&mut self, parts: &mut Parts, budget: Budget) {
         self.arrivals.retain(|&id, arrival| {
             let goes_on = arrival.advance(parts, budget);
+            if arrival.offer().purpose == Purpose::Relief {
+                self.underrated_until = parts.cx.after(MEASURED_AFTER);
+            }
             if let Some(why) = arrival.renunciation().filter(|_| !self.renounced.contains_key(&id))
             {
                 self.renounced.insert(id, (parts.cx.after(RENUNCIATION_KEPT), why.clone()));

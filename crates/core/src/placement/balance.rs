@@ -1,20 +1,21 @@
-//! What a node does of its own accord: give to nodes that lack their share, move a hot actor away
-//! from another, and merge what moves have cut up.
+//! What a node does of its own accord: give to nodes that lack their share, see to the `relief`
+//! of hot actors, and merge what moves have cut up.
 //!
 //! A move is only made if it leaves the target lighter than the source was, so none is ever undone
 //! by the next.
 
 use std::{collections::BTreeSet, ops::RangeBounds, time::Duration};
 
+use super::relief::Relief;
 use super::targets::{self, Targets};
 use super::{Choice, can_follow, is_idle};
 use crate::api::operator::Standing;
 use crate::cluster::records::ShardRecord;
 use crate::cluster::view::View;
 use crate::context::Context;
-use crate::handoff::{Handoffs, Purpose};
+use crate::handoff::{Ended, Handoffs, Purpose};
 use crate::host::{Host, Shard};
-use crate::ids::{ActorId, NodeId, Range};
+use crate::ids::{ActorId, Range};
 use crate::time::Instant;
 
 /// How many grains a share may be off. Above 1, so that moving a grain always helps.
@@ -25,18 +26,19 @@ const LENIENCE: f64 = 1.001;
 const CALM: Duration = Duration::from_millis(500);
 /// Shards that have been left alone for this long are merged.
 const MERGE_AFTER: Duration = Duration::from_secs(20);
-/// An actor is hot from this many turns a second on, and moved if it has stayed so for this long.
-const HOT_TURNS: u64 = 500;
-const HOT_FOR: Duration = Duration::from_secs(30);
-/// Its new node must then be at no more than this part of the old one's load.
-const HOT_GAIN: f64 = 0.75;
+/// Many give to one new node, which takes only a few shards at once. So each refusal in a row makes a
+/// giver wait longer, by up to this much, and at most so many times.
+const BACKOFF: Duration = Duration::from_millis(200);
+const MOST_BACKOFFS: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct Balancer {
     active: usize,
     calm_from: Instant,
-    /// The actor that should move, and since when.
-    hot: Option<(ActorId, Instant)>,
+    /// How many offers in a row have failed, and when the next may be made.
+    refusals: u32,
+    next_offer: Instant,
+    relief: Relief,
 }
 
 /// Whether every active node has about its share, as far as moves can see to that: during an upgrade
@@ -74,47 +76,31 @@ impl Balancer {
         let leaving =
             cx.view.members().any(|it| it.standing != Standing::Active && cx.view.names(it.id()));
         if std::mem::replace(&mut self.active, active) != active || leaving {
-            self.calm_from = cx.after(CALM);
+            (self.calm_from, self.relief) = (cx.after(CALM), Relief::default());
         }
         if !cx.config.rebalance || !cx.is_past(self.calm_from) {
             return merge(cx, host);
         }
         if !is_within(&cx.view, TOLERANCE) {
-            return share_out(cx, host, handoffs, targets);
+            let shared =
+                cx.is_past(self.next_offer).then(|| share_out(cx, host, handoffs, targets));
+            // Shares stay uneven for good if a node is at its `max_actors`.
+            return shared.flatten().or_else(|| self.relief.next(cx, host, handoffs));
         }
-        self.relieve(cx, host).or_else(|| merge(cx, host)).or_else(|| return_stray(cx, host))
+        self.refusals = 0;
+        let relief = self.relief.next(cx, host, handoffs);
+        relief.or_else(|| merge(cx, host)).or_else(|| return_stray(cx, host))
     }
 
-    /// Moves a hot actor to a neighbour whose load, as its pongs tell, is much lower.
-    fn relieve(&mut self, cx: &Context, host: &Host) -> Option<Choice> {
-        let mine = *cx.loads.get(&cx.me.id)?;
-        let able = |node: NodeId| {
-            cx.view
-                .member(node)
-                .is_some_and(|it| it.takes_actors() && can_follow(&cx.me)(it.identity()))
-        };
-        let (&target, &theirs) =
-            cx.loads.iter().filter(|(node, _)| able(**node)).min_by_key(|(_, load)| **load)?;
-        let helps = |turns: u64| {
-            turns >= HOT_TURNS && theirs.saturating_add(turns) as f64 <= mine as f64 * HOT_GAIN
-        };
-        let actor = host
-            .census
-            .hottest
-            .iter()
-            .filter(|(_, turns)| helps(*turns))
-            .map(|(it, _)| ActorId::of(it))
-            .min();
-        self.hot = actor
-            .map(|actor| self.hot.filter(|hot| hot.0 == actor).unwrap_or((actor, cx.now.instant)));
-        let (actor, _) = self.hot.filter(|(_, since)| cx.is_past(*since + HOT_FOR))?;
-        let shard = host.shards().find(|it| it.record.range.contains(actor) && is_idle(it))?.record;
-        let range = Range::only(actor);
-        if shard.range != range {
-            return Some(Choice::split(shard, shard.range.around(range)));
+    pub(super) fn note(&mut self, cx: &mut Context, ended: &Ended) {
+        if ended.result.is_ok() {
+            self.refusals = 0;
+            return;
         }
-        self.hot = None;
-        Some(Choice::Move { range, target, purpose: Purpose::Required })
+        self.refusals = MOST_BACKOFFS.min(self.refusals + 1);
+        let wait = (BACKOFF * self.refusals).mul_f64(cx.random.f64());
+        self.next_offer = cx.after(wait);
+        self.relief.note_refusal(ended.target);
     }
 }
 
@@ -196,7 +182,7 @@ mod tests {
     use super::*;
     use crate::api::config::Identity;
     use crate::cluster::records::{self, MemberRecord, SegmentRecord};
-    use crate::ids::{Generation, Index};
+    use crate::ids::{Generation, Index, NodeId};
 
     fn join(view: &mut View, owner: NodeId, range: Range) {
         let identity = Identity::for_test(owner);

@@ -5,6 +5,7 @@
 mod balance;
 mod drain;
 mod orders;
+mod relief;
 pub(crate) mod targets;
 
 use std::time::Duration;
@@ -53,6 +54,7 @@ impl Placement {
         mut look_again: bool,
     ) {
         while let Some(ended) = handoffs.poll_ended() {
+            self.balancer.note(cx, &ended);
             self.note(cx, ended);
             look_again = true;
         }

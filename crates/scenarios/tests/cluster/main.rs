@@ -10,6 +10,7 @@ macro_rules! check {
 }
 
 mod bad_input;
+mod balancing;
 mod copies;
 mod drains;
 mod lifetimes;

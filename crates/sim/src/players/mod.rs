@@ -129,7 +129,7 @@ impl World {
     }
 
     /// Does what the client asks for.
-    fn drive(&mut self, number: usize) -> Verdict {
+    pub(crate) fn drive(&mut self, number: usize) -> Verdict {
         let now = self.instant();
         while let Some(event) = self.players.all[number].client.poll_event() {
             if self.trace >= Trace::Turns {

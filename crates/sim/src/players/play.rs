@@ -85,7 +85,7 @@ impl World {
         Ok(())
     }
 
-    fn join(&mut self, number: usize, actor: Address, subscribe: bool) -> Channel {
+    pub(crate) fn join(&mut self, number: usize, actor: Address, subscribe: bool) -> Channel {
         let (player, logs) = (&mut self.players.all[number], &mut self.players.logs);
         let channel = player.client.join(actor.clone(), subscribe);
         let open =
@@ -104,7 +104,7 @@ impl World {
         channel
     }
 
-    fn say(&mut self, number: usize, channel: Channel, deed: Deed, ask: bool) {
+    pub(crate) fn say(&mut self, number: usize, channel: Channel, deed: Deed, ask: bool) {
         let (now, player) = (self.now(), &mut self.players.all[number]);
         let open = player.channels.get_mut(&channel).expect("the channel is open");
         let log = &mut self.players.logs[open.log];

@@ -1,5 +1,7 @@
 //! Cases that random faults reach too seldom, played by hand in the same world.
 
+mod balancing;
+
 use decant_core::api::operator::{Command, Phase};
 
 use crate::agenda::SECOND;

@@ -1,0 +1,147 @@
+//! What nodes move of their own accord, over minutes of steady load.
+
+use std::collections::BTreeMap;
+
+use decant_core::api::config::Config;
+use decant_core::api::operator::Command;
+use decant_wire::Channel;
+
+use crate::agenda::{MILLISECOND, Micros, SECOND};
+use crate::game::{Deed, address};
+use crate::world::{Host, World, name};
+use crate::{Plan, Trace};
+
+/// Each room's player sends a burst this often.
+const PERIOD: Micros = 100 * MILLISECOND;
+/// Messages in a burst, on average, for a room that is hot.
+const HOT: u64 = 60;
+/// Longer than a node waits before it gives a room away.
+const A_GOOD_WHILE: Micros = 70 * SECOND;
+
+/// The default settings, and no faults.
+fn plan(nodes: usize) -> Plan {
+    let (latency, sync, directory_latency) = (300, MILLISECOND, 3 * MILLISECOND);
+    let plan = Plan { nodes, latency, sync, directory_latency, ..Plan::of(0) };
+    Plan { config: Config::default(), faults: Vec::new(), ambush_percent: 0, early: false, ..plan }
+}
+
+/// A cluster, and a player for each of its rooms.
+struct Arena {
+    world: World,
+    /// The player, its channel, and the mean size of its bursts.
+    rooms: Vec<(usize, Channel, u64)>,
+}
+
+impl Arena {
+    fn new(plan: Plan) -> Self {
+        let mut world = World::new(plan, Trace::Off);
+        world.found().unwrap();
+        Self { world, rooms: Vec::new() }
+    }
+
+    fn open_room(&mut self, host: Host, burst: u64) {
+        let (world, actor) = (&mut self.world, address(self.rooms.len() as u32));
+        for owner in world.running() {
+            world.order(owner, Command::Move { actor: actor.clone(), to: name(host), hold_ms: 0 });
+        }
+        world.run_for(100 * MILLISECOND).unwrap();
+        let player = world.add_player(false);
+        self.rooms.push((player, world.join(player, actor, false), burst));
+    }
+
+    /// Sends bursts of uneven size, and returns how many shards moved meanwhile.
+    fn play(&mut self, span: Micros) -> u64 {
+        let before = self.count("handed");
+        for _ in 0..span / PERIOD {
+            for &(player, channel, burst) in &self.rooms {
+                // One answer for each burst, so that the judge needn't look far back.
+                for number in 0..self.world.rng.u64(burst / 2..=burst * 3 / 2) {
+                    self.world.say(player, channel, Deed::Nothing, number == 0);
+                }
+                self.world.drive(player).unwrap();
+            }
+            self.world.run_for(PERIOD).unwrap();
+        }
+        self.count("handed") - before
+    }
+
+    fn count(&self, step: &str) -> u64 {
+        self.world.tally.move_steps.get(step).copied().unwrap_or(0)
+    }
+
+    fn owners(&mut self) -> Vec<String> {
+        self.world.order(0, Command::Where((0..self.rooms.len() as u32).map(address).collect()));
+        self.world.run_for(MILLISECOND).unwrap();
+        self.world.operator.locations.drain(..).map(|location| location.node).collect()
+    }
+
+    /// How many rooms each node has that has any, the fewest first.
+    fn spread(&mut self) -> Vec<u32> {
+        let mut counts = BTreeMap::<String, u32>::new();
+        self.owners().into_iter().for_each(|node| *counts.entry(node).or_default() += 1);
+        let mut counts: Vec<_> = counts.into_values().collect();
+        counts.sort();
+        counts
+    }
+}
+
+#[test]
+fn hot_rooms_spread_with_one_move_each_and_then_stay() {
+    let mut arena = Arena::new(plan(4));
+    (0..4).for_each(|_| arena.open_room(0, HOT));
+    assert_eq!(arena.spread(), [4]);
+    assert_eq!(arena.play(90 * SECOND), 3);
+    assert_eq!(arena.spread(), [1, 1, 1, 1]);
+    assert_eq!(arena.play(A_GOOD_WHILE), 0);
+}
+
+#[test]
+fn a_room_that_would_make_any_node_the_busiest_stays_and_its_neighbour_leaves() {
+    let mut arena = Arena::new(plan(4));
+    arena.open_room(0, 4 * HOT);
+    assert_eq!(arena.play(A_GOOD_WHILE), 0);
+    arena.open_room(0, HOT);
+    assert_eq!(arena.play(A_GOOD_WHILE), 1);
+    assert!(matches!(&arena.owners()[..], [first, second] if *first == name(0) && first != second));
+}
+
+#[test]
+fn busy_nodes_do_not_all_rush_to_the_one_that_is_idle() {
+    let mut arena = Arena::new(plan(4));
+    (0..6).for_each(|room| arena.open_room(room % 3, HOT));
+    assert_eq!(arena.play(100 * SECOND), 1);
+    assert_eq!(arena.spread(), [1, 1, 2, 2]);
+}
+
+#[test]
+fn a_node_is_relieved_though_its_hottest_rooms_are_others_at_every_look() {
+    let mut arena = Arena::new(plan(4));
+    (0..20).for_each(|_| arena.open_room(0, HOT));
+    assert_eq!(arena.play(45 * SECOND), 1);
+}
+
+#[test]
+fn a_burst_moves_nothing() {
+    let mut arena = Arena::new(plan(4));
+    (0..2).for_each(|_| arena.open_room(0, HOT));
+    for _ in 0..4 {
+        assert_eq!(arena.play(15 * SECOND), 0);
+        arena.world.run_for(15 * SECOND).unwrap();
+    }
+    assert_eq!(arena.spread(), [2]);
+}
+
+#[test]
+fn nodes_that_join_are_not_flooded_with_offers() {
+    // A slow directory makes each move long, as a large shard would.
+    let mut arena = Arena::new(Plan { directory_latency: 200 * MILLISECOND, ..plan(45) });
+    let before = ["handed", "declined"].map(|step| arena.count(step));
+    for _ in 0..5 {
+        let host = arena.world.add_machine();
+        arena.world.start(host);
+    }
+    arena.world.wait_until("the cluster doesn't come to rest", World::unrest).unwrap();
+    let (handed, declined) =
+        (arena.count("handed") - before[0], arena.count("declined") - before[1]);
+    assert!(declined < 4 * handed, "{declined} offers were declined for {handed} moves");
+}
