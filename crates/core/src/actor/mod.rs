@@ -94,6 +94,11 @@ impl Actor {
         &self.image
     }
 
+    /// Whether the game has no state here, and only the ledger is kept, for late resends.
+    pub(crate) fn is_remnant(&self) -> bool {
+        !self.ledger.started && self.halted.is_none()
+    }
+
     /// Runs a new turn. Returns its record for the log, or nothing if it left no trace.
     ///
     /// With a `veto` the turn fails for that reason, and no handler runs.

@@ -174,6 +174,9 @@ pub struct NodeStatus {
     pub ranges: Vec<Range>,
     /// How many actors it has.
     pub actors: u64,
+    /// How many more have ended, or never began, and keep their counters until no resend can come.
+    #[serde(default)]
+    pub remnants: u64,
     /// The size of their last snapshots.
     pub state_bytes: u64,
     /// How many client connections it holds.
@@ -201,7 +204,7 @@ pub struct DrainStatus {
     pub safe: bool,
     /// Since the order, until now or until it was safe.
     pub elapsed_ms: u64,
-    /// Actors at the order.
+    /// Actors at the order, with the remnants, which move too.
     pub actors_at_start: u64,
     /// Actors still here.
     pub actors_left: u64,

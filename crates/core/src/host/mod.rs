@@ -26,6 +26,8 @@ pub(crate) struct Host {
     pub(crate) game: Arc<dyn Game + Send + Sync>,
     name: Arc<str>,
     shards: Shards,
+    /// The actors in them that are only a ledger: they have ended, or no handler has run yet.
+    remnants: BTreeSet<ActorId>,
     agenda: Agenda,
     checkpoints: Checkpoints,
     sweep: Sweep,
@@ -56,6 +58,7 @@ impl Host {
             game,
             name: name.into(),
             shards: Shards::default(),
+            remnants: BTreeSet::new(),
             agenda: Agenda::default(),
             checkpoints: Checkpoints::default(),
             sweep: Sweep::default(),
@@ -73,9 +76,13 @@ impl Host {
         self.shards.of(actor)
     }
 
-    /// How many actors run here, or will again if their move is undone.
+    /// How many actors run here, or will again if their move is undone. Remnants are among them.
     pub(crate) fn actor_count(&self) -> u64 {
         self.shards().map(|shard| shard.actors.len() as u64).sum()
+    }
+
+    pub(crate) fn remnant_count(&self) -> u64 {
+        self.remnants.len() as u64
     }
 
     pub(crate) fn has_ready(&self) -> bool {
@@ -125,6 +132,7 @@ impl Host {
             && !shard.actors.contains_key(&id)
         {
             shard.create(log, id, address.clone());
+            self.remnants.insert(id);
         }
         let actor = shard.actors.get_mut(&id).filter(|actor| actor.halted.is_none())?;
         actor.receive(envelope, &mut self.outputs);
@@ -140,6 +148,7 @@ impl Host {
         cx.routes.learn(shard.record.into());
         shard.changed_at = cx.now.instant;
         for (&id, actor) in shard.actors.iter_mut().filter(|(_, actor)| actor.halted.is_none()) {
+            self.remnants.extend(actor.is_remnant().then_some(id));
             actor.ledger.resend(&mut self.outputs);
             log.hold(cx, actor.books.last_batch, &mut self.outputs);
             (actor.books.alarm, actor.books.ready) = (None, false);
@@ -169,6 +178,7 @@ impl Host {
         if let Some(shard) = self.shards.0.remove(&range.first) {
             cx.counters.actors_moved += shard.actors.len() as u64;
             self.departed.push(shard.actors.into_values());
+            self.remnants.retain(|actor| !range.contains(*actor));
             self.agenda.alarms.retain(|(_, actor)| !range.contains(*actor));
             self.checkpoints.cancel(range);
             log.append(&Record::Clear(range));

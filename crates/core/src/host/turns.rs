@@ -51,6 +51,7 @@ impl Host {
         self.agenda.congested.remove(&id);
         let time = actor.books.clock.read(cx.now);
         actor.books.clock.reach(time, cx.now.instant);
+        let was_remnant = actor.is_remnant();
         let (mut turns, mut has_time) = (0, true);
         loop {
             let input = match actor.next_input(time, &mut self.outputs) {
@@ -87,6 +88,11 @@ impl Host {
                 self.agenda.make_ready(id, actor);
                 break self.agenda.note_letters(id, actor);
             }
+        }
+        if actor.is_remnant() {
+            self.remnants.insert(id);
+        } else if was_remnant {
+            self.remnants.remove(&id);
         }
         log.hold(cx, actor.books.last_batch, &mut self.outputs);
         self.checkpoints.take_if_due(cx, log, id, actor);

@@ -120,6 +120,7 @@ impl Host {
             encode_into(&mut record, &Record::Gone(id));
             shard::write(log, &mut shard.copier, id, &record);
             shard.actors.remove(&id);
+            self.remnants.remove(&id);
             self.checkpoints.cancel(Range::only(id));
         }
     }

@@ -41,7 +41,8 @@ fn only_a_good_token_opens_a_connection() {
         assert_eq!(eve.frame(), None);
     }
     assert_eq!(Player::stranger(&cluster, "n1").join("counter/1").unwrap_err().code, Code::Denied);
-    assert_eq!(cluster.status("n1").unwrap().actors, 0);
+    let status = cluster.status("n1").unwrap();
+    assert_eq!((status.actors, status.remnants), (0, 0));
     Player::stranger(&cluster, "n1").hello(&cluster.credentials().mint(&claims()), None).unwrap();
 }
 

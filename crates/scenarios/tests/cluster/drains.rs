@@ -79,7 +79,8 @@ fn a_draining_node_is_never_a_target() -> Result<()> {
     let refusal = stage.command(&stage.location(&actor)?.node, order)?;
     assert!(matches!(refusal, Err(Refusal::BadTarget(_))), "{refusal:?}");
     for node in ["n1", "n2"] {
-        assert_eq!(stage.status(node)?.actors, 0);
+        let status = stage.status(node)?;
+        assert_eq!((status.actors, status.remnants), (0, 0));
         stage.switch_off(node, Disk::Empty)?;
     }
     crowd.finish_undisturbed()

@@ -22,6 +22,18 @@ fn await_ends(ledger: &Line, count: u64) -> Result<()> {
     })
 }
 
+/// Waits until the nodes together have so many actors and remnants.
+fn await_counts(stage: &Stage, expected: (u64, u64)) -> Result<()> {
+    eventually(|| {
+        let mut counts = (0, 0);
+        for node in stage.running() {
+            let status = stage.status(&node)?;
+            counts = (counts.0 + status.actors, counts.1 + status.remnants);
+        }
+        check!(counts == expected, "there are {counts:?} actors and remnants, not {expected:?}")
+    })
+}
+
 #[test]
 fn timers_are_neither_skipped_nor_doubled_by_a_move_or_a_crash() -> Result<()> {
     const PERIOD_MS: u64 = 100;
@@ -174,7 +186,6 @@ fn a_sender_that_stays_away_expires_and_its_resend_is_refused() -> Result<()> {
 fn an_ended_actor_whose_sender_expired_leaves_nothing_behind() -> Result<()> {
     let stage =
         Stage::start(Plan { tls: false, ..plan(3, &["protocol.session_timeout_ms=2000"]) })?;
-    let actors = || stage.running().iter().map(|node| Ok(stage.status(node)?.actors)).sum();
     let ledger = stage.backend(&Ledger::at("ends"))?;
     for number in 1..=20 {
         let mut client = Raw::connect(&stage, &format!("ghost-{number}"), 1)?;
@@ -182,8 +193,23 @@ fn an_ended_actor_whose_sender_expired_leaves_nothing_behind() -> Result<()> {
         client.tell(1, &end(number))?;
         await_ends(&ledger, number)?;
     }
-    eventually(|| {
-        let actors: Result<u64> = actors();
-        check!(matches!(actors, Ok(1)), "{actors:?} actors are left, counting the ledger")
-    })
+    await_counts(&stage, (1, 0))
+}
+
+#[test]
+fn an_ended_actor_is_counted_as_a_remnant_wherever_it_goes_until_it_lives_again() -> Result<()> {
+    let stage = Stage::start(Plan { tls: false, ..plan(4, &[]) })?;
+    let ledger = stage.backend(&Ledger::at("ends"))?;
+    let puppet = Puppet::at("mayfly");
+    let mut client = Raw::connect(&stage, "ann", 1)?;
+    client.join(puppet.address())?;
+    client.tell(1, &end(1))?;
+    await_ends(&ledger, 1)?;
+    await_counts(&stage, (1, 1))?;
+    stage.displace(&puppet)?;
+    await_counts(&stage, (1, 1))?;
+    stage.crash_owner(&puppet)?;
+    await_counts(&stage, (1, 1))?;
+    stage.player("bob", &puppet)?.ask(Order::Count)?;
+    await_counts(&stage, (2, 0))
 }
