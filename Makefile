@@ -28,6 +28,7 @@ audit: build-tools
 lint: test-tools
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+	scripts/mutants --check
 
 build-tools:
 	@scripts/install-tools build
