@@ -49,19 +49,34 @@ in a single seed of the 100,000, so the slice in `make test` is no substitute fo
 
 ## Teeth
 
-Each patch in `crates/sim/mutants` removes a rule. These are the first seeds that caught them, when they were last run.
+Each patch in `crates/sim/mutants` removes a rule. These are the first seeds that caught them at d5bc6ad. Six more patches each put
+a bug back, and each was caught by its test. `make lint` checks that all still apply.
 
 | removed | seed | how it showed |
 | --- | --- | --- |
-| the fence | 3 | an actor ran on a state that lacked a turn already seen |
+| the fence | 9 | an actor ran on a state that lacked a turn already seen |
 | the duplicate check, for clients and for letters | 0, 0 | a message ran twice |
-| the sync | 106 | a player's last message could never finish |
-| the generation check on routes | 34 | a node's route went from generation 5 to 3 |
-| the wait for the commit | 1 | as for the fence |
-| the lease | 210 | a deposed node ran a turn after its heir |
-| the wait before settling | 2 | the cluster never came to rest |
-| the distrust of restarted keepers | 48 | a player could never finish |
-| the wait for the release of sockets | 307 | two copies of a socket were live |
+| the sync | 4 | a player's last message could never finish |
+| the generation check on routes | 0 | a node's route went from generation 9 to 5 |
+| the wait for the commit | 4 | as for the fence |
+| the lease | 450 | a deposed node ran a turn after its heir |
+| the wait before settling | 10 | the cluster never came to rest |
+| the distrust of restarted keepers | 125 | as for the fence |
+| the wait for the release of sockets | 15 | two copies of a socket were live |
+
+## Failed disks, reviewed
+
+e4cd6ca changed the simulator's faults and one of its checks. Someone who didn't write it found it stricter than before:
+
+- A disk may now fail while its node is down, which used to be skipped. The node hears of it at its start, as from the real store.
+- A restart in a gentle run used to be excused for any node without a log. Now the reason must also be a lost race for its name.
+  `bug-unanswered-join.patch`, which shows as that very restart, is still caught.
+- The healing now mends the disks of machines that are down. Before, no disk was failing after it either, and no running node's disk
+  is mended behind its back. Without that line 3 of 10,000 seeds fail (147, 6154, 8730), each only because a node whose disk is still
+  broken stays drained: it is safe to switch off and says why, as it should. So the line hides nothing.
+
+The case is rare, since a restart mends a disk: 33 starts on a failed disk in 10,000 seeds. With the failure kept through restarts
+until the healing there were 7,620, and all 10,000 seeds passed. That variant was run once, and is not in the tree.
 
 ## What it doesn't do
 
