@@ -3,14 +3,14 @@
 import { WINDOW_SECONDS, drawChart } from "./chart.js";
 import { drawNodes, wireDetails } from "./nodes.js";
 import { drawPanels } from "./panels.js";
-import { byId, pill } from "./view.js";
+import { updateRoster } from "./roster.js";
+import { byId, element, pill } from "./view.js";
 
 const INTERVAL_MS = 1000;
 const TIMEOUT_MS = 8000;
 const main = document.querySelector("main");
 const delays = new Map();
-/** By node id: its count of turns at the last poll. */
-let turns = new Map();
+let nodes = [];
 let polledAt = -Infinity;
 
 async function call(method, path) {
@@ -28,21 +28,6 @@ function signOut(why) {
   byId("login-error").textContent = why;
   byId("pills").replaceChildren();
   byId("token").focus();
-}
-
-/** Joins what the directory says of each node with what the node says, and works out its rate. */
-function joinNodes(fleet, elapsedSeconds) {
-  const nodes = fleet.cluster.members.map((member, index) => {
-    const { id, name } = member.identity;
-    const { status } = fleet.nodes[index];
-    const turnRate = status && turns.has(id) ? Math.max(0, status.counters.turns - turns.get(id)) / elapsedSeconds : null;
-    const problems = fleet.problems.filter((problem) => problem.nodes.includes(name)).map(({ text }) => text);
-    const doors = fleet.cluster.doors.filter((door) => door.owner === name).map(({ url }) => url);
-    return { ...member, id, name, status, turnRate, problems, doors };
-  });
-  turns = new Map(nodes.filter((node) => node.status).map((node) => [node.id, node.status.counters.turns]));
-  const alive = (node) => +(node.standing !== "dead");
-  return nodes.sort((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }) || alive(a) - alive(b));
 }
 
 function remember(fresh) {
@@ -64,15 +49,24 @@ async function poll() {
     const fleet = await call("GET", `fleet?seconds=${Math.min(WINDOW_SECONDS, Math.ceil(elapsedSeconds) + 4)}`);
     polledAt = now;
     [main.hidden, byId("login").hidden, main.className] = [false, true, ""];
-    const nodes = joinNodes(fleet, elapsedSeconds);
+    nodes = updateRoster(fleet, now);
     drawPanels(fleet, nodes);
     drawNodes(nodes);
     drawChart(byId("chart"), remember(fleet.delays));
   } catch (error) {
     if (!sessionStorage.token) return;
     main.className = "stale";
-    byId("pills").replaceChildren(pill("trouble", `No news from ${location.host}: ${error.message}`));
+    byId("pills").replaceChildren(pill("trouble", `No news from ${location.host}: ${error.message}`), ...otherDashboards());
   }
+}
+
+/** The node that serves this page may be the one that was just drained. */
+function otherDashboards() {
+  const others = nodes.filter((node) => node.standing === "active" && node.identity.admin_address !== location.host);
+  return others.slice(0, 2).map(({ name, identity }) => {
+    const href = `${location.protocol}//${identity.admin_address}/`;
+    return Object.assign(element("a", "pill active", `Ask ${name}`), { href });
+  });
 }
 
 wireDetails((name, verb) => call("POST", `nodes/${encodeURIComponent(name)}/${verb}`));

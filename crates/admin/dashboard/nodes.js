@@ -1,15 +1,16 @@
 // The nodes, as cards or, when there are many, as tiles; and the dialog that drains one.
 
-import { bar, byId, count, drainedPart, element, faint, fill, megabytes, pill, split } from "./view.js";
+import { bar, byId, count, drainedPart, element, faint, fill, pill, size, split } from "./view.js";
 
 const MOST_CARDS = 20;
 const buttons = new Map();
 let latest = [];
 let opened = null;
 
-const tone = (node) => (node.problems.length > 0 ? "trouble" : node.standing);
+const tone = (node) => (node.troubled ? "trouble" : node.standing);
 const standing = (node) => pill(tone(node), node.status || node.standing !== "active" ? node.standing : "silent");
 const cordoned = (node) => node.standing === "draining" || node.standing === "drained";
+const runs = (node) => node.standing !== "dead" && node.standing !== "gone";
 
 export function drawNodes(nodes) {
   latest = nodes;
@@ -18,18 +19,17 @@ export function drawNodes(nodes) {
   const stem = commonStem(nodes.map((node) => node.name));
   grid.classList.toggle("many", many);
 
-  for (const [id, button] of buttons) {
-    if (nodes.some((node) => node.id === id)) continue;
+  for (const [name, button] of buttons) {
+    if (nodes.some((node) => node.name === name)) continue;
     button.remove();
-    buttons.delete(id);
+    buttons.delete(name);
   }
   nodes.forEach((node, index) => {
-    const button = buttons.get(node.id) ?? makeButton(node);
-    const drain = node.status?.drain;
-    const load = drain ? drainedPart(drain) : node.turnRate / busiest;
+    const button = buttons.get(node.name) ?? makeButton(node);
+    const load = node.standing === "gone" ? 0 : node.drain ? drainedPart(node.drain) : node.turnRate / busiest;
     button.className = `node ${tone(node)}`;
     button.title = `${node.name}: ${count(node.status?.actors)} actors, ${count(node.turnRate)} turns a second`;
-    fill(button, node.status ? load : 1).replaceChildren(...(many ? [node.name.slice(stem)] : card(node, load)));
+    fill(button, node.troubled && !node.status ? 1 : load).replaceChildren(...(many ? [node.name.slice(stem)] : card(node, load)));
     if (grid.children[index] !== button) grid.insertBefore(button, grid.children[index] ?? null);
   });
   if (byId("details").open) drawDetails();
@@ -42,7 +42,7 @@ function commonStem(names) {
   return stem.length;
 }
 
-function makeButton({ id, name }) {
+function makeButton({ name }) {
   const button = element("button", "node");
   button.dataset.node = name;
   button.onclick = () => {
@@ -51,7 +51,7 @@ function makeButton({ id, name }) {
     drawDetails();
     byId("details").showModal();
   };
-  buttons.set(id, button);
+  buttons.set(name, button);
   return button;
 }
 
@@ -63,23 +63,23 @@ function card(node, load) {
     figure("turns a second", node.turnRate),
     figure("actors", node.status?.actors),
     figure("connections", node.status?.connections),
-    element("span", "hint", node.standing === "dead" ? "" : cordoned(node) ? "Uncordon…" : "Drain…"),
+    element("span", "hint", !runs(node) ? "" : cordoned(node) ? "Uncordon…" : "Drain…"),
   ];
 }
 
 function drawDetails() {
-  const node = latest.findLast((node) => node.name === opened);
+  const node = latest.find((node) => node.name === opened);
   if (!node) return byId("details").close();
   const { identity, status } = node;
   const facts = [
-    ["Actors", status && `${count(status.actors)}, with ${megabytes(status.state_bytes)} of state`],
-    ["Shards", `${count(node.shards)}, or ${(100 * node.share).toFixed(1)}% of all actor ids`],
+    ["Actors", status && `${count(status.actors)}, with ${size(status.state_bytes)} of state`],
+    ["Shards", node.shards > 0 && `${count(node.shards)}, or ${(100 * node.share).toFixed(1)}% of all actor ids`],
     ["Connections", status && count(status.connections)],
-    ["Doors", node.doors.join(" ")],
+    ["Doors", node.doors?.join(" ")],
     ["Turns a second", status && count(node.turnRate)],
     ["Backlog", status && count(status.backlog)],
     ["Moves", status?.moves.length > 0 && `${status.moves.length} under way`],
-    ["Log kept by", node.keepers.join(", ")],
+    ["Log kept by", node.keepers?.join(", ")],
     ["Zone", identity.zone],
     ["Game version", String(identity.game_version)],
     ["Admin address", identity.admin_address],
@@ -91,7 +91,7 @@ function drawDetails() {
   byId("details-standing").replaceChildren(standing(node));
   byId("details-facts").replaceChildren(...rows.flatMap(([name, value]) => [element("dt", "", name), element("dd", "", value)]));
   const order = byId("details-order");
-  order.hidden = node.standing === "dead";
+  order.hidden = !runs(node);
   order.value = cordoned(node) ? "uncordon" : "drain";
   order.textContent = `${cordoned(node) ? "Uncordon" : "Drain"} ${node.name}`;
 }

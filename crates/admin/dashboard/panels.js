@@ -9,7 +9,7 @@ export function drawPanels(fleet, nodes) {
   drawPills(fleet.cluster);
   drawTotals(nodes);
   drawProblems(fleet.problems);
-  drawDrains(nodes.filter((node) => node.status?.drain));
+  drawDrains(nodes.filter((node) => node.drain));
   drawHottest(nodes);
 }
 
@@ -44,16 +44,24 @@ function drawProblems(problems) {
 }
 
 function drawDrains(nodes) {
-  const urgency = ({ status: { drain } }) => (drain.blocked ? -1 : drainedPart(drain));
-  const rows = nodes.sort((a, b) => urgency(a) - urgency(b)).map(({ name, status: { drain } }) => {
-    const moving = `${count(drain.actors_left)} actors and ${count(drain.connections_left)} connections to go`;
-    const left = drain.actors_left + drain.connections_left > 0 ? moving : "handing on its copies of logs";
-    const [tone, note] = drain.safe ? ["drained", "safe to switch off"] : drain.blocked ? ["trouble", drain.blocked] : ["draining", left];
-    return element("div", tone, split(element("b", "", name), faint(seconds(drain.elapsed_ms))), bar(drainedPart(drain)), faint(note));
+  const urgency = ({ drain }) => (drain.blocked ? -1 : drain.off ? 2 : drainedPart(drain));
+  const rows = nodes.sort((a, b) => urgency(a) - urgency(b)).map(({ name, drain }) => {
+    const [tone, note] = describeDrain(drain);
+    const took = faint(drain.elapsed_ms == null ? "" : seconds(drain.elapsed_ms));
+    return element("div", tone, split(element("b", "", name), took), bar(drainedPart(drain)), faint(note));
   });
-  const safe = nodes.filter((node) => node.status.drain.safe).length;
+  const safe = nodes.filter((node) => node.drain.safe).length;
   byId("drain-count").textContent = nodes.length > 0 ? `${safe} of ${nodes.length} safe` : "";
   byId("drains").replaceChildren(...(rows.length > 0 ? rows : [faint("None. Pick a node to drain it.")]));
+}
+
+function describeDrain({ off, safe, blocked, actors_left, connections_left }) {
+  if (off) return ["gone", "drained, and answers no more"];
+  if (safe) return ["drained", "safe to switch off"];
+  if (blocked) return ["trouble", blocked];
+  const left = [[actors_left, "actor"], [connections_left, "connection"]].filter(([number]) => number > 0);
+  const words = left.map(([number, what]) => `${count(number)} ${what}${number > 1 ? "s" : ""}`);
+  return ["draining", left.length > 0 ? `${words.join(" and ")} to go` : "handing on its copies of logs"];
 }
 
 function drawHottest(nodes) {

@@ -22,7 +22,7 @@ export function fill(target, part) {
 export const bar = (part) => fill(element("span", "bar"), part);
 
 export const count = (number) => (number == null ? "–" : Math.round(number).toLocaleString("en"));
-export const megabytes = (bytes) => `${(bytes / 1e6).toFixed(1)} MB`;
+export const size = (bytes) => (bytes < 1e6 ? `${count(bytes / 1e3)} kB` : `${(bytes / 1e6).toFixed(1)} MB`);
 export const seconds = (ms) => `${(ms / 1000).toFixed(1)} s`;
 
 export function drainedPart(drain) {

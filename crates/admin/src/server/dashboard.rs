@@ -5,13 +5,14 @@ use axum::{Router, http::header, routing::get};
 const HTML: &str = "text/html; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 7] = [
+const FILES: [(&str, &str, &str); 8] = [
     ("/", HTML, include_str!("../../dashboard/index.html")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../../dashboard/style.css")),
     ("/main.js", SCRIPT, include_str!("../../dashboard/main.js")),
     ("/chart.js", SCRIPT, include_str!("../../dashboard/chart.js")),
     ("/nodes.js", SCRIPT, include_str!("../../dashboard/nodes.js")),
     ("/panels.js", SCRIPT, include_str!("../../dashboard/panels.js")),
+    ("/roster.js", SCRIPT, include_str!("../../dashboard/roster.js")),
     ("/view.js", SCRIPT, include_str!("../../dashboard/view.js")),
 ];
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use decant_core::api::operator::Notice;
+use decant_core::api::operator::{Notice, Standing};
 use serde_json::json;
 
 use crate::{browser::Browser, scripted::Scripted};
@@ -68,6 +68,7 @@ async fn an_operator_signs_in_and_drains_one_of_five_nodes() {
 
         fleet.servers[0].abort();
         page.shows("#pills", "No news").await;
+        page.shows("#pills a", "node-2").await;
     };
     tokio::select! { () = play(&fleet) => {}, () = operate => {} }
     page.close().await;
@@ -96,5 +97,28 @@ async fn two_hundred_nodes_fit_on_one_screen() {
     let hostile = "room/<img src=x onerror=alert(1)>";
     fleet.world().nodes[7].hottest = vec![(hostile.parse().unwrap(), 9_000)];
     page.shows("#hottest", hostile).await;
+    page.close().await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_switched_off_keeps_its_place_and_is_no_problem() {
+    let fleet = Scripted::start(5, false).await;
+    fleet.world().set_drained(1, Some(1.0));
+    let token = &fleet.credentials.admin_token;
+    let mut page = Browser::open(&format!("http://{}/#token={token}", fleet.addresses[0])).await;
+    page.shows("#drains", "safe to switch off").await;
+
+    // Its peers give it up, and then remove its record.
+    let mut dead = fleet.world().cluster.members[1].clone();
+    (dead.standing, dead.shards) = (Standing::Dead, 0);
+    fleet.world().cluster.members[1] = dead;
+    page.shows("[data-node=node-2].gone", "gone").await;
+    fleet.world().cluster.members.remove(1);
+    fleet.world().nodes[0].actors = 7;
+    page.shows("#totals", "36,007").await;
+
+    page.shows("#nodes > :nth-child(2)", "node-2").await;
+    page.shows("#drain-count", "1 of 1 safe").await;
+    assert_eq!(page.evaluate("document.querySelector('.node.trouble')").await, json!(null));
     page.close().await;
 }
