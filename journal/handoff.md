@@ -2,7 +2,7 @@
 
 ## The problem
 
-A player feels only the time from the fence until the target opens. The brief's room is held for 300 ms; we wanted less than a frame.
+A player feels only the time from the fence until the target opens. A 4 MB room that is held for 300 ms queues 1,500 messages; we wanted less than a frame.
 Three things could be in that time: copying the state, syncs, and the claim.
 
 ## Copying the state
@@ -35,7 +35,7 @@ The plan had three in a row: the source commits the fence, the target commits th
 - The target needn't wait for its log, if the record names the source until it has. That costs a second write to the directory, to
   settle, and a way to hand the record back.
 
-That leaves the claim, which the brief fixes. In the logs of `hot-room.toml`, fence to open takes 1.5 to 2.4 ms, all but 0.2 ms of it etcd's.
+That leaves the claim, which one owner at a time needs. In the logs of `hot-room.toml`, fence to open takes 1.5 to 2.4 ms, all but 0.2 ms of it etcd's.
 
 Moving to a node that already keeps a copy of the log would save the transfer, but the transfer is no longer in the pause. It would
 also leave a drain two targets, and have them read the log from disk. We didn't build it.
