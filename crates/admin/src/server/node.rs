@@ -70,7 +70,6 @@ impl Node {
 
     fn complete(&self, mut reply: Reply) -> Reply {
         if let Reply::Status(status) = &mut reply {
-            status.problems.extend(self.handle.problems());
             status.problems.extend(self.handle.directory().and_then(|d| d.problem()));
         }
         reply

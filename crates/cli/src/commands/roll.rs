@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use clap::Args;
+use clap::{Args, builder::NonEmptyStringValueParser};
 use decant_admin::Fleet;
 use decant_core::api::{config::Identity, operator::Standing};
 use futures_util::future::join_all;
@@ -40,6 +40,9 @@ pub(crate) struct Roll {
     /// The command leaves the node running, so uncordon it rather than wait for a restart
     #[arg(long)]
     no_restart: bool,
+    /// Overlook problems that have these words, such as `halted` when the roll brings the fix
+    #[arg(long, value_name = "WORDS", value_parser = NonEmptyStringValueParser::new())]
+    despite: Vec<String>,
     /// How long each step may take: the drain, the command, the return, and settling
     #[arg(long, default_value = "10m")]
     timeout: humantime::Duration,
@@ -105,7 +108,7 @@ impl Roll {
             eprintln!("{}: {}", drained.node, drain::progress(&drained.drain));
         }
         // The last look before machines go down.
-        check_bystanders(before, &cluster.fleet().await?, names)?;
+        check_bystanders(before, &self.look(cluster).await?, names)?;
 
         // A command that fails doesn't cut its neighbours short, since they may be half-way.
         let commands = join_all(batch.iter().map(|node| self.execute(node))).await;
@@ -148,13 +151,23 @@ impl Roll {
             member.identity.name == old.name
                 && (self.no_restart || member.identity.id != old.id)
                 && member.standing == Standing::Active
-                && report.status.as_ref().is_some_and(|it| it.ready && it.problems.is_empty())
+                && report.status.as_ref().is_some_and(|it| it.ready)
+                && !fleet.problems.iter().any(|problem| problem.nodes.contains(&old.name))
         })
+    }
+
+    /// The fleet, without the problems that are to be overlooked.
+    async fn look(&self, cluster: &Cluster) -> Result<Fleet, Failure> {
+        let mut fleet = cluster.fleet().await?;
+        fleet.problems.retain(|it| !self.despite.iter().any(|words| it.text.contains(words)));
+        Ok(fleet)
     }
 
     async fn healthy(&self, cluster: &Cluster) -> Result<Fleet, Failure> {
         self.wait(cluster, "the cluster to settle", |now| match now.problems.first() {
-            Some(problem) => Err(Kind::Unhealthy.because(problem)),
+            Some(problem) => Err(Kind::Unhealthy
+                .because(problem)
+                .and("If the roll is the cure for that, see --despite.")),
             None => Ok(now.cluster.settled),
         })
         .await
@@ -168,7 +181,7 @@ impl Roll {
     ) -> Result<Fleet, Failure> {
         let started = Instant::now();
         loop {
-            let fleet = cluster.fleet().await?;
+            let fleet = self.look(cluster).await?;
             if done(&fleet)? {
                 return Ok(fleet);
             }

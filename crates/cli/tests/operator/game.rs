@@ -19,6 +19,8 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+use crate::command::PATIENCE;
+
 const PLAYERS: usize = 40;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -29,11 +31,16 @@ struct Counter(u64);
 struct Count {}
 message!(Count, "count" => (u64, u64));
 
+/// Its handler never returns.
+#[derive(Serialize, Deserialize)]
+struct Hang {}
+message!(Hang, "hang");
+
 impl Actor for Counter {
     const KIND: &str = "counter";
 
     fn register(inbox: &mut Inbox<Self>) {
-        inbox.public::<Count>();
+        inbox.public::<Count>().public::<Hang>();
     }
 }
 
@@ -44,12 +51,31 @@ impl Handle<Count> for Counter {
     }
 }
 
+impl Handle<Hang> for Counter {
+    fn handle(&mut self, _: Hang, _: &mut Context<Self>) {
+        std::thread::sleep(Duration::MAX);
+    }
+}
+
 pub(crate) fn main() -> ExitCode {
     Game::new(1).actor::<Counter>().main()
 }
 
 pub(crate) fn plan(nodes: usize) -> Result<Plan> {
     Ok(Plan { nodes, ..Plan::new(std::env::current_exe()?) })
+}
+
+/// Hangs the actor's node, and returns once the message has failed for its quarantine.
+pub(crate) fn hang(cluster: &Cluster, actor: &'static str) -> Result<()> {
+    let token = cluster.token("troublemaker", &[actor], false);
+    let config = Config::new(cluster.doors(), token).trust(&cluster.credentials().ca)?;
+    cluster.wait(async move {
+        let client = Client::connect(config).await?;
+        let counter = client.join(actor.parse()?).await?;
+        let answer = timeout(PATIENCE, counter.ask(&Hang {})).await?;
+        ensure!(matches!(answer, Err(decant_client::Error::Failed { .. })), "{answer:?}");
+        Ok(())
+    })
 }
 
 pub(crate) struct Players {
@@ -76,7 +102,7 @@ impl Players {
     /// Waits for one more answer to each, and returns how many connections broke.
     pub(crate) fn finish(self, cluster: &Cluster) -> Result<u64> {
         self.stop.store(true, Relaxed);
-        let end = |task| cluster.wait(async { timeout(Duration::from_secs(60), task).await });
+        let end = |task| cluster.wait(async { timeout(PATIENCE, task).await });
         self.tasks.into_iter().map(|task| end(task).context("a player got no answer")??).sum()
     }
 }

@@ -34,6 +34,7 @@ fn main() -> ExitCode {
         roll::every_node_is_restarted_and_no_player_notices,
         roll::a_failing_command_stops_the_roll,
         roll::the_death_of_a_bystander_stops_the_roll,
+        roll::a_quarantine_is_a_problem_that_a_roll_can_be_told_to_overlook,
         recovery::etcd_is_lost_in_a_drain_and_rebuilt_from_the_nodes,
         recovery::a_node_that_died_with_etcd_must_be_named,
         recovery::nodes_that_restarted_after_the_loss_remember_enough,

@@ -7,7 +7,7 @@ use decant_lab::cluster::{Cluster, Disk, retry};
 
 use crate::{
     command::{Exits, PATIENCE, decant, has},
-    game::{Players, plan},
+    game::{Players, hang, plan},
 };
 
 /// The roll's command for a node makes a file of that name in `folder`, for the test to act on.
@@ -67,4 +67,21 @@ pub(crate) fn the_death_of_a_bystander_stops_the_roll() -> Result<()> {
     has(&said, "Not begun: n3.")?;
     ensure!(cluster.status("n3")?.drain.is_none());
     Ok(())
+}
+
+pub(crate) fn a_quarantine_is_a_problem_that_a_roll_can_be_told_to_overlook() -> Result<()> {
+    let cluster = Cluster::start(plan(4)?)?;
+    hang(&cluster, "counter/1")?;
+    cluster.wait_settled()?;
+    retry(PATIENCE, || {
+        let problems = decant(&cluster, "status --json").json(6)?["problems"].take();
+        ensure!(problems.as_array().is_some_and(|all| all.len() == 1), "{problems}");
+        has(&problems[0].to_string(), "quarantined counter/1")
+    })?;
+
+    let roll = "roll --all --no-restart --exec true";
+    has(&decant(&cluster, roll).exits_with(6)?, "--despite")?;
+    decant(&cluster, roll).args(["--despite", "quarantined"]).exits_with(0)?;
+    decant(&cluster, "quarantine lift counter/1").exits_with(0)?;
+    retry(PATIENCE, || decant(&cluster, "status").exits_with(0)).map(drop)
 }

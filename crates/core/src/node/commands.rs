@@ -5,11 +5,12 @@ use std::time::Duration;
 use super::Node;
 use crate::api::Action;
 use crate::api::operator::{Command, NodeStatus, Refusal, Reply, Ticket};
+use crate::ids::ActorId;
 use crate::placement::Drain;
 use crate::status;
 
-/// How many halted actors a status names.
-const HALTED_NAMED: usize = 10;
+/// How many halted actors a status names, and how many in quarantine.
+const ACTORS_NAMED: usize = 10;
 
 impl Node {
     pub(super) fn handle_command(&mut self, ticket: Ticket, command: Command) {
@@ -83,10 +84,22 @@ impl Node {
         })
     }
 
+    /// Each node tells of its own actors, or all would have the problem.
+    fn quarantined(&self) -> impl Iterator<Item = String> {
+        let Self { cx, .. } = self;
+        let is_mine =
+            |actor| cx.view.shard(ActorId::of(actor)).is_some_and(|it| it.owner == cx.me.id);
+        let mine = cx.view.quarantined().iter().filter(move |(actor, _)| is_mine(actor));
+        mine.map(|(actor, name)| {
+            format!("quarantined {actor}: {name:?} once never ended, and now fails")
+        })
+    }
+
     fn problems(&self) -> Vec<String> {
         let halted =
-            self.host.census.halted.iter().take(HALTED_NAMED).map(|it| format!("halted {it}"));
+            self.host.census.halted.iter().take(ACTORS_NAMED).map(|it| format!("halted {it}"));
         let mut problems: Vec<_> = self.recovery.problems().chain(halted).collect();
+        problems.extend(self.quarantined().take(ACTORS_NAMED));
         problems.extend(self.disk_failure.clone().into_iter().chain(self.doors.problems()));
         if self.membership.is_joined() && self.log.is_open() && self.log.is_stuck(&self.cx) {
             problems.push(
