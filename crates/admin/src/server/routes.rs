@@ -11,7 +11,7 @@ use axum::{
     routing::{get, post},
 };
 use decant_core::api::{
-    directory::{Outcome, Txn},
+    directory::{Outcome, QUARANTINE, Txn},
     operator::{ClusterStatus, Command, Location, NodeStatus, Refusal, Reply},
 };
 use decant_directory::Memory;
@@ -27,8 +27,6 @@ use crate::{
         CommandRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, WhereRequest,
     },
 };
-
-const QUARANTINE_PREFIX: &str = "quarantine/";
 
 type Here = State<Arc<Node>>;
 
@@ -144,9 +142,9 @@ async fn park(here: Here, name: Path<String>, Body(body): Body<ParkRequest>) -> 
 }
 
 async fn quarantined(State(node): Here) -> Answer<Json<Vec<Quarantined>>> {
-    let entries = node.directory()?.entries(QUARANTINE_PREFIX).into_iter();
+    let entries = node.directory()?.entries(QUARANTINE).into_iter();
     let all = entries.map(|(key, value)| Quarantined {
-        actor: key[QUARANTINE_PREFIX.len()..].into(),
+        actor: key[QUARANTINE.len()..].into(),
         message: serde_json::from_str(&value).unwrap_or(value),
     });
     Ok(Json(all.collect()))
@@ -154,7 +152,7 @@ async fn quarantined(State(node): Here) -> Answer<Json<Vec<Quarantined>>> {
 
 async fn lift(State(node): Here, Body(body): Body<LiftRequest>) -> Answer<Json<()>> {
     tracing::info!(actor = %body.actor, "an operator lifted a quarantine");
-    let write = vec![(format!("{QUARANTINE_PREFIX}{}", body.actor), None)];
+    let write = vec![(format!("{QUARANTINE}{}", body.actor), None)];
     match node.directory()?.transact(Txn { expect: Vec::new(), write }).await {
         Outcome::Won => Ok(Json(())),
         Outcome::Lost(_) | Outcome::Unknown => Err(Refusal::DirectoryUnreachable.into()),

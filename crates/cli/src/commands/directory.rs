@@ -8,6 +8,7 @@ use std::{
 
 use clap::{Args, Subcommand};
 use decant_admin::{Client, ClientError};
+use decant_core::api::directory::LIVE;
 use decant_core::api::operator::{MemberStatus, Standing};
 use decant_directory::{
     Backend, EtcdOptions, EtcdTls, Memory, Recovered, embedded::Server, recover,
@@ -16,9 +17,6 @@ use futures_util::future::join_all;
 use serde_json::json;
 
 use crate::{cluster::Access, failure::Failure, output::Output};
-
-/// A node is alive while the directory has this key, followed by its name.
-const LIVE_PREFIX: &str = "live/";
 
 #[derive(Subcommand)]
 pub(crate) enum Command {
@@ -102,7 +100,7 @@ impl Recover {
     }
 
     fn approve(&self, recovered: &Recovered, excused: &[String]) -> Result<(), String> {
-        let live = recovered.entries.keys().filter_map(|key| key.strip_prefix(LIVE_PREFIX));
+        let live = recovered.entries.keys().filter_map(|key| key.strip_prefix(LIVE));
         let silent: Vec<_> = live.filter(|name| !excused.iter().any(|it| it == name)).collect();
         if !silent.is_empty() {
             return Err(format!(

@@ -1,5 +1,10 @@
 //! The directory, as the protocol sees it: keys, values, transactions and a watch.
 
+/// `live/NAME` holds the id of the one run of that node that may write to the directory.
+pub const LIVE: &str = "live/";
+/// `quarantine/ADDRESS` holds the name of a message on which that actor once hung a node.
+pub const QUARANTINE: &str = "quarantine/";
+
 /// A key and its value; `None` means that the key is absent. Values are JSON, for operators' sake.
 pub type Entry = (String, Option<String>);
 

@@ -1,4 +1,4 @@
-//! The keys and values of the directory.
+//! The keys and values of the directory, but for the two that others use too, in `api::directory`.
 //!
 //! No value ever comes back once it is replaced, so a transaction that lands late can only lose.
 
@@ -6,14 +6,12 @@ use serde::{Deserialize, Serialize};
 
 use super::view::View;
 use crate::api::config::Identity;
-use crate::api::directory::{Entry, Txn};
+use crate::api::directory::{Entry, LIVE, Txn};
 use crate::api::operator::Standing;
 use crate::ids::{DiskId, Generation, Index, NodeId, Range};
 
 /// Present once the first shard was made.
 pub(crate) const FOUNDED: &str = "founded";
-/// `live/NAME` holds the id of the one run of that node that may write to the directory.
-pub(crate) const LIVE: &str = "live/";
 /// `member/ID` holds a [`MemberRecord`].
 pub(crate) const MEMBER: &str = "member/";
 /// `standing/ID` holds a [`StandingRecord`]. A node without one is active.
@@ -22,8 +20,6 @@ pub(crate) const STANDING: &str = "standing/";
 pub(crate) const SHARD: &str = "shard/";
 /// `door/IP:PORT` holds a [`DoorRecord`](crate::doors::DoorRecord).
 pub(crate) const DOOR: &str = "door/";
-/// `quarantine/ADDRESS` holds the name of a message on which that actor once hung a node.
-pub(crate) const QUARANTINE: &str = "quarantine/";
 
 /// The key that holds the last buried run of the nodes whose names hash alike, and its entry now.
 ///

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 
 use super::records::{self, MemberRecord, ShardRecord, StandingRecord};
 use crate::api::config::Identity;
-use crate::api::directory::Entry;
+use crate::api::directory::{Entry, LIVE, QUARANTINE};
 use crate::api::door::DoorId;
 use crate::api::operator::Standing;
 use crate::doors::DoorRecord;
@@ -110,7 +110,7 @@ impl View {
                 changes.doors.extend(record.map(|record| record.door));
                 continue;
             }
-            if let Some(Ok(address)) = key.strip_prefix(records::QUARANTINE).map(str::parse) {
+            if let Some(Ok(address)) = key.strip_prefix(QUARANTINE).map(str::parse) {
                 match parse(value.as_deref()) {
                     Some(name) => self.quarantined.insert(address, name),
                     None => self.quarantined.remove(&address),
@@ -118,7 +118,7 @@ impl View {
             }
             let id = key.strip_prefix(records::MEMBER).or(key.strip_prefix(records::STANDING));
             touched.extend(id.and_then(|id| id.parse::<NodeId>().ok()));
-            if key.starts_with(records::LIVE) {
+            if key.starts_with(LIVE) {
                 touched.extend(self.value::<NodeId>(&key));
             }
             match value {
@@ -183,7 +183,7 @@ impl View {
     }
 
     pub(crate) fn live_id(&self, name: &str) -> Option<NodeId> {
-        self.value(&format!("{}{name}", records::LIVE))
+        self.value(&format!("{LIVE}{name}"))
     }
 
     pub(crate) fn standing_record(&self, node: NodeId) -> Option<StandingRecord> {

@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use decant_core::api::directory::{Outcome, Txn, TxnId};
+use decant_core::api::directory::{Outcome, QUARANTINE, Txn, TxnId};
 use decant_directory::Directory;
 use decant_wire::Address;
 pub(crate) use thread_state::LoopThread;
@@ -21,7 +21,6 @@ pub(crate) use watched::{Slate, quieten_panics_in_turns};
 
 /// The watchdog's transactions. The protocol counts its own from zero.
 pub(crate) const TXN: TxnId = TxnId(u64::MAX);
-const QUARANTINE: &str = "quarantine/";
 const LOOKS_PER_LIMIT: u32 = 10;
 
 /// What the admin API says while a turn is stuck.

@@ -10,12 +10,10 @@ use std::{
 
 use bytes::Bytes;
 use decant_core::api::{
-    directory::DirectoryEvent,
+    directory::{DirectoryEvent, QUARANTINE},
     game::{Call, Game, Instance, Turn},
 };
 use decant_wire::{Address, Code, Failure};
-
-use super::QUARANTINE;
 
 thread_local! {
     static IN_TURN: Cell<bool> = const { Cell::new(false) };
