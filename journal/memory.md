@@ -48,3 +48,30 @@ also has a player actor and two sessions. The kernel's memory for the socket is 
 tests. Starved nodes fell silent, clients dialled again, and the handshakes kept the nodes starved for up to four minutes.
 The one run that passed has about 29 KB for each player, against a cluster of 1,000 actors. s2n-tls can free a
 connection's handshake state, but its Rust binding doesn't offer that call. That is the next thing to try.
+
+## A node that never restarts
+
+In the first [hour of random faults](../docs/guarantees.md#the-hour-of-random-faults), the node that is spared grew from 93 to 109 MB.
+The first guess was a map that is never pruned. Those that exist hold the ids of dead runs, a few bytes for each restart of a peer.
+So the hour was run at f7b2ceb with an allocator that counts live bytes and samples who asked for them. Means, in MB:
+
+| quarter | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| resident, without mapped files | 73 | 84 | 89 | 88 |
+| live heap | 26 | 30 | 32 | 30 |
+| of that, TLS connections | 5.0 | 5.9 | 6.9 | 6.3 |
+| the store's catalog of batches | 1.9 | 3.4 | 3.5 | 2.5 |
+| turns since the last snapshots | 2.5 | 2.9 | 3.2 | 2.7 |
+| the store's two buffers | 2.3 | 2.6 | 2.6 | 3.1 |
+
+The live heap rises and falls, and was 23 MB in the third sample and in the last. No caller's share kept growing, beyond buffers that
+keep their largest size. The samples would miss a leak under about 0.1 MB, or one in C code that calls `malloc` itself.
+
+- **The node's load is not level.** The clients of a node that dies resume at other doors, and this node's doors never break. Doors are
+  evened out by their number, not by their clients. With seed 7 it held 625, 678, 781 and 775 connections in the four quarters, where a
+  sixth is 468; with seed 6212 it held 731, 750, 749 and 915. None had leaked: the nodes' counts added up to the lab's, exactly.
+- **Resident memory follows the peaks.** A recovery or a drain lifts it, and the allocator can't give back a page that has one live
+  block. A longer life has had higher peaks. This is inferred from the gap between the first two rows; how far it goes in a day is not known.
+
+The second guess was mimalloc, which keeps pages for each size. That was wrong too. With seed 7, one run each, the node ended at 109 MB
+with mimalloc, at 112 with large blocks left to glibc (`attempts/allocator-by-size.patch`), and at 106 with glibc alone. So nothing was changed.
