@@ -6,11 +6,12 @@ use std::time::Duration;
 use crate::api::Action;
 use crate::api::config::{Config, Identity};
 use crate::api::directory::{Entry, Txn, TxnId};
-use crate::api::operator::{Counters, Notice, Parked, Phase};
+use crate::api::operator::{Counters, Notice, Parked, Phase, Standing};
 use crate::cluster::records;
 use crate::cluster::routes::Routes;
 use crate::cluster::view::View;
 use crate::cluster::writes::{Write, Writes};
+use crate::exodus::Exodus;
 use crate::ids::{ActorId, MoveId, NodeId};
 use crate::mail::{Envelope, Mail, Outgoing};
 use crate::peer::{PeerMessage, Traffic};
@@ -49,6 +50,9 @@ pub(crate) struct Context {
     pub(crate) parked: Option<(MoveId, Parked)>,
     /// Whether the node is being drained, whatever the directory says yet.
     pub(crate) cordoned: bool,
+    /// Whether its drain has begun to move things.
+    pub(crate) emptying: bool,
+    pub(crate) exodus: Exodus,
     pub(crate) restarting: bool,
     /// Until when the targets of moves get more time, since a live one has missed a deadline.
     pub(crate) patient_until: Instant,
@@ -76,6 +80,8 @@ impl Context {
             park_at: None,
             parked: None,
             cordoned: false,
+            emptying: false,
+            exodus: Exodus::default(),
             restarting: false,
             patient_until: Instant::default(),
             strain: Strain::default(),
@@ -87,6 +93,9 @@ impl Context {
     pub(crate) fn tick(&mut self) {
         self.lookups_left = LOOKUPS_PER_TICK;
         self.ration.tick();
+        let listed = self.view.member(self.me.id).is_some_and(|it| it.standing != Standing::Active);
+        self.emptying = self.cordoned
+            && (self.emptying || (listed && !self.exodus.is_gathering(self.now.instant)));
         for (id, txn) in self.writes.repeats() {
             self.run_txn(id, txn);
         }

@@ -13,6 +13,7 @@ mod actor;
 mod cluster;
 mod context;
 mod doors;
+mod exodus;
 mod gateway;
 mod handoff;
 mod host;

@@ -10,7 +10,7 @@ use crate::handoff::{ToSource, ToTarget};
 use crate::ids::{ActorId, MoveId, SegmentId};
 use crate::log::replication::ToLeader;
 use crate::log::{Evidence, ToKeeper};
-use crate::mail::{Dispatch, Envelope};
+use crate::mail::{Dispatch, Envelope, Mail, SessionMail};
 
 /// A message between nodes. The driver only encodes it, with serde.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -21,6 +21,12 @@ impl PeerMessage {
     /// else should overtake mail, or an overloaded cluster would stop committing.
     pub fn is_mail(&self) -> bool {
         matches!(self.0, Traffic::ToActor(_) | Traffic::ToGateway(_))
+    }
+
+    /// Whether it only lets the receiver forget something, so that no player waits for it.
+    pub fn can_wait(&self) -> bool {
+        let Traffic::ToActor(Envelope { mail, .. }) = &self.0 else { return false };
+        matches!(mail, Mail::LettersRan { .. } | Mail::Session(_, _, SessionMail::Received(_)))
     }
 }
 

@@ -67,6 +67,8 @@ pub struct Config {
     pub session_backlog_bytes: usize,
     /// The top pace of copying state ahead of a move, and of checkpoints.
     pub bulk_bytes_per_second: u64,
+    /// The least time over which two drains at once spread their work. More drains take longer.
+    pub drain_spread: Duration,
     /// The least size at which a log is trimmed.
     pub log_trim_bytes: u64,
     /// Whether nodes even out their shares, and move hot actors, by themselves.
@@ -86,7 +88,8 @@ impl Default for Config {
             failure_timeout: Duration::from_millis(1500),
             session_timeout: Duration::from_secs(120),
             session_backlog_bytes: 4 << 20,
-            bulk_bytes_per_second: 32 << 20,
+            bulk_bytes_per_second: 24 << 20,
+            drain_spread: Duration::from_millis(2000),
             log_trim_bytes: 64 << 20,
             rebalance: true,
             hold_points: false,

@@ -31,6 +31,8 @@ const DIVERT_TIMEOUT: Duration = Duration::from_secs(10);
 const HALF_OPEN_TIME: Duration = Duration::from_millis(300);
 /// The network has learned of the flip once no packet has come here for this long.
 const QUIET_TIME: Duration = Duration::from_millis(250);
+/// Where many nodes drain, batches go evenly for this part of the spread. The rest is for addresses.
+const SHARE_OF_SPREAD: f64 = 0.8;
 /// A step that takes longer than this is worth telling an operator of.
 const SLOW: Duration = Duration::from_secs(3);
 
@@ -72,6 +74,8 @@ pub(super) struct Departure {
     /// The target's last `Ready` in this wait: when it came, and the room that it named.
     ready: Option<(Instant, usize)>,
     diverted: bool,
+    /// How many the door had then.
+    connections: usize,
     /// The connections that are neither here nor there, with what the gateway knew of each.
     batch: Vec<(ConnectionId, Option<Bytes>)>,
     number: BatchNumber,
@@ -95,6 +99,7 @@ impl Departure {
             since: cx.now.instant,
             ready: None,
             diverted: false,
+            connections: 0,
             batch: Vec::new(),
             number: BatchNumber(0),
             released: BatchNumber(0),
@@ -177,7 +182,10 @@ impl Departure {
             }
             Stage::Resting(until) if cx.is_past(until) => {
                 self.enter(cx, Stage::Picking);
-                self.act(cx, DoorAction::Pick(self.tally.next_batch_size()));
+                self.act(
+                    cx,
+                    DoorAction::Pick(self.tally.next_batch_size(cx.config.commit_interval)),
+                );
             }
             Stage::Resting(until) => cx.wake_at(until),
             Stage::Sent { restored } => self.watch_batch(cx, gateway, restored),
@@ -197,7 +205,7 @@ impl Departure {
         let heard = self.ready.map(|(at, _)| at);
         let is_fresh = heard.is_some_and(|at| !cx.is_past(at + TICK * 3));
         if is_fresh && self.diverted {
-            self.rest_after_batch(cx);
+            self.rest_after_batch(cx, 0);
         } else if is_fresh && may_start {
             self.enter(cx, Stage::Diverting);
             self.act(cx, DoorAction::Divert);
@@ -208,9 +216,16 @@ impl Departure {
         }
     }
 
-    /// Half a beat, which leaves both nodes mostly to their players.
-    fn rest_after_batch(&mut self, cx: &mut Context) {
-        self.rest(cx, cx.config.commit_interval / 2);
+    /// Leaves both nodes mostly to their players, and all of them if many drain.
+    fn rest_after_batch(&mut self, cx: &mut Context, sockets: usize) {
+        let doors = cx.config.doors.doors.len() / cx.view.members().count().max(1);
+        let part = sockets as f64 / (self.connections.max(sockets) * doors.max(1)).max(1) as f64;
+        let share = cx.exodus.spread(&cx.config).mul_f64(part * SHARE_OF_SPREAD);
+        let spent = cx.now.instant.since(self.picked_at);
+        self.rest(
+            cx,
+            share.saturating_sub(spent).max(self.tally.rest(sockets, cx.config.commit_interval)),
+        );
     }
 
     fn rest(&mut self, cx: &mut Context, span: Duration) {
@@ -245,7 +260,7 @@ impl Departure {
         (self.released, self.give_backs) = (self.number, 0);
         self.order(cx, Order::Inject(Vec::new()));
         self.act(cx, DoorAction::Release);
-        self.rest_after_batch(cx);
+        self.rest_after_batch(cx, sockets);
     }
 
     /// Gives the batch back, and freezes no other until the target has been heard again.
@@ -316,7 +331,7 @@ impl Departure {
                 if self.ready.is_some_and(|(_, room)| room < connections) {
                     return self.fail(cx, gateway, "the target has no room for its connections");
                 }
-                self.diverted = true;
+                (self.diverted, self.connections) = (true, connections);
                 self.rest(cx, Duration::ZERO);
             }
             (DoorEvent::Failed(reason), Stage::Diverting) => self.fail(cx, gateway, &reason),

@@ -38,6 +38,8 @@ use crate::time::Instant;
 
 /// The most doors that one node has on their way out. Only one of them moves sockets at a time.
 const MAX_DEPARTURES: usize = 8;
+/// Where many nodes drain, each would write all its doors' records in the same moment.
+const DEPARTURES_IN_A_CROWD: usize = 2;
 
 #[derive(Debug)]
 enum Role {
@@ -222,13 +224,15 @@ impl Doors {
         }
         let leaving = self.here.values().filter(|door| matches!(door.role, Role::Leaving(_)));
         let mut departures = leaving.count() + self.writing.len();
+        let most = if cx.exodus.size() > 1 { DEPARTURES_IN_A_CROWD } else { MAX_DEPARTURES };
         for (last, next) in self.placing.my_part(cx) {
             // The plan was made from the view, which may lack this node's last write.
             if self.record(cx, next.door) != last {
                 continue;
             }
-            let may_leave = self.here.get(&next.door).is_some_and(|door| door.address.is_at_rest());
-            if next.source.is_none() || (may_leave && departures < MAX_DEPARTURES) {
+            let may_leave = self.here.get(&next.door).is_some_and(|door| door.address.is_at_rest())
+                && cx.emptying == cx.cordoned;
+            if next.source.is_none() || (may_leave && departures < most) {
                 departures += 1;
                 self.write(cx, last, next);
             }

@@ -107,8 +107,9 @@ impl Placing {
         }
         let (is_calm, mut places) = (cx.is_past(self.calm_at), places(cx));
         places.retain(|&(door, _)| is_calm || cx.view.door(door).is_some());
-        let plan = spread::plan(&places, &self.takers, is_calm && cx.config.rebalance);
-        self.at_rest = is_calm && plan.is_empty();
+        let is_final = is_calm && !cx.exodus.may_go_on(cx.now.instant);
+        let plan = spread::plan(&places, &self.takers, is_final && cx.config.rebalance);
+        self.at_rest = is_final && plan.is_empty();
 
         let claims = plan.iter().filter(|transfer| transfer.from.is_none());
         let since = |door| self.unclaimed.get(&door).copied().unwrap_or(cx.now.instant);

@@ -6,15 +6,19 @@ use std::time::Duration;
 use crate::time::Instant;
 
 /// A player waits for the whole of its batch, on both nodes, so a batch is small. But where most of
-/// that wait is for the network or for a busy machine, a larger one adds little and ends sooner.
+/// that wait is for the network or for a long beat, a larger one adds little and ends sooner.
 const BATCH_SIZES: (usize, usize) = (12, 128);
 const HOLD_PER_SOCKET: Duration = Duration::from_micros(400);
+/// Several times what a socket costs either node, whose thread for clients may be half full already.
+const REST_PER_SOCKET: Duration = Duration::from_micros(400);
 /// A batch is given back before its clients would begin to retransmit, unless the last ones were
 /// slow too: then that would only hold the same players again and again.
 const BATCH_TIMEOUTS: (Duration, Duration) =
     (Duration::from_millis(100), Duration::from_millis(1600));
-/// How many batches count. The size follows the shortest hold, so one stall changes nothing.
+/// How many batches count for the timeout, and how many for the shortest hold. That one must not
+/// follow a queue at the target, since larger batches would only lengthen it.
 const RECENT: usize = 3;
+const REMEMBERED: usize = 24;
 
 #[derive(Debug, Default)]
 pub(super) struct Tally {
@@ -30,9 +34,21 @@ impl Tally {
         usual.saturating_mul(2u32.saturating_pow(give_backs)).min(BATCH_TIMEOUTS.1)
     }
 
-    pub(super) fn next_batch_size(&self) -> usize {
-        let recent = self.batches.last_chunk::<RECENT>().into_iter().flatten();
-        let hold = recent.map(|&(_, held)| held).min().unwrap_or_default();
+    fn shortest_hold(&self) -> Duration {
+        let holds = self.batches.iter().rev().take(REMEMBERED).map(|&(_, held)| held);
+        holds.min().filter(|_| self.batches.len() >= RECENT).unwrap_or_default()
+    }
+
+    /// The rest after the last batch. If that was slower than it can be, it met a queue, which gets
+    /// as long again to drain.
+    pub(super) fn rest(&self, sockets: usize, beat: Duration) -> Duration {
+        let held = self.batches.last().map(|&(_, held)| held).unwrap_or_default();
+        let queued = held.saturating_sub(self.shortest_hold().max(beat) * 2);
+        REST_PER_SOCKET * sockets as u32 + queued.min(BATCH_TIMEOUTS.0)
+    }
+
+    pub(super) fn next_batch_size(&self, beat: Duration) -> usize {
+        let hold = self.shortest_hold().max(beat);
         (hold.div_duration_f64(HOLD_PER_SOCKET) as usize).clamp(BATCH_SIZES.0, BATCH_SIZES.1)
     }
 
@@ -65,17 +81,30 @@ impl fmt::Display for Tally {
 mod tests {
     use super::*;
 
-    fn size_after(holds_ms: &[u64]) -> usize {
+    const BEAT: Duration = Duration::from_millis(2);
+
+    fn after(holds_ms: &[u64]) -> Tally {
         let mut tally = Tally::default();
         holds_ms.iter().for_each(|ms| tally.add(1, Instant(0), Instant(ms * 1000)));
-        tally.next_batch_size()
+        tally
+    }
+
+    fn size_after(holds_ms: &[u64]) -> usize {
+        after(holds_ms).next_batch_size(BEAT)
+    }
+
+    #[test]
+    fn a_queue_at_the_target_lengthens_the_rest_and_not_the_batch() {
+        let (quick, queued) = (after(&[2, 2, 2, 2]), after(&[2, 20, 30, 40]));
+        assert_eq!(queued.next_batch_size(BEAT), quick.next_batch_size(BEAT));
+        assert_eq!(queued.rest(12, BEAT), quick.rest(12, BEAT) + Duration::from_millis(36));
     }
 
     #[test]
     fn batches_grow_only_while_every_one_is_slow() {
         assert_eq!(size_after(&[90]), 12);
         assert_eq!(size_after(&[90, 2, 90]), 12);
-        assert_eq!(size_after(&[2, 20, 30, 90]), 50);
+        assert_eq!(size_after(&[20, 30, 90]), 50);
         assert_eq!(size_after(&[90, 90, 90]), 128);
     }
 }

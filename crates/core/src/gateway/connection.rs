@@ -205,15 +205,8 @@ impl Connection {
     ) -> Result<(), Failure> {
         let channel = receipt.session.channel();
         let Some(state) = self.channels.get_mut(&channel) else { return Ok(()) };
-        match (&state.stage, news) {
-            (Stage::Bound(binding), _) if *binding != receipt.binding => return Ok(()),
-            (Stage::Bound(_), _) => {}
-            (Stage::Joining(_), News::Closed(_)) if receipt.seq == 0 => {}
-            (Stage::Joining(_), _) => {
-                state.stage = Stage::Bound(receipt.binding);
-                send(cx, id, DoorFrame::Joined { channel, binding: receipt.binding });
-                state.send_from(cx, 0);
-            }
+        if !bind(cx, id, state, receipt, news) {
+            return Ok(());
         }
         let mut owes_ack = receipt.ack > state.ack;
         if owes_ack {
@@ -358,6 +351,27 @@ impl Connection {
             self.channels.values().for_each(|state| state.post(cx, SessionMail::Leave));
         }
     }
+}
+
+/// Whether the news is for this channel's session. The first that comes for a join binds it.
+fn bind(
+    cx: &mut Context,
+    id: ConnectionId,
+    state: &mut ChannelState,
+    receipt: Receipt,
+    news: &News,
+) -> bool {
+    match (&state.stage, news) {
+        (Stage::Bound(binding), _) => return *binding == receipt.binding,
+        (Stage::Joining(_), News::Closed(_)) if receipt.seq == 0 => {}
+        (Stage::Joining(_), _) => {
+            let (channel, binding) = (receipt.session.channel(), receipt.binding);
+            state.stage = Stage::Bound(binding);
+            send(cx, id, DoorFrame::Joined { channel, binding });
+            state.send_from(cx, 0);
+        }
+    }
+    true
 }
 
 fn malformed(reason: impl Into<String>) -> Failure {

@@ -10,7 +10,7 @@ use crate::cluster::writes::{Verdict, Write};
 use crate::context::{Context, TICK};
 use crate::host::{Gate, Shard};
 use crate::ids::{self, MoveId, NodeId, Range};
-use crate::log::{Copier, Log};
+use crate::log::{Copier, Log, Urgency};
 use crate::peer::Traffic;
 use crate::time::Instant;
 
@@ -170,7 +170,7 @@ impl Departure {
         let window = if self.stop_first { STOPPED_WINDOW_BYTES } else { WINDOW_BYTES };
         if !copier.has_all()
             && self.transfer.unacked_bytes() < window
-            && (self.stop_first || log.pace.allows(cx))
+            && (self.stop_first || log.pace.allows(cx, Urgency::Awaited))
         {
             let bytes = copier.copy(|cursor| {
                 let (id, actor) = ids::after(&mut shard.actors, cursor)?;

@@ -7,7 +7,7 @@ use crate::actor::Actor;
 use crate::api::operator::Notice;
 use crate::context::{Budget, Context};
 use crate::ids::{ActorId, Index, Range};
-use crate::log::{Chain, Log, Pieces, Record};
+use crate::log::{Chain, Log, Pieces, Record, Urgency};
 
 /// An actor is due once its turns take twice the room of its snapshot, within these bounds.
 const LEAST_BYTES: usize = 16 << 10;
@@ -81,10 +81,10 @@ fn write_piece(log: &mut Log, pieces: &mut Pieces) -> Index {
 
 impl Host {
     /// Writes the next pieces of large snapshots.
-    pub(crate) fn write_checkpoints(&mut self, cx: &mut Context, log: &mut Log) {
+    pub(crate) fn write_checkpoints(&mut self, cx: &mut Context, log: &mut Log, urgency: Urgency) {
         while let Some(pieces) = self.checkpoints.writing.front_mut()
             && log.has_room()
-            && log.pace.allows(cx)
+            && log.pace.allows(cx, urgency)
         {
             write_piece(log, pieces);
             if pieces.is_done() {
@@ -111,7 +111,7 @@ impl Host {
         while pass.last_batch.is_none()
             && self.checkpoints.writing.is_empty()
             && log.has_room()
-            && log.pace.allows(cx)
+            && log.pace.allows(cx, chain.urgency())
         {
             let Some((id, shard)) = self.shards.after(pass.cursor) else {
                 for record in self.shards().map(|shard| shard.record) {

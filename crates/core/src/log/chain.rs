@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::Log;
+use super::{Log, Urgency};
 use crate::api::directory::Txn;
 use crate::api::operator::{Notice, Standing};
 use crate::cluster::membership;
@@ -37,6 +37,7 @@ pub(crate) struct Chain {
     mark: (Instant, Index),
     shunned: BTreeMap<NodeId, Instant>,
     active_at: Instant,
+    urgency: Urgency,
 }
 
 impl Chain {
@@ -47,6 +48,7 @@ impl Chain {
             mark: (cx.now.instant, Index(0)),
             shunned: BTreeMap::new(),
             active_at: cx.now.instant,
+            urgency: Urgency::Routine,
         }
     }
 
@@ -60,6 +62,11 @@ impl Chain {
     pub(crate) fn trim(&mut self, cx: &mut Context, log_start: Index) {
         let segments = self.record.segments.last().cloned().into_iter().collect();
         self.submit(cx, MemberRecord { log_start, segments, ..self.record.clone() }, Vec::new());
+    }
+
+    /// How soon the older segments should go.
+    pub(crate) fn urgency(&self) -> Urgency {
+        self.urgency
     }
 
     pub(crate) fn is_closed(&self) -> bool {
@@ -97,6 +104,12 @@ impl Chain {
             self.active_at = cx.now.instant;
         }
         self.find_slow_keepers(cx, log);
+        let mut keepers = self.record.segments.iter().flat_map(|segment| &segment.keepers);
+        let is_sound = keepers.all(|it| {
+            cx.view.member(it.id).is_some_and(|member| member.standing == Standing::Active)
+                && !self.shunned.contains_key(&it.id)
+        });
+        self.urgency = if is_sound { Urgency::Routine } else { Urgency::Awaited };
         if self.pending.is_some() || !cx.view.reachable {
             return;
         }
@@ -125,7 +138,10 @@ impl Chain {
             }
             unequal => unequal.is_gt(),
         };
-        if best.len() > cx.config.copies / 2 && (oversized || better) {
+        // Only a keeper that is dead or slow can't wait to see who else will drain.
+        let waits = cx.exodus.is_gathering(cx.now.instant)
+            && self.score(cx, current)[1] == cx.config.copies;
+        if best.len() > cx.config.copies / 2 && (oversized || better) && !waits {
             self.extend(cx, log, best);
         }
     }

@@ -17,5 +17,6 @@ mod writer;
 pub(crate) use chain::Chain;
 pub(crate) use copier::{Copier, Image};
 pub(crate) use keeper::{Evidence, Keeper, Testimony, ToKeeper};
+pub(crate) use pace::Urgency;
 pub(crate) use record::{Assembly, Pieces, Record, encode_into};
 pub(crate) use writer::Log;

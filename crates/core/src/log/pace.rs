@@ -2,7 +2,8 @@
 //!
 //! It follows the delay that it causes. Bulk work starts slowly, speeds up while commits are about
 //! as quick as they were without it, and backs off when they aren't. So many nodes that drain onto
-//! one disk or network share it without being told of each other.
+//! one disk or network share it without being told of each other. And it gives way at once to turns
+//! that are waiting.
 
 use std::time::Duration;
 
@@ -15,9 +16,20 @@ const LONGEST_PASS_SECONDS: u64 = 12;
 const LEAST_BYTES_PER_SECOND: u64 = 256 << 10;
 /// Bulk work begins at the configured pace halved this many times, or more on a slow beat.
 const FIRST_HALVINGS: u32 = 2;
+const ROUTINE_HALVINGS: u32 = 3;
 const MOST_HALVINGS: u32 = 6;
 /// Commits may take this much longer than they do without bulk work, on average.
 const TOLERANCE: Duration = Duration::from_millis(3);
+
+const TURNS_MAY_WAIT: Duration = Duration::from_millis(1);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Urgency {
+    /// A move or a drain waits for it, or the log is short of a copy.
+    Awaited,
+    /// It only has to keep up with the turns.
+    Routine,
+}
 
 /// A token bucket of bytes, which may go into debt by a few pieces. Checkpoints that are due don't
 /// ask, and more debt than that would keep a trim waiting long after them.
@@ -27,31 +39,53 @@ pub(crate) struct Pace {
     refilled: Instant,
     /// The node's state, as of the last count.
     pub(crate) state_bytes: u64,
+    work_bytes: u64,
     halvings: u32,
     /// Whether the pace has held anything back in this tick, and for how many ticks it hasn't.
     held_back: bool,
     idle_ticks: u32,
+    /// Since when turns have been waiting, and whether bulk work gave way to some in this tick.
+    behind_since: Option<Instant>,
+    gave_way: bool,
     /// The count and the sum of this tick's commits, and their usual mean.
     commits: (u32, Duration),
     usual: Duration,
+    /// Whether the last commits took several times that, and more than a beat.
+    pub(super) overloaded: bool,
 }
 
 impl Pace {
     /// Whether another piece may go now. If not, the node wakes when one may.
-    pub(crate) fn allows(&mut self, cx: &mut Context) -> bool {
-        let rate = cx.config.bulk_bytes_per_second >> self.halvings;
-        let rate = rate.max(self.state_bytes / LONGEST_PASS_SECONDS).max(LEAST_BYTES_PER_SECOND);
+    pub(crate) fn allows(&mut self, cx: &mut Context, urgency: Urgency) -> bool {
+        let rate = self.bytes_per_second(cx, urgency);
         let earned = cx.now.instant.since(self.refilled).as_secs_f64() * rate as f64;
         if earned >= 1.0 {
             self.refilled = cx.now.instant;
             self.earn(earned as usize);
         }
         if self.credit < 0 {
-            self.held_back = true;
+            self.held_back |= urgency == Urgency::Awaited;
             let wait = Duration::from_secs_f64(-self.credit as f64 / rate as f64);
             cx.wake_at(cx.after(wait + Duration::from_micros(10)));
         }
         self.credit >= 0
+    }
+
+    fn bytes_per_second(&mut self, cx: &Context, urgency: Urgency) -> u64 {
+        // What a drain has moved already is still part of its work.
+        self.work_bytes = self.state_bytes.max(if cx.cordoned { self.work_bytes } else { 0 });
+        let gives_way = self.behind_since.is_some_and(|since| cx.is_past(since + TURNS_MAY_WAIT));
+        self.gave_way |= gives_way;
+        let wanted = match urgency {
+            _ if gives_way => 0,
+            Urgency::Awaited => cx.config.bulk_bytes_per_second >> self.halvings,
+            Urgency::Routine => {
+                cx.config.bulk_bytes_per_second >> ROUTINE_HALVINGS.max(self.halvings)
+            }
+        };
+        let share = self.work_bytes as f64 / cx.exodus.spread(&cx.config).as_secs_f64();
+        let rate = (wanted.max(self.work_bytes / LONGEST_PASS_SECONDS) as f64).min(share);
+        (rate as u64).max(LEAST_BYTES_PER_SECOND)
     }
 
     pub(crate) fn spend(&mut self, bytes: usize) {
@@ -63,6 +97,10 @@ impl Pace {
         self.credit = self.credit.saturating_add_unsigned(bytes as u64).min(PIECE_BYTES as i64 / 2);
     }
 
+    pub(crate) fn note_turns(&mut self, now: Instant, are_waiting: bool) {
+        self.behind_since = are_waiting.then(|| self.behind_since.unwrap_or(now));
+    }
+
     pub(super) fn note_commit(&mut self, took: Duration) {
         self.commits = (self.commits.0 + 1, self.commits.1 + took);
     }
@@ -70,13 +108,17 @@ impl Pace {
     pub(super) fn tick(&mut self, beat: Duration) {
         let (count, sum) = std::mem::take(&mut self.commits);
         self.idle_ticks = if std::mem::take(&mut self.held_back) { 0 } else { self.idle_ticks + 1 };
+        let gave_way = std::mem::take(&mut self.gave_way);
         let Some(mean) = sum.checked_div(count) else { return };
+        self.overloaded = mean > self.usual * 3 + TOLERANCE + beat;
         if self.idle_ticks == 0 && mean > self.usual * 2 + TOLERANCE {
             self.halvings = MOST_HALVINGS.min(self.halvings + 1);
-            if self.halvings == MOST_HALVINGS {
+            if self.halvings == MOST_HALVINGS && !self.overloaded {
                 // So little can't be what slows them down.
                 self.usual = (self.usual * 7 + mean) / 8;
             }
+        } else if self.idle_ticks == 0 && gave_way {
+            self.halvings = self.halvings.max(FIRST_HALVINGS.min(self.halvings + 1));
         } else if self.idle_ticks == 0 {
             self.halvings = self.halvings.saturating_sub(1);
         } else if self.idle_ticks > 2 {

@@ -179,6 +179,7 @@ impl Log {
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         self.pace.tick(cx.config.commit_interval);
+        cx.exodus.note_load(self.pace.overloaded);
         self.drive(cx, None, Leader::tick);
     }
 

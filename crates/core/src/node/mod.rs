@@ -2,7 +2,7 @@
 
 mod commands;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use decant_wire::{Code, Failure};
 
@@ -32,6 +32,9 @@ use crate::time::{Instant, Now};
 /// How many clients are asked to hand over in a tick, so that their handshakes don't come at once.
 const HANDOVERS_PER_TICK: usize = 200;
 
+const FULL_PASSES_IN_A_ROW: u32 = 3;
+const REPLAN: Duration = Duration::from_millis(250);
+
 /// One run of one node.
 ///
 /// The driver calls [`handle`](Self::handle) for whatever has happened, then
@@ -53,7 +56,10 @@ pub struct Node {
     next_tick: Instant,
     /// Whether something has happened that the node's plans depend on.
     replan: bool,
-    bulk_is_owed: bool,
+    /// How many updates the view had at the last tick that planned, and when that was.
+    planned: (u64, Instant),
+    /// How many passes in a row have left no time for bulk work.
+    full_passes: u32,
     disk_failure: Option<String>,
 }
 
@@ -82,7 +88,8 @@ impl Node {
             placement: Placement::default(),
             next_tick: now.instant,
             replan: false,
-            bulk_is_owed: false,
+            planned: (0, now.instant),
+            full_passes: 0,
             disk_failure: None,
             cx,
         }
@@ -135,13 +142,15 @@ impl Node {
         self.deliver_locally();
         let has_lease = self.log.has_lease(&self.cx);
         self.doors.advance(&mut self.cx, &mut self.gateway, has_lease);
-        // Players' turns come first. If they take all the time, bulk work goes first in the next pass.
-        if std::mem::take(&mut self.bulk_is_owed) {
+        // Players' turns come first. While they take all the time, bulk work does now and then.
+        if self.full_passes == FULL_PASSES_IN_A_ROW {
+            self.full_passes = 0;
             self.advance_bulk(has_time);
             self.host.run(&mut self.cx, &mut self.log, has_time);
         } else {
             self.host.run(&mut self.cx, &mut self.log, has_time);
-            self.bulk_is_owed = !has_time();
+            self.full_passes = if has_time() { 0 } else { self.full_passes + 1 };
+            self.log.pace.note_turns(now.instant, self.host.has_ready());
             self.advance_bulk(has_time);
         }
         self.cx.strain.note_pass(now.instant, !has_time());
@@ -163,7 +172,10 @@ impl Node {
         let cx = &mut self.cx;
         cx.strain.note_tick(cx.now.instant, self.next_tick);
         self.next_tick = cx.after(TICK);
-        self.replan = true;
+        // Planning looks at every member, so a node with no news does it only now and then.
+        if cx.cordoned || cx.view.updates != self.planned.0 || cx.is_past(self.planned.1 + REPLAN) {
+            (self.replan, self.planned) = (true, (cx.view.updates, cx.now.instant));
+        }
         cx.tick();
         self.liveness.tick(cx);
         self.log.tick(cx);
@@ -206,7 +218,7 @@ impl Node {
 
     fn advance_upkeep(&mut self, budget: Budget) {
         let Self { cx, log, host, .. } = self;
-        host.write_checkpoints(cx, log);
+        host.write_checkpoints(cx, log, self.chain.urgency());
         // The first shard is only in the log until the directory answers, so a trim would drop it.
         if !self.membership.is_founding() {
             host.trim_log(cx, (log, &mut self.chain), self.handoffs.arriving_since(), budget);
@@ -292,6 +304,9 @@ impl Node {
         };
         // Other nodes' moves are many, and matter only to a node that is leaving.
         self.replan |= cx.cordoned || (changes.members && !self.log.is_open());
+        if changes.members {
+            cx.exodus.follow(cx.me.id, &cx.view, &cx.config, cx.now.instant);
+        }
         if changes.members || !changes.doors.is_empty() {
             self.doors.learn(cx, &mut self.gateway, &changes.doors);
         }

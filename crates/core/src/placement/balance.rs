@@ -78,7 +78,10 @@ impl Balancer {
         if std::mem::replace(&mut self.active, active) != active || leaving {
             (self.calm_from, self.relief) = (cx.after(CALM), Relief::default());
         }
-        if !cx.config.rebalance || !cx.is_past(self.calm_from) {
+        if !cx.config.rebalance
+            || !cx.is_past(self.calm_from)
+            || cx.exodus.may_go_on(cx.now.instant)
+        {
             return merge(cx, host);
         }
         if !is_within(&cx.view, TOLERANCE) {

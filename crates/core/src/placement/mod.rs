@@ -21,7 +21,7 @@ use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::handoff::{Ended, Handoffs, Objection, Plan, Purpose};
 use crate::host::{Host, Shard};
-use crate::ids::{NodeId, Range};
+use crate::ids::{ActorId, NodeId, Range};
 
 /// Two, so that one shard is copied while the other waits for the directory.
 const DEPARTURES_AT_ONCE: usize = 2;
@@ -84,7 +84,12 @@ impl Placement {
         host: &Host,
         handoffs: &Handoffs,
     ) -> Option<Choice> {
-        let shard = host.shards().find(|shard| is_idle(shard))?.record;
+        // The hottest actors go first, which leaves the node time for the work of moving the rest.
+        let idle =
+            || host.shards().filter(|shard| is_idle(shard) && cx.emptying).map(|it| it.record);
+        let mut hottest = host.census.hottest.iter().map(|(address, _)| ActorId::of(address));
+        let hot = hottest.find_map(|actor| idle().find(|shard| shard.range.contains(actor)));
+        let shard = hot.or_else(|| idle().next())?;
         let parts = shard.range.parts(targets::grain(&cx.view));
         if parts.len() > 1 {
             return Some(Choice::split(shard, parts));

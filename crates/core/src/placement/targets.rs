@@ -15,6 +15,8 @@ use crate::time::Instant;
 
 /// A node's load is given away in about this many parts.
 const PARTS: f64 = 16.0;
+/// How many grains a target may have beyond the emptiest.
+const NEAR: f64 = 1.5;
 const BUSY_FOR: Duration = Duration::from_millis(50);
 const FAILED_FOR: Duration = Duration::from_secs(2);
 
@@ -62,9 +64,13 @@ impl Targets {
         let loads = able.map(|member| {
             let share =
                 cx.view.holding(member.id()).share + promised.get(&member.id()).unwrap_or(&0.0);
-            // A little noise, so that nodes that drain together don't all pick the same one.
             (share + cx.random.f64() * grain / 2.0, member.id())
         });
-        loads.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, node)| node)
+        let mut loads: Vec<_> = loads.collect();
+        loads.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+        // Nodes that drain together would all pick the same few, so each takes any that is near.
+        let near = loads.partition_point(|(load, _)| *load < loads[0].0 + grain * NEAR);
+        let choices = near.min(2 * cx.exodus.size().max(1) - 1);
+        (choices > 0).then(|| loads[cx.random.usize(..choices)].1)
     }
 }

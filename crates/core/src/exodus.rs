@@ -1,0 +1,140 @@
+//! How nodes that drain at the same time keep out of each other's way, without a word between them.
+//!
+//! They share the directory, the network and their targets, and every step of one is news to every
+//! node. So they wait until all orders are in, and the more they are, the more time each takes.
+
+use std::time::Duration;
+
+use crate::api::config::Config;
+use crate::api::operator::Standing;
+use crate::cluster::view::View;
+use crate::ids::NodeId;
+use crate::time::Instant;
+
+/// Orders to drain tend to come in a burst. What moves before its end may go to a node that is about
+/// to drain, and move twice. It is over when no order has come for this long, and a few beats.
+const LULL: Duration = Duration::from_millis(100);
+const LULL_BEATS: u32 = 10;
+const LONGEST_BURST: Duration = Duration::from_secs(2);
+const LONGEST_SPREAD: Duration = Duration::from_secs(45);
+const MOST_SLOWDOWN: f64 = 2.0;
+/// The first steps are all writes to the directory, so they are dealt over this part of the spread.
+const STAGGERED: f64 = 0.15;
+/// Balancing waits for a roll, but not for a drain that is stuck, nor for long after the last.
+const STUCK_AFTER: Duration = Duration::from_secs(15);
+const BETWEEN_DRAINS: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Default)]
+pub(crate) struct Exodus {
+    draining: usize,
+    /// The most that drained at once, since none did. The last ones have no reason to hurry.
+    peak: usize,
+    /// When the last burst of orders began, and when it is over.
+    burst: (Instant, Instant),
+    /// How long after that this node starts, by its place among all, from 0 to 1.
+    stagger: Duration,
+    place: f64,
+    goes_on_until: Instant,
+    /// What overload adds to the spread, as a multiple of it.
+    slowdown: f64,
+}
+
+impl Exodus {
+    /// Takes in a change of members.
+    pub(crate) fn follow(&mut self, me: NodeId, view: &View, config: &Config, now: Instant) {
+        self.place = me.0 as f64 / u64::MAX as f64;
+        self.count(
+            view.members().filter(|it| it.standing == Standing::Draining).count(),
+            config,
+            now,
+        )
+    }
+
+    fn count(&mut self, draining: usize, config: &Config, now: Instant) {
+        let before = std::mem::replace(&mut self.draining, draining);
+        if draining != before {
+            self.goes_on_until = now + if draining > 0 { STUCK_AFTER } else { BETWEEN_DRAINS };
+        }
+        if draining > before {
+            let began = if self.is_gathering(now) { self.burst.0 } else { now };
+            let lull = LULL + config.commit_interval * LULL_BEATS;
+            self.burst = (began, (now + lull).min(began + LONGEST_BURST));
+        }
+        self.peak = self.peak.max(draining).min(2 * draining);
+        if now < self.burst.1 {
+            self.stagger = self.spread(config).mul_f64(self.place * STAGGERED);
+        }
+    }
+
+    /// Once a tick. The spread may be too short for a cluster that was full to begin with, and an
+    /// overloaded one does less and less; so it stretches quickly, and shrinks back slowly.
+    pub(crate) fn note_load(&mut self, overloaded: bool) {
+        let step = if overloaded { 0.1 } else { -0.04 };
+        self.slowdown = (self.slowdown + step).clamp(0.0, MOST_SLOWDOWN);
+    }
+
+    /// Whether more nodes may be about to drain, or it isn't yet this node's turn to act on that.
+    pub(crate) fn is_gathering(&self, now: Instant) -> bool {
+        now < self.burst.1 + self.stagger
+    }
+
+    /// Whether the next drain of a roll may be about to fill the nodes that are short of their share.
+    pub(crate) fn may_go_on(&self, now: Instant) -> bool {
+        now < self.goes_on_until
+    }
+
+    /// The least time that moving a whole node's load should take just now. It grows with the root of
+    /// the rivals, because some of what they share grows with the cluster, and some doesn't.
+    pub(crate) fn spread(&self, config: &Config) -> Duration {
+        let rivals = self.peak.saturating_sub(1) as f64;
+        config
+            .drain_spread
+            .min(LONGEST_SPREAD)
+            .mul_f64(rivals.sqrt() * (1.0 + self.slowdown))
+            .min(LONGEST_SPREAD)
+    }
+
+    /// How many nodes drain.
+    pub(crate) fn size(&self) -> usize {
+        self.draining
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> Instant {
+        Instant(ms * 1000)
+    }
+
+    #[test]
+    fn a_burst_of_orders_is_waited_out_but_not_for_ever() {
+        let (mut exodus, config) = (Exodus::default(), Config::default());
+        exodus.count(1, &config, at(1000));
+        assert!(exodus.is_gathering(at(1100)) && !exodus.is_gathering(at(1200)));
+        (1..20).for_each(|nth| exodus.count(1 + nth, &config, at(1000 + 105 * nth as u64)));
+        assert!(exodus.is_gathering(at(2999)) && !exodus.is_gathering(at(3000)));
+    }
+
+    #[test]
+    fn overload_stretches_the_spread_up_to_a_limit_and_only_while_it_lasts() {
+        let (mut exodus, config) = (Exodus::default(), Config::default());
+        exodus.count(26, &config, at(0));
+        let mut spread_after = |overloaded| {
+            (0..100).for_each(|_| exodus.note_load(overloaded));
+            exodus.spread(&config).as_secs()
+        };
+        assert_eq!([true, false].map(&mut spread_after), [30, 10]);
+    }
+
+    #[test]
+    fn a_lone_drain_goes_at_full_pace_and_a_crowd_shares_the_cluster() {
+        let (mut exodus, config) = (Exodus::default(), Config::default());
+        let mut spread_at = |draining| {
+            exodus.count(draining, &config, at(0));
+            exodus.spread(&config).as_secs()
+        };
+        assert_eq!([1, 26, 20, 5, 0].map(&mut spread_at), [0, 10, 10, 6, 0]);
+    }
+}
