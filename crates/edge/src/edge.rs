@@ -139,6 +139,11 @@ impl Edge {
         self.table.send(connection, kind, payload);
     }
 
+    /// The same for one that may wait until about `by`, to share the packet of a later one.
+    pub fn send_by(&mut self, connection: ConnectionId, kind: Kind, payload: &[u8], by: Instant) {
+        self.table.send_by(connection, kind, payload, by);
+    }
+
     /// The connection's tag, if it is open.
     pub fn tag(&self, connection: ConnectionId) -> Option<u32> {
         self.table.tag(connection)

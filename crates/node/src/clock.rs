@@ -1,17 +1,8 @@
-//! The clocks that the protocol is handed, and an alarm for its deadlines.
+//! The clocks that the protocol is handed.
 
-use std::{
-    io,
-    os::fd::{AsRawFd, OwnedFd},
-    time::{Duration, Instant, SystemTime},
-};
+use std::time::{Instant, SystemTime};
 
 use decant_core::time::{self, Now, WallTime};
-use mio::{Interest, Registry, Token, unix::SourceFd};
-use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
-    timerfd_settime,
-};
 
 pub(crate) struct Clock {
     origin: Instant,
@@ -34,38 +25,5 @@ impl Clock {
     pub(crate) fn instant_of(&self, deadline: time::Instant) -> Option<Instant> {
         let span = deadline.since(time::Instant::default());
         (deadline != time::Instant::NEVER).then(|| self.origin + span)
-    }
-}
-
-/// Wakes the loop to the microsecond. The timeout of `epoll_wait` is rounded up to a millisecond,
-/// which is as long as a whole commit interval.
-pub(crate) struct Alarm {
-    timer: OwnedFd,
-    set_for: Option<Instant>,
-}
-
-impl Alarm {
-    pub(crate) fn new(registry: &Registry, token: Token) -> io::Result<Self> {
-        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
-        // Every expiry is an edge, so the timer is never read.
-        registry.register(&mut SourceFd(&timer.as_raw_fd()), token, Interest::READABLE)?;
-        Ok(Self { timer, set_for: None })
-    }
-
-    /// Makes sure of a wake-up at `deadline` or before. An earlier one is left as it is: setting the
-    /// timer costs a system call on every pass, and waking in vain only now and then.
-    pub(crate) fn ring_by(&mut self, deadline: Instant, now: Instant) -> io::Result<()> {
-        if self.set_for.is_some_and(|set_for| now < set_for && set_for <= deadline) {
-            return Ok(());
-        }
-        // Zero would switch the timer off.
-        let span = (deadline - now).max(Duration::from_nanos(1));
-        let once = Itimerspec {
-            it_interval: Timespec::default(),
-            it_value: span.try_into().map_err(io::Error::other)?,
-        };
-        timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
-        self.set_for = Some(deadline);
-        Ok(())
     }
 }

@@ -4,8 +4,7 @@
 //! socket. Under load the passes grow, so the system calls for each message become fewer.
 
 use std::{
-    io::{self, ErrorKind},
-    iter, mem, thread,
+    io, iter, mem, thread,
     time::{Duration, Instant},
 };
 
@@ -17,36 +16,22 @@ use decant_core::{
 };
 use decant_directory::Directory;
 use decant_store::Store;
-use mio::{Events, Poll, Token};
 use rustc_hash::FxHashMap;
 
 use crate::{
     clients::{Clients, Order},
-    clock::{Alarm, Clock},
+    clock::Clock,
     effects::Effects,
-    inbox::{Inbox, Mail, Replier},
+    inbox::{Mail, Replier},
     logging,
-    peers::{self, Lane, PeerEvent, Peers},
+    peers::{Lane, PeerEvent, Peers},
     share::Share,
+    sleeper::Sleeper,
 };
 
-pub(crate) const INBOX_TOKEN: Token = Token(0);
-pub(crate) const ALARM_TOKEN: Token = Token(1);
-
-const LONGEST_REST: Duration = Duration::from_millis(1);
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
-const EVENTS_PER_PASS: usize = 1024;
-
-/// How long the loop stays asleep after a pass, whatever comes. On a long beat, waking for each
-/// packet of each of many peers is most of a node's work, and gains nothing.
-pub(crate) fn doze(commit_interval: Duration) -> Duration {
-    let doze = commit_interval / 16;
-    if doze < Duration::from_micros(400) {
-        Duration::ZERO
-    } else {
-        doze.min(Duration::from_millis(2))
-    }
-}
+/// What peers send this shortly before the beat waits for it anyway, so it is read in one pass.
+const REST_BEFORE_BEAT: Duration = Duration::from_millis(1);
 
 /// Why the loop ended.
 pub(crate) enum Ending {
@@ -57,11 +42,10 @@ pub(crate) enum Ending {
 pub(crate) struct EventLoop {
     pub(crate) node: Node,
     pub(crate) clock: Clock,
-    pub(crate) poll: Poll,
-    pub(crate) alarm: Alarm,
-    /// See [`doze`].
-    pub(crate) doze: Duration,
-    pub(crate) inbox: Inbox,
+    pub(crate) sleeper: Sleeper<Mail>,
+    /// If set, a pass that has finished its work is followed by the next only on a multiple of this.
+    pub(crate) step: Option<Duration>,
+    pub(crate) ack_delay: Duration,
     pub(crate) peers: Peers<PeerMessage>,
     pub(crate) clients: Clients,
     pub(crate) store: Store,
@@ -85,7 +69,6 @@ pub(crate) struct Pending {
 
 impl EventLoop {
     pub(crate) fn run(&mut self) -> io::Result<Ending> {
-        let mut events = Events::with_capacity(EVENTS_PER_PASS);
         loop {
             self.read(Instant::now())?;
             self.work(Instant::now())?;
@@ -93,42 +76,32 @@ impl EventLoop {
             if let Some(ending) = self.pending.ending.take() {
                 return Ok(ending);
             }
-            self.wait(&mut events)?;
+            self.wait()?;
         }
     }
 
-    fn wait(&mut self, events: &mut Events) -> io::Result<()> {
+    fn wait(&mut self) -> io::Result<()> {
         let now = Instant::now();
         let deadlines = [self.clock.instant_of(self.node.deadline()), self.peers.deadline(now)];
         let deadline = deadlines.into_iter().flatten().fold(now + LONGEST_SLEEP, Instant::min);
-        // What peers send until the beat waits for it anyway, so it is read in one pass.
-        let beat = self
-            .pending
-            .beat
-            .take()
-            .filter(|beat| (now..now + LONGEST_REST).contains(beat) && deadline > now);
-        beat.into_iter().for_each(|beat| thread::sleep(beat - now));
-        if deadline > now && beat.is_none() {
-            thread::sleep(self.doze);
+        let rest = self.rest(now);
+        if deadline > now {
+            thread::sleep(rest);
         }
-        let now = if self.doze.is_zero() { now } else { Instant::now() };
-        let sleep = deadline > now && beat.is_none() && self.inbox.may_sleep();
-        if sleep {
-            self.alarm.ring_by(deadline, now)?;
-        }
-        match self.poll.poll(events, (!sleep).then_some(Duration::ZERO)) {
-            // The process was stopped. Look at the sockets before any deadline is acted on.
-            Err(why) if why.kind() == ErrorKind::Interrupted => return self.wait(events),
-            result => result?,
-        }
-        let from_peers = events.iter().filter(|event| peers::TOKENS.contains(&event.token().0));
-        from_peers.for_each(|event| self.peers.note(event));
+        self.sleeper.wait(deadline)?.for_each(|event| self.peers.note(event));
         Ok(())
+    }
+
+    /// How long the loop stays asleep whatever comes. Waking costs more than most messages do.
+    fn rest(&mut self, now: Instant) -> Duration {
+        let to_beat = self.pending.beat.take().and_then(|beat| beat.checked_duration_since(now));
+        let to_step = self.step.map(|step| self.clock.read(now).wall.until_multiple_of(step));
+        to_beat.filter(|span| *span < REST_BEFORE_BEAT).or(to_step).unwrap_or_default()
     }
 
     fn read(&mut self, now: Instant) -> io::Result<()> {
         let time = self.clock.read(now);
-        self.inbox.collect(&mut self.pending.mail);
+        self.sleeper.queue.collect(&mut self.pending.mail);
         for mail in self.pending.mail.drain(..) {
             match mail {
                 Mail::Event(event) => self.node.handle(time, event),
@@ -179,8 +152,7 @@ impl EventLoop {
         while let Some(action) = self.node.poll_action() {
             match action {
                 Action::Send { to, message } => {
-                    let lane = if message.is_mail() { Lane::Slow } else { Lane::Fast };
-                    self.peers.send(to, lane, &message, now);
+                    self.peers.send(to, self.lane(&message, now), &message, now);
                 }
                 Action::Link { node, address } => self.link(node, &address, now),
                 Action::Unlink(node) => self.peers.unlink(node),
@@ -210,6 +182,14 @@ impl EventLoop {
             }
         }
         Ok(())
+    }
+
+    fn lane(&self, message: &PeerMessage, now: Instant) -> Lane {
+        match message.is_mail() {
+            true if message.can_wait() => Lane::Lazy(now + self.ack_delay),
+            true => Lane::Slow,
+            false => Lane::Fast,
+        }
     }
 
     fn link(&mut self, node: NodeId, address: &str, now: Instant) {

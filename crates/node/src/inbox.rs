@@ -2,7 +2,8 @@
 
 use std::{
     io, mem,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError},
+    time::Instant,
 };
 
 use decant_core::api::{
@@ -50,11 +51,21 @@ pub(crate) struct Queue<T>(Arc<Shared<T>>);
 struct Shared<T> {
     state: Mutex<State<T>>,
     waker: Waker,
+    posted: Condvar,
 }
 
 struct State<T> {
     mail: Vec<T>,
-    asleep: bool,
+    reader: Reader,
+}
+
+#[derive(Default, PartialEq)]
+enum Reader {
+    #[default]
+    Awake,
+    Polling,
+    /// It waits for mail alone.
+    Resting,
 }
 
 impl<T> Clone for Queue<T> {
@@ -65,8 +76,12 @@ impl<T> Clone for Queue<T> {
 
 impl<T> Queue<T> {
     pub(crate) fn new(registry: &Registry, token: Token) -> io::Result<Self> {
-        let state = Mutex::new(State { mail: Vec::new(), asleep: false });
-        Ok(Self(Arc::new(Shared { state, waker: Waker::new(registry, token)? })))
+        let state = Mutex::new(State { mail: Vec::new(), reader: Reader::Awake });
+        Ok(Self(Arc::new(Shared {
+            state,
+            waker: Waker::new(registry, token)?,
+            posted: Condvar::new(),
+        })))
     }
 
     pub(crate) fn post(&self, mail: T) {
@@ -76,23 +91,38 @@ impl<T> Queue<T> {
     pub(crate) fn post_all(&self, mail: impl IntoIterator<Item = T>) {
         let mut state = self.lock();
         state.mail.extend(mail);
-        if !state.mail.is_empty() && mem::take(&mut state.asleep) {
-            drop(state);
-            self.0.waker.wake().expect("an open eventfd can be written");
+        if state.mail.is_empty() {
+            return;
+        }
+        let reader = mem::take(&mut state.reader);
+        drop(state);
+        match reader {
+            Reader::Awake => {}
+            Reader::Polling => self.0.waker.wake().expect("an open eventfd can be written"),
+            Reader::Resting => self.0.posted.notify_one(),
         }
     }
 
     /// Whether the loop may sleep. If so, the next mail wakes it.
     pub(crate) fn may_sleep(&self) -> bool {
         let mut state = self.lock();
-        state.asleep = state.mail.is_empty();
-        state.asleep
+        state.reader = if state.mail.is_empty() { Reader::Polling } else { Reader::Awake };
+        state.reader == Reader::Polling
+    }
+
+    /// Sleeps until there is mail, or until `deadline`.
+    pub(crate) fn rest(&self, deadline: Instant) {
+        let (mut state, span) = (self.lock(), deadline.saturating_duration_since(Instant::now()));
+        if state.mail.is_empty() && !span.is_zero() {
+            state.reader = Reader::Resting;
+            drop(self.0.posted.wait_timeout(state, span));
+        }
     }
 
     /// Swaps all mail for an empty list.
     pub(crate) fn collect(&self, into: &mut Vec<T>) {
         let mut state = self.lock();
-        state.asleep = false;
+        state.reader = Reader::Awake;
         mem::swap(&mut state.mail, into);
     }
 

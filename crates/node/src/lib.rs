@@ -7,6 +7,7 @@
 //! | `services` | The directory, the admin API, signals and the watchdog. |
 //! | the store's | Writes, syncs and reads of the log. |
 //! | `effects` | The game's outside work, once it has any. |
+//! | `memory` | Page faults, ahead of need. |
 //! | `logs` | Writes to standard error. |
 //!
 //! The others reach the loop through its inbox, and the loop never waits for them.
@@ -19,11 +20,14 @@ mod effects;
 mod event_loop;
 mod inbox;
 mod logging;
+#[cfg(feature = "jemalloc")]
+pub mod memory;
 mod peers;
 mod process;
 mod services;
 mod share;
 mod shutdown;
+mod sleeper;
 mod start;
 mod watchdog;
 
@@ -34,10 +38,6 @@ pub use config::{Config, ConfigError};
 use decant_core::api::game::Game;
 pub use effects::EffectRunner;
 use start::Started;
-
-#[cfg(feature = "mimalloc")]
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// What a node runs.
 pub struct App {
@@ -111,5 +111,7 @@ pub fn run(config: Config, app: App) -> Result<(), Error> {
 fn in_process(config: &Config, run: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
     let _logs = logging::start(&config.log);
     watchdog::quieten_panics_in_turns();
+    #[cfg(feature = "jemalloc")]
+    memory::keep_reserve()?;
     run()
 }

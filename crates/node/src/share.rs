@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 /// How long the protocol may run turns before the sockets are looked at again.
-const USUAL: Duration = Duration::from_micros(500);
+const USUAL: Duration = Duration::from_millis(1);
 /// A node is overloaded once no pass has finished its work for this long.
 const OVERLOADED_AFTER: Duration = Duration::from_millis(50);
 /// Then work gets this many times what the sockets took, up to a limit. With a fixed share, the

@@ -9,19 +9,20 @@ use decant_core::{
 };
 use decant_edge::{DoorConfig, Edge, EdgeConfig, StartError, TlsIdentity};
 use decant_store::Store;
-use mio::{Poll, Registry};
+use mio::Registry;
 
 use crate::{
     App, Config, ConfigError, Error, Mode,
     clients::{ClientLoop, SOCKET_TOKENS},
-    clock::{Alarm, Clock},
+    clock::Clock,
     config::Secrets,
     effects::Effects,
-    event_loop::{ALARM_TOKEN, Ending, EventLoop, INBOX_TOKEN, Pending},
-    inbox::{Inbox, Mail},
+    event_loop::{Ending, EventLoop, Pending},
+    inbox::Mail,
     peers::{Greeter, PeerTls, Peers},
     process,
     services::Services,
+    sleeper::Sleeper,
 };
 
 /// Open files that clients may not use up, so that peers and the disk always have some.
@@ -38,14 +39,14 @@ impl Started {
     pub(crate) fn new(config: &Config, mode: Mode, app: App) -> Result<Self, Error> {
         let secrets = Secrets::load(config)?;
         let (id, seed) = (NodeId(random()?), random()?);
-        let poll = Poll::new()?;
-        let inbox = Inbox::new(poll.registry(), INBOX_TOKEN)?;
+        let sleeper = Sleeper::new()?;
+        let inbox = sleeper.queue.clone();
 
         let from_disk = inbox.clone();
         let report = move |event| from_disk.post(Mail::Event(Event::Disk(event)));
         let (store, disk, inventory) = Store::open(&config.data_dir, report)
             .map_err(|why| ConfigError::key("data_dir", why))?;
-        let peers = listen_for_peers(config, &secrets, id, poll.registry())?;
+        let peers = listen_for_peers(config, &secrets, id, sleeper.registry())?;
         let client_loop = ClientLoop::new(config)?;
         let mut edge = listen_for_clients(config, &secrets, client_loop.registry())?;
         let takes_doors = enable_doors(config, &mut edge);
@@ -68,12 +69,11 @@ impl Started {
         let event_loop = EventLoop {
             node: Node::new(settings, identity.clone(), game, inventory, seed, now),
             clock,
-            doze: crate::event_loop::doze(config.settings().commit_interval),
-            alarm: Alarm::new(poll.registry(), ALARM_TOKEN)?,
-            poll,
+            sleeper,
+            step: config.protocol.step(),
+            ack_delay: config.protocol.ack_delay(),
             effects: Effects::new(app.effects, inbox.clone()),
-            clients: client_loop.spawn(edge, secrets.verifier, inbox.clone())?,
-            inbox,
+            clients: client_loop.spawn(edge, secrets.verifier, inbox)?,
             peers,
             store,
             directory: services.directory.clone(),
@@ -86,7 +86,7 @@ impl Started {
 
     /// Calls `then` on another thread, once the node takes clients.
     pub(crate) fn when_ready(&self, then: impl FnOnce() + Send + 'static) {
-        let inbox = self.event_loop.inbox.clone();
+        let inbox = self.event_loop.sleeper.queue.clone();
         self.services.runtime.spawn(async move {
             while inbox.status().await.is_some_and(|status| !status.ready) {
                 tokio::time::sleep(Duration::from_millis(10)).await;

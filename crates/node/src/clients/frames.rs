@@ -31,11 +31,13 @@ pub(super) struct Frames {
     edge: Edge,
     verifier: Verifier,
     scratch: Vec<u8>,
+    /// Until when an acknowledgement may wait for other news to go with.
+    pub(super) acks_by: Instant,
 }
 
 impl Frames {
     pub(super) fn new(edge: Edge, verifier: Verifier) -> Self {
-        Self { edge, verifier, scratch: Vec::new() }
+        Self { edge, verifier, scratch: Vec::new(), acks_by: Instant::now() }
     }
 
     pub(super) fn note(&mut self, event: &mio::event::Event) {
@@ -169,12 +171,16 @@ impl Frames {
     }
 
     fn send(&mut self, connection: ConnectionId, kind: Kind, frame: &DoorFrame) {
-        if kind == Kind::Text {
-            self.edge.send(connection, kind, json::encode_door(frame).as_bytes());
-        } else {
-            self.scratch.clear();
-            binary::encode_door(frame, &mut self.scratch);
-            self.edge.send(connection, kind, &self.scratch);
+        self.scratch.clear();
+        match kind {
+            Kind::Text => self.scratch.extend_from_slice(json::encode_door(frame).as_bytes()),
+            Kind::Binary => binary::encode_door(frame, &mut self.scratch),
+        }
+        match frame {
+            DoorFrame::Ack { .. } => {
+                self.edge.send_by(connection, kind, &self.scratch, self.acks_by)
+            }
+            _ => self.edge.send(connection, kind, &self.scratch),
         }
     }
 }

@@ -4,12 +4,11 @@
 //! neither wait for a turn nor delay a commit, and a ping is answered however busy the actors are.
 //! The two threads trade batches through two queues, each of which keeps its order.
 
-mod beat;
 mod frames;
+mod reading;
 
 use std::{
-    io::{self, ErrorKind},
-    mem,
+    io, mem,
     ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::{
@@ -30,18 +29,16 @@ use decant_core::{
 };
 use decant_credentials::Verifier;
 use decant_edge::Edge;
-use mio::{Events, Poll, Registry, Token};
+use mio::Registry;
 
-use self::{beat::Beat, frames::Frames};
+use self::{frames::Frames, reading::Reading};
 use crate::{
     Config,
-    clock::{Alarm, Clock},
+    clock::Clock,
     inbox::{Inbox, Mail, Queue},
+    sleeper::Sleeper,
 };
 
-const ORDERS_TOKEN: Token = Token(0);
-const ALARM_TOKEN: Token = Token(1);
-const BEAT_TOKEN: Token = Token(2);
 pub(crate) const SOCKET_TOKENS: Range<usize> = 0..1 << 32;
 
 /// No socket is read while the event loop has this much yet to take, so a busy node slows its
@@ -97,31 +94,27 @@ impl Drop for Clients {
 
 /// The thread's own loop.
 pub(crate) struct ClientLoop {
-    poll: Poll,
-    alarm: Alarm,
-    beat: Beat,
+    sleeper: Sleeper<Order>,
+    reading: Reading,
+    ack_delay: Duration,
     clock: Clock,
-    orders: Queue<Order>,
     untaken: Arc<AtomicUsize>,
 }
 
 impl ClientLoop {
     pub(crate) fn new(config: &Config) -> io::Result<Self> {
-        let poll = Poll::new()?;
-        let (settings, lead) = (config.settings(), config.protocol.read_lead());
         Ok(Self {
-            alarm: Alarm::new(poll.registry(), ALARM_TOKEN)?,
-            beat: Beat::new(&settings, lead, poll.registry(), BEAT_TOKEN)?,
+            sleeper: Sleeper::new()?,
+            reading: Reading::new(config.settings().commit_interval, config.protocol.read_lead()),
+            ack_delay: config.protocol.ack_delay(),
             clock: Clock::new(),
-            orders: Queue::new(poll.registry(), ORDERS_TOKEN)?,
             untaken: Arc::default(),
-            poll,
         })
     }
 
     /// Where the edge registers its sockets, with [`SOCKET_TOKENS`].
     pub(crate) fn registry(&self) -> &Registry {
-        self.beat.registry()
+        self.sleeper.registry()
     }
 
     pub(crate) fn spawn(
@@ -130,7 +123,7 @@ impl ClientLoop {
         verifier: Verifier,
         inbox: Inbox,
     ) -> io::Result<Clients> {
-        let orders = self.orders.clone();
+        let orders = self.sleeper.queue.clone();
         let thread = thread::Builder::new().name("clients".into()).spawn(move || {
             let run = AssertUnwindSafe(|| self.run(Frames::new(edge, verifier), &inbox));
             let panicked = |_| Err(io::Error::other("the thread of the clients panicked"));
@@ -142,15 +135,16 @@ impl ClientLoop {
     }
 
     fn run(&mut self, mut frames: Frames, inbox: &Inbox) -> io::Result<()> {
-        let (mut events, mut orders) = (Events::with_capacity(4), Vec::new());
+        let mut orders = Vec::new();
         loop {
-            self.orders.collect(&mut orders);
+            frames.acks_by = Instant::now() + self.ack_delay;
+            self.sleeper.queue.collect(&mut orders);
             for order in orders.drain(..) {
                 match order {
                     Order::Client(connection, action) => frames.act(connection, action),
                     Order::Door(tenure, action) => {
-                        if !matches!(action, DoorAction::Answer(_)) {
-                            self.beat.suspend(Instant::now());
+                        if steers_packets(&action) {
+                            self.reading.suspend(Instant::now());
                         }
                         frames.act_on_door(tenure, action);
                     }
@@ -166,7 +160,7 @@ impl ClientLoop {
                 thread::sleep(UNTAKEN_WAIT);
             }
             frames.flush(Instant::now());
-            self.wait(&mut frames, &mut events)?;
+            self.wait(&mut frames)?;
         }
     }
 
@@ -175,7 +169,7 @@ impl ClientLoop {
         while let Some(size) = frames.poll(now, |event| events.push(event)) {
             bytes += size;
         }
-        let beat = self.beat.take_cut();
+        let beat = self.reading.take_cut();
         if !events.is_empty() {
             bytes += mem::size_of_val(&events[..]);
             self.untaken.fetch_add(bytes, Relaxed);
@@ -188,22 +182,25 @@ impl ClientLoop {
         }
     }
 
-    fn wait(&mut self, frames: &mut Frames, events: &mut Events) -> io::Result<()> {
+    fn wait(&mut self, frames: &mut Frames) -> io::Result<()> {
         let now = Instant::now();
-        let deadline =
-            self.beat.deadline(now).into_iter().fold(now + frames.timeout(now), Instant::min);
-        let sleep = deadline > now && self.orders.may_sleep();
-        if sleep {
-            self.alarm.ring_by(deadline, now)?;
+        let mut deadline = if self.sleeper.has_more() { now } else { now + frames.timeout(now) };
+        if let Some(read) = self.reading.next().filter(|_| !self.sleeper.has_more()) {
+            self.sleeper.queue.rest(deadline.min(read));
+            if Instant::now() < read {
+                return Ok(());
+            }
+            deadline = read;
         }
-        match self.poll.poll(events, (!sleep).then_some(Duration::ZERO)) {
-            // The process was stopped. Look at the sockets before any deadline is acted on.
-            Err(why) if why.kind() == ErrorKind::Interrupted => return self.wait(frames, events),
-            result => result?,
-        }
-        let (woken, now) = (events.iter().any(|event| event.token() == BEAT_TOKEN), Instant::now());
-        let ready = self.beat.ready(self.poll.registry(), woken, now, self.clock.read(now).wall)?;
-        ready.iter().for_each(|event| frames.note(event));
+        let sockets = self.sleeper.wait(deadline)?.map(|event| frames.note(event)).count();
+        let now = Instant::now();
+        self.reading.note(sockets, now, self.clock.read(now).wall);
         Ok(())
     }
+}
+
+/// Whether the action belongs to a door that is leaving, whose packets all pass through this thread.
+fn steers_packets(action: &DoorAction) -> bool {
+    use DoorAction::{Divert, Pick, Release, Thaw, Yield};
+    matches!(action, Divert | Pick(_) | Thaw | Release | Yield)
 }

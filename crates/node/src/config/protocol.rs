@@ -11,11 +11,14 @@ pub(crate) struct Protocol {
     copies: Option<usize>,
     commit_interval_us: Option<u64>,
     read_lead_us: Option<u64>,
+    step_us: Option<u64>,
+    ack_delay_us: Option<u64>,
     lease_ms: Option<u64>,
     failure_timeout_ms: Option<u64>,
     session_timeout_ms: Option<u64>,
     session_backlog_bytes: Option<usize>,
     bulk_bytes_per_second: Option<u64>,
+    drain_spread_ms: Option<u64>,
     log_trim_bytes: Option<u64>,
     rebalance: Option<bool>,
     hold_points: Option<bool>,
@@ -24,6 +27,18 @@ pub(crate) struct Protocol {
 impl Protocol {
     pub(crate) fn read_lead(&self) -> Duration {
         self.read_lead_us.map_or(self.settings().commit_interval * 2 / 5, Duration::from_micros)
+    }
+
+    pub(crate) fn ack_delay(&self) -> Duration {
+        let usual = (self.settings().commit_interval * 5 / 2).min(Duration::from_millis(200));
+        self.ack_delay_us.map_or(usual, Duration::from_micros)
+    }
+
+    /// On a short beat, steps would add more delay than they are worth.
+    pub(crate) fn step(&self) -> Option<Duration> {
+        let usual =
+            Some(self.settings().commit_interval / 8).filter(|step| step.as_micros() >= 500);
+        self.step_us.map(Duration::from_micros).or(usual).filter(|step| !step.is_zero())
     }
 
     pub(crate) fn settings(&self) -> Config {
@@ -40,6 +55,7 @@ impl Protocol {
         set(&mut config.session_timeout, self.session_timeout_ms.map(Duration::from_millis));
         set(&mut config.session_backlog_bytes, self.session_backlog_bytes);
         set(&mut config.bulk_bytes_per_second, self.bulk_bytes_per_second);
+        set(&mut config.drain_spread, self.drain_spread_ms.map(Duration::from_millis));
         set(&mut config.log_trim_bytes, self.log_trim_bytes);
         set(&mut config.rebalance, self.rebalance);
         set(&mut config.hold_points, self.hold_points);

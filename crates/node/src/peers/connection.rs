@@ -68,6 +68,9 @@ impl Connection {
         socket.set_nodelay(true)?;
         sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_LIMIT_MS)?;
         SockRef::from(&socket).set_tcp_notsent_lowat(SHORT_QUEUE_BYTES as u32)?;
+        // BBR, where it is the default, paces by what a link has lately carried, and so delays the
+        // first burst of a drain. Every kernel allows this one.
+        SockRef::from(&socket).set_tcp_congestion(b"reno")?;
         Ok(Self {
             socket,
             remote,
@@ -96,8 +99,8 @@ impl Connection {
         let is_short =
             self.slow_lane.bytes().is_empty() && self.output.bytes().len() < SHORT_QUEUE_BYTES;
         match lane {
-            Lane::Slow if !is_short => self.slow_lane.push(message),
-            Lane::Slow | Lane::Fast => self.output.push(message),
+            Lane::Slow | Lane::Lazy(_) if !is_short => self.slow_lane.push(message),
+            _ => self.output.push(message),
         }
     }
 

@@ -18,7 +18,6 @@ use std::{
     io::{self, ErrorKind},
     mem,
     net::SocketAddr,
-    ops::Range,
     time::{Duration, Instant},
 };
 
@@ -33,9 +32,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Serialize, de::DeserializeOwned};
 pub(crate) use tls::PeerTls;
 
-/// The tokens that the links use. The first is the listener's, and none is used twice.
-pub(crate) const TOKENS: Range<usize> = 1 << 48..1 << 49;
-const LISTENER: Token = Token(TOKENS.start);
+/// Connections get the tokens after this one, and none is used twice.
+const LISTENER: Token = Token(0);
 
 /// What one link may read in one pass, so that bulk doesn't starve small messages on the others.
 /// It is more than a link writes in one, so that queues form at the sender, where there are lanes.
@@ -43,6 +41,10 @@ const READ_BYTES_PER_PASS: usize = 512 << 10;
 /// A peer that falls this far behind loses its link, and the protocol sends again what matters.
 const MAX_OUTPUT_BYTES: usize = 4 * MAX_FRAME_BYTES;
 const MAX_WAITING_BYTES: usize = 4 << 20;
+/// This much is worth a packet of its own.
+const LAZY_BYTES: usize = 1000;
+/// How long what has waited enough waits for a pass, before one is made for it.
+const LAZY_SLACK: Duration = Duration::from_millis(3);
 const COMPLAINT_GAP: Duration = Duration::from_secs(1);
 
 /// Messages stay in order within a lane. On a link that is behind, the fast lane overtakes.
@@ -50,6 +52,8 @@ const COMPLAINT_GAP: Duration = Duration::from_secs(1);
 pub(crate) enum Lane {
     Fast,
     Slow,
+    /// The slow lane, but no packet goes for its sake before this moment: it may share another's.
+    Lazy(Instant),
 }
 
 #[derive(Debug, PartialEq)]
@@ -69,6 +73,8 @@ pub(crate) struct Peers<M> {
     last_token: Token,
     /// The connections that may have something to read or to write.
     busy: FxHashSet<Token>,
+    /// Those that were given lazy messages, and until when these may wait.
+    lazy: VecDeque<(Instant, Token)>,
     /// The connections that are not up, oldest first.
     shaking_hands: VecDeque<Token>,
     links: FxHashMap<NodeId, Link>,
@@ -103,6 +109,7 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
             connections: FxHashMap::default(),
             last_token: LISTENER,
             busy: FxHashSet::default(),
+            lazy: VecDeque::new(),
             shaking_hands: VecDeque::new(),
             links: FxHashMap::default(),
             dead: FxHashSet::default(),
@@ -132,7 +139,12 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
         let connection = link.connection.and_then(|token| self.connections.get_mut(&token));
         match (link.connection, connection) {
             (Some(token), Some(connection)) if connection.stage == Stage::Up(to) => {
-                self.busy.insert(token);
+                match lane {
+                    Lane::Lazy(until) if connection.queued_bytes() < LAZY_BYTES => {
+                        self.lazy.push_back((until, token));
+                    }
+                    _ => _ = self.busy.insert(token),
+                }
                 if let Err(why) = connection.queue(lane, message) {
                     self.close(token, &why, now);
                 } else if connection.queued_bytes() > MAX_OUTPUT_BYTES {
@@ -152,7 +164,7 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
         }
     }
 
-    /// Takes note of an event with one of [`TOKENS`].
+    /// Takes note of a socket that is ready.
     pub(crate) fn note(&mut self, event: &Event) {
         if event.token() == LISTENER {
             self.acceptable = true;
@@ -179,6 +191,8 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
 
     /// Writes what was queued, once a pass.
     pub(crate) fn flush(&mut self, now: Instant) {
+        let due = self.lazy.partition_point(|(until, _)| *until <= now);
+        self.busy.extend(self.lazy.drain(..due).map(|(_, token)| token));
         self.for_each_busy(now, |peers, token| {
             peers.connections.get_mut(&token).map_or(Ok(()), |it| it.write(now))
         });
@@ -186,7 +200,15 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
 
     /// When the next pass is needed if no event comes.
     pub(crate) fn deadline(&self, now: Instant) -> Option<Instant> {
-        if self.acceptable || !self.busy.is_empty() { Some(now) } else { self.next_chore }
+        if self.acceptable || !self.busy.is_empty() {
+            return Some(now);
+        }
+        self.lazy
+            .front()
+            .map(|(until, _)| *until + LAZY_SLACK)
+            .into_iter()
+            .chain(self.next_chore)
+            .min()
     }
 
     fn for_each_busy(

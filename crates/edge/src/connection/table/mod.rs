@@ -26,6 +26,9 @@ const READ_BYTES: usize = 32 << 10;
 /// How long a client has to take our last words and hang up.
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A write that could wait so far waits this much more for a pass, before one is made for it.
+const WRITE_SLACK: Duration = Duration::from_millis(3);
+
 /// A place in the table. Its id has the index in the low half, and counts its uses in the high.
 struct Slot {
     id: ConnectionId,
@@ -60,6 +63,7 @@ pub(crate) struct Table {
     /// Whether the last pass left some, so that the loop has not slept since.
     newcomers_waited: bool,
     to_write: Vec<ConnectionId>,
+    write_deadlines: VecDeque<(Instant, ConnectionId)>,
     handshake_deadlines: VecDeque<(Instant, ConnectionId)>,
     closing_deadlines: VecDeque<(Instant, ConnectionId)>,
     /// When this pass began to write, or the last one did.
@@ -91,6 +95,7 @@ impl Table {
             newcomer_time_left: NEWCOMER_TIME.0,
             newcomers_waited: false,
             to_write: Vec::new(),
+            write_deadlines: VecDeque::new(),
             handshake_deadlines: VecDeque::new(),
             closing_deadlines: VecDeque::new(),
             now: Instant::now(),
@@ -263,6 +268,13 @@ impl Table {
         }
     }
 
+    pub(crate) fn send_by(&mut self, id: ConnectionId, kind: Kind, payload: &[u8], by: Instant) {
+        if let Some(connection) = find(&mut self.slots, id) {
+            connection.stream.websocket.send(kind, payload);
+            self.write_deadlines.push_back((by, id));
+        }
+    }
+
     pub(crate) fn tag(&self, id: ConnectionId) -> Option<u32> {
         let slot = self.slots.get(index(id)).filter(|slot| slot.id == id)?;
         slot.connection.as_ref().filter(|c| c.stage != Stage::Closing).map(|c| c.tag)
@@ -332,6 +344,9 @@ impl Table {
             deadlines.pop_front();
             Some(id)
         };
+        while let Some(id) = due(&mut self.write_deadlines) {
+            self.want_write(id);
+        }
         while let Some(id) = due(&mut self.handshake_deadlines) {
             if self.tag(id) == Some(0) {
                 self.end(id, &End::Hangup);
@@ -348,7 +363,11 @@ impl Table {
         if waiting + self.unfinished.len() + self.to_write.len() > 0 {
             return Some(now);
         }
-        let fronts = [self.handshake_deadlines.front(), self.closing_deadlines.front()];
-        fronts.into_iter().flatten().map(|&(deadline, _)| deadline).min()
+        let first = |deadlines: &VecDeque<(Instant, _)>| deadlines.front().map(|&(due, _)| due);
+        let write = first(&self.write_deadlines).map(|due| due + WRITE_SLACK);
+        [write, first(&self.handshake_deadlines), first(&self.closing_deadlines)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }

@@ -1,0 +1,66 @@
+//! Reading clients on the beat of the log.
+//!
+//! A message can't be answered before the next batch is cut, and all nodes cut on the same multiples
+//! of the wall clock. So a busy node leaves its clients' sockets alone until just before that, and
+//! then reads them all at once. That adds little delay, and it turns dozens of wake-ups and writes
+//! to peers into one of each. Clocks that disagree cost at most one more interval, never an answer.
+
+use std::time::{Duration, Instant};
+
+use decant_core::time::WallTime;
+
+/// With fewer sockets ready in an interval, waking for each is cheaper than waking for the beat.
+const BUSY_SOCKETS: f64 = 4.0;
+const COUNTED_FOR: Duration = Duration::from_millis(50);
+
+pub(super) struct Reading {
+    interval: Duration,
+    /// How long before the cut the sockets are read.
+    lead: Duration,
+    /// When they are next read, while the node is on the beat.
+    next: Option<Instant>,
+    /// The cut that the last read was for.
+    cut: Option<Instant>,
+    counted: (Instant, usize),
+    off_until: Instant,
+}
+
+impl Reading {
+    pub(super) fn new(interval: Duration, lead: Duration) -> Self {
+        let (now, lead) = (Instant::now(), lead.min(interval / 2));
+        Self { interval, lead, next: None, cut: None, counted: (now, 0), off_until: now }
+    }
+
+    /// Stays off the beat for a while, because sockets are moving and their packets must not wait.
+    pub(super) fn suspend(&mut self, now: Instant) {
+        (self.next, self.off_until) = (None, now + COUNTED_FOR * 2);
+    }
+
+    /// When to look at the sockets, unless that is whenever one is ready.
+    pub(super) fn next(&self) -> Option<Instant> {
+        self.next
+    }
+
+    /// The cut that the sockets were just read for.
+    pub(super) fn take_cut(&mut self) -> Option<Instant> {
+        self.cut.take()
+    }
+
+    /// Notes a look that found this many sockets ready.
+    pub(super) fn note(&mut self, sockets: usize, now: Instant, wall: WallTime) {
+        let on_beat = self.is_busy(sockets, now) && now >= self.off_until && !self.lead.is_zero();
+        let to_cut = wall.until_multiple_of(self.interval);
+        self.cut = (on_beat && to_cut <= self.lead).then(|| now + to_cut);
+        self.next = on_beat.then(|| now + (wall + self.lead).until_multiple_of(self.interval));
+    }
+
+    fn is_busy(&mut self, sockets: usize, now: Instant) -> bool {
+        self.counted.1 += sockets;
+        let (since, sockets) = self.counted;
+        if now - since < COUNTED_FOR {
+            return self.next.is_some();
+        }
+        self.counted = (now, 0);
+        sockets as f64 * self.interval.div_duration_f64(now - since) >= BUSY_SOCKETS
+    }
+}
