@@ -2,7 +2,7 @@
 //!
 //! Left alone, a scheduler may stack threads that wake each other on a few cores while others idle.
 
-use std::fs;
+use std::{collections::HashMap, fs, thread};
 
 use anyhow::{Result, ensure};
 use nix::{
@@ -11,11 +11,38 @@ use nix::{
     unistd::Pid,
 };
 
+use rustix::process;
+
 use super::Cluster;
 
 const GROUP: usize = 4;
+const WEIGHT_PER_NICENESS: f64 = 1.25;
+
+/// For a thread that stands for another machine, which wouldn't queue for the nodes' cores. This
+/// takes privileges, and can do without.
+pub(crate) fn go_before_the_nodes() {
+    let _ = process::setpriority_process(None, -10);
+}
 
 impl Cluster {
+    /// Where nodes outnumber cores, weighs each event loop by the turns that it runs. A scheduler is
+    /// fair to threads, so it would starve the one with a hot room, which no machine of its own would.
+    pub(crate) fn weigh(&self, turns: &HashMap<String, u64>) {
+        let mut counts: Vec<u64> = turns.values().copied().collect();
+        if thread::available_parallelism().is_ok_and(|cores| counts.len() <= cores.get()) {
+            return;
+        }
+        counts.sort_unstable();
+        let usual = counts.get(counts.len() / 2).map_or(1, |median| *median.max(&1)) as f64;
+        for (node, turns) in turns {
+            let steps = (*turns as f64 / usual).log(WEIGHT_PER_NICENESS).clamp(0.0, 9.0);
+            let pid = self.pid(node).ok().and_then(|pid| process::Pid::from_raw(pid as i32));
+            if pid.is_some() {
+                let _ = process::setpriority_process(pid, -(steps as i32));
+            }
+        }
+    }
+
     /// The running nodes get one half of this process's cores, and the `clients` processes the other.
     /// A node's main thread has one core and its other threads the next. If there are more nodes than
     /// cores, each process gets a group of cores instead, which it shares.

@@ -138,8 +138,10 @@ impl Directory {
         let peer = |m| format!("http://{}:{DIRECTORY_PEER_PORT}", self.site.network.directory(m));
         let all: Vec<_> = (0..MEMBERS).map(|m| format!("etcd{m}={}", peer(m))).collect();
         let (name, url) = (format!("etcd{member}"), &self.endpoints()[member]);
-        let mut command = tethered("etcd");
+        // On machines of its own it wouldn't queue for the nodes' cores. Unprivileged, this only warns.
+        let mut command = tethered("nice");
         command
+            .args(["-n", "-10", "etcd"])
             .args(["--name", &name, "--initial-cluster", &all.join(",")])
             .args(["--listen-client-urls", url, "--advertise-client-urls", url])
             .args(["--listen-peer-urls", &peer(member)])

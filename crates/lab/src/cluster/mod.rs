@@ -35,6 +35,7 @@ use anyhow::{Context, Result};
 use decant_credentials::{Claims, Credentials};
 use parking_lot::Mutex;
 
+pub(crate) use self::cores::go_before_the_nodes;
 pub(crate) use self::operator::DRAIN_LIMIT;
 pub use self::site::retry;
 pub use self::{

@@ -25,10 +25,14 @@ impl Namespace {
         HOST.clone()
     }
 
-    /// A new one. IPv6 is off in it, because its multicasts would reach every node.
-    pub(super) fn create() -> Result<Self> {
+    /// A new one, with a table of its own for about this many sockets, as a machine has. IPv6 is off
+    /// in it, because its multicasts would reach every node.
+    pub(super) fn create(sockets: usize) -> Result<Self> {
         Self::host();
         on_another_thread(|| {
+            // The table's size is the parent's setting, and the host's is not ours to change.
+            unshare(CloneFlags::CLONE_NEWNET).context("making a network namespace")?;
+            tune("ipv4/tcp_child_ehash_entries", &sockets.to_string());
             unshare(CloneFlags::CLONE_NEWNET).context("making a network namespace")?;
             tune("ipv6/conf/default/disable_ipv6", "1");
             Self::current()

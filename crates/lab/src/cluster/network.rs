@@ -48,7 +48,7 @@ pub(super) struct Network {
 
 impl Network {
     pub(super) fn bridged() -> Result<Self> {
-        let (switch, outside) = (Namespace::create()?, Namespace::create()?);
+        let (switch, outside) = (Namespace::create(0)?, Namespace::create(1 << 21)?);
         // Otherwise every bridged packet would visit the IP firewall's hooks too.
         for table in ["iptables", "ip6tables", "arptables"] {
             switch.tune(&format!("bridge/bridge-nf-call-{table}"), "0")?;
@@ -102,7 +102,7 @@ impl Network {
     /// since one kernel would have to deliver each of their ARP broadcasts to all the others.
     pub(super) fn plug(&self, number: usize, neighbours: usize) -> Result<Namespace> {
         let Some(switch) = &self.switch else { return Ok(self.outside.clone()) };
-        let (port, namespace) = (super::name(number), Namespace::create()?);
+        let (port, namespace) = (super::name(number), Namespace::create(1 << 15)?);
         let mut script = format!("addr add {}/16 dev eth0\n", self.node(number));
         script += "link set lo up\nlink set eth0 up\n";
         for member in 0..3 {

@@ -72,8 +72,8 @@ pub(crate) fn generate() -> ExitCode {
 }
 
 fn run() -> Result<()> {
-    // Real clients don't queue for the nodes' cores. This takes privileges, and can do without.
-    let _ = rustix::process::setpriority_process(None, -10);
+    crate::cluster::go_before_the_nodes();
+    decant_node::memory::keep_reserve()?;
     let mut poll = Poll::new()?;
     let brief: orders::Brief = orders::read(&mut stdin())?;
     let look_every =

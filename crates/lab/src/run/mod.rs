@@ -170,9 +170,8 @@ impl Run<'_> {
         let (end_lives, is_over) = tokio::sync::watch::channel(false);
         let lives =
             self.runtime.spawn(backend.clone().replace_mortals(generators.clone(), start, is_over));
-        let reads =
-            watch::read_directory(cluster.directory().endpoints(), watch.lock().reads.clone());
-        let reader = self.runtime.spawn(reads);
+        let reader =
+            watch::read_directory(cluster.directory().endpoints(), watch.lock().reads.clone())?;
 
         let (history, stage) = Default::default();
         let director =
@@ -185,7 +184,7 @@ impl Run<'_> {
             drop(keep_watching);
             clock::now()
         });
-        reader.abort();
+        drop(reader);
         end_lives.send_replace(true);
         generators.wait()?;
         if let Err(error) = self.runtime.block_on(lives)? {

@@ -8,10 +8,11 @@ use decant_core::{
     ids::NodeId,
 };
 use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
 
 use crate::{
     clock::{self, Time},
-    cluster::{Cluster, Usage},
+    cluster::{self, Cluster, Usage},
     load::{Generators, Order},
 };
 
@@ -65,6 +66,7 @@ pub(super) fn look(watch: &Mutex<Watch>, cluster: &Cluster, generators: &Generat
             .insert(status.name.clone(), status.counters.turns.saturating_sub(before));
         watch.note(status);
     }
+    cluster.weigh(&watch.recent_turns);
     if !doors.is_empty() && doors != watch.doors {
         watch.doors.clone_from(&doors);
         generators.order(&Order::Doors(doors));
@@ -94,11 +96,21 @@ impl Watch {
     }
 }
 
-/// Reads from etcd's members in turn, open loop, until it is dropped.
-pub(super) async fn read_directory(
+/// Reads from etcd's members in turn, open loop, until the result is dropped.
+pub(super) fn read_directory(
     endpoints: Vec<String>,
     reads: Arc<Mutex<Vec<Read>>>,
-) -> Result<()> {
+) -> Result<Runtime> {
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(1)
+        .on_thread_start(cluster::go_before_the_nodes)
+        .enable_all()
+        .build()?;
+    runtime.spawn(keep_reading(endpoints, reads));
+    Ok(runtime)
+}
+
+async fn keep_reading(endpoints: Vec<String>, reads: Arc<Mutex<Vec<Read>>>) -> Result<()> {
     let mut members = Vec::new();
     for endpoint in endpoints {
         members.push(etcd_client::Client::connect([endpoint], None).await?.kv_client());
