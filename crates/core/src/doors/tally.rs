@@ -36,7 +36,7 @@ impl Tally {
 
     fn shortest_hold(&self) -> Duration {
         let holds = self.batches.iter().rev().take(REMEMBERED).map(|&(_, held)| held);
-        holds.min().filter(|_| self.batches.len() >= RECENT).unwrap_or_default()
+        holds.min().unwrap_or_default()
     }
 
     /// The rest after the last batch. If that was slower than it can be, it met a queue, which gets
@@ -48,7 +48,7 @@ impl Tally {
     }
 
     pub(super) fn next_batch_size(&self, beat: Duration) -> usize {
-        let hold = self.shortest_hold().max(beat);
+        let hold = if self.batches.len() < RECENT { beat } else { self.shortest_hold().max(beat) };
         (hold.div_duration_f64(HOLD_PER_SOCKET) as usize).clamp(BATCH_SIZES.0, BATCH_SIZES.1)
     }
 

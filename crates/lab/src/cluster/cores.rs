@@ -2,7 +2,7 @@
 //!
 //! Left alone, a scheduler may stack threads that wake each other on a few cores while others idle.
 
-use std::{collections::HashMap, fs, thread};
+use std::{collections::HashMap, fs, os::unix::fs::FileExt, path::Path, thread};
 
 use anyhow::{Result, ensure};
 use nix::{
@@ -16,12 +16,49 @@ use rustix::process;
 use super::Cluster;
 
 const GROUP: usize = 4;
+const PROBES: usize = 50;
 const WEIGHT_PER_NICENESS: f64 = 1.25;
 
 /// For a thread that stands for another machine, which wouldn't queue for the nodes' cores. This
 /// takes privileges, and can do without.
 pub(crate) fn go_before_the_nodes() {
     let _ = process::setpriority_process(None, -10);
+}
+
+/// Keeps a thread, and the children that it starts, off the core that takes the interrupts of the
+/// disk under `folder`, if there are cores to spare. All nodes' syncs end there, and a busy event loop
+/// that lands on it runs at half speed until it next sleeps.
+pub(super) fn avoid_disk_interrupts(thread: Pid, folder: &Path, nodes: usize) -> Result<()> {
+    let mut allowed = sched_getaffinity(thread)?;
+    if cores_in(&allowed).len() < 2 * nodes.max(4) {
+        return Ok(());
+    }
+    let (path, before) = (folder.join("probe"), interrupts()?);
+    let file = fs::File::create(&path)?;
+    (0..PROBES).try_for_each(|_| file.write_all_at(&[0], 0).and_then(|()| file.sync_data()))?;
+    let taken =
+        interrupts()?.into_iter().zip(before).map(|(now, before)| now.saturating_sub(before));
+    if let Some((core, _)) = taken.enumerate().max_by_key(|(_, count)| *count) {
+        allowed.unset(core)?;
+    }
+    Ok(sched_setaffinity(thread, &allowed)?)
+}
+
+/// How many interrupts of devices each core has taken.
+fn interrupts() -> Result<Vec<u64>> {
+    let table = fs::read_to_string("/proc/interrupts")?;
+    let mut rows = table.lines().map(str::split_whitespace);
+    let mut sums = vec![0; rows.next().map_or(0, Iterator::count)];
+    for mut row in rows {
+        if row.next().is_some_and(|label| label.starts_with(|c: char| c.is_ascii_digit())) {
+            sums.iter_mut().zip(row).for_each(|(sum, count)| *sum += count.parse().unwrap_or(0));
+        }
+    }
+    Ok(sums)
+}
+
+fn cores_in(set: &CpuSet) -> Vec<usize> {
+    (0..CpuSet::count()).filter(|core| set.is_set(*core) == Ok(true)).collect()
 }
 
 impl Cluster {
@@ -47,9 +84,7 @@ impl Cluster {
     /// A node's main thread has one core and its other threads the next. If there are more nodes than
     /// cores, each process gets a group of cores instead, which it shares.
     pub(crate) fn pin(&self, clients: impl IntoIterator<Item = u32>) -> Result<()> {
-        let allowed = sched_getaffinity(Pid::this())?;
-        let cores: Vec<_> =
-            (0..CpuSet::count()).filter(|core| allowed.is_set(*core) == Ok(true)).collect();
+        let cores = cores_in(&sched_getaffinity(Pid::this())?);
         ensure!(cores.len() >= 2, "pinning takes two cores or more");
         let nodes = self.running().iter().map(|node| self.pid(node)).collect::<Result<Vec<_>>>()?;
         if nodes.len() > cores.len() {

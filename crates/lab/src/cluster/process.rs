@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, Result};
 use nix::{
     sys::signal::{Signal, kill},
-    unistd::Pid,
+    unistd::{Pid, gettid},
 };
 
 use super::namespace::Namespace;
@@ -23,12 +23,18 @@ type Order = (Command, Namespace, mpsc::Sender<Result<Child>>);
 
 /// Starts every child from one thread, because the kernel kills a child when the thread that
 /// started it ends.
-pub(super) struct Launcher(mpsc::Sender<Order>);
+pub(super) struct Launcher {
+    orders: mpsc::Sender<Order>,
+    /// Children inherit its cores.
+    pub(super) thread: Pid,
+}
 
 impl Launcher {
     pub(super) fn new() -> Self {
         let (orders, received) = mpsc::channel::<Order>();
+        let (tell, told) = mpsc::channel();
         thread::spawn(move || {
+            let _ = tell.send(gettid());
             for (mut command, namespace, answer) in received {
                 let child = namespace.enter().and_then(|()| Ok(command.spawn()?));
                 // Staying would keep the namespace alive.
@@ -36,12 +42,15 @@ impl Launcher {
                 let _ = answer.send(child.with_context(|| format!("starting {command:?}")));
             }
         });
-        Self(orders)
+        Self { orders, thread: told.recv().expect("the thread begins by sending its id") }
     }
 
     pub(super) fn start(&self, command: Command, namespace: &Namespace) -> Result<Process> {
         let (answer, child) = mpsc::channel();
-        self.0.send((command, namespace.clone(), answer)).ok().context("the launcher is gone")?;
+        self.orders
+            .send((command, namespace.clone(), answer))
+            .ok()
+            .context("the launcher is gone")?;
         child.recv()?.map(Process)
     }
 }

@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use super::{
-    NetworkKind, Plan,
+    NetworkKind, Plan, cores,
     disk::Scratch,
     namespace::Namespace,
     network::Network,
@@ -51,6 +51,8 @@ impl Site {
         idle.arg("infinity");
         let leader = launcher.start(idle, &network.outside)?;
         let scratch = Scratch::new(leader.0.id())?;
+        // A system that hides its interrupts only makes the delays less steady.
+        let _ = cores::avoid_disk_interrupts(launcher.thread, &scratch.path, plan.nodes);
         let logs = plan.keep_logs.clone().unwrap_or_else(|| scratch.path.join("logs"));
         fs::create_dir_all(&logs).with_context(|| format!("making {}", logs.display()))?;
         let outside = network.outside.clone();
