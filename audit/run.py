@@ -13,10 +13,10 @@ from .client.crowd import Crowd
 from .client.load import Plan
 from .cluster import network
 from .cluster.launcher import Cluster, wait_for
-from .faults import episodes, probes
+from .faults import crowds, episodes, probes
 from .faults.stage import Missed, Stage, Stuck
 
-CATALOGUE = {**episodes.CATALOGUE, "hostile": probes.hostile}
+CATALOGUE = {**episodes.CATALOGUE, **crowds.CATALOGUE, "hostile": probes.hostile}
 GROUPS = ("a", "b", "c")
 
 
@@ -31,7 +31,7 @@ def programme(options, isolated):
             chosen = [name for name in possible if re.fullmatch(options.only, name)]
         else:
             matches = ([name for name in possible if re.fullmatch(pattern, name)] for pattern in episodes.STANDARD)
-            chosen = [draw.choice(match) for match in matches if match] + ["hostile"]
+            chosen = [draw.choice(match) for match in matches if match]
         names += draw.sample(chosen, len(chosen))
     if not names:
         raise SystemExit(f"--only matches none of: {' '.join(possible)}")
@@ -80,6 +80,7 @@ def audit(options, cluster):
     records = crowd.finish()
     log = "".join(cluster.log(node).read_text(errors="replace") for node in cluster.names)
     if not unfinished:
+        probes.lone_tells(stage)
         probes.lose_too_much(stage)
     cluster.kill(*cluster.processes)
 

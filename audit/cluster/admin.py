@@ -23,7 +23,7 @@ class Admin:
             else:
                 connection.request("POST", path, json.dumps(body), {**headers, "Content-Type": "application/json"})
             response = connection.getresponse()
-            return response.status, json.loads(response.read())
+            return response.status, json.loads(response.read()) if path.startswith("/v1/") else None
         except (OSError, http.client.HTTPException, json.JSONDecodeError):
             return None, None
         finally:

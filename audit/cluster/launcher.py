@@ -143,6 +143,20 @@ class Cluster:
     def move(self, through, actor, to, timeout_s=15):
         return self.admin.call(self.addresses[through], "/v1/move", {"actor": actor, "to": to}, timeout_s)
 
+    def health(self, name):
+        """What `/healthz` and `/readyz` say to someone without the token."""
+        return [self.admin.call(self.addresses[name], path, timeout_s=3, token="")[0] for path in ("/healthz", "/readyz")]
+
+    def command(self, *arguments, timeout_s):
+        """Runs the `decant` command. Returns its exit code, or None if it did not end, and what it printed."""
+        admin = ",".join(f"{self.addresses[name]}:{machine.ADMIN_PORT}" for name in self.running())
+        env = {**os.environ, "DECANT_ADMIN": admin, "DECANT_CREDENTIALS": str(self.credentials)}
+        try:
+            done = subprocess.run([self.programs / "decant", *arguments], env=env, capture_output=True, text=True, timeout=timeout_s)
+        except subprocess.TimeoutExpired:
+            return None, ""
+        return done.returncode, done.stdout + done.stderr
+
     def is_member(self, name, asking):
         members = (self.get(asking, "/v1/cluster") or {}).get("members", [])
         return any(member["identity"]["name"] == name and member["standing"] != "dead" for member in members)

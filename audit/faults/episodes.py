@@ -383,4 +383,5 @@ STANDARD = [
     *("drain_(too_many|with_.*)", "death_with_.*"),
     *("claiming:directory", "(prepared|fenced):.*", "(transferred|claiming|claimed):.*_(source|target)", "sockets:.*"),
     *(".*_outage|death_in_doubt", "death_(in_drain|after_drain|in_recovery)", "restart_all", "storm"),
+    *("crowd:(calm|cancel)", "crowd:(death|directory)", "held_up", "roll", "hostile"),
 ]

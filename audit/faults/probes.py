@@ -1,17 +1,21 @@
-"""Bad input and break-ins, tried while the load runs, and the loss of too many disks, tried after it."""
+"""Bad input and break-ins, tried while the load runs; lone messages and the loss of too many disks, tried after it."""
 
 import asyncio
 import os
 import socket as sockets
 import ssl
+import statistics
 import time
 
 from ..client import token, websocket
 from ..client.websocket import Socket
 from ..cluster.launcher import wait_for
 from ..cluster.machine import PEER_PORT
+from .stage import NO_NODE_LOST_S
 
 NOTE = {"id": "probe", "deed": "note", "to": "", "pad": 0}
+# Well over `ack_delay_us`, and well under the 100 ms after which a node wakes anyway.
+ACK_AFTER_ANSWER_S = 0.03
 
 
 class Prober:
@@ -24,9 +28,9 @@ class Prober:
     def hello(self, subject="probe", **fields):
         return {"type": "hello", "token": token.mint(self.secret, subject), **fields}
 
-    async def open(self, *frames):
+    async def open(self, *frames, node=None):
         """Sends frames, or raw bytes, on a new connection. Returns a function that waits for a frame of some types."""
-        socket = await Socket.dial(self.cluster.url(self.stage.random.choice(self.cluster.running())), self.tls)
+        socket = await Socket.dial(self.cluster.url(node or self.stage.random.choice(self.cluster.running())), self.tls)
         self.sockets.append(socket)
         heard = asyncio.Queue()
         socket.on_frame = lambda frame, text: heard.put_nowait(frame)
@@ -91,6 +95,7 @@ class Prober:
             "another key": token.mint(b"k" * 32, "probe"),
             "an unsigned token": token.mint(b"", "probe", algorithm="none"),
             "an expired token": token.mint(self.secret, "probe", valid_s=-600),
+            "a token for another service": token.mint(self.secret, "probe", aud="shop"),
         }
         for what, text in forged.items():
             await self.expect("access", what, [{"type": "hello", "token": text}, join, ask], "error denied")
@@ -128,6 +133,24 @@ class Prober:
                 outcome = "the link stayed open"
             self.judge("access", f"a peer with {what} certificate", outcome == b"", outcome)
 
+    async def tell_alone(self, node):
+        """Nothing else is sent, not even a ping, so a bare acknowledgement has no packet to share."""
+        until = await self.open(self.hello(), {"type": "join", "actor": f"ledger/lone-{node}", "subscribe": False}, node=node)
+        await until("joined")
+        waits = {"ask": [], "tell": []}
+        for kind, reply in [("ask", "answer"), ("tell", "ack")] * 9:
+            await asyncio.sleep(0.02)
+            since, seq = time.time(), sum(map(len, waits.values())) + 1
+            self.sockets[-1].send({"type": kind, "name": "note", "body": NOTE})
+            while (got := await until(reply, patience_s=NO_NODE_LOST_S))["type"] == reply and got["ack"] < seq:
+                pass
+            if got["type"] != reply:
+                return self.judge("late", f"a lone {kind} at {node}", False, got)
+            waits[kind].append(time.time() - since)
+        ask, tell = map(statistics.median, waits.values())
+        self.stage.say(f"at {node} an answer takes {1000 * ask:.1f} ms, and a bare ack {1000 * tell:.1f} ms")
+        self.judge("late", f"bare acks at {node}", tell < ask + ACK_AFTER_ANSWER_S, waits)
+
     async def turns(self, actors):
         """The number of each actor's next turn, for those that answer."""
 
@@ -158,6 +181,11 @@ def hostile(stage):
     prober.break_in_behind()
 
 
+def lone_tells(stage):
+    prober = Prober(stage)
+    prober.run(*map(prober.tell_alone, stage.cluster.names))
+
+
 def lose_too_much(stage):
     """All but two disks are lost at once. An actor may stop, and then a node must say why, but none may forget."""
     cluster, prober = stage.cluster, Prober(stage)
@@ -178,5 +206,6 @@ def lose_too_much(stage):
     for actor, n in after.items():
         if n is not None and n <= (before[actor] or 0):
             stage.findings.add("restarted_empty", time.time(), f"{actor} ran turn {before[actor]}, and then turn {n}")
-    if stopped and not problems():
-        stage.findings.add("restarted_empty", time.time(), f"{len(stopped)} ledgers stopped, and no node says why")
+    code, text = cluster.command("status", timeout_s=20)
+    if stopped and not (problems() and code == 6 and "copies" in text):
+        stage.findings.add("restarted_empty", time.time(), f"{len(stopped)} ledgers stopped, and status gave {code}: {text}")

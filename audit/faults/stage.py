@@ -38,11 +38,21 @@ class Stage:
         try:
             episode(self)
             self.mend()
+            self.check_shares()
             for node, identity in self.identities().items():
                 if identity != before[node] and node not in {*self.episode["victims"], *self.replaced}:
                     self.flag("failed_over", f"{node} was given up, though nothing was done to it")
         finally:
             self.episode["end"] = self.episode["bounds"][-1]["end"] = time.time()
+
+    def check_shares(self):
+        """A cluster that calls itself settled has given every node, new or uncordoned, its part of actors and doors."""
+        actors = [(self.cluster.get(node, "/v1/status") or {}).get("actors") for node in self.cluster.names]
+        actors = [count for count in actors if count is not None]
+        owners = [door["owner"] for door in (self.cluster.get(self.nodes[0], "/v1/cluster") or {}).get("doors", [])]
+        doors = [owners.count(node) for node in self.cluster.names]
+        if sum(actors) > 100 * len(actors) and min(actors) < sum(actors) / len(actors) / 2 or max(doors) - min(doors) > 1:
+            self.flag("unsettled", f"the cluster is called settled with actors {actors} and doors {doors}")
 
     def identities(self):
         def identity(node):
@@ -153,6 +163,15 @@ class Stage:
             return True
         self.flag("drain", f"{node} was not safe after {DRAIN_S} s: {self.drain_status(node)}")
         return False
+
+    def retire_all(self, orders):
+        """Each of several drains is timed from its own order, and its machine goes while the others still drain."""
+        waiting = dict(orders)
+        while waiting:
+            for node, since in list(waiting.items()):
+                if (self.drain_status(node) or {}).get("safe") or time.time() > since + DRAIN_S:
+                    self.retire(node, waiting.pop(node))
+            time.sleep(0.05)
 
     def retire(self, node, since):
         """Switches a drained machine off the moment that it says it may, and throws its disk away."""
