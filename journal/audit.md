@@ -24,3 +24,27 @@ must keep their ids and connections. That rule found the second bug below; the s
 - `sockets:pause_target` let the parked batch go as soon as the target was paused, and counted its 12 broken sockets. But the
   source then rightly released them, which the guarantees don't cover. Now the batch is held until the target is given up.
   No socket of the source may then be reset; only a resuming client may tire of a silence that the test itself imposes.
+
+## Again, once drains shared the cluster
+
+Drains began to wait for each other and to spread their work, and bare acknowledgements to wait for a packet. The audit drained two
+nodes at most, and its clients ping, which would hide an acknowledgement that is never sent. So it gained three drains at once, drains
+that are held up, a roll, lone messages, and a look at each node's share. These are all its runs on the programs of 69c6d22, on a
+virtual machine of 8 cores. None lost, repeated or reordered a message.
+
+| seed | what | acknowledged | faults, drains | verdict |
+| --- | --- | --- | --- | --- |
+| 3743671278 | standard | 595,823 | 28, 14 | passed |
+| 3552357160 | standard | 844,621 | 27, 14 | **failed**: a drain didn't end, and didn't say why |
+| 2128346671 | standard | 582,927 | 22, 16 | passed |
+| 1612951643 | `crowd:calm` with `drain_spread_ms=45000` | 149,266 | 0, 3 | **failed**: a wait of 2.6 s, and 4 reconnects |
+| 4018763970 | `crowd:calm` with late acks and no balancing | 40,819 | 0, 3 | failed, as it must |
+
+- **A drain waits in silence for a node that can't reach the directory.** Only a log's writer replaces its keepers, and that is a write
+  to the directory. If the draining node is one of them, it empties and then waits until the cut heals, and `blocked` names only dead
+  writers. This breaks promise 10, and is older than these changes: `drain_with_cut:directory` meets it when its two nodes happen to be
+  writer and keeper, two times in five. It is not fixed, and the episode is unchanged.
+- **A long spread silenced players.** The longest spread, which a large crowd in overload gets, puts seconds between two batches of
+  sockets. By the code, the packets of a connection that was never quiet were held for the next batch, and so through that rest.
+- **Moves were aborted as "the target doesn't answer" with no fault**, in `roll` and `crowd:cancel` among others. Of two departures, the
+  one with the lower id took all that the pace allowed, and the other sent nothing for 2 s. That costs time only, so no check failed.
