@@ -185,7 +185,9 @@ impl Node {
         self.handoffs.tick(cx);
         self.recovery.tick(cx);
         self.doors.tick(cx);
-        if cx.cordoned && !self.doors.must_move(cx) {
+        // If every node drains, clients have nowhere better to go, and one may yet join.
+        let others_stay = || cx.view.active().any(|member| member.id() != cx.me.id);
+        if cx.cordoned && !self.doors.must_move(cx) && others_stay() {
             self.gateway.hand_over(cx, HANDOVERS_PER_TICK);
         }
     }
