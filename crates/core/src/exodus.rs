@@ -17,6 +17,7 @@ const LULL: Duration = Duration::from_millis(100);
 const LULL_BEATS: u32 = 10;
 const LONGEST_BURST: Duration = Duration::from_secs(2);
 const LONGEST_SPREAD: Duration = Duration::from_secs(45);
+const CROWD: usize = 8;
 const MOST_SLOWDOWN: f64 = 2.0;
 /// The first steps are all writes to the directory, so they are dealt over this part of the spread.
 const STAGGERED: f64 = 0.15;
@@ -69,7 +70,7 @@ impl Exodus {
     /// Once a tick. The spread may be too short for a cluster that was full to begin with, and an
     /// overloaded one does less and less; so it stretches quickly, and shrinks back slowly.
     pub(crate) fn note_load(&mut self, overloaded: bool) {
-        let step = if overloaded { 0.1 } else { -0.04 };
+        let step = if overloaded && self.is_crowd() { 0.1 } else { -0.04 };
         self.slowdown = (self.slowdown + step).clamp(0.0, MOST_SLOWDOWN);
     }
 
@@ -92,6 +93,11 @@ impl Exodus {
             .min(LONGEST_SPREAD)
             .mul_f64(rivals.sqrt() * (1.0 + self.slowdown))
             .min(LONGEST_SPREAD)
+    }
+
+    /// Whether enough nodes drain to overload the others.
+    pub(crate) fn is_crowd(&self) -> bool {
+        self.peak >= CROWD
     }
 
     /// How many nodes drain.

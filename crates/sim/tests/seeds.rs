@@ -82,7 +82,13 @@ fn a_node_that_is_closing_its_log_founds_no_cluster() {
 #[test]
 fn no_client_is_sent_away_while_every_node_drains() {
     keeps_every_promise(100, |seed| {
-        let faults = vec![Fault::Drain, Fault::Drain, Fault::Join, Fault::DirectoryCut, Fault::DirectoryFlaky];
+        let faults = vec![
+            Fault::Drain,
+            Fault::Drain,
+            Fault::Join,
+            Fault::DirectoryCut,
+            Fault::DirectoryFlaky,
+        ];
         Plan { seed, faults, storm: 2_000_000, fault_gap: 30_000, ..Plan::of(75_935) }
     });
 }

@@ -10,7 +10,7 @@ use crate::time::Instant;
 const BATCH_SIZES: (usize, usize) = (12, 128);
 const HOLD_PER_SOCKET: Duration = Duration::from_micros(400);
 /// Several times what a socket costs either node, whose thread for clients may be half full already.
-const REST_PER_SOCKET: Duration = Duration::from_micros(400);
+const TIME_PER_SOCKET: Duration = Duration::from_micros(600);
 /// A batch is given back before its clients would begin to retransmit, unless the last ones were
 /// slow too: then that would only hold the same players again and again.
 const BATCH_TIMEOUTS: (Duration, Duration) =
@@ -44,7 +44,7 @@ impl Tally {
     pub(super) fn rest(&self, sockets: usize, beat: Duration) -> Duration {
         let held = self.batches.last().map(|&(_, held)| held).unwrap_or_default();
         let queued = held.saturating_sub(self.shortest_hold().max(beat) * 2);
-        REST_PER_SOCKET * sockets as u32 + queued.min(BATCH_TIMEOUTS.0)
+        (TIME_PER_SOCKET * sockets as u32).saturating_sub(held) + queued.min(BATCH_TIMEOUTS.0)
     }
 
     pub(super) fn next_batch_size(&self, beat: Duration) -> usize {
@@ -97,7 +97,7 @@ mod tests {
     fn a_queue_at_the_target_lengthens_the_rest_and_not_the_batch() {
         let (quick, queued) = (after(&[2, 2, 2, 2]), after(&[2, 20, 30, 40]));
         assert_eq!(queued.next_batch_size(BEAT), quick.next_batch_size(BEAT));
-        assert_eq!(queued.rest(12, BEAT), quick.rest(12, BEAT) + Duration::from_millis(36));
+        assert_eq!([quick, queued].map(|it| it.rest(12, BEAT).as_millis()), [5, 36]);
     }
 
     #[test]

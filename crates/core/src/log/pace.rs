@@ -50,7 +50,7 @@ pub(crate) struct Pace {
     /// The count and the sum of this tick's commits, and their usual mean.
     commits: (u32, Duration),
     usual: Duration,
-    /// Whether the last commits took several times that, and more than a beat.
+    /// Whether the last commits took much longer than that.
     pub(super) overloaded: bool,
 }
 
@@ -105,16 +105,16 @@ impl Pace {
         self.commits = (self.commits.0 + 1, self.commits.1 + took);
     }
 
-    pub(super) fn tick(&mut self, beat: Duration) {
+    pub(super) fn tick(&mut self, beat: Duration, is_alone: bool) {
         let (count, sum) = std::mem::take(&mut self.commits);
         self.idle_ticks = if std::mem::take(&mut self.held_back) { 0 } else { self.idle_ticks + 1 };
         let gave_way = std::mem::take(&mut self.gave_way);
         let Some(mean) = sum.checked_div(count) else { return };
-        self.overloaded = mean > self.usual * 3 + TOLERANCE + beat;
-        if self.idle_ticks == 0 && mean > self.usual * 2 + TOLERANCE {
+        self.overloaded = mean > self.usual * 2 + TOLERANCE;
+        if self.idle_ticks == 0 && self.overloaded {
             self.halvings = MOST_HALVINGS.min(self.halvings + 1);
-            if self.halvings == MOST_HALVINGS && !self.overloaded {
-                // So little can't be what slows them down.
+            if self.halvings == MOST_HALVINGS && is_alone {
+                // So little can't be what slows them down, unless many nodes do as much.
                 self.usual = (self.usual * 7 + mean) / 8;
             }
         } else if self.idle_ticks == 0 && gave_way {
@@ -122,7 +122,9 @@ impl Pace {
         } else if self.idle_ticks == 0 {
             self.halvings = self.halvings.saturating_sub(1);
         } else if self.idle_ticks > 2 {
-            self.usual = (self.usual * 7 + mean) / 8;
+            if is_alone || !self.overloaded {
+                self.usual = (self.usual * 7 + mean) / 8;
+            }
             // A long beat says that the disk is scarce.
             let slowness = (beat.as_millis() / 4).max(1).ilog2();
             self.halvings = MOST_HALVINGS.min(FIRST_HALVINGS + slowness);
@@ -140,7 +142,7 @@ mod tests {
         let mut tick = |commit_ms, held_back| {
             pace.note_commit(Duration::from_millis(commit_ms));
             pace.held_back = held_back;
-            pace.tick(Duration::from_millis(2));
+            pace.tick(Duration::from_millis(2), true);
             pace.halvings
         };
         assert_eq!((0..20).map(|_| tick(1, false)).last(), Some(FIRST_HALVINGS));

@@ -178,7 +178,7 @@ impl Log {
     }
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {
-        self.pace.tick(cx.config.commit_interval);
+        self.pace.tick(cx.config.commit_interval, !cx.exodus.is_crowd());
         cx.exodus.note_load(self.pace.overloaded);
         self.drive(cx, None, Leader::tick);
     }

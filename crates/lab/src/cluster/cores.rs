@@ -62,21 +62,23 @@ fn cores_in(set: &CpuSet) -> Vec<usize> {
 }
 
 impl Cluster {
-    /// Where nodes outnumber cores, weighs each event loop by the turns that it runs. A scheduler is
-    /// fair to threads, so it would starve the one with a hot room, which no machine of its own would.
-    pub(crate) fn weigh(&self, turns: &HashMap<String, u64>) {
-        let mut counts: Vec<u64> = turns.values().copied().collect();
-        if thread::available_parallelism().is_ok_and(|cores| counts.len() <= cores.get()) {
+    /// Where nodes outnumber cores, weighs each one's threads by the time that they used since the last
+    /// call. A scheduler is fair to threads, so it would starve a node with a hot room or a drain,
+    /// which no machine of its own would.
+    pub(crate) fn weigh(&self, used_before: &mut HashMap<i32, u64>) {
+        let nodes = self.running();
+        if thread::available_parallelism().is_ok_and(|cores| nodes.len() <= cores.get()) {
             return;
         }
-        counts.sort_unstable();
-        let usual = counts.get(counts.len() / 2).map_or(1, |median| *median.max(&1)) as f64;
-        for (node, turns) in turns {
-            let steps = (*turns as f64 / usual).log(WEIGHT_PER_NICENESS).clamp(0.0, 9.0);
-            let pid = self.pid(node).ok().and_then(|pid| process::Pid::from_raw(pid as i32));
-            if pid.is_some() {
-                let _ = process::setpriority_process(pid, -(steps as i32));
-            }
+        let threads = nodes.iter().filter_map(|node| self.pid(node).ok()).flat_map(busy_threads);
+        let since_last =
+            |(id, used)| (id, used - used_before.insert(id, used).unwrap_or(used).min(used));
+        let mut used: Vec<(i32, u64)> = threads.map(since_last).collect();
+        used.sort_unstable_by_key(|(_, used)| *used);
+        let usual = used.get(used.len() * 3 / 4).map_or(0, |(_, used)| *used).max(1) as f64;
+        for (id, used) in used {
+            let steps = (used as f64 / usual).log(WEIGHT_PER_NICENESS).clamp(0.0, 9.0);
+            let _ = process::setpriority_process(process::Pid::from_raw(id), -(steps as i32));
         }
     }
 
@@ -112,4 +114,15 @@ fn pin_threads<'a>(pid: u32, cores_of: impl Fn(u32) -> &'a [usize]) -> Result<()
         }
     }
     Ok(())
+}
+
+/// A node's event loop and its thread for clients, each with the nanoseconds that it has run.
+fn busy_threads(pid: u32) -> impl Iterator<Item = (i32, u64)> {
+    let tasks = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    tasks.filter_map(move |task| {
+        let id: i32 = task.file_name().to_str()?.parse().ok()?;
+        let read = |file| fs::read_to_string(task.path().join(file)).ok();
+        (id == pid as i32 || read("comm")? == "clients\n").then_some(())?;
+        Some((id, read("schedstat")?.split(' ').next()?.parse().ok()?))
+    })
 }

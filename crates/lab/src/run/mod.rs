@@ -208,9 +208,11 @@ impl Run<'_> {
     /// Takes a reading each second, one of them as the warm-up ends, and a last one when stopped.
     fn keep_watch(&self, director: &Director, start: Time, stop: mpsc::Receiver<()>) {
         let mut at = start + seconds(self.population.workload.warmup_s.fract());
+        let mut thread_times = Default::default();
         loop {
             let is_last =
                 stop.recv_timeout(at.since(clock::now())) != Err(mpsc::RecvTimeoutError::Timeout);
+            self.cluster.weigh(&mut thread_times);
             watch::look(director.watch, self.cluster, &self.generators);
             if let Err(error) = self.cluster.check_processes() {
                 director.fail(format!("{error:#}"));

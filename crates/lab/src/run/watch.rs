@@ -66,7 +66,6 @@ pub(super) fn look(watch: &Mutex<Watch>, cluster: &Cluster, generators: &Generat
             .insert(status.name.clone(), status.counters.turns.saturating_sub(before));
         watch.note(status);
     }
-    cluster.weigh(&watch.recent_turns);
     if !doors.is_empty() && doors != watch.doors {
         watch.doors.clone_from(&doors);
         generators.order(&Order::Doors(doors));
