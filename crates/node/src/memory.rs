@@ -18,7 +18,9 @@ static SETTINGS: &u8 = &c"narenas:1,oversize_threshold:0,lg_extent_max_active_fi
 
 /// The reserve is a sixteenth of the process's memory, up to this.
 const LARGEST_RESERVE: usize = 16 << 20;
-const LEAST_RESERVE: usize = 4 << 20;
+/// A process that is too small for this much has none. Many such on one machine paid more than they gained.
+const LEAST_RESERVE: usize = 10 << 20;
+const FAST_GROWTH: usize = 4 << 20;
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
 /// Starts the thread, which runs for as long as the process.
@@ -30,7 +32,7 @@ pub fn keep_reserve() -> io::Result<()> {
         let mut before = 0;
         while let Some(used) = resident_bytes() {
             top_up((used / 16).min(LARGEST_RESERVE), &mut touched);
-            let is_growing = used > mem::replace(&mut before, used) + LEAST_RESERVE;
+            let is_growing = used > mem::replace(&mut before, used) + FAST_GROWTH;
             thread::sleep(if is_growing { BETWEEN_LOOKS / 10 } else { BETWEEN_LOOKS });
         }
     };

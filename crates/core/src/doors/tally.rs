@@ -11,6 +11,7 @@ const BATCH_SIZES: (usize, usize) = (12, 128);
 const HOLD_PER_SOCKET: Duration = Duration::from_micros(400);
 /// Several times what a socket costs either node, whose thread for clients may be half full already.
 const TIME_PER_SOCKET: Duration = Duration::from_micros(600);
+const LEAST_REST: Duration = Duration::from_micros(500);
 /// A batch is given back before its clients would begin to retransmit, unless the last ones were
 /// slow too: then that would only hold the same players again and again.
 const BATCH_TIMEOUTS: (Duration, Duration) =
@@ -44,7 +45,8 @@ impl Tally {
     pub(super) fn rest(&self, sockets: usize, beat: Duration) -> Duration {
         let held = self.batches.last().map(|&(_, held)| held).unwrap_or_default();
         let queued = held.saturating_sub(self.shortest_hold().max(beat) * 2);
-        (TIME_PER_SOCKET * sockets as u32).saturating_sub(held) + queued.min(BATCH_TIMEOUTS.0)
+        (TIME_PER_SOCKET * sockets as u32).saturating_sub(held).max(LEAST_REST)
+            + queued.min(BATCH_TIMEOUTS.0)
     }
 
     pub(super) fn next_batch_size(&self, beat: Duration) -> usize {

@@ -250,7 +250,15 @@ impl Handoffs {
             }
             goes_on
         });
-        self.departures.retain(|_, departure| departure.advance(parts, &mut self.ended));
+        // The first gets all that the pace allows in this pass, so they take turns at that.
+        let mut order: Vec<_> =
+            self.departures.iter().map(|(&id, it)| (it.copied_at, id)).collect();
+        order.sort_unstable();
+        for (_, id) in order {
+            if self.departures.get_mut(&id).is_some_and(|it| !it.advance(parts, &mut self.ended)) {
+                self.departures.remove(&id);
+            }
+        }
     }
 
     pub(crate) fn tick(&mut self, cx: &Context) {

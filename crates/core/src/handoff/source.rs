@@ -78,6 +78,8 @@ pub(super) struct Departure {
     stop_first: bool,
     /// When the window last had room for an image.
     had_room: Instant,
+    /// When it last sent images.
+    pub(super) copied_at: Instant,
     fenced_at: Option<Instant>,
     step: Step,
 }
@@ -102,6 +104,7 @@ impl Departure {
             hold: plan.hold,
             stop_first,
             had_room: cx.now.instant,
+            copied_at: Instant::default(),
             fenced_at: None,
             step: Step::Copying,
         }
@@ -178,6 +181,7 @@ impl Departure {
                 _ = actor.snapshot();
                 Some((id, actor.image().clone()))
             });
+            self.copied_at = cx.now.instant;
             if !self.stop_first {
                 log.pace.spend(bytes);
             }

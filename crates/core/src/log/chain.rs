@@ -104,12 +104,14 @@ impl Chain {
             self.active_at = cx.now.instant;
         }
         self.find_slow_keepers(cx, log);
-        let mut keepers = self.record.segments.iter().flat_map(|segment| &segment.keepers);
-        let is_sound = keepers.all(|it| {
-            cx.view.member(it.id).is_some_and(|member| member.standing == Standing::Active)
-                && !self.shunned.contains_key(&it.id)
+        let keepers = self.record.segments.iter().flat_map(|segment| &segment.keepers);
+        let urgencies = keepers.map(|it| match cx.view.member(it.id).map(|it| it.standing) {
+            _ if self.shunned.contains_key(&it.id) => Urgency::Repair,
+            None | Some(Standing::Dead) => Urgency::Repair,
+            Some(Standing::Active) => Urgency::Routine,
+            Some(_) => Urgency::Awaited,
         });
-        self.urgency = if is_sound { Urgency::Routine } else { Urgency::Awaited };
+        self.urgency = urgencies.min().unwrap_or(Urgency::Routine);
         if self.pending.is_some() || !cx.view.reachable {
             return;
         }

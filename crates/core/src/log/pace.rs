@@ -11,7 +11,8 @@ use super::record::PIECE_BYTES;
 use crate::context::Context;
 use crate::time::Instant;
 
-/// However large the node's state is, one pass over it takes no longer than this.
+/// However large the node's state is, one pass over it takes no longer than this, unless many
+/// drains have spread their work over more.
 const LONGEST_PASS_SECONDS: u64 = 12;
 const LEAST_BYTES_PER_SECOND: u64 = 256 << 10;
 /// Bulk work begins at the configured pace halved this many times, or more on a slow beat.
@@ -23,9 +24,12 @@ const TOLERANCE: Duration = Duration::from_millis(3);
 
 const TURNS_MAY_WAIT: Duration = Duration::from_millis(1);
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// The most urgent comes first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Urgency {
-    /// A move or a drain waits for it, or the log is short of a copy.
+    /// The log is short of a copy.
+    Repair,
+    /// A move or a drain waits for it.
     Awaited,
     /// It only has to keep up with the turns.
     Routine,
@@ -64,7 +68,7 @@ impl Pace {
             self.earn(earned as usize);
         }
         if self.credit < 0 {
-            self.held_back |= urgency == Urgency::Awaited;
+            self.held_back |= urgency != Urgency::Routine;
             let wait = Duration::from_secs_f64(-self.credit as f64 / rate as f64);
             cx.wake_at(cx.after(wait + Duration::from_micros(10)));
         }
@@ -78,12 +82,14 @@ impl Pace {
         self.gave_way |= gives_way;
         let wanted = match urgency {
             _ if gives_way => 0,
-            Urgency::Awaited => cx.config.bulk_bytes_per_second >> self.halvings,
+            Urgency::Repair | Urgency::Awaited => cx.config.bulk_bytes_per_second >> self.halvings,
             Urgency::Routine => {
                 cx.config.bulk_bytes_per_second >> ROUTINE_HALVINGS.max(self.halvings)
             }
         };
-        let share = self.work_bytes as f64 / cx.exodus.spread(&cx.config).as_secs_f64();
+        let spread =
+            if urgency == Urgency::Repair { Duration::ZERO } else { cx.exodus.spread(&cx.config) };
+        let share = self.work_bytes as f64 / spread.as_secs_f64();
         let rate = (wanted.max(self.work_bytes / LONGEST_PASS_SECONDS) as f64).min(share);
         (rate as u64).max(LEAST_BYTES_PER_SECOND)
     }

@@ -129,7 +129,7 @@ impl Diversion {
         injector: &Injector,
     ) -> Vec<ConnectionId> {
         assert!(self.batch.is_empty(), "one batch at a time");
-        let (now, mut batch_bytes) = (Instant::now(), 0);
+        let (now, mut batch_bytes, mut restless) = (Instant::now(), 0, Vec::new());
         for _ in 0..self.waiting.len().min(most * LOOKS_PER_CONNECTION) {
             if self.batch.len() == most || batch_bytes >= BATCH_BYTES {
                 break;
@@ -152,17 +152,24 @@ impl Diversion {
                     self.hold(candidate.client, now);
                     self.batch.push(candidate);
                 }
-                Movability::Ready { .. } => {
-                    if waited > PATIENCE {
-                        self.hold(candidate.client, now);
-                    }
-                    self.waiting.push_back(candidate);
+                Movability::Ready { .. } if waited > PATIENCE && restless.len() < most => {
+                    restless.push(candidate)
                 }
+                Movability::Ready { .. } => self.waiting.push_back(candidate),
                 Movability::Later => {
                     self.let_through(candidate.client, injector);
                     self.waiting.push_back(candidate);
                 }
                 Movability::Ended => self.let_through(candidate.client, injector),
+            }
+        }
+        // The next pick is soon only if this one is empty, so no flow is held for it otherwise.
+        for candidate in restless {
+            if self.batch.is_empty() {
+                self.hold(candidate.client, now);
+                self.waiting.push_front(candidate);
+            } else {
+                self.waiting.push_back(candidate);
             }
         }
         self.batch.iter().map(|candidate| candidate.id).collect()

@@ -69,8 +69,8 @@ impl Connection {
         sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_LIMIT_MS)?;
         SockRef::from(&socket).set_tcp_notsent_lowat(SHORT_QUEUE_BYTES as u32)?;
         // BBR, where it is the default, paces by what a link has lately carried, and so delays the
-        // first burst of a drain. Every kernel allows this one.
-        SockRef::from(&socket).set_tcp_congestion(b"reno")?;
+        // first burst of a drain. A system that insists on its own only costs that.
+        let _ = SockRef::from(&socket).set_tcp_congestion(b"reno");
         Ok(Self {
             socket,
             remote,
