@@ -145,3 +145,19 @@ fn nodes_that_join_are_not_flooded_with_offers() {
         (arena.count("handed") - before[0], arena.count("declined") - before[1]);
     assert!(declined < 4 * handed, "{declined} offers were declined for {handed} moves");
 }
+
+#[test]
+fn two_large_rooms_that_share_a_slow_pace_both_move_at_the_first_try() {
+    let config = Config { bulk_bytes_per_second: 256 << 10, ..Config::default() };
+    let mut arena = Arena::new(Plan { config, ..plan(4) });
+    (0..2).for_each(|_| arena.open_room(0, 0));
+    for (player, channel, _) in arena.rooms.clone() {
+        arena.world.say(player, channel, Deed::Resize(1 << 20), true);
+    }
+    arena.play(SECOND);
+    for room in 0..2 {
+        let to = name(1 + room as Host);
+        arena.world.order(0, Command::Move { actor: address(room), to, hold_ms: 0 });
+    }
+    assert_eq!((arena.play(15 * SECOND), arena.count("aborted")), (2, 0));
+}
