@@ -13,6 +13,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [Balancing](balancing.md): moving hot rooms by load, without a rush or a bounce.
 - [The baseline](baseline.md): the first commit that did the whole job, and its figures.
 - [The beat](beat.md): each step from the baseline to an invisible drain, and the wrong guesses.
+- [Stalls](stalls.md): the four causes of the rare bad drain.
 - [Overload](overload.md): what a starved cluster does, and what kept it from coming back.
 
 **Around it**

@@ -47,7 +47,7 @@ At that point the main number equalled the quiet figure, and both came from spik
 the 4 MB room takes a checkpoint. Touching 4 MB of fresh memory takes 3 ms here, and 0.2 ms with huge pages, so we turned them on again.
 The quiet worst fell to 13 ms, but the next drain had a stall of 120 ms on every node. The host took 11 s in that run, so it proves nothing;
 but a fault on a huge page may wait for compaction, and they cost 45 MB a node. A bounded 3 ms is the better bargain, and they are off.
-Reusing the snapshot's buffer should remove the spike, and was not tried.
+[Stalls](stalls.md) goes on from here, and corrects this: the wait is for the host, not for compaction.
 
 ## Pacing
 

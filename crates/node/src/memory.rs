@@ -2,7 +2,7 @@
 //!
 //! The first touch of a page is a fault, and a large snapshot takes a thousand of them while all the
 //! node's players wait. So the allocator keeps what is freed, and a thread of its own touches fresh
-//! memory ahead of need. `journal/memory.md` has the figures, and why the pages are not huge.
+//! memory ahead of need. `journal/stalls.md` has the figures, and why the pages are not huge.
 
 use std::{fs, hint::black_box, io, mem, ops::Range, thread, time::Duration};
 
