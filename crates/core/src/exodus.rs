@@ -22,7 +22,7 @@ const MOST_SLOWDOWN: f64 = 2.0;
 /// The first steps are all writes to the directory, so they are dealt over this part of the spread.
 const STAGGERED: f64 = 0.15;
 /// Balancing waits for a roll, but not for a drain that is stuck, nor for long after the last.
-const STUCK_AFTER: Duration = Duration::from_secs(15);
+const STUCK_AFTER: Duration = LONGEST_SPREAD;
 const BETWEEN_DRAINS: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
@@ -61,16 +61,21 @@ impl Exodus {
             let lull = LULL + config.commit_interval * LULL_BEATS;
             self.burst = (began, (now + lull).min(began + LONGEST_BURST));
         }
+        let was_crowd = self.is_crowd();
         self.peak = self.peak.max(draining).min(2 * draining);
+        if self.is_crowd() && !was_crowd {
+            // By the time that commits show an overload, players have felt it.
+            self.slowdown = MOST_SLOWDOWN;
+        }
         if now < self.burst.1 {
-            self.stagger = self.spread(config).mul_f64(self.place * STAGGERED);
+            self.stagger = self.least_spread(config).mul_f64(self.place * STAGGERED);
         }
     }
 
     /// Once a tick. The spread may be too short for a cluster that was full to begin with, and an
     /// overloaded one does less and less; so it stretches quickly, and shrinks back slowly.
     pub(crate) fn note_load(&mut self, overloaded: bool) {
-        let step = if overloaded && self.is_crowd() { 0.1 } else { -0.04 };
+        let step = if overloaded && self.is_crowd() { 0.1 } else { -0.02 };
         self.slowdown = (self.slowdown + step).clamp(0.0, MOST_SLOWDOWN);
     }
 
@@ -84,15 +89,16 @@ impl Exodus {
         now < self.goes_on_until
     }
 
-    /// The least time that moving a whole node's load should take just now. It grows with the root of
-    /// the rivals, because some of what they share grows with the cluster, and some doesn't.
+    /// The least time that moving a whole node's load should take just now.
     pub(crate) fn spread(&self, config: &Config) -> Duration {
+        self.least_spread(config).mul_f64(1.0 + self.slowdown).min(LONGEST_SPREAD)
+    }
+
+    /// It grows with the root of the rivals, because some of what they share grows with the cluster,
+    /// and some doesn't.
+    fn least_spread(&self, config: &Config) -> Duration {
         let rivals = self.peak.saturating_sub(1) as f64;
-        config
-            .drain_spread
-            .min(LONGEST_SPREAD)
-            .mul_f64(rivals.sqrt() * (1.0 + self.slowdown))
-            .min(LONGEST_SPREAD)
+        config.drain_spread.min(LONGEST_SPREAD).mul_f64(rivals.sqrt()).min(LONGEST_SPREAD)
     }
 
     /// Whether enough nodes drain to overload the others.
@@ -127,11 +133,12 @@ mod tests {
     fn overload_stretches_the_spread_up_to_a_limit_and_only_while_it_lasts() {
         let (mut exodus, config) = (Exodus::default(), Config::default());
         exodus.count(26, &config, at(0));
+        assert_eq!(exodus.spread(&config).as_secs(), 30);
         let mut spread_after = |overloaded| {
-            (0..100).for_each(|_| exodus.note_load(overloaded));
+            (0..200).for_each(|_| exodus.note_load(overloaded));
             exodus.spread(&config).as_secs()
         };
-        assert_eq!([true, false].map(&mut spread_after), [30, 10]);
+        assert_eq!([false, true, false].map(&mut spread_after), [10, 30, 10]);
     }
 
     #[test]
@@ -139,7 +146,7 @@ mod tests {
         let (mut exodus, config) = (Exodus::default(), Config::default());
         let mut spread_at = |draining| {
             exodus.count(draining, &config, at(0));
-            exodus.spread(&config).as_secs()
+            exodus.least_spread(&config).as_secs()
         };
         assert_eq!([1, 26, 20, 5, 0].map(&mut spread_at), [0, 10, 10, 6, 0]);
     }

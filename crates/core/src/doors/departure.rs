@@ -242,7 +242,8 @@ impl Departure {
         if self.is_parked(cx) {
             return;
         }
-        let deadline = self.since + self.tally.batch_timeout(self.give_backs);
+        let deadline =
+            self.since + self.tally.batch_timeout(self.give_backs, cx.config.commit_interval);
         if cx.is_past(deadline) {
             self.retry(cx, gateway, "the target didn't restore them in time");
         } else if restored {

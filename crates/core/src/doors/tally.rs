@@ -16,6 +16,8 @@ const LEAST_REST: Duration = Duration::from_micros(500);
 /// slow too: then that would only hold the same players again and again.
 const BATCH_TIMEOUTS: (Duration, Duration) =
     (Duration::from_millis(100), Duration::from_millis(1600));
+/// A long beat says that the nodes are slow to answer, before any batch has shown it.
+const TIMEOUT_BEATS: u32 = 16;
 /// How many batches count for the timeout, and how many for the shortest hold. That one must not
 /// follow a queue at the target, since larger batches would only lengthen it.
 const RECENT: usize = 3;
@@ -29,9 +31,10 @@ pub(super) struct Tally {
 }
 
 impl Tally {
-    pub(super) fn batch_timeout(&self, give_backs: u32) -> Duration {
+    pub(super) fn batch_timeout(&self, give_backs: u32, beat: Duration) -> Duration {
         let slowest = self.batches.iter().rev().take(RECENT).map(|&(_, held)| held).max();
-        let usual = (slowest.unwrap_or_default() * 4).max(BATCH_TIMEOUTS.0);
+        let usual =
+            (slowest.unwrap_or_default() * 4).max(BATCH_TIMEOUTS.0).max(beat * TIMEOUT_BEATS);
         usual.saturating_mul(2u32.saturating_pow(give_backs)).min(BATCH_TIMEOUTS.1)
     }
 

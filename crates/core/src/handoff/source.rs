@@ -28,6 +28,8 @@ const LONGEST_LAG: Duration = Duration::from_millis(250);
 /// New turns that keep the window full for this long come faster than the target replays them. The
 /// images would never get through, so the shard is stopped first.
 const CROWDED_OUT: Duration = Duration::from_secs(2);
+/// Both are longer by this many beats, since the target reports only what it has committed.
+const GRACE_BEATS: u32 = 100;
 /// How long the source waits for the outcome of the claim before it races it.
 const CLAIM_DEADLINE: Duration = Duration::from_secs(1);
 
@@ -162,7 +164,7 @@ impl Departure {
         if self.transfer.unacked_bytes() < WINDOW_BYTES {
             self.had_room = cx.now.instant;
         }
-        self.stop_first |= cx.is_past(self.had_room + CROWDED_OUT);
+        self.stop_first |= cx.is_past(self.had_room + CROWDED_OUT + grace(cx));
         let is_sending = matches!(self.step, Step::Copying | Step::CatchingUp { .. });
         if is_sending && self.stop_first && self.transfer.has_acked(0) {
             self.stop(cx, shard);
@@ -173,7 +175,7 @@ impl Departure {
         let window = if self.stop_first { STOPPED_WINDOW_BYTES } else { WINDOW_BYTES };
         if !copier.has_all()
             && self.transfer.unacked_bytes() < window
-            && (self.stop_first || log.pace.allows(cx, Urgency::Awaited))
+            && (self.stop_first || copier.is_outrun() || log.pace.allows(cx, Urgency::Awaited))
         {
             let bytes = copier.copy(|cursor| {
                 let (id, actor) = ids::after(&mut shard.actors, cursor)?;
@@ -189,7 +191,7 @@ impl Departure {
         }
         let last_image = self.transfer.flush(cx, copier);
         if matches!(self.step, Step::Copying) && copier.has_all() {
-            self.step = Step::CatchingUp { last_image, until: cx.after(CATCH_UP) };
+            self.step = Step::CatchingUp { last_image, until: cx.after(CATCH_UP + grace(cx)) };
         }
     }
 
@@ -364,4 +366,8 @@ impl Departure {
         };
         self.transfer.status(cx, step)
     }
+}
+
+fn grace(cx: &Context) -> Duration {
+    cx.config.commit_interval * GRACE_BEATS
 }
