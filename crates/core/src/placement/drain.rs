@@ -4,14 +4,19 @@
 //! `Drained` makes every choice that is still in flight lose. So a view that shows it drained, and
 //! shows nothing counting on it, is final.
 
+use std::time::Duration;
+
 use super::can_follow;
 use crate::api::directory::Txn;
 use crate::api::operator::{DrainStatus, Notice, Refusal, Standing};
-use crate::cluster::records::{self, ShardRecord, StandingRecord};
+use crate::cluster::records::{self, SegmentRecord, ShardRecord, StandingRecord};
 use crate::cluster::view::Member;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::time::Instant;
+
+/// A writer that sees this node drain has chosen another keeper well before this.
+const REPLACED_WITHIN: Duration = Duration::from_secs(15);
 
 /// What is still on the node.
 #[derive(Debug, Clone, Copy, Default)]
@@ -112,7 +117,10 @@ impl Drain {
             connections_at_start: run.at_start.connections,
             connections_left: remains.connections,
             copies_left: copies_kept(cx),
-            blocked: blocked.or_else(|| dead_writer(cx)).filter(|_| run.safe_at.is_none()),
+            blocked: blocked
+                .or_else(|| dead_writer(cx))
+                .or_else(|| idle_writer(cx, run))
+                .filter(|_| run.safe_at.is_none()),
         })
     }
 
@@ -188,5 +196,19 @@ fn dead_writer(cx: &Context) -> Option<String> {
     Some(format!(
         "it keeps a copy of the log of {}, which is being recovered",
         dead.identity().name
+    ))
+}
+
+/// Only a log's writer can replace a keeper, and it needs the directory for that.
+fn idle_writer(cx: &Context, run: &Run) -> Option<String> {
+    let keeps_me = |it: &SegmentRecord| it.keepers.iter().any(|it| it.name == cx.me.name);
+    let idle = writers_kept(cx)
+        .filter(|it| {
+            it.standing == Standing::Active && it.record.segments.last().is_some_and(keeps_me)
+        })
+        .find(|_| cx.is_past(run.began + REPLACED_WITHIN))?;
+    let name = &idle.identity().name;
+    Some(format!(
+        "it keeps a copy of the log of {name}, which has not replaced it; can {name} reach the directory?"
     ))
 }
