@@ -1,10 +1,11 @@
-"""Episodes in which several nodes drain at once, and so wait for each other and share the pace."""
+"""Episodes in which drains wait: for each other, for clients, or for the writer of a log."""
 
 import asyncio
 import time
 from functools import partial
 
 from ..cluster.launcher import wait_for
+from ..cluster.network import DIRECTORY
 from .episodes import LOST_FOR_S, OUTAGE_S
 from .probes import NOTE, Prober
 from .stage import DRAIN_S, NODE_LOST_S
@@ -74,6 +75,21 @@ def held_up(stage):
     stage.sleep(1)
 
 
+def writer_cut(stage, midway):
+    """The writer of a log that the draining node keeps loses the directory: at once, or between a new segment and the trim."""
+    writer = stage.owner(stage.ledgers[0])
+    node = stage.random.choice([keeper for keeper in stage.keepers(writer, asking=writer) if keeper != writer])
+    if not midway:
+        stage.separate([writer], [DIRECTORY])
+    since = stage.drain(node)
+    if midway:
+        wait_for(lambda: node not in stage.keepers(writer, asking=node), 5)
+        stage.separate([writer], [DIRECTORY])
+    stage.heal_once_named(writer, node, since)
+    stage.retire(node, since)
+    stage.sleep(3)
+
+
 def roll(stage):
     """Two batches of two, by the operator's command, which waits for the cluster to settle after each."""
     nodes = stage.nodes[:4]
@@ -90,4 +106,6 @@ CATALOGUE = {
     **{f"crowd:{trouble}": partial(crowd, trouble=trouble) for trouble in ("calm", "cancel", "death", "directory")},
     "held_up": held_up,
     "roll": roll,
+    "writer_cut:before": partial(writer_cut, midway=False),
+    "writer_cut:midway": partial(writer_cut, midway=True),
 }

@@ -128,7 +128,7 @@ def drain_too_many(stage):
 
 
 def drain_with_cut(stage, what):
-    """A drain ends in time whatever else is wrong, and then not even a node with a stale view depends on it."""
+    """A drain ends in time, and then not even a node with a stale view depends on it. Only a cut-off writer may hold it up."""
     node, other = stage.nodes[:2]
     if what == "directory":
         stage.separate([other], [DIRECTORY])
@@ -140,7 +140,10 @@ def drain_with_cut(stage, what):
         stage.harm("lose 1% of all packets")
         stage.cluster.network.lose(1)
     stage.sleep(0, 2)
-    stage.retire(node, stage.drain(node))
+    since = stage.drain(node)
+    if what == "directory" and node in stage.keepers(other, asking=node):
+        stage.heal_once_named(other, node, since)
+    stage.retire(node, since)
     stage.sleep(3)
 
 

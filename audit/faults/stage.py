@@ -9,6 +9,8 @@ from ..cluster.network import DIRECTORY
 # The longest waits that docs/guarantees.md allows: with a node lost, and with none.
 NODE_LOST_S, NO_NODE_LOST_S = 5, 2
 DRAIN_S = 90
+# A drain names a writer that has not let it go after 15 s.
+NAMED_S = 17
 SETTLE_S = 60
 
 
@@ -155,6 +157,26 @@ class Stage:
 
     def drain_status(self, node):
         return (self.cluster.get(node, "/v1/status") or {}).get("drain")
+
+    def keepers(self, writer, asking):
+        members = wait_for(lambda: self.cluster.get(asking, "/v1/cluster"), 5)["members"]
+        return [keeper for member in members if member["identity"]["name"] == writer for keeper in member["keepers"]]
+
+    def heal_once_named(self, writer, node, since):
+        """A writer that can't reach the directory can't replace its keeper, whose drain must then say so."""
+
+        def is_safe_or_names_it():
+            drain = self.drain_status(node) or {}
+            return drain.get("safe") or f"log of {writer}," in (drain.get("blocked") or "")
+
+        if not wait_for(is_safe_or_names_it, since + NAMED_S - time.time()):
+            self.flag("drain", f"{node} neither was safe nor named {writer} after {NAMED_S} s: {self.drain_status(node)}")
+        drain = self.drain_status(node) or {}
+        if not drain.get("safe"):
+            self.say(f"heal the cut; {node} says: {drain.get('blocked')}")
+            self.cluster.network.heal()
+        elif node in self.keepers(writer, asking=node):
+            self.flag("drain", f"{node} says that it is safe, and still keeps the log of {writer}")
 
     def await_safe(self, node, since):
         if wait_for(lambda: (self.drain_status(node) or {}).get("safe"), since + DRAIN_S - time.time()):
