@@ -33,6 +33,9 @@ def programme(options, isolated):
             matches = ([name for name in possible if re.fullmatch(pattern, name)] for pattern in episodes.STANDARD)
             chosen = [draw.choice(match) for match in matches if match]
         names += draw.sample(chosen, len(chosen))
+    if not options.only:
+        # These are not drawn, so that a seed that once found a bug still plays the same episodes first.
+        names += [name for name in possible if name.startswith("writer_cut:")]
     if not names:
         raise SystemExit(f"--only matches none of: {' '.join(possible)}")
     return names

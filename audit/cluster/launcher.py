@@ -12,13 +12,13 @@ from .admin import Admin
 from .network import DIRECTORY
 
 
-def wait_for(condition, patience_s):
+def wait_for(condition, patience_s, every_s=0.1):
     """The first true value of `condition`, or None."""
     deadline = time.time() + patience_s
     while not (value := condition()):
         if time.time() > deadline:
             return None
-        time.sleep(0.1)
+        time.sleep(every_s)
     return value
 
 

@@ -8,7 +8,7 @@ from ..cluster.launcher import wait_for
 from ..cluster.network import DIRECTORY
 from .episodes import LOST_FOR_S, OUTAGE_S
 from .probes import NOTE, Prober
-from .stage import DRAIN_S, NODE_LOST_S
+from .stage import DRAIN_S, NODE_LOST_S, Missed
 
 
 def crowd(stage, trouble):
@@ -77,15 +77,18 @@ def held_up(stage):
 
 def writer_cut(stage, midway):
     """The writer of a log that the draining node keeps loses the directory: at once, or between a new segment and the trim."""
+    # With the 4 MB ledger, its trim takes long enough for a cut to land first.
     writer = stage.owner(stage.ledgers[0])
     node = stage.random.choice([keeper for keeper in stage.keepers(writer, asking=writer) if keeper != writer])
     if not midway:
         stage.separate([writer], [DIRECTORY])
     since = stage.drain(node)
     if midway:
-        wait_for(lambda: node not in stage.keepers(writer, asking=node), 5)
+        if not wait_for(lambda: node not in stage.keepers(writer, asking=node), 5, every_s=0.005):
+            raise Missed(f"{writer} opened no segment without {node}")
         stage.separate([writer], [DIRECTORY])
-    stage.heal_once_named(writer, node, since)
+    if not stage.heal_once_named(writer, node, since):
+        raise Missed(f"{writer} had trimmed its log before the cut")
     stage.retire(node, since)
     stage.sleep(3)
 

@@ -9,8 +9,8 @@ from ..cluster.network import DIRECTORY
 # The longest waits that docs/guarantees.md allows: with a node lost, and with none.
 NODE_LOST_S, NO_NODE_LOST_S = 5, 2
 DRAIN_S = 90
-# A drain names a writer that has not let it go after 15 s.
-NAMED_S = 17
+# Once a node is empty, its drain has this long to name the writer that holds it up.
+NAMED_S = 2
 SETTLE_S = 60
 
 
@@ -163,20 +163,30 @@ class Stage:
         return [keeper for member in members if member["identity"]["name"] == writer for keeper in member["keepers"]]
 
     def heal_once_named(self, writer, node, since):
-        """A writer that can't reach the directory can't replace its keeper, whose drain must then say so."""
+        """A writer that can't reach the directory can't replace its keeper, whose drain must then say so.
+
+        Returns whether the drain was held up.
+        """
+
+        def is_empty():
+            drain = self.drain_status(node)
+            return drain and drain["actors_left"] == drain["connections_left"] == 0
 
         def is_safe_or_names_it():
             drain = self.drain_status(node) or {}
             return drain.get("safe") or f"log of {writer}," in (drain.get("blocked") or "")
 
-        if not wait_for(is_safe_or_names_it, since + NAMED_S - time.time()):
-            self.flag("drain", f"{node} neither was safe nor named {writer} after {NAMED_S} s: {self.drain_status(node)}")
+        if not wait_for(is_empty, since + DRAIN_S - time.time()):
+            self.flag("drain", f"{node} was not empty after {DRAIN_S} s: {self.drain_status(node)}")
+        elif not wait_for(is_safe_or_names_it, NAMED_S):
+            self.flag("drain", f"{node} was empty for {NAMED_S} s, and didn't name {writer}: {self.drain_status(node)}")
         drain = self.drain_status(node) or {}
         if not drain.get("safe"):
-            self.say(f"heal the cut; {node} says: {drain.get('blocked')}")
+            self.say(f"heal the cut after {time.time() - since:.1f} s; {node} says: {drain.get('blocked')}")
             self.cluster.network.heal()
-        elif node in self.keepers(writer, asking=node):
-            self.flag("drain", f"{node} says that it is safe, and still keeps the log of {writer}")
+        elif drain["copies_left"] or node in self.keepers(writer, asking=node):
+            self.flag("drain", f"{node} says that it is safe, and still keeps a log: {drain}")
+        return not drain.get("safe")
 
     def await_safe(self, node, since):
         if wait_for(lambda: (self.drain_status(node) or {}).get("safe"), since + DRAIN_S - time.time()):
