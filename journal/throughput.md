@@ -20,7 +20,10 @@ decant-lab run workloads/top-rate.toml --pin --seed 302    # rate = 5 gives 200,
 One room serves 100,000 a second with p99 under 25 ms. No higher rate was tried, and there is little to spare: beside
 builds and tests the room's event loop was full, and four pinned runs had p99s of 76, 173, 531 and 886 ms.
 
-Eight nodes keep up with 200,000 a second, but **miss 25 ms at 150,000**. The limit for 25 ms is lower, and wasn't found.
+At that commit eight nodes kept up with 200,000 a second, but missed 25 ms at 150,000. Since the work on [stalls](stalls.md), with a
+longer share for turns, jemalloc and link-time optimization, they serve 180,000 under 25 ms without `--pin`, and 220,000 in two runs of
+three ([benchmarks](../docs/benchmarks.md)). We didn't measure those changes one by one. At 180,000, one run each, `--pin` now loses
+(22.9 ms against 11.9), and a beat of 4 ms saves a tenth of the CPU but misses (32 ms).
 
 ## The scheduler came first
 
@@ -58,7 +61,9 @@ like cache misses.
   So another way of threading could add about 30% here, at most. That is a bound: 16 or 24 smaller nodes were not run.
 - **A player's stream and actor on one node** would save part of the links' 26% of the loop, so under 11% of a node's CPU.
   That too is a bound, and not a comparison.
-- **A broadcast stored once and sent once to each node** is what the code does. What that is worth was not measured.
+- **A broadcast stored once and sent once to each node** is what the code does. On `broadcasts.toml`, in turn with a copy for each
+  member ([patch](attempts/broadcast-for-each-member.patch)), a delivery cost 36, 33 and 29 µs against 41, 41 and 35. The p99 was 11, 11
+  and 9 ms against 14, 21 and 11, and the largest node took 115 to 150 MB against 185 to 225.
 
 ## Beside Pekko
 

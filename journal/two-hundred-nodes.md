@@ -1,33 +1,63 @@
 # Two hundred nodes on one machine
 
 `fleet-200.toml` and `rolling-50.toml` put a million actors and 400,000 streams on 32 virtual cores and one disk. Each row is one run.
-*Stolen* is the seconds that all cores together waited for the host.
+Nothing was ever lost, repeated or reordered. Some runs were cut to a shorter warm-up, and those marked * shared the machine with builds.
 
-| workload | change | what happened | stolen |
+| `fleet-200`: 50 drains at once | drains, s | main number, ms | reconnects |
 | --- | --- | --- | --- |
-| `fleet-200` | a beat of 3 ms | Drains took over 90 s; 599 moves were given up for a silent target. Logging in took 103 s, and the logs filled 34 GB. | 29 |
-| `fleet-200` | a beat of 32 ms; overload no longer feeds itself | Drains within 41 s, nothing lost, but 4,203 reconnects. Quiet p99 1.1 s, main number 15.8 s, 258 µs a message. | 32 |
-| `fleet-200` | + pace by delay, lazy acknowledgements, pinned cores | Drains within 60 s; the directory often didn't answer in time. Stopped before its verdict. | 1,193 |
-| `rolling-50` | the same, a beat of 13 ms | No error, no reconnect, 637,022 actors moved, drains within 25 s. Quiet p99 220 ms, main number 2.6 s, 285 µs a message. | 196 |
+| A beat of 3 ms | over 90 | no verdict | |
+| A beat of 32 ms; overload no longer feeds itself | 41 | 15,819 | 4,203 |
+| + pace by delay, lazy acknowledgements of clients, a doze between passes * | 41 | 8,191 | 4,707 |
+| + huge pages * | 35 | 6,211 | 2,057 |
+| Small pages; a beat of 48 ms; the drains spread over 16 s; etcd before the nodes * | 23 | 1,543 | 0 |
+| + a reserve of memory on every node * | 30 | 7,739 | 3,611 |
+| + that at a low priority; the spread stretches under overload | 27 | 1,973 | 0 |
+| + staggered starts; busy nodes get more weight | 22, 21 | 7,300, 2,673 | 33, 10 |
+| + a more sensitive stretch | 29 | 2,798 | 0 |
+| + no reserve on small nodes; no flow is held through a rest | 29 | 5,395 | 12 |
+| **+ a slow start; deadlines that grow with the beat; a hot room's image isn't paced** (the same seed) | **22** | **534** | **0** |
+
+`rolling-50` went from drains of 25 s and a main number of 2.6 s to about 200 ms with the first of these changes.
+[benchmarks.md](../docs/benchmarks.md) has the last runs and their controls.
 
 ## What we learned
 
-**First the disk.** A node syncs once or more in every beat, and a sync takes at least 4 KB. At 3 ms, 200 nodes ask for 60,000 syncs a
-second from a disk that gives 25,000, and the padding alone fills it at 100 MB/s. On separate disks this doesn't arise, so the remedy is
-the lab's: it lengthens the beat with the number of nodes. Writes then took under 2 ms.
+**First the disk.** A node syncs once or more in every beat. At 3 ms, 200 nodes ask for 60,000 syncs a second from a disk that gives
+25,000. On separate disks this doesn't arise, so the remedy is the lab's: it lengthens the beat with the number of nodes.
 
-**Then the cores.** The machine is about 80% busy before any drain, a sixth of it in the kernel's receiving of packets. With 200 nodes a
-node has only a few messages in a beat, each for a different peer, so nothing is batched: a message costs a packet and a wake-up on every
-hop, and twice what it costs with 8 nodes. A drain's work comes on top, and queues.
+**Then the cores.** The machine is two thirds busy before any drain. A node has 300 messages a second for 199 peers, so nothing is
+batched: 172,000 writes between nodes a second, at about 40 µs each with their receiving, since every wake-up finds cold caches. The
+quiet p99 was 100 ms on 32 cores and 470 on 26. So a drain has about five cores to spend, and one that takes more doesn't just slow
+down. It feeds itself, through resends, give-backs and reconnects.
 
-We cut what isn't a player's message. A client's acknowledgement used to go on to its actor at once, a packet of its own; now it goes
-with the next message unless 2 KB have piled up. On a long beat the loop dozes between passes and doesn't wake for each packet.
+**So drains must share** (`exodus.rs`). Each node sees in its view how many are draining, and needs no word from the others:
 
-**The directory was not the limit** while it had cores: 2,592 writes for 50 drains, and no message met more than 2 redirects.
+- It waits until the orders stop coming. Before, doors and logs moved to nodes that were about to drain: 118,000 sockets for 100,000.
+- It starts at its own moment, and picks among the emptiest targets at random.
+- It spreads its work over a time that grows with the crowd, begins at three times that, and speeds up while commits stay quick.
+  Reacting alone was too late: by the time that commits were slow, the first seconds had cost players 2 s.
 
-## Not tried
+**Deadlines in milliseconds were wrong on a long beat.** 228 batches of sockets were given back for missing 100 ms, each to be frozen
+and restored again. And a 4 MB room's image took 9 s at its share of the pace, while 45,000 turns piled up behind it; the source then
+took the slow replay for a room that can't be caught up with, and stopped it for 4.6 s. Mending these made the drains *shorter*.
 
-- Writing to each peer once a beat, and not once a pass.
-- Sending mail through a few relays, so that links carry batches. It costs a hop.
-- Copying only the leaving keeper's copy, a third of the bytes that a new segment writes.
-- 117,808 sockets moved where 100,000 were on the drained nodes. Doors that head for a node just before it begins to drain may explain it.
+## Wrong guesses
+
+Most were tried on 200 nodes with the same traffic and a twentieth of the players, which cost just as much. So the size of the data is not the cause.
+
+| guess | CPU for a message, µs |
+| --- | --- |
+| Fewer passes: 16, 8 or 4 in a beat | 324, 296, 295, but the last doubled the median delay. We kept 8. |
+| The nodes' beats out of step, against the thundering herd | 343: more syncs, and no batching. |
+| Misses of the TLB: the program's text and the heap in huge pages | 279 against 275, both with link-time optimization. |
+| Pinning each node to one or two cores; `SCHED_BATCH` | 296, 349; 270, against 271. All but the first had worse tails. |
+| A timetable in the generators that sorts only the next 50 ms | No change in the profile. |
+
+## What is left
+
+- **An outside reader of etcd sees 0.1 to 1.7 s at p99 during the 50 drains**, against 3 to 6 ms. The 2,040 writes are few, but each goes
+  to 200 watchers, and etcd syncs to a disk that takes 500 MB/s of copies meanwhile. We didn't separate the two. It logged no apply
+  over 0.22 s, and in the last run no node found it unreachable and no claim was in doubt. Its own disk is the first thing to try.
+- Sending mail through a few relays would give the links batches, and save about six cores here. It costs a hop, and helps no real
+  fleet, so it wasn't built.
+- Copying only the leaving keeper's copy would write a third of what a new segment does.

@@ -15,7 +15,8 @@ use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::time::Instant;
 
-/// A writer that sees this node drain has chosen another keeper well before this.
+/// A writer that sees this node drain has chosen another keeper well before this, and has copied its
+/// actors there unless the drains of many have spread that out.
 const REPLACED_WITHIN: Duration = Duration::from_secs(15);
 
 /// What is still on the node.
@@ -202,11 +203,14 @@ fn dead_writer(cx: &Context) -> Option<String> {
 /// Only a log's writer can replace a keeper, and it needs the directory for that.
 fn idle_writer(cx: &Context, run: &Run) -> Option<String> {
     let keeps_me = |it: &SegmentRecord| it.keepers.iter().any(|it| it.name == cx.me.name);
-    let idle = writers_kept(cx)
-        .filter(|it| {
-            it.standing == Standing::Active && it.record.segments.last().is_some_and(keeps_me)
-        })
-        .find(|_| cx.is_past(run.began + REPLACED_WITHIN))?;
+    let is_overdue = |writer: &&Member| {
+        let is_copying = !writer.record.segments.last().is_some_and(keeps_me);
+        let has_own_drain = writer.standing != Standing::Active;
+        let more =
+            if is_copying || has_own_drain { cx.exodus.spread(&cx.config) } else { Duration::ZERO };
+        cx.is_past(run.began + REPLACED_WITHIN + more)
+    };
+    let idle = writers_kept(cx).filter(|it| it.id() != cx.me.id).find(is_overdue)?;
     let name = &idle.identity().name;
     Some(format!(
         "it keeps a copy of the log of {name}, which has not replaced it; can {name} reach the directory?"
