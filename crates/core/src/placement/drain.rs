@@ -9,15 +9,14 @@ use std::time::Duration;
 use super::can_follow;
 use crate::api::directory::Txn;
 use crate::api::operator::{DrainStatus, Notice, Refusal, Standing};
-use crate::cluster::records::{self, SegmentRecord, ShardRecord, StandingRecord};
+use crate::cluster::records::{self, ShardRecord, StandingRecord};
 use crate::cluster::view::Member;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::time::Instant;
 
-/// A writer that sees this node drain has chosen another keeper well before this, and has copied its
-/// actors there unless the drains of many have spread that out.
-const REPLACED_WITHIN: Duration = Duration::from_secs(15);
+/// The logs that a node keeps often leave a moment after its own load, which is not worth a word.
+const WRITERS_LAG: Duration = Duration::from_secs(1);
 
 /// What is still on the node.
 #[derive(Debug, Clone, Copy, Default)]
@@ -31,6 +30,8 @@ pub(crate) struct Remains {
 struct Run {
     began: Instant,
     at_start: Remains,
+    /// Since when it has had no actor and no connection.
+    unloaded_at: Option<Instant>,
     empty: bool,
     safe_at: Option<Instant>,
 }
@@ -46,7 +47,13 @@ pub(crate) struct Drain {
 impl Drain {
     pub(crate) fn begin(&mut self, cx: &mut Context, at_start: Remains) {
         if self.run.is_none() {
-            self.run = Some(Run { began: cx.now.instant, at_start, empty: false, safe_at: None });
+            self.run = Some(Run {
+                began: cx.now.instant,
+                at_start,
+                unloaded_at: None,
+                empty: false,
+                safe_at: None,
+            });
             cx.cordoned = true;
             cx.notice(Notice::Info("the drain begins".into()));
         }
@@ -84,6 +91,8 @@ impl Drain {
     /// Notes what is left, and whether that makes the node safe to switch off.
     pub(crate) fn review(&mut self, cx: &mut Context, remains: Remains) {
         let Some(run) = &mut self.run else { return };
+        let is_unloaded = remains.actors == 0 && remains.connections == 0;
+        run.unloaded_at = is_unloaded.then(|| run.unloaded_at.unwrap_or(cx.now.instant));
         run.empty = !remains.working
             && remains.connections == 0
             && !cx.view.names(cx.me.id)
@@ -202,16 +211,8 @@ fn dead_writer(cx: &Context) -> Option<String> {
 
 /// Only a log's writer can replace a keeper, and it needs the directory for that.
 fn idle_writer(cx: &Context, run: &Run) -> Option<String> {
-    let keeps_me = |it: &SegmentRecord| it.keepers.iter().any(|it| it.name == cx.me.name);
-    let is_overdue = |writer: &&Member| {
-        let is_copying = !writer.record.segments.last().is_some_and(keeps_me);
-        let has_own_drain = writer.standing != Standing::Active;
-        let more =
-            if is_copying || has_own_drain { cx.exodus.spread(&cx.config) } else { Duration::ZERO };
-        cx.is_past(run.began + REPLACED_WITHIN + more)
-    };
-    let idle = writers_kept(cx).filter(|it| it.id() != cx.me.id).find(is_overdue)?;
-    let name = &idle.identity().name;
+    run.unloaded_at.filter(|since| cx.is_past(*since + WRITERS_LAG))?;
+    let name = &writers_kept(cx).find(|it| it.id() != cx.me.id)?.identity().name;
     Some(format!(
         "it keeps a copy of the log of {name}, which has not replaced it; can {name} reach the directory?"
     ))
