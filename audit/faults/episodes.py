@@ -157,6 +157,17 @@ def death_with_cut(stage, what):
     stage.sleep(LOST_FOR_S)
 
 
+def executor_cut(stage):
+    """The survivor that can't reach the directory is the next on the ring of ids, which should recover the dead node."""
+    ids = stage.identities()
+    ring, node = sorted(ids, key=lambda name: int(ids[name], 16)), stage.nodes[0]
+    stage.promise(NODE_LOST_S)
+    stage.separate([ring[(ring.index(node) + 1) % len(ring)]], [DIRECTORY])
+    stage.sleep(0, 2)
+    stage.kill(node)
+    stage.sleep(LOST_FOR_S)
+
+
 def death_with_member(stage):
     """One member of the directory freezes, which is no outage, and a node dies."""
     member = stage.random.choice(list(stage.cluster.members))
@@ -368,7 +379,7 @@ PHASE_FAULTS += ["directory", "restart_all"]
 SINGLE = (drain, drain_too_many, terminate, moves, pause, cut_pair, cut_from_directory, outage)
 OVERLAPPING = (
     *(drain_through_outage, hiccup_in_outage, death_in_outage, death_in_doubt, death_with_member),
-    *(death_in_drain, death_after_drain, death_in_recovery, pause_many, restart_all, storm),
+    *(death_in_drain, death_after_drain, death_in_recovery, pause_many, restart_all, storm, executor_cut),
 )
 CATALOGUE = {
     **{episode.__name__: episode for episode in (*SINGLE, *OVERLAPPING)},
