@@ -39,6 +39,8 @@ pub(crate) struct Context {
     pub(crate) linked: BTreeSet<NodeId>,
     /// Turns a second, on this node and on those that it watches.
     pub(crate) loads: BTreeMap<NodeId, u64>,
+    /// Those of the watched nodes that can't reach the directory, and so learn of no death.
+    pub(crate) cut_off: BTreeSet<NodeId>,
     pub(crate) counters: Counters,
     pub(crate) actions: VecDeque<Action>,
     /// What this node sent to itself.
@@ -73,6 +75,7 @@ impl Context {
             writes: Writes::default(),
             linked: BTreeSet::new(),
             loads: BTreeMap::new(),
+            cut_off: BTreeSet::new(),
             counters: Counters::default(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),

@@ -40,6 +40,7 @@ pub(crate) enum LivenessMessage {
     Pong {
         turns_per_second: u64,
         strained: bool,
+        reaches_directory: bool,
     },
     Suspect(NodeId),
     /// Answers a suspicion: the sender still hears that node.
@@ -71,12 +72,16 @@ impl Liveness {
             LivenessMessage::Ping => {
                 let turns_per_second = cx.loads.get(&cx.me.id).copied().unwrap_or(0);
                 let strained = cx.strain.is_felt(cx.now.instant);
-                cx.send(
-                    from,
-                    Traffic::Liveness(LivenessMessage::Pong { turns_per_second, strained }),
-                );
+                let reaches_directory = cx.view.reachable;
+                let pong = LivenessMessage::Pong { turns_per_second, strained, reaches_directory };
+                cx.send(from, Traffic::Liveness(pong));
             }
-            LivenessMessage::Pong { turns_per_second, strained } => {
+            LivenessMessage::Pong { turns_per_second, strained, reaches_directory } => {
+                if reaches_directory || !self.watches.contains_key(&from) {
+                    cx.cut_off.remove(&from);
+                } else {
+                    cx.cut_off.insert(from);
+                }
                 if let Some(watch) = self.watches.get_mut(&from) {
                     cx.loads.insert(from, turns_per_second);
                     std::mem::replace(watch, Watch { strained, ..Watch::default() }).stop(cx);
@@ -109,6 +114,7 @@ impl Liveness {
         for (node, watch) in unwatched {
             watch.stop(cx);
             cx.loads.remove(&node);
+            cx.cut_off.remove(&node);
         }
         self.ticks += 1;
         for node in watched {

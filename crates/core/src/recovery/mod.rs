@@ -1,6 +1,6 @@
 //! Recovering the shards of a dead node.
 //!
-//! Its *executor*, the next working node on the ring, does it in three stages:
+//! Its *executor*, the next working node on the ring that reaches the directory, does it in three stages:
 //!
 //! 1. `inquest`: seals the copies of the log, until enough keepers have testified.
 //! 2. `estate`: reads the longest copy into an image of each actor.
@@ -184,8 +184,12 @@ impl Case {
     }
 }
 
+/// A node watches those just before it on the ring, so it knows when it must stand in for them.
 fn is_executor(cx: &Context, dead: NodeId) -> bool {
-    let next = |able: fn(&Member) -> bool| cx.view.ring_after(dead).find(|member| able(member));
+    let is_cut_off = |member: &Member| cx.view.reachable && cx.cut_off.contains(&member.id());
+    let next = |able: fn(&Member) -> bool| {
+        cx.view.ring_after(dead).find(|member| able(member) && !is_cut_off(member))
+    };
     next(Member::takes_actors)
         .or_else(|| next(Member::is_working))
         .is_some_and(|it| it.id() == cx.me.id)
