@@ -1,19 +1,20 @@
 //! The allocator, and a reserve of memory that is ready to use.
 //!
 //! The first touch of a page is a fault, and a large snapshot takes a thousand of them while all the
-//! node's players wait. So the allocator keeps what is freed, and a thread of its own touches fresh
+//! node's players wait. So the allocator keeps what is freed for a while, and a thread of its own touches fresh
 //! memory ahead of need. `journal/stalls.md` has the figures, and why the pages are not huge.
 
-use std::{fs, hint::black_box, io, mem, ops::Range, thread, time::Duration};
+use std::{fs, hint::black_box, io, iter, mem, ops::Range, thread, time::Duration};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-/// One pool for all threads and sizes, from which any request may be cut.
+/// One pool for all threads and sizes, from which any request may be cut. What has gone unused
+/// for minutes goes back to the system.
 #[allow(unsafe_code, reason = "jemalloc finds its settings by this name")]
 #[unsafe(export_name = "malloc_conf")]
 static SETTINGS: &u8 = &c"narenas:1,oversize_threshold:0,lg_extent_max_active_fit:63,\
-    dirty_decay_ms:-1,cache_oblivious:false"
+    dirty_decay_ms:300000,cache_oblivious:false"
     .to_bytes()[0];
 
 /// The reserve is a sixteenth of the process's memory, up to this.
@@ -22,6 +23,7 @@ const LARGEST_RESERVE: usize = 16 << 20;
 const LEAST_RESERVE: usize = 10 << 20;
 const FAST_GROWTH: usize = 4 << 20;
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+const LOOKS_BETWEEN_TOUCHES: u64 = 20;
 
 /// Starts the thread, which runs for as long as the process.
 pub fn keep_reserve() -> io::Result<()> {
@@ -30,7 +32,11 @@ pub fn keep_reserve() -> io::Result<()> {
         let _ = rustix::process::setpriority_process(None, 19);
         let mut touched = 0..0;
         let mut before = 0;
-        while let Some(used) = resident_bytes() {
+        for (look, used) in (0u64..).zip(iter::from_fn(resident_bytes)) {
+            // The allocator may have given the reserve back meanwhile.
+            if look.is_multiple_of(LOOKS_BETWEEN_TOUCHES) {
+                touched = 0..0;
+            }
             top_up((used / 16).min(LARGEST_RESERVE), &mut touched);
             let is_growing = used > mem::replace(&mut before, used) + FAST_GROWTH;
             thread::sleep(if is_growing { BETWEEN_LOOKS / 10 } else { BETWEEN_LOOKS });
