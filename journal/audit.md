@@ -29,22 +29,40 @@ must keep their ids and connections. That rule found the second bug below; the s
 
 Drains began to wait for each other and to spread their work, and bare acknowledgements to wait for a packet. The audit drained two
 nodes at most, and its clients ping, which would hide an acknowledgement that is never sent. So it gained three drains at once, drains
-that are held up, a roll, lone messages, and a look at each node's share. These are all its runs on the programs of 69c6d22, on a
-virtual machine of 8 cores. None lost, repeated or reordered a message.
+that are held up, a roll, lone messages, and a look at each node's share.
 
-| seed | what | acknowledged | faults, drains | verdict |
-| --- | --- | --- | --- | --- |
-| 3743671278 | standard | 595,823 | 28, 14 | passed |
-| 3552357160 | standard | 844,621 | 27, 14 | **failed**: a drain didn't end, and didn't say why |
-| 2128346671 | standard | 582,927 | 22, 16 | passed |
-| 1612951643 | `crowd:calm` with `drain_spread_ms=45000` | 149,266 | 0, 3 | **failed**: a wait of 2.6 s, and 4 reconnects |
-| 4018763970 | `crowd:calm` with late acks and no balancing | 40,819 | 0, 3 | failed, as it must |
+These are all its runs since, each on a virtual machine of 8 cores; the two marked * shared one. None lost, repeated or reordered a
+message. A seed fixes the episodes but not the nodes' ids, so it may miss a bug that depends on the ring. Hence two episodes that aim.
 
-- **A drain waits in silence for a node that can't reach the directory.** Only a log's writer replaces its keepers, and that is a write
-  to the directory. If the draining node is one of them, it empties and then waits until the cut heals, and `blocked` names only dead
-  writers. This breaks promise 10, and is older than these changes: `drain_with_cut:directory` meets it when its two nodes happen to be
-  writer and keeper, two times in five. It is not fixed, and the episode is unchanged.
-- **A long spread silenced players.** The longest spread, which a large crowd in overload gets, puts seconds between two batches of
-  sockets. By the code, the packets of a connection that was never quiet were held for the next batch, and so through that rest.
-- **Moves were aborted as "the target doesn't answer" with no fault**, in `roll` and `crowd:cancel` among others. Of two departures, the
-  one with the lower id took all that the pace allowed, and the other sent nothing for 2 s. That costs time only, so no check failed.
+| programs | seed | what | acknowledged | faults, drains | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 69c6d22 | 3743671278 | standard | 595,823 | 28, 14 | passed |
+| | 3552357160 | standard | 844,621 | 27, 14 | **failed** (1) |
+| | 2128346671 | standard | 582,927 | 22, 16 | passed |
+| | 1612951643 | `crowd:calm`, `drain_spread_ms=45000` * | 149,266 | 0, 3 | **failed** (2) |
+| | 4018763970 | `crowd:calm`, late acks, no balancing * | 40,819 | 0, 3 | failed, as it must |
+| 925f7ee | 1645530887 | `writer_cut`, twice | 245,734 | 4, 4 | **failed** (1) |
+| | 1612951643 | `crowd:calm`, `drain_spread_ms=45000` | 160,395 | 0, 3 | passed |
+| | 3552357160 | standard | 592,699 | 27, 15 | passed |
+| | 1846466338 | standard | 620,851 | 26, 14 | **failed** (3) |
+| be92093 | 1645530887 | `writer_cut`, twice | 109,955 | 4, 4 | passed |
+| | 3552357160 | standard | 648,410 | 29, 17 | passed |
+| | 643837199 | standard | 603,692 | 31, 15 | passed |
+| | 4013350974 | `executor_cut`, twice | 70,424 | 4, 0 | **failed** (3), both times |
+| e725baa | 1407904117 | `executor_cut`, four times | 118,645 | 8, 0 | passed, in 3.1 s at most |
+| | 1846466338 | standard | 645,965 | 28, 16 | passed |
+| | 3747897441 | standard | 662,045 | 25, 16 | passed |
+
+1. **A drain waited in silence for a node that couldn't reach the directory.** Only a log's writer replaces its keepers, and that is a
+   write to the directory. The first fix named the writer after 15 s, and overlooked one that was cut off between its new segment and
+   its trim. Now it is named a second after the node is empty. But the drain still waits, also beyond 90 s, so
+   `drain_with_cut:directory` was changed: where the drained node keeps the cut one's log, it used to demand "safe" during the cut. Now
+   it demands the name within 2 s, heals the cut, and demands "safe" within 90 s of the order. `writer_cut` always hits that case.
+2. **A long spread silenced players**: one waited 2.6 s, and four reconnected. The packets of a connection that was never quiet were
+   held for the next batch, and so through the rest before it.
+3. **A dead node was not recovered while its executor couldn't reach the directory**, since that one never heard of the death. Now the
+   next on the ring stands in. `executor_cut` always hits that case.
+
+The first and the third were as old as the code. The earlier runs had been lucky: each needs one episode of several, and then the right
+two nodes. The logs also showed moves aborted as "the target doesn't answer" with no fault, because one departure took all of the pace.
+That cost only time, so no check failed.
