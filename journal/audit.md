@@ -58,6 +58,8 @@ message. A seed fixes the episodes but not the nodes' ids, so it may miss a bug 
    its trim. Now it is named a second after the node is empty. But the drain still waits, also beyond 90 s, so
    `drain_with_cut:directory` was changed: where the drained node keeps the cut one's log, it used to demand "safe" during the cut. Now
    it demands the name within 2 s, heals the cut, and demands "safe" within 90 s of the order. `writer_cut` always hits that case.
+   A reviewer who wrote none of it rejected the first replacement, which allowed 17 s, and accepted this one. It is as strict as promise
+   10, and weaker than a plain "within 90 s".
 2. **A long spread silenced players**: one waited 2.6 s, and four reconnected. The packets of a connection that was never quiet were
    held for the next batch, and so through the rest before it.
 3. **A dead node was not recovered while its executor couldn't reach the directory**, since that one never heard of the death. Now the

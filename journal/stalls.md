@@ -68,6 +68,9 @@ small ones do once the machine has been idle or is growing. So a 4 MB snapshot t
 The host took the cores away for minutes in the runs in brackets. Huge pages save 4% of the CPU and lose on the main number. We don't
 know how the third row's gain divides between its two changes; only the links between nodes kept Reno.
 
+Keeping all that is freed had a price: after a burst of 400,000 new actors, an idle one seemed to take 2.1 to 3.3 KB beyond its state.
+So pages now go back over five minutes, which is long beside a drain. With 30 s the figure was 1.25 KB, against mimalloc's 1.0.
+
 The reserve did harm with 200 nodes on one machine: its faults took 9 to 15% of all cores, in the middle of the drains. A low priority
 didn't help, since it is the virtual core that waits. So a process of under 160 MB has none.
 
