@@ -41,6 +41,9 @@ down. It feeds itself, through resends, give-backs and reconnects.
 and restored again. And a 4 MB room's image took 9 s at its share of the pace, while 45,000 turns piled up behind it; the source then
 took the slow replay for a room that can't be caught up with, and stopped it for 4.6 s. Mending these made the drains *shorter*.
 
+**Bare acknowledgements now wait a few beats for a packet to share**, between nodes and to clients. By a count of packets that should save
+2% of the machine. It came with other changes, and was never measured alone.
+
 ## Wrong guesses
 
 Most were tried on 200 nodes with the same traffic and a twentieth of the players, which cost just as much. So the size of the data is not the cause.
@@ -52,6 +55,8 @@ Most were tried on 200 nodes with the same traffic and a twentieth of the player
 | Misses of the TLB: the program's text and the heap in huge pages | 279 against 275, both with link-time optimization. |
 | Pinning each node to one or two cores; `SCHED_BATCH` | 296, 349; 270, against 271. All but the first had worse tails. |
 | A timetable in the generators that sorts only the next 50 ms | No change in the profile. |
+
+These were quick trials, one run each, and no patch of them was kept.
 
 ## What is left
 
