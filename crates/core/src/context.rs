@@ -3,20 +3,23 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use decant_wire::Address;
+
 use crate::api::Action;
 use crate::api::config::{Config, Identity};
 use crate::api::directory::{Entry, Txn, TxnId};
-use crate::api::operator::{Counters, Notice, Parked, Phase, Standing};
+use crate::api::operator::{Counters, Location, Notice, Parked, Phase, Reply, Standing};
+use crate::cluster::exodus::Exodus;
+use crate::cluster::liveness::Vitals;
 use crate::cluster::records;
-use crate::cluster::routes::Routes;
+use crate::cluster::routes::{Route, Routes};
+use crate::cluster::strain::Strain;
 use crate::cluster::view::View;
 use crate::cluster::writes::{Write, Writes};
-use crate::exodus::Exodus;
 use crate::ids::{ActorId, MoveId, NodeId};
+use crate::mail::resend::Ration;
 use crate::mail::{Envelope, Mail, Outgoing};
 use crate::peer::{PeerMessage, Traffic};
-use crate::resend::Ration;
-use crate::strain::Strain;
 use crate::time::{Instant, Now};
 
 /// How often deadlines are looked at, and whatever is stuck is sent again.
@@ -37,10 +40,10 @@ pub(crate) struct Context {
     pub(crate) writes: Writes,
     /// The nodes that a link was made to.
     pub(crate) linked: BTreeSet<NodeId>,
-    /// Turns a second, on this node and on those that it watches.
-    pub(crate) loads: BTreeMap<NodeId, u64>,
-    /// Those of the watched nodes that can't reach the directory, and so learn of no death.
-    pub(crate) cut_off: BTreeSet<NodeId>,
+    /// This node's load, as of its last sweep.
+    pub(crate) turns_per_second: u64,
+    /// What the nodes that it watches said in their last pongs.
+    pub(crate) neighbours: BTreeMap<NodeId, Vitals>,
     pub(crate) counters: Counters,
     pub(crate) actions: VecDeque<Action>,
     /// What this node sent to itself.
@@ -74,8 +77,8 @@ impl Context {
             routes: Routes::default(),
             writes: Writes::default(),
             linked: BTreeSet::new(),
-            loads: BTreeMap::new(),
-            cut_off: BTreeSet::new(),
+            turns_per_second: 0,
+            neighbours: BTreeMap::new(),
             counters: Counters::default(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
@@ -180,6 +183,15 @@ impl Context {
             self.counters.lookups += 1;
             self.send(peer, Traffic::WhereIs(actor));
         }
+    }
+
+    /// Where these actors run, by the best routes known.
+    pub(crate) fn locate(&self, actors: Vec<Address>) -> Reply {
+        let locate = |actor: Address| {
+            let Route { owner, generation, .. } = self.routes.get(ActorId::of(&actor))?;
+            Some(Location { actor, node: self.view.name(owner), generation })
+        };
+        Reply::Locations(actors.into_iter().filter_map(locate).collect())
     }
 
     /// The entry that holds for as long as the cluster counts this node as alive.

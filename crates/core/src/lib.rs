@@ -13,7 +13,6 @@ mod actor;
 mod cluster;
 mod context;
 mod doors;
-mod exodus;
 mod gateway;
 mod handoff;
 mod host;
@@ -24,8 +23,5 @@ mod peer;
 mod placement;
 mod range_map;
 mod recovery;
-mod resend;
-mod status;
-mod strain;
 
 pub use node::Node;

@@ -44,6 +44,20 @@ impl WallTime {
     }
 }
 
+/// For how long something has been so without a break.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Spell(Option<Instant>);
+
+impl Spell {
+    pub(crate) fn note(&mut self, now: Instant, is_so: bool) {
+        self.0 = is_so.then(|| self.0.unwrap_or(now));
+    }
+
+    pub(crate) fn has_lasted(self, span: Duration, now: Instant) -> bool {
+        self.0.is_some_and(|since| now >= since + span)
+    }
+}
+
 impl Add<Duration> for Instant {
     type Output = Self;
 

@@ -9,7 +9,7 @@ use decant_core::{
 use decant_wire::{Address, Message};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::inbox::{Inbox, Mail};
+use crate::inbox::{Inbox, Input};
 
 const THREADS: usize = 2;
 const FIRST_RETRY: Duration = Duration::from_millis(100);
@@ -61,7 +61,7 @@ impl Effects {
         let (runner, inbox) = (self.runner.clone(), self.inbox.clone());
         runtime.spawn(async move {
             let result = run_until_done(runner, address, effect, work).await;
-            inbox.post(Mail::Event(Event::EffectDone { actor, effect, result }));
+            inbox.post(Input::Event(Event::EffectDone { actor, effect, result }));
         });
         Ok(())
     }

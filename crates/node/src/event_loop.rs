@@ -19,13 +19,13 @@ use decant_store::Store;
 use rustc_hash::FxHashMap;
 
 use crate::{
+    budget::Budget,
     clients::{Clients, Order},
     clock::Clock,
     effects::Effects,
-    inbox::{Mail, Replier},
+    inbox::{Input, Replier},
     logging,
     peers::{Lane, PeerEvent, Peers},
-    share::Share,
     sleeper::Sleeper,
 };
 
@@ -42,7 +42,7 @@ pub(crate) enum Ending {
 pub(crate) struct EventLoop {
     pub(crate) node: Node,
     pub(crate) clock: Clock,
-    pub(crate) sleeper: Sleeper<Mail>,
+    pub(crate) sleeper: Sleeper<Input>,
     /// If set, a pass that has finished its work is followed by the next only on a multiple of this.
     pub(crate) step: Option<Duration>,
     pub(crate) ack_delay: Duration,
@@ -58,12 +58,12 @@ pub(crate) struct EventLoop {
 /// What the loop carries from one step to a later one.
 #[derive(Default)]
 pub(crate) struct Pending {
-    mail: Vec<Mail>,
+    inputs: Vec<Input>,
     disk: Vec<DiskRequest>,
     repliers: FxHashMap<Ticket, Replier>,
     tickets: u64,
     beat: Option<Instant>,
-    share: Share,
+    budget: Budget,
     ending: Option<Ending>,
 }
 
@@ -101,22 +101,22 @@ impl EventLoop {
 
     fn read(&mut self, now: Instant) -> io::Result<()> {
         let time = self.clock.read(now);
-        self.sleeper.queue.collect(&mut self.pending.mail);
-        for mail in self.pending.mail.drain(..) {
-            match mail {
-                Mail::Event(event) => self.node.handle(time, event),
-                Mail::Command(command, replier) => {
+        self.sleeper.queue.collect(&mut self.pending.inputs);
+        for input in self.pending.inputs.drain(..) {
+            match input {
+                Input::Event(event) => self.node.handle(time, event),
+                Input::Command(command, replier) => {
                     self.pending.tickets += 1;
                     let ticket = Ticket(self.pending.tickets);
                     self.pending.repliers.insert(ticket, replier);
                     self.node.handle(time, Event::Command(ticket, command));
                 }
-                Mail::Clients(mut gathered) => {
+                Input::Clients(mut gathered) => {
                     gathered.events.drain(..).for_each(|event| self.node.handle(time, event));
                     self.pending.beat = gathered.beat;
                 }
-                Mail::Failed(why) => return Err(why),
-                Mail::Exit => self.pending.ending = Some(Ending::Exit),
+                Input::Failed(why) => return Err(why),
+                Input::Exit => self.pending.ending = Some(Ending::Exit),
             }
         }
 
@@ -132,10 +132,10 @@ impl EventLoop {
     }
 
     fn work(&mut self, now: Instant) -> io::Result<()> {
-        let until = now + self.pending.share.span(now);
+        let until = now + self.pending.budget.span(now);
         self.node.advance(self.clock.read(now), &mut || Instant::now() < until);
         let end = Instant::now();
-        self.pending.share.note(end, end >= until);
+        self.pending.budget.note(end, end >= until);
         self.act(now)
     }
 

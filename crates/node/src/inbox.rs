@@ -17,7 +17,7 @@ use crate::clients::Gathered;
 
 pub(crate) type Replier = oneshot::Sender<Result<Reply, Refusal>>;
 
-pub(crate) enum Mail {
+pub(crate) enum Input {
     Event(Event),
     Command(Command, Replier),
     Clients(Gathered),
@@ -27,12 +27,12 @@ pub(crate) enum Mail {
     Failed(io::Error),
 }
 
-pub(crate) type Inbox = Queue<Mail>;
+pub(crate) type Inbox = Queue<Input>;
 
 impl Inbox {
     pub(crate) fn ask(&self, command: Command) -> oneshot::Receiver<Result<Reply, Refusal>> {
         let (replier, reply) = oneshot::channel();
-        self.post(Mail::Command(command, replier));
+        self.post(Input::Command(command, replier));
         reply
     }
 
@@ -45,7 +45,7 @@ impl Inbox {
     }
 }
 
-/// A queue that costs a system call only when its loop sleeps, and then only for the first mail.
+/// A queue that costs a system call only when its loop sleeps, and then only for the first item.
 pub(crate) struct Queue<T>(Arc<Shared<T>>);
 
 struct Shared<T> {
@@ -55,7 +55,7 @@ struct Shared<T> {
 }
 
 struct State<T> {
-    mail: Vec<T>,
+    items: Vec<T>,
     reader: Reader,
 }
 
@@ -64,7 +64,7 @@ enum Reader {
     #[default]
     Awake,
     Polling,
-    /// It waits for mail alone.
+    /// It waits for the queue alone.
     Resting,
 }
 
@@ -76,7 +76,7 @@ impl<T> Clone for Queue<T> {
 
 impl<T> Queue<T> {
     pub(crate) fn new(registry: &Registry, token: Token) -> io::Result<Self> {
-        let state = Mutex::new(State { mail: Vec::new(), reader: Reader::Awake });
+        let state = Mutex::new(State { items: Vec::new(), reader: Reader::Awake });
         Ok(Self(Arc::new(Shared {
             state,
             waker: Waker::new(registry, token)?,
@@ -84,14 +84,14 @@ impl<T> Queue<T> {
         })))
     }
 
-    pub(crate) fn post(&self, mail: T) {
-        self.post_all([mail]);
+    pub(crate) fn post(&self, item: T) {
+        self.post_all([item]);
     }
 
-    pub(crate) fn post_all(&self, mail: impl IntoIterator<Item = T>) {
+    pub(crate) fn post_all(&self, items: impl IntoIterator<Item = T>) {
         let mut state = self.lock();
-        state.mail.extend(mail);
-        if state.mail.is_empty() {
+        state.items.extend(items);
+        if state.items.is_empty() {
             return;
         }
         let reader = mem::take(&mut state.reader);
@@ -103,27 +103,27 @@ impl<T> Queue<T> {
         }
     }
 
-    /// Whether the loop may sleep. If so, the next mail wakes it.
+    /// Whether the loop may sleep. If so, the next item wakes it.
     pub(crate) fn may_sleep(&self) -> bool {
         let mut state = self.lock();
-        state.reader = if state.mail.is_empty() { Reader::Polling } else { Reader::Awake };
+        state.reader = if state.items.is_empty() { Reader::Polling } else { Reader::Awake };
         state.reader == Reader::Polling
     }
 
-    /// Sleeps until there is mail, or until `deadline`.
+    /// Sleeps until there is an item, or until `deadline`.
     pub(crate) fn rest(&self, deadline: Instant) {
         let (mut state, span) = (self.lock(), deadline.saturating_duration_since(Instant::now()));
-        if state.mail.is_empty() && !span.is_zero() {
+        if state.items.is_empty() && !span.is_zero() {
             state.reader = Reader::Resting;
             drop(self.0.posted.wait_timeout(state, span));
         }
     }
 
-    /// Swaps all mail for an empty list.
+    /// Swaps all items for an empty list.
     pub(crate) fn collect(&self, into: &mut Vec<T>) {
         let mut state = self.lock();
         state.reader = Reader::Awake;
-        mem::swap(&mut state.mail, into);
+        mem::swap(&mut state.items, into);
     }
 
     fn lock(&self) -> MutexGuard<'_, State<T>> {

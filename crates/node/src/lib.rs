@@ -12,6 +12,7 @@
 //!
 //! The others reach the loop through its inbox, and the loop never waits for them.
 
+mod budget;
 mod clients;
 mod clock;
 mod config;
@@ -25,7 +26,6 @@ pub mod memory;
 mod peers;
 mod process;
 mod services;
-mod share;
 mod shutdown;
 mod sleeper;
 mod start;

@@ -27,7 +27,7 @@ use tokio::{
 use crate::{
     Config, ConfigError, Error, Mode,
     config::Secrets,
-    inbox::{Inbox, Mail},
+    inbox::{Inbox, Input},
     logging, process,
     shutdown::{self, Signals},
     watchdog::{self, LoopThread, Report, Slate, Watchdog},
@@ -140,7 +140,7 @@ async fn start_directory(
         DirectoryEvent::Outcome(watchdog::TXN, outcome) => drop(for_watchdog.send(outcome)),
         event => {
             slate.follow(&event);
-            inbox.post(Mail::Event(Event::Directory(event)));
+            inbox.post(Input::Event(Event::Directory(event)));
         }
     })?;
     Ok((directory, outcomes))
@@ -178,7 +178,7 @@ async fn obey_signals(mut signals: Signals, mode: Mode, inbox: Inbox, leave: Lea
             tracing::info!("told to stop; draining first");
             shutdown::drain(&inbox).await;
         }
-        inbox.post(Mail::Exit);
+        inbox.post(Input::Exit);
         std::future::pending().await
     };
     tokio::select! {

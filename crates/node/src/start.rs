@@ -18,7 +18,7 @@ use crate::{
     config::Secrets,
     effects::Effects,
     event_loop::{Ending, EventLoop, Pending},
-    inbox::Mail,
+    inbox::Input,
     peers::{Greeter, PeerTls, Peers},
     process,
     services::Services,
@@ -43,7 +43,7 @@ impl Started {
         let inbox = sleeper.queue.clone();
 
         let from_disk = inbox.clone();
-        let report = move |event| from_disk.post(Mail::Event(Event::Disk(event)));
+        let report = move |event| from_disk.post(Input::Event(Event::Disk(event)));
         let (store, disk, inventory) = Store::open(&config.data_dir, report)
             .map_err(|why| ConfigError::key("data_dir", why))?;
         let peers = listen_for_peers(config, &secrets, id, sleeper.registry())?;

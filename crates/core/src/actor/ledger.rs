@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::letters::Letters;
 use super::session::{self, Session};
-use super::turn::{Effects, Input, TurnRecord};
+use super::turn::{Input, TurnRecord, TurnResult};
 use crate::api::game::Output;
 use crate::ids::{EffectId, SessionId, TimerId};
 use crate::mail::{Content, Letter, News, Outgoing};
@@ -85,7 +85,7 @@ impl Ledger {
     pub(super) fn apply(
         &mut self,
         TurnRecord { moment, input, .. }: TurnRecord,
-        result: Result<Effects, Failure>,
+        result: Result<TurnResult, Failure>,
         out: &mut Vec<Outgoing>,
     ) {
         self.time = self.time.max(moment.time);
@@ -93,9 +93,9 @@ impl Ledger {
         let mut random = fastrand::Rng::with_seed(!moment.seed);
         self.consume(&input, &mut random, out);
         let (answer, outputs) = match result {
-            Ok(effects) => {
-                self.started |= effects.handled;
-                (Ok(effects.answer.unwrap_or(NIL)), effects.outputs)
+            Ok(TurnResult { handled, answer, outputs }) => {
+                self.started |= handled;
+                (Ok(answer.unwrap_or(NIL)), outputs)
             }
             Err(why) => (Err(why), Vec::new()),
         };

@@ -18,8 +18,8 @@ use decant_wire::{Address, Code, Failure};
 use self::clock::Clock;
 pub(crate) use self::ledger::Ledger;
 pub(crate) use self::mailbox::{Mailbox, Next};
-use self::turn::{Effects, TurnRecord};
 pub(crate) use self::turn::{Input, Moment};
+use self::turn::{TurnRecord, TurnResult};
 use crate::api::game::{Game, Instance};
 use crate::ids::{ActorId, Index};
 use crate::log::{Image, Record, encode_into};
@@ -111,7 +111,7 @@ impl Actor {
         out: &mut Vec<Outgoing>,
     ) -> Option<&[u8]> {
         let mut result = veto.map_or_else(|| self.call(game, &moment, &input), Err);
-        if let Ok(Err(why)) = result.as_ref().map(Effects::check_size) {
+        if let Ok(Err(why)) = result.as_ref().map(TurnResult::check_size) {
             result = Err(why);
             self.roll_back(game);
         } else if result.as_ref().is_err_and(|why| why.code == Code::Panicked) {
@@ -124,7 +124,7 @@ impl Actor {
             out.push(session::refusal(*session, holder.node, None, why.clone()));
             return None;
         }
-        let outcome = result.as_ref().map(Effects::digest).map_err(Failure::clone);
+        let outcome = result.as_ref().map(TurnResult::digest).map_err(Failure::clone);
         let record = TurnRecord { moment, input, outcome };
         let mut turn = Vec::with_capacity(256);
         encode_into(&mut turn, &record);
@@ -146,7 +146,7 @@ impl Actor {
         let result = match &record.outcome {
             Err(why) => Err(why.clone()),
             Ok(digest) => match self.call(game, &record.moment, &record.input) {
-                Ok(effects) if effects.digest() == *digest => Ok(effects),
+                Ok(result) if result.digest() == *digest => Ok(result),
                 _ => {
                     let name = self.ledger.handler_name(&record.input).to_owned();
                     return self.halt(&format!(
@@ -164,9 +164,9 @@ impl Actor {
         game: &dyn Game,
         moment: &Moment,
         input: &Input,
-    ) -> Result<Effects, Failure> {
+    ) -> Result<TurnResult, Failure> {
         if self.ledger.call_for(input).is_none() {
-            return Ok(Effects::default());
+            return Ok(TurnResult::default());
         }
         self.wake(game);
         if let Some(reason) = &self.halted {
@@ -186,7 +186,7 @@ impl Actor {
     fn apply(
         &mut self,
         record: TurnRecord,
-        result: Result<Effects, Failure>,
+        result: Result<TurnResult, Failure>,
         out: &mut Vec<Outgoing>,
     ) {
         self.ledger.apply(record, result, out);

@@ -56,20 +56,20 @@ pub(crate) struct Moment {
 pub(super) struct TurnRecord {
     pub(super) moment: Moment,
     pub(super) input: Input,
-    /// The digest of its effects, or why it had none.
+    /// The digest of its result, or why it had none.
     pub(super) outcome: Result<u32, Failure>,
 }
 
 /// What a handler did, apart from changing its state.
 #[derive(Debug, Default, Serialize)]
-pub(super) struct Effects {
+pub(super) struct TurnResult {
     /// Whether a handler ran at all.
     pub(super) handled: bool,
     pub(super) answer: Option<Bytes>,
     pub(super) outputs: Vec<Output>,
 }
 
-impl Effects {
+impl TurnResult {
     pub(super) fn digest(&self) -> u32 {
         let mut bytes = Vec::with_capacity(256);
         encode_into(&mut bytes, self);
@@ -102,8 +102,8 @@ pub(super) fn call(
     ledger: &Ledger,
     moment: &Moment,
     input: &Input,
-) -> Result<Effects, Failure> {
-    let Some(call) = ledger.call_for(input) else { return Ok(Effects::default()) };
+) -> Result<TurnResult, Failure> {
+    let Some(call) = ledger.call_for(input) else { return Ok(TurnResult::default()) };
     let mut turn = Turn {
         address: &ledger.address,
         time: moment.time.max(ledger.time),
@@ -113,7 +113,7 @@ pub(super) fn call(
         outputs: Vec::new(),
     };
     let answer = instance.turn(call, &mut turn)?;
-    Ok(Effects { handled: true, answer, outputs: turn.outputs })
+    Ok(TurnResult { handled: true, answer, outputs: turn.outputs })
 }
 
 impl Ledger {

@@ -37,14 +37,19 @@ const TIMEOUTS_STRAINED: u32 = 2;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum LivenessMessage {
     Ping,
-    Pong {
-        turns_per_second: u64,
-        strained: bool,
-        reaches_directory: bool,
-    },
+    Pong(Vitals),
     Suspect(NodeId),
     /// Answers a suspicion: the sender still hears that node.
     Vouch(NodeId),
+}
+
+/// How a node is doing, in its own words.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Vitals {
+    pub(crate) turns_per_second: u64,
+    strained: bool,
+    /// If not, it learns of no death.
+    pub(crate) reaches_directory: bool,
 }
 
 #[derive(Debug, Default)]
@@ -52,8 +57,6 @@ struct Watch {
     /// Counted in ticks, so that a watcher that was itself frozen accuses nobody on waking.
     silent_ticks: u32,
     ticks_without_pong: u32,
-    /// Whether its last pong said that it is overloaded.
-    strained: bool,
     seconded_until: Instant,
     /// Ticks of the silence before another watcher last vouched for the node.
     vouched_ticks: u32,
@@ -70,21 +73,17 @@ impl Liveness {
     pub(crate) fn handle(&mut self, cx: &mut Context, from: NodeId, message: LivenessMessage) {
         match message {
             LivenessMessage::Ping => {
-                let turns_per_second = cx.loads.get(&cx.me.id).copied().unwrap_or(0);
-                let strained = cx.strain.is_felt(cx.now.instant);
-                let reaches_directory = cx.view.reachable;
-                let pong = LivenessMessage::Pong { turns_per_second, strained, reaches_directory };
-                cx.send(from, Traffic::Liveness(pong));
+                let vitals = Vitals {
+                    turns_per_second: cx.turns_per_second,
+                    strained: cx.strain.is_felt(cx.now.instant),
+                    reaches_directory: cx.view.reachable,
+                };
+                cx.send(from, Traffic::Liveness(LivenessMessage::Pong(vitals)));
             }
-            LivenessMessage::Pong { turns_per_second, strained, reaches_directory } => {
-                if reaches_directory || !self.watches.contains_key(&from) {
-                    cx.cut_off.remove(&from);
-                } else {
-                    cx.cut_off.insert(from);
-                }
+            LivenessMessage::Pong(vitals) => {
                 if let Some(watch) = self.watches.get_mut(&from) {
-                    cx.loads.insert(from, turns_per_second);
-                    std::mem::replace(watch, Watch { strained, ..Watch::default() }).stop(cx);
+                    cx.neighbours.insert(from, vitals);
+                    std::mem::take(watch).stop(cx);
                 }
             }
             LivenessMessage::Suspect(node) => {
@@ -113,8 +112,7 @@ impl Liveness {
         let unwatched = self.watches.extract_if(.., |node, _| !watched.contains(node));
         for (node, watch) in unwatched {
             watch.stop(cx);
-            cx.loads.remove(&node);
-            cx.cut_off.remove(&node);
+            cx.neighbours.remove(&node);
         }
         self.ticks += 1;
         for node in watched {
@@ -137,7 +135,8 @@ impl Watch {
     fn judge(&mut self, cx: &mut Context, node: NodeId) {
         let Some(member) = cx.view.member(node) else { return };
         let starting = member.record.next_segment == 0;
-        let strained = self.strained || cx.strain.is_felt(cx.now.instant);
+        let strained = cx.neighbours.get(&node).is_some_and(|it| it.strained)
+            || cx.strain.is_felt(cx.now.instant);
         let timeouts = match (starting, strained) {
             (true, _) => TIMEOUTS_STARTING,
             (false, true) => TIMEOUTS_STRAINED,

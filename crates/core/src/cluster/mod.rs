@@ -1,8 +1,10 @@
 //! Who is in the cluster and who owns what: the directory's records, and what a node makes of them.
 
+pub(crate) mod exodus;
 pub(crate) mod liveness;
 pub(crate) mod membership;
 pub(crate) mod records;
 pub(crate) mod routes;
+pub(crate) mod strain;
 pub(crate) mod view;
 pub(crate) mod writes;

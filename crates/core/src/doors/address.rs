@@ -26,7 +26,7 @@ enum Step {
 }
 
 #[derive(Debug)]
-pub(super) struct Address {
+pub(super) struct DoorAddress {
     step: Step,
     /// Whether the network should send the door's packets here.
     wanted: bool,
@@ -39,7 +39,7 @@ pub(super) struct Address {
     pub(super) failure: Option<String>,
 }
 
-impl Address {
+impl DoorAddress {
     pub(super) fn new() -> Self {
         let (step, renew_at) = (Step::Shut(Instant(0)), Instant(0));
         Self { step, wanted: false, announced: None, renew_at, room: 0, failure: None }

@@ -3,10 +3,9 @@
 
 use bytes::Bytes;
 
-use super::address::Address;
+use super::address::DoorAddress;
 use super::message::{Answer, BatchNumber, DoorMessage, Order};
 use crate::api::Action;
-
 use crate::api::door::{DoorAction, DoorEvent, Tenure};
 use crate::context::Context;
 use crate::gateway::Gateway;
@@ -39,7 +38,7 @@ impl Arrival {
         &mut self,
         cx: &mut Context,
         gateway: &mut Gateway,
-        address: &mut Address,
+        address: &mut DoorAddress,
         released: BatchNumber,
         order: Order,
     ) {
@@ -80,7 +79,7 @@ impl Arrival {
         self.restoring > 0
     }
 
-    pub(super) fn handle(&mut self, cx: &mut Context, address: &Address, event: DoorEvent) {
+    pub(super) fn handle(&mut self, cx: &mut Context, address: &DoorAddress, event: DoorEvent) {
         let restored = match event {
             DoorEvent::Opened { .. } => return self.report_ready(cx, address),
             DoorEvent::Announced => return self.answer(cx, Answer::Flipped),
@@ -100,7 +99,7 @@ impl Arrival {
         self.answer(cx, answer);
     }
 
-    fn report_ready(&self, cx: &mut Context, address: &Address) {
+    fn report_ready(&self, cx: &mut Context, address: &DoorAddress) {
         if let Some(room) = address.room() {
             self.answer(cx, Answer::Ready { room });
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::address::Address;
+use super::address::DoorAddress;
 use super::message::{Answer, BatchNumber, DoorMessage, Order, Parcel};
 use super::move_id;
 use super::tally::Tally;
@@ -221,11 +221,7 @@ impl Departure {
         let doors = cx.config.doors.doors.len() / cx.view.members().count().max(1);
         let part = sockets as f64 / (self.connections.max(sockets) * doors.max(1)).max(1) as f64;
         let share = cx.exodus.spread(&cx.config).mul_f64(part * SHARE_OF_SPREAD);
-        let spent = cx.now.instant.since(self.picked_at);
-        self.rest(
-            cx,
-            share.saturating_sub(spent).max(self.tally.rest(sockets, cx.config.commit_interval)),
-        );
+        self.rest(cx, self.tally.rest(sockets, share, cx.config.commit_interval));
     }
 
     fn rest(&mut self, cx: &mut Context, span: Duration) {
@@ -324,7 +320,7 @@ impl Departure {
         &mut self,
         cx: &mut Context,
         gateway: &mut Gateway,
-        address: &mut Address,
+        address: &mut DoorAddress,
         event: DoorEvent,
     ) {
         match (event, &mut self.stage) {
@@ -354,7 +350,7 @@ impl Departure {
         &mut self,
         cx: &mut Context,
         gateway: &mut Gateway,
-        address: &mut Address,
+        address: &mut DoorAddress,
         connections: Vec<ConnectionId>,
         left: usize,
     ) {
@@ -386,7 +382,7 @@ impl Departure {
                     parcels.push(Parcel { socket, session: session.clone() });
                     self.batch.push((id, session));
                 }
-                None => session.into_iter().for_each(|session| Gateway::bury(cx, &session)),
+                None => session.into_iter().for_each(|session| Gateway::discard(cx, &session)),
             }
         }
         self.number.0 += 1;

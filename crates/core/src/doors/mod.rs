@@ -7,18 +7,18 @@
 
 mod address;
 mod arrival;
+mod deal;
 mod departure;
 mod message;
 mod placing;
 mod record;
-mod spread;
 mod tally;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use self::address::Address;
+use self::address::DoorAddress;
 use self::arrival::Arrival;
 use self::departure::{Departure, Ending};
 pub(crate) use self::message::DoorMessage;
@@ -39,7 +39,7 @@ use crate::time::Instant;
 /// The most doors that one node has on their way out. Only one of them moves sockets at a time.
 const MAX_DEPARTURES: usize = 8;
 /// Where many nodes drain, each would write all its doors' records in the same moment.
-const DEPARTURES_IN_A_CROWD: usize = 2;
+const DEPARTURES_BESIDE_OTHER_DRAINS: usize = 2;
 
 #[derive(Debug)]
 enum Role {
@@ -54,7 +54,7 @@ struct Door {
     record: DoorRecord,
     since: Instant,
     role: Role,
-    address: Address,
+    address: DoorAddress,
 }
 
 #[derive(Debug, Default)]
@@ -137,7 +137,7 @@ impl Doors {
         if !record.names(cx.me.id) {
             return old.into_iter().for_each(|old| old.close(cx, gateway));
         }
-        let mut address = old.map_or_else(Address::new, |old| old.address);
+        let mut address = old.map_or_else(DoorAddress::new, |old| old.address);
         let role = match record.source {
             Some(source) if source == cx.me.id => {
                 Role::Leaving(Departure::new(cx, tenure, record.owner))
@@ -224,7 +224,8 @@ impl Doors {
         }
         let leaving = self.here.values().filter(|door| matches!(door.role, Role::Leaving(_)));
         let mut departures = leaving.count() + self.writing.len();
-        let most = if cx.exodus.size() > 1 { DEPARTURES_IN_A_CROWD } else { MAX_DEPARTURES };
+        let most =
+            if cx.exodus.size() > 1 { DEPARTURES_BESIDE_OTHER_DRAINS } else { MAX_DEPARTURES };
         for (last, next) in self.placing.my_part(cx) {
             // The plan was made from the view, which may lack this node's last write.
             if self.record(cx, next.door) != last {

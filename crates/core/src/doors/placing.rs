@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::deal::{self, Assignment, Place};
 use super::record::{DoorRecord, is_gone};
-use super::spread::{self, Place, Transfer};
 use crate::api::door::DoorId;
 use crate::api::operator::DoorStatus;
 use crate::context::Context;
@@ -39,7 +39,7 @@ fn places(cx: &Context) -> Vec<(DoorId, Place)> {
 pub(crate) fn are_settled(cx: &Context) -> bool {
     let (places, takers) = (places(cx), takers(cx).collect::<Vec<_>>());
     places.iter().all(|(_, place)| !matches!(place, Place::Heading(_)))
-        && spread::plan(&places, &takers, cx.config.rebalance).is_empty()
+        && deal::plan(&places, &takers, cx.config.rebalance).is_empty()
 }
 
 pub(crate) fn status(cx: &Context) -> Vec<DoorStatus> {
@@ -108,13 +108,13 @@ impl Placing {
         let (is_calm, mut places) = (cx.is_past(self.calm_at), places(cx));
         places.retain(|&(door, _)| is_calm || cx.view.door(door).is_some());
         let is_final = is_calm && !cx.exodus.may_go_on(cx.now.instant);
-        let plan = spread::plan(&places, &self.takers, is_final && cx.config.rebalance);
+        let plan = deal::plan(&places, &self.takers, is_final && cx.config.rebalance);
         self.at_rest = is_final && plan.is_empty();
 
-        let claims = plan.iter().filter(|transfer| transfer.from.is_none());
+        let claims = plan.iter().filter(|assignment| assignment.from.is_none());
         let since = |door| self.unclaimed.get(&door).copied().unwrap_or(cx.now.instant);
         self.unclaimed = claims.map(|claim| (claim.door, since(claim.door))).collect();
-        let mine = plan.into_iter().filter_map(|Transfer { door, from, to }| {
+        let mine = plan.into_iter().filter_map(|Assignment { door, from, to }| {
             let to = match from {
                 Some(from) => self.target(from, to)?,
                 None => self.claimant(cx, door, to),

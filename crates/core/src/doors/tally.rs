@@ -43,13 +43,13 @@ impl Tally {
         holds.min().unwrap_or_default()
     }
 
-    /// The rest after the last batch. If that was slower than it can be, it met a queue, which gets
-    /// as long again to drain.
-    pub(super) fn rest(&self, sockets: usize, beat: Duration) -> Duration {
+    /// The rest after the last batch, which fills up its `share` of a drain's spread at least. If the
+    /// batch was slower than it can be, it met a queue, which gets as long again to drain.
+    pub(super) fn rest(&self, sockets: usize, share: Duration, beat: Duration) -> Duration {
         let held = self.batches.last().map(|&(_, held)| held).unwrap_or_default();
         let queued = held.saturating_sub(self.shortest_hold().max(beat) * 2);
-        (TIME_PER_SOCKET * sockets as u32).saturating_sub(held).max(LEAST_REST)
-            + queued.min(BATCH_TIMEOUTS.0)
+        let own = (TIME_PER_SOCKET * sockets as u32).max(held + LEAST_REST);
+        (own + queued.min(BATCH_TIMEOUTS.0)).max(share) - held
     }
 
     pub(super) fn next_batch_size(&self, beat: Duration) -> usize {
@@ -102,7 +102,10 @@ mod tests {
     fn a_queue_at_the_target_lengthens_the_rest_and_not_the_batch() {
         let (quick, queued) = (after(&[2, 2, 2, 2]), after(&[2, 20, 30, 40]));
         assert_eq!(queued.next_batch_size(BEAT), quick.next_batch_size(BEAT));
-        assert_eq!([quick, queued].map(|it| it.rest(12, BEAT).as_millis()), [5, 36]);
+        assert_eq!(
+            [quick, queued].map(|it| it.rest(12, Duration::ZERO, BEAT).as_millis()),
+            [5, 36]
+        );
     }
 
     #[test]

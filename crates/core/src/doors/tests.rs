@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::address::Address;
+use super::address::DoorAddress;
 use super::departure::{Departure, Ending};
 use super::message::{Answer, BatchNumber};
 use crate::api::Action;
@@ -38,7 +38,7 @@ impl Source {
     }
 
     fn handle(&mut self, event: DoorEvent) {
-        self.departure.handle(&mut self.cx, &mut self.gateway, &mut Address::new(), event);
+        self.departure.handle(&mut self.cx, &mut self.gateway, &mut DoorAddress::new(), event);
     }
 
     fn hear(&mut self, answer: Answer) {

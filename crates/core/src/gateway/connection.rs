@@ -13,8 +13,8 @@ use crate::api::client::{ClientAction, Grant};
 use crate::api::game::Client;
 use crate::context::Context;
 use crate::ids::{ActorId, ConnectionId, SessionId};
+use crate::mail::resend;
 use crate::mail::{Epoch, News, Receipt, SessionMail, delivery_weight, message_weight};
-use crate::resend;
 use crate::time::Instant;
 
 /// A connection isn't read while it has more messages, or more bytes, unacknowledged than this.
@@ -112,7 +112,8 @@ impl Connection {
                 }
             }
             ClientFrame::Hello { .. } => return Err(malformed("hello was said already")),
-            ClientFrame::Ping => {}
+            // A driver may spare the protocol this, once the `Welcome` has gone.
+            ClientFrame::Ping => send(cx, id, DoorFrame::Pong),
         }
         Ok(())
     }

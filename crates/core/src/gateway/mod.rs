@@ -7,9 +7,10 @@ mod channel;
 mod connection;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
-use decant_wire::{Channel, ClientFrame, Code, DoorFrame, Failure};
+use decant_wire::{Channel, Code, DoorFrame, Failure};
 use rustc_hash::FxHashMap;
 
 use self::connection::{Connection, WINDOW};
@@ -24,6 +25,8 @@ use crate::mail::Dispatch;
 const REFRESHES_PER_TIMEOUT: u32 = 3;
 /// How many other nodes a client is told of.
 const DOORS_NAMED: usize = 4;
+/// A client that was asked to hand over, and is still here, is asked again.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Gateway {
@@ -53,7 +56,6 @@ impl Gateway {
         }
         let Some(connection) = self.connections.get_mut(&id) else { return };
         match event {
-            ClientEvent::Frame(ClientFrame::Ping) => send(cx, id, DoorFrame::Pong),
             ClientEvent::Frame(frame) => {
                 if let Err(why) = connection.handle_frame(cx, id, &mut self.indexes, frame) {
                     self.fail(cx, id, why);
@@ -171,7 +173,7 @@ impl Gateway {
     }
 
     /// Ends an exported connection that broke before it could go.
-    pub(crate) fn bury(cx: &mut Context, exported: &[u8]) {
+    pub(crate) fn discard(cx: &mut Context, exported: &[u8]) {
         postcard::from_bytes::<Connection>(exported).iter().for_each(|it| it.hang_up(cx));
     }
 
@@ -181,7 +183,7 @@ impl Gateway {
         let able =
             self.connections.iter_mut().filter(|(_, it)| !it.plain && it.ask_again_at <= now);
         for (&id, connection) in able.take(count) {
-            connection.ask_again_at = cx.after(TICK * 30);
+            connection.ask_again_at = cx.after(ASK_AGAIN_AFTER);
             let doors = other_doors(cx);
             send(cx, id, DoorFrame::Handover { doors });
         }

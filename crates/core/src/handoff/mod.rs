@@ -115,6 +115,12 @@ pub(crate) enum Objection {
     Failed(String),
 }
 
+impl Objection {
+    pub(crate) fn silence() -> Self {
+        Self::Failed("the target doesn't answer".into())
+    }
+}
+
 impl Offer {
     /// The record that `target` claims with.
     pub(crate) fn claim(&self, target: NodeId) -> ShardRecord {
@@ -169,7 +175,7 @@ impl Handoffs {
     pub(crate) fn handle_at_target(
         &mut self,
         parts: &mut Parts,
-        joined: bool,
+        ready: bool,
         from: NodeId,
         id: MoveId,
         message: ToTarget,
@@ -180,7 +186,7 @@ impl Handoffs {
         } else if let Some(arrival) = self.arrivals.get_mut(&id) {
             arrival.handle(cx, message);
         } else if let ToTarget::Offer(offer) = message {
-            match self.objection(cx, parts.host, joined, &offer) {
+            match self.objection(cx, parts.host, ready, &offer) {
                 Some(why) => cx.send(from, Traffic::ToSource(id, ToSource::Renounced(why))),
                 None => _ = self.arrivals.insert(id, Arrival::new(cx, parts.log, id, from, *offer)),
             }
@@ -191,7 +197,7 @@ impl Handoffs {
         &self,
         cx: &Context,
         host: &Host,
-        joined: bool,
+        ready: bool,
         offer: &Offer,
     ) -> Option<Objection> {
         let range = offer.record.range;
@@ -206,7 +212,7 @@ impl Handoffs {
             .chain(host.shards().map(|it| it.record.range));
         let share = cx.view.holding(cx.me.id).share
             + incoming().map(|it| it.offer().record.range.share()).sum::<f64>();
-        if !joined
+        if !ready
             || cx.cordoned
             || !cx.view.reachable
             || incoming().count() >= at_once

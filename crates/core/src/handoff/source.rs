@@ -131,7 +131,7 @@ impl Departure {
         if matches!(self.step, Step::Copying | Step::CatchingUp { .. }) && !self.is_parked(parts.cx)
         {
             if self.transfer.is_lost(parts.cx) {
-                self.call_off(parts, Objection::Failed("the target doesn't answer".into()), ended);
+                self.call_off(parts, Objection::silence(), ended);
             } else if !parts.cx.view.reachable {
                 self.call_off(
                     parts,

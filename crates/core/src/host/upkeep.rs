@@ -8,7 +8,7 @@ use super::{Host, shard};
 use crate::context::{Budget, Context, TICK};
 use crate::ids::{ActorId, Range};
 use crate::log::{Log, Record, encode_into};
-use crate::resend;
+use crate::mail::resend;
 use crate::time::Instant;
 
 /// Every actor is visited once in a sweep, and sessions expire after so many sweeps.
@@ -82,7 +82,7 @@ impl Host {
     fn begin_sweep(&mut self, cx: &mut Context) {
         let seconds = cx.now.instant.since(self.sweep.began).as_secs_f64().max(0.001);
         let turns = cx.counters.turns - self.sweep.turns_before;
-        cx.loads.insert(cx.me.id, (turns as f64 / seconds) as u64);
+        cx.turns_per_second = (turns as f64 / seconds) as u64;
         (self.sweep.began, self.sweep.turns_before) = (cx.now.instant, cx.counters.turns);
     }
 

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::{Log, Urgency};
-use crate::api::directory::Txn;
+use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{Notice, Standing};
 use crate::cluster::membership;
 use crate::cluster::records::{self, KeeperRecord, MemberRecord, SegmentRecord};
@@ -164,12 +164,7 @@ impl Chain {
         self.submit(cx, record, expect);
     }
 
-    fn submit(
-        &mut self,
-        cx: &mut Context,
-        record: MemberRecord,
-        mut expect: Vec<(String, Option<String>)>,
-    ) {
+    fn submit(&mut self, cx: &mut Context, record: MemberRecord, mut expect: Vec<Entry>) {
         expect.push(self.record.entry());
         let write = cx.submit(Txn { expect, write: vec![record.entry()] });
         self.pending = Some((write, record));

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::record::PIECE_BYTES;
 use crate::context::Context;
-use crate::time::Instant;
+use crate::time::{Instant, Spell};
 
 /// However large the node's state is, one pass over it takes no longer than this, unless many
 /// drains have spread their work over more.
@@ -21,7 +21,6 @@ const ROUTINE_HALVINGS: u32 = 3;
 const MOST_HALVINGS: u32 = 6;
 /// Commits may take this much longer than they do without bulk work, on average.
 const TOLERANCE: Duration = Duration::from_millis(3);
-
 const TURNS_MAY_WAIT: Duration = Duration::from_millis(1);
 
 /// The most urgent comes first.
@@ -48,8 +47,8 @@ pub(crate) struct Pace {
     /// Whether the pace has held anything back in this tick, and for how many ticks it hasn't.
     held_back: bool,
     idle_ticks: u32,
-    /// Since when turns have been waiting, and whether bulk work gave way to some in this tick.
-    behind_since: Option<Instant>,
+    pub(crate) turns_waiting: Spell,
+    /// Whether bulk work gave way to them in this tick.
     gave_way: bool,
     /// The count and the sum of this tick's commits, and their usual mean.
     commits: (u32, Duration),
@@ -78,7 +77,7 @@ impl Pace {
     fn bytes_per_second(&mut self, cx: &Context, urgency: Urgency) -> u64 {
         // What a drain has moved already is still part of its work.
         self.work_bytes = self.state_bytes.max(if cx.cordoned { self.work_bytes } else { 0 });
-        let gives_way = self.behind_since.is_some_and(|since| cx.is_past(since + TURNS_MAY_WAIT));
+        let gives_way = self.turns_waiting.has_lasted(TURNS_MAY_WAIT, cx.now.instant);
         self.gave_way |= gives_way;
         let wanted = match urgency {
             _ if gives_way => 0,
@@ -101,10 +100,6 @@ impl Pace {
     /// Busy actors need checkpoints in step with their turns, so turns earn credit too.
     pub(crate) fn earn(&mut self, bytes: usize) {
         self.credit = self.credit.saturating_add_unsigned(bytes as u64).min(PIECE_BYTES as i64 / 2);
-    }
-
-    pub(crate) fn note_turns(&mut self, now: Instant, are_waiting: bool) {
-        self.behind_since = are_waiting.then(|| self.behind_since.unwrap_or(now));
     }
 
     pub(super) fn note_commit(&mut self, took: Duration) {

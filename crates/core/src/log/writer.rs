@@ -22,6 +22,8 @@ use crate::time::Instant;
 const BATCHES_IN_FLIGHT: usize = 2;
 /// Turns stop while this much waits for the disks.
 const UNCOMMITTED_BYTES: usize = 8 << 20;
+/// What a batch takes on a disk beyond its records, roughly. So an idle log is trimmed too.
+const BATCH_OVERHEAD_BYTES: u64 = 64;
 /// An idle node commits an empty batch this many times in a lease, to keep it.
 const RENEWALS_PER_LEASE: u32 = 3;
 /// How late after the beat a batch may still be cut for it.
@@ -222,7 +224,7 @@ fn release(cx: &mut Context, since: Instant, outputs: Vec<Outgoing>) {
 impl Segment {
     fn propose(&mut self, cx: &mut Context, proposal: &Proposal) {
         let (index, batch) = (proposal.index, proposal.batch.clone());
-        self.bytes += batch.len() as u64 + 64;
+        self.bytes += batch.len() as u64 + BATCH_OVERHEAD_BYTES;
         self.leader.propose(batch.clone());
         self.send(cx);
         cx.act(Action::Disk(DiskRequest::Append { segment: self.id, index, batch }));

@@ -2,15 +2,10 @@
 
 use std::time::Duration;
 
-use super::Node;
+use super::{Node, status};
 use crate::api::Action;
-use crate::api::operator::{Command, NodeStatus, Refusal, Reply, Ticket};
-use crate::ids::ActorId;
+use crate::api::operator::{Command, Refusal, Reply, Ticket};
 use crate::placement::Drain;
-use crate::status;
-
-/// How many halted actors a status names, and how many in quarantine.
-const ACTORS_NAMED: usize = 10;
 
 impl Node {
     pub(super) fn handle_command(&mut self, ticket: Ticket, command: Command) {
@@ -29,7 +24,7 @@ impl Node {
             Command::Park(phase) => cx.park_at = Some(phase),
             Command::Unpark => (cx.park_at, cx.parked) = (None, None),
             _ if !self.membership.is_joined() => return Err(Refusal::NotReady),
-            Command::Where(actors) => return Ok(Some(status::locate(cx, actors))),
+            Command::Where(actors) => return Ok(Some(cx.locate(actors))),
             Command::Drain if cx.cordoned => {}
             Command::Drain => {
                 if let Some(refusal) = Drain::refusal(cx, self.host.actor_count()) {
@@ -50,63 +45,5 @@ impl Node {
             }
         }
         Ok(Some(Reply::Done))
-    }
-
-    fn status(&self) -> NodeStatus {
-        let Self { cx, host, .. } = self;
-        let moves: Vec<_> = self.handoffs.status(cx).chain(self.doors.moves(cx)).collect();
-        let parked = cx.parked.as_ref().filter(|(id, _)| moves.iter().any(|it| it.id == *id));
-        NodeStatus {
-            name: cx.me.name.clone(),
-            id: cx.me.id,
-            ready: self.membership.is_joined() && self.log.is_open(),
-            ranges: host.shards().map(|shard| shard.record.range).collect(),
-            actors: host.actor_count() - host.remnant_count(),
-            remnants: host.remnant_count(),
-            state_bytes: host.census.state_bytes,
-            connections: self.gateway.connection_count(),
-            backlog: host.backlog(),
-            drain: self.placement.drain.status(cx, self.remains(), self.drain_obstacle()),
-            moves,
-            parked: parked.map(|(_, parked)| parked.clone()),
-            hottest: host.census.hottest.clone(),
-            problems: self.problems(),
-            counters: cx.counters.clone(),
-        }
-    }
-
-    fn drain_obstacle(&self) -> Option<String> {
-        let stranded = self.cx.cordoned && !self.doors.must_move(&self.cx);
-        let plain = if stranded { self.gateway.plain_count() } else { 0 };
-        let objection = self.placement.last_objection.as_ref().map(ToString::to_string);
-        objection.or_else(|| self.doors.obstacle(&self.cx)).or_else(|| {
-            (plain > 0).then(|| format!("{plain} clients can't hand over and their sockets can't move, so switching off would cut them"))
-        })
-    }
-
-    /// Each node tells of its own actors, or all would have the problem.
-    fn quarantined(&self) -> impl Iterator<Item = String> {
-        let Self { cx, .. } = self;
-        let is_mine =
-            |actor| cx.view.shard(ActorId::of(actor)).is_some_and(|it| it.owner == cx.me.id);
-        let mine = cx.view.quarantined().iter().filter(move |(actor, _)| is_mine(actor));
-        mine.map(|(actor, name)| {
-            format!("quarantined {actor}: {name:?} once never ended, and now fails")
-        })
-    }
-
-    fn problems(&self) -> Vec<String> {
-        let halted =
-            self.host.census.halted.iter().take(ACTORS_NAMED).map(|it| format!("halted {it}"));
-        let mut problems: Vec<_> = self.recovery.problems().chain(halted).collect();
-        problems.extend(self.quarantined().take(ACTORS_NAMED));
-        problems.extend(self.disk_failure.clone().into_iter().chain(self.doors.problems()));
-        if self.membership.is_joined() && self.log.is_open() && self.log.is_stuck(&self.cx) {
-            problems.push(
-                "its log doesn't commit, so no turn runs; look at its keepers and its network"
-                    .into(),
-            );
-        }
-        problems
     }
 }

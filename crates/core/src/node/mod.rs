@@ -1,6 +1,7 @@
 //! A whole node: its parts, and which event goes to which.
 
 mod commands;
+mod status;
 
 use std::{sync::Arc, time::Duration};
 
@@ -31,8 +32,9 @@ use crate::time::{Instant, Now};
 
 /// How many clients are asked to hand over in a tick, so that their handshakes don't come at once.
 const HANDOVERS_PER_TICK: usize = 200;
-
+/// After this many passes that turns have filled, bulk work goes first.
 const FULL_PASSES_IN_A_ROW: u32 = 3;
+/// How often a node with no news looks at its plans.
 const REPLAN: Duration = Duration::from_millis(250);
 
 /// One run of one node.
@@ -150,7 +152,7 @@ impl Node {
         } else {
             self.host.run(&mut self.cx, &mut self.log, has_time);
             self.full_passes = if has_time() { 0 } else { self.full_passes + 1 };
-            self.log.pace.note_turns(now.instant, self.host.has_ready());
+            self.log.pace.turns_waiting.note(now.instant, self.host.has_ready());
             self.advance_bulk(has_time);
         }
         self.cx.strain.note_pass(now.instant, !has_time());
@@ -313,8 +315,7 @@ impl Node {
             self.doors.learn(cx, &mut self.gateway, &changes.doors);
         }
         changes.shards.into_iter().for_each(|shard| cx.routes.learn(shard.into()));
-        for node in changes.joined.into_iter().filter(|node| *node != cx.me.id).collect::<Vec<_>>()
-        {
+        for node in changes.joined.into_iter().filter(|node| *node != cx.me.id) {
             let address = cx.view.member(node).map(|member| member.identity().peer_address.clone());
             cx.actions.extend(address.map(|address| Action::Link { node, address }));
         }

@@ -13,7 +13,7 @@ use crate::cluster::records::{self, ShardRecord, StandingRecord};
 use crate::cluster::view::Member;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
-use crate::time::Instant;
+use crate::time::{Instant, Spell};
 
 /// The logs that a node keeps often leave a moment after its own load, which is not worth a word.
 const WRITERS_LAG: Duration = Duration::from_secs(1);
@@ -30,8 +30,8 @@ pub(crate) struct Remains {
 struct Run {
     began: Instant,
     at_start: Remains,
-    /// Since when it has had no actor and no connection.
-    unloaded_at: Option<Instant>,
+    /// Of having no actor and no connection.
+    unloaded: Spell,
     empty: bool,
     safe_at: Option<Instant>,
 }
@@ -50,7 +50,7 @@ impl Drain {
             self.run = Some(Run {
                 began: cx.now.instant,
                 at_start,
-                unloaded_at: None,
+                unloaded: Spell::default(),
                 empty: false,
                 safe_at: None,
             });
@@ -91,8 +91,7 @@ impl Drain {
     /// Notes what is left, and whether that makes the node safe to switch off.
     pub(crate) fn review(&mut self, cx: &mut Context, remains: Remains) {
         let Some(run) = &mut self.run else { return };
-        let is_unloaded = remains.actors == 0 && remains.connections == 0;
-        run.unloaded_at = is_unloaded.then(|| run.unloaded_at.unwrap_or(cx.now.instant));
+        run.unloaded.note(cx.now.instant, remains.actors == 0 && remains.connections == 0);
         run.empty = !remains.working
             && remains.connections == 0
             && !cx.view.names(cx.me.id)
@@ -211,7 +210,7 @@ fn dead_writer(cx: &Context) -> Option<String> {
 
 /// Only a log's writer can replace a keeper, and it needs the directory for that.
 fn idle_writer(cx: &Context, run: &Run) -> Option<String> {
-    run.unloaded_at.filter(|since| cx.is_past(*since + WRITERS_LAG))?;
+    run.unloaded.has_lasted(WRITERS_LAG, cx.now.instant).then_some(())?;
     let name = &writers_kept(cx).find(|it| it.id() != cx.me.id)?.identity().name;
     Some(format!(
         "it keeps a copy of the log of {name}, which has not replaced it; can {name} reach the directory?"

@@ -11,7 +11,6 @@ use crate::context::Context;
 use crate::handoff::{Handoffs, Objection, Purpose};
 use crate::host::Host;
 use crate::ids::{ActorId, NodeId, Range};
-use crate::status;
 use crate::time::Instant;
 
 /// How long an order may wait for its shard, or its target, to be free.
@@ -97,7 +96,7 @@ impl Order {
             cx.counters.moves_refused += 1;
             Err(Refusal::DirectoryUnreachable)
         } else if owner == self.target {
-            Ok(status::locate(cx, vec![self.address.clone()]))
+            Ok(cx.locate(vec![self.address.clone()]))
         } else if owner != cx.me.id {
             Err(Refusal::NotOwner(cx.view.name(owner)))
         } else if !cx.view.member(self.target).is_some_and(|target| target.takes_actors()) {
@@ -120,7 +119,7 @@ impl Order {
             return true;
         }
         let reply = match result {
-            Ok(()) => Ok(status::locate(cx, vec![self.address.clone()])),
+            Ok(()) => Ok(cx.locate(vec![self.address.clone()])),
             Err(Objection::Full) => Err(Refusal::NoRoom(Objection::Full.to_string())),
             // If it was a replay that failed, the next try has none.
             Err(why @ Objection::Unfit(_)) if std::mem::replace(&mut self.was_unfit, true) => {

@@ -63,13 +63,13 @@ impl Relief {
 
     /// The idlest of the neighbours, whose pongs tell their loads, and the hottest actor that fits there.
     fn best_move(&self, cx: &Context, host: &Host) -> Option<(ActorId, NodeId)> {
-        let mine = *cx.loads.get(&cx.me.id)?;
         let able = |node: &NodeId| {
             let member = cx.view.member(*node).filter(|_| !self.refusers.contains(node));
             member.is_some_and(|it| it.takes_actors() && can_follow(&cx.me)(it.identity()))
         };
-        let (&target, &theirs) =
-            cx.loads.iter().filter(|(node, _)| able(node)).min_by_key(|(_, load)| **load)?;
+        let loads = cx.neighbours.iter().map(|(&node, vitals)| (vitals.turns_per_second, node));
+        let (theirs, target) = loads.filter(|(_, node)| able(node)).min()?;
+        let mine = cx.turns_per_second;
         let helps = |turns: u64| {
             turns >= HOT_TURNS && theirs.saturating_add(turns) as f64 <= mine as f64 * GAIN
         };

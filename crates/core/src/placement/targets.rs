@@ -42,10 +42,6 @@ impl Targets {
         self.avoided.insert(node, cx.after(span));
     }
 
-    pub(crate) fn avoid_silent(&mut self, cx: &Context, node: NodeId) {
-        self.avoided.insert(node, cx.after(FAILED_FOR));
-    }
-
     /// The least loaded of the active nodes that `fit`, counting the shards `under_way` to them.
     pub(crate) fn pick(
         &mut self,

@@ -93,7 +93,7 @@ impl Bequests {
                 }
                 Bequest::Sending { transfer, .. } if transfer.is_lost(cx) => {
                     transfer.send(cx, ToTarget::Abort);
-                    self.targets.avoid_silent(cx, transfer.target);
+                    self.targets.avoid(cx, transfer.target, &Objection::silence());
                     *bequest = Bequest::Done(cx.now.instant);
                 }
                 Bequest::Sending { transfer, copier, fenced }
@@ -133,7 +133,7 @@ impl Bequests {
             .shards()
             .filter(|it| it.owner == self.dead && !self.under_way.contains_key(&it.range.first));
         let room = AT_ONCE.saturating_sub(self.under_way.len());
-        for shard in left.copied().collect::<Vec<_>>().into_iter().take(room) {
+        for shard in left.copied().take(room).collect::<Vec<_>>() {
             match self.begin(cx, shard) {
                 Ok(bequest) => {
                     self.under_way.extend(bequest.map(|it| (shard.range.first, (shard, it))))

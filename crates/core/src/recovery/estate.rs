@@ -18,7 +18,7 @@ const BATCHES_AHEAD: usize = 20_000;
 
 /// A copy of one segment.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Source {
+pub(super) struct SealedCopy {
     pub(super) keeper: NodeId,
     pub(super) segment: SegmentId,
     pub(super) end: Index,
@@ -98,7 +98,7 @@ impl Estate {
 /// Reads the log to the end of its longest copy. A batch has the same bytes wherever it is found,
 /// since only one node ever wrote it; so any copy will do for any batch.
 pub(super) struct Reader {
-    sources: Vec<Source>,
+    copies: Vec<SealedCopy>,
     /// The next batch to ask for, and how many copies have failed to give it.
     next: Index,
     failed: usize,
@@ -109,24 +109,24 @@ pub(super) struct Reader {
 }
 
 impl Reader {
-    pub(super) fn new(cx: &Context, start: Index, mut sources: Vec<Source>) -> Self {
-        sources.sort_by_key(|source| (source.segment, source.keeper != cx.me.id));
+    pub(super) fn new(cx: &Context, start: Index, mut copies: Vec<SealedCopy>) -> Self {
+        copies.sort_by_key(|copy| (copy.segment, copy.keeper != cx.me.id));
         let (unfolded, estate) = Default::default();
-        Self { sources, next: start, failed: 0, asked: false, silent_ticks: 0, unfolded, estate }
+        Self { copies, next: start, failed: 0, asked: false, silent_ticks: 0, unfolded, estate }
     }
 
-    fn source(&self) -> Option<Source> {
-        self.sources.iter().filter(|source| source.end >= self.next).nth(self.failed).copied()
+    fn copy(&self) -> Option<SealedCopy> {
+        self.copies.iter().filter(|copy| copy.end >= self.next).nth(self.failed).copied()
     }
 
     pub(super) fn take_page(
         &mut self,
         cx: &mut Context,
-        copy: (NodeId, SegmentId),
+        asked: (NodeId, SegmentId),
         from: Index,
         batches: Vec<Bytes>,
     ) {
-        if from != self.next || self.source().is_none_or(|it| (it.keeper, it.segment) != copy) {
+        if from != self.next || self.copy().is_none_or(|it| (it.keeper, it.segment) != asked) {
             return;
         }
         self.failed = if batches.is_empty() { self.failed + 1 } else { 0 };
@@ -139,7 +139,7 @@ impl Reader {
     pub(super) fn tick(&mut self, cx: &Context) {
         self.silent_ticks += u32::from(self.asked);
         self.asked &= !self.silent_ticks.is_multiple_of(TICKS_TO_ASK_AGAIN);
-        let dead = self.source().is_some_and(|source| cx.view.is_dead(source.keeper));
+        let dead = self.copy().is_some_and(|copy| cx.view.is_dead(copy.keeper));
         if dead || self.silent_ticks >= TICKS_TO_GIVE_UP {
             (self.failed, self.silent_ticks, self.asked) = (self.failed + 1, 0, false);
         }
@@ -151,10 +151,10 @@ impl Reader {
         cx: &mut Context,
         budget: Budget,
     ) -> Result<Option<Estate>, String> {
-        let read_all = self.sources.iter().all(|source| source.end < self.next);
+        let read_all = self.copies.iter().all(|copy| copy.end < self.next);
         if !read_all && !self.asked && self.unfolded.len() < BATCHES_AHEAD {
             let unreadable = || format!("no copy of batch {} of its log can be read", self.next.0);
-            let Source { keeper, segment, .. } = self.source().ok_or_else(unreadable)?;
+            let SealedCopy { keeper, segment, .. } = self.copy().ok_or_else(unreadable)?;
             cx.send(keeper, Traffic::ToKeeper(ToKeeper::Read { segment, from: self.next }));
             self.asked = true;
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::estate::Source;
+use super::estate::SealedCopy;
 use crate::cluster::records::{KeeperRecord, MemberRecord, SegmentRecord};
 use crate::context::Context;
 use crate::ids::{NodeId, SegmentId};
@@ -50,8 +50,8 @@ impl Inquest {
     }
 
     /// The copies to read, if between them they must have every committed batch.
-    pub(super) fn verdict(&self, dead: &MemberRecord) -> Result<Vec<Source>, String> {
-        let mut sources = Vec::new();
+    pub(super) fn verdict(&self, dead: &MemberRecord) -> Result<Vec<SealedCopy>, String> {
+        let mut copies = Vec::new();
         for segment in &dead.segments {
             self.judge(segment)?;
             let id = SegmentId { writer: dead.identity.id, number: segment.number };
@@ -59,10 +59,10 @@ impl Inquest {
                 segment.keepers.iter().filter_map(|it| self.heard.get(&it.name))
             {
                 let end = testimony.ends.get(&segment.number);
-                sources.extend(end.map(|&end| Source { keeper: *keeper, segment: id, end }));
+                copies.extend(end.map(|&end| SealedCopy { keeper: *keeper, segment: id, end }));
             }
         }
-        Ok(sources)
+        Ok(copies)
     }
 
     /// A committed batch is on a majority of the disks, so some keepers may lack it, and no more

@@ -186,7 +186,9 @@ impl Case {
 
 /// A node watches those just before it on the ring, so it knows when it must stand in for them.
 fn is_executor(cx: &Context, dead: NodeId) -> bool {
-    let is_cut_off = |member: &Member| cx.view.reachable && cx.cut_off.contains(&member.id());
+    let is_cut_off = |member: &Member| {
+        cx.view.reachable && cx.neighbours.get(&member.id()).is_some_and(|it| !it.reaches_directory)
+    };
     let next = |able: fn(&Member) -> bool| {
         cx.view.ring_after(dead).find(|member| able(member) && !is_cut_off(member))
     };

@@ -4,8 +4,8 @@
 //! neither wait for a turn nor delay a commit, and a ping is answered however busy the actors are.
 //! The two threads trade batches through two queues, each of which keeps its order.
 
-mod frames;
 mod reading;
+mod translator;
 
 use std::{
     io, mem,
@@ -31,11 +31,11 @@ use decant_credentials::Verifier;
 use decant_edge::Edge;
 use mio::Registry;
 
-use self::{frames::Frames, reading::Reading};
+use self::{reading::Reading, translator::Translator};
 use crate::{
     Config,
     clock::Clock,
-    inbox::{Inbox, Mail, Queue},
+    inbox::{Inbox, Input, Queue},
     sleeper::Sleeper,
 };
 
@@ -125,55 +125,55 @@ impl ClientLoop {
     ) -> io::Result<Clients> {
         let orders = self.sleeper.queue.clone();
         let thread = thread::Builder::new().name("clients".into()).spawn(move || {
-            let run = AssertUnwindSafe(|| self.run(Frames::new(edge, verifier), &inbox));
+            let run = AssertUnwindSafe(|| self.run(Translator::new(edge, verifier), &inbox));
             let panicked = |_| Err(io::Error::other("the thread of the clients panicked"));
             if let Err(why) = catch_unwind(run).unwrap_or_else(panicked) {
-                inbox.post(Mail::Failed(why));
+                inbox.post(Input::Failed(why));
             }
         })?;
         Ok(Clients { pending: Vec::new(), orders, thread: Some(thread) })
     }
 
-    fn run(&mut self, mut frames: Frames, inbox: &Inbox) -> io::Result<()> {
+    fn run(&mut self, mut translator: Translator, inbox: &Inbox) -> io::Result<()> {
         let mut orders = Vec::new();
         loop {
-            frames.acks_by = Instant::now() + self.ack_delay;
+            translator.acks_by = Instant::now() + self.ack_delay;
             self.sleeper.queue.collect(&mut orders);
             for order in orders.drain(..) {
                 match order {
-                    Order::Client(connection, action) => frames.act(connection, action),
+                    Order::Client(connection, action) => translator.act(connection, action),
                     Order::Door(tenure, action) => {
                         if steers_packets(&action) {
                             self.reading.suspend(Instant::now());
                         }
-                        frames.act_on_door(tenure, action);
+                        translator.act_on_door(tenure, action);
                     }
                     Order::Stop => {
-                        frames.flush(Instant::now());
+                        translator.flush(Instant::now());
                         return Ok(());
                     }
                 }
             }
             if self.untaken.load(Relaxed) < UNTAKEN_BYTES {
-                self.read(&mut frames, inbox);
+                self.read(&mut translator, inbox);
             } else {
                 thread::sleep(UNTAKEN_WAIT);
             }
-            frames.flush(Instant::now());
-            self.wait(&mut frames)?;
+            translator.flush(Instant::now());
+            self.wait(&mut translator)?;
         }
     }
 
-    fn read(&mut self, frames: &mut Frames, inbox: &Inbox) {
+    fn read(&mut self, translator: &mut Translator, inbox: &Inbox) {
         let (now, mut events, mut bytes) = (Instant::now(), Vec::new(), 0);
-        while let Some(size) = frames.poll(now, |event| events.push(event)) {
+        while let Some(size) = translator.poll(now, |event| events.push(event)) {
             bytes += size;
         }
         let beat = self.reading.take_cut();
         if !events.is_empty() {
             bytes += mem::size_of_val(&events[..]);
             self.untaken.fetch_add(bytes, Relaxed);
-            inbox.post(Mail::Clients(Gathered {
+            inbox.post(Input::Clients(Gathered {
                 events,
                 beat,
                 bytes,
@@ -182,9 +182,10 @@ impl ClientLoop {
         }
     }
 
-    fn wait(&mut self, frames: &mut Frames) -> io::Result<()> {
+    fn wait(&mut self, translator: &mut Translator) -> io::Result<()> {
         let now = Instant::now();
-        let mut deadline = if self.sleeper.has_more() { now } else { now + frames.timeout(now) };
+        let mut deadline =
+            if self.sleeper.has_more() { now } else { now + translator.timeout(now) };
         if let Some(read) = self.reading.next().filter(|_| !self.sleeper.has_more()) {
             self.sleeper.queue.rest(deadline.min(read));
             if Instant::now() < read {
@@ -192,7 +193,7 @@ impl ClientLoop {
             }
             deadline = read;
         }
-        let sockets = self.sleeper.wait(deadline)?.map(|event| frames.note(event)).count();
+        let sockets = self.sleeper.wait(deadline)?.map(|event| translator.note(event)).count();
         let now = Instant::now();
         self.reading.note(sockets, now, self.clock.read(now).wall);
         Ok(())

@@ -1,6 +1,6 @@
 //! The side of a keeper that is not the writer.
 
-use std::{collections::VecDeque, fmt};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use raft::{
@@ -120,14 +120,5 @@ impl Follower {
                 }
             }
         }
-    }
-}
-
-impl fmt::Debug for Follower {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Follower")
-            .field("group", &self.group)
-            .field("synced", &self.group.index(self.synced))
-            .finish_non_exhaustive()
     }
 }

@@ -1,6 +1,6 @@
 //! The writer's side.
 
-use std::{collections::VecDeque, fmt};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use raft::{
@@ -194,14 +194,5 @@ impl Leader {
         let served = self.group.ids().filter(|&id| self.is_served(id));
         let everywhere = served.map(|id| self.progress(id).matched).min().unwrap_or(0);
         while self.raft.mut_store().release(everywhere).is_some() {}
-    }
-}
-
-impl fmt::Debug for Leader {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Leader")
-            .field("group", &self.group)
-            .field("committed", &self.committed())
-            .finish_non_exhaustive()
     }
 }

@@ -22,7 +22,6 @@ use crate::ids::Index;
 
 /// From the writer of a segment to another keeper.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the fields are described with their variants")]
 pub(crate) enum ToFollower {
     /// Keep these batches, which follow the one at `after`. With none, it asks whether `after`
     /// arrived.
@@ -33,7 +32,6 @@ pub(crate) enum ToFollower {
 
 /// From a keeper of a segment to its writer.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the fields are described with their variants")]
 pub(crate) enum ToLeader {
     /// The copy is synced up to here.
     Stored(Index),

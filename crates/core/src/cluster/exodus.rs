@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
+use super::view::View;
 use crate::api::config::Config;
 use crate::api::operator::Standing;
-use crate::cluster::view::View;
 use crate::ids::NodeId;
 use crate::time::Instant;
 
@@ -17,6 +17,7 @@ const LULL: Duration = Duration::from_millis(100);
 const LULL_BEATS: u32 = 10;
 const LONGEST_BURST: Duration = Duration::from_secs(2);
 const LONGEST_SPREAD: Duration = Duration::from_secs(45);
+/// From this many drains on, they can overload the rest of the cluster.
 const CROWD: usize = 8;
 const MOST_SLOWDOWN: f64 = 2.0;
 /// The first steps are all writes to the directory, so they are dealt over this part of the spread.
@@ -32,9 +33,8 @@ pub(crate) struct Exodus {
     peak: usize,
     /// When the last burst of orders began, and when it is over.
     burst: (Instant, Instant),
-    /// How long after that this node starts, by its place among all, from 0 to 1.
+    /// How long after that this node starts. Its id, which is random, gives it a place among all.
     stagger: Duration,
-    place: f64,
     goes_on_until: Instant,
     /// What overload adds to the spread, as a multiple of it.
     slowdown: f64,
@@ -43,12 +43,12 @@ pub(crate) struct Exodus {
 impl Exodus {
     /// Takes in a change of members.
     pub(crate) fn follow(&mut self, me: NodeId, view: &View, config: &Config, now: Instant) {
-        self.place = me.0 as f64 / u64::MAX as f64;
-        self.count(
-            view.members().filter(|it| it.standing == Standing::Draining).count(),
-            config,
-            now,
-        )
+        let draining = view.members().filter(|it| it.standing == Standing::Draining);
+        self.count(draining.count(), config, now);
+        if now < self.burst.1 {
+            let place = me.0 as f64 / u64::MAX as f64;
+            self.stagger = self.least_spread(config).mul_f64(place * STAGGERED);
+        }
     }
 
     fn count(&mut self, draining: usize, config: &Config, now: Instant) {
@@ -66,9 +66,6 @@ impl Exodus {
         if self.is_crowd() && !was_crowd {
             // By the time that commits show an overload, players have felt it.
             self.slowdown = MOST_SLOWDOWN;
-        }
-        if now < self.burst.1 {
-            self.stagger = self.least_spread(config).mul_f64(self.place * STAGGERED);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::time::Instant;
+use crate::time::{Instant, Spell};
 
 /// It is, if no pass has finished its work for this long, or a tick came this late.
 const BEHIND: Duration = Duration::from_secs(1);
@@ -11,7 +11,7 @@ const REMEMBERED: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(crate) struct Strain {
-    behind_since: Option<Instant>,
+    behind: Spell,
     until: Instant,
 }
 
@@ -21,8 +21,8 @@ impl Strain {
     }
 
     pub(crate) fn note_pass(&mut self, now: Instant, ran_out_of_time: bool) {
-        self.behind_since = ran_out_of_time.then(|| self.behind_since.unwrap_or(now));
-        if self.behind_since.is_some_and(|since| now.since(since) >= BEHIND) {
+        self.behind.note(now, ran_out_of_time);
+        if self.behind.has_lasted(BEHIND, now) {
             self.until = now + REMEMBERED;
         }
     }

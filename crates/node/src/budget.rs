@@ -12,12 +12,12 @@ const TIMES_THE_SOCKETS: u32 = 3;
 const LONGEST: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
-pub(crate) struct Share {
+pub(crate) struct Budget {
     behind_since: Option<Instant>,
     worked_until: Option<Instant>,
 }
 
-impl Share {
+impl Budget {
     /// The time for this pass's work.
     pub(crate) fn span(&self, now: Instant) -> Duration {
         let overloaded = self.behind_since.is_some_and(|since| now >= since + OVERLOADED_AFTER);
@@ -38,13 +38,13 @@ mod tests {
 
     #[test]
     fn work_grows_with_the_reading_only_while_it_stays_behind() {
-        let (start, mut share) = (Instant::now(), Share::default());
+        let (start, mut budget) = (Instant::now(), Budget::default());
         let at = |ms| start + Duration::from_millis(ms);
-        share.note(at(0), true);
-        assert_eq!(share.span(at(5)), USUAL);
-        share.note(at(60), true);
-        assert_eq!(share.span(at(65)), Duration::from_millis(15));
-        share.note(at(70), false);
-        assert_eq!(share.span(at(75)), USUAL);
+        budget.note(at(0), true);
+        assert_eq!(budget.span(at(5)), USUAL);
+        budget.note(at(60), true);
+        assert_eq!(budget.span(at(65)), Duration::from_millis(15));
+        budget.note(at(70), false);
+        assert_eq!(budget.span(at(75)), USUAL);
     }
 }

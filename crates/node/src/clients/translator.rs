@@ -27,7 +27,7 @@ const WELCOMED: u32 = 4;
 /// The size of a stranger's token bounds what checking it costs.
 const MAX_TOKEN_BYTES: usize = 16 << 10;
 
-pub(super) struct Frames {
+pub(super) struct Translator {
     edge: Edge,
     verifier: Verifier,
     scratch: Vec<u8>,
@@ -35,7 +35,7 @@ pub(super) struct Frames {
     pub(super) acks_by: Instant,
 }
 
-impl Frames {
+impl Translator {
     pub(super) fn new(edge: Edge, verifier: Verifier) -> Self {
         Self { edge, verifier, scratch: Vec::new(), acks_by: Instant::now() }
     }

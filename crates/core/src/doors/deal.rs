@@ -19,7 +19,7 @@ pub(super) enum Place {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) struct Transfer {
+pub(super) struct Assignment {
     pub(super) door: DoorId,
     /// `None` for a door that is to be claimed.
     pub(super) from: Option<NodeId>,
@@ -28,7 +28,11 @@ pub(super) struct Transfer {
 
 /// Gives the doors that no taker has to the takers that have fewest. With `even_out`, also moves
 /// doors until no taker has two more than another; so no door ever moves back and forth.
-pub(super) fn plan(doors: &[(DoorId, Place)], takers: &[NodeId], even_out: bool) -> Vec<Transfer> {
+pub(super) fn plan(
+    doors: &[(DoorId, Place)],
+    takers: &[NodeId],
+    even_out: bool,
+) -> Vec<Assignment> {
     let mut holdings: BTreeMap<NodeId, (usize, Vec<DoorId>)> =
         takers.iter().map(|&node| (node, (0, Vec::new()))).collect();
     let mut homeless = Vec::new();
@@ -49,11 +53,11 @@ pub(super) fn plan(doors: &[(DoorId, Place)], takers: &[NodeId], even_out: bool)
     homeless.sort_unstable();
 
     let mut by_count: BTreeSet<_> = holdings.iter().map(|(&node, it)| (it.0, node)).collect();
-    let mut transfers = Vec::new();
+    let mut assignments = Vec::new();
     for (from, door) in homeless {
         let Some((count, to)) = by_count.pop_first() else { break };
         by_count.insert((count + 1, to));
-        transfers.push(Transfer { door, from, to });
+        assignments.push(Assignment { door, from, to });
     }
     while even_out
         && let (Some((most, from)), Some(&(fewest, to))) = (by_count.pop_last(), by_count.first())
@@ -62,10 +66,10 @@ pub(super) fn plan(doors: &[(DoorId, Place)], takers: &[NodeId], even_out: bool)
         if let Some(door) = holdings.get_mut(&from).and_then(|(_, movable)| movable.pop()) {
             by_count.pop_first();
             by_count.extend([(most - 1, from), (fewest + 1, to)]);
-            transfers.push(Transfer { door, from: Some(from), to });
+            assignments.push(Assignment { door, from: Some(from), to });
         }
     }
-    transfers
+    assignments
 }
 
 #[cfg(test)]
@@ -88,15 +92,15 @@ mod tests {
 
     #[test]
     fn two_nodes_that_drain_at_once_give_each_door_to_a_different_node() {
-        let transfers = plan(&four_each(10), &nodes(2..10), true);
-        assert_eq!(transfers.len(), 8);
-        assert_eq!(transfers.iter().map(|it| it.to).collect::<BTreeSet<_>>().len(), 8);
+        let assignments = plan(&four_each(10), &nodes(2..10), true);
+        assert_eq!(assignments.len(), 8);
+        assert_eq!(assignments.iter().map(|it| it.to).collect::<BTreeSet<_>>().len(), 8);
     }
 
     #[test]
     fn a_node_that_joins_gets_its_share_and_no_more() {
-        let transfers = plan(&four_each(10), &nodes(0..11), true);
-        assert_eq!(transfers.iter().map(|it| it.to).collect::<Vec<_>>(), [NodeId(10); 3]);
+        let assignments = plan(&four_each(10), &nodes(0..11), true);
+        assert_eq!(assignments.iter().map(|it| it.to).collect::<Vec<_>>(), [NodeId(10); 3]);
         assert_eq!(plan(&four_each(10), &nodes(0..11), false), []);
     }
 
@@ -109,8 +113,8 @@ mod tests {
                 11 => Place::Nowhere,
                 node => Place::At(NodeId(node)),
             }));
-            for transfer in plan(&doors, &takers, true) {
-                doors[usize::from(transfer.door.0.port())].1 = Place::At(transfer.to);
+            for assignment in plan(&doors, &takers, true) {
+                doors[usize::from(assignment.door.0.port())].1 = Place::At(assignment.to);
             }
             let count = |node| doors.iter().filter(|it| it.1 == Place::At(node)).count();
             let share = doors.len() / takers.len();

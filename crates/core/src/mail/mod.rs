@@ -1,5 +1,7 @@
 //! What travels to an actor, and from an actor to the gateways of its clients.
 
+pub(crate) mod resend;
+
 use std::hash::BuildHasher;
 
 use bytes::Bytes;

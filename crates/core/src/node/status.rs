@@ -1,0 +1,111 @@
+//! What a node tells operators about itself and the cluster.
+
+use super::Node;
+use crate::api::operator::{ClusterStatus, MemberStatus, NodeStatus, Standing};
+use crate::cluster::records::SegmentRecord;
+use crate::cluster::view::Member;
+use crate::context::Context;
+use crate::ids::ActorId;
+use crate::{doors, placement};
+
+/// How many halted actors a status names, and how many in quarantine.
+const ACTORS_NAMED: usize = 10;
+
+impl Node {
+    pub(super) fn status(&self) -> NodeStatus {
+        let Self { cx, host, .. } = self;
+        let moves: Vec<_> = self.handoffs.status(cx).chain(self.doors.moves(cx)).collect();
+        let parked = cx.parked.as_ref().filter(|(id, _)| moves.iter().any(|it| it.id == *id));
+        NodeStatus {
+            name: cx.me.name.clone(),
+            id: cx.me.id,
+            ready: self.membership.is_joined() && self.log.is_open(),
+            ranges: host.shards().map(|shard| shard.record.range).collect(),
+            actors: host.actor_count() - host.remnant_count(),
+            remnants: host.remnant_count(),
+            state_bytes: host.census.state_bytes,
+            connections: self.gateway.connection_count(),
+            backlog: host.backlog(),
+            drain: self.placement.drain.status(cx, self.remains(), self.drain_obstacle()),
+            moves,
+            parked: parked.map(|(_, parked)| parked.clone()),
+            hottest: host.census.hottest.clone(),
+            problems: self.problems(),
+            counters: cx.counters.clone(),
+        }
+    }
+
+    fn drain_obstacle(&self) -> Option<String> {
+        let stranded = self.cx.cordoned && !self.doors.must_move(&self.cx);
+        let plain = if stranded { self.gateway.plain_count() } else { 0 };
+        let objection = self.placement.last_objection.as_ref().map(ToString::to_string);
+        objection.or_else(|| self.doors.obstacle(&self.cx)).or_else(|| {
+            (plain > 0).then(|| format!("{plain} clients can't hand over and their sockets can't move, so switching off would cut them"))
+        })
+    }
+
+    /// Each node tells of its own actors, or all would have the problem.
+    fn quarantined(&self) -> impl Iterator<Item = String> {
+        let Self { cx, .. } = self;
+        let is_mine =
+            |actor| cx.view.shard(ActorId::of(actor)).is_some_and(|it| it.owner == cx.me.id);
+        let mine = cx.view.quarantined().iter().filter(move |(actor, _)| is_mine(actor));
+        mine.map(|(actor, name)| {
+            format!("quarantined {actor}: {name:?} once never ended, and now fails")
+        })
+    }
+
+    fn problems(&self) -> Vec<String> {
+        let halted =
+            self.host.census.halted.iter().take(ACTORS_NAMED).map(|it| format!("halted {it}"));
+        let mut problems: Vec<_> = self.recovery.problems().chain(halted).collect();
+        problems.extend(self.quarantined().take(ACTORS_NAMED));
+        problems.extend(self.disk_failure.clone().into_iter().chain(self.doors.problems()));
+        if self.membership.is_joined() && self.log.is_open() && self.log.is_stuck(&self.cx) {
+            problems.push(
+                "its log doesn't commit, so no turn runs; look at its keepers and its network"
+                    .into(),
+            );
+        }
+        problems
+    }
+}
+
+pub(super) fn cluster(cx: &Context) -> ClusterStatus {
+    let members: Vec<_> = cx.view.members().map(|it| member(cx, it)).collect();
+    let at_rest = |member: &Member| match member.standing {
+        Standing::Active => member.record.segments.len() == 1,
+        Standing::Drained => true,
+        Standing::Draining | Standing::Dead => false,
+    };
+    let settled = cx.view.is_founded()
+        && cx.view.members().all(at_rest)
+        && members.iter().all(|member| member.copies_short == 0)
+        && cx.view.shards().all(|shard| shard.source.is_none())
+        && doors::are_settled(cx)
+        && (!cx.config.rebalance || placement::is_balanced(&cx.view));
+    ClusterStatus {
+        directory_reachable: cx.view.reachable,
+        copies: cx.config.copies,
+        settled,
+        members,
+        doors: doors::status(cx),
+    }
+}
+
+fn member(cx: &Context, member: &Member) -> MemberStatus {
+    let (holding, segments) = (cx.view.holding(member.id()), &member.record.segments);
+    let lacking = |segment: &SegmentRecord| {
+        let alive = segment.keepers.iter().filter(|keeper| !cx.view.is_dead(keeper.id));
+        cx.config.copies.saturating_sub(alive.count())
+    };
+    let keepers = segments.last().into_iter().flat_map(|segment| &segment.keepers);
+    MemberStatus {
+        identity: member.identity().clone(),
+        standing: member.standing,
+        shards: holding.owned,
+        share: holding.share,
+        keepers: keepers.map(|keeper| keeper.name.clone()).collect(),
+        copies_short: segments.iter().map(lacking).max().unwrap_or(0),
+    }
+}
