@@ -13,6 +13,8 @@ mod actor;
 mod cluster;
 mod context;
 mod doors;
+#[cfg(test)]
+mod formats;
 mod gateway;
 mod handoff;
 mod host;

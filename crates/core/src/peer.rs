@@ -9,8 +9,12 @@ use crate::doors::DoorMessage;
 use crate::handoff::{ToSource, ToTarget};
 use crate::ids::{ActorId, MoveId, SegmentId};
 use crate::log::replication::ToLeader;
-use crate::log::{Evidence, ToKeeper};
+use crate::log::{EnvoyMessage, Evidence, ToKeeper};
 use crate::mail::{Dispatch, Envelope, Mail, SessionMail};
+
+/// The oldest and the newest version of the peer protocol that this build speaks. A release that
+/// changes it must speak the last release's as well, so that a cluster can be rolled.
+pub const PEER_VERSIONS: (u16, u16) = (2, 2);
 
 /// A message between nodes. The driver only encodes it, with serde.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -45,4 +49,5 @@ pub(crate) enum Traffic {
     ToTarget(MoveId, ToTarget),
     Liveness(LivenessMessage),
     Door(Tenure, DoorMessage),
+    Envoy(EnvoyMessage),
 }

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::folder::BLOCK;
 
-pub(crate) const VERSION: u32 = 1;
+pub(crate) const VERSION: u32 = decant_core::api::disk::LOG_FORMAT;
 pub(crate) const HEADER_BYTES: usize = 48;
 /// No record is longer than this, without its batch.
 pub(crate) const RECORD_BYTES: usize = 40;

@@ -53,7 +53,7 @@ pub(crate) struct Moment {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct TurnRecord {
+pub(crate) struct TurnRecord {
     pub(super) moment: Moment,
     pub(super) input: Input,
     /// The digest of its result, or why it had none.

@@ -1,5 +1,7 @@
 //! The directory, as the protocol sees it: keys, values, transactions and a watch.
 
+use serde::{Deserialize, Serialize};
+
 /// `live/NAME` holds the id of the one run of that node that may write to the directory.
 pub const LIVE: &str = "live/";
 /// `quarantine/ADDRESS` holds the name of a message on which that actor once hung a node.
@@ -9,13 +11,13 @@ pub const QUARANTINE: &str = "quarantine/";
 pub type Entry = (String, Option<String>);
 
 /// Matches an outcome with its transaction.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TxnId(pub u64);
 
 /// A conditional write: all of `write` happens if all of `expect` holds, or none of it.
 ///
 /// It has at most 100 entries of each, and writes no key twice.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Txn {
     /// The values that these keys must have.
     pub expect: Vec<Entry>,
@@ -24,7 +26,7 @@ pub struct Txn {
 }
 
 /// How a transaction ended.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     /// It was applied.
     Won,

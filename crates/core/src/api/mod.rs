@@ -20,7 +20,7 @@ pub mod operator;
 use decant_wire::{Address, Message};
 
 use crate::ids::{ActorId, ConnectionId, EffectId, NodeId};
-pub use crate::peer::PeerMessage;
+pub use crate::peer::{PEER_VERSIONS, PeerMessage};
 
 /// Something that happened outside.
 #[derive(Debug)]

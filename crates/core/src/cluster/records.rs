@@ -55,9 +55,13 @@ pub(crate) struct MemberRecord {
     pub(crate) next_segment: u32,
 }
 
+pub(crate) fn member_key(node: NodeId) -> String {
+    format!("{MEMBER}{node}")
+}
+
 impl MemberRecord {
     pub(crate) fn entry(&self) -> Entry {
-        entry(format!("{MEMBER}{}", self.identity.id), self)
+        entry(member_key(self.identity.id), self)
     }
 }
 

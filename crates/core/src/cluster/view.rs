@@ -9,7 +9,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use decant_wire::Address;
 use serde::de::DeserializeOwned;
 
-use super::records::{self, MemberRecord, ShardRecord, StandingRecord};
+use super::records::{self, MemberRecord, SegmentRecord, ShardRecord, StandingRecord};
 use crate::api::config::Identity;
 use crate::api::directory::{Entry, LIVE, QUARANTINE};
 use crate::api::door::DoorId;
@@ -133,7 +133,7 @@ impl View {
 
     fn refresh_member(&mut self, id: NodeId, changes: &mut Changes) {
         let known = self.members.remove(&id).is_some();
-        let record = self.value::<MemberRecord>(&format!("{}{id}", records::MEMBER));
+        let record = self.value::<MemberRecord>(&records::member_key(id));
         let alive = record.as_ref().is_some_and(|it| self.live_id(&it.identity.name) == Some(id));
         if !alive && self.dead.insert(id) {
             changes.died.push(id);
@@ -211,6 +211,13 @@ impl View {
     pub(crate) fn ring_after(&self, node: NodeId) -> impl DoubleEndedIterator<Item = &Member> {
         let after = self.members.range((Excluded(node), Unbounded));
         after.chain(self.members.range(..node)).map(|(_, member)| member)
+    }
+
+    /// The writer of each segment that counts on the disk of the node with this name, from any run.
+    pub(crate) fn writers_kept_by(&self, name: &str) -> impl Iterator<Item = &Member> {
+        let is_kept = move |it: &&SegmentRecord| it.keepers.iter().any(|it| it.name == name);
+        self.members()
+            .flat_map(move |it| it.record.segments.iter().filter(is_kept).map(move |_| it))
     }
 
     /// A node's name, or its id if it is no longer listed.

@@ -43,6 +43,8 @@ impl Writes {
     pub(crate) fn handle(&mut self, id: TxnId, outcome: Outcome, guard: &Entry) -> bool {
         let Some((txn, progress)) = self.open.get_mut(&Write(id)) else { return false };
         *progress = match outcome {
+            // A try through an envoy may have overtaken this one.
+            _ if matches!(progress, Progress::Decided(_)) => return false,
             Outcome::Won => Progress::Decided(Verdict::Won),
             Outcome::Unknown => Progress::Unknown,
             Outcome::Lost(found) if txn.expect.contains(guard) && !found.contains(guard) => {
@@ -54,6 +56,12 @@ impl Writes {
             Outcome::Lost(found) => Progress::Decided(Verdict::Lost(found)),
         };
         false
+    }
+
+    /// The transaction of a write that has no verdict yet.
+    pub(crate) fn undecided(&self, write: Write) -> Option<(TxnId, Txn)> {
+        let (txn, progress) = self.open.get(&write)?;
+        (!matches!(progress, Progress::Decided(_))).then(|| (write.0, txn.clone()))
     }
 
     /// The transactions to send again.

@@ -30,7 +30,7 @@ const JOIN_GAP: Duration = Duration::from_millis(50);
 type Watched = Vec<(ConnectionId, Channel)>;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Connection {
+pub(crate) struct Connection {
     /// The id of its channel 0.
     pub(super) session: SessionId,
     pub(super) epoch: Epoch,

@@ -13,7 +13,8 @@ use bytes::Bytes;
 use decant_wire::{Channel, Code, DoorFrame, Failure};
 use rustc_hash::FxHashMap;
 
-use self::connection::{Connection, WINDOW};
+pub(crate) use self::connection::Connection;
+use self::connection::WINDOW;
 use crate::api::Action;
 use crate::api::client::{ClientAction, ClientEvent, Grant};
 use crate::context::{Context, TICK};

@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::{Log, Urgency};
+use super::{EnvoyMessage, Log, Urgency};
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{Notice, Standing};
 use crate::cluster::membership;
@@ -17,6 +17,7 @@ use crate::cluster::view::Member;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::ids::{Index, NodeId, SegmentId};
+use crate::peer::Traffic;
 use crate::time::Instant;
 
 /// A keeper that takes this long over a batch is replaced, and then passed over for a while.
@@ -30,12 +31,23 @@ const TRIM_FACTOR: u64 = 4;
 const RETAINED_BYTES: usize = 64 << 20;
 const YOUNG_BYTES: u64 = 256 << 10;
 
+/// How good a set of keepers is: how many of them are what, the weightiest point first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Score {
+    alive: usize,
+    prompt: usize,
+    staying: usize,
+    zones: usize,
+}
+
 pub(crate) struct Chain {
     record: MemberRecord,
     pending: Option<(Write, MemberRecord)>,
     /// What was committed at a recent moment. Every keeper should have that by `SLOW_KEEPER` later.
     mark: (Instant, Index),
     shunned: BTreeMap<NodeId, Instant>,
+    /// While the directory is unreachable: the nodes that are leaving, which the view may not show.
+    leaving: BTreeSet<NodeId>,
     active_at: Instant,
     urgency: Urgency,
 }
@@ -47,6 +59,7 @@ impl Chain {
             pending: None,
             mark: (cx.now.instant, Index(0)),
             shunned: BTreeMap::new(),
+            leaving: BTreeSet::new(),
             active_at: cx.now.instant,
             urgency: Urgency::Routine,
         }
@@ -82,7 +95,12 @@ impl Chain {
         let Some(verdict) = self.pending.as_ref().and_then(|it| cx.writes.verdict(it.0)) else {
             return;
         };
-        let (Verdict::Won, Some((_, record))) = (verdict, self.pending.take()) else { return };
+        let Some((_, record)) = self.pending.take() else { return };
+        if let Verdict::Lost(found) = verdict {
+            let chosen = record.segments.last().into_iter().flat_map(|it| &it.keepers);
+            let changed = |it: &&KeeperRecord| as_seen(cx, it).any(|it| !found.contains(&it));
+            return self.leaving.extend(chosen.filter(changed).map(|it| it.id));
+        }
         match record.segments.last() {
             Some(newest) if record.next_segment > self.record.next_segment => {
                 let names: Vec<_> = newest.keepers.iter().map(|it| it.name.as_str()).collect();
@@ -97,22 +115,31 @@ impl Chain {
         self.record = record;
     }
 
+    /// Takes up a draining keeper's offer to stand in for the directory, if that is unreachable.
+    pub(crate) fn take_offer(&mut self, cx: &mut Context, keeper: NodeId) {
+        if cx.view.reachable {
+            return;
+        }
+        self.leaving.insert(keeper);
+        if let Some((id, txn)) = self.pending.as_ref().and_then(|it| cx.writes.undecided(it.0)) {
+            cx.send(keeper, Traffic::Envoy(EnvoyMessage::Run(id, txn)));
+        }
+    }
+
     /// Opens a new segment if there is a reason to, or closes the log if it is not `needed`.
     pub(crate) fn review(&mut self, cx: &mut Context, log: &mut Log, needed: bool) {
         let Some(standing) = cx.view.member(cx.me.id).map(|me| me.standing) else { return };
         if standing == Standing::Active {
             self.active_at = cx.now.instant;
         }
+        if cx.view.reachable {
+            self.leaving.clear();
+        }
         self.find_slow_keepers(cx, log);
         let keepers = self.record.segments.iter().flat_map(|segment| &segment.keepers);
-        let urgencies = keepers.map(|it| match cx.view.member(it.id).map(|it| it.standing) {
-            _ if self.shunned.contains_key(&it.id) => Urgency::Repair,
-            None | Some(Standing::Dead) => Urgency::Repair,
-            Some(Standing::Active) => Urgency::Routine,
-            Some(_) => Urgency::Awaited,
-        });
-        self.urgency = urgencies.min().unwrap_or(Urgency::Routine);
-        if self.pending.is_some() || !cx.view.reachable {
+        self.urgency =
+            keepers.map(|it| self.urgency_of(cx, it.id)).min().unwrap_or(Urgency::Routine);
+        if self.pending.is_some() || (!cx.view.reachable && self.leaving.is_empty()) {
             return;
         }
         if !needed {
@@ -131,7 +158,8 @@ impl Chain {
         // The first keepers are whichever nodes were up first. That is cheap to put right early on.
         let young = log.pace.state_bytes < YOUNG_BYTES
             && log.segment.as_ref().is_some_and(|it| it.bytes < YOUNG_BYTES);
-        let better = match self.score(cx, &best).cmp(&self.score(cx, current)) {
+        let score = self.score(cx, current);
+        let better = match self.score(cx, &best).cmp(&score) {
             Ordering::Equal => {
                 young
                     && best != current
@@ -141,20 +169,29 @@ impl Chain {
             unequal => unequal.is_gt(),
         };
         // Only a keeper that is dead or slow can't wait to see who else will drain.
-        let waits = cx.exodus.is_gathering(cx.now.instant)
-            && self.score(cx, current)[1] == cx.config.copies;
+        let waits = cx.exodus.is_gathering(cx.now.instant) && score.prompt == cx.config.copies;
         if best.len() > cx.config.copies / 2 && (oversized || better) && !waits {
             self.extend(cx, log, best);
         }
     }
 
+    /// How soon the copies on this keeper should go.
+    fn urgency_of(&self, cx: &Context, keeper: NodeId) -> Urgency {
+        match cx.view.member(keeper).filter(|it| it.standing != Standing::Dead) {
+            None => Urgency::Repair,
+            Some(_) if self.shunned.contains_key(&keeper) => Urgency::Repair,
+            Some(member) if self.stays(member) => Urgency::Routine,
+            Some(_) => Urgency::Awaited,
+        }
+    }
+
+    fn stays(&self, member: &Member) -> bool {
+        member.standing == Standing::Active && !self.leaving.contains(&member.id())
+    }
+
     fn extend(&mut self, cx: &mut Context, log: &Log, keepers: Vec<KeeperRecord>) {
         // A keeper that is drained meanwhile must not be chosen: it may be off by the time we write.
-        let unchanged = |keeper: &KeeperRecord| {
-            let standing = records::standing(keeper.id, cx.view.standing_record(keeper.id));
-            [records::live(&keeper.name, keeper.id), standing]
-        };
-        let expect = keepers.iter().filter(|it| it.id != cx.me.id).flat_map(unchanged).collect();
+        let expect = keepers.iter().flat_map(|keeper| as_seen(cx, keeper)).collect();
         let mut record = self.record.clone();
         if record.segments.is_empty() {
             record.log_start = log.committed().next();
@@ -203,11 +240,7 @@ impl Chain {
             let drawbacks = |(_, member): &(usize, &&Member)| {
                 let zone = &member.identity().zone;
                 let same_zone = chosen.iter().any(|other| other.zone == *zone);
-                (
-                    self.shunned.contains_key(&member.id()),
-                    member.standing != Standing::Active,
-                    same_zone,
-                )
+                (self.shunned.contains_key(&member.id()), !self.stays(member), same_zone)
             };
             let Some((at, _)) = candidates.iter().enumerate().min_by_key(drawbacks) else { break };
             chosen.push(candidates.remove(at).identity());
@@ -218,18 +251,23 @@ impl Chain {
             .collect()
     }
 
-    /// How good a set of keepers is, the weightiest point first.
-    fn score(&self, cx: &Context, keepers: &[KeeperRecord]) -> [usize; 4] {
+    fn score(&self, cx: &Context, keepers: &[KeeperRecord]) -> Score {
         let members = keepers.iter().filter_map(|keeper| cx.view.member(keeper.id));
         let alive: Vec<_> = members.filter(|member| member.standing != Standing::Dead).collect();
         let prompt = alive.iter().filter(|it| !self.shunned.contains_key(&it.id())).count();
-        let leaving =
-            cx.now.instant > self.active_at && !cx.is_past(self.active_at + DRAIN_PATIENCE);
-        if leaving {
-            return [alive.len(), prompt, 0, 0];
+        let score = Score { alive: alive.len(), prompt, staying: 0, zones: 0 };
+        if cx.now.instant > self.active_at && !cx.is_past(self.active_at + DRAIN_PATIENCE) {
+            return score;
         }
-        let staying = alive.iter().filter(|member| member.standing == Standing::Active).count();
+        let staying = alive.iter().filter(|member| self.stays(member)).count();
         let zones: BTreeSet<_> = alive.iter().map(|member| &member.identity().zone).collect();
-        [alive.len(), prompt, staying, zones.len()]
+        Score { staying, zones: zones.len(), ..score }
     }
+}
+
+/// The entries that hold for as long as another node lives and stands as the view shows it.
+fn as_seen(cx: &Context, keeper: &KeeperRecord) -> impl Iterator<Item = Entry> + use<> {
+    let standing = records::standing(keeper.id, cx.view.standing_record(keeper.id));
+    let entries = [records::live(&keeper.name, keeper.id), standing];
+    (keeper.id != cx.me.id).then_some(entries).into_iter().flatten()
 }

@@ -2,12 +2,14 @@
 //!
 //! - `writer` gathers this node's records into batches, and holds outputs back until they commit.
 //! - `replication` carries the batches of one segment to its keepers.
-//! - `chain` decides when to open a segment and when to drop the old ones.
+//! - `chain` decides when to open a segment and when to drop the old ones. `envoy` lets it go on
+//!   without the directory, for a keeper that drains.
 //! - `keeper` is the other side: the copies on this node's disk.
 //! - `record` is what a batch is made of, and `copier` turns actors into records for another log.
 
 mod chain;
 mod copier;
+mod envoy;
 mod keeper;
 mod pace;
 mod record;
@@ -16,6 +18,7 @@ mod writer;
 
 pub(crate) use chain::Chain;
 pub(crate) use copier::{Copier, Image};
+pub(crate) use envoy::{Envoy, EnvoyMessage};
 pub(crate) use keeper::{Evidence, Keeper, Testimony, ToKeeper};
 pub(crate) use pace::Urgency;
 pub(crate) use record::{Assembly, Pieces, Record, encode_into};

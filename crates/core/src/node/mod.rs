@@ -23,7 +23,7 @@ use crate::gateway::{self, Gateway};
 use crate::handoff::{Handoffs, Parts};
 use crate::host::Host;
 use crate::ids::{ConnectionId, NodeId};
-use crate::log::{Chain, Keeper, Log};
+use crate::log::{Chain, Envoy, EnvoyMessage, Keeper, Log};
 use crate::mail::Mail;
 use crate::peer::Traffic;
 use crate::placement::{Placement, Remains};
@@ -49,6 +49,7 @@ pub struct Node {
     log: Log,
     chain: Chain,
     keeper: Keeper,
+    envoy: Envoy,
     host: Host,
     gateway: Gateway,
     doors: Doors,
@@ -82,6 +83,7 @@ impl Node {
             log: Log::default(),
             chain: Chain::new(&cx),
             keeper: Keeper::new(inventory, now.instant),
+            envoy: Envoy::default(),
             host: Host::new(game, &cx.me.name),
             gateway: Gateway::default(),
             doors: Doors::default(),
@@ -182,6 +184,7 @@ impl Node {
         self.liveness.tick(cx);
         self.log.tick(cx);
         self.keeper.tick(cx);
+        self.envoy.tick(cx);
         self.host.tick(cx, &mut self.log);
         self.gateway.tick(cx);
         self.handoffs.tick(cx);
@@ -204,6 +207,7 @@ impl Node {
         let Self { cx, log, host, .. } = self;
         self.membership.advance(cx, log, host);
         self.chain.advance(cx, log);
+        self.envoy.advance(cx);
         self.handoffs.advance(&mut Parts { cx, log, host }, budget);
         let replan = std::mem::take(&mut self.replan);
         if self.membership.is_joined() {
@@ -287,6 +291,11 @@ impl Node {
                 self.doors.hear(cx, &mut self.gateway, from, tenure, message)
             }
             Traffic::Liveness(message) => self.liveness.handle(cx, from, message),
+            Traffic::Envoy(EnvoyMessage::Offer) => self.chain.take_offer(cx, from),
+            Traffic::Envoy(EnvoyMessage::Run(id, txn)) => self.envoy.run(cx, from, id, txn),
+            Traffic::Envoy(EnvoyMessage::Outcome(id, outcome)) => {
+                self.handle_directory(DirectoryEvent::Outcome(id, outcome));
+            }
         }
     }
 

@@ -4,13 +4,13 @@
 //! `Drained` makes every choice that is still in flight lose. So a view that shows it drained, and
 //! shows nothing counting on it, is final.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::can_follow;
 use crate::api::directory::Txn;
 use crate::api::operator::{DrainStatus, Notice, Refusal, Standing};
 use crate::cluster::records::{self, ShardRecord, StandingRecord};
-use crate::cluster::view::Member;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::time::{Instant, Spell};
@@ -126,10 +126,7 @@ impl Drain {
             connections_at_start: run.at_start.connections,
             connections_left: remains.connections,
             copies_left: copies_kept(cx),
-            blocked: blocked
-                .or_else(|| dead_writer(cx))
-                .or_else(|| idle_writer(cx, run))
-                .filter(|_| run.safe_at.is_none()),
+            blocked: blocked.or_else(|| late_writers(cx, run)).filter(|_| run.safe_at.is_none()),
         })
     }
 
@@ -184,35 +181,24 @@ impl Drain {
     }
 }
 
-/// The writers of the segments that count on this node's disk, from this run or an earlier one.
-fn writers_kept(cx: &Context) -> impl Iterator<Item = &Member> {
-    cx.view.members().flat_map(|writer| {
-        let kept = writer
-            .record
-            .segments
-            .iter()
-            .filter(|it| it.keepers.iter().any(|it| it.name == cx.me.name));
-        kept.map(move |_| writer)
-    })
-}
-
 fn copies_kept(cx: &Context) -> u64 {
-    writers_kept(cx).count() as u64
+    cx.view.writers_kept_by(&cx.me.name).count() as u64
 }
 
-fn dead_writer(cx: &Context) -> Option<String> {
-    let dead = writers_kept(cx).find(|writer| writer.standing == Standing::Dead)?;
-    Some(format!(
-        "it keeps a copy of the log of {}, which is being recovered",
-        dead.identity().name
-    ))
-}
-
-/// Only a log's writer can replace a keeper, and it needs the directory for that.
-fn idle_writer(cx: &Context, run: &Run) -> Option<String> {
-    run.unloaded.has_lasted(WRITERS_LAG, cx.now.instant).then_some(())?;
-    let name = &writers_kept(cx).find(|it| it.id() != cx.me.id)?.identity().name;
-    Some(format!(
-        "it keeps a copy of the log of {name}, which has not replaced it; can {name} reach the directory?"
-    ))
+/// Names the writers that the drain waits for: a dead one at once, and others when they are late.
+fn late_writers(cx: &Context, run: &Run) -> Option<String> {
+    let writers = || cx.view.writers_kept_by(&cx.me.name).filter(|it| it.id() != cx.me.id);
+    if let Some(dead) = writers().find(|writer| writer.standing == Standing::Dead) {
+        let name = &dead.identity().name;
+        return Some(format!("it keeps a copy of the log of {name}, which is being recovered"));
+    }
+    let names: BTreeSet<_> = writers().map(|writer| writer.identity().name.as_str()).collect();
+    let is_late = !names.is_empty() && run.unloaded.has_lasted(WRITERS_LAG, cx.now.instant);
+    let names = Vec::from_iter(names).join(" and of ");
+    is_late.then(|| {
+        format!(
+            "it keeps a copy of the log of {names}, and has not been replaced yet; \
+             if that lasts, look at their links to the directory and to this node"
+        )
+    })
 }

@@ -66,6 +66,6 @@ impl Protocol {
 /// Shows what holds, rather than what the file happens to say.
 impl fmt::Debug for Protocol {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.settings().fmt(f)
+        (self.settings(), self.read_lead(), self.step(), self.ack_delay()).fmt(f)
     }
 }

@@ -2,14 +2,10 @@
 
 use std::io;
 
-use decant_core::ids::NodeId;
+use decant_core::{api::PEER_VERSIONS, ids::NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::frames::invalid;
-
-/// The versions of the peer protocol that this build speaks. A release that changes it speaks the
-/// one before as well, so that a cluster can be rolled.
-const VERSIONS: (u16, u16) = (1, 1);
 
 /// A stranger gets no more memory than this.
 pub(super) const MAX_HELLO_BYTES: usize = 1024;
@@ -40,16 +36,16 @@ impl Greeter {
     pub(super) fn greet(&mut self, to: NodeId) -> Hello {
         self.serial += 1;
         let cluster = self.cluster.clone();
-        Hello { versions: VERSIONS, cluster, from: self.me, to, serial: self.serial }
+        Hello { versions: PEER_VERSIONS, cluster, from: self.me, to, serial: self.serial }
     }
 
     pub(super) fn check(&self, hello: &Hello) -> io::Result<()> {
         let (oldest, newest) = hello.versions;
-        if newest < VERSIONS.0 || oldest > VERSIONS.1 {
+        if newest < PEER_VERSIONS.0 || oldest > PEER_VERSIONS.1 {
             return Err(invalid(format!(
                 "it speaks versions {oldest} to {newest} of the peer protocol, and this node {} to \
                  {}; upgrade by one release at a time",
-                VERSIONS.0, VERSIONS.1
+                PEER_VERSIONS.0, PEER_VERSIONS.1
             )));
         }
         if hello.cluster != self.cluster {
@@ -59,5 +55,23 @@ impl Greeter {
             return Err(io::Error::other("it wants an earlier run of this node"));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_is_taken_only_if_it_shares_a_version() {
+        let (oldest, newest) = PEER_VERSIONS;
+        let check = |versions| {
+            let hello = Greeter::new("test".into(), NodeId(1)).greet(NodeId(2));
+            Greeter::new("test".into(), NodeId(2)).check(&Hello { versions, ..hello })
+        };
+        assert!(check((newest, newest + 1)).is_ok() && check((0, oldest)).is_ok());
+        for versions in [(0, oldest - 1), (newest + 1, newest + 1)] {
+            assert!(check(versions).unwrap_err().to_string().contains("one release at a time"));
+        }
     }
 }

@@ -128,6 +128,29 @@ fn the_fast_lane_overtakes_a_backlog_which_stays_in_order() {
 }
 
 #[test]
+fn a_lazy_message_waits_for_another_or_for_its_time() {
+    let [mut a, mut b] = pair(false);
+    a.link(&b);
+    run(&mut a, &mut b, |a, b| a.heard == [Up(b.id)] && b.heard == [Up(a.id)]);
+    let (now, hour) = (Instant::now(), Duration::from_secs(3600));
+    let unsent = |end: &End| end.peers.connections.values().any(|it| it.queued_bytes() > 0);
+    b.pass();
+    b.peers.send(a.id, Lane::Lazy(now + hour), &"first".to_owned(), now);
+    b.peers.flush(now);
+    assert!(unsent(&b));
+    b.send(a.id, "urgent");
+    b.peers.flush(now);
+    assert!(!unsent(&b));
+
+    b.peers.send(a.id, Lane::Lazy(now + hour), &"alone".to_owned(), now);
+    (b.peers.next_chore, b.peers.acceptable) = (None, false);
+    assert_eq!(b.peers.deadline(now), Some(now + hour + LAZY_SLACK));
+    b.peers.flush(now + hour);
+    run(&mut a, &mut b, |a, _| a.heard.len() == 4);
+    assert_eq!(a.heard[1..], ["first", "urgent", "alone"].map(|text| Message(b.id, text.into())));
+}
+
+#[test]
 fn mail_that_is_overtaken_for_too_long_breaks_the_link() {
     let [mut a, mut b] = pair(false);
     a.link(&b);

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use decant_core::api::PEER_VERSIONS;
 use decant_credentials::{Claims, Credentials, PEER_NAME};
 use decant_lab::cluster::Cluster;
 use decant_wire::{ClientFrame, Code};
@@ -85,7 +86,7 @@ fn nobody_resumes_the_session_of_another_even_knowing_its_name_and_binding() {
 /// Says a well-formed hello on the peers' port, and returns whether the node answered it.
 fn poses_as_a_peer(cluster: &Cluster, tls: Option<ClientConfig>) -> bool {
     let node = cluster.overview().unwrap().members.remove(0).identity;
-    let hello = ((1u16, 1u16), "decant", fastrand::u64(..).to_le_bytes(), node.id, 1u64);
+    let hello = (PEER_VERSIONS, "decant", fastrand::u64(..).to_le_bytes(), node.id, 1u64);
     let hello = postcard::to_stdvec(&hello).unwrap();
     let frame = [&(hello.len() as u32).to_le_bytes()[..], &hello].concat();
     let (mut socket, mut answer) = (dial(&node.peer_address), [0; 13]);

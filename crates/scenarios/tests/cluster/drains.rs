@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use decant::Actor;
 use decant_core::api::operator::{Command, Phase, Refusal, Standing};
-use decant_lab::cluster::Disk;
+use decant_lab::cluster::{Cut, Disk};
 use decant_scenarios::puppet::{Order, Puppet};
 
 use crate::support::{Crowd, Stage, eventually, plan};
@@ -136,5 +136,28 @@ fn a_busy_handler_that_is_not_deterministic_does_not_hang_a_drain() -> Result<()
     stage.drain(&node)?;
     stage.switch_off(&node, Disk::Empty)?;
     assert_eq!(line.ask(Order::Show)?, before);
+    crowd.finish_undisturbed()
+}
+
+#[test]
+fn drains_end_while_the_writer_of_a_log_that_they_keep_is_cut_from_the_directory() -> Result<()> {
+    let stage = Stage::start(plan(6, &[]))?;
+    let crowd = Crowd::start(&stage)?;
+    let writer = stage.location(&Crowd::ledger(0))?.node;
+    let keepers = || {
+        let member = stage.overview()?.members.into_iter().find(|it| it.identity.name == writer);
+        let keepers = member.context("it is not a member")?.keepers;
+        anyhow::Ok(keepers.into_iter().filter(|keeper| *keeper != writer).collect::<Vec<_>>())
+    };
+    stage.cut(&writer, Cut::Directory, false)?;
+
+    // The writer never sees the first one go, and so would choose it again in place of the second.
+    for keeper in keepers()? {
+        stage.drain(&keeper)?;
+        stage.switch_off(&keeper, Disk::Empty)?;
+    }
+    assert!(keepers()?.iter().all(|keeper| stage.running().contains(keeper)));
+    stage.heal(&writer)?;
+    stage.wait_settled()?;
     crowd.finish_undisturbed()
 }

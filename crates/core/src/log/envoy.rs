@@ -1,0 +1,73 @@
+//! Lending the directory to a writer that is cut off from it.
+//!
+//! Only a log's writer can replace a keeper. One that can't reach the directory would neither hear
+//! that its keeper drains nor be able to act on it, and the drain would wait for the cut to heal. So
+//! the keeper tells it, and runs its writes for it. They are conditional on all that they rely on,
+//! and may land at any time anyway, so it doesn't matter who sends them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::api::directory::{Outcome, Txn, TxnId};
+use crate::cluster::records;
+use crate::cluster::view::Member;
+use crate::cluster::writes::{Verdict, Write};
+use crate::context::Context;
+use crate::ids::NodeId;
+use crate::peer::Traffic;
+use crate::time::Instant;
+
+const BETWEEN_OFFERS: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum EnvoyMessage {
+    /// From a keeper: it drains, and it reaches the directory.
+    Offer,
+    /// From a writer that doesn't: the change to its chain that is waiting.
+    Run(TxnId, Txn),
+    Outcome(TxnId, Outcome),
+}
+
+/// The keeper's side. The writer's is in `chain`.
+#[derive(Default)]
+pub(crate) struct Envoy {
+    next_offer: Instant,
+    /// For each writer, its name for the write and ours.
+    running: BTreeMap<NodeId, (TxnId, Write)>,
+}
+
+impl Envoy {
+    pub(crate) fn tick(&mut self, cx: &mut Context) {
+        if !cx.emptying || !cx.view.reachable || !cx.is_past(self.next_offer) {
+            return;
+        }
+        self.next_offer = cx.after(BETWEEN_OFFERS);
+        let writers: BTreeSet<_> = cx.view.writers_kept_by(&cx.me.name).map(Member::id).collect();
+        for writer in writers {
+            cx.send(writer, Traffic::Envoy(EnvoyMessage::Offer));
+        }
+    }
+
+    pub(crate) fn run(&mut self, cx: &mut Context, writer: NodeId, id: TxnId, txn: Txn) {
+        let is_its_own =
+            matches!(&txn.write[..], [(key, _)] if *key == records::member_key(writer));
+        if is_its_own && self.running.get(&writer).is_none_or(|(running, _)| *running != id) {
+            let replaced = self.running.insert(writer, (id, cx.submit_unguarded(txn)));
+            replaced.into_iter().for_each(|(_, write)| cx.writes.abandon(write));
+        }
+    }
+
+    pub(crate) fn advance(&mut self, cx: &mut Context) {
+        self.running.retain(|&writer, &mut (id, write)| {
+            let outcome = match cx.writes.verdict(write) {
+                None => return true,
+                Some(Verdict::Won) => Outcome::Won,
+                Some(Verdict::Lost(found)) => Outcome::Lost(found),
+            };
+            cx.send(writer, Traffic::Envoy(EnvoyMessage::Outcome(id, outcome)));
+            false
+        });
+    }
+}
