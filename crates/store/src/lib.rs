@@ -30,11 +30,10 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
         mpsc,
     },
     thread::{self, JoinHandle},
-    time::Duration,
 };
 
 use decant_core::{
@@ -76,31 +75,11 @@ pub enum OpenError {
     },
 }
 
-/// Figures for metrics.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Stats {
-    /// The size of all files, spare ones included.
-    pub disk_bytes: u64,
-    /// The size of the batches that wait to be synced.
-    pub queued_bytes: u64,
-    /// How many syncs there have been.
-    pub syncs: u64,
-    /// What they wrote, padding included.
-    pub written_bytes: u64,
-    /// How long they took together.
-    pub sync_time: Duration,
-}
-
 /// What the handle and all threads have in common.
 struct Shared {
     folder: Folder,
     on_event: Box<dyn Fn(DiskEvent) + Send + Sync>,
     closing: AtomicBool,
-    disk_bytes: AtomicU64,
-    queued_bytes: AtomicU64,
-    syncs: AtomicU64,
-    written_bytes: AtomicU64,
-    sync_nanos: AtomicU64,
 }
 
 /// An open data folder. Dropping it finishes the submitted work, and unlocks the folder.
@@ -111,36 +90,27 @@ pub struct Store {
 }
 
 impl Store {
-    /// Makes or locks the folder `dir`, and reads all of it.
+    /// Makes or locks the folder at `path`, and reads all of it.
     ///
     /// `on_event` is called from the store's threads, and must not block. A disk that is already
     /// full opens for reading, and reports [`DiskEvent::Failed`] before this returns.
     pub fn open(
-        dir: &Path,
+        path: &Path,
         on_event: impl Fn(DiskEvent) + Send + Sync + 'static,
     ) -> Result<(Self, DiskId, Inventory), OpenError> {
-        Self::open_with(dir, Limits::default(), Box::new(on_event))
+        Self::open_with(path, Limits::default(), Box::new(on_event))
     }
 
     fn open_with(
-        dir: &Path,
+        path: &Path,
         limits: Limits,
         on_event: Box<dyn Fn(DiskEvent) + Send + Sync>,
     ) -> Result<(Self, DiskId, Inventory), OpenError> {
-        let folder = Folder::lock(dir)?;
+        let folder = Folder::lock(path)?;
         let files = folder.open_all()?;
         let found = recovery::recover(&files)?;
         let (disk, inventory) = (found.disk, found.inventory());
-        let shared = Arc::new(Shared {
-            folder,
-            on_event,
-            closing: AtomicBool::default(),
-            disk_bytes: AtomicU64::default(),
-            queued_bytes: AtomicU64::default(),
-            syncs: AtomicU64::default(),
-            written_bytes: AtomicU64::default(),
-            sync_nanos: AtomicU64::default(),
-        });
+        let shared = Arc::new(Shared { folder, on_event, closing: AtomicBool::default() });
         let (to_writer, inputs) = mpsc::channel();
         let (to_reader, reads) = mpsc::channel();
         let (to_janitor, chores) = mpsc::channel();
@@ -172,23 +142,7 @@ impl Store {
     /// # Panics
     /// If the store's own thread has panicked.
     pub fn submit(&self, requests: Vec<DiskRequest>) {
-        let bytes = requests.iter().map(|request| match request {
-            DiskRequest::Append { batch, .. } => batch.len() as u64,
-            DiskRequest::Read { .. } | DiskRequest::Forget(_) => 0,
-        });
-        self.shared.queued_bytes.fetch_add(bytes.sum(), Relaxed);
         self.writer.send(Input::Requests(requests)).expect("the store's writer has panicked");
-    }
-
-    /// The figures as of now.
-    pub fn stats(&self) -> Stats {
-        Stats {
-            disk_bytes: self.shared.disk_bytes.load(Relaxed),
-            queued_bytes: self.shared.queued_bytes.load(Relaxed),
-            syncs: self.shared.syncs.load(Relaxed),
-            written_bytes: self.shared.written_bytes.load(Relaxed),
-            sync_time: Duration::from_nanos(self.shared.sync_nanos.load(Relaxed)),
-        }
     }
 }
 

@@ -172,11 +172,6 @@ impl Space {
         head.or_else(|| self.filled.get(&id)).expect("needed files are kept").file.clone()
     }
 
-    pub(crate) fn disk_bytes(&self) -> usize {
-        let head = self.head.iter().map(|head| &head.slot);
-        head.chain(self.filled.values()).chain(&self.spare).map(|slot| slot.size).sum()
-    }
-
     fn new_id(&mut self) -> FileId {
         self.last_id.0 += 1;
         self.last_id

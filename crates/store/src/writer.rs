@@ -5,10 +5,8 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::Ordering::Relaxed,
         mpsc::{Receiver, Sender},
     },
-    time::Instant,
 };
 
 use bytes::Bytes;
@@ -168,7 +166,6 @@ impl Writer {
     }
 
     fn try_write(&mut self, group: &[Task]) -> io::Result<Vec<Place>> {
-        let began = Instant::now();
         let bytes = HEADER_BYTES + group.iter().map(Task::bytes).sum::<usize>();
         let (file, offset) = self.space.place(bytes, &self.shared.folder)?;
         let holdings: Vec<_> = if offset == 0 { self.catalog.holdings().collect() } else { vec![] };
@@ -190,9 +187,6 @@ impl Writer {
         self.next_frame = self.next_frame.saturating_add(1);
         self.newest = Some(file.id);
         self.untidy |= offset == 0;
-        self.shared.syncs.fetch_add(1, Relaxed);
-        self.shared.written_bytes.fetch_add(blocks.len() as u64, Relaxed);
-        self.shared.sync_nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
         Ok(places)
     }
 
@@ -202,8 +196,7 @@ impl Writer {
         let mut places = places.into_iter();
         for task in group {
             match (task, places.next().filter(|_| !self.failed)) {
-                (Task::Request(DiskRequest::Append { segment, index, batch }), place) => {
-                    self.shared.queued_bytes.fetch_sub(batch.len() as u64, Relaxed);
+                (Task::Request(DiskRequest::Append { segment, index, .. }), place) => {
                     match place.map(|place| self.catalog.append(segment, index, place)) {
                         Some(true) => drop(synced.insert(segment, index)),
                         Some(false) => self.fail(format!(
@@ -243,7 +236,6 @@ impl Writer {
             if !self.failed {
                 self.space.compact(&self.catalog);
             }
-            self.shared.disk_bytes.store(self.space.disk_bytes() as u64, Relaxed);
         }
     }
 
