@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use decant_core::api::operator::{ClusterStatus, Command, Location, NodeStatus, Phase, Reply};
+use decant_credentials::PEER_NAME;
 use decant_directory::Memory;
 use decant_wire::Address;
 use http_body_util::{BodyExt, Full};
@@ -16,7 +17,7 @@ use hyper_util::{
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    ClientError, Credential, Error, Fleet, Quarantined,
+    ClientError, AdminToken, Error, Fleet, Quarantined,
     messages::{
         CommandRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, WhereRequest,
     },
@@ -32,17 +33,17 @@ pub struct Client {
     http: legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
     scheme: &'static str,
     address: String,
-    credential: Credential,
+    token: AdminToken,
     timeout: Duration,
 }
 
 impl Client {
     /// A client of the node at `host:port`. With the cluster's authority, as PEM, it uses TLS.
-    pub fn new(address: &str, credential: Credential, ca: Option<&[u8]>) -> Result<Self, Error> {
+    pub fn new(address: &str, token: AdminToken, ca: Option<&[u8]>) -> Result<Self, Error> {
         let mut tcp = HttpConnector::new();
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
-        let name = tls::SERVER_NAME.try_into().expect("a valid DNS name");
+        let name = PEER_NAME.try_into().expect("a valid DNS name");
         let connector = HttpsConnectorBuilder::new()
             .with_tls_config(tls::client_config(ca)?)
             .https_or_http()
@@ -55,7 +56,7 @@ impl Client {
             .build(connector);
         let scheme = if ca.is_some() { "https" } else { "http" };
         let timeout = Duration::from_secs(10);
-        Ok(Self { http, scheme, address: address.into(), credential, timeout })
+        Ok(Self { http, scheme, address: address.into(), token, timeout })
     }
 
     /// The same client, of the node at another address.
@@ -188,7 +189,7 @@ impl Client {
         let request = Request::builder()
             .method(method)
             .uri(format!("{}://{}{path}", self.scheme, self.address))
-            .header(header::AUTHORIZATION, self.credential.header())
+            .header(header::AUTHORIZATION, self.token.header())
             .header(header::CONTENT_TYPE, "application/json")
             .body(Full::new(body))
             .map_err(|_| ClientError::BadRequest(format!("{} is not host:port", self.address)))?;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub enum Error {
     /// The token is too short, or can't go in a header.
     #[error("the admin token must be at least 16 visible ASCII characters")]
-    WeakCredential,
+    WeakToken,
     /// A certificate or a key is not valid.
     #[error("the admin API's certificates can't be used: {0}")]
     Tls(String),

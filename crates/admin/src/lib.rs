@@ -4,19 +4,19 @@
 //! [`Server`] starts no threads, and keeps answering while the node's event loop is stuck.
 
 mod client;
-mod credential;
 mod error;
 mod messages;
 mod metrics;
 mod problem;
 mod server;
 mod tls;
+mod token;
 
 pub use client::Client;
-pub use credential::Credential;
 pub use error::{ClientError, Error};
 pub use messages::{Delay, Fleet, Quarantined, Report};
 pub use metrics::Metrics;
 pub use problem::Problem;
 pub use server::{NodeHandle, Options, Server};
 pub use tls::Tls;
+pub use token::AdminToken;

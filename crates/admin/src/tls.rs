@@ -10,9 +10,6 @@ use rustls::{
 
 use crate::Error;
 
-/// The name in every node's certificate. Addresses come and go, so the name is what is checked.
-pub(crate) const SERVER_NAME: &str = "decant";
-
 /// A node's certificates, as PEM.
 #[derive(Clone)]
 pub struct Tls {

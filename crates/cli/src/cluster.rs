@@ -7,7 +7,7 @@ use std::{
 };
 
 use clap::Args;
-use decant_admin::{Client, ClientError, Credential, Fleet};
+use decant_admin::{AdminToken, Client, ClientError, Fleet};
 use decant_core::api::operator::{ClusterStatus, MemberStatus, Refusal, Standing};
 use decant_credentials::file;
 
@@ -43,9 +43,9 @@ impl Access {
     }
 
     pub(crate) fn client(&self) -> Result<Client, Failure> {
-        let credential = Credential::new(self.read(file::ADMIN_TOKEN)?);
+        let token = self.read(file::ADMIN_TOKEN)?;
         let ca = if self.no_tls { None } else { Some(self.read(file::CA)?) };
-        credential
+        AdminToken::new(token)
             .and_then(|token| Client::new(&self.admin[0], token, ca.as_deref().map(str::as_bytes)))
             .map(|client| client.with_timeout(ANSWER_TIME))
             .map_err(|error| Kind::Usage.because(error))

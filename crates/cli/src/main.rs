@@ -11,7 +11,7 @@ use clap::{Parser, Subcommand};
 
 use crate::{
     cluster::Access,
-    commands::{actors, directory, drain, keys, roll, status},
+    commands::{actors, credentials, directory, drain, roll, status},
     failure::{EXIT_CODES, Failure},
     output::Output,
 };
@@ -48,9 +48,9 @@ enum Command {
     /// List the actors that are kept from running because a turn never ended
     Quarantine(actors::Quarantine),
     /// Make the keys and certificates of a new cluster
-    Credentials(keys::Generate),
+    Credentials(credentials::Generate),
     /// Make a token with which a client can connect
-    Token(keys::Token),
+    Token(credentials::Token),
     /// Serve the development directory, or recover a lost one
     #[command(subcommand)]
     Directory(directory::Command),

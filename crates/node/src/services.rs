@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use decant_admin::{Credential, Metrics, NodeHandle};
+use decant_admin::{AdminToken, Metrics, NodeHandle};
 use decant_core::api::{
     Event,
     directory::{DirectoryEvent, Outcome},
@@ -154,7 +154,7 @@ async fn start_admin(
 ) -> Result<SocketAddr, ConfigError> {
     let options = decant_admin::Options {
         listen: config.admin.listen,
-        credential: Credential::new(secrets.admin_token.clone())
+        token: AdminToken::new(secrets.admin_token.clone())
             .map_err(|why| ConfigError::key("credentials.admin_token", why))?,
         tls: secrets.certificates.as_ref().map(|files| decant_admin::Tls {
             ca: files.ca.clone(),

@@ -1,4 +1,4 @@
-//! The dashboard's files. They hold no data: the page asks for the credential, and uses the API.
+//! The dashboard's files. They hold no data: the page asks for the token, and uses the API.
 
 use axum::{Router, http::header, routing::get};
 

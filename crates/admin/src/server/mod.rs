@@ -24,7 +24,7 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 
 use self::node::Node;
-use crate::{Client, Credential, Error, Metrics, Tls, tls};
+use crate::{AdminToken, Client, Error, Metrics, Tls, tls};
 
 /// How long a connection may go without a whole request.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -48,14 +48,14 @@ pub trait NodeHandle: Send + Sync + 'static {
     fn directory(&self) -> Option<Directory>;
 }
 
-/// How the API is served. All nodes of a cluster have the same credential, and all or none use TLS.
+/// How the API is served. All nodes of a cluster have the same token, and all or none use TLS.
 #[derive(Debug, Clone)]
 pub struct Options {
     /// Where it listens.
     pub listen: SocketAddr,
     /// What a request must carry.
-    pub credential: Credential,
-    /// Without this the credential crosses the network in the clear.
+    pub token: AdminToken,
+    /// Without this the token crosses the network in the clear.
     pub tls: Option<Tls>,
 }
 
@@ -70,16 +70,16 @@ pub struct Server {
 impl Server {
     /// Starts to listen. Nothing is answered before [`run`](Self::run).
     pub async fn bind(
-        Options { listen, credential, tls }: Options,
+        Options { listen, token, tls }: Options,
         handle: impl NodeHandle,
         metrics: Metrics,
     ) -> Result<Self, Error> {
         let listener = TcpListener::bind(listen).await.map_err(|e| Error::Listen(listen, e))?;
         let address = listener.local_addr().map_err(|e| Error::Listen(listen, e))?;
         let ca = tls.as_ref().map(|tls| &*tls.ca);
-        let peers = Client::new(&address.to_string(), credential.clone(), ca)?;
+        let peers = Client::new(&address.to_string(), token.clone(), ca)?;
         let tls = tls.as_ref().map(tls::server_config).transpose()?;
-        let router = routes::router(Node::new(Box::new(handle), metrics, peers), credential);
+        let router = routes::router(Node::new(Box::new(handle), metrics, peers), token);
         Ok(Self { listener, address, tls: tls.map(|tls| Arc::new(tls).into()), router })
     }
 

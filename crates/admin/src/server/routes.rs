@@ -22,7 +22,7 @@ use super::{
     node::{Answer, Node, as_status},
 };
 use crate::{
-    ClientError, Credential, Fleet, Quarantined,
+    AdminToken, ClientError, Fleet, Quarantined,
     messages::{
         CommandRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, WhereRequest,
     },
@@ -30,7 +30,7 @@ use crate::{
 
 type Here = State<Arc<Node>>;
 
-pub(super) fn router(node: Node, credential: Credential) -> Router {
+pub(super) fn router(node: Node, token: AdminToken) -> Router {
     let guarded = Router::new()
         .route("/metrics", get(metrics))
         .route("/v1/cluster", get(cluster))
@@ -48,20 +48,20 @@ pub(super) fn router(node: Node, credential: Credential) -> Router {
         .route("/v1/quarantine", get(quarantined))
         .route("/v1/quarantine/lift", post(lift))
         .route("/v1/directory/memory", get(memory))
-        .layer(middleware::from_fn_with_state(credential, guard));
+        .layer(middleware::from_fn_with_state(token, guard));
     let open = dashboard::router().route("/healthz", get(health)).route("/readyz", get(readiness));
     open.merge(guarded).with_state(Arc::new(node))
 }
 
-async fn guard(State(credential): State<Credential>, request: Request, next: Next) -> Response {
-    if request.headers().get(header::AUTHORIZATION).is_some_and(|given| credential.admits(given)) {
+async fn guard(State(token): State<AdminToken>, request: Request, next: Next) -> Response {
+    if request.headers().get(header::AUTHORIZATION).is_some_and(|given| token.admits(given)) {
         return next.run(request).await;
     }
     let headers = [(header::WWW_AUTHENTICATE, "Bearer"), (header::CONNECTION, "close")];
     (headers, ClientError::Unauthorized).into_response()
 }
 
-/// These two need no credential, so they give no detail.
+/// These two need no token, so they give no detail.
 async fn health(State(node): Here) -> (StatusCode, &'static str) {
     match node.check_loop() {
         Ok(()) => (StatusCode::OK, "ok\n"),

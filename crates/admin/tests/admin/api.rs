@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use decant_admin::{Client, ClientError, Credential};
+use decant_admin::{Client, ClientError, AdminToken};
 use decant_core::api::{
     directory::{Outcome, Txn},
     operator::{Notice, Phase, Refusal},
@@ -69,7 +69,7 @@ async fn many_actors_are_located_in_pages_and_in_order() {
 }
 
 #[tokio::test]
-async fn nothing_is_told_or_done_without_the_credential() {
+async fn nothing_is_told_or_done_without_the_token() {
     let fleet = Scripted::start(1, false).await;
     let token = &fleet.credentials.admin_token;
     let documented = include_str!("../../../../docs/admin-api.md").split('`');
@@ -91,15 +91,15 @@ async fn nothing_is_told_or_done_without_the_credential() {
         fleet.world().set_drained(0, None);
     }
     assert!(!format!("{:?}", fleet.client).contains(token));
-    assert!(Credential::new("").is_err());
+    assert!(AdminToken::new("").is_err());
 }
 
 #[tokio::test]
-async fn the_credential_is_not_shown_to_a_server_of_another_authority() {
+async fn the_token_is_not_shown_to_a_server_of_another_authority() {
     let fleet = Scripted::start(1, true).await;
-    let credential = Credential::new(&fleet.credentials.admin_token).unwrap();
+    let token = AdminToken::new(&fleet.credentials.admin_token).unwrap();
     let other = Credentials::generate(&[]).unwrap().ca;
-    let client = Client::new(&fleet.addresses[0], credential, Some(other.as_bytes())).unwrap();
+    let client = Client::new(&fleet.addresses[0], token, Some(other.as_bytes())).unwrap();
     let error = client.status().await.unwrap_err();
     assert!(error.to_string().contains("certificate"), "{error}");
     assert!(!raw(&fleet.addresses[0], "GET /healthz", "", "").await.starts_with("HTTP"));

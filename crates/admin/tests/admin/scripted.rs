@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
-use decant_admin::{Client, Credential, Metrics, NodeHandle, Options, Server, Tls};
+use decant_admin::{AdminToken, Client, Metrics, NodeHandle, Options, Server, Tls};
 use decant_core::{
     api::operator::{
         ClusterStatus, Command, DrainStatus, Location, NodeStatus, Refusal, Reply, Standing,
@@ -105,13 +105,13 @@ impl Scripted {
     /// The nodes are named node-1, node-2 and so on. The client talks to the first.
     pub(crate) async fn start(count: usize, tls: bool) -> Self {
         let credentials = Credentials::generate(&[]).unwrap();
-        let credential = Credential::new(&credentials.admin_token).unwrap();
+        let token = AdminToken::new(&credentials.admin_token).unwrap();
         let tls = tls.then(|| Tls {
             ca: credentials.ca.clone().into(),
             certificate: credentials.peer_certificate.clone().into(),
             key: credentials.peer_key.clone().into(),
         });
-        let options = Options { listen: ([127, 0, 0, 1], 0).into(), credential, tls };
+        let options = Options { listen: ([127, 0, 0, 1], 0).into(), token, tls };
         let cluster = ClusterStatus {
             directory_reachable: true,
             copies: 3,
@@ -129,7 +129,7 @@ impl Scripted {
             servers.push(tokio::spawn(server.run()));
         }
         let ca = options.tls.as_ref().map(|tls| &*tls.ca);
-        let client = Client::new(&addresses[0], options.credential, ca).unwrap();
+        let client = Client::new(&addresses[0], options.token, ca).unwrap();
         Self { credentials, client, addresses, metrics, servers, world }
     }
 

@@ -1,8 +1,8 @@
 //! The subcommands, each with its arguments.
 
 pub(crate) mod actors;
+pub(crate) mod credentials;
 pub(crate) mod directory;
 pub(crate) mod drain;
-pub(crate) mod keys;
 pub(crate) mod roll;
 pub(crate) mod status;

@@ -156,7 +156,7 @@ impl Cluster {
         credentials.write(&site.scratch.path.join("credentials"))?;
         let admin = decant_admin::Client::new(
             &format!("{}:{ADMIN_PORT}", network.node(1)),
-            decant_admin::Credential::new(credentials.admin_token.clone())?,
+            decant_admin::AdminToken::new(credentials.admin_token.clone())?,
             plan.tls.then_some(credentials.ca.as_bytes()),
         )?;
         let directory = Directory::start(site.clone(), plan.directory)?;
