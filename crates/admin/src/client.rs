@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use decant_core::api::operator::{ClusterStatus, Command, Location, NodeStatus, Phase, Reply};
+use decant_core::api::operator::{ClusterStatus, Command, Location, NodeStatus, Reply};
 use decant_credentials::PEER_NAME;
 use decant_directory::Memory;
 use decant_wire::Address;
@@ -17,10 +17,8 @@ use hyper_util::{
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    ClientError, AdminToken, Error, Fleet, Quarantined,
-    messages::{
-        CommandRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, WhereRequest,
-    },
+    AdminToken, ClientError, Error, Fleet, Quarantined,
+    messages::{CommandRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, WhereRequest},
     server::{IDLE_TIMEOUT, move_time},
     tls,
 };
@@ -123,16 +121,6 @@ impl Client {
     /// Cancels or ends a drain.
     pub async fn uncordon(&self, node: &str) -> Answer<()> {
         self.post(&node_path(node, "uncordon"), &()).await
-    }
-
-    /// For tests: parks the next move that reaches `phase` on that node.
-    pub async fn park(&self, node: &str, phase: Phase) -> Answer<()> {
-        self.post(&node_path(node, "park"), &ParkRequest { phase }).await
-    }
-
-    /// For tests: lets a parked move go on.
-    pub async fn unpark(&self, node: &str) -> Answer<()> {
-        self.post(&node_path(node, "unpark"), &()).await
     }
 
     /// The actors that are kept from running.

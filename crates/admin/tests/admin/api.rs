@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use decant_admin::{Client, ClientError, AdminToken};
+use decant_admin::{AdminToken, Client, ClientError};
 use decant_core::api::{
     directory::{Outcome, Txn},
-    operator::{Notice, Phase, Refusal},
+    operator::{Notice, Refusal},
 };
 use decant_credentials::Credentials;
 use decant_directory::{Backend, Directory, Options, embedded};
@@ -42,8 +42,8 @@ async fn any_node_passes_an_order_to_the_node_concerned() {
     fleet.client.uncordon("node-3").await.unwrap();
     assert_eq!(fleet.client.at(&fleet.addresses[2]).ready().await, Ok(true));
 
-    let refused = fleet.client.park("node-2", Phase::Fenced).await;
-    assert_eq!(refused, Err(Refusal::HoldPointsOff.into()));
+    fleet.world().cluster.directory_reachable = false;
+    assert_eq!(fleet.client.drain("node-2").await, Err(Refusal::DirectoryUnreachable.into()));
     assert_eq!(fleet.client.drain("a/b c").await, Err(ClientError::UnknownNode("a/b c".into())));
 
     let room: Address = "room/7".parse().unwrap();
