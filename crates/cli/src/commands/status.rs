@@ -1,6 +1,8 @@
 //! `status` and `nodes`.
 
-use decant_admin::{Fleet, Report};
+use std::collections::HashSet;
+
+use decant_admin::{Fleet, Problem, Report};
 use decant_core::api::operator::{MemberStatus, NodeStatus, Standing};
 use indicatif::HumanBytes;
 use serde::Serialize;
@@ -19,11 +21,11 @@ struct Summary {
     connections: u64,
     doors: usize,
     doors_without_owner: usize,
-    moves: u64,
+    moves: usize,
     copies: usize,
     directory_reachable: bool,
     settled: bool,
-    problems: Vec<decant_admin::Problem>,
+    problems: Vec<Problem>,
 }
 
 #[derive(Serialize)]
@@ -38,6 +40,8 @@ pub(crate) async fn summary(cluster: &Cluster, output: Output) -> Result<(), Fai
     let fleet = cluster.entry.fleet().await?;
     let total = |figure: fn(&NodeStatus) -> u64| statuses(&fleet).map(figure).sum();
     let standing = |is| fleet.cluster.members.iter().filter(|node| node.standing == is).count();
+    // A move may be listed at both of its ends.
+    let moves: HashSet<_> = statuses(&fleet).flat_map(|node| &node.moves).map(|it| it.id).collect();
     let summary = Summary {
         nodes: Standings {
             active: standing(Standing::Active),
@@ -49,8 +53,7 @@ pub(crate) async fn summary(cluster: &Cluster, output: Output) -> Result<(), Fai
         connections: total(|node| node.connections),
         doors: fleet.cluster.doors.len(),
         doors_without_owner: fleet.cluster.doors.iter().filter(|door| door.owner.is_none()).count(),
-        // A move is listed at both of its ends.
-        moves: total(|node| node.moves.len() as u64).div_ceil(2),
+        moves: moves.len(),
         copies: fleet.cluster.copies,
         directory_reachable: fleet.cluster.directory_reachable,
         settled: fleet.cluster.settled,
