@@ -26,7 +26,7 @@ pub enum Error {
 pub enum ClientError {
     #[error(transparent)]
     Refused(#[from] Refusal),
-    #[error("the admin token is missing or wrong")]
+    #[error("the admin token is missing or wrong; use the cluster's admin.token")]
     Unauthorized,
     #[error("the cluster has no node named {0}")]
     UnknownNode(String),

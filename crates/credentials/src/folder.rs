@@ -60,10 +60,13 @@ pub struct Credentials {
 /// Credentials could not be made, written or read.
 #[derive(Debug, thiserror::Error)]
 pub enum CredentialsError {
-    /// Most likely a name is not a host name or an IP address.
-    #[error("can't make a certificate: {0}")]
+    /// A certificate can't be made.
+    #[error("can't make a certificate: {0}; give host names or IP addresses")]
     Certificate(#[from] rcgen::Error),
-    /// A file can't be read, or can't be made. None is ever overwritten.
+    /// The folder has this file already.
+    #[error("{0} exists, and credentials are never replaced; name a new folder")]
+    Exists(PathBuf),
+    /// A file can't be read, or can't be made.
     #[error("{0}: {1}")]
     File(PathBuf, io::Error),
 }
@@ -117,6 +120,10 @@ impl Credentials {
             (file::TOKEN_KEY, &self.token_key),
             (file::ADMIN_TOKEN, &self.admin_token),
         ];
+        // Half of a new set beside half of an old one would fit nothing.
+        if let Some(old) = files.iter().map(|(name, _)| folder.join(name)).find(|it| it.exists()) {
+            return Err(CredentialsError::Exists(old));
+        }
         for (name, text) in files {
             let path = folder.join(name);
             let new = fs::File::options().write(true).create_new(true).mode(0o600).open(&path);

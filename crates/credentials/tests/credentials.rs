@@ -1,6 +1,6 @@
 //! Tokens that must pass, tokens that must not, and the folder.
 
-use std::{os::unix::fs::PermissionsExt, time::Duration};
+use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
 
 use decant_credentials::{BadKey, BadToken, Claims, Credentials, Minter, Verifier, file};
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
@@ -94,4 +94,13 @@ fn the_folder_is_private_and_never_overwritten() {
     assert!(Verifier::new(&first.token_key).unwrap().verify(&read.mint(&claims())).is_ok());
     let key = folder.path().join(file::PEER_KEY).metadata().unwrap();
     assert_eq!(key.permissions().mode() & 0o077, 0);
+}
+
+#[test]
+fn nothing_is_written_beside_part_of_an_older_set() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join(file::DOOR_KEY), "from a public authority").unwrap();
+    let refusal = Credentials::generate(&[]).unwrap().write(folder.path()).unwrap_err();
+    assert!(refusal.to_string().contains("door.key exists"), "{refusal}");
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
 }

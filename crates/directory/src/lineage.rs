@@ -46,7 +46,7 @@ pub(crate) struct Mark {
 /// Why a store that answers must not be used.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum Distrust {
-    #[error("it is empty, so it was lost, or the endpoints or the prefix are wrong; {WAY_BACK}")]
+    #[error("it is empty, so it was lost, or `directory.etcd` or `cluster` is wrong; {WAY_BACK}")]
     Empty,
     #[error("it went back from transaction {seen} to {now}, as a restored backup does; {WAY_BACK}")]
     WentBack { seen: u64, now: u64 },
@@ -56,7 +56,7 @@ pub(crate) enum Distrust {
     Moved,
     #[error("it is closed, because {0}")]
     Closed(String),
-    #[error("it belongs to another cluster; check the endpoints, the prefix and the data folder")]
+    #[error("it belongs to another cluster; check `directory.etcd`, `cluster` and `data_dir`")]
     Foreign,
     #[error(
         "it was recovered up to transaction {recovered}, and this node has seen {seen}; \
