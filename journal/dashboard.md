@@ -12,6 +12,7 @@ It was fast enough. One answer of `/v1/fleet` had 250 kB, and mostly took 30 to 
 - An overloaded etcd painted 157 tiles red, and hid which were draining. Now what ails most nodes is only in the banner.
 - A tile turned green when the directory said "drained", a moment before its node said "safe".
 - When the serving node went, the page was a dead end. Now it links to two others.
+- A moving actor counted on both nodes, so the total was up to 5% high. Now a source stops counting it once the target runs it.
 
-Left as it is: an actor in a move counts on both nodes, so the total was up to 5% high; and while the serving node's watch lags, a node that
-was just drained and switched off shows as "no answer".
+Left as it is: the nodes are not asked in the same instant, so the total can miss or repeat a shard that moves in between; and while the serving
+node's watch lags, a node that was just drained and switched off shows as "no answer".

@@ -172,7 +172,7 @@ pub struct NodeStatus {
     pub ready: bool,
     /// Its shards.
     pub ranges: Vec<Range>,
-    /// How many actors it has.
+    /// How many actors it has. One that moves counts here until its target runs it.
     pub actors: u64,
     /// How many more have ended, or never began, and keep their counters until no resend can come.
     #[serde(default)]

@@ -81,8 +81,15 @@ impl Host {
         self.shards().map(|shard| shard.actors.len() as u64).sum()
     }
 
-    pub(crate) fn remnant_count(&self) -> u64 {
-        self.remnants.len() as u64
+    /// How many actors and how many remnants are here, without those that a target already counts.
+    pub(crate) fn head_count(&self) -> (u64, u64) {
+        let (mut all, mut remnants) = (self.actor_count(), self.remnants.len() as u64);
+        for shard in self.shards().filter(|shard| matches!(shard.gate, Gate::Handed)) {
+            let Range { first, last } = shard.record.range;
+            all -= shard.actors.len() as u64;
+            remnants -= self.remnants.range(first..=last).count() as u64;
+        }
+        (all - remnants, remnants)
     }
 
     pub(crate) fn has_ready(&self) -> bool {

@@ -16,13 +16,14 @@ impl Node {
         let Self { cx, host, .. } = self;
         let moves: Vec<_> = self.handoffs.status(cx).chain(self.doors.moves(cx)).collect();
         let parked = cx.parked.as_ref().filter(|(id, _)| moves.iter().any(|it| it.id == *id));
+        let (actors, remnants) = host.head_count();
         NodeStatus {
             name: cx.me.name.clone(),
             id: cx.me.id,
             ready: self.membership.is_joined() && self.log.is_open(),
             ranges: host.shards().map(|shard| shard.record.range).collect(),
-            actors: host.actor_count() - host.remnant_count(),
-            remnants: host.remnant_count(),
+            actors,
+            remnants,
             state_bytes: host.census.state_bytes,
             connections: self.gateway.connection_count(),
             backlog: host.backlog(),

@@ -4,9 +4,9 @@ mod balancing;
 
 use decant_core::api::operator::{Command, Phase};
 
-use crate::agenda::SECOND;
+use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Verdict, ensure};
-use crate::game::address;
+use crate::game::{Deed, address};
 use crate::world::{Death, World, name};
 use crate::{Fault, Plan, Trace};
 
@@ -43,5 +43,41 @@ fn the_only_heir_of_a_shard_is_not_drained() {
         world.start(target);
         world.drain(target);
         Ok(())
+    });
+}
+
+#[test]
+fn an_actor_that_has_been_handed_on_counts_only_at_its_target() {
+    let plan = |seed| {
+        let directory_latency = 20 * MILLISECOND;
+        Plan { faults: Vec::new(), ambush_percent: 0, directory_latency, ..Plan::of(seed) }
+    };
+    play(plan, |world| {
+        let player = world.add_player(false);
+        let channel = world.join(player, address(0), false);
+        world.say(player, channel, Deed::Nothing, true);
+        world.drive(player)?;
+        world.run_for(SECOND)?;
+        world.unrest()?;
+        let total = |world: &World| -> u64 {
+            world.operator.statuses.values().map(|it| it.actors + it.remnants).sum()
+        };
+        let before = total(world);
+        world.order(0, Command::Where(vec![address(0)]));
+        world.run_for(SECOND)?;
+        let to = name(usize::from(world.operator.locations[0].node == name(0)));
+        for host in world.running() {
+            world.order(host, Command::Move { actor: address(0), to: to.clone(), hold_ms: 0 });
+        }
+        for _ in 0..5000 {
+            world.unrest()?;
+            let mut moves = world.operator.statuses.values().flat_map(|it| &it.moves);
+            if moves.any(|it| it.step == "handed") {
+                assert!(before > 0);
+                assert_eq!(total(world), before);
+                return Ok(());
+            }
+        }
+        panic!("the actor was never seen between its handing on and its settling");
     });
 }
