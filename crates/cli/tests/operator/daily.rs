@@ -30,6 +30,7 @@ pub(crate) fn an_actor_is_found_and_moved_and_its_node_drained() -> Result<()> {
     let to = if before["node"] == "n2" { "n3" } else { "n2" };
     let after = decant(&cluster, &format!("move counter/7 {to} --json")).json(0)?;
     ensure!(after["node"] == to && after["generation"].as_u64() > before["generation"].as_u64());
+    retry(PATIENCE, || logs_share_a_move(&cluster, before["node"].as_str().unwrap_or(""), to))?;
     has(&decant(&cluster, "move counter/7 nobody").exits_with(5)?, "not a live node")?;
     has(&decant(&cluster, "where counter").exits_with(2)?, "KIND/KEY")?;
     has(&decant(&cluster, "drain nobody").exits_with(2)?, "no live node named nobody")?;
@@ -42,6 +43,14 @@ pub(crate) fn an_actor_is_found_and_moved_and_its_node_drained() -> Result<()> {
     decant(&cluster, "status").exits_with(0)?;
     ensure!(players.finish(&cluster)? == 0, "a connection broke");
     Ok(())
+}
+
+/// The move that `source` handed on last is found by its id in the log of `target`.
+fn logs_share_a_move(cluster: &Cluster, source: &str, target: &str) -> Result<()> {
+    let log = cluster.log(source);
+    let handed = log.lines().rfind(|line| line.contains(r#"step="handed""#));
+    let id = handed.and_then(|line| line.split(' ').find(|field| field.starts_with("move=")));
+    has(&cluster.log(target), &format!(r#"{} step="opened""#, id.context("no move is logged")?))
 }
 
 pub(crate) fn an_interrupted_drain_goes_on_and_can_be_cancelled() -> Result<()> {
