@@ -1,7 +1,8 @@
 # Tested: see ../README.md. It fits the API's schemas, and has not been applied to a cluster.
 #
 # It needs an etcd of your own (never the one behind Kubernetes), and the credentials:
-#   decant credentials keys --door play.example.com && mv keys/ca.key SOMEWHERE_SAFE
+#   decant credentials keys --door play.example.com --door '*.play.example.com'
+#   mv keys/ca.key SOMEWHERE_SAFE
 #   kubectl create secret generic decant --from-file=keys
 #
 # A pod's address can't move, so there are no doors here: in a drain the client libraries hand over
@@ -74,7 +75,7 @@ spec:
     metadata:
       labels: { app: decant }
     spec:
-      # SIGTERM drains the node within 90 s.
+      # SIGTERM drains the node within 90 s, unless something blocks it: see the runbook.
       terminationGracePeriodSeconds: 120
       automountServiceAccountToken: false
       enableServiceLinks: false

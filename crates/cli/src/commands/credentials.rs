@@ -17,7 +17,7 @@ pub(crate) struct Generate {
     /// The folder to make. No file in it is ever replaced
     #[arg(value_name = "DIR")]
     folder: PathBuf,
-    /// A host name or IP address that clients connect to; give it once for each
+    /// A host name or IP address that clients connect or hand over to; give it once for each
     #[arg(long = "door", value_name = "NAME")]
     doors: Vec<String>,
 }
