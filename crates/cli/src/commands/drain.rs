@@ -30,7 +30,7 @@ pub(crate) struct Drain {
     /// Give the order, and don't wait for the end
     #[arg(long)]
     no_wait: bool,
-    /// How long to wait. Only an outage of the directory makes a drain take over 90 s
+    /// How long to wait. A drain takes under 90 s, unless something blocks it
     #[arg(long, default_value = "2m")]
     timeout: humantime::Duration,
 }
