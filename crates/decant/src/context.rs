@@ -14,7 +14,8 @@ use crate::{
 
 /// All that a turn of the actor `A` may know of the world, and all that it may do to it.
 ///
-/// What a turn does happens in order, and only once the turn is committed.
+/// What a turn does happens in order, and only once the turn is committed. A turn that makes a
+/// message of over 4 MiB is undone, and fails with [`Code::TooLarge`](crate::Code::TooLarge).
 ///
 /// # Panics
 ///

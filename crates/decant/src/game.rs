@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, path::Path, process::ExitCode, sync::Arc};
 
-use decant_core::api::game::{self as protocol, Instance};
+use decant_core::api::game::{self as protocol, Instance, catching};
 use decant_node::{App, Config};
 
 use crate::effect::Effects;
@@ -121,15 +121,7 @@ impl protocol::Game for Kinds {
     fn load(&self, address: &Address, state: &[u8]) -> Result<Box<dyn Instance>, String> {
         let kind = self.of(address)?;
         // A migration is the game's code, and its panic must abort one move, not end the node.
-        caught(|| kind.load(state))
+        catching(|| kind.load(state))
             .unwrap_or_else(|panic| Err(format!("loading {address} panicked: {panic}")))
     }
-}
-
-/// Runs the game's code, and gives the text of its panic as an error.
-pub(crate) fn caught<T>(run: impl FnOnce() -> T) -> Result<T, String> {
-    std::panic::catch_unwind(std::panic::AssertUnwindSafe(run)).map_err(|panic| {
-        let text = panic.downcast_ref::<String>().map(String::as_str);
-        text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no message").into()
-    })
 }

@@ -28,6 +28,8 @@ enum Do {
     Consult(Ref<Diary>, Note),
     Fetch,
     Shout,
+    Ramble,
+    Roll,
     Kick,
     End,
     Unlisted,
@@ -93,6 +95,11 @@ impl Handle<Do> for Diary {
             Do::Consult(to, note) => cx.ask(&to, note, "answer".into()),
             Do::Fetch => _ = cx.effect(Fetch),
             Do::Shout => cx.broadcast(&note("hear ye")),
+            Do::Ramble => {
+                self.lines.clear();
+                cx.broadcast(&note(&"a".repeat(4 << 20)));
+            }
+            Do::Roll => self.lines.push(cx.random().u64(..).to_string()),
             Do::Kick => cx.close(cx.session().unwrap(), "out"),
             Do::End => cx.end(),
             Do::Unlisted => _ = cx.after(SECOND, Unlisted),
@@ -192,6 +199,25 @@ fn a_panic_fails_one_message_and_leaves_no_trace() {
     assert_eq!(world.ask(&ann, Do::Panic), Err(Failure::new(Code::Panicked, "as ordered")));
     assert_eq!(lines(&world), ["start"]);
     assert_eq!(world.received::<Note>(&ann), []);
+}
+
+#[test]
+fn a_turn_that_makes_a_huge_message_is_undone_as_on_a_node() {
+    let (mut world, ann) = start(game());
+    assert_eq!(world.ask(&ann, Do::Ramble).unwrap_err().code, Code::TooLarge);
+    assert_eq!(lines(&world), ["start"]);
+    assert_eq!(world.received::<Note>(&ann), []);
+}
+
+#[test]
+fn the_seed_of_a_world_fixes_its_randomness() {
+    let [first, again, other] = [1, 1, 2].map(|seed| {
+        let mut world = World::with_seed(game(), seed);
+        world.ask_as_actor(&Diary::at("a"), Do::Roll).unwrap();
+        lines(&world)
+    });
+    assert_eq!(first, again);
+    assert_ne!(first, other);
 }
 
 #[test]

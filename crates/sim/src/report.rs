@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
+
+use decant_core::api::game::catching;
 
 use crate::world::World;
 use crate::{Fault, Plan, Promise, Trace, Violation};
@@ -74,10 +75,8 @@ impl fmt::Display for Failure {
 pub fn run(plan: Plan, trace: Trace) -> Result<Tally, Failure> {
     let seed = plan.seed;
     let mut world = World::new(plan, trace);
-    let verdict = catch_unwind(AssertUnwindSafe(|| world.tell_story())).unwrap_or_else(|panic| {
-        let text = panic.downcast_ref::<String>().map(String::as_str);
-        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
-        Err(Violation { promise: Promise::Contract, detail: format!("panicked: {text}") })
+    let verdict = catching(|| world.tell_story()).unwrap_or_else(|panic| {
+        Err(Violation { promise: Promise::Contract, detail: format!("panicked: {panic}") })
     });
     verdict.map_err(|violation| Failure { seed, violation })?;
     Ok(Tally { seeds: 1, ..world.tally })

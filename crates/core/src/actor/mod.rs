@@ -10,8 +10,6 @@ mod mailbox;
 mod session;
 mod turn;
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
-
 use bytes::Bytes;
 use decant_wire::{Address, Code, Failure};
 
@@ -20,14 +18,11 @@ pub(crate) use self::ledger::Ledger;
 pub(crate) use self::mailbox::{Mailbox, Next};
 use self::turn::TurnResult;
 pub(crate) use self::turn::{Input, Moment, TurnRecord};
-use crate::api::game::{Game, Instance};
+use crate::api::game::{Game, Instance, catching, check_size};
 use crate::ids::{ActorId, Index};
 use crate::log::{Image, Record, encode_into};
 use crate::mail::Outgoing;
 use crate::time::{Instant, WallTime};
-
-/// How much of a panic's message is kept. It is logged, and may quote a whole state.
-const PANIC_CHARS: usize = 1000;
 
 pub(crate) struct Actor {
     pub(crate) ledger: Ledger,
@@ -111,7 +106,8 @@ impl Actor {
         out: &mut Vec<Outgoing>,
     ) -> Option<&[u8]> {
         let mut result = veto.map_or_else(|| self.call(game, &moment, &input), Err);
-        if let Ok(Err(why)) = result.as_ref().map(TurnResult::check_size) {
+        let sizes = result.as_ref().map(|it| check_size(it.answer.as_ref(), &it.outputs));
+        if let Ok(Err(why)) = sizes {
             result = Err(why);
             self.roll_back(game);
         } else if result.as_ref().is_err_and(|why| why.code == Code::Panicked) {
@@ -258,13 +254,4 @@ impl Actor {
             self.instance = None;
         }
     }
-}
-
-/// Runs the game's code, and turns a panic into its message.
-fn catching<T>(code: impl FnOnce() -> T) -> Result<T, String> {
-    catch_unwind(AssertUnwindSafe(code)).map_err(|panic| {
-        let text = panic.downcast_ref::<&str>().copied();
-        let text = text.or(panic.downcast_ref::<String>().map(String::as_str));
-        text.unwrap_or("the handler panicked").chars().take(PANIC_CHARS).collect()
-    })
 }

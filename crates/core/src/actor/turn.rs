@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use decant_wire::{Code, Failure, Message};
+use decant_wire::{Failure, Message};
 use serde::{Deserialize, Serialize};
 
 use super::ledger::Ledger;
 use super::session::Holder;
-use crate::api::game::{Call, Client, Instance, MAX_BODY_BYTES, Output, Sender, Turn};
+use crate::api::game::{Call, Client, Instance, Output, Sender, Turn};
 use crate::ids::{ActorId, EffectId, Generation, SessionId, TimerId};
 use crate::log::encode_into;
 use crate::mail::{Content, Letter};
@@ -74,26 +74,6 @@ impl TurnResult {
         let mut bytes = Vec::with_capacity(256);
         encode_into(&mut bytes, self);
         xxhash_rust::xxh3::xxh3_64(&bytes) as u32
-    }
-
-    /// A message that no link can carry would be sent again for ever, and break the link each time.
-    pub(super) fn check_size(&self) -> Result<(), Failure> {
-        let sizes = self.outputs.iter().map(|output| match output {
-            Output::Tell { message, .. }
-            | Output::Push { message, .. }
-            | Output::Broadcast(message)
-            | Output::SetTimer { message, .. }
-            | Output::Effect { work: message, .. } => message.body.len(),
-            Output::Ask { message, then, .. } => message.body.len().max(then.body.len()),
-            Output::Close { reason, .. } => reason.len(),
-            Output::CancelTimer(_) | Output::End => 0,
-        });
-        let mut sizes = sizes.chain(self.answer.as_ref().map(Bytes::len));
-        let Some(bytes) = sizes.find(|bytes| *bytes > MAX_BODY_BYTES) else { return Ok(()) };
-        let reason = format!(
-            "the handler made a message of {bytes} bytes; send it in parts of {MAX_BODY_BYTES} at most"
-        );
-        Err(Failure::new(Code::TooLarge, reason))
     }
 }
 

@@ -1,17 +1,21 @@
 //! The game, as the protocol sees it: actors without their types.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use bytes::Bytes;
-use decant_wire::{Address, Failure, Message};
+use decant_wire::{Address, Code, Failure, Message};
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{EffectId, Generation, SessionId, TimerId};
 use crate::time::WallTime;
 
 /// The largest body of a message that a turn or an effect may make. A turn that makes a larger one
-/// is undone, and fails with [`Code::TooLarge`](decant_wire::Code::TooLarge).
+/// is undone, and fails with [`Code::TooLarge`].
 pub const MAX_BODY_BYTES: usize = 4 << 20;
+
+/// How much of a panic's message is kept. It is logged, and may quote a whole state.
+const PANIC_CHARS: usize = 1000;
 
 /// Makes and loads the game's actors.
 pub trait Game {
@@ -126,4 +130,34 @@ pub enum Output {
     /// Drops the state, the timers and the effects, and closes every session. What was sent is
     /// still delivered, and a later message starts the actor anew.
     End,
+}
+
+/// Fails a turn that made a message over [`MAX_BODY_BYTES`]. One that no link can carry would be
+/// sent again for ever, and break the link each time.
+pub fn check_size(answer: Option<&Bytes>, outputs: &[Output]) -> Result<(), Failure> {
+    let sizes = outputs.iter().map(|output| match output {
+        Output::Tell { message, .. }
+        | Output::Push { message, .. }
+        | Output::Broadcast(message)
+        | Output::SetTimer { message, .. }
+        | Output::Effect { work: message, .. } => message.body.len(),
+        Output::Ask { message, then, .. } => message.body.len().max(then.body.len()),
+        Output::Close { reason, .. } => reason.len(),
+        Output::CancelTimer(_) | Output::End => 0,
+    });
+    let mut sizes = sizes.chain(answer.map(Bytes::len));
+    let Some(bytes) = sizes.find(|bytes| *bytes > MAX_BODY_BYTES) else { return Ok(()) };
+    let reason = format!(
+        "the handler made a message of {bytes} bytes; send it in parts of {MAX_BODY_BYTES} at most"
+    );
+    Err(Failure::new(Code::TooLarge, reason))
+}
+
+/// Runs the game's code, and turns a panic into its message.
+pub fn catching<T>(code: impl FnOnce() -> T) -> Result<T, String> {
+    catch_unwind(AssertUnwindSafe(code)).map_err(|panic| {
+        let text = panic.downcast_ref::<&str>().copied();
+        let text = text.or(panic.downcast_ref::<String>().map(String::as_str));
+        text.unwrap_or("a panic with no message").chars().take(PANIC_CHARS).collect()
+    })
 }

@@ -1,9 +1,8 @@
 //! An actor whose every turn is repeated on a copy loaded from its saved state.
 
 use bytes::Bytes;
-use decant_core::api::game::{Call, Game, Instance, Output, Turn};
+use decant_core::api::game::{Call, Game, Instance, Output, Turn, catching, check_size};
 
-use crate::game::caught;
 use crate::{Address, Code, Failure};
 
 const ADVICE: &str = "Keep all of the state in serialized fields, take time and randomness from \
@@ -61,8 +60,9 @@ impl Twin {
 }
 
 fn run(instance: &mut dyn Instance, call: Call, mut turn: Turn) -> Outcome {
-    let answer = caught(|| instance.turn(call, &mut turn))
+    let answer = catching(|| instance.turn(call, &mut turn))
         .map_err(|panic| Failure::new(Code::Panicked, panic))??;
+    check_size(answer.as_ref(), &turn.outputs)?;
     Ok((answer, turn.outputs))
 }
 
