@@ -5,11 +5,12 @@ use std::os::unix::process::CommandExt;
 use std::{env, fs, path::Path, process::Command};
 
 const TUTORIAL: &str = include_str!("../../../docs/tutorial.md");
+/// In the tutorial's order.
 const SOURCES: [&str; 4] = [
     include_str!("../src/lib.rs"),
     include_str!("../src/main.rs"),
-    include_str!("../src/bin/bidder.rs"),
     include_str!("rules.rs"),
+    include_str!("../src/bin/bidder.rs"),
 ];
 
 fn blocks(language: &str) -> Vec<&'static str> {
@@ -21,11 +22,12 @@ fn blocks(language: &str) -> Vec<&'static str> {
 }
 
 #[test]
-fn the_tutorial_quotes_this_crate() {
-    let words = |text: &str| text.split_whitespace().collect::<Vec<_>>().join(" ");
-    for block in blocks("rust") {
-        assert!(SOURCES.iter().any(|source| words(source).contains(&words(block))), "{block}");
-    }
+fn the_tutorial_has_every_line_of_this_crate() {
+    let code = |texts: &[&'static str]| -> Vec<&str> {
+        let lines = texts.iter().flat_map(|text| text.lines());
+        lines.filter(|line| !line.is_empty() && !line.starts_with("//!")).collect()
+    };
+    assert_eq!(code(&blocks("rust")), code(&SOURCES));
 }
 
 /// A hundred free ports in place of the tutorial's 74xx, below those that the kernel hands out.
