@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use decant::{
-    Actor, Address, Client, Context, Failure, Handle, Inbox, Message, Ref, SessionId, message,
+    Actor, Address, Client, Context, Failure, Handle, Inbox, Message, Ref, Sender, SessionId,
+    message,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +27,7 @@ pub struct Player {
 pub struct GetProfile {}
 message!(GetProfile, "profile" => Profile);
 
-/// A player's totals, and the room of its latest match until that is over. Pushed after each match.
+/// A player's totals, and its latest room until that sends an [`Award`]. Pushed after each award.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Profile {
     pub name: String,
@@ -108,7 +109,9 @@ impl Handle<Award> for Player {
         self.coins += award.coins;
         self.matches += 1;
         self.wins += u64::from(award.won);
-        self.room = None;
+        // The player may have been sent to another room meanwhile.
+        self.room
+            .take_if(|room| matches!(cx.sender(), Sender::Actor(from) if from == room.address()));
         self.notify(&self.profile(cx), cx);
     }
 }

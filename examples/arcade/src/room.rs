@@ -134,12 +134,13 @@ impl Actor for Room {
     }
 
     fn on_join(&mut self, session: SessionId, client: &Client, cx: &mut Context<Self>) {
-        let player = Player::at(&client.subject);
-        if !client.backend {
-            let newcomer = Piece { cell: Cell::random(cx), score: 0 };
-            self.pieces.entry(player.clone()).or_insert(newcomer);
-            self.sessions.insert(session, player.clone());
+        if client.backend {
+            return cx.push(session, &self.board(cx));
         }
+        let player = Player::at(&client.subject);
+        let newcomer = Piece { cell: Cell::random(cx), score: 0 };
+        self.pieces.entry(player.clone()).or_insert(newcomer);
+        self.sessions.insert(session, player.clone());
         cx.push(session, &self.board(cx));
         self.walk(player, |cell| cell, cx);
     }

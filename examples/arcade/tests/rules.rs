@@ -68,6 +68,20 @@ fn coins_from_a_match_reach_the_player_and_the_room_ends() {
 }
 
 #[test]
+fn the_end_of_an_earlier_match_leaves_a_player_in_its_latest_room() {
+    let mut world = World::new(arcade::game());
+    let ann = queue_up(&mut world, "ann");
+    world.advance(LONGEST_WAIT);
+    let first = world.received::<Matched>(&ann).remove(0).room;
+    world.join(&first, "ann").unwrap();
+
+    world.ask(&ann, Play { lobby: Lobby::at("main") }).unwrap();
+    world.advance(Duration::from_secs(MATCH_SECONDS.into()));
+    let second = world.received::<Matched>(&ann).remove(0).room;
+    assert_eq!(world.received::<Profile>(&ann).remove(0).room, Some(second));
+}
+
+#[test]
 fn a_piece_stays_until_its_players_last_session_leaves() {
     let mut world = World::new(arcade::game());
     let room = Room::at(1);
