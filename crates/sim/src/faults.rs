@@ -231,9 +231,18 @@ impl World {
         self.crash(host, span)?;
         let machine = &mut self.machines[host];
         let how = match (self.rng.u8(..4), machine.backup.take()) {
-            (0, _) => (machine.disk.rot(&mut self.rng), "damaged").1,
-            (1, _) | (_, None) => (machine.disk = Disk::empty(&mut self.rng), "empty").1,
-            (_, Some(backup)) => (machine.disk = backup, "old").1,
+            (0, _) => {
+                machine.disk.rot(&mut self.rng);
+                "damaged"
+            }
+            (1, _) | (_, None) => {
+                machine.disk = Disk::empty(&mut self.rng);
+                "empty"
+            }
+            (_, Some(backup)) => {
+                machine.disk = backup;
+                "old"
+            }
         };
         self.note(|| format!("n{host}'s disk is {how}"));
         Ok(())

@@ -31,7 +31,7 @@ pub(crate) fn address(number: u32) -> Address {
 /// Where a message comes from, which makes it unique.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Stamp {
-    /// A client's message, by its number on the channel.
+    /// A client's message, by its channel's base plus its number there.
     Client(u64),
     /// A turn's output, by its position.
     Turn(TurnId, u8),

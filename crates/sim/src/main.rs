@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use decant_sim::{Plan, Trace, run, scale, sweep};
+use decant_sim::{Plan, Tally, Trace, run, scale, sweep};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -35,7 +35,7 @@ enum Command {
     },
     /// Takes a large cluster through a rolling drain, and prints what that costs.
     Scale {
-        /// How many nodes. 1,000 take about 10 GB.
+        /// How many nodes. 1,000 take about 4 GB.
         #[arg(value_parser = clap::value_parser!(u16).range(8..))]
         nodes: u16,
         /// How many doors there are for each.
@@ -59,7 +59,7 @@ fn main() -> ExitCode {
             println!("{:?}", Plan::of(seed));
             match run(Plan::of(seed), trace) {
                 Ok(tally) => (tally, Vec::new()),
-                Err(failure) => (Default::default(), vec![failure]),
+                Err(failure) => (Tally::default(), vec![failure]),
             }
         }
     };

@@ -6,12 +6,11 @@ use decant_core::api::Event;
 use decant_core::api::operator::{
     ClusterStatus, Command, Location, NodeStatus, Refusal, Reply, Standing, Ticket,
 };
-
 use decant_core::ids::{Generation, NodeId};
 use decant_wire::Address;
 
 use crate::agenda::{MILLISECOND, Micros, SECOND};
-use crate::check::{Verdict, ensure};
+use crate::check::{Verdict, Violation, ensure};
 use crate::game::address;
 use crate::world::{Death, Disk, Happening, Host, World, name};
 
@@ -103,10 +102,6 @@ impl World {
             );
         }
         Ok(())
-    }
-
-    pub(crate) fn unpark(&mut self, host: Host) {
-        self.order(host, Command::Unpark);
     }
 
     pub(crate) fn poll_drain(&mut self, host: Host) -> Verdict {
@@ -202,7 +197,7 @@ impl World {
     }
 
     /// Asks the nodes, and says what keeps the cluster from being at rest.
-    pub(crate) fn unrest(&mut self) -> Result<Option<String>, crate::Violation> {
+    pub(crate) fn unrest(&mut self) -> Result<Option<String>, Violation> {
         self.operator.statuses.clear();
         self.operator.doubts.clear();
         for (number, host) in self.running().into_iter().enumerate() {

@@ -39,7 +39,8 @@ pub struct Plan {
     pub fault_gap: Micros,
     /// The faults to draw from.
     pub faults: Vec<Fault>,
-    /// The chance in 100 that a step of a move, or a write to the directory, brings a fault on one of its nodes at once.
+    /// The chance in 100 that a step of a move, or a write to the directory, brings a fault on
+    /// one of its nodes at once.
     pub ambush_percent: u32,
     /// Whether messages between nodes go through their encoding.
     pub encode: bool,

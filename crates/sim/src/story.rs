@@ -1,7 +1,8 @@
-//! The course of a run: founding, storm, healing, rest, and the audit.
+//! The course of a run: founding, storm, healing, rest, and the verdict.
 
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, Violation, check_actors, check_channels, ensure};
+use crate::faults::Fault;
 use crate::game::{REPEATS, address, registrar};
 use crate::world::{Happening, World};
 
@@ -9,7 +10,7 @@ use crate::world::{Happening, World};
 const PATIENCE: Micros = 90 * SECOND;
 
 /// How long a cluster that has lost too much is watched for wrongdoing.
-const WAKE: Micros = 15 * SECOND;
+const AFTERMATH: Micros = 15 * SECOND;
 
 /// No timer of the game is further off than this.
 const LONGEST_TIMER: Micros = REPEATS as u64 * SECOND;
@@ -20,10 +21,10 @@ impl World {
         self.storm()?;
         self.heal()?;
         if self.plan.is_ruinous() {
-            self.run_for(WAKE)?;
+            self.run_for(AFTERMATH)?;
             self.ask_all((0..self.plan.actors).map(address))?;
             self.run_for(SECOND)?;
-            return self.audit(false);
+            return self.judge(false);
         }
         self.wait_until("the players can't finish", Self::players_left)?;
         self.wait_until("the cluster doesn't come to rest", Self::unrest)?;
@@ -31,7 +32,7 @@ impl World {
         self.empty_limbo()?;
         self.ask_all((0..self.plan.actors).map(address).chain([registrar()]))?;
         self.wait_until("the actors don't answer", Self::players_left)?;
-        self.audit(true)
+        self.judge(true)
     }
 
     pub(crate) fn found(&mut self) -> Verdict {
@@ -90,7 +91,7 @@ impl World {
         let timeout = self.plan.config.session_timeout.as_micros() as Micros;
         let wait = if self.frees_sessions() { timeout + timeout / 2 } else { 0 };
         // An actor's time never goes back, so a clock that was ahead can delay its timers.
-        let skew = if self.plan.faults.contains(&crate::Fault::ClockJump) { 5 * SECOND } else { 0 };
+        let skew = if self.plan.faults.contains(&Fault::ClockJump) { 5 * SECOND } else { 0 };
         self.run_for(wait.max(LONGEST_TIMER) + skew)?;
         let more = self.history().len() - turns;
         Ok((more > 0).then(|| format!("{more} more turns ran")))
@@ -101,7 +102,7 @@ impl World {
         self.plan.config.session_timeout.as_secs() < 10
     }
 
-    fn audit(&mut self, at_rest: bool) -> Verdict {
+    fn judge(&mut self, at_rest: bool) -> Verdict {
         let history = self.history();
         let letters = check_actors(&history, at_rest, self.frees_sessions())?;
         let messages = check_channels(&history, &self.players.logs, at_rest)?;

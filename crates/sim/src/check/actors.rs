@@ -8,7 +8,7 @@ use decant_core::ids::{EffectId, SessionId, TimerId};
 use decant_core::time::WallTime;
 use decant_wire::Address;
 
-use super::{History, Input, Record, TurnId, Verdict, ensure, same_order};
+use super::{History, Input, Record, TurnId, Verdict, Violation, ensure, same_order};
 use crate::game::{Note, Stamp};
 
 /// All that went from one actor to another.
@@ -38,7 +38,7 @@ pub(crate) fn check_actors(
     history: &History,
     at_rest: bool,
     expired: bool,
-) -> Result<usize, super::Violation> {
+) -> Result<usize, Violation> {
     let mut mail: BTreeMap<(&Address, &Address), Mail> = BTreeMap::new();
     for (actor, turns) in history.seen() {
         let mut pending = Pending::default();

@@ -70,6 +70,11 @@ impl Record {
         Self { actor, input, outputs, time, parent, generation, life: 0, seen: false }
     }
 
+    /// Whether the actor was empty before it.
+    pub(crate) fn starts(&self) -> bool {
+        self.parent.is_none()
+    }
+
     pub(crate) fn ends(&self) -> bool {
         self.outputs.contains(&Output::End)
     }
@@ -190,12 +195,5 @@ impl History {
             turns
         };
         self.actors.iter().map(|(actor, career)| (actor, turns_of(career))).collect()
-    }
-}
-
-impl Record {
-    /// Whether the actor was empty before it.
-    pub(crate) fn starts(&self) -> bool {
-        self.parent.is_none()
     }
 }

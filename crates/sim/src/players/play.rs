@@ -75,6 +75,7 @@ impl World {
         self.drive(number)
     }
 
+    /// A plain client has no timeouts, so its connection is closed for it once it is dead or done.
     fn close_idle_plain_client(&mut self, number: usize) -> Verdict {
         let player = &self.players.all[number];
         let connection = player.links.get(&plain::LINK).filter(|_| player.session.is_none());

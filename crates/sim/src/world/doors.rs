@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use super::connections::{Destination, FlowId, Stage};
 use super::{Happening, Host, World};
 use crate::agenda::Micros;
-use crate::check::Verdict;
+use crate::check::{Verdict, Violation};
 
 /// A door that is open in one process.
 pub(super) struct Door {
@@ -118,7 +118,7 @@ impl World {
         host: Host,
         key: (DoorId, NodeId),
         action: DoorAction,
-    ) -> Result<Option<DoorEvent>, crate::Violation> {
+    ) -> Result<Option<DoorEvent>, Violation> {
         let live = self.live_at(host, key.0);
         let (event, batch) = match action {
             DoorAction::Divert => return Ok(Some(DoorEvent::Diverted { connections: live.len() })),

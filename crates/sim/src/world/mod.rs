@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use decant_core::api::Event;
 use decant_core::api::directory::{Txn, TxnId};
 use decant_core::api::door::Tenure;
+use decant_core::api::operator::Command;
 use decant_core::ids::NodeId;
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
@@ -170,7 +171,7 @@ impl World {
             Happening::PlayerTimeout(player) => self.player_timeout(player)?,
             Happening::PlayerReturns(player) => self.player_returns(player)?,
             Happening::Fault => self.next_fault()?,
-            Happening::Unpark(host) => self.unpark(host),
+            Happening::Unpark(host) => self.order(host, Command::Unpark),
             Happening::PollDrain(host) => self.poll_drain(host)?,
         }
         Ok(())
