@@ -1,7 +1,7 @@
 # The journal
 
-Why Decant is as it is: each problem, the options with their numbers, and what failed. Read the
-[architecture](../docs/architecture.md) first, and then these, in this order.
+Why Decant is as it is: each problem, the options with their numbers, and what failed. The figures are those of their day;
+[benchmarks](../docs/benchmarks.md) has the latest. Read the [architecture](../docs/architecture.md) first, and then these, in this order.
 
 **The protocol**
 

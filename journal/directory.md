@@ -37,7 +37,7 @@ delivered it. So each node also keeps its outcomes until its watch passes them, 
 The client library's balancer spreads requests over all members, paused ones too. We keep a connection to each, write
 to the leader, and put the watch on a random member. A probe every 400 ms asks the others if the leader takes 200 ms.
 
-From `examples/idle_nodes.rs`, with three members on loopback. All drivers share one process. The machine had 32 cores
+From `crates/directory/examples/idle_nodes.rs`, with three members on loopback. All drivers share one process. The machine had 32 cores
 and a load of 70 to 130 from other work, so these are single, noisy runs, and the swaps' times are far too high.
 
 | nodes | etcd's idle cores | swap p50 / p99, ms | all paused: noticed after, ms | follower paused |

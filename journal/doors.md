@@ -49,7 +49,7 @@ retransmit timeout.
   from 256 to 16,384: the kernel doubles the table and waits for RCU. A target would have met that with players frozen. The
   table is now grown at the start.
 - **Fixed batches on a starved machine.** With round trips of 20 to 50 ms, 1,150 sockets took 7 to 10 s. A batch now grows
-  with the shortest of the last three holds, up to 128.
+  with the shortest of its recent holds, up to 128. At first that meant the last three, which was too few ([stalls](stalls.md#sockets-moved-too-fast)).
 - **A fixed timeout, likewise.** One run gave back 118 batches, some players' three times. See `bugs.md`.
 - **A busy door never looked empty.** Its tap and its listener share a token, so each packet made it seem that somebody
   waited to be accepted. Ten moves took 150 s in place of 3.

@@ -17,7 +17,7 @@ decant-lab floor workloads/drain-one.toml --pin --seconds 4 --seed 301    # with
 | ratio to an echo plus a sync | | 7.0 | 7.3 | |
 | ratio to an echo | | | | 2.9 |
 
-- The floor has no wait for the 3 ms beat, and no hop from gateway to host. Decant's load also has timers, broadcasts and
+- The floor has no wait for the beat, 3 ms at that commit, and no hop from gateway to host. Decant's load also has timers, broadcasts and
   relays through player actors, and its CPU includes etcd's 11 µs.
 - A sync costs as much CPU as 27 echoes, which is why turns share one.
 - The echo alone takes 43 of the 60 µs that a message may cost. CPU time here depends on how often cores sleep: the same

@@ -75,5 +75,6 @@ keep their largest size. The samples would miss a leak under about 0.1 MB, or on
 - **Resident memory follows the peaks.** A recovery or a drain lifts it, and the allocator can't give back a page that has one live
   block. A longer life has had higher peaks. This is inferred from the gap between the first two rows; how far it goes in a day is not known.
 
-The second guess was mimalloc, which keeps pages for each size. That was wrong too. With seed 7, one run each, the node ended at 109 MB
-with mimalloc, at 112 with large blocks left to glibc (`attempts/allocator-by-size.patch`), and at 106 with glibc alone. So nothing was changed.
+The second guess was the allocator of the time, mimalloc, which keeps pages for each size. That was wrong too. With seed 7, one run each, the node ended at 109 MB
+with mimalloc, at 112 with large blocks left to glibc (`attempts/allocator-by-size.patch`), and at 106 with glibc alone. So nothing was changed
+then. jemalloc came later, for another reason ([stalls](stalls.md#fresh-memory)).

@@ -33,7 +33,8 @@ whole quorum version 154.
 We had expected the choice of library to matter for CPU. What matters is the number of batches. A profile shows the time
 going to sleeping and waking threads, which is dear in a virtual machine. At 5,000 messages a second on a node, a batch
 every millisecond costs 90 µs for each message, and one every 4 ms costs 40. Ways to make syncs coincide were tried at 8
-nodes and 250 batches a second (two runs each). None is in use: they save at most 30%, and each slows the commit.
+nodes and 250 batches a second (two runs each). They save at most 30%, and each slows the commit, so none was taken then.
+Cutting batches at the same instants came back later, as [the beat](beat.md).
 
 | | syncs for each batch | CPU, µs | commit p50, ms |
 | --- | --- | --- | --- |

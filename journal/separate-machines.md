@@ -121,4 +121,5 @@ brought to agree within a beat.
 | 3,000 | 8.9, 9.0 ms | 9.7, 8.6 ms | 29, 30 ms | 43, 34 ms | 94, 94 µs | 97, 96 µs |
 | 6,000 | 16, 15 ms | 23, 17 ms | 62, 80 ms | 76, 57 ms | 55, 54 µs | 54, 54 µs |
 
-The default costs 0.3 ms at the median under light load, saves 2 to 3% of CPU there, and has the lower p99. It stays.
+Reading ahead, by 700 µs then and by two fifths of the beat now, costs 0.3 ms at the median under light load, saves 2 to 3% of CPU
+there, and has the lower p99. It stays the default.

@@ -2,7 +2,7 @@
 
 `crates/sim` runs the production core and the production client library in one thread, with simulated links, disks,
 directory, doors and clocks. A seed picks the cluster (1 to 9 machines), its settings and a mix of the
-21 kinds of fault in `Fault`. After the storm everything heals, and the cluster must come to rest within 90 s.
+25 kinds of fault in `Fault`. After the storm everything heals, and the cluster must come to rest within 90 s.
 
 ```sh
 make simulate                                                  # 100,000 seeds; each takes about 0.1 s of one core
@@ -42,14 +42,14 @@ fixed; 3,000 seeds were run after the last fix. The 99,995 that passed had:
 | simulated time | 26 days |
 
 All 100,000 were run twice more: at e8bb700, where all passed, and after the speed work, where seed 14167 never ended. After its fix
-(01b4979) they all passed again, and 10,000 after the one change since.
+(01b4979) they all passed again, and 10,000 after the next change. [The guarantees](../docs/guarantees.md#counts) have the latest run.
 
-In all it has found ten bugs, which are in [bugs.md](bugs.md). Two lost a shard and one ran a letter twice. That one showed
+In all it has found eleven bugs, which are in [bugs.md](bugs.md). Two lost a shard and one ran a letter twice. That one showed
 in a single seed of the 100,000, so the slice in `make test` is no substitute for the whole.
 
 ## Teeth
 
-Each patch in `crates/sim/mutants` removes a rule. These are the first seeds that caught them at d5bc6ad. Six more patches each put
+Each patch in `crates/sim/mutants` removes a rule. These are the first seeds that caught them at d5bc6ad. Seven more patches each put
 a bug back, and each was caught by its test. `make lint` checks that all still apply.
 
 | removed | seed | how it showed |
