@@ -23,7 +23,6 @@ mod settings;
 mod site;
 
 use std::{
-    ffi::OsStr,
     net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
     process::Command,
@@ -173,15 +172,8 @@ impl Cluster {
         self.site.network.outside.enter()
     }
 
-    /// Starts a program in the clients' network.
-    pub fn spawn(&self, program: impl AsRef<OsStr>, arguments: &[&str]) -> Result<Process> {
-        let mut command = tethered(program);
-        command.args(arguments);
-        self.spawn_command(command)
-    }
-
-    /// The same for a command made with [`tethered`].
-    pub fn spawn_command(&self, command: Command) -> Result<Process> {
+    /// Starts a command made with [`tethered`] in the clients' network.
+    pub(crate) fn spawn(&self, command: Command) -> Result<Process> {
         self.site.launcher.start(command, &self.site.network.outside)
     }
 

@@ -26,7 +26,7 @@ use super::{
 pub(super) struct Site {
     pub(super) network: Network,
     pub(super) launcher: Launcher,
-    pub(super) logs: PathBuf,
+    logs: PathBuf,
     /// Its threads are in the clients' namespace.
     pub(super) tasks: Handle,
     runtime: Option<Runtime>,

@@ -110,7 +110,7 @@ fn time_echoes(cluster: &Cluster, population: &Population, span: Duration) -> Re
         };
         let mut command = tethered(&cluster.plan().program);
         command.arg(CALLERS_FLAG).stdin(Stdio::piped()).stdout(Stdio::piped());
-        let mut process = cluster.spawn_command(command)?;
+        let mut process = cluster.spawn(command)?;
         let (mut input, output) =
             process.0.stdin.take().zip(process.0.stdout.take()).context("no pipes")?;
         orders::write(&mut input, &brief)?;

@@ -76,7 +76,7 @@ impl Generators {
         for index in 0..brief.generators {
             let mut command = tethered(&cluster.plan().program);
             command.arg(GENERATOR_FLAG).stdin(Stdio::piped()).stdout(Stdio::piped());
-            let mut process = cluster.spawn_command(command)?;
+            let mut process = cluster.spawn(command)?;
             let (mut input, output) =
                 process.0.stdin.take().zip(process.0.stdout.take()).context("no pipes")?;
             orders::write(&mut input, &Brief { index, ..brief.clone() })?;

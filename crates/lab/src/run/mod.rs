@@ -36,14 +36,12 @@ pub struct Options {
     pub windows: Vec<WindowReport>,
     /// How long a window lasts after the switch-off or the last move.
     pub aftermath: Duration,
-    /// The silence after which a client that waits for nothing pings. See [`default_idle_ping`].
+    /// The silence after which a client that waits for nothing pings, if not the lab's choice.
     pub idle_ping: Option<Duration>,
     /// A node that no pick hits, so that a leak has time to show.
     pub spared: Option<String>,
     /// Deletes destroyed disks as the run goes on, though that holds up the nodes' syncs.
     pub sweeps_disks: bool,
-    /// Whether to tell of progress on standard error.
-    pub is_verbose: bool,
 }
 
 impl Options {
@@ -57,13 +55,6 @@ impl Options {
             idle_ping: None,
             spared: None,
             sweeps_disks: false,
-            is_verbose: true,
-        }
-    }
-
-    fn say(&self, news: &str) {
-        if self.is_verbose {
-            eprintln!("{news}");
         }
     }
 }
@@ -90,7 +81,7 @@ pub(crate) struct Census {
 
 /// A client that only listens notices a dead door no sooner than it pings. Every 2 s meets the
 /// promise of recovery within 5 s, but one machine can afford only so many pings in all.
-pub fn default_idle_ping(streams: usize) -> Duration {
+fn default_idle_ping(streams: usize) -> Duration {
     if streams <= 50_000 { seconds(2.0) } else { decant_client::session::Timing::default().idle }
 }
 
@@ -107,7 +98,7 @@ pub fn start_cluster(workload: &Workload, options: &Options) -> Result<Cluster> 
     if workload.events.iter().any(|event| event.action.hold_point().is_some()) {
         cluster::set(&mut plan.settings, "protocol.hold_points=true")?;
     }
-    step(options, &format!("started {} nodes", plan.nodes), || Cluster::start(plan))
+    step(&format!("started {} nodes", plan.nodes), || Cluster::start(plan))
 }
 
 /// Runs the workload on a cluster that [`start_cluster`] has started.
@@ -125,29 +116,28 @@ pub fn run_on(cluster: &Cluster, workload: Workload, options: &Options) -> Resul
         }
         Ok(())
     };
-    step(options, &format!("seeded {actors} actors"), || runtime.block_on(seed))
-        .map_err(explain)?;
+    step(&format!("seeded {actors} actors"), || runtime.block_on(seed)).map_err(explain)?;
 
     let idle_ping = options.idle_ping.unwrap_or(default_idle_ping(streams));
     let generators =
         Arc::new(Generators::start(cluster, &population, !options.is_control, idle_ping)?);
-    let processes = generators.usage().len();
+    let processes = generators.pids().count();
     if cluster.plan().pin {
         cluster.pin(generators.pids())?;
     }
-    step(options, &format!("logged in from {processes} generators"), || generators.wait())
+    step(&format!("logged in from {processes} generators"), || generators.wait())
         .map_err(explain)?;
-    step(options, "settled", || cluster.wait_settled())?;
+    step("settled", || cluster.wait_settled())?;
 
     let run = Run { cluster, options, runtime, backend, generators, population };
     let mut outcome = run.play(idle_ping)?;
-    step(options, "checked every actor", || run.judge(&mut outcome))?;
+    step("checked every actor", || run.judge(&mut outcome))?;
     Ok(Report::new(outcome, cluster, options))
 }
 
-fn step<T>(options: &Options, done: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
+fn step<T>(done: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
     let begun = Instant::now();
-    work().inspect(|_| options.say(&format!("{done} in {:.1?}", begun.elapsed())))
+    work().inspect(|_| eprintln!("{done} in {:.1?}", begun.elapsed()))
 }
 
 struct Run<'a> {
@@ -195,7 +185,7 @@ impl Run<'_> {
             (at_first.actors.max(at_last.actors), at_first.streams.max(at_last.streams));
         generators.order(&Order::Finish);
         Ok(Outcome {
-            records: step(options, "logged out", || generators.wait())?,
+            records: step("logged out", || generators.wait())?,
             population: population.clone(),
             history: director.history.into_inner(),
             watch: watch.into_inner(),

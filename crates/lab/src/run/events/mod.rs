@@ -155,8 +155,7 @@ impl Director<'_> {
     }
 
     pub(super) fn say(&self, news: &str) {
-        self.options
-            .say(&format!("at {:.1} s, {news}", clock::now().since(self.zero).as_secs_f64()));
+        eprintln!("at {:.1} s, {news}", clock::now().since(self.zero).as_secs_f64());
     }
 
     /// The time since `from`, outages of the directory aside.
