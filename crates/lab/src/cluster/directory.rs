@@ -9,13 +9,11 @@ use tokio::task::JoinHandle;
 
 use super::{
     DirectoryKind,
-    network::{DIRECTORY_PEER_PORT, DIRECTORY_PORT},
+    network::{DIRECTORY_PEER_PORT, DIRECTORY_PORT, MEMBERS},
     process::{Runs, Usage, log_to, tethered},
     retry,
     site::Site,
 };
-
-const MEMBERS: usize = 3;
 
 /// etcd's defaults keep all history for ever, and let a member that was cut off depose the leader.
 const TUNING: [&str; 7] = [

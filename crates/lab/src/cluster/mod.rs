@@ -34,15 +34,14 @@ use anyhow::{Context, Result};
 use decant_credentials::{Claims, Credentials};
 use parking_lot::Mutex;
 
-pub(crate) use self::cores::go_before_the_nodes;
-pub(crate) use self::operator::DRAIN_LIMIT;
-pub use self::site::retry;
+pub(crate) use self::{cores::go_before_the_nodes, operator::DRAIN_LIMIT};
 pub use self::{
     directory::Directory,
     disk::{Disk, DiskImage},
     network::Cut,
     process::{Process, Usage, tethered},
     settings::set,
+    site::retry,
 };
 use self::{
     machines::Machine,
@@ -249,7 +248,12 @@ impl Cluster {
         &self.site.tasks
     }
 
-    pub(crate) fn url(&self, address: SocketAddr) -> String {
+    /// The authority of the doors' certificate, if they use TLS.
+    pub(crate) fn ca(&self) -> Option<String> {
+        self.plan.tls.then(|| self.credentials.ca.clone())
+    }
+
+    fn url(&self, address: SocketAddr) -> String {
         format!("{}://{address}/", if self.plan.tls { "wss" } else { "ws" })
     }
 

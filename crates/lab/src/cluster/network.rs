@@ -19,6 +19,9 @@ pub(super) const DIRECTORY_PORT: u16 = 7379;
 pub(super) const DIRECTORY_PEER_PORT: u16 = 7380;
 const RESERVATION_PORT: u16 = 7399;
 
+/// How many members etcd has.
+pub(super) const MEMBERS: usize = 3;
+
 /// The bridge's port for the outside. A node's port has the node's name.
 const OUTSIDE: &str = "outside";
 const OUTSIDE_MAC: &str = "02:00:00:01:00:00";
@@ -58,7 +61,7 @@ impl Network {
         switch.run("ip", &format!("{bridge}\n{}", cable(OUTSIDE, OUTSIDE_MAC, &outside)))?;
         let base = Ipv4Addr::new(10, 77, 0, 0);
         let network = Self { base, switch: Some(switch), outside, _reservation: None };
-        let addresses: String = (0..3)
+        let addresses: String = (0..MEMBERS)
             .map(|member| format!("addr add {}/16 dev eth0\n", network.directory(member)))
             .collect();
         network.outside.run("ip", &format!("{addresses}link set lo up\nlink set eth0 up\n"))?;
@@ -105,7 +108,7 @@ impl Network {
         let (port, namespace) = (super::name(number), Namespace::create(1 << 15)?);
         let mut script = format!("addr add {}/16 dev eth0\n", self.node(number));
         script += "link set lo up\nlink set eth0 up\n";
-        for member in 0..3 {
+        for member in 0..MEMBERS {
             script += &neighbour(self.directory(member), OUTSIDE_MAC);
         }
         for other in (1..=neighbours).filter(|other| *other != number) {

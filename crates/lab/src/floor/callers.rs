@@ -4,15 +4,13 @@ use std::{
     cmp::Reverse,
     collections::{BinaryHeap, VecDeque},
     io::{stdin, stdout},
-    os::fd::{AsFd, AsRawFd},
     sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use mio::{Events, Interest, Poll, Token, unix::SourceFd};
-use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
+use mio::{Events, Poll, Token};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -20,8 +18,8 @@ use super::{
     server::{DISK, ECHO},
 };
 use crate::{
-    clock::{self, NEVER, Time, seconds},
-    load::{Arrival, Socket, micros, orders, tls_config},
+    clock::{self, Time, seconds},
+    load::{Alarm, Arrival, Socket, micros, orders, tls_config},
     workload::exponential,
 };
 
@@ -48,7 +46,7 @@ pub(super) type Timings = Vec<u32>;
 pub(super) struct Streams {
     pub(super) poll: Poll,
     events: Events,
-    alarm: (TimerFd, Time),
+    alarm: Alarm,
     sockets: Vec<Socket>,
     buffer: Vec<u8>,
 }
@@ -57,12 +55,10 @@ impl Streams {
     /// Opens `count` streams, to the servers in turn. Each has had one echo.
     pub(super) fn open(servers: &[String], ca: Option<&str>, count: usize) -> Result<Self> {
         let tls: Option<Arc<_>> = ca.map(tls_config).transpose()?;
-        let (poll, alarm) =
-            (Poll::new()?, TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::empty())?);
-        let source = &mut SourceFd(&alarm.as_fd().as_raw_fd());
-        poll.registry().register(source, ALARM, Interest::READABLE)?;
+        let poll = Poll::new()?;
+        let alarm = Alarm::new(poll.registry(), ALARM)?;
         let (events, buffer) = (Events::with_capacity(256), vec![0; 64 << 10]);
-        let mut this = Self { poll, events, alarm: (alarm, NEVER), sockets: Vec::new(), buffer };
+        let mut this = Self { poll, events, alarm, sockets: Vec::new(), buffer };
         let (mut echoed, mut give_up) = (0, clock::now() + PATIENCE);
         while echoed < count {
             for stream in this.sockets.len()..count.min(echoed + CONNECTING_AT_ONCE) {
@@ -90,9 +86,8 @@ impl Streams {
     /// What has arrived on each stream. It may return early, with nothing.
     pub(super) fn wait(&mut self, until: Time) -> Result<Vec<(usize, Arrival)>> {
         let wait = until.since(clock::now());
-        if !wait.is_zero() && until != self.alarm.1 {
-            self.alarm.0.set(Expiration::OneShot(wait.into()), TimerSetTimeFlags::empty())?;
-            self.alarm.1 = until;
+        if !wait.is_zero() {
+            self.alarm.set(until)?;
         }
         self.poll
             .poll(&mut self.events, Some(if wait.is_zero() { wait } else { seconds(0.05) }))?;
@@ -111,8 +106,7 @@ impl Streams {
 
 /// Runs one process of callers.
 pub(crate) fn call() -> Result<()> {
-    // The same as a generator.
-    let _ = rustix::process::setpriority_process(None, -10);
+    crate::cluster::go_before_the_nodes();
     let brief: Brief = orders::read(&mut stdin())?;
     let mut streams = Streams::open(&brief.servers, brief.ca.as_deref(), brief.streams.len())?;
     orders::write(&mut stdout(), &())?;

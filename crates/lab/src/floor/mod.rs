@@ -9,9 +9,7 @@ mod writer;
 
 use std::{
     fmt::{self, Display, Formatter},
-    io::BufReader,
     net::TcpStream,
-    process::Stdio,
     time::Duration,
 };
 
@@ -22,7 +20,7 @@ use self::callers::{Brief, Timings};
 pub(crate) use self::{callers::call, server::serve};
 use crate::{
     clock::{self, seconds},
-    cluster::{Cluster, DirectoryKind, NetworkKind, Plan, Usage, retry, tethered},
+    cluster::{Cluster, DirectoryKind, NetworkKind, Plan, Usage, retry},
     game::Key,
     load::{self, orders},
     report::{Report, quantile_ms},
@@ -105,16 +103,10 @@ fn time_echoes(cluster: &Cluster, population: &Population, span: Duration) -> Re
             streams: streams.collect(),
             seed: random.u64(..),
             servers: cluster.doors(),
-            ca: ca(cluster),
+            ca: cluster.ca(),
             span,
         };
-        let mut command = tethered(&cluster.plan().program);
-        command.arg(CALLERS_FLAG).stdin(Stdio::piped()).stdout(Stdio::piped());
-        let mut process = cluster.spawn(command)?;
-        let (mut input, output) =
-            process.0.stdin.take().zip(process.0.stdout.take()).context("no pipes")?;
-        orders::write(&mut input, &brief)?;
-        callers.push((process, input, BufReader::new(output)));
+        callers.push(orders::start(cluster, CALLERS_FLAG, &brief)?);
     }
     for (_, _, output) in &mut callers {
         orders::read::<()>(output).context("the callers couldn't connect")?;
@@ -133,10 +125,6 @@ fn time_echoes(cluster: &Cluster, population: &Population, span: Duration) -> Re
         timings.extend(orders::read::<Timings>(output).context("the callers failed")?);
     }
     Ok(Step::new(&timings, span, used))
-}
-
-fn ca(cluster: &Cluster) -> Option<String> {
-    cluster.plan().tls.then(|| cluster.credentials().ca.clone())
 }
 
 fn cpu(processes: impl IntoIterator<Item = Usage>) -> Duration {

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use decant_core::api::config::Config;
 
 use super::{
-    Step, WARM_UP, ca,
+    Step, WARM_UP,
     callers::{PATIENCE, Streams, Timings},
     cpu,
     server::{Copy, KEEP},
@@ -22,7 +22,7 @@ const BATCH_BYTES: usize = 3000;
 
 /// Writes a batch in every commit interval, from this process.
 pub(super) fn time_syncs(cluster: &Cluster, span: Duration) -> Result<Step> {
-    let mut keepers = Streams::open(&cluster.doors(), ca(cluster).as_deref(), 2)?;
+    let mut keepers = Streams::open(&cluster.doors(), cluster.ca().as_deref(), 2)?;
     let mut copy = Copy::open(&cluster.data_dir("writer"), keepers.poll.registry())?;
     let used = || cpu(cluster.usage().into_iter().chain([Usage::of(std::process::id())]));
     let (interval, start) = (Config::default().commit_interval, clock::now());

@@ -3,7 +3,6 @@
 use std::{
     collections::VecDeque,
     io::{ErrorKind, stdin, stdout},
-    os::fd::{AsFd, AsRawFd},
     process::ExitCode,
     sync::{Arc, mpsc},
     time::Duration,
@@ -12,10 +11,10 @@ use std::{
 use anyhow::{Context, Result, bail};
 use decant_client::session::Timing;
 use decant_credentials::Minter;
-use mio::{Events, Interest, Poll, Token, Waker, unix::SourceFd};
-use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
+use mio::{Events, Poll, Token, Waker};
 
 use super::{
+    Alarm,
     book::Book,
     client::Io,
     crowd::{Crowd, Roster},
@@ -75,30 +74,22 @@ fn run() -> Result<()> {
     crate::cluster::go_before_the_nodes();
     decant_node::memory::keep_reserve()?;
     let mut poll = Poll::new()?;
-    let brief: orders::Brief = orders::read(&mut stdin())?;
+    let brief: Brief = orders::read(&mut stdin())?;
     let look_every =
         LOOK_EVERY * (brief.generators as u32).div_ceil(GENERATORS_AT_FULL_PACE).pow(2);
     let mut generator = Generator::new(brief, &poll)?;
     let orders = listen(Waker::new(poll.registry(), WAKE)?);
-    // The poll's own timeout counts in milliseconds, which would show in every delay.
-    let alarm = TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::empty())?;
-    poll.registry().register(
-        &mut SourceFd(&alarm.as_fd().as_raw_fd()),
-        WAKE,
-        Interest::READABLE,
-    )?;
-    let (mut events, mut alarm_at, mut review_at) = (Events::with_capacity(256), NEVER, Time(0));
+    let mut alarm = Alarm::new(poll.registry(), WAKE)?;
+    let (mut events, mut review_at) = (Events::with_capacity(256), Time(0));
     loop {
         let due = generator.next_due().min(review_at);
         let wait = due.since(clock::now());
-        if wait >= BUSY_BELOW && due != alarm_at {
-            alarm.set(Expiration::OneShot(wait.into()), TimerSetTimeFlags::empty())?;
-            alarm_at = due;
-        }
         // Whoever sends to a sleeping process pays for waking it, and here that is a node, which
         // real clients never make pay. So a busy generator looks at its sockets by the clock.
         let is_busy = wait < BUSY_BELOW;
-        if is_busy && !wait.is_zero() && events.iter().count() < events.capacity() {
+        if !is_busy {
+            alarm.set(due)?;
+        } else if !wait.is_zero() && events.iter().count() < events.capacity() {
             std::thread::sleep(look_every);
         }
         match poll.poll(&mut events, Some(if is_busy { Duration::ZERO } else { REVIEW_EVERY })) {

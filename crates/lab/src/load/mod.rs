@@ -1,5 +1,6 @@
 //! The load: real WebSocket clients, in as many generator processes as it takes.
 
+mod alarm;
 mod book;
 mod client;
 mod crowd;
@@ -12,26 +13,27 @@ mod socket;
 
 use std::{
     collections::HashMap,
-    io::BufReader,
-    process::{ChildStdin, ChildStdout, Stdio},
+    io::Read,
+    process::ChildStdin,
     sync::{Arc, mpsc},
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use self::orders::{Brief, News};
 pub(crate) use self::{
+    alarm::Alarm,
     generator::{generate, tls_config},
     orders::Order,
     records::{Career, Delay, Records, Support, Tie, micros},
     socket::{Arrival, Socket},
 };
 use crate::{
-    cluster::{Cluster, Process, Usage, tethered},
+    cluster::{Cluster, Process, Usage},
     game::Key,
     workload::{Pace, Population},
 };
@@ -59,7 +61,6 @@ impl Generators {
         with_events: bool,
         idle_ping: Duration,
     ) -> Result<Self> {
-        let credentials = cluster.credentials();
         let brief = Brief {
             workload: population.workload.text.clone(),
             seed: population.workload.seed,
@@ -67,19 +68,15 @@ impl Generators {
             generators: generators_needed(population)?,
             with_events,
             doors: cluster.doors(),
-            ca: cluster.plan().tls.then(|| credentials.ca.clone()),
-            token_key: credentials.token_key.clone(),
+            ca: cluster.ca(),
+            token_key: cluster.credentials().token_key.clone(),
             idle_ping,
         };
         let ((sender, news), vacancies) = (mpsc::channel(), Arc::<Vacancies>::default());
         let mut processes = Vec::new();
         for index in 0..brief.generators {
-            let mut command = tethered(&cluster.plan().program);
-            command.arg(GENERATOR_FLAG).stdin(Stdio::piped()).stdout(Stdio::piped());
-            let mut process = cluster.spawn(command)?;
-            let (mut input, output) =
-                process.0.stdin.take().zip(process.0.stdout.take()).context("no pipes")?;
-            orders::write(&mut input, &Brief { index, ..brief.clone() })?;
+            let (process, input, output) =
+                orders::start(cluster, GENERATOR_FLAG, &Brief { index, ..brief.clone() })?;
             let (sender, vacancies) = (sender.clone(), vacancies.clone());
             std::thread::spawn(move || relay(output, &sender, &vacancies));
             processes.push((process, Mutex::new(input)));
@@ -125,8 +122,7 @@ impl Generators {
     }
 }
 
-fn relay(output: ChildStdout, sender: &mpsc::Sender<News>, vacancies: &Vacancies) {
-    let mut output = BufReader::new(output);
+fn relay(mut output: impl Read, sender: &mpsc::Sender<News>, vacancies: &Vacancies) {
     loop {
         let news = orders::read(&mut output)
             .unwrap_or_else(|why| News::Failed(format!("it ended: {why}")));

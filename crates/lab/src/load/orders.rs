@@ -1,15 +1,21 @@
 //! What the lab and its generators tell each other, over each generator's standard input and output.
+//! The floor's callers are started and spoken to in the same way.
 
 use std::{
-    io::{Read, Write},
+    io::{BufReader, Read, Write},
+    process::{ChildStdin, ChildStdout, Stdio},
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::Records;
-use crate::{clock::Time, game::Key};
+use crate::{
+    clock::Time,
+    cluster::{Cluster, Process, tethered},
+    game::Key,
+};
 
 /// The first thing that a generator reads.
 #[derive(Clone, Serialize, Deserialize)]
@@ -52,6 +58,21 @@ pub(super) enum News {
     Quiet,
     Records(Box<Records>),
     Failed(String),
+}
+
+/// Starts the cluster's program in the clients' network, to play the part that `flag` names.
+pub(crate) fn start(
+    cluster: &Cluster,
+    flag: &str,
+    brief: &impl Serialize,
+) -> Result<(Process, ChildStdin, BufReader<ChildStdout>)> {
+    let mut command = tethered(&cluster.plan().program);
+    command.arg(flag).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut process = cluster.spawn(command)?;
+    let (mut input, output) =
+        process.0.stdin.take().zip(process.0.stdout.take()).context("no pipes")?;
+    write(&mut input, brief)?;
+    Ok((process, input, BufReader::new(output)))
 }
 
 pub(crate) fn write(to: &mut impl Write, value: &impl Serialize) -> Result<()> {

@@ -19,6 +19,7 @@ pub use crate::{check::Check, run::history::MarkKind};
 use crate::{
     clock::Time,
     cluster::{self, Cluster, DRAIN_LIMIT, Usage},
+    load::micros,
     run::{
         Options, Outcome,
         history::{Subject, Window},
@@ -140,10 +141,7 @@ fn directory(
     let is_in_drain =
         |read: &Read| history.windows.iter().any(|w| (w.from..=w.done).contains(&read.due));
     let p99 = |wanted: &dyn Fn(&Read) -> bool| {
-        quantile_ms(
-            reads.iter().filter(|read| wanted(read)).map(|read| read.took.as_micros() as u32),
-            0.99,
-        )
+        quantile_ms(reads.iter().filter(|read| wanted(read)).map(|read| micros(read.took)), 0.99)
     };
     // Each transaction that writes raises etcd's revision by one.
     let (mut highest, mut writes, mut was_in_drain) = (0, 0, false);
