@@ -64,10 +64,12 @@ pub(crate) fn judge_breaks(
         findings.count(Check::Reconnects, 1, || {
             let Break { client, door, why, .. } = broken;
             let seconds = |time: Time| (time.0 as f64 - zero.0 as f64) / 1e6;
-            let holders = broken.holders.iter().map(|(from, node)| format!("n{node} from {:.3} s", seconds(*from)));
+            let holder =
+                |(from, node): &(Time, u32)| format!("n{node} from {:.3} s", seconds(*from));
             let (at, heard) = (seconds(broken.at), seconds(broken.last_heard));
-            let holders = holders.collect::<Vec<_>>().join(", ");
-            format!("{client:?} at {at:.3} s: {why}; {door} last heard at {heard:.3} s; held by [{holders}]")
+            let holders = broken.holders.iter().map(holder).collect::<Vec<_>>().join(", ");
+            let past = format!("{door} last heard at {heard:.3} s; held by [{holders}]");
+            format!("{client:?} at {at:.3} s: {why}; {past}")
         });
     }
 }

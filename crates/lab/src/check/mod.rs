@@ -1,21 +1,21 @@
 //! The checker. It judges from what clients sent and got, never from the runtime's counters.
 
-mod audit;
 mod breaks;
 mod ledger;
 mod owners;
 mod sequence;
+mod summaries;
 
 use std::{collections::BTreeMap, fmt};
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
-    audit::{Plays, audit},
     breaks::{Break, Excuse, judge_breaks},
     ledger::Ledger,
     owners::Owners,
     sequence::Sequence,
+    summaries::{Plays, judge_summaries},
 };
 
 /// How many errors of each kind are described. All are counted.

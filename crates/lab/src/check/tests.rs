@@ -125,7 +125,7 @@ impl Round {
         });
         at_end(&mut summaries);
         let plays = [Plays { from: CLIENT, to: ROOM, count: 4, via_player: self.via_player }];
-        self.findings.merge(audit(&self.population, &plays, &summaries));
+        self.findings.merge(judge_summaries(&self.population, &plays, &summaries));
         owners.judge(&mut self.findings);
         self.findings.errors.into_iter().filter(|(_, errors)| *errors > 0).collect()
     }

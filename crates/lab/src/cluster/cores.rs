@@ -10,13 +10,15 @@ use nix::{
     sched::{CpuSet, sched_getaffinity, sched_setaffinity},
     unistd::Pid,
 };
-
 use rustix::process;
 
 use super::Cluster;
 
+/// The cores that a pinned process shares with others, where nodes outnumber cores.
 const GROUP: usize = 4;
-const PROBES: usize = 50;
+/// How many syncs it takes to show which core has the disk's interrupts.
+const TRIAL_SYNCS: usize = 50;
+/// By how much one step of niceness changes a thread's share, in Linux.
 const WEIGHT_PER_NICENESS: f64 = 1.25;
 
 /// For a thread that stands for another machine, which wouldn't queue for the nodes' cores. This
@@ -33,9 +35,10 @@ pub(super) fn avoid_disk_interrupts(thread: Pid, folder: &Path, nodes: usize) ->
     if cores_in(&allowed).len() < 2 * nodes.max(4) {
         return Ok(());
     }
-    let (path, before) = (folder.join("probe"), interrupts()?);
+    let (path, before) = (folder.join("trial"), interrupts()?);
     let file = fs::File::create(&path)?;
-    (0..PROBES).try_for_each(|_| file.write_all_at(&[0], 0).and_then(|()| file.sync_data()))?;
+    (0..TRIAL_SYNCS)
+        .try_for_each(|_| file.write_all_at(&[0], 0).and_then(|()| file.sync_data()))?;
     let taken =
         interrupts()?.into_iter().zip(before).map(|(now, before)| now.saturating_sub(before));
     if let Some((core, _)) = taken.enumerate().max_by_key(|(_, count)| *count) {

@@ -27,14 +27,14 @@ pub(super) const KEEP: u8 = 1;
 pub(super) const DISK: Token = Token(0);
 
 /// One copy of one log, in a real store.
-pub(super) struct Copy {
+pub(super) struct LogCopy {
     store: Store,
     events: mpsc::Receiver<DiskEvent>,
     appended: Index,
     synced: Index,
 }
 
-impl Copy {
+impl LogCopy {
     /// A sync wakes the poll with [`DISK`].
     pub(super) fn open(folder: &Path, registry: &Registry) -> Result<Self> {
         let (waker, (sender, events)) = (Arc::new(Waker::new(registry, DISK)?), mpsc::channel());
@@ -78,7 +78,7 @@ pub(crate) fn serve(path: &Path) -> Result<()> {
         limits: Limits::default(),
     };
     let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(1024));
-    let mut copy = Copy::open(&folder.join(text(&config["data_dir"])), poll.registry())?;
+    let mut copy = LogCopy::open(&folder.join(text(&config["data_dir"])), poll.registry())?;
     let mut edge = Edge::new(edge, poll.registry(), 1..1 << 32)?;
     let mut waiting = VecDeque::new();
     loop {

@@ -9,7 +9,7 @@ use super::{
     Step, WARM_UP,
     callers::{PATIENCE, Streams, Timings},
     cpu,
-    server::{Copy, KEEP},
+    server::{KEEP, LogCopy},
 };
 use crate::{
     clock,
@@ -23,7 +23,7 @@ const BATCH_BYTES: usize = 3000;
 /// Writes a batch in every commit interval, from this process.
 pub(super) fn time_syncs(cluster: &Cluster, span: Duration) -> Result<Step> {
     let mut keepers = Streams::open(&cluster.doors(), cluster.ca().as_deref(), 2)?;
-    let mut copy = Copy::open(&cluster.data_dir("writer"), keepers.poll.registry())?;
+    let mut copy = LogCopy::open(&cluster.data_dir("writer"), keepers.poll.registry())?;
     let used = || cpu(cluster.usage().into_iter().chain([Usage::of(std::process::id())]));
     let (interval, start) = (Config::default().commit_interval, clock::now());
     let due = |batch: u64| start + interval * batch as u32;

@@ -243,7 +243,7 @@ impl Run<'_> {
         if let Err(error) = inspected {
             findings.count(Check::Unanswered, 1, || format!("{error:#}"));
         }
-        findings.merge(check::audit(population, &records.plays, &records.summaries));
+        findings.merge(check::judge_summaries(population, &records.plays, &records.summaries));
         std::mem::take(&mut records.owners).judge(findings);
         check::judge_breaks(&records.breaks, &history.excuses, timed.0, findings);
         Ok(())

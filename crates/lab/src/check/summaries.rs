@@ -28,7 +28,7 @@ struct Mail {
 }
 
 /// Judges each summary, which is listed under the actor that was asked for it.
-pub(crate) fn audit(
+pub(crate) fn judge_summaries(
     population: &Population,
     plays: &[Plays],
     summaries: &[(Key, Summary)],
