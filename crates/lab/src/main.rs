@@ -13,11 +13,12 @@ use decant_lab::{
     cluster::{self, DirectoryKind, NetworkKind, Plan},
     floor::{self, Comparison},
     push,
-    report::Report,
+    report::{Report, WindowReport},
     run::{self, Options},
     soak,
     workload::Workload,
 };
+use serde::Serialize;
 
 /// Runs real Decant clusters on this machine, loads them, breaks them and checks them.
 ///
@@ -134,12 +135,22 @@ fn run(file: &Path, is_control: bool, windows_of: Option<&Path>, common: &Common
     let workload = common.load(file)?;
     let mut options = Options { is_control, ..common.options()? };
     if let Some(path) = windows_of {
-        let report = fs::read(path).with_context(|| path.display().to_string())?;
-        let mut report: serde_json::Value = serde_json::from_slice(&report)?;
-        options.windows = serde_json::from_value(report["drains"]["windows"].take())?;
+        options.windows = read_windows(path).with_context(|| {
+            format!("reading {}; --windows-of takes what `run --report` wrote", path.display())
+        })?;
     }
     let report = run::run(workload, &options)?;
-    common.publish(&report, &file.file_name().unwrap_or_default().to_string_lossy())
+    common.publish(&report, &title(file))
+}
+
+fn read_windows(report: &Path) -> Result<Vec<WindowReport>> {
+    let mut report: serde_json::Value = serde_json::from_slice(&fs::read(report)?)?;
+    let windows = report.pointer_mut("/drains/windows").context("it has no drains.windows")?;
+    Ok(serde_json::from_value(windows.take())?)
+}
+
+fn title(file: &Path) -> String {
+    file.file_name().unwrap_or_default().to_string_lossy().into()
 }
 
 fn compare(file: &Path, span: Duration, common: &Common) -> Result<bool> {
@@ -147,10 +158,7 @@ fn compare(file: &Path, span: Duration, common: &Common) -> Result<bool> {
     let floor = floor::measure(common.load(file)?, &options.plan, span)?;
     let comparison = Comparison { floor, run: run::run(common.load(file)?, &options)? };
     println!("{comparison}");
-    if let Some(path) = &common.report {
-        fs::write(path, serde_json::to_vec_pretty(&comparison)?)
-            .with_context(|| format!("writing {}", path.display()))?;
-    }
+    common.write(&comparison, &comparison.run, &title(file))?;
     Ok(comparison.run.passed)
 }
 
@@ -174,22 +182,21 @@ impl Common {
 
     fn publish(&self, report: &Report, title: &str) -> Result<bool> {
         println!("{report}");
-        if let Some(path) = &self.report {
-            let write = || {
-                fs::create_dir_all(path.parent().unwrap_or(path))?;
-                fs::write(path, serde_json::to_vec_pretty(report)?)?;
-                // A report that goes to a device or a pipe has no "beside".
-                let has_room = path.is_file()
-                    && !path.is_symlink()
-                    && path.extension() != Some("html".as_ref());
-                if has_room {
-                    fs::write(path.with_extension("html"), report.html(title))
-                } else {
-                    Ok(())
-                }
-            };
-            write().with_context(|| format!("writing {}", path.display()))?;
-        }
+        self.write(report, report, title)?;
         Ok(report.passed)
+    }
+
+    /// Does what `--report` asks for.
+    fn write(&self, json: &impl Serialize, page: &Report, title: &str) -> Result<()> {
+        let Some(path) = &self.report else { return Ok(()) };
+        let write = || {
+            fs::create_dir_all(path.parent().unwrap_or(path))?;
+            fs::write(path, serde_json::to_vec_pretty(json)?)?;
+            // A report that goes to a device or a pipe has no "beside".
+            let has_room =
+                path.is_file() && !path.is_symlink() && path.extension() != Some("html".as_ref());
+            if has_room { fs::write(path.with_extension("html"), page.html(title)) } else { Ok(()) }
+        };
+        write().with_context(|| format!("writing {}", path.display()))
     }
 }

@@ -248,6 +248,20 @@ fn the_floor_echoes_at_the_workloads_rate_and_commits_every_batch() {
 }
 
 #[test]
+fn the_floor_writes_its_report_and_its_page_into_a_new_folder() {
+    let folder = fresh_folder("floor");
+    let (file, out) = (folder.join("workload.toml"), folder.join("new/out.json"));
+    fs::write(&file, SMALL).unwrap();
+    let mut lab = Command::new(LAB);
+    lab.arg("floor").arg(file).args(["--seconds", "1", "--report"]).arg(&out);
+    assert!(lab.status().unwrap().success());
+
+    let report: Value = serde_json::from_slice(&fs::read(&out).unwrap()).unwrap();
+    assert!(report["floor"]["echo"].is_object() && report["run"]["passed"] == true, "{report}");
+    assert!(out.with_extension("html").is_file());
+}
+
+#[test]
 fn a_run_with_a_kill_passes_though_the_labs_clock_is_behind_the_wall() {
     let file = fresh_folder("stepped").join("workload.toml");
     fs::write(&file, format!("{SMALL}[[events]]\nat_s = 1\ndo = 'kill'")).unwrap();
