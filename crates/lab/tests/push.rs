@@ -20,6 +20,9 @@ fn every_answer_is_checked_through_a_drain() -> anyhow::Result<()> {
         actors: 10,
         start_at: None,
     };
+    let empty = push::run(&Options { actors: 0, ..options.clone() });
+    assert!(empty.is_err(), "a load that checks nothing passed: {empty:?}");
+
     let load = thread::spawn(move || push::run(&options));
     let has_load = || cluster.statuses().iter().map(|node| node.actors).sum::<u64>() >= 80;
     while !has_load() && !load.is_finished() {

@@ -8,7 +8,7 @@ mod tally;
 
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use decant_client::{Client, Config};
 use decant_credentials::{Claims, Minter, file};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
@@ -84,18 +84,22 @@ impl Schedule {
 
 /// Seeds the actors, sends the load, and then checks each actor's state and ends it.
 pub fn run(options: &Options) -> Result<Outcome> {
+    ensure!(
+        ![options.connections, options.actors, options.seconds].contains(&0),
+        "--connections, --actors and --seconds must each be at least 1"
+    );
     tokio::runtime::Runtime::new()?.block_on(async {
         let (clients, senders) = open(options).await?;
         let ready = clock::now();
         let start = options.start_at.map_or(ready, |time| Time(0) + Duration::from_secs(time));
-        anyhow::ensure!(
+        ensure!(
             ready <= start,
-            "seeding ended {:.1?} after --start-at",
+            "seeding ended {:.1?} after --start-at; name a later time",
             ready.since(start)
         );
         let schedule = Arc::new(Schedule {
             start,
-            step: Duration::from_secs(options.seconds.max(1).into()),
+            step: Duration::from_secs(options.seconds.into()),
             rates: options.rates.iter().map(|rate| rate / senders.len() as f64).collect(),
         });
         let tally = Arc::new(Mutex::new(Tally::new(schedule.clone())));
