@@ -146,7 +146,10 @@ impl Size {
 
     fn check(self, key: &str) -> Result<()> {
         let Self::LogNormal { median, p99, max } = self else { return Ok(()) };
-        ensure!(0.0 < median && median <= p99 && 0.0 <= max, "{key} needs 0 < median <= p99");
+        ensure!(
+            0.0 < median && median <= p99 && 0.0 <= max,
+            "{key} needs 0 < median <= p99, and 0 <= max"
+        );
         Ok(())
     }
 }
