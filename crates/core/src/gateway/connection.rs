@@ -44,7 +44,9 @@ pub(crate) struct Connection {
     paused: bool,
     #[serde(skip)]
     pub(super) congested: bool,
-    /// When it may next be asked to hand over.
+    /// How often it was asked to hand over, and when it may be again.
+    #[serde(skip)]
+    pub(super) asked: u32,
     #[serde(skip)]
     pub(super) ask_again_at: Instant,
     /// When its joins so far would be over, if each took a gap.
@@ -65,6 +67,7 @@ impl Connection {
             unacked: (0, 0),
             paused: false,
             congested: false,
+            asked: 0,
             ask_again_at: Instant::default(),
             joined_until: Instant::default(),
         }

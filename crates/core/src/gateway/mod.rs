@@ -184,15 +184,28 @@ impl Gateway {
         let able =
             self.connections.iter_mut().filter(|(_, it)| !it.plain && it.ask_again_at <= now);
         for (&id, connection) in able.take(count) {
-            connection.ask_again_at = cx.after(ASK_AGAIN_AFTER);
+            (connection.asked, connection.ask_again_at) =
+                (connection.asked + 1, cx.after(ASK_AGAIN_AFTER));
             let doors = other_doors(cx);
             send(cx, id, DoorFrame::Handover { doors });
         }
     }
 
-    /// How many clients could not resume if their connections were cut.
-    pub(crate) fn plain_count(&self) -> usize {
-        self.connections.values().filter(|connection| connection.plain).count()
+    /// Why clients that are to hand over are still here.
+    pub(crate) fn obstacle(&self) -> Option<String> {
+        let count =
+            |is: fn(&Connection) -> bool| self.connections.values().filter(|it| is(it)).count();
+        match (count(|it| it.plain), count(|it| it.asked > 1)) {
+            (0, 0) => None,
+            (0, slow) => Some(format!(
+                "{slow} clients were asked to hand over and haven't; \
+                 see that they can reach the other nodes, and that the certificate names those"
+            )),
+            (plain, _) => Some(format!(
+                "{plain} clients can't hand over and their sockets can't move, \
+                 so switching off would cut them"
+            )),
+        }
     }
 }
 

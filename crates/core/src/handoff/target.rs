@@ -208,6 +208,8 @@ impl Arrival {
         }
         let mut actors = self.intake.take_actors();
         for actor in actors.values_mut() {
+            // The next count is seconds away, and a new node's state is all that it was just given.
+            log.pace.state_bytes += actor.image().snapshot.len() as u64;
             (actor.books.checkpoint, actor.books.last_batch) = (self.first_batch, hold);
         }
         let gate = Gate::Fenced { queue: std::mem::take(&mut self.queue), forward_to: None };

@@ -11,6 +11,7 @@ use std::time::Duration;
 use super::{EnvoyMessage, Log, Urgency};
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{Notice, Standing};
+use crate::cluster::liveness::LivenessMessage;
 use crate::cluster::membership;
 use crate::cluster::records::{self, KeeperRecord, MemberRecord, SegmentRecord};
 use crate::cluster::view::Member;
@@ -18,13 +19,15 @@ use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::ids::{Index, NodeId, SegmentId};
 use crate::peer::Traffic;
-use crate::time::Instant;
+use crate::time::{Instant, Spell};
 
 /// A keeper that takes this long over a batch is replaced, and then passed over for a while.
 const SLOW_KEEPER: Duration = Duration::from_secs(3);
 const SHUNNED_FOR: Duration = Duration::from_secs(30);
 /// A node that drains is about to drop its log, so it only renews it for others' sake after this.
 const DRAIN_PATIENCE: Duration = Duration::from_secs(20);
+/// How long a new log waits for links to its best keepers, before it makes do with others.
+const LINKS_PATIENCE: Duration = Duration::from_millis(500);
 /// The log is trimmed at this multiple of the state, which bounds the cost of checkpoints.
 const TRIM_FACTOR: u64 = 4;
 /// The memory that batches may take while they wait for the slowest keeper.
@@ -48,6 +51,8 @@ pub(crate) struct Chain {
     shunned: BTreeMap<NodeId, Instant>,
     /// While the directory is unreachable: the nodes that are leaving, which the view may not show.
     leaving: BTreeSet<NodeId>,
+    /// Of needing a log and having none.
+    opening: Spell,
     active_at: Instant,
     urgency: Urgency,
 }
@@ -60,6 +65,7 @@ impl Chain {
             mark: (cx.now.instant, Index(0)),
             shunned: BTreeMap::new(),
             leaving: BTreeSet::new(),
+            opening: Spell::default(),
             active_at: cx.now.instant,
             urgency: Urgency::Routine,
         }
@@ -139,6 +145,7 @@ impl Chain {
         let keepers = self.record.segments.iter().flat_map(|segment| &segment.keepers);
         self.urgency =
             keepers.map(|it| self.urgency_of(cx, it.id)).min().unwrap_or(Urgency::Routine);
+        self.opening.note(cx.now.instant, needed && self.is_closed());
         if self.pending.is_some() || (!cx.view.reachable && self.leaving.is_empty()) {
             return;
         }
@@ -148,7 +155,10 @@ impl Chain {
             }
             return;
         }
-        let best = self.best_keepers(cx);
+        let best = self.best_keepers(cx, |node| cx.linked.contains(&node));
+        if self.is_closed() && self.awaits_links(cx) {
+            return;
+        }
         let oversized = log.segment.as_ref().is_some_and(|segment| {
             let limit = cx.config.log_trim_bytes.max(TRIM_FACTOR * log.pace.state_bytes);
             (segment.bytes > limit && self.record.segments.len() == 1)
@@ -173,6 +183,15 @@ impl Chain {
         if best.len() > cx.config.copies / 2 && (oversized || better) && !waits {
             self.extend(cx, log, best);
         }
+    }
+
+    /// Has the links to a new log's best keepers made first. Those that are up by chance are often to
+    /// nodes that drain, which would then have to wait for this one to replace them.
+    fn awaits_links(&self, cx: &mut Context) -> bool {
+        let mut unlinked = self.best_keepers(cx, |_| true);
+        unlinked.retain(|it| it.id != cx.me.id && !cx.linked.contains(&it.id));
+        unlinked.iter().for_each(|it| cx.send(it.id, Traffic::Liveness(LivenessMessage::Ping)));
+        !unlinked.is_empty() && !self.opening.has_lasted(LINKS_PATIENCE, cx.now.instant)
     }
 
     /// How soon the copies on this keeper should go.
@@ -229,10 +248,10 @@ impl Chain {
     }
 
     /// This node and those after it on the ring, so that each node keeps about as many copies.
-    fn best_keepers(&self, cx: &Context) -> Vec<KeeperRecord> {
+    fn best_keepers(&self, cx: &Context, is_linked: impl Fn(NodeId) -> bool) -> Vec<KeeperRecord> {
         let usable = |member: &&Member| {
             matches!(member.standing, Standing::Active | Standing::Draining)
-                && cx.linked.contains(&member.id())
+                && is_linked(member.id())
         };
         let mut candidates: Vec<_> = cx.view.ring_after(cx.me.id).filter(usable).collect();
         let mut chosen = vec![&cx.me];

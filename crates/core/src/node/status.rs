@@ -38,11 +38,9 @@ impl Node {
 
     fn drain_obstacle(&self) -> Option<String> {
         let stranded = self.cx.cordoned && !self.doors.must_move(&self.cx);
-        let plain = if stranded { self.gateway.plain_count() } else { 0 };
         let objection = self.placement.last_objection.as_ref().map(ToString::to_string);
-        objection.or_else(|| self.doors.obstacle(&self.cx)).or_else(|| {
-            (plain > 0).then(|| format!("{plain} clients can't hand over and their sockets can't move, so switching off would cut them"))
-        })
+        let of_clients = || stranded.then(|| self.gateway.obstacle()).flatten();
+        objection.or_else(|| self.doors.obstacle(&self.cx)).or_else(of_clients)
     }
 
     /// Each node tells of its own actors, or all would have the problem.
