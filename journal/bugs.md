@@ -38,3 +38,4 @@
 - **A drain waited without a word for a node that couldn't reach the directory.** Only a log's writer can replace its keepers. The drain still waits, also beyond 90 s, but names that node a second after it is empty. A first fix overlooked a writer that was cut off between its new segment and its trim. Found by the audit, seed 3552357160. Test: `make audit AUDIT="--only 'writer_cut:.*'"`.
 - **A dead node's actors stayed down while its executor was cut from the directory,** and nobody reported it. Now pongs say whether a node reaches the directory, and the next on the ring stands in. Found by the audit, seed 1846466338. Test: `make audit AUDIT="--only executor_cut"`.
 - **A busy connection was held through the rest between two batches,** for seconds where drains were spread far, so clients gave it up. Now a flow is held only when the next pick is soon. Test: `make audit AUDIT="--only crowd:calm --set protocol.drain_spread_ms=45000"`.
+- **A quiet node hung up without its reason.** A closing connection's 2 s were counted from the last pass of the loop, so after a longer sleep they were over before its `error` was written. Now they count from the close. Found by reading. Test: `last_words_are_written_also_by_an_edge_that_has_slept_for_long`.

@@ -68,6 +68,20 @@ fn close_writes_everything_first_even_with_unread_input() {
 }
 
 #[test]
+fn last_words_are_written_also_by_an_edge_that_has_slept_for_long() {
+    let server = server();
+    let (mut client, id) = server.connect();
+    // Longer than a closing connection is given.
+    thread::sleep(Duration::from_millis(2500));
+    server.with(move |edge| {
+        edge.send(id, Kind::Text, b"the reason");
+        edge.close(id);
+    });
+    assert_eq!(client.read().unwrap(), "the reason".into());
+    assert!(client.read().unwrap().is_close());
+}
+
+#[test]
 fn a_message_that_arrives_with_the_hangup_is_read_before_it() {
     let server = server();
     let mut client = clients::connect(server.address);

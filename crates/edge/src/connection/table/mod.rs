@@ -66,8 +66,7 @@ pub(crate) struct Table {
     write_deadlines: VecDeque<(Instant, ConnectionId)>,
     handshake_deadlines: VecDeque<(Instant, ConnectionId)>,
     closing_deadlines: VecDeque<(Instant, ConnectionId)>,
-    /// When this pass began to write, or the last one did.
-    now: Instant,
+    last_flush: Instant,
     pub(crate) events: VecDeque<EdgeEvent>,
 }
 
@@ -98,7 +97,7 @@ impl Table {
             write_deadlines: VecDeque::new(),
             handshake_deadlines: VecDeque::new(),
             closing_deadlines: VecDeque::new(),
-            now: Instant::now(),
+            last_flush: Instant::now(),
             events: VecDeque::new(),
         }
     }
@@ -255,7 +254,7 @@ impl Table {
         if mem::replace(&mut connection.stage, Stage::Closing) != Stage::Closing {
             connection.stream.end();
             self.closing_count += 1;
-            self.closing_deadlines.push_back((self.now + CLOSING_TIMEOUT, id));
+            self.closing_deadlines.push_back((Instant::now() + CLOSING_TIMEOUT, id));
             self.want_write(id);
             self.want_turn(id);
         }
@@ -295,7 +294,7 @@ impl Table {
 
     /// Writes all that this pass has produced, and begins the next.
     pub(crate) fn flush(&mut self, now: Instant) {
-        let pass = now.saturating_duration_since(mem::replace(&mut self.now, now));
+        let pass = now.saturating_duration_since(mem::replace(&mut self.last_flush, now));
         let was_busy = mem::replace(&mut self.newcomers_waited, !self.newcomers.is_empty());
         let share = if was_busy { pass / 4 } else { Duration::ZERO };
         self.newcomer_time_left = share.clamp(NEWCOMER_TIME.0, NEWCOMER_TIME.1);
