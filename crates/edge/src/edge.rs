@@ -140,6 +140,7 @@ impl Edge {
     }
 
     /// The same for one that may wait until about `by`, to share the packet of a later one.
+    /// `by` must not fall from one call to the next.
     pub fn send_by(&mut self, connection: ConnectionId, kind: Kind, payload: &[u8], by: Instant) {
         self.table.send_by(connection, kind, payload, by);
     }

@@ -1,11 +1,11 @@
 //! Connections that stay where they are.
 
 use std::{
-    io::{Read, Write},
+    io::{ErrorKind, Read, Write},
     net::Shutdown,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use decant_edge::{EdgeConfig, EdgeEvent, Kind, Limits};
@@ -13,9 +13,11 @@ use rustls::version::{TLS12, TLS13};
 use tungstenite::{Message, protocol::frame::coding::CloseCode};
 
 use crate::{
-    clients::{self, assert_echoes},
+    clients::{self, Client, assert_echoes},
     server::{Server, config},
 };
+
+const HOUR: Duration = Duration::from_secs(3600);
 
 fn server() -> Server {
     Server::start(config(Limits::default()))
@@ -104,6 +106,48 @@ fn a_paused_connection_is_not_read_until_it_is_resumed() {
     });
     assert_eq!(client.read().unwrap(), "first".into());
     assert_eq!(client.read().unwrap(), "second".into());
+}
+
+/// A server that no deadline of a handshake wakes.
+fn undisturbed_server() -> Server {
+    Server::start(config(Limits { handshake_timeout: HOUR * 2, ..Limits::default() }))
+}
+
+fn assert_nothing_has_come(client: &Client) {
+    let socket = &client.get_ref().sock;
+    socket.set_nonblocking(true).unwrap();
+    assert_eq!(socket.peek(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+    socket.set_nonblocking(false).unwrap();
+}
+
+#[test]
+fn a_message_that_may_wait_goes_with_the_next_and_before_it() {
+    let server = undisturbed_server();
+    let (mut client, id) = server.connect();
+    server.with(move |edge| {
+        edge.send_by(id, Kind::Text, b"patient", Instant::now() + HOUR);
+        edge.flush(Instant::now());
+    });
+    assert_nothing_has_come(&client);
+    server.with(move |edge| edge.send(id, Kind::Text, b"urgent"));
+    assert_eq!(client.read().unwrap(), "patient".into());
+    assert_eq!(client.read().unwrap(), "urgent".into());
+}
+
+#[test]
+fn a_message_that_may_wait_goes_in_the_first_pass_at_its_time_and_asks_for_one_soon_after() {
+    let server = undisturbed_server();
+    let (mut client, id) = server.connect();
+    let by = Instant::now() + HOUR;
+    let slack = server.with(move |edge| {
+        edge.send_by(id, Kind::Text, b"patient", by);
+        edge.flush(by - Duration::from_micros(1));
+        edge.timeout(by)
+    });
+    assert_nothing_has_come(&client);
+    assert!(Duration::ZERO < slack && slack <= Duration::from_millis(5), "{slack:?}");
+    server.with(move |edge| edge.flush(by));
+    assert_eq!(client.read().unwrap(), "patient".into());
 }
 
 #[test]

@@ -25,8 +25,7 @@ const NEWCOMER_TIME: (Duration, Duration) = (Duration::from_micros(300), Duratio
 const READ_BYTES: usize = 32 << 10;
 /// How long a client has to take our last words and hang up.
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// A write that could wait so far waits this much more for a pass, before one is made for it.
+/// A write that is due goes in the next pass. If none comes by itself, one is made this much later.
 const WRITE_SLACK: Duration = Duration::from_millis(3);
 
 /// A place in the table. Its id has the index in the low half, and counts its uses in the high.
