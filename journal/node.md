@@ -34,9 +34,16 @@ and a new dial every 0.5 to 0.9 s, they came after 30, 201 and 564 ms.
 
 ## Certificates
 
-A profile of 40,000 logins showed about 15% of a node's time in P-384 arithmetic. The first guess was the door's choice
-of key exchange, which was wrong: the certificate library makes P-384 keys by default. With P-256, the test that makes
+A profile of 40,000 logins showed about 15% of a node's time in P-384 arithmetic. It had two causes. The certificate
+library makes P-384 keys by default. With P-256, the test that makes
 200 clusters' keys and 100 TLS links went from 0.91–1.00 s of CPU to 0.27–0.42 s.
+
+The key exchange was P-384 too, under every policy that we gave s2n-tls, and for long we looked at the wrong side. rustls sends
+keys for its first post-quantum group and its first other one, which is P-384. A door prefers P-256, but takes any key that it was
+sent rather than ask again. Now our client puts X25519 first. With that order, the `handshake` line of `cargo bench -p decant-edge`
+went from 620–651 µs of the door's CPU to 299–366 (three runs each, in turn, on a busy machine).
+`the_rust_client_and_a_door_agree_on_x25519_at_the_first_try` holds it. Other rustls clients still get P-384: the only policies without
+it allow SHA-1, and would cost those clients a second round trip.
 
 ## The allocator
 

@@ -8,7 +8,7 @@ use rustls::{
     pki_types::{CertificateDer, pem::PemObject},
 };
 
-use super::Error;
+use super::{Error, tls};
 use crate::session::{Options, Timing};
 
 /// How to reach a cluster.
@@ -19,6 +19,7 @@ pub struct Config {
     /// The signed token.
     pub token: String,
     /// The TLS settings. Without any, the system's certificate authorities are trusted.
+    /// In settings of your own, put X25519 before P-384, or each login costs the door more.
     pub tls: Option<Arc<ClientConfig>>,
     /// How long the first connection may take. Later ones are tried for ever.
     pub connect_timeout: Duration,
@@ -46,12 +47,7 @@ impl Config {
         if roots.is_empty() {
             return Err(Error::Config("the PEM text holds no certificate".into()));
         }
-        let tls = ClientConfig::builder_with_provider(Arc::new(default_provider()))
-            .with_safe_default_protocol_versions()
-            .map_err(|error| Error::Config(error.to_string()))?
-            .with_root_certificates(roots)
-            .with_no_client_auth();
-        Ok(Self { tls: Some(Arc::new(tls)), ..self })
+        Ok(Self { tls: Some(tls::trusting(roots)), ..self })
     }
 
     pub(super) fn session_options(&self) -> Result<Options, Error> {

@@ -5,6 +5,7 @@ mod config;
 mod driver;
 mod error;
 mod socket;
+mod tls;
 mod waiters;
 
 use std::sync::Arc;

@@ -15,7 +15,7 @@ use tokio_tungstenite::{
     tungstenite::{self, Message, protocol::WebSocketConfig},
 };
 
-use super::driver::Driver;
+use super::{driver::Driver, tls};
 use crate::session::Link;
 
 /// How long a goodbye may take. The peer may be dead.
@@ -82,7 +82,8 @@ async fn run(
     mut hung_up: oneshot::Receiver<Infallible>,
 ) -> Result<(), Broken> {
     let config = WebSocketConfig::default().read_buffer_size(16 << 10);
-    let tls = driver.tls.clone().map(Connector::Rustls);
+    let system = || url.starts_with("wss://").then(|| tls::SYSTEM.clone());
+    let tls = driver.tls.clone().or_else(system).map(Connector::Rustls);
     let (socket, _) = tokio::select! {
         socket = connect_async_tls_with_config(url, Some(config), true, tls) => socket?,
         _ = &mut hung_up => return Ok(()),

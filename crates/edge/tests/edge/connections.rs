@@ -9,7 +9,10 @@ use std::{
 };
 
 use decant_edge::{EdgeConfig, EdgeEvent, Kind, Limits};
-use rustls::version::{TLS12, TLS13};
+use rustls::{
+    ClientConnection, HandshakeKind, NamedGroup,
+    version::{TLS12, TLS13},
+};
 use tungstenite::{Message, protocol::frame::coding::CloseCode};
 
 use crate::{
@@ -33,6 +36,19 @@ fn messages_of_every_size_come_back_over_both_versions_of_tls() {
             assert_echoes(&mut client, (0..length).map(|_| fastrand::u8(..)).collect::<Vec<_>>());
         }
     }
+}
+
+/// Logins run on the event loop, where a retry or a larger curve would cost every player.
+#[test]
+fn the_rust_client_and_a_door_agree_on_x25519_at_the_first_try() {
+    let server = server();
+    let config = decant_client::Config::new(["wss://door/"], "");
+    let settings = config.trust(clients::identity().certificate_pem).unwrap().tls.unwrap();
+    let tls = ClientConnection::new(settings, "door".try_into().unwrap()).unwrap();
+    let client = clients::upgrade(tls, clients::dial(server.address));
+    let tls = &client.get_ref().conn;
+    assert_eq!(tls.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
+    assert_eq!(tls.handshake_kind(), Some(HandshakeKind::Full));
 }
 
 #[test]
