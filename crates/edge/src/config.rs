@@ -37,10 +37,6 @@ pub struct Limits {
     pub max_message_bytes: usize,
     /// How long a connection may take from being accepted until it has a tag.
     pub handshake_timeout: Duration,
-    /// A connection is congested when more output than this is left after a write.
-    pub congested_bytes: usize,
-    /// How long a client's machine may be silent, or may refuse all output, before it is dropped.
-    pub dead_peer_timeout: Duration,
 }
 
 impl Default for Limits {
@@ -49,8 +45,6 @@ impl Default for Limits {
             max_connections: 18_000,
             max_message_bytes: 1 << 20,
             handshake_timeout: Duration::from_secs(10),
-            congested_bytes: 64 << 10,
-            dead_peer_timeout: Duration::from_secs(90),
         }
     }
 }

@@ -34,7 +34,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 pub enum EdgeEvent {
     /// A whole message. `tag` is the connection's, which is 0 until [`Edge::set_tag`].
     Message { connection: ConnectionId, tag: u32, kind: Kind, payload: Bytes },
-    /// More output than the limit waits for this client.
+    /// Output piles up for this client.
     Congested(ConnectionId),
     /// The output of a congested connection is gone.
     Writable(ConnectionId),
@@ -96,11 +96,6 @@ impl Edge {
         self.local_address
     }
 
-    /// How many connections are open, with those that have no tag yet.
-    pub fn connections(&self) -> usize {
-        self.table.live_count()
-    }
-
     /// Takes note of a socket that is ready.
     pub fn note(&mut self, event: &mio::event::Event) {
         match event.token().0 - self.first_token {
@@ -111,7 +106,7 @@ impl Edge {
     }
 
     /// The next event of this pass. A pass is bounded, and what is left waits for the next.
-    pub fn poll(&mut self, _now: Instant) -> Option<EdgeEvent> {
+    pub fn poll(&mut self) -> Option<EdgeEvent> {
         self.doors.iter_mut().for_each(|doors| doors.poll(&mut self.table));
         while self.table.events.is_empty() && self.table.give_turn() {}
         self.table.events.pop_front()

@@ -12,23 +12,24 @@ use mio::{
 };
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
-use crate::{Limits, connection::Table};
+use crate::connection::Table;
 
 const BACKLOG: i32 = 8192;
 const ACCEPTS_PER_PASS: usize = 16;
 /// How long to wait when accepting fails, as it does when the process is out of files.
 const BACKOFF: Duration = Duration::from_millis(100);
-const KEEPALIVE_PROBES: u32 = 3;
+/// How long a client's machine may be silent, or may refuse all output, before it is dropped.
+const DEAD_CLIENT_TIMEOUT: Duration = Duration::from_secs(90);
 /// These two bound what the kernel holds for a connection, and so what a move must carry.
 const RECEIVE_BUFFER_BYTES: usize = 128 << 10;
 const UNSENT_BYTES: u32 = 64 << 10;
 
 /// Sets the options of a client's socket. Accepted sockets inherit them from their listener.
-pub(crate) fn tune(socket: &Socket, limits: &Limits) -> io::Result<()> {
-    let interval = (limits.dead_peer_timeout / (2 * KEEPALIVE_PROBES)).max(Duration::from_secs(1));
-    let keepalive = TcpKeepalive::new().with_time(interval * KEEPALIVE_PROBES);
-    socket.set_tcp_keepalive(&keepalive.with_interval(interval))?;
-    socket.set_tcp_user_timeout(Some(limits.dead_peer_timeout))?;
+pub(crate) fn tune(socket: &Socket) -> io::Result<()> {
+    // Three probes, in the second half of the time.
+    let keepalive = TcpKeepalive::new().with_time(DEAD_CLIENT_TIMEOUT / 2);
+    socket.set_tcp_keepalive(&keepalive.with_interval(DEAD_CLIENT_TIMEOUT / 6))?;
+    socket.set_tcp_user_timeout(Some(DEAD_CLIENT_TIMEOUT))?;
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
     socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)
@@ -58,7 +59,7 @@ impl Listener {
         table: &Table,
         token: Token,
     ) -> io::Result<Self> {
-        tune(&socket, &table.limits)?;
+        tune(&socket)?;
         socket.set_reuse_address(true)?;
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;

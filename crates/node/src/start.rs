@@ -144,7 +144,6 @@ fn listen_for_clients(
             max_connections: config.limits.connections.min(room),
             max_message_bytes: decant_wire::MAX_MESSAGE_BYTES,
             handshake_timeout: Duration::from_millis(config.limits.hello_ms),
-            ..Default::default()
         },
     };
     Edge::new(edge, registry, SOCKET_TOKENS).map_err(|why| match why {

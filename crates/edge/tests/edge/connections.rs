@@ -81,7 +81,7 @@ fn close_writes_everything_first_even_with_unread_input() {
     });
     assert_eq!(client.read().unwrap().len(), 500_000);
     assert!(client.read().unwrap().is_close());
-    assert_eq!(server.with(|edge| edge.connections()), 0);
+    assert_eq!(server.with(move |edge| edge.tag(id)), None);
     assert!(server.events.try_recv().is_err());
 }
 

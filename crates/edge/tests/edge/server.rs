@@ -108,7 +108,7 @@ fn run(
             let Some(order) = order else { return };
             order(&mut edge);
         }
-        while let Some(event) = edge.poll(Instant::now()) {
+        while let Some(event) = edge.poll() {
             if let EdgeEvent::Door(tenure, DoorEvent::Packets(packets)) = event {
                 let inject = move |edge: &mut Edge| edge.act(tenure, DoorAction::Inject(packets));
                 target.lock().unwrap().as_ref().unwrap().send(Some(Box::new(inject)));

@@ -85,7 +85,7 @@ pub(crate) fn serve(path: &Path) -> Result<()> {
         poll.poll(&mut events, Some(edge.timeout(Instant::now())))?;
         events.iter().filter(|event| event.token() != DISK).for_each(|event| edge.note(event));
         let now = Instant::now();
-        while let Some(event) = edge.poll(now) {
+        while let Some(event) = edge.poll() {
             let EdgeEvent::Message { connection, tag, kind, payload } = event else { continue };
             if tag == 0 {
                 edge.set_tag(connection, 1);

@@ -165,8 +165,8 @@ impl ClientLoop {
     }
 
     fn read(&mut self, translator: &mut Translator, inbox: &Inbox) {
-        let (now, mut events, mut bytes) = (Instant::now(), Vec::new(), 0);
-        while let Some(size) = translator.poll(now, |event| events.push(event)) {
+        let (mut events, mut bytes) = (Vec::new(), 0);
+        while let Some(size) = translator.poll(|event| events.push(event)) {
             bytes += size;
         }
         let beat = self.reading.take_cut();

@@ -45,9 +45,9 @@ impl Translator {
     }
 
     /// Hands what one client did to `handle`. Returns its size, until this pass has no more.
-    pub(super) fn poll(&mut self, now: Instant, mut handle: impl FnMut(Event)) -> Option<usize> {
+    pub(super) fn poll(&mut self, mut handle: impl FnMut(Event)) -> Option<usize> {
         let mut size = 0;
-        match self.edge.poll(now)? {
+        match self.edge.poll()? {
             EdgeEvent::Message { connection, kind, payload, .. } => {
                 size = payload.len();
                 let mut emit = |event| handle(Event::Client(connection, event));

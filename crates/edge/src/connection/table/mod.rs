@@ -23,6 +23,8 @@ const PLAYER_TIME: Duration = Duration::from_millis(5);
 /// it is a quarter of the last pass, within these bounds, or long passes would starve them.
 const NEWCOMER_TIME: (Duration, Duration) = (Duration::from_micros(300), Duration::from_millis(5));
 const READ_BYTES: usize = 32 << 10;
+/// A connection is congested when more output than this is left after a write.
+const CONGESTED_BYTES: usize = 64 << 10;
 /// How long a client has to take our last words and hang up.
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(2);
 /// A write that is due goes in the next pass. If none comes by itself, one is made this much later.
@@ -45,11 +47,10 @@ fn find(slots: &mut [Slot], id: ConnectionId) -> Option<&mut Connection> {
 pub(crate) struct Table {
     pub(crate) registry: Registry,
     first_token: usize,
-    pub(crate) limits: Limits,
+    limits: Limits,
     reader: Reader,
     slots: Vec<Slot>,
     free: Vec<usize>,
-    closing_count: usize,
     /// Waiting for a turn to read: those with a tag, and those without.
     players: VecDeque<ConnectionId>,
     newcomers: VecDeque<ConnectionId>,
@@ -84,7 +85,6 @@ impl Table {
             reader: Reader { acceptor, max_message_bytes, buffer: vec![0; READ_BYTES] },
             slots: Vec::new(),
             free: Vec::new(),
-            closing_count: 0,
             players: VecDeque::new(),
             newcomers: VecDeque::new(),
             unfinished: Vec::new(),
@@ -99,11 +99,6 @@ impl Table {
             last_flush: Instant::now(),
             events: VecDeque::new(),
         }
-    }
-
-    /// How many connections the owner has not seen close.
-    pub(crate) fn live_count(&self) -> usize {
-        self.slots.len() - self.free.len() - self.closing_count
     }
 
     /// How many more connections fit.
@@ -159,10 +154,10 @@ impl Table {
     }
 
     fn remove(&mut self, id: ConnectionId) {
-        let Some(connection) = find(&mut self.slots, id) else { return };
-        self.closing_count -= usize::from(connection.stage == Stage::Closing);
-        self.slots[index(id)].connection = None;
-        self.free_reserved(id);
+        if find(&mut self.slots, id).is_some() {
+            self.slots[index(id)].connection = None;
+            self.free_reserved(id);
+        }
     }
 
     pub(crate) fn note(&mut self, event: &mio::event::Event) {
@@ -252,7 +247,6 @@ impl Table {
         let Some(connection) = find(&mut self.slots, id) else { return };
         if mem::replace(&mut connection.stage, Stage::Closing) != Stage::Closing {
             connection.stream.end();
-            self.closing_count += 1;
             self.closing_deadlines.push_back((Instant::now() + CLOSING_TIMEOUT, id));
             self.want_write(id);
             self.want_turn(id);
@@ -323,7 +317,7 @@ impl Table {
             return self.end(id, &end);
         }
         let unsent = connection.stream.unsent_bytes();
-        let limit = if connection.congested { 0 } else { self.limits.congested_bytes };
+        let limit = if connection.congested { 0 } else { CONGESTED_BYTES };
         let congested = unsent > limit;
         if mem::replace(&mut connection.congested, congested) != congested
             && connection.stage != Stage::Closing

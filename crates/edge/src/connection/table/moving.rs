@@ -130,7 +130,7 @@ impl Table {
     pub(crate) fn wake(&mut self, id: ConnectionId, dormant: Dormant) {
         let Dormant { socket, stream, flow, tag } = dormant;
         let woken = socket.wake().and_then(|socket| {
-            listener::tune(&socket, &self.limits)?;
+            listener::tune(&socket)?;
             let mut connection =
                 Connection::new(TcpStream::from_std(socket.into()), stream, Some(flow), tag);
             connection.unread = Unread::Bytes;
