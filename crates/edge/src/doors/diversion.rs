@@ -29,7 +29,8 @@ const PATIENCE: Duration = Duration::from_millis(200);
 const MAX_HELD_BYTES: usize = 1 << 20;
 const MAX_FLOWS: usize = 1 << 20;
 
-enum Flow {
+/// Where the packets of one flow go.
+enum Course {
     /// Its packets go to this kernel, and the last one did at this time.
     Here(Instant),
     /// Its packets wait, since this time.
@@ -58,7 +59,7 @@ pub(super) struct Diversion {
     pub(super) readable: bool,
     /// A pick waits for the next poll, so that its connections aren't held until they can be frozen.
     pub(super) pick_wanted: Option<usize>,
-    flows: FxHashMap<SocketAddrV4, Flow>,
+    flows: FxHashMap<SocketAddrV4, Course>,
     passing: Passing,
     waiting: VecDeque<Candidate>,
     batch: Vec<Candidate>,
@@ -102,22 +103,22 @@ impl Diversion {
             if self.flows.len() >= MAX_FLOWS && !self.flows.contains_key(&packet.client) {
                 continue;
             }
-            let flow = self.flows.entry(packet.client).or_insert(Flow::Here(now));
+            let flow = self.flows.entry(packet.client).or_insert(Course::Here(now));
             let from = if packet.opens { Passing::NewConnections } else { Passing::Everything };
-            if matches!(flow, Flow::Here(_)) && self.passing >= from {
-                *flow = Flow::Gone;
+            if matches!(flow, Course::Here(_)) && self.passing >= from {
+                *flow = Course::Gone;
             }
             match flow {
-                Flow::Here(last) => {
+                Course::Here(last) => {
                     *last = now;
                     injector.inject(self.door, packet.bytes);
                 }
-                Flow::Held { bytes, .. } if *bytes > MAX_HELD_BYTES => {}
-                Flow::Held { packets, bytes, .. } => {
+                Course::Held { bytes, .. } if *bytes > MAX_HELD_BYTES => {}
+                Course::Held { packets, bytes, .. } => {
                     *bytes += packet.bytes.len();
                     packets.push(Bytes::copy_from_slice(packet.bytes));
                 }
-                Flow::Gone => self.for_target.push(Bytes::copy_from_slice(packet.bytes)),
+                Course::Gone => self.for_target.push(Bytes::copy_from_slice(packet.bytes)),
             }
         }
     }
@@ -137,10 +138,10 @@ impl Diversion {
             let Some(mut candidate) = self.waiting.pop_front() else { break };
             let waited = now - *candidate.first_passed_over.get_or_insert(now);
             let quiet = match self.flows.get(&candidate.client) {
-                Some(Flow::Here(since) | Flow::Held { since, .. }) => now - *since >= QUIET,
+                Some(Course::Here(since) | Course::Held { since, .. }) => now - *since >= QUIET,
                 None => true,
                 // The client has opened another connection from the same port.
-                Some(Flow::Gone) => {
+                Some(Course::Gone) => {
                     table.abandon(candidate.id);
                     continue;
                 }
@@ -176,18 +177,18 @@ impl Diversion {
     }
 
     fn hold(&mut self, client: SocketAddrV4, now: Instant) {
-        let flow = self.flows.entry(client).or_insert(Flow::Here(now));
-        if let Flow::Here(since) = *flow {
-            *flow = Flow::Held { since, packets: Vec::new(), bytes: 0 };
+        let flow = self.flows.entry(client).or_insert(Course::Here(now));
+        if let Course::Here(since) = *flow {
+            *flow = Course::Held { since, packets: Vec::new(), bytes: 0 };
         }
     }
 
     fn let_through(&mut self, client: SocketAddrV4, injector: &Injector) {
         if let Some(flow) = self.flows.get_mut(&client)
-            && let Flow::Held { packets, .. } = flow
+            && let Course::Held { packets, .. } = flow
         {
             packets.iter().for_each(|packet| injector.inject(self.door, packet));
-            *flow = Flow::Here(Instant::now());
+            *flow = Course::Here(Instant::now());
         }
     }
 
@@ -205,7 +206,7 @@ impl Diversion {
             self.waiting.push_back(candidate);
         }
         // The next pick may be long in coming, so no flow stays held for it.
-        let held = self.flows.iter().filter(|(_, flow)| matches!(flow, Flow::Held { .. }));
+        let held = self.flows.iter().filter(|(_, flow)| matches!(flow, Course::Held { .. }));
         for client in held.map(|(client, _)| *client).collect::<Vec<_>>() {
             self.let_through(client, injector);
         }
@@ -220,8 +221,8 @@ impl Diversion {
                 continue;
             }
             table.free_reserved(candidate.id);
-            if let Some(Flow::Held { packets, .. }) =
-                self.flows.insert(candidate.client, Flow::Gone)
+            if let Some(Course::Held { packets, .. }) =
+                self.flows.insert(candidate.client, Course::Gone)
             {
                 self.for_target.extend(packets);
             }

@@ -121,7 +121,7 @@ impl Doors {
                 door.end_diversion(table, &self.injector, &mut self.buffer, &self.worker);
                 door.diversion = Some(Diversion::new(tenure.door.0, tap, table));
                 let Err(error) = registered else { return };
-                DoorEvent::Failed(error.to_string())
+                DoorEvent::Failed(format!("can't wait for its packets: {error}"))
             }
             (Report::Tapped(tap), None) => return self.worker.submit(tenure, Job::CloseTap(tap)),
             (Report::Delivering, Some(door)) => {

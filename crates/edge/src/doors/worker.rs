@@ -108,6 +108,11 @@ impl Drop for Worker {
     }
 }
 
+/// The kernel's error alone would not tell an operator which step of a door's move failed.
+fn cannot(what: &'static str) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::other(format!("can't {what}: {error}"))
+}
+
 struct State {
     interface: String,
     announcer: Announcer,
@@ -119,24 +124,28 @@ struct State {
 impl State {
     fn run(&mut self, tenure: Tenure, job: Job) -> io::Result<()> {
         let address = *tenure.door.0.ip();
+        let route = |route| netlink::set_route(address, route).map_err(cannot("set its route"));
         match job {
             Job::Deliver => {
-                netlink::set_route(address, Route::Deliver)?;
+                route(Route::Deliver)?;
                 self.reporter.report(tenure, Ok(Report::Delivering));
             }
             Job::Divert => {
-                self.reporter
-                    .report(tenure, Ok(Report::Tapped(Tap::open(&self.interface, address)?)));
-                netlink::set_route(address, Route::Discard)?;
+                let tap =
+                    Tap::open(&self.interface, address).map_err(cannot("read its packets"))?;
+                self.reporter.report(tenure, Ok(Report::Tapped(tap)));
+                route(Route::Discard)?;
                 kernel::wait_for_packets_in_flight();
                 self.reporter.report(tenure, Ok(Report::Diverted));
             }
             Job::Announce => match self.announcer.clone() {
-                Announcer::Arp(arp) => self.announce_by_arp(arp, tenure)?,
+                Announcer::Arp(arp) => {
+                    self.announce_by_arp(arp, tenure).map_err(cannot("announce it by ARP"))?
+                }
                 Announcer::Hook(command) => self.run_hook(command, tenure, true)?,
             },
             Job::Close => {
-                netlink::set_route(address, Route::Discard)?;
+                route(Route::Discard)?;
                 let announced =
                     self.hooks.get(&tenure.door).is_some_and(|(_, announced)| *announced);
                 if let (Announcer::Hook(command), true) = (self.announcer.clone(), announced) {
