@@ -5,7 +5,7 @@ import { byteLength } from "./binary.js";
 import { Driver, type News, type Socket } from "./driver.js";
 import { DecantError } from "./error.js";
 import type { Failure } from "./frames.js";
-import { DEFAULT_TIMING, type Timing } from "./session/events.js";
+import { DEFAULT_TIMING, type Timing } from "./session/api.js";
 import { Session } from "./session/session.js";
 
 /** How to reach a cluster. */

@@ -2,7 +2,7 @@
 
 import { concat, decodeFrames, encodeFrame } from "./binary.js";
 import { MAX_FRAMES_PER_MESSAGE, MAX_MESSAGE_BYTES } from "./frames.js";
-import type { SessionEvent } from "./session/events.js";
+import type { SessionEvent } from "./session/api.js";
 import type { Session } from "./session/session.js";
 
 /** The part of a WebSocket that is used. The browser's has it, and so has the `ws` package's. */

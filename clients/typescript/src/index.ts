@@ -3,4 +3,4 @@ export { Client, type Config, type Status } from "./client.js";
 export type { Socket } from "./driver.js";
 export { DecantError } from "./error.js";
 export type { Code } from "./frames.js";
-export type { Timing } from "./session/events.js";
+export type { Timing } from "./session/api.js";

@@ -5,7 +5,7 @@ import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 import { decode, encode } from "@msgpack/msgpack";
 import { decodeFrames, encodeFrame } from "../src/binary.js";
-import { DEFAULT_TIMING } from "../src/session/events.js";
+import { DEFAULT_TIMING } from "../src/session/api.js";
 import { Session } from "../src/session/session.js";
 
 type Line = Record<string, any>;

@@ -60,7 +60,7 @@ impl Player {
             }
             "leave" => self.session.leave(channel),
             "token" => self.session.set_token(text("token").into()),
-            "opened" => self.session.handle_connected(self.now, link),
+            "opened" => self.session.handle_opened(self.now, link),
             "broken" => self.session.handle_broken(self.now, link),
             "wait" => {
                 while let Some(deadline) = self.session.deadline().filter(|at| *at <= later) {

@@ -4,7 +4,7 @@
 // started beside it, and the first to open wins. Only that one says hello, because a node that
 // hears two of one session closes the older connection, which may be the one in use by then.
 
-import type { Cause } from "./events.js";
+import type { Cause } from "./api.js";
 
 const MAX_DIALS = 3;
 /** The head start of each dial while a lost connection holds up the game, and otherwise. */

@@ -1,6 +1,6 @@
 // Telling a dead connection from a quiet one, and from a stall of our own process.
 
-import type { Timing } from "./events.js";
+import type { Timing } from "./api.js";
 
 /** A timer that fires later than this shows that we were stalled, not the door. */
 const STALL_MS = 100;

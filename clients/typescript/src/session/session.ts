@@ -14,7 +14,7 @@ import { Queue } from "../queue.js";
 import type { ChannelState } from "./channel.js";
 import { Channels } from "./channels.js";
 import { Dialer } from "./dialer.js";
-import type { Cause, SessionEvent, SessionOptions } from "./events.js";
+import type { Cause, SessionEvent, SessionOptions } from "./api.js";
 import { Heartbeat } from "./heartbeat.js";
 
 /** The most bytes that a message's name and body may have together. */

@@ -88,7 +88,7 @@ async fn run(
         socket = connect_async_tls_with_config(url, Some(config), true, tls) => socket?,
         _ = &mut hung_up => return Ok(()),
     };
-    driver.drive(|state| state.session.handle_connected(Instant::now(), link));
+    driver.drive(|state| state.session.handle_opened(Instant::now(), link));
     let (mut sink, stream) = socket.split();
     tokio::select! {
         Err(broken) = read(driver, link, stream) => Err(broken),

@@ -61,7 +61,7 @@ pub enum Cause {
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum Event {
-    /// Open a WebSocket, then call `handle_connected` or `handle_broken`.
+    /// Open a WebSocket, then call `handle_opened` or `handle_broken`.
     Dial { link: Link, url: Arc<str> },
     /// Close this WebSocket, or stop opening it.
     Hangup { link: Link },

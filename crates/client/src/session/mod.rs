@@ -63,7 +63,7 @@ pub struct Session {
 }
 
 impl Session {
-    /// Starts a session. Its first event is a [`Event::Dial`].
+    /// Starts a session. Its first event is an [`Event::Dial`].
     ///
     /// # Panics
     /// If `options.doors` is empty.
@@ -149,8 +149,8 @@ impl Session {
         self.current.as_ref().map(|current| current.link)
     }
 
-    /// The WebSocket of a [`Event::Dial`] is open.
-    pub fn handle_connected(&mut self, now: Instant, link: Link) {
+    /// The WebSocket of an [`Event::Dial`] is open.
+    pub fn handle_opened(&mut self, now: Instant, link: Link) {
         if self.dialer.is_dialling(link) {
             let rivals = self.dialer.choose(link, now + self.timing.dial);
             self.frames.retain(|(to, _)| !rivals.contains(to));

@@ -78,7 +78,7 @@ impl Client {
         for arrival in arrivals {
             connection.last_heard = clock::of(now);
             let Arrival::Message(mut message) = arrival else {
-                self.session.handle_connected(now, link);
+                self.session.handle_opened(now, link);
                 continue;
             };
             while !message.is_empty() {

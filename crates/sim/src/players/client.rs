@@ -38,7 +38,7 @@ impl Client {
 
     pub(super) fn connected(&mut self, now: Instant, link: Link) {
         match self {
-            Self::Library(session) => session.handle_connected(now, link),
+            Self::Library(session) => session.handle_opened(now, link),
             Self::Plain(plain) => plain.connected = true,
         }
     }
