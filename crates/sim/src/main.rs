@@ -5,9 +5,6 @@ use std::process::ExitCode;
 use clap::Parser;
 use decant_sim::{Plan, Tally, Trace, run, scale, sweep};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Runs Decant's protocol in a simulated world.
 #[derive(Parser)]
 enum Command {
