@@ -13,10 +13,20 @@ from .client.crowd import Crowd
 from .client.load import Plan
 from .cluster import network
 from .cluster.launcher import Cluster, wait_for
-from .faults import crowds, episodes, probes
+from .faults import crowds, episodes, phases, probes, writers
 from .faults.stage import Missed, Stage, Stuck
 
-CATALOGUE = {**episodes.CATALOGUE, **crowds.CATALOGUE, "hostile": probes.hostile}
+CATALOGUE = {**episodes.CATALOGUE, **phases.CATALOGUE, **crowds.CATALOGUE, **probes.CATALOGUE, **writers.CATALOGUE}
+# A standard run draws one episode from the catalogue for each of these patterns.
+STANDARD = [
+    *("drain", "terminate", "moves", "kill:(kept|empty)", "kill:(old|corrupt)", "pause.*", "cut:.*", "cut_.*", "outage"),
+    *("drain_(too_many|with_.*)", "death_with_.*"),
+    *("claiming:directory", "(prepared|fenced):.*", "(transferred|claiming|claimed):.*_(source|target)", "sockets:.*"),
+    *(".*_outage|death_in_doubt", "death_(in_drain|after_drain|in_recovery)", "restart_all", "storm"),
+    *("crowd:(calm|cancel)", "crowd:(death|directory)", "held_up", "roll", "hostile"),
+]
+# Then it plays all of these. They are not drawn, so that a seed that once found a bug still plays the same episodes first.
+ALWAYS = [*writers.CATALOGUE, "executor_cut", "backlog", "directory_lost"]
 GROUPS = ("a", "b", "c")
 
 
@@ -30,12 +40,11 @@ def programme(options, isolated):
         if options.only:
             chosen = [name for name in possible if re.fullmatch(options.only, name)]
         else:
-            matches = ([name for name in possible if re.fullmatch(pattern, name)] for pattern in episodes.STANDARD)
+            matches = ([name for name in possible if re.fullmatch(pattern, name)] for pattern in STANDARD)
             chosen = [draw.choice(match) for match in matches if match]
         names += draw.sample(chosen, len(chosen))
     if not options.only:
-        # These are not drawn, so that a seed that once found a bug still plays the same episodes first.
-        names += [name for name in possible if name.startswith("writer_cut:")]
+        names += [name for name in ALWAYS if name in possible]
     if not names:
         raise SystemExit(f"--only matches none of: {' '.join(possible)}")
     return names

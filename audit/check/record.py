@@ -39,7 +39,6 @@ class Channel:
     received: int = 0
     last_entry: int = 0
     last_broadcast: int = 0
-    last_answer: int = 0
     sent: list = field(default_factory=list)
     replied: set = field(default_factory=set)
 
@@ -184,7 +183,7 @@ class Record:
         elif not sent.ask:
             self.flag("invented", channel, f"an answer to the tell {to}")
         elif sent.deed != "round":
-            channel.last_answer = self.learn(channel, frame["body"])
+            self.learn(channel, frame["body"])
             if frame["body"]["id"] != f"{channel.name}.{to}":
                 self.flag("misrouted", channel, f"the answer to {to} is for {frame['body']['id']}")
 

@@ -140,8 +140,8 @@ class Cluster:
         status, answer = self.admin.call(self.addresses[name], "/v1/where", {"actors": actors}, timeout_s=3)
         return answer if status == 200 else None
 
-    def move(self, through, actor, to, timeout_s=15):
-        return self.admin.call(self.addresses[through], "/v1/move", {"actor": actor, "to": to}, timeout_s)
+    def move(self, through, actor, to, timeout_s=15, **more):
+        return self.admin.call(self.addresses[through], "/v1/move", {"actor": actor, "to": to, **more}, timeout_s)
 
     def health(self, name):
         """What `/healthz` and `/readyz` say to someone without the token."""

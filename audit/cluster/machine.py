@@ -6,6 +6,10 @@ PEER_PORT, CLIENT_PORT, DOOR_PORT, ADMIN_PORT = 7400, 7443, 7444, 7480
 ETCD_CLIENT_PORT, ETCD_PEER_PORT = 7379, 7380
 
 
+def etcd_urls(addresses):
+    return [f"http://{address}:{ETCD_CLIENT_PORT}" for address in addresses]
+
+
 def node_configuration(name, address, etcd_addresses, data_dir, credentials, settings=()):
     """The text of a node's file. Each of `settings` is a line of TOML."""
     keys = {
@@ -15,7 +19,7 @@ def node_configuration(name, address, etcd_addresses, data_dir, credentials, set
         "peers.listen": f"{address}:{PEER_PORT}",
         "clients.listen": f"{address}:{CLIENT_PORT}",
         "admin.listen": f"{address}:{ADMIN_PORT}",
-        "directory.etcd": [f"http://{member}:{ETCD_CLIENT_PORT}" for member in etcd_addresses],
+        "directory.etcd": etcd_urls(etcd_addresses),
     }
     return "\n".join([*(f"{key} = {json.dumps(value)}" for key, value in keys.items()), *settings, ""])
 

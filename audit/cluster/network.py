@@ -82,7 +82,13 @@ class Bridge:
         return ["nsenter", f"--net=/run/netns/{machine}"]
 
     def drop(self, senders, receivers):
-        """Drops every packet from one of `senders` to one of `receivers`."""
+        self.rule("drop", senders, receivers)
+
+    def let_pass(self, senders, receivers):
+        self.rule("accept", senders, receivers)
+
+    def rule(self, fate, senders, receivers):
+        """Decides on every packet from one of `senders` to one of `receivers`. The newest rule wins."""
         rules = []
         for sender in senders:
             for receiver in set(receivers) - {sender}:
@@ -92,7 +98,7 @@ class Bridge:
                     rules.append(f'input iifname "{sender}"')
                 else:
                     rules.append(f'forward iifname "{sender}" oifname "{receiver}"')
-        script = "".join(f"add rule bridge cuts {rule} drop\n" for rule in rules)
+        script = "".join(f"insert rule bridge cuts {rule} {fate}\n" for rule in rules)
         subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
 
     def lose(self, percent):

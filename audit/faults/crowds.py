@@ -1,14 +1,12 @@
-"""Episodes in which drains wait: for each other, for clients, or for the writer of a log."""
+"""Episodes in which drains wait: for each other, or for clients."""
 
 import asyncio
 import time
 from functools import partial
 
 from ..cluster.launcher import wait_for
-from ..cluster.network import DIRECTORY
-from .episodes import LOST_FOR_S, OUTAGE_S
 from .probes import NOTE, Prober
-from .stage import DRAIN_S, NODE_LOST_S, Missed
+from .stage import DRAIN_S, LOST_FOR_S, NODE_LOST_S, OUTAGE_S
 
 
 def crowd(stage, trouble):
@@ -20,7 +18,7 @@ def crowd(stage, trouble):
     if (health := stage.cluster.health(nodes[0])) != [200, 503]:
         stage.flag("drain", f"/healthz and /readyz of {nodes[0]}, which drains, gave {health}")
     if trouble == "cancel":
-        stage.say(f"uncordon {nodes[0]}: {stage.cluster.order(nodes[0], 'uncordon')}")
+        stage.uncordon(nodes[0])
         stage.sleep(0, 0.5)
         orders[nodes[0]] = stage.drain(nodes[0])
     elif trouble == "death":
@@ -75,24 +73,6 @@ def held_up(stage):
     stage.sleep(1)
 
 
-def writer_cut(stage, midway):
-    """The writer of a log that the draining node keeps loses the directory: at once, or between a new segment and the trim."""
-    # With the 4 MB ledger, its trim takes long enough for a cut to land first.
-    writer = stage.owner(stage.ledgers[0])
-    node = stage.random.choice([keeper for keeper in stage.keepers(writer, asking=writer) if keeper != writer])
-    if not midway:
-        stage.separate([writer], [DIRECTORY])
-    since = stage.drain(node)
-    if midway:
-        if not wait_for(lambda: node not in stage.keepers(writer, asking=node), 5, every_s=0.005):
-            raise Missed(f"{writer} opened no segment without {node}")
-        stage.separate([writer], [DIRECTORY])
-    if not stage.heal_once_named(writer, node, since):
-        raise Missed(f"{writer} had trimmed its log before the cut")
-    stage.retire(node, since)
-    stage.sleep(3)
-
-
 def roll(stage):
     """Two batches of two, by the operator's command, which waits for the cluster to settle after each."""
     nodes = stage.nodes[:4]
@@ -109,6 +89,4 @@ CATALOGUE = {
     **{f"crowd:{trouble}": partial(crowd, trouble=trouble) for trouble in ("calm", "cancel", "death", "directory")},
     "held_up": held_up,
     "roll": roll,
-    "writer_cut:before": partial(writer_cut, midway=False),
-    "writer_cut:midway": partial(writer_cut, midway=True),
 }

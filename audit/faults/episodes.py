@@ -6,13 +6,12 @@ import time
 from functools import partial
 
 from ..cluster.launcher import wait_for
+from ..cluster.machine import etcd_urls
 from ..cluster.network import CLIENTS, DIRECTORY
-from .stage import DRAIN_S, NO_NODE_LOST_S, NODE_LOST_S, Missed
+from .phases import death_in_doubt
+from .stage import DRAIN_S, LOST_FOR_S, NO_NODE_LOST_S, NODE_LOST_S, OUTAGE_S
 
-# Long enough that a wait which ends only with the fault is over its bound.
-LOST_FOR_S, OUTAGE_S = NODE_LOST_S + 1.5, NO_NODE_LOST_S + 2
 DISKS = ("kept", "empty", "old", "corrupt")
-PHASES = ("prepared", "fenced", "transferred", "claiming", "claimed", "sockets")
 
 
 def drain(stage):
@@ -27,7 +26,7 @@ def terminate(stage):
     node, cancelled = stage.nodes[:2]
     stage.drain(cancelled)
     stage.sleep(0, 0.4)
-    stage.say(f"uncordon {cancelled}: {stage.cluster.order(cancelled, 'uncordon')}")
+    stage.uncordon(cancelled)
     stage.say(f"SIGTERM {node}")
     stage.cluster.signal(signal.SIGTERM, node)
     try:
@@ -89,16 +88,39 @@ def cut_from_directory(stage):
     stage.sleep(OUTAGE_S)
 
 
-def outage(stage):
-    actor = stage.random.choice(stage.ledgers)
-    home = stage.owner(actor)
-    target = next(node for node in stage.nodes if node != home)
-    stage.fail_directory()
-    stage.sleep(OUTAGE_S)
-    status, answer = stage.cluster.move(home, actor, target)
+def expect_no_move(stage, actor, home):
+    status, answer = stage.cluster.move(home, actor, next(node for node in stage.nodes if node != home))
     stage.say(f"move {actor}: {status} {answer}")
     if status != 409 or answer["detail"]["refusal"] != "directory_unreachable":
         stage.flag("move", f"a move {OUTAGE_S} s into an outage was met with {status} {answer}")
+
+
+def outage(stage):
+    actor = stage.random.choice(stage.ledgers)
+    home = stage.owner(actor)
+    stage.fail_directory()
+    stage.sleep(OUTAGE_S)
+    expect_no_move(stage, actor, home)
+
+
+def directory_lost(stage):
+    """Every member of etcd loses its disk, and the runbook's steps are taken. To the players that is an outage."""
+    cluster, actor = stage.cluster, stage.random.choice(stage.ledgers)
+    stage.harm("empty the directory's members")
+    cluster.kill(*cluster.members)
+    for member in cluster.members:
+        cluster.replace_disk(member)
+    stage.sleep(0, OUTAGE_S)
+    stage.restore_directory()
+    stage.sleep(OUTAGE_S)
+    expect_no_move(stage, actor, stage.owner(actor))
+    code, text = cluster.command("directory", "recover", "--etcd", ",".join(etcd_urls(cluster.members.values())), timeout_s=60)
+    stage.say(f"decant directory recover: {code}")
+    if code != 0:
+        stage.flag("unsettled", f"the directory was not recovered: {text}")
+    stage.mend()
+    stage.retire(stage.nodes[0], stage.drain(stage.nodes[0]))
+    stage.sleep(1)
 
 
 def drain_through_outage(stage):
@@ -128,7 +150,7 @@ def drain_too_many(stage):
 
 
 def drain_with_cut(stage, what):
-    """A drain ends in time, and then not even a node with a stale view depends on it. Only a cut-off writer may hold it up."""
+    """A drain ends in time, and then not even a node with a stale view depends on it."""
     node, other = stage.nodes[:2]
     if what == "directory":
         stage.separate([other], [DIRECTORY])
@@ -140,10 +162,7 @@ def drain_with_cut(stage, what):
         stage.harm("lose 1% of all packets")
         stage.cluster.network.lose(1)
     stage.sleep(0, 2)
-    since = stage.drain(node)
-    if what == "directory" and node in stage.keepers(other, asking=node):
-        stage.heal_once_named(other, node, since)
-    stage.retire(node, since)
+    stage.retire(node, stage.drain(node))
     stage.sleep(3)
 
 
@@ -184,8 +203,7 @@ def pause_many(stage):
     stage.promise(None)
     for _ in range(4):
         nodes = stage.random.sample(stage.nodes, stage.random.randint(2, len(stage.nodes)))
-        stage.harm("pause", *nodes)
-        stage.cluster.pause(*nodes)
+        stage.pause(*nodes)
         stage.sleep(1, 2.2)
         stage.cluster.resume(*nodes)
         stage.sleep(0, 1)
@@ -267,70 +285,12 @@ def restart_all(stage):
     stage.drain(draining)
     stage.sleep(0, 0.8)
     stage.promise(None)
-    stage.harm("kill the directory and", *stage.nodes)
-    stage.cluster.kill(*stage.nodes, *stage.cluster.members)
+    stage.kill_everything()
     stage.spoil_disk(unlucky, disk, old)
     names = [*stage.nodes, *stage.cluster.members]
     for name in stage.random.sample(names, len(names)):
         stage.start(name)
         stage.sleep(0, 0.4)
-
-
-def park(stage, phase):
-    """Starts a move, and returns its source and target once it waits at `phase`."""
-    cluster, actor = stage.cluster, stage.random.choice(stage.ledgers)
-    source = stage.owner(actor)
-    target = next(node for node in stage.nodes if node != source)
-    holder = source if phase in ("prepared", "fenced", "sockets") else target
-    stage.promise(None)
-    cluster.order(holder, "park", {"phase": phase})
-    if phase == "sockets":
-        stage.drain(source)
-    else:
-        stage.background.submit(cluster.move, source, actor, target)
-    parked = wait_for(lambda: (cluster.get(holder, "/v1/status") or {}).get("parked"), 20)
-    if not parked:
-        raise Missed(f"no move reached {phase} at {holder}")
-    stage.say(f"parked {parked}")
-    stage.findings.checked["faults_at_a_phase"] += 1
-    return parked["source"], parked["target"]
-
-
-def at_phase(stage, phase, fault):
-    source, target = park(stage, phase)
-    if fault == "directory":
-        stage.fail_directory()
-    elif fault == "restart_all":
-        stage.harm("kill the directory and", *stage.nodes)
-        stage.cluster.kill(*stage.nodes, *stage.cluster.members)
-        return stage.spoil_disk(stage.random.choice([source, target]), "empty")
-    else:
-        verb, end = fault.split("_")
-        node = source if end == "source" else target
-        getattr(stage, verb)(node)
-        if verb == "kill":
-            stage.spoil_disk(node, "empty")
-    stage.promise(NO_NODE_LOST_S if fault == "directory" else NODE_LOST_S)
-    if phase == "sockets" and fault.endswith("target"):
-        # Let go any sooner, the source would release its batch to a target that it can't know to be lost.
-        # Meanwhile it is we who keep the batch frozen, so a client may give up on it; but no socket may die.
-        stage.episode["silenced"] = [source]
-        wait_for(lambda: not stage.cluster.is_member(target, source), NODE_LOST_S)
-    stage.unpark()
-    stage.sleep(OUTAGE_S if fault == "directory" else LOST_FOR_S)
-
-
-def death_in_doubt(stage):
-    """A claim is in doubt, its move is undone without the directory, and then one of its two nodes is lost."""
-    node = stage.random.choice(park(stage, stage.random.choice(["transferred", "claiming"])))
-    stage.fail_directory()
-    stage.unpark()
-    stage.sleep(0.3, 2.5)
-    stage.kill(node)
-    stage.spoil_disk(node, "empty")
-    stage.sleep(0, 1)
-    stage.restore_directory()
-    stage.sleep(0, 4)
 
 
 def storm(stage):
@@ -374,9 +334,7 @@ def storm(stage):
         stage.sleep(0, 1.5)
 
 
-PHASE_FAULTS = [f"{verb}_{end}" for verb in ("kill", "pause", "cut") for end in ("source", "target")]
-PHASE_FAULTS += ["directory", "restart_all"]
-SINGLE = (drain, drain_too_many, terminate, moves, pause, cut_pair, cut_from_directory, outage)
+SINGLE = (drain, drain_too_many, terminate, moves, pause, cut_pair, cut_from_directory, outage, directory_lost)
 OVERLAPPING = (
     *(drain_through_outage, hiccup_in_outage, death_in_outage, death_in_doubt, death_with_member),
     *(death_in_drain, death_after_drain, death_in_recovery, pause_many, restart_all, storm, executor_cut),
@@ -389,13 +347,4 @@ CATALOGUE = {
     "cut:both_ways": partial(cut, ways={}),
     "cut:mute": partial(cut, ways={"hearing": False}),
     "cut:deaf": partial(cut, ways={"sending": False}),
-    **{f"{phase}:{fault}": partial(at_phase, phase=phase, fault=fault) for phase in PHASES for fault in PHASE_FAULTS},
 }
-# A standard run draws one episode from the catalogue for each of these patterns.
-STANDARD = [
-    *("drain", "terminate", "moves", "kill:(kept|empty)", "kill:(old|corrupt)", "pause.*", "cut:.*", "cut_.*", "outage"),
-    *("drain_(too_many|with_.*)", "death_with_.*"),
-    *("claiming:directory", "(prepared|fenced):.*", "(transferred|claiming|claimed):.*_(source|target)", "sockets:.*"),
-    *(".*_outage|death_in_doubt", "death_(in_drain|after_drain|in_recovery)", "restart_all", "storm"),
-    *("crowd:(calm|cancel)", "crowd:(death|directory)", "held_up", "roll", "hostile"),
-]

@@ -1,4 +1,4 @@
-"""Bad input and break-ins, tried while the load runs; lone messages and the loss of too many disks, tried after it."""
+"""Bad input, break-ins and a backlog, tried while the load runs; lone messages and the loss of too many disks, tried after it."""
 
 import asyncio
 import os
@@ -8,7 +8,8 @@ import statistics
 import time
 
 from ..client import token, websocket
-from ..client.websocket import Socket
+from ..client.load import LARGE_CELLS
+from ..client.websocket import BINARY, TEXT, Socket, encode
 from ..cluster.launcher import wait_for
 from ..cluster.machine import PEER_PORT
 from .stage import NO_NODE_LOST_S
@@ -60,18 +61,19 @@ class Prober:
 
     async def bad_input(self):
         joined = [self.hello(), {"type": "join", "actor": "ledger/probed", "subscribe": False}]
-        deep = websocket.encode(1, b'{"type":"ask","name":"note","body":' + b"[" * 9999 + b"]" * 9999 + b"}")
+        deep = encode(TEXT, b'{"type":"ask","name":"note","body":' + b"[" * 9999 + b"]" * 9999 + b"}")
         cases = {
             "no hello": (joined[1:], "error malformed", "error denied"),
-            "not JSON": ([*joined, websocket.encode(1, b"{")], "error malformed"),
-            "random bytes": ([*joined, websocket.encode(2, b"\x7f" + os.urandom(999))], "error malformed"),
+            "not JSON": ([*joined, encode(TEXT, b"{")], "error malformed"),
+            "random bytes": ([*joined, encode(BINARY, b"\x7f" + os.urandom(999))], "error malformed"),
             "an unknown field": ([*joined, {"type": "ping", "sender": "x"}], "error malformed"),
-            "a message of 2 MiB": ([*joined, websocket.encode(1, b" " * (2 << 20))], "error too_large", "hangup"),
+            "a message of 2 MiB": ([*joined, encode(TEXT, b" " * (2 << 20))], "error too_large", "hangup"),
             "a long name": ([joined[0], {"type": "join", "actor": "ledger/" + "x" * 300}], "error malformed", "error too_large"),
             "deep nesting": ([*joined, deep], "error malformed", "error too_large", "failed malformed"),
             "an unknown message": ([*joined, {"type": "ask", "name": "nothing"}], "failed unknown"),
             "a body of the wrong shape": ([*joined, {"type": "ask", "name": "note", "body": 7}], "failed malformed"),
             "a gap in seq": ([*joined, {"type": "ask", "seq": 9, "name": "note", "body": NOTE}], "error malformed", "closed malformed"),
+            "a token of 17 KiB": ([{"type": "hello", "token": "x" * (17 << 10)}], "error too_large"),
             "65 channels": ([joined[0], *({**joined[1], "channel": n} for n in range(65))], "closed too_large"),
         }
         for what, (frames, *wanted) in cases.items():
@@ -133,6 +135,36 @@ class Prober:
                 outcome = "the link stayed open"
             self.judge("access", f"a peer with {what} certificate", outcome == b"", outcome)
 
+    async def backlog(self):
+        """A 4 MB actor is fenced for 300 ms and moves, under 5,000 messages a second."""
+        actor, sent = f"ledger/hot-{len(self.stage.episodes)}", []
+        opening = {"type": "ask", "name": "open", "body": {"id": "", "every_ms": 0, "cells": LARGE_CELLS}}
+        until = await self.open(self.hello(), {"type": "join", "actor": actor, "subscribe": False}, opening)
+        home = (await until("answer"))["body"]["node"]
+        target = next(node for node in self.stage.nodes if node != home)
+        move = asyncio.create_task(asyncio.to_thread(self.cluster.move, home, actor, target, hold_ms=300))
+
+        async def send():
+            since, extra = time.time(), 500
+            while extra > 0:
+                while len(sent) < 5000 * (time.time() - since):
+                    self.sockets[-1].send({"type": "ask", "name": "note", "body": {**NOTE, "id": str(len(sent))}})
+                    sent.append(time.time())
+                    extra -= move.done()
+                await asyncio.sleep(0.002)
+
+        sender, turns, waits = asyncio.create_task(send()), [], []
+        while not sender.done() or len(turns) < len(sent):
+            if (got := await until("answer", "failed", "closed", "error"))["type"] != "answer":
+                return self.judge("unanswered", f"message {len(turns)} of a backlog", False, got)
+            waits.append(time.time() - sent[len(turns)])
+            turns.append(got["body"])
+        self.stage.say(f"move {actor} to {target}: {move.result()}, under {len(sent)} messages; the worst waited {max(waits):.2f} s")
+        wrong = [turn for index, turn in enumerate(turns) if (turn["id"], turn["n"]) != (str(index), index + 2)]
+        self.judge("reordered", "a backlog", not wrong, wrong[:3])
+        self.judge("move", "a move with a backlog", (turns[0]["node"], turns[-1]["node"]) == (home, target), move.result())
+        self.judge("late", "a backlog", max(waits) < NO_NODE_LOST_S, max(waits))
+
     async def tell_alone(self, node):
         """Nothing else is sent, not even a ping, so a bare acknowledgement has no packet to share."""
         until = await self.open(self.hello(), {"type": "join", "actor": f"ledger/lone-{node}", "subscribe": False}, node=node)
@@ -181,6 +213,11 @@ def hostile(stage):
     prober.break_in_behind()
 
 
+def backlog(stage):
+    prober = Prober(stage)
+    prober.run(prober.backlog())
+
+
 def lone_tells(stage):
     prober = Prober(stage)
     prober.run(*map(prober.tell_alone, stage.cluster.names))
@@ -209,3 +246,6 @@ def lose_too_much(stage):
     code, text = cluster.command("status", timeout_s=20)
     if stopped and not (problems() and code == 6 and "copies" in text):
         stage.findings.add("restarted_empty", time.time(), f"{len(stopped)} ledgers stopped, and status gave {code}: {text}")
+
+
+CATALOGUE = {"hostile": hostile, "backlog": backlog}

@@ -8,9 +8,9 @@ from ..cluster.network import DIRECTORY
 
 # The longest waits that docs/guarantees.md allows: with a node lost, and with none.
 NODE_LOST_S, NO_NODE_LOST_S = 5, 2
+# Long enough that a wait which ends only with the fault is over its bound.
+LOST_FOR_S, OUTAGE_S = NODE_LOST_S + 1.5, NO_NODE_LOST_S + 2
 DRAIN_S = 90
-# Once a node is empty, its drain has this long to name the writer that holds it up.
-NAMED_S = 2
 SETTLE_S = 60
 
 
@@ -94,9 +94,13 @@ class Stage:
             self.harm("switch off", *nodes)
             self.cluster.switch_off(*nodes)
 
-    def pause(self, node):
-        self.harm("pause", node)
-        self.cluster.pause(node)
+    def kill_everything(self):
+        self.harm("kill the directory and", *self.nodes)
+        self.cluster.kill(*self.nodes, *self.cluster.members)
+
+    def pause(self, *nodes):
+        self.harm("pause", *nodes)
+        self.cluster.pause(*nodes)
 
     def cut(self, node, reach=("peers", DIRECTORY), sending=True, hearing=True):
         others = [other for part in reach for other in (self.cluster.names if part == "peers" else [part])]
@@ -112,6 +116,12 @@ class Stage:
         self.harm(f"separate {' '.join(some)} from {' '.join(others)}")
         self.cluster.network.drop(some, others)
         self.cluster.network.drop(others, some)
+
+    def rejoin(self, some, others):
+        """Heals one cut, and leaves the rest."""
+        self.say(f"rejoin {' '.join(some)} with {' '.join(others)}")
+        self.cluster.network.let_pass(some, others)
+        self.cluster.network.let_pass(others, some)
 
     def fail_directory(self):
         members = self.cluster.members
@@ -155,41 +165,20 @@ class Stage:
             self.flag("drain", f"the order to drain {node} was met with {status} {answer}")
         return time.time()
 
+    def uncordon(self, node):
+        self.say(f"uncordon {node}: {self.cluster.order(node, 'uncordon')}")
+
     def drain_status(self, node):
         return (self.cluster.get(node, "/v1/status") or {}).get("drain")
 
-    def keepers(self, writer, asking):
-        members = wait_for(lambda: self.cluster.get(asking, "/v1/cluster"), 5)["members"]
-        return [keeper for member in members if member["identity"]["name"] == writer for keeper in member["keepers"]]
-
-    def heal_once_named(self, writer, node, since):
-        """A writer that can't reach the directory can't replace its keeper, whose drain must then say so.
-
-        Returns whether the drain was held up.
-        """
-
-        def is_empty():
-            drain = self.drain_status(node)
-            return drain and drain["actors_left"] == drain["connections_left"] == 0
-
-        def is_safe_or_names_it():
-            drain = self.drain_status(node) or {}
-            return drain.get("safe") or f"log of {writer}," in (drain.get("blocked") or "")
-
-        if not wait_for(is_empty, since + DRAIN_S - time.time()):
-            self.flag("drain", f"{node} was not empty after {DRAIN_S} s: {self.drain_status(node)}")
-        elif not wait_for(is_safe_or_names_it, NAMED_S):
-            self.flag("drain", f"{node} was empty for {NAMED_S} s, and didn't name {writer}: {self.drain_status(node)}")
-        drain = self.drain_status(node) or {}
-        if not drain.get("safe"):
-            self.say(f"heal the cut after {time.time() - since:.1f} s; {node} says: {drain.get('blocked')}")
-            self.cluster.network.heal()
-        elif drain["copies_left"] or node in self.keepers(writer, asking=node):
-            self.flag("drain", f"{node} says that it is safe, and still keeps a log: {drain}")
-        return not drain.get("safe")
-
     def await_safe(self, node, since):
-        if wait_for(lambda: (self.drain_status(node) or {}).get("safe"), since + DRAIN_S - time.time()):
+        def safe():
+            drain = self.drain_status(node)
+            return drain and drain["safe"] and drain
+
+        if drain := wait_for(safe, since + DRAIN_S - time.time()):
+            if drain["actors_left"] or drain["connections_left"] or drain["copies_left"]:
+                self.flag("drain", f"{node} says that it is safe, and isn't empty: {drain}")
             self.say(f"{node} is safe after {time.time() - since:.1f} s")
             self.findings.checked["drains"] += 1
             return True

@@ -1,0 +1,186 @@
+"""Episodes in which a node drains while the writer of a log that it keeps is cut from the directory.
+
+The cut lasts until the episode is mended, so a drain that waits for the writer's own way to the directory fails.
+"""
+
+import time
+from functools import partial
+
+from ..cluster.launcher import wait_for
+from ..cluster.network import DIRECTORY
+from .stage import DRAIN_S, LOST_FOR_S, NODE_LOST_S, Missed
+
+# Once a node is empty, its drain has this long to name the writer that holds it up.
+NAMED_S = 2
+
+
+class Writer:
+    """The owner of the 4 MB ledger, whose trim takes long enough for a fault to land first."""
+
+    def __init__(self, stage):
+        self.stage, self.name = stage, stage.owner(stage.ledgers[0])
+
+    def keepers(self, asking=None):
+        """The others that keep its newest segment. Its own view of them is stale."""
+        cluster = self.stage.cluster
+        asking = asking or next(node for node in cluster.running() if node != self.name)
+        members = wait_for(lambda: cluster.get(asking, "/v1/cluster"), 5)["members"]
+        keepers = next(member["keepers"] for member in members if member["identity"]["name"] == self.name)
+        return [keeper for keeper in keepers if keeper != self.name]
+
+    def some_keeper(self):
+        return self.stage.random.choice(self.keepers())
+
+    def cut(self):
+        self.stage.separate([self.name], [DIRECTORY])
+
+    def await_segment_without(self, keeper, patience_s):
+        if not wait_for(lambda: keeper not in self.keepers(asking=keeper), patience_s, every_s=0.005):
+            raise Missed(f"{self.name} opened no segment without {keeper}")
+
+    def await_mid_drain(self, keeper):
+        """Returns between the new segment and the trim, or at any moment of the drain's first seconds."""
+        if self.stage.random.random() < 0.5:
+            self.await_segment_without(keeper, DRAIN_S)
+        else:
+            self.stage.sleep(0, 2)
+
+    def retire(self, *keepers, orders=None):
+        orders = orders or {keeper: self.stage.drain(keeper) for keeper in keepers}
+        self.stage.retire_all(orders)
+        gone = orders.keys() - self.stage.cluster.running()
+        if not wait_for(lambda: gone.isdisjoint(self.keepers()), 1):
+            self.stage.flag("drain", f"{sorted(gone)} said safe, and the log of {self.name} is at {self.keepers()}")
+
+    def die(self):
+        """Its disk goes too, so all that it acknowledged during the cut must be with the keepers that the directory names."""
+        self.stage.promise(NODE_LOST_S)
+        self.stage.kill(self.name)
+        self.stage.spoil_disk(self.name, "empty")
+        self.stage.sleep(LOST_FOR_S)
+
+    def expect_named(self, keeper, since):
+        def drain():
+            return self.stage.drain_status(keeper) or {}
+
+        def is_empty():
+            status = drain()
+            return status and status["actors_left"] == status["connections_left"] == 0
+
+        def is_named():
+            return f" of {self.name}" in (drain().get("blocked") or "")
+
+        if not wait_for(is_empty, since + DRAIN_S - time.time()):
+            self.stage.flag("drain", f"{keeper} was not empty after {DRAIN_S} s: {drain()}")
+        elif not wait_for(is_named, NAMED_S):
+            self.stage.flag("drain", f"{keeper} was empty for {NAMED_S} s, and didn't name {self.name}: {drain()}")
+        self.stage.say(f"after {time.time() - since:.1f} s {keeper} says: {drain().get('blocked')}")
+
+
+def before(stage, writer):
+    keeper = writer.some_keeper()
+    writer.cut()
+    writer.retire(keeper)
+    stage.sleep(3)
+
+
+def midway(stage, writer):
+    """The cut lands between the new segment and the trim."""
+    keeper = writer.some_keeper()
+    since = stage.drain(keeper)
+    writer.await_segment_without(keeper, 5)
+    writer.cut()
+    if not (stage.drain_status(keeper) or {}).get("copies_left"):
+        raise Missed(f"{writer.name} had trimmed its log before the cut")
+    writer.retire(orders={keeper: since})
+    stage.sleep(3)
+
+
+def writer_dies(stage, writer):
+    writer.cut()
+    writer.retire(writer.some_keeper())
+    stage.sleep(stage.random.choice([0, 2]))
+    writer.die()
+
+
+def both_keepers(stage, writer):
+    writer.cut()
+    writer.retire(*writer.keepers())
+    stage.sleep(stage.random.choice([0, 2]))
+    writer.die()
+
+
+def keeper_dies(stage, writer):
+    """The writer can't learn that the first is dead, and must still let the second go."""
+    first, second = stage.random.sample(writer.keepers(), 2)
+    writer.cut()
+    stage.drain(first)
+    writer.await_mid_drain(first)
+    stage.promise(NODE_LOST_S)
+    stage.kill(first)
+    stage.spoil_disk(first, "empty")
+    stage.sleep(LOST_FOR_S)
+    writer.retire(second)
+    writer.die()
+
+
+def cancel(stage, writer):
+    keeper = writer.some_keeper()
+    writer.cut()
+    stage.drain(keeper)
+    writer.await_mid_drain(keeper)
+    stage.uncordon(keeper)
+    stage.sleep(0, 2)
+    writer.retire(writer.some_keeper())
+    writer.die()
+
+
+def cancels(stage, writer):
+    """Each node that could replace a keeper has itself been replaced for a drain, which was cancelled."""
+    writer.cut()
+    for _ in stage.nodes[3:]:
+        keeper = writer.some_keeper()
+        stage.drain(keeper)
+        writer.await_segment_without(keeper, DRAIN_S)
+        stage.uncordon(keeper)
+        stage.sleep(1, 2)
+    writer.retire(writer.some_keeper())
+    stage.sleep(3)
+
+
+def from_keeper_too(stage, writer):
+    """The first exception. Once the two reach each other again it is over, though the directory stays cut."""
+    keeper = writer.some_keeper()
+    stage.promise(None)
+    stage.separate([writer.name], [DIRECTORY, keeper])
+    since = stage.drain(keeper)
+    writer.expect_named(keeper, since)
+    stage.rejoin([writer.name], [keeper])
+    stage.promise(NODE_LOST_S)
+    writer.retire(orders={keeper: since})
+    stage.sleep(3)
+
+
+def among_strangers(stage, writer):
+    """The second exception: every node that could replace a keeper has started since the cut."""
+    keepers = writer.keepers()
+    writer.cut()
+    for node in stage.nodes:
+        if node not in (writer.name, *keepers):
+            stage.retire(node, stage.drain(node))
+            stage.start(node)
+            if not wait_for(lambda: (stage.cluster.get(node, "/v1/status") or {}).get("ready"), 20):
+                raise Missed(f"{node} did not join")
+    since = stage.drain(keepers[0])
+    writer.expect_named(keepers[0], since)
+    stage.rejoin([writer.name], [DIRECTORY])
+    writer.retire(orders={keepers[0]: since})
+    stage.sleep(3)
+
+
+def play(stage, episode):
+    episode(stage, Writer(stage))
+
+
+EPISODES = (before, midway, writer_dies, both_keepers, keeper_dies, cancel, cancels, from_keeper_too, among_strangers)
+CATALOGUE = {f"writer_cut:{episode.__name__}": partial(play, episode=episode) for episode in EPISODES}
