@@ -1,4 +1,4 @@
-"""Bad input, break-ins and a backlog, tried while the load runs; lone messages and the loss of too many disks, tried after it."""
+"""Bad input, break-ins, logins and a backlog, tried while the load runs; lone messages and the loss of too many disks, tried after it."""
 
 import asyncio
 import os
@@ -164,6 +164,21 @@ class Prober:
         self.judge("reordered", "a backlog", not wrong, wrong[:3])
         self.judge("move", "a move with a backlog", (turns[0]["node"], turns[-1]["node"]) == (home, target), move.result())
         self.judge("late", "a backlog", max(waits) < NO_NODE_LOST_S, max(waits))
+
+    async def log_in(self, node):
+        """Twenty players a second, for three seconds, each to an actor that never existed."""
+
+        async def one(index):
+            await asyncio.sleep(index / 20)
+            since, join = time.time(), {"type": "join", "actor": f"ledger/new-{len(self.stage.episodes)}-{index}"}
+            until = await self.open(self.hello(), join, {"type": "ask", "name": "note", "body": NOTE}, node=node)
+            got = await until("answer", "closed", "error", patience_s=20)
+            self.judge("unanswered", f"a login at {node}", got["type"] == "answer", got)
+            return round(time.time() - since, 2)
+
+        waits = sorted(await asyncio.gather(*map(one, range(60))))
+        self.stage.say(f"the slowest logins at {node} took {waits[-8:]} s")
+        self.judge("late", f"logins at {node}", waits[-1] <= NO_NODE_LOST_S, [wait for wait in waits if wait > NO_NODE_LOST_S])
 
     async def tell_alone(self, node):
         """Nothing else is sent, not even a ping, so a bare acknowledgement has no packet to share."""

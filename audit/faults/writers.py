@@ -8,6 +8,7 @@ from functools import partial
 
 from ..cluster.launcher import wait_for
 from ..cluster.network import DIRECTORY
+from .probes import Prober
 from .stage import DRAIN_S, LOST_FOR_S, NODE_LOST_S, Missed
 
 # Once a node is empty, its drain has this long to name the writer that holds it up.
@@ -110,6 +111,14 @@ def both_keepers(stage, writer):
     writer.die()
 
 
+def stale_routes(stage, writer):
+    """Its view still gives a third of all addresses to two machines that are off, and players log in to new actors at it."""
+    writer.cut()
+    writer.retire(*writer.keepers())
+    prober = Prober(stage)
+    prober.run(prober.log_in(writer.name))
+
+
 def keeper_dies(stage, writer):
     """The writer can't learn that the first is dead, and must still let the second go."""
     first, second = stage.random.sample(writer.keepers(), 2)
@@ -182,5 +191,5 @@ def play(stage, episode):
     episode(stage, Writer(stage))
 
 
-EPISODES = (before, midway, writer_dies, both_keepers, keeper_dies, cancel, cancels, from_keeper_too, among_strangers)
+EPISODES = (before, midway, writer_dies, both_keepers, keeper_dies, cancel, cancels, from_keeper_too, among_strangers, stale_routes)
 CATALOGUE = {f"writer_cut:{episode.__name__}": partial(play, episode=episode) for episode in EPISODES}
