@@ -55,11 +55,11 @@ message. A seed fixes the episodes but not the nodes' ids, so it may miss a bug 
 
 1. **A drain waited in silence for a node that couldn't reach the directory.** Only a log's writer replaces its keepers, and that is a
    write to the directory. The first fix named the writer after 15 s, and overlooked one that was cut off between its new segment and
-   its trim. Now it is named a second after the node is empty. But the drain still waits, also beyond 90 s, so
-   `drain_with_cut:directory` was changed: where the drained node keeps the cut one's log, it used to demand "safe" during the cut. Now
-   it demands the name within 2 s, heals the cut, and demands "safe" within 90 s of the order. `writer_cut` always hits that case.
-   A reviewer who wrote none of it rejected the first replacement, which allowed 17 s, and accepted this one. It is as strict as promise
-   10, and weaker than a plain "within 90 s".
+   its trim. Now it is named a second after the node is empty. But the drain still waited, also beyond 90 s, so
+   `drain_with_cut:directory` was changed: where the drained node keeps the cut one's log, it used to demand "safe" during the cut. Then
+   it demanded the name within 2 s, healed the cut, and demanded "safe" within 90 s of the order. `writer_cut` always hits that case.
+   A reviewer who wrote none of it rejected the first replacement, which allowed 17 s, and accepted this one. It was as strict as promise
+   10, and weaker than a plain "within 90 s". It has since been [undone](#again-once-a-keeper-stood-in-for-the-directory).
 2. **A long spread silenced players**: one waited 2.6 s, and four reconnected. The packets of a connection that was never quiet were
    held for the next batch, and so through the rest before it.
 3. **A dead node was not recovered while its executor couldn't reach the directory**, since that one never heard of the death. Now the
@@ -68,3 +68,32 @@ message. A seed fixes the episodes but not the nodes' ids, so it may miss a bug 
 The first and the third were as old as the code. The earlier runs had been lucky: each needs one episode of several, and then the right
 two nodes. The logs also showed moves aborted as "the target doesn't answer" with no fault, because one departure took all of the pace.
 That cost only time, so no check failed.
+
+## Again, once a keeper stood in for the directory
+
+A draining keeper now runs the writes of a writer that is cut from the directory. So `drain_with_cut:directory` and `writer_cut` again
+demand "safe" while the cut lasts, and the machine goes with its disk before it heals. Eight more `writer_cut` episodes attack that.
+`executor_cut` joined the standard run, with two that were missing: `backlog`, a 4 MB ledger fenced for 300 ms under 5,000 messages a
+second, and `directory_lost`, the runbook's way back from an empty etcd.
+
+One guard is weaker. `writer_cut:midway` knew that its cut had come before the trim because the drain was held up. Now it only sees that the
+keeper still has some copy, which may be of another log.
+
+These are all the runs, each on a virtual machine of 8 cores and with a fresh seed. None lost, repeated or reordered a message.
+
+| programs | seed | what | acknowledged | faults, drains | verdict |
+| --- | --- | --- | --- | --- | --- |
+| d3e5db3 | 4212302550 | `writer_cut`, nine kinds | 575,638 | 14, 12 | **failed** (4) |
+| | 3081748070 | `backlog`, `directory_lost`, `executor_cut`, `drain_with_cut:directory` and `hostile`, twice | 228,741 | 8, 4 | passed |
+| | 3993485570 | standard, before `stale_routes` | 1,216,780 | 43, 27 | **failed** (4) |
+| | 1302645676 | the same | 1,268,638 | 45, 28 | **failed** (4, 5) |
+| | 4012520110 | seven kinds of `writer_cut`, not `cancels`, four times | 1,096,144 | 48, 44 | passed |
+| | 346749674 | outages and restarts at each phase, all of `sockets` and `drain_with_cut` | 406,116 | 21, 3 | passed |
+| | 1479257487 | `writer_cut:stale_routes`, five times | 175,951 | 5, 10 | **failed** (5), twice |
+
+4. **A cut-off writer never forgot a drain that was cancelled.** Once every spare node had been drained and uncordoned, it held them all
+   to be leaving, and saw no gain in replacing the keeper that really drained. That named the writer, and wasn't safe after 90 s. This one
+   was seen in the code first, and `writer_cut:cancels` was written to hit it.
+5. **A cut-off node asked machines that were off where an actor had gone.** It asks one peer after 0.5, 1, 2, 4 and 8 s of silence, never
+   learns that a drained one is gone, and picks by the gaps between ids: two that were off had 97% of the draws. A login waited 2.8 s
+   where 2 are allowed, and in `writer_cut:stale_routes`, which aims at it, 4 and 8 s.

@@ -112,7 +112,7 @@ def both_keepers(stage, writer):
 
 
 def stale_routes(stage, writer):
-    """Its view still gives a third of all addresses to two machines that are off, and players log in to new actors at it."""
+    """Its view still gives shards to two machines that are off, and players log in to new actors at it."""
     writer.cut()
     writer.retire(*writer.keepers())
     prober = Prober(stage)
