@@ -10,6 +10,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [Shards or actors](shards-or-actors.md): why the directory has a record for each range of ids.
 - [Segments](segments.md): a log whose keepers are listed in the directory.
 - [Replication](replication.md): raft-rs against plain quorum appends.
+- [The envoy](envoy.md): a drain that ends though a writer has lost the directory.
 - [Balancing](balancing.md): moving hot rooms by load, without a rush or a bounce.
 - [The baseline](baseline.md): the first commit that did the whole job, and its figures.
 - [The beat](beat.md): each step from the baseline to an invisible drain, and the wrong guesses.

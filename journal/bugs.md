@@ -35,7 +35,7 @@
 - **A cut-off node was given up only after 6 s,** so a message waited 6.45 s where 5 are promised. A burst just before had left it or its watcher marked as strained, which gave it four timeouts. Now it gets two. Found by the audit; test: `make audit AUDIT="--seed 323227732"`.
 - **Clients were sent away when every node drained.** Two nodes that were ordered to drain in the same moment each found no taker for its doors, and asked its clients to hand over to the other. Now a handover waits for a node that stays. Found by seed 75935. Test: `no_client_is_sent_away_while_every_node_drains`.
 - **A move was given up because its neighbour took all of the pace.** The first departure in the order of ids spent every pass's credit, and the other's target was then held to be silent. It cost time, and 9 moves of 800 on `fleet-200.toml`. Now they take turns. Found in the audit's logs. Test: `two_large_rooms_that_share_a_slow_pace_both_move_at_the_first_try`.
-- **A drain waited without a word for a node that couldn't reach the directory.** Only a log's writer can replace its keepers. The drain still waits, also beyond 90 s, but names that node a second after it is empty. A first fix overlooked a writer that was cut off between its new segment and its trim. Found by the audit, seed 3552357160. Test: `make audit AUDIT="--only 'writer_cut:.*'"`.
+- **A drain waited without a word for a node that couldn't reach the directory.** Only a log's writer can replace its keepers. At first we only named that node. Now the draining keeper runs its writes ([the envoy](envoy.md)). Found by the audit, seed 3552357160. Test: `make audit AUDIT="--only 'writer_cut:.*'"`.
 - **A dead node's actors stayed down while its executor was cut from the directory,** and nobody reported it. Now pongs say whether a node reaches the directory, and the next on the ring stands in. Found by the audit, seed 1846466338. Test: `make audit AUDIT="--only executor_cut"`.
 - **A busy connection was held through the rest between two batches,** for seconds where drains were spread far, so clients gave it up. Now a flow is held only when the next pick is soon. Test: `make audit AUDIT="--only crowd:calm --set protocol.drain_spread_ms=45000"`.
 - **A quiet node hung up without its reason.** A closing connection's 2 s were counted from the last pass of the loop, so after a longer sleep they were over before its `error` was written. Now they count from the close. Found by reading. Test: `last_words_are_written_also_by_an_edge_that_has_slept_for_long`.

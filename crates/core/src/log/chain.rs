@@ -5,16 +5,15 @@
 //! directory lists a segment before it is written to, and until it is no longer needed.
 
 use std::cmp::Ordering;
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::choice::{self, Choice, Score, Shunned};
 use super::{EnvoyMessage, Log, Urgency};
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{Notice, Standing};
 use crate::cluster::liveness::LivenessMessage;
 use crate::cluster::membership;
-use crate::cluster::records::{self, KeeperRecord, MemberRecord, SegmentRecord};
-use crate::cluster::view::Member;
+use crate::cluster::records::{KeeperRecord, MemberRecord, SegmentRecord};
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::ids::{Index, NodeId, SegmentId};
@@ -34,23 +33,12 @@ const TRIM_FACTOR: u64 = 4;
 const RETAINED_BYTES: usize = 64 << 20;
 const YOUNG_BYTES: u64 = 256 << 10;
 
-/// How good a set of keepers is: how many of them are what, the weightiest point first.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Score {
-    alive: usize,
-    prompt: usize,
-    staying: usize,
-    zones: usize,
-}
-
 pub(crate) struct Chain {
     record: MemberRecord,
     pending: Option<(Write, MemberRecord)>,
     /// What was committed at a recent moment. Every keeper should have that by `SLOW_KEEPER` later.
     mark: (Instant, Index),
-    shunned: BTreeMap<NodeId, Instant>,
-    /// While the directory is unreachable: the nodes that are leaving, which the view may not show.
-    leaving: BTreeSet<NodeId>,
+    shunned: Shunned,
     /// Of needing a log and having none.
     opening: Spell,
     active_at: Instant,
@@ -63,8 +51,7 @@ impl Chain {
             record: membership::first_record(cx),
             pending: None,
             mark: (cx.now.instant, Index(0)),
-            shunned: BTreeMap::new(),
-            leaving: BTreeSet::new(),
+            shunned: Shunned::new(),
             opening: Spell::default(),
             active_at: cx.now.instant,
             urgency: Urgency::Routine,
@@ -101,12 +88,7 @@ impl Chain {
         let Some(verdict) = self.pending.as_ref().and_then(|it| cx.writes.verdict(it.0)) else {
             return;
         };
-        let Some((_, record)) = self.pending.take() else { return };
-        if let Verdict::Lost(found) = verdict {
-            let chosen = record.segments.last().into_iter().flat_map(|it| &it.keepers);
-            let changed = |it: &&KeeperRecord| as_seen(cx, it).any(|it| !found.contains(&it));
-            return self.leaving.extend(chosen.filter(changed).map(|it| it.id));
-        }
+        let (Verdict::Won, Some((_, record))) = (verdict, self.pending.take()) else { return };
         match record.segments.last() {
             Some(newest) if record.next_segment > self.record.next_segment => {
                 let names: Vec<_> = newest.keepers.iter().map(|it| it.name.as_str()).collect();
@@ -122,11 +104,26 @@ impl Chain {
     }
 
     /// Takes up a draining keeper's offer to stand in for the directory, if that is unreachable.
-    pub(crate) fn take_offer(&mut self, cx: &mut Context, keeper: NodeId) {
+    pub(crate) fn take_offer(
+        &mut self,
+        cx: &mut Context,
+        log: &Log,
+        keeper: NodeId,
+        choice: Option<Choice>,
+    ) {
         if cx.view.reachable {
             return;
         }
-        self.leaving.insert(keeper);
+        let newest = self.record.segments.last().map_or(&[][..], |it| &it.keepers);
+        if let Some(choice) = choice
+            && let [writer, others @ ..] = &choice.keepers[..]
+            && writer.id == cx.me.id
+            && others.iter().all(|it| cx.linked.contains(&it.id))
+            && newest.iter().any(|it| it.id == keeper)
+            && self.pending.is_none()
+        {
+            self.extend(cx, log, choice);
+        }
         if let Some((id, txn)) = self.pending.as_ref().and_then(|it| cx.writes.undecided(it.0)) {
             cx.send(keeper, Traffic::Envoy(EnvoyMessage::Run(id, txn)));
         }
@@ -138,15 +135,12 @@ impl Chain {
         if standing == Standing::Active {
             self.active_at = cx.now.instant;
         }
-        if cx.view.reachable {
-            self.leaving.clear();
-        }
         self.find_slow_keepers(cx, log);
         let keepers = self.record.segments.iter().flat_map(|segment| &segment.keepers);
         self.urgency =
             keepers.map(|it| self.urgency_of(cx, it.id)).min().unwrap_or(Urgency::Routine);
         self.opening.note(cx.now.instant, needed && self.is_closed());
-        if self.pending.is_some() || (!cx.view.reachable && self.leaving.is_empty()) {
+        if self.pending.is_some() || !cx.view.reachable {
             return;
         }
         if !needed {
@@ -155,10 +149,11 @@ impl Chain {
             }
             return;
         }
-        let best = self.best_keepers(cx, |node| cx.linked.contains(&node));
         if self.is_closed() && self.awaits_links(cx) {
             return;
         }
+        let choice = choice::best(cx, &cx.me, &self.shunned, |it| cx.linked.contains(&it.id()));
+        let best = &choice.keepers;
         let oversized = log.segment.as_ref().is_some_and(|segment| {
             let limit = cx.config.log_trim_bytes.max(TRIM_FACTOR * log.pace.state_bytes);
             (segment.bytes > limit && self.record.segments.len() == 1)
@@ -169,7 +164,7 @@ impl Chain {
         let young = log.pace.state_bytes < YOUNG_BYTES
             && log.segment.as_ref().is_some_and(|it| it.bytes < YOUNG_BYTES);
         let score = self.score(cx, current);
-        let better = match self.score(cx, &best).cmp(&score) {
+        let better = match self.score(cx, best).cmp(&score) {
             Ordering::Equal => {
                 young
                     && best != current
@@ -181,14 +176,14 @@ impl Chain {
         // Only a keeper that is dead or slow can't wait to see who else will drain.
         let waits = cx.exodus.is_gathering(cx.now.instant) && score.prompt == cx.config.copies;
         if best.len() > cx.config.copies / 2 && (oversized || better) && !waits {
-            self.extend(cx, log, best);
+            self.extend(cx, log, choice);
         }
     }
 
     /// Has the links to a new log's best keepers made first. Those that are up by chance are often to
     /// nodes that drain, which would then have to wait for this one to replace them.
     fn awaits_links(&self, cx: &mut Context) -> bool {
-        let mut unlinked = self.best_keepers(cx, |_| true);
+        let mut unlinked = choice::best(cx, &cx.me, &self.shunned, |_| true).keepers;
         unlinked.retain(|it| it.id != cx.me.id && !cx.linked.contains(&it.id));
         unlinked.iter().for_each(|it| cx.send(it.id, Traffic::Liveness(LivenessMessage::Ping)));
         !unlinked.is_empty() && !self.opening.has_lasted(LINKS_PATIENCE, cx.now.instant)
@@ -199,18 +194,12 @@ impl Chain {
         match cx.view.member(keeper).filter(|it| it.standing != Standing::Dead) {
             None => Urgency::Repair,
             Some(_) if self.shunned.contains_key(&keeper) => Urgency::Repair,
-            Some(member) if self.stays(member) => Urgency::Routine,
+            Some(member) if member.standing == Standing::Active => Urgency::Routine,
             Some(_) => Urgency::Awaited,
         }
     }
 
-    fn stays(&self, member: &Member) -> bool {
-        member.standing == Standing::Active && !self.leaving.contains(&member.id())
-    }
-
-    fn extend(&mut self, cx: &mut Context, log: &Log, keepers: Vec<KeeperRecord>) {
-        // A keeper that is drained meanwhile must not be chosen: it may be off by the time we write.
-        let expect = keepers.iter().flat_map(|keeper| as_seen(cx, keeper)).collect();
+    fn extend(&mut self, cx: &mut Context, log: &Log, Choice { keepers, expect }: Choice) {
         let mut record = self.record.clone();
         if record.segments.is_empty() {
             record.log_start = log.committed().next();
@@ -247,46 +236,10 @@ impl Chain {
         self.mark = (cx.now.instant, log.committed());
     }
 
-    /// This node and those after it on the ring, so that each node keeps about as many copies.
-    fn best_keepers(&self, cx: &Context, is_linked: impl Fn(NodeId) -> bool) -> Vec<KeeperRecord> {
-        let usable = |member: &&Member| {
-            matches!(member.standing, Standing::Active | Standing::Draining)
-                && is_linked(member.id())
-        };
-        let mut candidates: Vec<_> = cx.view.ring_after(cx.me.id).filter(usable).collect();
-        let mut chosen = vec![&cx.me];
-        while chosen.len() < cx.config.copies {
-            let drawbacks = |(_, member): &(usize, &&Member)| {
-                let zone = &member.identity().zone;
-                let same_zone = chosen.iter().any(|other| other.zone == *zone);
-                (self.shunned.contains_key(&member.id()), !self.stays(member), same_zone)
-            };
-            let Some((at, _)) = candidates.iter().enumerate().min_by_key(drawbacks) else { break };
-            chosen.push(candidates.remove(at).identity());
-        }
-        chosen
-            .iter()
-            .map(|it| KeeperRecord { id: it.id, name: it.name.clone(), disk: it.disk })
-            .collect()
-    }
-
     fn score(&self, cx: &Context, keepers: &[KeeperRecord]) -> Score {
-        let members = keepers.iter().filter_map(|keeper| cx.view.member(keeper.id));
-        let alive: Vec<_> = members.filter(|member| member.standing != Standing::Dead).collect();
-        let prompt = alive.iter().filter(|it| !self.shunned.contains_key(&it.id())).count();
-        let score = Score { alive: alive.len(), prompt, staying: 0, zones: 0 };
-        if cx.now.instant > self.active_at && !cx.is_past(self.active_at + DRAIN_PATIENCE) {
-            return score;
-        }
-        let staying = alive.iter().filter(|member| self.stays(member)).count();
-        let zones: BTreeSet<_> = alive.iter().map(|member| &member.identity().zone).collect();
-        Score { staying, zones: zones.len(), ..score }
+        let score = choice::score(cx, keepers, &self.shunned);
+        let is_leaving =
+            cx.now.instant > self.active_at && !cx.is_past(self.active_at + DRAIN_PATIENCE);
+        if is_leaving { Score { staying: 0, zones: 0, ..score } } else { score }
     }
-}
-
-/// The entries that hold for as long as another node lives and stands as the view shows it.
-fn as_seen(cx: &Context, keeper: &KeeperRecord) -> impl Iterator<Item = Entry> + use<> {
-    let standing = records::standing(keeper.id, cx.view.standing_record(keeper.id));
-    let entries = [records::live(&keeper.name, keeper.id), standing];
-    (keeper.id != cx.me.id).then_some(entries).into_iter().flatten()
 }

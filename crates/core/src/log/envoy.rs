@@ -2,15 +2,17 @@
 //!
 //! Only a log's writer can replace a keeper. One that can't reach the directory would neither hear
 //! that its keeper drains nor be able to act on it, and the drain would wait for the cut to heal. So
-//! the keeper tells it, and runs its writes for it. They are conditional on all that they rely on,
-//! and may land at any time anyway, so it doesn't matter who sends them.
+//! the keeper chooses the next keepers for it, and runs its writes. Those are conditional on all that
+//! they rely on, and may land at any time anyway, so it doesn't matter who sends them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::choice::{self, Choice, Shunned};
 use crate::api::directory::{Outcome, Txn, TxnId};
+use crate::api::operator::Standing;
 use crate::cluster::records;
 use crate::cluster::view::Member;
 use crate::cluster::writes::{Verdict, Write};
@@ -23,8 +25,8 @@ const BETWEEN_OFFERS: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum EnvoyMessage {
-    /// From a keeper: it drains, and it reaches the directory.
-    Offer,
+    /// From a keeper: it drains, and it reaches the directory. These could keep the log instead.
+    Offer(Option<Choice>),
     /// From a writer that doesn't: the change to its chain that is waiting.
     Run(TxnId, Txn),
     Outcome(TxnId, Outcome),
@@ -44,9 +46,14 @@ impl Envoy {
             return;
         }
         self.next_offer = cx.after(BETWEEN_OFFERS);
-        let writers: BTreeSet<_> = cx.view.writers_kept_by(&cx.me.name).map(Member::id).collect();
-        for writer in writers {
-            cx.send(writer, Traffic::Envoy(EnvoyMessage::Offer));
+        let offer = |writer: &Member| {
+            let stays = |it: &Member| it.standing == Standing::Active;
+            let choice = choice::best(cx, writer.identity(), &Shunned::new(), stays);
+            (writer.id(), Some(choice).filter(|it| it.keepers.len() == cx.config.copies))
+        };
+        let offers: BTreeMap<_, _> = cx.view.writers_kept_by(&cx.me.name).map(offer).collect();
+        for (writer, choice) in offers {
+            cx.send(writer, Traffic::Envoy(EnvoyMessage::Offer(choice)));
         }
     }
 

@@ -291,7 +291,9 @@ impl Node {
                 self.doors.hear(cx, &mut self.gateway, from, tenure, message)
             }
             Traffic::Liveness(message) => self.liveness.handle(cx, from, message),
-            Traffic::Envoy(EnvoyMessage::Offer) => self.chain.take_offer(cx, from),
+            Traffic::Envoy(EnvoyMessage::Offer(choice)) => {
+                self.chain.take_offer(cx, log, from, choice)
+            }
             Traffic::Envoy(EnvoyMessage::Run(id, txn)) => self.envoy.run(cx, from, id, txn),
             Traffic::Envoy(EnvoyMessage::Outcome(id, outcome)) => {
                 self.handle_directory(DirectoryEvent::Outcome(id, outcome));

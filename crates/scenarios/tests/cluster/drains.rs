@@ -141,7 +141,7 @@ fn a_busy_handler_that_is_not_deterministic_does_not_hang_a_drain() -> Result<()
 
 #[test]
 fn drains_end_while_the_writer_of_a_log_that_they_keep_is_cut_from_the_directory() -> Result<()> {
-    let stage = Stage::start(plan(6, &[]))?;
+    let stage = Stage::start(plan(5, &[]))?;
     let crowd = Crowd::start(&stage)?;
     let writer = stage.location(&Crowd::ledger(0))?.node;
     let keepers = || {
@@ -151,10 +151,12 @@ fn drains_end_while_the_writer_of_a_log_that_they_keep_is_cut_from_the_directory
     };
     stage.cut(&writer, Cut::Directory, false)?;
 
-    // The writer never sees the first one go, and so would choose it again in place of the second.
-    for keeper in keepers()? {
-        stage.drain(&keeper)?;
-        stage.switch_off(&keeper, Disk::Empty)?;
+    // Soon every other node is new, and the writer has never seen one of them in the directory.
+    for node in stage.others(&[&writer]) {
+        stage.drain(&node)?;
+        stage.switch_off(&node, Disk::Empty)?;
+        let new = stage.add(1)?.remove(0);
+        eventually(|| check!(stage.status(&new)?.ready, "{new} hasn't joined"))?;
     }
     assert!(keepers()?.iter().all(|keeper| stage.running().contains(keeper)));
     stage.heal(&writer)?;

@@ -1,0 +1,75 @@
+//! Choosing the keepers of a segment.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::api::config::Identity;
+use crate::api::directory::Entry;
+use crate::api::operator::Standing;
+use crate::cluster::records::{self, KeeperRecord};
+use crate::cluster::view::Member;
+use crate::context::Context;
+use crate::ids::NodeId;
+use crate::time::Instant;
+
+/// Keepers that were slow, and until when they are passed over.
+pub(super) type Shunned = BTreeMap<NodeId, Instant>;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Choice {
+    /// The writer comes first.
+    pub(super) keepers: Vec<KeeperRecord>,
+    /// What the directory must still say of the others. One that is drained meanwhile must not be
+    /// chosen: it may be off by the time that it is written to.
+    pub(super) expect: Vec<Entry>,
+}
+
+/// How good a set of keepers is: how many of them are what, the weightiest point first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Score {
+    pub(super) alive: usize,
+    pub(super) prompt: usize,
+    pub(super) staying: usize,
+    pub(super) zones: usize,
+}
+
+/// The writer and those after it on the ring that `fit`, so that each node keeps about as many copies.
+pub(super) fn best(
+    cx: &Context,
+    writer: &Identity,
+    shunned: &Shunned,
+    fits: impl Fn(&Member) -> bool,
+) -> Choice {
+    let usable =
+        |it: &&Member| matches!(it.standing, Standing::Active | Standing::Draining) && fits(it);
+    let mut candidates: Vec<_> = cx.view.ring_after(writer.id).filter(usable).collect();
+    let mut chosen = vec![writer];
+    while chosen.len() < cx.config.copies {
+        let drawbacks = |(_, member): &(usize, &&Member)| {
+            let same_zone = chosen.iter().any(|other| other.zone == member.identity().zone);
+            (shunned.contains_key(&member.id()), member.standing != Standing::Active, same_zone)
+        };
+        let Some((at, _)) = candidates.iter().enumerate().min_by_key(drawbacks) else { break };
+        chosen.push(candidates.remove(at).identity());
+    }
+    let as_seen = |it: &&Identity| {
+        [records::live(&it.name, it.id), records::standing(it.id, cx.view.standing_record(it.id))]
+    };
+    let record = |it: &&Identity| KeeperRecord { id: it.id, name: it.name.clone(), disk: it.disk };
+    Choice {
+        keepers: chosen.iter().map(record).collect(),
+        expect: chosen[1..].iter().flat_map(as_seen).collect(),
+    }
+}
+
+pub(super) fn score(cx: &Context, keepers: &[KeeperRecord], shunned: &Shunned) -> Score {
+    let members = keepers.iter().filter_map(|keeper| cx.view.member(keeper.id));
+    let alive: Vec<_> = members.filter(|member| member.standing != Standing::Dead).collect();
+    Score {
+        alive: alive.len(),
+        prompt: alive.iter().filter(|it| !shunned.contains_key(&it.id())).count(),
+        staying: alive.iter().filter(|it| it.standing == Standing::Active).count(),
+        zones: alive.iter().map(|it| &it.identity().zone).collect::<BTreeSet<_>>().len(),
+    }
+}
