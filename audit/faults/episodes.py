@@ -178,10 +178,9 @@ def death_with_cut(stage, what):
 
 def executor_cut(stage):
     """The survivor that can't reach the directory is the next on the ring of ids, which should recover the dead node."""
-    ids = stage.identities()
-    ring, node = sorted(ids, key=lambda name: int(ids[name], 16)), stage.nodes[0]
+    node = stage.nodes[0]
     stage.promise(NODE_LOST_S)
-    stage.separate([ring[(ring.index(node) + 1) % len(ring)]], [DIRECTORY])
+    stage.separate(stage.ring_after(node)[:1], [DIRECTORY])
     stage.sleep(0, 2)
     stage.kill(node)
     stage.sleep(LOST_FOR_S)

@@ -63,6 +63,12 @@ class Stage:
 
         return {node: identity(node) for node in self.cluster.names}
 
+    def ring_after(self, node):
+        """The other nodes, in the order of their ids from this one's on."""
+        ids = self.identities()
+        ring = sorted(ids, key=lambda name: int(ids[name], 16))
+        return ring[ring.index(node) + 1 :] + ring[: ring.index(node)]
+
     def say(self, text):
         self.episode["steps"].append([round(time.time(), 3), text])
 

@@ -158,7 +158,7 @@ def cancels(stage, writer):
 
 
 def from_keeper_too(stage, writer):
-    """The first exception. Once the two reach each other again it is over, though the directory stays cut."""
+    """The documented exception. Once the two reach each other again it is over, though the directory stays cut."""
     keeper = writer.some_keeper()
     stage.promise(None)
     stage.separate([writer.name], [DIRECTORY, keeper])
@@ -171,7 +171,7 @@ def from_keeper_too(stage, writer):
 
 
 def among_strangers(stage, writer):
-    """The second exception: every node that could replace a keeper has started since the cut."""
+    """Every node that could replace a keeper has started since the cut."""
     keepers = writer.keepers()
     writer.cut()
     for node in stage.nodes:
@@ -180,10 +180,20 @@ def among_strangers(stage, writer):
             stage.start(node)
             if not wait_for(lambda: (stage.cluster.get(node, "/v1/status") or {}).get("ready"), 20):
                 raise Missed(f"{node} did not join")
-    since = stage.drain(keepers[0])
-    writer.expect_named(keepers[0], since)
-    stage.rejoin([writer.name], [DIRECTORY])
-    writer.retire(orders={keepers[0]: since})
+    writer.retire(keepers[0])
+    writer.die()
+
+
+def from_successor_too(stage, writer):
+    """Nor can it reach the next on the ring of ids, which would replace the keeper. Messages between those two wait."""
+    taken = writer.keepers()
+    successor = next(node for node in stage.ring_after(writer.name) if node not in taken)
+    stage.promise(None)
+    stage.separate([writer.name], [DIRECTORY, successor])
+    stage.sleep(0, 4)
+    writer.retire(stage.random.choice(taken))
+    stage.rejoin([writer.name], [successor])
+    stage.promise(NODE_LOST_S)
     stage.sleep(3)
 
 
@@ -191,5 +201,8 @@ def play(stage, episode):
     episode(stage, Writer(stage))
 
 
-EPISODES = (before, midway, writer_dies, both_keepers, keeper_dies, cancel, cancels, from_keeper_too, among_strangers, stale_routes)
+EPISODES = (
+    *(before, midway, writer_dies, both_keepers, keeper_dies, cancel, cancels),
+    *(from_keeper_too, among_strangers, stale_routes, from_successor_too),
+)
 CATALOGUE = {f"writer_cut:{episode.__name__}": partial(play, episode=episode) for episode in EPISODES}
