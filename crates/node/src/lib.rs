@@ -7,11 +7,12 @@
 //! | `services` | The directory, the admin API, signals and the watchdog. |
 //! | the store's | Writes, syncs and reads of the log. |
 //! | `effects` | The game's outside work, once it has any. |
-//! | `memory` | Page faults, ahead of need. |
 //! | `logs` | Writes to standard error. |
 //!
 //! The others reach the loop through its inbox, and the loop never waits for them.
 
+#[cfg(feature = "jemalloc")]
+mod allocator;
 mod budget;
 mod clients;
 mod clock;
@@ -21,8 +22,6 @@ mod effects;
 mod event_loop;
 mod inbox;
 mod logging;
-#[cfg(feature = "jemalloc")]
-pub mod memory;
 mod peers;
 mod process;
 mod services;
@@ -111,7 +110,5 @@ pub fn run(config: Config, app: App) -> Result<(), Error> {
 fn in_process(config: &Config, run: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
     let _logs = logging::start(&config.log);
     watchdog::quieten_panics_in_turns();
-    #[cfg(feature = "jemalloc")]
-    memory::keep_reserve()?;
     run()
 }

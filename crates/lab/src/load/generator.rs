@@ -72,7 +72,6 @@ pub(crate) fn generate() -> ExitCode {
 
 fn run() -> Result<()> {
     crate::cluster::go_before_the_nodes();
-    decant_node::memory::keep_reserve()?;
     let mut poll = Poll::new()?;
     let brief: Brief = orders::read(&mut stdin())?;
     let look_every =
