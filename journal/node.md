@@ -69,6 +69,8 @@ watchdog writes `quarantine/ACTOR` and restarts the process before the peers giv
 - A condemned turn never returns, even if it was only slow. If it were logged, its replay would stall the next node.
 - While the directory is down it only reports, since a restarted node couldn't join, and the turn may still end.
 - At first it watched turns only, and a `save` or `load` that never ended stopped one node after another. It now sees those too.
+- A handler that overflowed its stack killed one node after another. A note on disk of the running turn would cost a write for each, and
+  blame it for any kill. Instead the handler of SIGABRT never returns, which makes the abort a turn that hangs.
 
 ## Fuzzing the peer protocol
 

@@ -110,5 +110,6 @@ pub fn run(config: Config, app: App) -> Result<(), Error> {
 fn in_process(config: &Config, run: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
     let _logs = logging::start(&config.log);
     watchdog::quieten_panics_in_turns();
+    watchdog::catch_aborts_in_turns()?;
     run()
 }

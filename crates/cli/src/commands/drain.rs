@@ -162,7 +162,7 @@ pub(crate) fn progress(drain: &DrainStatus) -> String {
         let (actors, connections) =
             (count(drain.actors_at_start), count(drain.connections_at_start));
         return format!(
-            "safe to switch off after {seconds:.1} s (it had {actors} actors and {connections} connections)"
+            "safe to switch off after {seconds:.1} s (actors: {actors}, connections: {connections})"
         );
     }
     let (actors, connections) = (count(drain.actors_left), count(drain.connections_left));

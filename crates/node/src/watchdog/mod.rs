@@ -4,6 +4,7 @@
 //! another. Before that can spread, the watchdog puts the message in quarantine and restarts the
 //! process, which is the only way to end a turn.
 
+mod aborts;
 mod thread_state;
 mod watched;
 
@@ -12,6 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+pub(crate) use aborts::catch_aborts_in_turns;
 use decant_core::api::directory::{Outcome, QUARANTINE, Txn, TxnId};
 use decant_directory::Directory;
 use decant_wire::Address;
@@ -68,15 +70,17 @@ impl Watchdog {
         loop {
             let stuck = self.find_stuck_turn().await;
             let Stuck { actor, message, .. } = &stuck;
+            let ran = format!("run for over {:?}", self.limit);
+            let deed = if aborts::was_caught() { "aborted" } else { &ran };
             let text = format!(
-                "a turn of {actor} for the message {message:?} has run for over {:?}, and has \
-                 stopped this node; it restarts once the directory has that message in quarantine",
-                self.limit
+                "a turn of {actor} for the message {message:?} has {deed}, and has stopped this \
+                 node; it restarts once the directory has that message in quarantine"
             );
             tracing::error!(%actor, "{text}");
             self.report.set(Some(text));
             if self.condemn(&stuck).await {
                 self.quarantine(&stuck).await;
+                aborts::cancel_alarm();
                 return format!(
                     "{message:?} is in quarantine for {actor}; fix the handler, and then run \
                      `decant quarantine lift {actor}`"

@@ -16,7 +16,7 @@ use decant_core::api::{
 use decant_wire::{Address, Code, Failure};
 
 thread_local! {
-    static IN_TURN: Cell<bool> = const { Cell::new(false) };
+    pub(super) static IN_TURN: Cell<bool> = const { Cell::new(false) };
 }
 
 /// The turn that is running, or else the last one.

@@ -56,6 +56,8 @@ impl Instance for Counter {
                 hint::spin_loop();
             },
             "hang" => hang(),
+            "overflow" => self.0 = descend(0),
+            "abort" => std::process::abort(),
             "fail_to_save" => self.0 = SAVE_FAILS,
             "hang_in_save" => self.0 = SAVE_HANGS,
             "hang_in_load" => self.0 = LOAD_HANGS,
@@ -109,6 +111,10 @@ impl Instance for Counter {
         }
         Ok(())
     }
+}
+
+fn descend(depth: u64) -> u64 {
+    if hint::black_box(depth) == u64::MAX { 0 } else { hint::black_box(descend(depth + 1)) + 1 }
 }
 
 fn hang() -> ! {

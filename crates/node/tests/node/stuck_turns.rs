@@ -5,6 +5,7 @@ use std::{sync::Arc, thread, time::Duration};
 use decant_admin::Quarantined;
 use decant_lab::cluster::Cluster;
 use decant_wire::{Code, Failure};
+use rustix::process::{Resource, Rlimit, Signal, kill_process, prlimit};
 use rustix::thread::{CpuSet, Pid, sched_getcpu, sched_setaffinity};
 
 use crate::{actor_on, eventually, player::Player, start};
@@ -68,6 +69,32 @@ fn a_turn_that_spins_on_a_third_of_a_core_stops_no_second_node() {
 #[test]
 fn a_turn_that_blocks_is_quarantined() {
     costs_one_restart_and_is_named(&start(4, &[]), "hang");
+}
+
+#[test]
+fn a_turn_that_overflows_its_stack_is_quarantined() {
+    costs_one_restart_and_is_named(&start(4, &[]), "overflow");
+}
+
+#[test]
+fn a_turn_that_aborts_is_quarantined() {
+    costs_one_restart_and_is_named(&start(4, &[]), "abort");
+}
+
+#[test]
+fn an_abort_from_outside_ends_the_process_in_mid_turn_and_quarantines_nobody() {
+    let cluster = start(4, &[]);
+    let mut player = Player::joined(&cluster, "n1", &actor_on(&cluster, "n2"));
+    let marker = cluster.data_dir("n2").with_file_name("in-turn");
+    player.post(None, "dawdle", &marker);
+    eventually("the turn runs", || marker.exists().then_some(()));
+    let pid = Pid::from_raw(cluster.pid("n2").unwrap() as i32).unwrap();
+    prlimit(Some(pid), Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
+    kill_process(pid, Signal::ABORT).unwrap();
+
+    assert_eq!(player.answer(), Ok(0));
+    assert!(cluster.check_processes().is_err());
+    assert_eq!(quarantined(&cluster), []);
 }
 
 #[test]
