@@ -39,3 +39,6 @@
 - **A dead node's actors stayed down while its executor was cut from the directory,** and nobody reported it. Now pongs say whether a node reaches the directory, and the next on the ring stands in. Found by the audit, seed 1846466338. Test: `make audit AUDIT="--only executor_cut"`.
 - **A busy connection was held through the rest between two batches,** for seconds where drains were spread far, so clients gave it up. Now a flow is held only when the next pick is soon. Test: `make audit AUDIT="--only crowd:calm --set protocol.drain_spread_ms=45000"`.
 - **A quiet node hung up without its reason.** A closing connection's 2 s were counted from the last pass of the loop, so after a longer sleep they were over before its `error` was written. Now they count from the close. Found by reading. Test: `last_words_are_written_also_by_an_edge_that_has_slept_for_long`.
+- **A writer without the directory ran out of keepers to choose** once drains had been cancelled ([the envoy](envoy.md)). Found by the audit, seed 4212302550. Test: `make audit AUDIT="--only writer_cut:cancels"`.
+- **A login at a node without the directory could wait 8 s.** Its old routes named machines that were off, and it asked those same machines for new ones: it picked a peer by the gaps between ids, among all that it had ever been linked to. Now it asks one that has just pinged it. Found by the audit, seed 1302645676. Test: `make audit AUDIT="--only writer_cut:stale_routes"`.
+- **A handler that overflowed its stack killed every node in turn.** Now it is quarantined like one that hangs. Found by reading. Test: `a_turn_that_overflows_its_stack_is_quarantined`.

@@ -26,6 +26,8 @@ use crate::time::{Instant, Now};
 pub(crate) const TICK: Duration = Duration::from_millis(100);
 /// Lookups only stand in for a watch that is behind, so they may be slow but must not storm.
 const LOOKUPS_PER_TICK: u32 = 4;
+/// Without the directory they are all that a node has.
+const LOOKUPS_PER_TICK_IF_CUT_OFF: u32 = 32;
 
 /// Asked between turns: is there time for another before the driver gets back to its sockets?
 pub(crate) type Budget<'a> = &'a mut dyn FnMut() -> bool;
@@ -44,6 +46,8 @@ pub(crate) struct Context {
     pub(crate) turns_per_second: u64,
     /// What the nodes that it watches said in their last pongs.
     pub(crate) neighbours: BTreeMap<NodeId, Vitals>,
+    /// The nodes that have just pinged it, and when.
+    pub(crate) watchers: BTreeMap<NodeId, Instant>,
     pub(crate) counters: Counters,
     pub(crate) actions: VecDeque<Action>,
     /// What this node sent to itself.
@@ -79,6 +83,7 @@ impl Context {
             linked: BTreeSet::new(),
             turns_per_second: 0,
             neighbours: BTreeMap::new(),
+            watchers: BTreeMap::new(),
             counters: Counters::default(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
@@ -97,7 +102,8 @@ impl Context {
     }
 
     pub(crate) fn tick(&mut self) {
-        self.lookups_left = LOOKUPS_PER_TICK;
+        self.lookups_left =
+            if self.view.reachable { LOOKUPS_PER_TICK } else { LOOKUPS_PER_TICK_IF_CUT_OFF };
         self.ration.tick();
         let listed = self.view.member(self.me.id).is_some_and(|it| it.standing != Standing::Active);
         self.emptying = self.cordoned
@@ -176,8 +182,8 @@ impl Context {
 
     /// Asks some peer about an actor whose owner doesn't answer: it may be switched off.
     pub(crate) fn look_up(&mut self, actor: ActorId) {
-        let start = NodeId(self.random.u64(..));
-        let peer = self.linked.range(start..).chain(&self.linked).next();
+        // An old view can't tell which peers are still on, but those that ping this node are.
+        let peer = self.random.choice(self.watchers.keys());
         if let Some(&peer) = peer.filter(|_| self.lookups_left > 0) {
             self.lookups_left -= 1;
             self.counters.lookups += 1;

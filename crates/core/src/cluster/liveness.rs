@@ -73,6 +73,7 @@ impl Liveness {
     pub(crate) fn handle(&mut self, cx: &mut Context, from: NodeId, message: LivenessMessage) {
         match message {
             LivenessMessage::Ping => {
+                cx.watchers.insert(from, cx.now.instant);
                 let vitals = Vitals {
                     turns_per_second: cx.turns_per_second,
                     strained: cx.strain.is_felt(cx.now.instant),
@@ -114,6 +115,8 @@ impl Liveness {
             watch.stop(cx);
             cx.neighbours.remove(&node);
         }
+        cx.watchers
+            .retain(|_, pinged| cx.now.instant.since(*pinged) < TICK * TICKS_BETWEEN_PINGS * 2);
         self.ticks += 1;
         for node in watched {
             let watch = self.watches.entry(node).or_default();
