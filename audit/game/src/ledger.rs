@@ -206,7 +206,8 @@ impl Handle<Cause> for Spark {
     }
 }
 
-/// Leaves a line in the node's log for each run, and takes long enough to be caught by moves and crashes.
+/// Leaves a line in the node's log for each run, and takes long enough to be caught by moves and
+/// crashes.
 pub(crate) async fn work(Work(id): Work, job: Job) -> Cause {
     // One write, so that the node's own lines can't split it.
     _ = std::io::stderr().write_all(format!("audit-effect {id} {}\n", job.id).as_bytes());

@@ -1,4 +1,5 @@
-//! The game that the audit plays. Its actors tell clients everything that they ran, so that it can be judged from outside.
+//! The game that the audit plays. Its actors tell clients everything that they ran, so that it can
+//! be judged from outside.
 
 mod ledger;
 mod shelf;

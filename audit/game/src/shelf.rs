@@ -28,7 +28,8 @@ impl Handle<Pour> for Jar {
     }
 }
 
-/// Goes round its jars a few at a time, and counts those that weigh what they should: their own number.
+/// Goes round its jars a few at a time, and counts those that weigh what they should: their own
+/// number.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Shelf {
     asker: Option<SessionId>,

@@ -1,8 +1,9 @@
 //! Ties the layout of what nodes send and store to the versions that name it.
 //!
-//! Postcard writes no names, so one more field would make a neighbouring release read nonsense. This
-//! walks the types as a decoder does, down every variant, and notes what it would read where. If
-//! only a name has changed, the bytes haven't, and it is enough to put the new number in the test.
+//! Postcard writes no names, so one more field would make a neighbouring release read nonsense.
+//! This walks the types as a decoder does, down every variant, and notes what it would read where.
+//! If only a name has changed, the bytes haven't, and it is enough to put the new number in the
+//! test.
 
 use std::collections::BTreeSet;
 

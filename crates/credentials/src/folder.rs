@@ -160,7 +160,8 @@ impl Credentials {
     }
 }
 
-/// Every handshake signs on the event loop, and the library's default, P-384, costs several times more.
+/// Every handshake signs on the event loop, and the library's default, P-384, costs several times
+/// more.
 fn key_pair() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

@@ -209,10 +209,12 @@ impl<A: Actor> Context<'_, A> {
         self.outputs.push(Output::CancelTimer(timer));
     }
 
-    /// Starts slow or outside work, which the function given to [`Game::effect`](crate::Game::effect)
-    /// carries out after the turn. Its reply comes back to this actor as a message, exactly once.
+    /// Starts slow or outside work, which the function given to
+    /// [`Game::effect`](crate::Game::effect) carries out after the turn. Its reply comes back to
+    /// this actor as a message, exactly once.
     ///
-    /// The work itself runs *at least* once: a move or a crash can start it again, with the same id.
+    /// The work itself runs *at least* once: a move or a crash can start it again, with the same
+    /// id.
     #[track_caller]
     pub fn effect<E: Message<Reply: Message>>(&mut self, work: E) -> EffectId
     where

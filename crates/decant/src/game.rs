@@ -9,7 +9,8 @@ use crate::effect::Effects;
 use crate::instance::Kind;
 use crate::{Actor, Address, Code, Failure, Inbox, Job, Message, NodeError};
 
-/// Everything that a node runs. Build it in `main`, or hand it to a [`World`](crate::testing::World).
+/// Everything that a node runs. Build it in `main`, or hand it to a
+/// [`World`](crate::testing::World).
 #[derive(Clone)]
 #[must_use = "a game does nothing until `main` is called"]
 pub struct Game {

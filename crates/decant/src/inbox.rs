@@ -11,7 +11,8 @@ use crate::{Actor, Code, Context, Failure, Handle, HandleAnswer, Message, Sender
 /// A client can send only what is [`public`](Self::public), so it can't forge a timer, the result
 /// of an effect or a word from another actor.
 pub struct Inbox<A: Actor> {
-    // An actor has a handful of messages, and comparing that many names is cheaper than hashing one.
+    // An actor has a handful of messages, and comparing that many names is cheaper than hashing
+    // one.
     handlers: Vec<Handler<A>>,
     answers: Vec<(&'static str, RunAnswer<A>)>,
 }

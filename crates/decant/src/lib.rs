@@ -14,8 +14,9 @@
 //!
 //! # The rule for handlers
 //!
-//! A node rebuilds an actor from its saved state by running its later turns again. So a handler must
-//! depend on nothing but its state, its message and its [`Context`], and do nothing but through them.
+//! A node rebuilds an actor from its saved state by running its later turns again. So a handler
+//! must depend on nothing but its state, its message and its [`Context`], and do nothing but
+//! through them.
 //!
 //! | instead of | use |
 //! | --- | --- |

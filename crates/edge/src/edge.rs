@@ -47,8 +47,8 @@ pub enum EdgeEvent {
 /// The client connections of one event loop.
 ///
 /// In each pass the loop calls [`note`](Self::note) for every event with one of the edge's tokens,
-/// [`poll`](Self::poll) until it returns `None`, and last [`flush`](Self::flush). It then sleeps for
-/// [`timeout`](Self::timeout) at most. Calls that name a connection that is gone do nothing.
+/// [`poll`](Self::poll) until it returns `None`, and last [`flush`](Self::flush). It then sleeps
+/// for [`timeout`](Self::timeout) at most. Calls that name a connection that is gone do nothing.
 pub struct Edge {
     doors: Option<Doors>,
     table: Table,

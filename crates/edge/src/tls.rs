@@ -187,7 +187,8 @@ unsafe extern "C" fn receive(context: *mut c_void, buffer: *mut u8, room: u32) -
 }
 
 unsafe extern "C" fn send(context: *mut c_void, bytes: *const u8, length: u32) -> c_int {
-    // SAFETY: `context` is the `BytesMut` of `with_wire`, and s2n-tls has `length` bytes at `bytes`.
+    // SAFETY: `context` is the `BytesMut` of `with_wire`, and s2n-tls has `length` bytes at
+    // `bytes`.
     unsafe {
         let output = &mut *context.cast::<BytesMut>();
         output.extend_from_slice(slice::from_raw_parts(bytes, length as usize));

@@ -39,7 +39,8 @@ enum Command {
         #[command(flatten)]
         common: Common,
     },
-    /// Times a bare echo and a bare replicated sync, then the workload without its events, and compares.
+    /// Times a bare echo and a bare replicated sync, then the workload without its events, and
+    /// compares.
     Floor {
         /// The workload whose nodes, streams and rates are used.
         file: PathBuf,
@@ -49,7 +50,8 @@ enum Command {
         #[command(flatten)]
         common: Common,
     },
-    /// Runs random faults and drains for a long time, and checks that memory and disk use level off.
+    /// Runs random faults and drains for a long time, and checks that memory and disk use level
+    /// off.
     Soak {
         /// How long.
         #[arg(long, default_value_t = 60.0)]
@@ -78,7 +80,8 @@ struct Common {
     /// Adds a key to every node's configuration, such as protocol.lease_ms=900.
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
-    /// Gives each node's event loop, its other threads and each generator a core, as far as they go.
+    /// Gives each node's event loop, its other threads and each generator a core, as far as they
+    /// go.
     #[arg(long)]
     pin: bool,
     /// What joins the nodes.

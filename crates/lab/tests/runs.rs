@@ -1,4 +1,5 @@
-//! The lab itself, on real clusters: its keys and events, its report, its teeth and its cleaning up.
+//! The lab itself, on real clusters: its keys and events, its report, its teeth and its cleaning
+//! up.
 
 use std::{
     fs,

@@ -1,7 +1,8 @@
 //! The allocator.
 //!
-//! The first touch of a page is a fault, and a large snapshot takes a thousand of them while all the
-//! node's players wait. So what is freed is kept for a while. `journal/stalls.md` has the figures.
+//! The first touch of a page is a fault, and a large snapshot takes a thousand of them while all
+//! the node's players wait. So what is freed is kept for a while. `journal/stalls.md` has the
+//! figures.
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;

@@ -43,7 +43,8 @@ pub(crate) struct EventLoop {
     pub(crate) node: Node,
     pub(crate) clock: Clock,
     pub(crate) sleeper: Sleeper<Input>,
-    /// If set, a pass that has finished its work is followed by the next only on a multiple of this.
+    /// If set, a pass that has finished its work is followed by the next only on a multiple of
+    /// this.
     pub(crate) step: Option<Duration>,
     pub(crate) ack_delay: Duration,
     pub(crate) peers: Peers<PeerMessage>,

@@ -33,7 +33,8 @@ impl Signals {
     }
 }
 
-/// Returns once the node can be switched off. A drain that is refused or cancelled is ordered again.
+/// Returns once the node can be switched off. A drain that is refused or cancelled is ordered
+/// again.
 pub(crate) async fn drain(inbox: &Inbox) {
     let mut last_obstacle = None;
     while let Some(status) = inbox.status().await {

@@ -78,8 +78,8 @@ impl Alarm {
         Ok(Self { timer, set_for: None })
     }
 
-    /// Makes sure of a wake-up at `deadline` or before. An earlier one is left as it is: setting the
-    /// timer costs a system call on every pass, and waking in vain only now and then.
+    /// Makes sure of a wake-up at `deadline` or before. An earlier one is left as it is: setting
+    /// the timer costs a system call on every pass, and waking in vain only now and then.
     fn ring_by(&mut self, deadline: Instant, now: Instant) -> io::Result<()> {
         if self.set_for.is_some_and(|set_for| now < set_for && set_for <= deadline) {
             return Ok(());

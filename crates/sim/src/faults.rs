@@ -11,7 +11,8 @@ use crate::world::{Death, Disk, Happening, Host, Process, World};
 /// The most machines that a run grows to.
 const MOST_MACHINES: usize = 9;
 
-/// Each crash leads to writes that can be ambushed in turn, so ambushes stop after this many faults.
+/// Each crash leads to writes that can be ambushed in turn, so ambushes stop after this many
+/// faults.
 const MOST_FAULTS: u64 = 300;
 
 /// Something that an operator or bad luck does to the cluster.

@@ -36,9 +36,9 @@ pub enum ClientFrame {
     /// counts its connections in `epoch`. Without a name the session is *plain*: the door numbers
     /// and acknowledges for it, and it ends with the connection.
     Hello { token: String, session: Option<String>, epoch: u32 },
-    /// Opens a channel; with `subscribe` it also gets the actor's broadcasts. A client that means to
-    /// resume sends nothing else on the channel until it has seen `Joined`, and repeats this frame
-    /// on a new connection if it hasn't.
+    /// Opens a channel; with `subscribe` it also gets the actor's broadcasts. A client that means
+    /// to resume sends nothing else on the channel until it has seen `Joined`, and repeats this
+    /// frame on a new connection if it hasn't.
     Join { channel: Channel, actor: Address, subscribe: bool },
     /// Continues a joined channel on a new connection. The messages after `ack` follow, resent.
     Resume { channel: Channel, actor: Address, binding: Binding, ack: u64, received: u64 },

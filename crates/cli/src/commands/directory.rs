@@ -131,7 +131,8 @@ impl Recover {
 struct Survey {
     /// By the node's name.
     memories: BTreeMap<String, Memory>,
-    /// The nodes that all know as drained. Nobody has given them anything since, so they may be off.
+    /// The nodes that all know as drained. Nobody has given them anything since, so they may be
+    /// off.
     drained: Vec<String>,
 }
 

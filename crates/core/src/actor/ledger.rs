@@ -69,7 +69,8 @@ impl Ledger {
         !self.started && self.sessions.is_empty() && self.letters.is_empty()
     }
 
-    /// The outputs that a new owner must send again. Sessions aren't among them: their gateways ask.
+    /// The outputs that a new owner must send again. Sessions aren't among them: their gateways
+    /// ask.
     pub(crate) fn resend(&mut self, out: &mut Vec<Outgoing>) {
         self.letters.resend(&self.address, out, |_| true);
         for (&effect, work) in &self.effects {

@@ -56,8 +56,8 @@ impl DoorPool {
 /// What to do with a door.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum DoorAction {
-    /// Listen, and serve all packets that come. Ends a diversion, and drops a restored batch without
-    /// a sound. Reports `Opened`.
+    /// Listen, and serve all packets that come. Ends a diversion, and drops a restored batch
+    /// without a sound. Reports `Opened`.
     Open,
     /// Make the network send the door's packets here. Reports `Announced`, perhaps after seconds.
     Announce,

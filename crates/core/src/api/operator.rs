@@ -121,7 +121,8 @@ pub struct ClusterStatus {
     pub directory_reachable: bool,
     /// How many copies of each log are wanted.
     pub copies: usize,
-    /// Whether every actor and door has a live owner, every log its copies, and every node its share.
+    /// Whether every actor and door has a live owner, every log its copies, and every node its
+    /// share.
     pub settled: bool,
     /// Every node.
     pub members: Vec<MemberStatus>,

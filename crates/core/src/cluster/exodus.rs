@@ -11,8 +11,9 @@ use crate::api::operator::Standing;
 use crate::ids::NodeId;
 use crate::time::Instant;
 
-/// Orders to drain tend to come in a burst. What moves before its end may go to a node that is about
-/// to drain, and move twice. It is over when no order has come for this long, and a few beats.
+/// Orders to drain tend to come in a burst. What moves before its end may go to a node that is
+/// about to drain, and move twice. It is over when no order has come for this long, and a few
+/// beats.
 const LULL: Duration = Duration::from_millis(100);
 const LULL_BEATS: u32 = 10;
 const LONGEST_BURST: Duration = Duration::from_secs(2);
@@ -81,7 +82,8 @@ impl Exodus {
         now < self.burst.1 + self.stagger
     }
 
-    /// Whether the next drain of a roll may be about to fill the nodes that are short of their share.
+    /// Whether the next drain of a roll may be about to fill the nodes that are short of their
+    /// share.
     pub(crate) fn may_go_on(&self, now: Instant) -> bool {
         now < self.goes_on_until
     }
@@ -91,8 +93,8 @@ impl Exodus {
         self.least_spread(config).mul_f64(1.0 + self.slowdown).min(LONGEST_SPREAD)
     }
 
-    /// It grows with the root of the rivals, because some of what they share grows with the cluster,
-    /// and some doesn't.
+    /// It grows with the root of the rivals, because some of what they share grows with the
+    /// cluster, and some doesn't.
     fn least_spread(&self, config: &Config) -> Duration {
         let rivals = self.peak.saturating_sub(1) as f64;
         config.drain_spread.min(LONGEST_SPREAD).mul_f64(rivals.sqrt()).min(LONGEST_SPREAD)

@@ -71,7 +71,8 @@ pub(crate) struct SegmentRecord {
     pub(crate) keepers: Vec<KeeperRecord>,
 }
 
-/// A keeper as it was when chosen. Another id under this name means a restart; another disk, a loss.
+/// A keeper as it was when chosen. Another id under this name means a restart; another disk, a
+/// loss.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct KeeperRecord {
     pub(crate) id: NodeId,

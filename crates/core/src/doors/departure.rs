@@ -27,18 +27,21 @@ const STRAGGLER_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_GIVE_BACKS: u32 = 3;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const DIVERT_TIMEOUT: Duration = Duration::from_secs(10);
-/// A connection is invisible during its TCP handshake. Those that began here get this long to appear.
+/// A connection is invisible during its TCP handshake. Those that began here get this long to
+/// appear.
 const HALF_OPEN_TIME: Duration = Duration::from_millis(300);
 /// The network has learned of the flip once no packet has come here for this long.
 const QUIET_TIME: Duration = Duration::from_millis(250);
-/// Where many nodes drain, batches go evenly for this part of the spread. The rest is for addresses.
+/// Where many nodes drain, batches go evenly for this part of the spread. The rest is for
+/// addresses.
 const SHARE_OF_SPREAD: f64 = 0.8;
 /// A step that takes longer than this is worth telling an operator of.
 const SLOW: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 enum Stage {
-    /// For the target to say that it is ready, and for the node's other doors to get out of the way.
+    /// For the target to say that it is ready, and for the node's other doors to get out of the
+    /// way.
     Waiting,
     Diverting,
     Resting(Instant),

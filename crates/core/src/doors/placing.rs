@@ -126,7 +126,8 @@ impl Placing {
         mine.collect()
     }
 
-    /// The planned node, unless it has just failed. Then a drain takes the next, and evening out waits.
+    /// The planned node, unless it has just failed. Then a drain takes the next, and evening out
+    /// waits.
     fn target(&self, from: NodeId, planned: NodeId) -> Option<NodeId> {
         let (before, after) =
             self.takers.split_at(self.takers.partition_point(|&node| node < planned));

@@ -1,4 +1,5 @@
-//! How long a door's batches were held, which sets the size and the timeout of the next, and goes in the log.
+//! How long a door's batches were held, which sets the size and the timeout of the next, and goes
+//! in the log.
 
 use std::fmt;
 use std::time::Duration;
@@ -9,7 +10,8 @@ use crate::time::Instant;
 /// that wait is for the network or for a long beat, a larger one adds little and ends sooner.
 const BATCH_SIZES: (usize, usize) = (12, 128);
 const HOLD_PER_SOCKET: Duration = Duration::from_micros(400);
-/// Several times what a socket costs either node, whose thread for clients may be half full already.
+/// Several times what a socket costs either node, whose thread for clients may be half full
+/// already.
 const TIME_PER_SOCKET: Duration = Duration::from_micros(600);
 const LEAST_REST: Duration = Duration::from_micros(500);
 /// A batch is given back before its clients would begin to retransmit, unless the last ones were
@@ -43,8 +45,8 @@ impl Tally {
         holds.min().unwrap_or_default()
     }
 
-    /// The rest after the last batch, which fills up its `share` of a drain's spread at least. If the
-    /// batch was slower than it can be, it met a queue, which gets as long again to drain.
+    /// The rest after the last batch, which fills up its `share` of a drain's spread at least. If
+    /// the batch was slower than it can be, it met a queue, which gets as long again to drain.
     pub(super) fn rest(&self, sockets: usize, share: Duration, beat: Duration) -> Duration {
         let held = self.batches.last().map(|&(_, held)| held).unwrap_or_default();
         let queued = held.saturating_sub(self.shortest_hold().max(beat) * 2);

@@ -134,7 +134,8 @@ impl Connection {
         }
         if let Err(mut why) = self.admit(cx, address, &stage) {
             if matches!(stage, Stage::Bound(_)) {
-                // Messages after `ack` may have run over the old connection, and only this code says so.
+                // Messages after `ack` may have run over the old connection, and only this code
+                // says so.
                 why.code = Code::Expired;
             }
             send(cx, id, DoorFrame::Closed { channel, ack, why });

@@ -13,18 +13,21 @@
 //! ```
 //!
 //! Players wait only from 2 to 5, and the one sync in there is the directory's. `source` and
-//! `target` each tell their side of this from top to bottom; `transfer` and `intake` are the two ends of
-//! the stream of chunks.
+//! `target` each tell their side of this from top to bottom; `transfer` and `intake` are the two
+//! ends of the stream of chunks.
 //!
 //! Until the `Fence` message is sent the source can simply go on. After it, the target may claim at
-//! any time, so the source goes on, at g+3, only once one of these shows that the target never runs:
+//! any time, so the source goes on, at g+3, only once one of these shows that the target never
+//! runs:
 //!
 //! - the source's own swap away from g wins;
-//! - the target has committed that it renounces. This needs no directory; `repair` mends the record;
+//! - the target has committed that it renounces. This needs no directory; `repair` mends the
+//!   record;
 //! - the target died, its log lacks the `Hold`, and its executor has handed the record back.
 //!
 //! Recovery is the same handoff with an executor as the source, but for one rule: the target
-//! commits its `Hold` before it claims, and never renounces, because there is no source to go back to.
+//! commits its `Hold` before it claims, and never renounces, because there is no source to go back
+//! to.
 
 mod intake;
 mod repair;
@@ -204,7 +207,8 @@ impl Handoffs {
         let incoming = || self.arrivals.values().filter(|arrival| arrival.is_incoming());
         let at_once =
             if offer.purpose == Purpose::Recovery { RECOVERIES_AT_ONCE } else { ARRIVALS_AT_ONCE };
-        // One range is in one move at a time, or the second could void what the first left in the log.
+        // One range is in one move at a time, or the second could void what the first left in the
+        // log.
         let mut ranges = self
             .arrivals
             .values()

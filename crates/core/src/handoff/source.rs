@@ -19,7 +19,8 @@ const WINDOW_BYTES: usize = 256 << 10;
 /// The same when players wait for the images.
 const STOPPED_WINDOW_BYTES: usize = 4 << 20;
 /// The target replays what it lacks at the fence inside the pause, so the fence waits until that is
-/// this little beyond a commit; but no longer than this, for an actor that runs as fast as a replay.
+/// this little beyond a commit; but no longer than this, for an actor that runs as fast as a
+/// replay.
 const FENCE_LAG: Duration = Duration::from_millis(3);
 const CATCH_UP: Duration = Duration::from_secs(1);
 /// A target that is further behind would miss the deadline on its claim, so it catches up on a
@@ -268,7 +269,8 @@ impl Departure {
         }
     }
 
-    /// Step 6: lets go once the record no longer counts on this node, or goes on if it is handed back.
+    /// Step 6: lets go once the record no longer counts on this node, or goes on if it is handed
+    /// back.
     fn follow_the_record(&mut self, parts: &mut Parts, ended: &mut Vec<Ended>) {
         if !matches!(self.step, Step::Transferred { .. } | Step::Handed) {
             return;

@@ -153,7 +153,8 @@ impl Arrival {
         }
     }
 
-    /// Step 4: swaps the record. A live source still has the state, so the log needn't be waited for.
+    /// Step 4: swaps the record. A live source still has the state, so the log needn't be waited
+    /// for.
     fn claim(&mut self, cx: &mut Context, log: &mut Log) {
         let Step::Complete(hold) = self.step else { return };
         if self.parks(cx, Phase::Transferred) {

@@ -12,7 +12,8 @@ use crate::log::{Copier, Log, Pieces, encode_into};
 use crate::mail::Envelope;
 use crate::time::Instant;
 
-/// Beyond this a queue takes no more. Nothing is lost by that: senders keep what isn't acknowledged.
+/// Beyond this a queue takes no more. Nothing is lost by that: senders keep what isn't
+/// acknowledged.
 const QUEUE_BYTES: usize = 64 << 20;
 
 pub(crate) struct Shard {

@@ -1,8 +1,8 @@
 //! The chain of segments that makes up this node's log.
 //!
 //! A segment's keepers never change. To replace one that is dead, slow or draining, and to trim the
-//! log, the node opens a new segment, checkpoints every actor into it, and drops the older ones. The
-//! directory lists a segment before it is written to, and until it is no longer needed.
+//! log, the node opens a new segment, checkpoints every actor into it, and drops the older ones.
+//! The directory lists a segment before it is written to, and until it is no longer needed.
 
 use std::cmp::Ordering;
 use std::time::Duration;
@@ -180,8 +180,8 @@ impl Chain {
         }
     }
 
-    /// Has the links to a new log's best keepers made first. Those that are up by chance are often to
-    /// nodes that drain, which would then have to wait for this one to replace them.
+    /// Has the links to a new log's best keepers made first. Those that are up by chance are often
+    /// to nodes that drain, which would then have to wait for this one to replace them.
     fn awaits_links(&self, cx: &mut Context) -> bool {
         let mut unlinked = choice::best(cx, &cx.me, &self.shunned, |_| true).keepers;
         unlinked.retain(|it| it.id != cx.me.id && !cx.linked.contains(&it.id));

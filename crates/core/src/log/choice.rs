@@ -34,7 +34,8 @@ pub(super) struct Score {
     pub(super) zones: usize,
 }
 
-/// The writer and those after it on the ring that `fit`, so that each node keeps about as many copies.
+/// The writer and those after it on the ring that `fit`, so that each node keeps about as many
+/// copies.
 pub(super) fn best(
     cx: &Context,
     writer: &Identity,

@@ -32,7 +32,8 @@ impl Copier {
         self.has_all
     }
 
-    /// Whether many turns wait behind the image that is going out. The receiver must replay them all.
+    /// Whether many turns wait behind the image that is going out. The receiver must replay them
+    /// all.
     pub(crate) fn is_outrun(&self) -> bool {
         self.current.as_ref().is_some_and(|(_, behind)| behind.len() > 4 * PIECE_BYTES)
     }

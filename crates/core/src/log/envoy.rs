@@ -1,9 +1,9 @@
 //! Lending the directory to a writer that is cut off from it.
 //!
 //! Only a log's writer can replace a keeper. One that can't reach the directory would neither hear
-//! that its keeper drains nor be able to act on it, and the drain would wait for the cut to heal. So
-//! the keeper chooses the next keepers for it, and runs its writes. Those are conditional on all that
-//! they rely on, and may land at any time anyway, so it doesn't matter who sends them.
+//! that its keeper drains nor be able to act on it, and the drain would wait for the cut to heal.
+//! So the keeper chooses the next keepers for it, and runs its writes. Those are conditional on all
+//! that they rely on, and may land at any time anyway, so it doesn't matter who sends them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

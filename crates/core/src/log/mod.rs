@@ -2,8 +2,8 @@
 //!
 //! - `writer` gathers this node's records into batches, and holds outputs back until they commit.
 //! - `replication` carries the batches of one segment to its keepers.
-//! - `chain` decides when to open a segment and when to drop the old ones, and `choice` who keeps it.
-//!   `envoy` lets that go on without the directory, for a keeper that drains.
+//! - `chain` decides when to open a segment and when to drop the old ones, and `choice` who keeps
+//!   it. `envoy` lets that go on without the directory, for a keeper that drains.
 //! - `keeper` is the other side: the copies on this node's disk.
 //! - `record` is what a batch is made of, and `copier` turns actors into records for another log.
 

@@ -132,7 +132,8 @@ impl Node {
         }
     }
 
-    /// Does the work that is due. `has_time` is asked between turns, and ends the pass by saying no.
+    /// Does the work that is due. `has_time` is asked between turns, and ends the pass by saying
+    /// no.
     pub fn advance(&mut self, now: Now, has_time: &mut dyn FnMut() -> bool) {
         self.cx.now = now;
         self.cx.wake = Instant::NEVER;

@@ -26,8 +26,8 @@ const LENIENCE: f64 = 1.001;
 const CALM: Duration = Duration::from_millis(500);
 /// Shards that have been left alone for this long are merged.
 const MERGE_AFTER: Duration = Duration::from_secs(20);
-/// Many give to one new node, which takes only a few shards at once. So each refusal in a row makes a
-/// giver wait longer, by up to this much, and at most so many times.
+/// Many give to one new node, which takes only a few shards at once. So each refusal in a row makes
+/// a giver wait longer, by up to this much, and at most so many times.
 const BACKOFF: Duration = Duration::from_millis(200);
 const MOST_BACKOFFS: u32 = 5;
 
@@ -41,8 +41,8 @@ pub(super) struct Balancer {
     relief: Relief,
 }
 
-/// Whether every active node has about its share, as far as moves can see to that: during an upgrade
-/// nothing moves to a node of an older version.
+/// Whether every active node has about its share, as far as moves can see to that: during an
+/// upgrade nothing moves to a node of an older version.
 pub(crate) fn is_balanced(view: &View) -> bool {
     is_within(view, TOLERANCE * LENIENCE)
 }

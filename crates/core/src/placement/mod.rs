@@ -45,7 +45,8 @@ pub(crate) struct Placement {
 }
 
 impl Placement {
-    /// Takes the next steps. Unless `look_again`, there is only something to do if a step has ended.
+    /// Takes the next steps. Unless `look_again`, there is only something to do if a step has
+    /// ended.
     pub(crate) fn advance(
         &mut self,
         cx: &mut Context,

@@ -1,9 +1,9 @@
 //! Moving hot actors off a busy node, by the load that each node measures.
 //!
-//! Shares of ids say nothing about a few actors that run far more turns than the rest. One of them is
-//! moved only if that leaves its new node well below where the old one was. Until the move shows in
-//! their loads, the old node gives no other and the new one takes no other. So under a steady load
-//! each move evens things out, and the moves come to an end.
+//! Shares of ids say nothing about a few actors that run far more turns than the rest. One of them
+//! is moved only if that leaves its new node well below where the old one was. Until the move shows
+//! in their loads, the old node gives no other and the new one takes no other. So under a steady
+//! load each move evens things out, and the moves come to an end.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -61,7 +61,8 @@ impl Relief {
         self.refusers.insert(target);
     }
 
-    /// The idlest of the neighbours, whose pongs tell their loads, and the hottest actor that fits there.
+    /// The idlest of the neighbours, whose pongs tell their loads, and the hottest actor that fits
+    /// there.
     fn best_move(&self, cx: &Context, host: &Host) -> Option<(ActorId, NodeId)> {
         let able = |node: &NodeId| {
             let member = cx.view.member(*node).filter(|_| !self.refusers.contains(node));

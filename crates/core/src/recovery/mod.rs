@@ -1,13 +1,14 @@
 //! Recovering the shards of a dead node.
 //!
-//! Its *executor*, the next working node on the ring that reaches the directory, does it in three stages:
+//! Its *executor*, the next working node on the ring that reaches the directory, does it in three
+//! stages:
 //!
 //! 1. `inquest`: seals the copies of the log, until enough keepers have testified.
 //! 2. `estate`: reads the longest copy into an image of each actor.
 //! 3. `bequests`: hands each shard to a live node, by the ordinary handoff.
 //!
-//! Last, it removes the node's record, which frees the copies. An executor keeps nothing durable and
-//! decides nothing alone: if it dies the next begins afresh, and two at once only waste work.
+//! Last, it removes the node's record, which frees the copies. An executor keeps nothing durable
+//! and decides nothing alone: if it dies the next begins afresh, and two at once only waste work.
 
 mod bequests;
 mod estate;

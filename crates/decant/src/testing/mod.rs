@@ -161,7 +161,8 @@ impl World {
     }
 
     /// Moves every actor to a new node that runs `game`, at a higher generation. With a newer game
-    /// this tests [`Actor::migrate`]. If a state can't be loaded nothing moves, and the error says why.
+    /// this tests [`Actor::migrate`]. If a state can't be loaded nothing moves, and the error says
+    /// why.
     pub fn move_to(&mut self, game: Game) -> Result<(), String> {
         self.runtime.move_to(game)
     }

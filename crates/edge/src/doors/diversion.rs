@@ -57,7 +57,8 @@ pub(super) struct Diversion {
     door: SocketAddrV4,
     pub(super) tap: Tap,
     pub(super) readable: bool,
-    /// A pick waits for the next poll, so that its connections aren't held until they can be frozen.
+    /// A pick waits for the next poll, so that its connections aren't held until they can be
+    /// frozen.
     pub(super) pick_wanted: Option<usize>,
     flows: FxHashMap<SocketAddrV4, Course>,
     passing: Passing,

@@ -39,7 +39,8 @@ pub(super) enum Job {
 
 pub(super) enum Report {
     Delivering,
-    /// The first half of `Divert`. For a moment the kernel too gets each packet, which TCP forgives.
+    /// The first half of `Divert`. For a moment the kernel too gets each packet, which TCP
+    /// forgives.
     Tapped(Tap),
     Diverted,
     Announced,

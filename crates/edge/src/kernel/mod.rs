@@ -2,7 +2,8 @@
 //!
 //! A door's address is never given to an interface. A routing rule delivers its TCP packets, its
 //! sockets are transparent, and this process answers ARP for it. So when the process is dead or
-//! frozen the address is nobody's, and a kernel can't send a reset from an address that isn't its own.
+//! frozen the address is nobody's, and a kernel can't send a reset from an address that isn't its
+//! own.
 
 pub(crate) mod arp;
 pub(crate) mod netlink;

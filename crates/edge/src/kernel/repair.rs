@@ -82,7 +82,8 @@ pub(crate) fn freeze(socket: TcpStream) -> io::Result<(TcpImage, BytesMut)> {
     set(&socket, SOL_TCP, libc::TCP_REPAIR_QUEUE, &[RECEIVE_QUEUE])?;
     let (receive_sequence, unread) = read_queue(&socket, Queued::Unread)?;
 
-    // With this queue selected the kernel sends nothing new, but may count it as sent. So ask first.
+    // With this queue selected the kernel sends nothing new, but may count it as sent. So ask
+    // first.
     set(&socket, SOL_TCP, libc::TCP_REPAIR_QUEUE, &[SEND_QUEUE])?;
     let unsent_bytes = queued_bytes(&socket, Queued::Unsent)?;
     let (send_sequence, mut in_flight) = read_queue(&socket, Queued::Unacknowledged)?;
@@ -124,8 +125,8 @@ fn read_queue(socket: &TcpStream, queue: Queued) -> io::Result<(u32, BytesMut)> 
     Ok((end.wrapping_sub(length as u32), bytes[start..copied].into()))
 }
 
-/// A restored connection that can't send: it has nothing to retransmit, no timer runs, and it closes
-/// without a sound. No packet may reach it.
+/// A restored connection that can't send: it has nothing to retransmit, no timer runs, and it
+/// closes without a sound. No packet may reach it.
 pub(crate) struct SilentSocket {
     socket: Socket,
     image: TcpImage,

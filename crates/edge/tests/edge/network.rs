@@ -106,7 +106,8 @@ impl Host {
         assert!(matches!(self.ask(DoorAction::Divert), DoorEvent::Diverted { .. }));
     }
 
-    /// Freezes the next batch, and restores it at `target`. Returns its size, and how many are left.
+    /// Freezes the next batch, and restores it at `target`. Returns its size, and how many are
+    /// left.
     pub(crate) fn send_batch(&self, target: &Self) -> (usize, usize) {
         let DoorEvent::Picked { left, .. } = self.ask(DoorAction::Pick(12)) else {
             panic!("no pick")

@@ -28,8 +28,8 @@ pub(crate) fn go_before_the_nodes() {
 }
 
 /// Keeps a thread, and the children that it starts, off the core that takes the interrupts of the
-/// disk under `folder`, if there are cores to spare. All nodes' syncs end there, and a busy event loop
-/// that lands on it runs at half speed until it next sleeps.
+/// disk under `folder`, if there are cores to spare. All nodes' syncs end there, and a busy event
+/// loop that lands on it runs at half speed until it next sleeps.
 pub(super) fn avoid_disk_interrupts(thread: Pid, folder: &Path, nodes: usize) -> Result<()> {
     let mut allowed = sched_getaffinity(thread)?;
     if cores_in(&allowed).len() < 2 * nodes.max(4) {
@@ -65,9 +65,9 @@ fn cores_in(set: &CpuSet) -> Vec<usize> {
 }
 
 impl Cluster {
-    /// Where nodes outnumber cores, weighs each one's threads by the time that they used since the last
-    /// call. A scheduler is fair to threads, so it would starve a node with a hot room or a drain,
-    /// which no machine of its own would.
+    /// Where nodes outnumber cores, weighs each one's threads by the time that they used since the
+    /// last call. A scheduler is fair to threads, so it would starve a node with a hot room or a
+    /// drain, which no machine of its own would.
     pub(crate) fn weigh(&self, used_before: &mut HashMap<i32, u64>) {
         let nodes = self.running();
         if thread::available_parallelism().is_ok_and(|cores| nodes.len() <= cores.get()) {
@@ -85,9 +85,9 @@ impl Cluster {
         }
     }
 
-    /// The running nodes get one half of this process's cores, and the `clients` processes the other.
-    /// A node's main thread has one core and its other threads the next. If there are more nodes than
-    /// cores, each process gets a group of cores instead, which it shares.
+    /// The running nodes get one half of this process's cores, and the `clients` processes the
+    /// other. A node's main thread has one core and its other threads the next. If there are more
+    /// nodes than cores, each process gets a group of cores instead, which it shares.
     pub(crate) fn pin(&self, clients: impl IntoIterator<Item = u32>) -> Result<()> {
         let cores = cores_in(&sched_getaffinity(Pid::this())?);
         ensure!(cores.len() >= 2, "pinning takes two cores or more");

@@ -82,7 +82,8 @@ impl Directory {
         Ok(())
     }
 
-    /// Kills every member of etcd, and deletes its disk. [`Directory::start_all`] starts an empty one.
+    /// Kills every member of etcd, and deletes its disk. [`Directory::start_all`] starts an empty
+    /// one.
     pub fn destroy(&self) -> Result<()> {
         self.kill_all()?;
         let folder = |member| self.site.scratch.path.join(format!("etcd{member}"));
@@ -136,7 +137,8 @@ impl Directory {
         let peer = |m| format!("http://{}:{DIRECTORY_PEER_PORT}", self.site.network.directory(m));
         let all: Vec<_> = (0..MEMBERS).map(|m| format!("etcd{m}={}", peer(m))).collect();
         let (name, url) = (format!("etcd{member}"), &self.endpoints()[member]);
-        // On machines of its own it wouldn't queue for the nodes' cores. Unprivileged, this only warns.
+        // On machines of its own it wouldn't queue for the nodes' cores. Unprivileged, this only
+        // warns.
         let mut command = tethered("nice");
         command
             .args(["-n", "-10", "etcd"])

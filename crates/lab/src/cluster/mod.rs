@@ -9,7 +9,8 @@
 //! # anyhow::Ok(())
 //! ```
 //!
-//! Any number of clusters can run at once. Each leaves nothing behind, even if its process is killed.
+//! Any number of clusters can run at once. Each leaves nothing behind, even if its process is
+//! killed.
 
 mod cores;
 mod directory;

@@ -25,8 +25,8 @@ impl Namespace {
         HOST.clone()
     }
 
-    /// A new one, with a table of its own for about this many sockets, as a machine has. IPv6 is off
-    /// in it, because its multicasts would reach every node.
+    /// A new one, with a table of its own for about this many sockets, as a machine has. IPv6 is
+    /// off in it, because its multicasts would reach every node.
     pub(super) fn create(sockets: usize) -> Result<Self> {
         Self::host();
         on_another_thread(|| {

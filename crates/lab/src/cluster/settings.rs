@@ -28,7 +28,8 @@ fn merge(base: &mut Table, over: Table) {
 }
 
 /// Here all nodes share one disk and the same cores, and each beat of each node costs syncs and
-/// wake-ups. So beyond 12 nodes the beat slows down, and the machine has about 4,000 a second in all.
+/// wake-ups. So beyond 12 nodes the beat slows down, and the machine has about 4,000 a second in
+/// all.
 fn commit_interval_us(nodes: usize) -> i64 {
     let default = decant_core::api::config::Config::default().commit_interval.as_micros();
     (default as i64).max(250 * (nodes as i64 - 4))

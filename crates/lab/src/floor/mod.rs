@@ -1,4 +1,5 @@
-//! The floor: what this machine charges for the two things that every message needs, without Decant.
+//! The floor: what this machine charges for the two things that every message needs, without
+//! Decant.
 //!
 //! Bare servers take the nodes' places on the same network. First a workload's streams send at its
 //! rate and get echoes. Then one writer has batches synced on two disks of three.

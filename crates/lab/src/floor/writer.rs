@@ -1,4 +1,5 @@
-//! One log's writer: a batch goes to its own store and to two bare servers, and two syncs commit it.
+//! One log's writer: a batch goes to its own store and to two bare servers, and two syncs commit
+//! it.
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
-//! What the lab and its generators tell each other, over each generator's standard input and output.
-//! The floor's callers are started and spoken to in the same way.
+//! What the lab and its generators tell each other, over each generator's standard input and
+//! output. The floor's callers are started and spoken to in the same way.
 
 use std::{
     io::{BufReader, Read, Write},

@@ -87,8 +87,8 @@ impl Socket {
         }
     }
 
-    /// Reads all that the kernel has. Unless `to_the_end`, a short read is taken to show that, which
-    /// saves a system call but would miss a close.
+    /// Reads all that the kernel has. Unless `to_the_end`, a short read is taken to show that,
+    /// which saves a system call but would miss a close.
     pub(crate) fn receive(
         &mut self,
         buffer: &mut [u8],

@@ -184,7 +184,8 @@ fn use_over_time(Outcome { watch, timed, .. }: &Outcome) -> Vec<Use> {
     let rss =
         |all: &[Usage]| all.iter().map(|usage| usage.rss_bytes as f64 / MB).collect::<Vec<_>>();
     let pairs = watch.readings.iter().zip(watch.readings.iter().skip(1));
-    // The kernel counts CPU in hundredths of a second, too coarse for a last reading that came early.
+    // The kernel counts CPU in hundredths of a second, too coarse for a last reading that came
+    // early.
     let pairs = pairs
         .filter(|(before, now)| now.at > timed.0 && now.at.since(before.at).as_secs_f64() > 0.5);
     let describe = |(before, now): (&Reading, &Reading)| Use {

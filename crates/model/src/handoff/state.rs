@@ -203,7 +203,8 @@ impl State {
         running.filter_map(|(id, node)| Some((id, node.held()?)))
     }
 
-    /// Whether a dead owner with no source behind it left the shard in the committed part of its log.
+    /// Whether a dead owner with no source behind it left the shard in the committed part of its
+    /// log.
     pub(super) fn every_reading_finds_the_shard(&self) -> bool {
         let owner = &self.nodes[usize::from(self.record.owner)];
         owner.life != Life::Sealed || self.record.source.is_some() || owner.log[0].held.is_some()

@@ -200,7 +200,8 @@ impl ClientLoop {
     }
 }
 
-/// Whether the action belongs to a door that is leaving, whose packets all pass through this thread.
+/// Whether the action belongs to a door that is leaving, whose packets all pass through this
+/// thread.
 fn steers_packets(action: &DoorAction) -> bool {
     use DoorAction::{Divert, Pick, Release, Thaw, Yield};
     matches!(action, Divert | Pick(_) | Thaw | Release | Yield)

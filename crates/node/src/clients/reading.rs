@@ -1,9 +1,10 @@
 //! Reading clients on the beat of the log.
 //!
-//! A message can't be answered before the next batch is cut, and all nodes cut on the same multiples
-//! of the wall clock. So a busy node leaves its clients' sockets alone until just before that, and
-//! then reads them all at once. That adds little delay, and it turns dozens of wake-ups and writes
-//! to peers into one of each. Clocks that disagree cost at most one more interval, never an answer.
+//! A message can't be answered before the next batch is cut, and all nodes cut on the same
+//! multiples of the wall clock. So a busy node leaves its clients' sockets alone until just before
+//! that, and then reads them all at once. That adds little delay, and it turns dozens of wake-ups
+//! and writes to peers into one of each. Clocks that disagree cost at most one more interval, never
+//! an answer.
 
 use std::time::{Duration, Instant};
 

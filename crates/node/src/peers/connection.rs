@@ -23,8 +23,8 @@ const UNACKNOWLEDGED_LIMIT_MS: u32 = 2000;
 const WRITE_BYTES_PER_PASS: usize = 256 << 10;
 /// Once this much waits to be written, here and again in the kernel, mail waits behind all else.
 const SHORT_QUEUE_BYTES: usize = 128 << 10;
-/// Actors forget a stream some time after its end, so mail must not be on its way for ever. The link
-/// breaks unless what is in the slow lane at one look has left it by the next.
+/// Actors forget a stream some time after its end, so mail must not be on its way for ever. The
+/// link breaks unless what is in the slow lane at one look has left it by the next.
 const BETWEEN_LOOKS: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -66,7 +66,8 @@ impl Frames {
         }
     }
 
-    /// Takes the first frame, if it is whole. One over `limit` fails as soon as its length is known.
+    /// Takes the first frame, if it is whole. One over `limit` fails as soon as its length is
+    /// known.
     pub(super) fn pop<T: DeserializeOwned>(&mut self, limit: usize) -> io::Result<Option<T>> {
         let Some((header, rest)) = self.bytes().split_first_chunk::<HEADER_BYTES>() else {
             return Ok(None);

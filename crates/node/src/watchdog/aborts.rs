@@ -1,4 +1,5 @@
-//! Turns an abort in the game's code into a turn that never ends, which the watchdog can quarantine.
+//! Turns an abort in the game's code into a turn that never ends, which the watchdog can
+//! quarantine.
 //!
 //! A stack that overflows, a failed allocation and a panic in a destructor all end in SIGABRT. If
 //! the process just died, the message would go on to kill each node that inherits its actor.
@@ -14,7 +15,8 @@ use super::watched::IN_TURN;
 
 /// After an overflow this handler runs on top of the standard library's, whose stack fits only one.
 const STACK_BYTES: usize = 256 << 10;
-/// The turn may have stopped inside the allocator, and so stop the watchdog. Then SIGALRM ends it all.
+/// The turn may have stopped inside the allocator, and so stop the watchdog. Then SIGALRM ends it
+/// all.
 const GIVE_UP_SECONDS: u32 = 30;
 
 static CAUGHT: AtomicBool = AtomicBool::new(false);

@@ -92,8 +92,8 @@ impl Watchdog {
     }
 
     /// By the clock alone, a stopped process would condemn whichever actor was running, so a late
-    /// look counts for two at most. By CPU time alone, a busy machine would find the turn only after
-    /// its message had reached other nodes, so a tenth of the limit is enough of that.
+    /// look counts for two at most. By CPU time alone, a busy machine would find the turn only
+    /// after its message had reached other nodes, so a tenth of the limit is enough of that.
     async fn find_stuck_turn(&self) -> Stuck {
         let gap = self.limit / LOOKS_PER_LIMIT;
         let mut suspect: Option<Suspect> = None;

@@ -44,7 +44,8 @@ fn hot_rooms_leave_a_busy_node_and_do_not_bounce_though_another_is_idle() -> Res
     players.into_iter().try_for_each(|player| stage.wait(player)?)
 }
 
-/// Sends at a steady rate, catching up when late, and checks that every entry ran once and in order.
+/// Sends at a steady rate, catching up when late, and checks that every entry ran once and in
+/// order.
 async fn play(room: decant_client::Actor, stopped: watch::Receiver<bool>) -> Result<()> {
     let entry = |number| Enter { writer: "ann".into(), number, copy_to: None };
     let (mut beat, mut number) =

@@ -26,7 +26,8 @@ use crate::{
     workload::{Action, DiskFate, Event, Population},
 };
 
-/// How long before an event its hold point is armed, so that a drain at the same time can't slip by.
+/// How long before an event its hold point is armed, so that a drain at the same time can't slip
+/// by.
 const ARM_AHEAD: Duration = Duration::from_millis(200);
 /// How long before its kill an `old` disk is copied.
 const DISK_AGE: Duration = Duration::from_secs(5);
