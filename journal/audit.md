@@ -72,14 +72,14 @@ That cost only time, so no check failed.
 ## Again, once a keeper stood in for the directory
 
 A draining keeper now runs the writes of a writer that is cut from the directory. So `drain_with_cut:directory` and `writer_cut` again
-demand "safe" while the cut lasts, and the machine goes with its disk before it heals. Eight more `writer_cut` episodes attack that.
+demand "safe" while the cut lasts, and the machine goes with its disk before it heals. Nine more `writer_cut` episodes attack that.
 `executor_cut` joined the standard run, with two that were missing: `backlog`, a 4 MB ledger fenced for 300 ms under 5,000 messages a
 second, and `directory_lost`, the runbook's way back from an empty etcd.
 
 One guard is weaker. `writer_cut:midway` knew that its cut had come before the trim because the drain was held up. Now it only sees that the
 keeper still has some copy, which may be of another log.
 
-These are all the runs, each on a virtual machine of 8 cores and with a fresh seed. None lost, repeated or reordered a message.
+These are all the runs, each on a virtual machine of 8 cores. Each seed was fresh, unless it had failed before a fix. None lost, repeated or reordered a message.
 
 | programs | seed | what | acknowledged | faults, drains | verdict |
 | --- | --- | --- | --- | --- | --- |
@@ -90,10 +90,23 @@ These are all the runs, each on a virtual machine of 8 cores and with a fresh se
 | | 4012520110 | seven kinds of `writer_cut`, not `cancels`, four times | 1,096,144 | 48, 44 | passed |
 | | 346749674 | outages and restarts at each phase, all of `sockets` and `drain_with_cut` | 406,116 | 21, 3 | passed |
 | | 1479257487 | `writer_cut:stale_routes`, five times | 175,951 | 5, 10 | **failed** (5), twice |
+| 6c58ce8 | 3469429051 | `cancels`, `among_strangers` and `from_successor_too`, three times | 330,081 | 12, 18 | passed |
+| | 4212302550 | `writer_cut`, nine kinds | 357,956 | 15, 13 | passed |
+| | 3993485570 | standard | 1,037,022 | 46, 31 | passed |
+| | 3477898945 | standard | 1,040,951 | 49, 30 | passed |
+| db324df | 1479257487 | `writer_cut:stale_routes`, five times | 148,608 | 5, 10 | passed |
+| | 996554079 | the same, 20 times | 531,001 | 20, 40 | passed |
+| | 1302645676 | standard | 1,006,187 | 48, 32 | passed |
+| | 1140142751 | standard | 1,066,270 | 46, 32 | passed |
 
 4. **A cut-off writer never forgot a drain that was cancelled.** Once every spare node had been drained and uncordoned, it held them all
    to be leaving, and saw no gain in replacing the keeper that really drained. That named the writer, and wasn't safe after 90 s. This one
-   was seen in the code first, and `writer_cut:cancels` was written to hit it.
-5. **A cut-off node asked machines that were off where an actor had gone.** It asks one peer after 0.5, 1, 2, 4 and 8 s of silence, never
-   learns that a drained one is gone, and picks by the gaps between ids: two that were off had 97% of the draws. A login waited 2.8 s
-   where 2 are allowed, and in `writer_cut:stale_routes`, which aims at it, 4 and 8 s.
+   was seen in the code first, and `writer_cut:cancels` was written to hit it. Now [the keeper chooses](envoy.md). That also ended a
+   documented exception, so from 6c58ce8 on `among_strangers` demands "safe", where it had demanded the writer's name.
+5. **A cut-off node asked machines that were off where an actor had gone.** It asked one peer after 0.5, 1, 2, 4 and 8 s of silence, never
+   learned that a drained one was gone, and picked by the gaps between ids: two that were off had 97% of the draws. A login waited 2.8 s
+   where 2 are allowed, and in `writer_cut:stale_routes`, which aims at it, 4 and 8 s. Now it asks peers that have just pinged it, and
+   the slowest of 1,620 logins took 0.51 s. The two standard runs at 6c58ce8 had passed with this bug still there.
+
+One drain was in time but slow: 28 s in `crowd:calm` of seed 1140142751, where its two fellows took 3.8. A writer that reached the directory
+replaced it only after 26 s. Probably it still shunned the one spare node, which it does for 30 s after that was slow.
