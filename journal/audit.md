@@ -109,4 +109,4 @@ These are all the runs, each on a virtual machine of 8 cores. Each seed was fres
    the slowest of 1,620 logins took 0.51 s. The two standard runs at 6c58ce8 had passed with this bug still there.
 
 One drain was in time but slow: 28 s in `crowd:calm` of seed 1140142751, where its two fellows took 3.8. A writer that reached the directory
-replaced it only after 26 s. Probably it still shunned the one spare node, which it does for 30 s after that was slow.
+replaced it only after 26 s. It had been cut from the one spare node in the episode before, and passes a slow keeper over for 30 s.
