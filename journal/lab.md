@@ -28,3 +28,9 @@ neighbours, and etcd, took 8.3 s to start; switching one off took 52 ms (both on
 - A node that restarts itself from its watchdog's thread loses the signal that ties it to the lab, so the shell also
   kills the nodes' process group.
 - The generators ran at the nodes' priority, and on an overloaded machine sent seconds late.
+
+**What excuses a reconnect.** `cut_directory::sockets` failed once on a starved machine, and the test was at fault. The lab
+parked a frozen batch at 3.2 s, its own admin calls held the cut up until about 6 s, and two frozen clients gave up at 5.6
+and 5.8 s. Starting the fault's excuse at the park would have forgiven any break at that node. So the hold has an excuse of
+its own: only silence, only at the parked door, only until the unpark. The same case was also too lenient: a cut from the
+directory excused breaks like any other cut, though such a node should lose no connection. Now it excuses none.

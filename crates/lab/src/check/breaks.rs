@@ -1,14 +1,17 @@
-//! Which broken connections a fault excuses. All others are reconnects.
+//! Which broken connections a fault or a hold point excuses. All others are reconnects.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::{Check, Findings};
-use crate::{clock::Time, game::Key};
+use crate::{clock::Time, cluster::Cut, game::Key};
 
 /// A node that wakes or is healed may serve a socket this much longer before it learns its fate.
 const AFTERMATH: Duration = Duration::from_secs(3);
+
+/// Why a connection broke whose client's ping went unanswered.
+pub(crate) const FELL_SILENT: &str = "it fell silent";
 
 /// A connection broke, or fell silent until its client gave it up.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -35,10 +38,16 @@ pub(crate) struct Excuse {
     pub(crate) nodes: Vec<u32>,
     /// The doors that were moving to or from them.
     pub(crate) doors: Vec<String>,
+    /// If it was a cut, from whom.
+    pub(crate) cut: Option<Cut>,
 }
 
 impl Excuse {
     fn covers(&self, broken: &Break) -> bool {
+        // Such a node still reaches its clients and its peers, so it must keep every connection.
+        if self.cut == Some(Cut::Directory) {
+            return false;
+        }
         let over = self.until + AFTERMATH + broken.stall;
         if broken.at < self.from || broken.last_heard > over {
             return false;
@@ -53,14 +62,36 @@ impl Excuse {
     }
 }
 
+/// The lab itself kept a batch of a door's sockets frozen, at a hold point.
+#[derive(Debug, Clone)]
+pub(crate) struct Hold {
+    pub(crate) from: Time,
+    pub(crate) until: Time,
+    /// The door's URL.
+    pub(crate) door: String,
+}
+
+impl Hold {
+    fn covers(&self, broken: &Break) -> bool {
+        broken.why == FELL_SILENT
+            && broken.door == self.door
+            && (self.from..=self.until).contains(&broken.at)
+    }
+}
+
 /// `zero` is the time that the examples count from.
 pub(crate) fn judge_breaks(
     breaks: &[Break],
     excuses: &[Excuse],
+    holds: &[Hold],
     zero: Time,
     findings: &mut Findings,
 ) {
-    for broken in breaks.iter().filter(|b| !excuses.iter().any(|excuse| excuse.covers(b))) {
+    let is_excused = |broken| {
+        excuses.iter().any(|excuse| excuse.covers(broken))
+            || holds.iter().any(|hold| hold.covers(broken))
+    };
+    for broken in breaks.iter().filter(|broken| !is_excused(broken)) {
         findings.count(Check::Reconnects, 1, || {
             let Break { client, door, why, .. } = broken;
             let seconds = |time: Time| (time.0 as f64 - zero.0 as f64) / 1e6;

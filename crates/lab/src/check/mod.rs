@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, fmt};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
-    breaks::{Break, Excuse, judge_breaks},
+    breaks::{Break, Excuse, FELL_SILENT, Hold, judge_breaks},
     ledger::Ledger,
     owners::Owners,
     sequence::Sequence,

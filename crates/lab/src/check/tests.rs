@@ -11,6 +11,7 @@ use decant::{
 use super::{Check::*, *};
 use crate::{
     clock::Time,
+    cluster::Cut,
     game::{self, *},
     workload::{Population, Workload},
 };
@@ -239,26 +240,37 @@ fn a_report_between_actors_that_is_repeated_or_lost_is_caught() {
     assert_eq!(lost, [(Lost, 1), (StateErrors, 1)]);
 }
 
+fn at(seconds: u64) -> Time {
+    Time(seconds * 1_000_000)
+}
+
+/// A connection that fell silent.
+fn silence(door: &str, holders: &[(u64, u32)], last_heard: u64, broke: u64) -> Break {
+    Break {
+        client: CLIENT,
+        door: door.into(),
+        holders: holders.iter().map(|(from, node)| (at(*from), *node)).collect(),
+        last_heard: at(last_heard),
+        at: at(broke),
+        stall: Duration::ZERO,
+        why: FELL_SILENT.into(),
+    }
+}
+
+fn fault_at_n3(cut: Option<Cut>) -> Excuse {
+    Excuse { from: at(10), until: at(12), nodes: vec![3], doors: vec!["moving".into()], cut }
+}
+
+fn is_counted(broken: Break, excuses: &[Excuse], holds: &[Hold]) -> bool {
+    let mut findings = Findings::default();
+    judge_breaks(&[broken], excuses, holds, at(0), &mut findings);
+    findings.errors[&Reconnects] == 1
+}
+
 #[test]
 fn a_break_is_excused_only_by_a_fault_that_hit_its_socket() {
-    let at = |seconds: u64| Time(seconds * 1_000_000);
-    let excuses =
-        [Excuse { from: at(10), until: at(12), nodes: vec![3], doors: vec!["moving".into()] }];
     let is_reconnect = |door: &str, holders: &[(u64, u32)], last_heard, broke| {
-        let holders = holders.iter().map(|(from, node)| (at(*from), *node)).collect();
-        let (door, last_heard, why) = (door.into(), at(last_heard), String::new());
-        let broken = Break {
-            client: CLIENT,
-            door,
-            holders,
-            last_heard,
-            at: at(broke),
-            stall: Duration::ZERO,
-            why,
-        };
-        let mut findings = Findings::default();
-        judge_breaks(&[broken], &excuses, at(0), &mut findings);
-        findings.errors[&Reconnects] == 1
+        is_counted(silence(door, holders, last_heard, broke), &[fault_at_n3(None)], &[])
     };
     assert!(!is_reconnect("", &[(1, 3)], 9, 30), "a quiet client notices late");
     assert!(!is_reconnect("moving", &[(1, 4)], 9, 13));
@@ -266,4 +278,31 @@ fn a_break_is_excused_only_by_a_fault_that_hit_its_socket() {
     assert!(is_reconnect("", &[(1, 3), (5, 4)], 9, 13), "it had moved away");
     assert!(is_reconnect("", &[(1, 3)], 8, 9), "it broke before");
     assert!(is_reconnect("", &[(1, 3)], 20, 21), "it survived, and broke later");
+}
+
+#[test]
+fn a_cut_from_the_directory_alone_excuses_nothing() {
+    let held = silence("", &[(1, 3)], 9, 11);
+    let moving = silence("moving", &[(1, 4)], 9, 11);
+    let never_welcomed = silence("", &[], 9, 11);
+    for broken in [held, moving, never_welcomed] {
+        let is_reconnect = |cut| is_counted(broken.clone(), &[fault_at_n3(Some(cut))], &[]);
+        assert!(is_reconnect(Cut::Directory), "{broken:?}");
+        assert!(!is_reconnect(Cut::Peers) && !is_reconnect(Cut::All), "{broken:?}");
+    }
+}
+
+#[test]
+fn a_hold_excuses_only_silence_at_its_door_while_it_lasts() {
+    let holds = [Hold { from: at(3), until: at(7), door: "parked".into() }];
+    let is_reconnect = |broken| is_counted(broken, &[], &holds);
+    let frozen = silence("parked", &[(1, 2)], 3, 6);
+    assert!(!is_reconnect(frozen.clone()));
+    assert!(is_reconnect(silence("other", &[(1, 2)], 3, 6)), "another door of the same node");
+    assert!(is_reconnect(silence("other", &[], 3, 6)), "another door, before its welcome");
+    assert!(is_reconnect(silence("parked", &[(1, 2)], 1, 2)), "it gave up before the park");
+    assert!(is_reconnect(silence("parked", &[(1, 2)], 3, 8)), "it gave up after the unpark");
+    for why in ["the other end closed the connection", "the client gave it up"] {
+        assert!(is_reconnect(Break { why: why.into(), ..frozen.clone() }), "{why}");
+    }
 }

@@ -254,7 +254,7 @@ impl Cluster {
         self.plan.tls.then(|| self.credentials.ca.clone())
     }
 
-    fn url(&self, address: SocketAddr) -> String {
+    pub(crate) fn url(&self, address: SocketAddr) -> String {
         format!("{}://{address}/", if self.plan.tls { "wss" } else { "ws" })
     }
 

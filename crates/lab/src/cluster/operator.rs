@@ -1,6 +1,6 @@
 //! What an operator can do to a cluster, through the admin API.
 
-use std::time::Duration;
+use std::{collections::HashMap, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use decant_admin::{Client, ClientError};
@@ -11,6 +11,7 @@ use decant_core::api::operator::{
 use decant_wire::Address;
 
 use super::{Cluster, machines::Condition, retry};
+use crate::clock::{self, Time};
 
 /// How long a drain may take.
 pub(crate) const DRAIN_LIMIT: Duration = Duration::from_secs(90);
@@ -115,8 +116,21 @@ impl Cluster {
 
     /// [Arms](Cluster::arm) the nodes, and waits until a move is parked.
     pub fn park(&self, phase: Phase, patience: Duration) -> Result<Parked> {
+        self.park_noting(phase, patience, &mut HashMap::new())
+    }
+
+    /// The same, and notes for each node the last time at which it is known to have parked nothing.
+    pub(crate) fn park_noting(
+        &self,
+        phase: Phase,
+        patience: Duration,
+        unparked_at: &mut HashMap<String, Time>,
+    ) -> Result<Parked> {
         retry(patience, || {
-            let parked = self.statuses().into_iter().find_map(|status| status.parked);
+            let (asked, statuses) = (clock::now(), self.statuses());
+            let unparked = statuses.iter().filter(|status| status.parked.is_none());
+            unparked_at.extend(unparked.map(|status| (status.name.clone(), asked)));
+            let parked = statuses.into_iter().find_map(|status| status.parked);
             if parked.is_none() {
                 self.arm(phase)?;
             }

@@ -15,7 +15,7 @@ use super::{
     socket::{Arrival, Socket},
 };
 use crate::{
-    check::{Break, Check, Findings, Sequence},
+    check::{Break, Check, FELL_SILENT, Findings, Sequence},
     clock::{self, Time},
     cluster,
 };
@@ -158,7 +158,7 @@ impl Client {
                     hung_up = self.place_of(link).map(|at| self.connections.remove(at))
                 }
                 Event::Disconnected { link, silent } => {
-                    let why = if silent { "it fell silent" } else { "the client gave it up" };
+                    let why = if silent { FELL_SILENT } else { "the client gave it up" };
                     if let Some(connection) = hung_up.take_if(|hung_up| hung_up.link == link) {
                         self.record_break(connection, why, book);
                     }

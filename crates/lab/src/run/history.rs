@@ -5,13 +5,17 @@ use std::{collections::BTreeSet, time::Duration};
 use decant_core::ids::Range;
 use serde::Serialize;
 
-use crate::{check::Excuse, clock::Time};
+use crate::{
+    check::{Excuse, Hold},
+    clock::Time,
+};
 
 #[derive(Default)]
 pub(crate) struct History {
     pub(crate) windows: Vec<Window>,
     pub(crate) marks: Vec<Mark>,
     pub(crate) excuses: Vec<Excuse>,
+    pub(crate) holds: Vec<Hold>,
     /// When the directory was down or paused.
     pub(crate) outages: Vec<(Time, Time)>,
     /// The control has one too, though nothing happens then.

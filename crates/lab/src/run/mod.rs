@@ -245,7 +245,7 @@ impl Run<'_> {
         }
         findings.merge(check::judge_summaries(population, &records.plays, &records.summaries));
         std::mem::take(&mut records.owners).judge(findings);
-        check::judge_breaks(&records.breaks, &history.excuses, timed.0, findings);
+        check::judge_breaks(&records.breaks, &history.excuses, &history.holds, timed.0, findings);
         Ok(())
     }
 }

@@ -97,7 +97,8 @@ impl Director<'_> {
             _ => clock::now(),
         };
         let nodes = victims.iter().map(|node| Ok(cluster::number(node)? as u32));
-        let excuse = Excuse { from, until, nodes: nodes.collect::<Result<_>>()?, doors };
+        let cut = if let Action::Cut { from, .. } = action { Some(*from) } else { None };
+        let excuse = Excuse { from, until, nodes: nodes.collect::<Result<_>>()?, doors, cut };
         self.history.lock().excuses.push(excuse);
         self.count_fault(&format!("{} {}", verb(action), victims.join(", ")), from);
         Ok(from)

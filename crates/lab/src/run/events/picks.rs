@@ -1,12 +1,13 @@
 //! Which node an event hits, and at which step of a move.
 
-use std::time::Duration;
+use std::{collections::HashMap, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use decant_core::api::operator::{Parked, Phase};
+use decant_core::api::operator::{NodeStatus, Parked, Phase};
 
 use super::{ARM_AHEAD, Director, before};
 use crate::{
+    check::Hold,
     clock,
     cluster::retry,
     workload::{Event, Pick, Purpose},
@@ -58,25 +59,44 @@ impl Director<'_> {
         let at = self.time(event.at_s);
         clock::sleep_until(before(at, ARM_AHEAD));
         let _turn = self.stage.aiming.lock();
+        let (armed, mut unparked_at, mut frozen) = (clock::now(), HashMap::new(), None);
         let outcome = (|| {
             self.cluster.arm(phase)?;
             clock::sleep_until(at);
             let rest = self.time(self.population.workload.duration_s).since(clock::now());
-            let parked = self.cluster.park(phase, rest.max(PATIENCE))?;
+            let parked = self.cluster.park_noting(phase, rest.max(PATIENCE), &mut unparked_at)?;
             let holder = match phase {
                 Phase::Prepared | Phase::Fenced | Phase::Sockets => &parked.source,
                 Phase::Transferred | Phase::Claiming | Phase::Claimed => &parked.target,
             };
             // No deadline ends a parked move, so if it is still there, the fault will find it.
-            let still = retry(PATIENCE, || self.cluster.status(holder))?.parked;
+            let still = retry(PATIENCE, || self.cluster.status(holder))?;
             ensure!(
-                parked.phase == phase && still.as_ref() == Some(&parked),
+                parked.phase == phase && still.parked.as_ref() == Some(&parked),
                 "the fault missed {parked:?}"
             );
+            let from = unparked_at.get(holder).copied().unwrap_or(armed);
+            frozen = self.parked_door(&still).map(|door| (door, from));
             land(&parked)
         })();
         self.cluster.unpark()?;
+        if let Some((door, from)) = frozen {
+            let until = clock::now();
+            self.say(&format!("{door} was parked for at most {:.2?}", until.since(from)));
+            self.history.lock().holds.push(Hold { from, until, door });
+        }
         outcome
+    }
+
+    /// The URL of the door whose batch a node has parked, if its status leaves no doubt which.
+    fn parked_door(&self, status: &NodeStatus) -> Option<String> {
+        let parked = status.parked.as_ref().filter(|parked| parked.phase == Phase::Sockets)?;
+        let mut doors = self.cluster.door_addresses();
+        doors.retain(|door| {
+            let step = format!("door {door} sockets");
+            status.moves.iter().any(|it| it.step == step && it.peer == parked.target)
+        });
+        if let [door] = doors[..] { Some(self.cluster.url(door)) } else { None }
     }
 
     /// The end of a parked move that a pick means, or the other if that one is spared.
