@@ -1,6 +1,6 @@
 //! The doors of the whole cluster, as the view shows them, and this node's part in placing them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::deal::{self, Assignment, Place};
@@ -108,8 +108,14 @@ impl Placing {
         let (is_calm, mut places) = (cx.is_past(self.calm_at), places(cx));
         places.retain(|&(door, _)| is_calm || cx.view.door(door).is_some());
         let is_final = is_calm && !cx.exodus.may_go_on(cx.now.instant);
-        let plan = deal::plan(&places, &self.takers, is_final && cx.config.rebalance);
+        let mut plan = deal::plan(&places, &self.takers, is_final && cx.config.rebalance);
         self.at_rest = is_final && plan.is_empty();
+        // Each source paces only its own sockets, so a new node is given one door at a time.
+        let heading =
+            |(_, place): &(_, Place)| if let Place::Heading(to) = place { Some(*to) } else { None };
+        let mut busy: BTreeSet<_> = places.iter().filter_map(heading).collect();
+        let can_wait = |from: NodeId| self.takers.binary_search(&from).is_ok();
+        plan.retain(|it| busy.insert(it.to) || !it.from.is_some_and(can_wait));
 
         let claims = plan.iter().filter(|assignment| assignment.from.is_none());
         let since = |door| self.unclaimed.get(&door).copied().unwrap_or(cx.now.instant);

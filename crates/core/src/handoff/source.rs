@@ -77,6 +77,7 @@ pub(super) struct Departure {
     before: ShardRecord,
     claim: ShardRecord,
     hold: Duration,
+    urgency: Urgency,
     /// Whether the target gets only snapshots taken behind the fence, and has nothing to replay.
     stop_first: bool,
     /// When the window last had room for an image.
@@ -105,6 +106,10 @@ impl Departure {
             claim: offer.claim(plan.target),
             transfer: Transfer::offer(cx, id, plan.target, offer),
             hold: plan.hold,
+            urgency: match plan.purpose {
+                Purpose::Balance(_) => Urgency::Routine,
+                _ => Urgency::Awaited,
+            },
             stop_first,
             had_room: cx.now.instant,
             copied_at: Instant::default(),
@@ -173,10 +178,11 @@ impl Departure {
         let Some(copier) = shard.copier.as_mut().filter(|_| self.transfer.has_acked(0)) else {
             return;
         };
+        let urgency = if cx.cordoned { Urgency::Awaited } else { self.urgency };
         let window = if self.stop_first { STOPPED_WINDOW_BYTES } else { WINDOW_BYTES };
         if !copier.has_all()
             && self.transfer.unacked_bytes() < window
-            && (self.stop_first || copier.is_outrun() || log.pace.allows(cx, Urgency::Awaited))
+            && (self.stop_first || copier.is_outrun() || log.pace.allows(cx, urgency))
         {
             let bytes = copier.copy(|cursor| {
                 let (id, actor) = ids::after(&mut shard.actors, cursor)?;

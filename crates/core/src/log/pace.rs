@@ -28,9 +28,9 @@ const TURNS_MAY_WAIT: Duration = Duration::from_millis(1);
 pub(crate) enum Urgency {
     /// The log is short of a copy.
     Repair,
-    /// A move or a drain waits for it.
+    /// A drain or an operator waits for it.
     Awaited,
-    /// It only has to keep up with the turns.
+    /// Nobody waits for it.
     Routine,
 }
 
@@ -119,7 +119,9 @@ impl Pace {
                 self.usual = (self.usual * 7 + mean) / 8;
             }
         } else if self.idle_ticks == 0 && gave_way {
-            self.halvings = self.halvings.max(FIRST_HALVINGS.min(self.halvings + 1));
+            // A node with a hot room gives way in every tick, and must not stay at a slow start for that.
+            self.halvings =
+                FIRST_HALVINGS.clamp(self.halvings.saturating_sub(1), self.halvings + 1);
         } else if self.idle_ticks == 0 {
             self.halvings = self.halvings.saturating_sub(1);
         } else if self.idle_ticks > 2 {
@@ -148,5 +150,18 @@ mod tests {
         };
         assert_eq!((0..20).map(|_| tick(1, false)).last(), Some(FIRST_HALVINGS));
         assert_eq!([2, 2, 2, 9, 9, 2].map(|commit_ms| tick(commit_ms, true)), [1, 0, 0, 1, 2, 1]);
+    }
+
+    #[test]
+    fn work_that_always_gives_way_settles_at_the_first_pace() {
+        for halvings in [0, MOST_HALVINGS] {
+            let mut pace = Pace { halvings, ..Pace::default() };
+            for _ in 0..MOST_HALVINGS {
+                pace.note_commit(Duration::from_millis(1));
+                (pace.held_back, pace.gave_way) = (true, true);
+                pace.tick(Duration::from_millis(20), true);
+            }
+            assert_eq!(pace.halvings, FIRST_HALVINGS);
+        }
     }
 }
