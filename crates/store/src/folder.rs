@@ -14,6 +14,8 @@ use crate::OpenError;
 /// Every write covers whole blocks, and no block is written again while it is needed. So a torn
 /// write can't harm an earlier one.
 pub(crate) const BLOCK: usize = 4096;
+/// Bulk goes to and from the disk in steps of this size, so that others' syncs get in between.
+pub(crate) const STEP_BYTES: usize = 256 << 10;
 
 /// Names a file. It says nothing about the age of what is inside, because files are reused.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -126,7 +128,8 @@ impl LogFile {
 
     /// Fills `blocks`, which must come from a [`Buffer`].
     pub(crate) fn read(&self, offset: usize, blocks: &mut [u8]) -> io::Result<()> {
-        self.handle.read_exact_at(blocks, offset as u64)
+        let mut steps = blocks.chunks_mut(STEP_BYTES).zip((offset..).step_by(STEP_BYTES));
+        steps.try_for_each(|(step, at)| self.handle.read_exact_at(step, at as u64))
     }
 
     /// Makes durable what a process wrote just before it was killed.

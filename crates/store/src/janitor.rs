@@ -16,12 +16,11 @@ use decant_core::ids::{Index, SegmentId};
 use crate::{
     Shared,
     catalog::Place,
-    folder::{Buffer, FileId, LogFile},
+    folder::{Buffer, FileId, LogFile, STEP_BYTES},
     reader,
     writer::Input,
 };
 
-const STEP_BYTES: usize = 256 << 10;
 const REST: Duration = Duration::from_millis(2);
 
 pub(crate) enum Chore {
