@@ -1,11 +1,14 @@
 """A cluster of real processes on this machine, and the things that can be done to it."""
 
+import base64
+import http.client
 import json
 import os
 import shutil
 import signal
 import subprocess
 import time
+from contextlib import closing
 
 from . import machine
 from .admin import Admin
@@ -156,6 +159,13 @@ class Cluster:
         except subprocess.TimeoutExpired:
             return None, ""
         return done.returncode, done.stdout + done.stderr
+
+    def record(self, key):
+        """A value in the directory, by a linearizable read."""
+        request = json.dumps({"key": base64.b64encode(f"decant/{key}".encode()).decode()})
+        with closing(http.client.HTTPConnection(self.members["etcd1"], machine.ETCD_CLIENT_PORT, timeout=3)) as etcd:
+            etcd.request("POST", "/v3/kv/range", request)
+            return json.loads(base64.b64decode(json.load(etcd.getresponse())["kvs"][0]["value"]))
 
     def is_member(self, name, asking):
         members = (self.get(asking, "/v1/cluster") or {}).get("members", [])

@@ -13,6 +13,8 @@ from .stage import DRAIN_S, LOST_FOR_S, NODE_LOST_S, Missed
 
 # Once a node is empty, its drain has this long to name the writer that holds it up.
 NAMED_S = 2
+# A write that was sent before a cut has landed by then, and its writer, which waits 0.7 s, hasn't yet turned to a keeper.
+IN_FLIGHT_S = 0.2
 
 
 class Writer:
@@ -28,6 +30,12 @@ class Writer:
         members = wait_for(lambda: cluster.get(asking, "/v1/cluster"), 5)["members"]
         keepers = next(member["keepers"] for member in members if member["identity"]["name"] == self.name)
         return [keeper for keeper in keepers if keeper != self.name]
+
+    def counts_on(self, keeper):
+        """Whether any segment of its log names the keeper. The admin API shows only the newest, so this asks etcd."""
+        cluster = self.stage.cluster
+        record = cluster.record(f"member/{cluster.get(self.name, '/v1/status')['id']}")
+        return any(listed["name"] == keeper for segment in record["segments"] for listed in segment["keepers"])
 
     def some_keeper(self):
         return self.stage.random.choice(self.keepers())
@@ -91,7 +99,8 @@ def midway(stage, writer):
     since = stage.drain(keeper)
     writer.await_segment_without(keeper, 5)
     writer.cut()
-    if not (stage.drain_status(keeper) or {}).get("copies_left"):
+    time.sleep(IN_FLIGHT_S)
+    if not writer.counts_on(keeper):
         raise Missed(f"{writer.name} had trimmed its log before the cut")
     writer.retire(orders={keeper: since})
     stage.sleep(3)
