@@ -76,8 +76,9 @@ demand "safe" while the cut lasts, and the machine goes with its disk before it 
 `executor_cut` joined the standard run, with two that were missing: `backlog`, a 4 MB ledger fenced for 300 ms under 5,000 messages a
 second, and `directory_lost`, the runbook's way back from an empty etcd.
 
-One guard is weaker. `writer_cut:midway` knew that its cut had come before the trim because the drain was held up. Now it only sees that the
-keeper still has some copy, which may be of another log.
+One guard became weaker. `writer_cut:midway` knew that its cut had come before the trim because the drain was held up. Then it only saw that the
+keeper still had some copy, which may be of another log. A reviewer who wrote none of it accepted the new episodes as stricter than
+the old, but not that guard, which would have passed a cut that was planted after the trim. It now reads the writer's segments from etcd.
 
 These are all the runs, each on a virtual machine of 8 cores. Each seed was fresh, unless it had failed before a fix. None lost, repeated or reordered a message.
 
@@ -110,3 +111,23 @@ These are all the runs, each on a virtual machine of 8 cores. Each seed was fres
 
 One drain was in time but slow: 28 s in `crowd:calm` of seed 1140142751, where its two fellows took 3.8. A writer that reached the directory
 replaced it only after 26 s. It had been cut from the one spare node in the episode before, and passes a slow keeper over for 30 s.
+
+## Again, after the last fixes
+
+Another reader, who wrote neither the runtime nor the audit, ran these at bda0a2a, each on a virtual machine of 8 cores with a fresh seed.
+These are all the runs; the last four have the exact guard. None lost, repeated or reordered a message.
+
+| seed | what | acknowledged | faults, drains | verdict |
+| --- | --- | --- | --- | --- |
+| 134385301 | standard | 1,186,218 | 43, 30 | passed |
+| 851225212 | standard | 1,124,090 | 46, 33 | passed |
+| 2344270265 | standard | 1,143,887 | 45, 33 | passed |
+| 2303556251 | standard | 1,111,737 | 50, 31 | passed |
+| 868749100 | `writer_cut:midway`, 15 times | 348,518 | 15, 15 | passed |
+| 1683823434 | `writer_cut:midway`, with its cut planted after the trim | 12,944 | 1, 0 | refused by the guard, as it must be |
+| 668282776 | standard | 1,165,295 | 46, 33 | passed |
+| 2276626478 | standard with `--no-doors`, since no other run had a handover | 922,968 | 46, 31 | **failed** (6) |
+
+6. **Without doors, a node that is cut off keeps its clients waiting.** It was cut from its peers and the directory, but not from its
+   clients, and was given up after 1.5 s. It can't learn that, and still answers pings, so its clients saw no reason to leave. They waited
+   7.3 s where 5 are promised, until the cut was healed and the node restarted. With doors another node takes the address and resets them.

@@ -34,3 +34,5 @@ parked a frozen batch at 3.2 s, its own admin calls held the cut up until about 
 and 5.8 s. Starting the fault's excuse at the park would have forgiven any break at that node. So the hold has an excuse of
 its own: only silence, only at the parked door, only until the unpark. The same case was also too lenient: a cut from the
 directory excused breaks like any other cut, though such a node should lose no connection. Now it excuses none.
+A reviewer who wrote none of it checked the failure's log and accepted the change, noting that the excuse is a little wider than the
+flaw: it covers the door's other sockets too, and a silence that began before the park.
