@@ -15,6 +15,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [The baseline](baseline.md): the first commit that did the whole job, and its figures.
 - [The beat](beat.md): each step from the baseline to an invisible drain, and the wrong guesses.
 - [Stalls](stalls.md): the four causes of the rare bad drain.
+- [Rolls](rolls.md): why the worst moment of a roll came after its last drain.
 - [Overload](overload.md): what a starved cluster does, and what kept it from coming back.
 
 **Around it**

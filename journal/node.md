@@ -54,8 +54,8 @@ mimalloc was chosen so that large snapshots reuse their pages. On `smoke.toml` i
 | mimalloc | 934, 1035 µs | 41, 40 MB | 91,000, 91,000 |
 | glibc (`attempts/system-allocator.patch`) | 804, 943 µs | 35, 35 MB | 77,000, 76,000 |
 
-That workload is nearly idle, so it says little about a full node. Both have since given way to jemalloc with a
-reserve ([stalls](stalls.md#fresh-memory)).
+That workload is nearly idle, so it says little about a full node. Both have since given way to jemalloc
+([stalls](stalls.md#fresh-memory)).
 
 ## The watchdog
 

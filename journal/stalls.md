@@ -62,7 +62,7 @@ small ones do once the machine has been idle or is growing. So a 4 MB snapshot t
 | --- | --- | --- |
 | mimalloc | 187, 48, 21 | 138, 145, 142 |
 | jemalloc, keeping what is freed | 36, 74, 23 | 140, 143, 145 |
-| **+ a reserve that another thread touches**, and Reno for BBR | 14, (630), 15 | 140, (125), 141 |
+| + a reserve that another thread touches, and Reno for BBR | 14, (630), 15 | 140, (125), 141 |
 | + the reserve in huge pages ([patch](attempts/huge-pages.patch)) | 40, (61), 48 | 136, (135), 132 |
 
 The host took the cores away for minutes in the runs in brackets. Huge pages save 4% of the CPU and lose on the main number. We don't
@@ -72,7 +72,18 @@ Keeping all that is freed had a price: after a burst of 400,000 new actors, an i
 So pages now go back over five minutes, which is long beside a drain. With 30 s the figure was 1.25 KB, against mimalloc's 1.0.
 
 The reserve did harm with 200 nodes on one machine: its faults took 9 to 15% of all cores, in the middle of the drains. A low priority
-didn't help, since it is the virtual core that waits. So a process of under 160 MB has none.
+didn't help, since it is the virtual core that waits. So a process of under 160 MB had none.
+
+**Then we dropped it** ([patch](attempts/memory-reserve.patch)). With 84 larger nodes it took five cores as the first drains began: each target
+used up a little of its reserve, and touched a whole new one. And it had never been measured alone, nor since the other causes were gone.
+
+| in turn, the same seeds | with the reserve | without |
+| --- | --- | --- |
+| `drain-one.toml`: main number, ms | 17.9, 15.8, 13.4, 13.9, 14.0, 13.0 | 12.5, 13.6, 12.9, 12.3, 14.4, 17.2 |
+| its largest node, MB | 292 to 311 | 268 to 281 |
+| [the short roll](rolls.md): main number, ms | 269, 164, 158 | 232, 167, 165 |
+
+One run without it had a stall of 113 ms before its drain, which we can't explain.
 
 ## What is left
 
