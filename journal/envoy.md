@@ -23,4 +23,6 @@ it out of nodes, and had written that down as a limit instead of asking who has 
 Without the envoy, `drains_end_while_the_writer_of_a_log_that_they_keep_is_cut_from_the_directory` fails after 90 s at its first drain.
 With it, every other node is drained and replaced during one cut.
 
-**What is left.** A writer that reaches neither the directory nor the draining keeper still holds the drain up, which names it.
+**What is left.** A writer that reaches neither the directory nor the draining keeper still holds the drain up, which names it. And a writer
+takes any keeper that it has ever had a link to. If that link is cut too, its log has two copies until the cut heals, and the drain is
+called safe all the same.

@@ -67,6 +67,8 @@ struct Watch {
 pub(crate) struct Liveness {
     watches: BTreeMap<NodeId, Watch>,
     ticks: u32,
+    /// Since anything came from any peer.
+    lonely_ticks: u32,
 }
 
 impl Liveness {
@@ -105,7 +107,13 @@ impl Liveness {
 
     /// Notes that something came from `node`.
     pub(crate) fn hear(&mut self, node: NodeId) {
+        self.lonely_ticks = 0;
         self.watches.get_mut(&node).into_iter().for_each(|watch| watch.silent_ticks = 0);
+    }
+
+    /// Whether every peer has been silent for so long that they may have given this node up.
+    pub(crate) fn is_isolated(&self, cx: &Context) -> bool {
+        TICK * self.lonely_ticks >= cx.config.failure_timeout
     }
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {
@@ -118,6 +126,7 @@ impl Liveness {
         cx.watchers
             .retain(|_, pinged| cx.now.instant.since(*pinged) < TICK * TICKS_BETWEEN_PINGS * 2);
         self.ticks += 1;
+        self.lonely_ticks += 1;
         for node in watched {
             let watch = self.watches.entry(node).or_default();
             watch.silent_ticks += 1;

@@ -1,13 +1,11 @@
 //! A whole node: its parts, and which event goes to which.
 
+mod clients;
 mod commands;
 mod status;
 
 use std::{sync::Arc, time::Duration};
 
-use decant_wire::{Code, Failure};
-
-use crate::api::client::ClientEvent;
 use crate::api::config::{Config, Identity};
 use crate::api::directory::DirectoryEvent;
 use crate::api::disk::{DiskEvent, Inventory};
@@ -19,10 +17,10 @@ use crate::cluster::membership::Membership;
 use crate::cluster::view::Changes;
 use crate::context::{Budget, Context, TICK};
 use crate::doors::Doors;
-use crate::gateway::{self, Gateway};
+use crate::gateway::Gateway;
 use crate::handoff::{Handoffs, Parts};
 use crate::host::Host;
-use crate::ids::{ConnectionId, NodeId};
+use crate::ids::NodeId;
 use crate::log::{Chain, Envoy, EnvoyMessage, Keeper, Log};
 use crate::mail::Mail;
 use crate::peer::Traffic;
@@ -30,8 +28,6 @@ use crate::placement::{Placement, Remains};
 use crate::recovery::Recovery;
 use crate::time::{Instant, Now};
 
-/// How many clients are asked to hand over in a tick, so that their handshakes don't come at once.
-const HANDOVERS_PER_TICK: usize = 200;
 /// After this many passes that turns have filled, bulk work goes first.
 const FULL_PASSES_IN_A_ROW: u32 = 3;
 /// How often a node with no news looks at its plans.
@@ -191,11 +187,7 @@ impl Node {
         self.handoffs.tick(cx);
         self.recovery.tick(cx);
         self.doors.tick(cx);
-        // If every node drains, clients have nowhere better to go, and one may yet join.
-        let others_stay = || cx.view.active().any(|member| member.id() != cx.me.id);
-        if cx.cordoned && !self.doors.must_move(cx) && others_stay() {
-            self.gateway.hand_over(cx, HANDOVERS_PER_TICK);
-        }
+        self.send_clients_away();
     }
 
     fn advance_bulk(&mut self, budget: Budget) {
@@ -357,18 +349,6 @@ impl Node {
                 self.begin_drain();
             }
         }
-    }
-
-    fn handle_client(&mut self, id: ConnectionId, event: ClientEvent) {
-        let takes_clients = self.membership.is_joined() && (!self.cx.cordoned || self.has_work());
-        if matches!(event, ClientEvent::Opened { .. }) && !takes_clients {
-            let why = Failure::new(
-                Code::Unavailable,
-                "this node is starting or leaving; try another door",
-            );
-            return gateway::refuse(&mut self.cx, id, why);
-        }
-        self.gateway.handle(&mut self.cx, id, event);
     }
 
     fn begin_drain(&mut self) {

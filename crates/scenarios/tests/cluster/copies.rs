@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use decant::Actor;
 use decant_client::{Client, Config};
-use decant_lab::cluster::{Disk, Plan, Process, tethered};
+use decant_lab::cluster::{Cut, Disk, NetworkKind, Plan, Process, tethered};
 use decant_scenarios::puppet::{Order, Puppet};
 
 use crate::support::{Crowd, Line, NODE, Stage, eventually, plan};
@@ -95,4 +95,17 @@ fn with_too_many_copies_lost_actors_stop_and_never_restart_empty() -> Result<()>
     assert!(answer.is_err(), "it answered {answer:?}");
     assert!(!stage.overview()?.settled);
     Ok(())
+}
+
+#[test]
+fn a_node_that_only_its_clients_can_reach_hands_them_over() -> Result<()> {
+    let stage = Stage::start(Plan { network: NetworkKind::NoDoors, ..plan(4, &[]) })?;
+    let crowd = Crowd::start(&stage)?;
+    let fullest = stage.statuses().into_iter().max_by_key(|status| status.connections);
+    let node = fullest.context("no node answers")?.name;
+    stage.cut(&node, Cut::Directory, false)?;
+    stage.cut(&node, Cut::Peers, false)?;
+
+    eventually(|| check!(stage.status(&node)?.connections == 0, "clients stay at {node}"))?;
+    crowd.finish().map(drop)
 }
