@@ -86,3 +86,12 @@ until the healing there were 7,620, and all 10,000 seeds passed. That variant wa
 - One disk is lost in a run at most. The runs that lose more only check that nothing wrong is answered.
   No actor ends in those: the judge learns of an end from a registrar, which may be among the lost.
 - It kept missing one known bug, even in 7,000 seeds aimed at it. Such cases are played by hand, in `scenes/`.
+
+## A plan that broke its own rule
+
+Seed 841422 failed with "a connection through a door ended", but no node ever saw a client. Its storm began before the cluster was up,
+and joins, drains and outages of the directory kept the doors from being dealt for 3 s, so a player gave up its first dial. Such a start
+is drawn only for plans that excuse waits. This one then lost its harsh faults, because it has a single copy, and so excused nothing.
+
+Passing over that dial only moved the failure to the player's wait. So the checks stay as they are, and a plan that ends up gentle now
+starts from a cluster that is up, like every other gentle one. All its other draws are the same.

@@ -82,6 +82,8 @@ impl Plan {
         if !plan.is_ruinous() && rng.u8(..25) == 0 {
             (plan.config.copies, plan.nodes) = (1, plan.nodes - 2);
             plan.faults.retain(|fault| !matches!(fault, Fault::LoseDisk | Fault::Destroy));
+            // That may have made it gentle, and a cluster that isn't up yet can't be.
+            plan.early &= !plan.is_gentle();
         }
         plan
     }
