@@ -79,6 +79,8 @@ second, and `directory_lost`, the runbook's way back from an empty etcd.
 One guard became weaker. `writer_cut:midway` knew that its cut had come before the trim because the drain was held up. Then it only saw that the
 keeper still had some copy, which may be of another log. A reviewer who wrote none of it accepted the new episodes as stricter than
 the old, but not that guard, which would have passed a cut that was planted after the trim. It now reads the writer's segments from etcd.
+A second reader accepted that (3ca9ef7): a miss still fails the run, the 90 s still count from the order, and the guard's pause of 0.2 s
+ends before the writer can turn to a keeper.
 
 These are all the runs, each on a virtual machine of 8 cores. Each seed was fresh, unless it had failed before a fix. None lost, repeated or reordered a message.
 
@@ -131,3 +133,22 @@ These are all the runs; the last four have the exact guard. None lost, repeated 
 6. **Without doors, a node that is cut off keeps its clients waiting.** It was cut from its peers and the directory, but not from its
    clients, and was given up after 1.5 s. It can't learn that, and still answers pings, so its clients saw no reason to leave. They waited
    7.3 s where 5 are promised, until the cut was healed and the node restarted. With doors another node takes the address and resets them.
+
+## Again, once a cut-off node handed its clients over
+
+A third reader, who wrote none of it, ran these at 986760a, each on a virtual machine of 8 cores. These are all the runs. The first seed
+is the one that had failed, and the others were fresh.
+
+| seed | what | acknowledged | faults, drains | verdict |
+| --- | --- | --- | --- | --- |
+| 2276626478 | standard with `--no-doors` | 941,554 | 46, 31 | **failed** (7) |
+| 2287372794 | the same | 868,753 | 47, 30 | passed |
+| 920670356 | standard | | | still running when (7) was reported |
+| 698514208 | standard | | | the same |
+
+The sixth finding is fixed: in the two episodes where clients had waited 7.3 s, the worst waits were 1.7 and 1.6 s.
+
+7. **`backlog` got 3,613 answers, and then waited 5 s for another.** This is open. The probe itself is suspected: its sender sleeps 2 ms
+   after the last message, and if the last answer comes within those, the reader waits for one that was never asked for. The times fit.
+   The move took 0.62 s, which makes about 3,600 messages, and the silence began 0.72 s after the order, when the sender should have
+   stopped. But the probe doesn't say how many it sent, so a loss of the last few answers isn't ruled out.

@@ -95,3 +95,8 @@ is drawn only for plans that excuse waits. This one then lost its harsh faults, 
 
 Passing over that dial only moved the failure to the player's wait. So the checks stay as they are, and a plan that ends up gentle now
 starts from a cluster that is up, like every other gentle one. All its other draws are the same.
+
+Someone who didn't write the change replayed the seed before and after it, and accepted it. No door ever had an owner in the old run: the
+first deal waits for a calm second, and its one claim met an outage. So no connection ended, and no promise says how soon a new cluster
+opens. The rule is as old as the single-copy plans. By the odds of the draws, about one plan in 37,000 changes, and it keeps every check.
+That the seed now passes shows nothing, since it is another run; the old one was never judged past its third second.
