@@ -146,17 +146,18 @@ class Prober:
 
         async def send():
             since, extra = time.time(), 500
+            # It is done as soon as its last message is sent, or the reader might wait for one more.
             while extra > 0:
+                await asyncio.sleep(0.002)
                 while len(sent) < 5000 * (time.time() - since):
                     self.sockets[-1].send({"type": "ask", "name": "note", "body": {**NOTE, "id": str(len(sent))}})
                     sent.append(time.time())
                     extra -= move.done()
-                await asyncio.sleep(0.002)
 
         sender, turns, waits = asyncio.create_task(send()), [], []
         while not sender.done() or len(turns) < len(sent):
             if (got := await until("answer", "failed", "closed", "error"))["type"] != "answer":
-                return self.judge("unanswered", f"message {len(turns)} of a backlog", False, got)
+                return self.judge("unanswered", f"message {len(turns)} of a backlog of {len(sent)}", False, got)
             waits.append(time.time() - sent[len(turns)])
             turns.append(got["body"])
         self.stage.say(f"move {actor} to {target}: {move.result()}, under {len(sent)} messages; the worst waited {max(waits):.2f} s")
