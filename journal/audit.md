@@ -143,12 +143,29 @@ is the one that had failed, and the others were fresh.
 | --- | --- | --- | --- | --- |
 | 2276626478 | standard with `--no-doors` | 941,554 | 46, 31 | **failed** (7) |
 | 2287372794 | the same | 868,753 | 47, 30 | passed |
-| 920670356 | standard | | | still running when (7) was reported |
-| 698514208 | standard | | | the same |
+| 920670356 | standard | 1,147,496 | 44, 33 | passed |
+| 698514208 | standard | 1,163,085 | 50, 32 | passed |
 
 The sixth finding is fixed: in the two episodes where clients had waited 7.3 s, the worst waits were 1.7 and 1.6 s.
 
-7. **`backlog` got 3,613 answers, and then waited 5 s for another.** This is open. The probe itself is suspected: its sender sleeps 2 ms
-   after the last message, and if the last answer comes within those, the reader waits for one that was never asked for. The times fit.
-   The move took 0.62 s, which makes about 3,600 messages, and the silence began 0.72 s after the order, when the sender should have
-   stopped. But the probe doesn't say how many it sent, so a loss of the last few answers isn't ruled out.
+7. **`backlog` got 3,613 answers, and then waited 5 s for another. The probe was wrong.** Its sender slept 2 ms after the last message,
+   and if the last answer came within those, the reader waited for one that was never asked for. Now the sender sleeps before it sends.
+
+A fourth reader, who wrote neither probe, checked that with the same programs. These are all the runs, each with `--no-doors`. The old
+probe was changed only to say how many it had sent.
+
+| probe | seed | what | acknowledged | faults, drains | verdict |
+| --- | --- | --- | --- | --- | --- |
+| old | 2986890257 | `backlog`, 30 times | 192,558 | 0, 0 | **failed** (7), five times |
+| | 1809356695 | the same | 167,117 | 0, 0 | **failed** (7), three times |
+| | 1321378207 | the same | 154,965 | 0, 0 | **failed** (7), twice |
+| new | 4243562004 | the same | 116,951 | 0, 0 | passed |
+| | 2315665589 | the same | 116,904 | 0, 0 | passed |
+| | 1360979418 | the same | 117,160 | 0, 0 | passed |
+| | 2588293431 | the same | 117,201 | 0, 0 | passed |
+| | 3696309573 | `backlog`, six times, with one answer hidden from it: in turn the last and one midway | 107,526 | 0, 0 | failed all six, as it must |
+| | 2276626478 | standard, the seed that had failed | 953,173 | 46, 31 | passed |
+
+The old probe failed 10 times in 90, and each time it had as many answers as it had sent messages. The new one failed none of 120.
+It is as strict: the rate, the 500 messages after the move, the time limits and the checks are the same, and it noticed each hidden answer.
+The first failure recorded no count, so that it had this cause is inferred: it looked just like these ten, which had 3,491 to 4,072 answers.
