@@ -62,7 +62,7 @@ These were quick trials, one run each, and no patch of them was kept.
 
 - **An outside reader of etcd sees 0.1 to 1.7 s at p99 during the 50 drains**, against 3 to 6 ms. The 2,040 writes are few, but each goes
   to 200 watchers, and etcd syncs to a disk that takes 500 MB/s of copies meanwhile. We didn't separate the two. It logged no apply
-  over 0.22 s, and in the last run no node found it unreachable and no claim was in doubt. Its own disk is the first thing to try.
+  over 0.22 s, and in the last run no node found it unreachable and no claim was in doubt. Its own disk was our first guess, but didn't help [a roll](rolls.md).
 - Sending mail through a few relays would give the links batches, and save about six cores here. It costs a hop, and helps no real
   fleet, so it wasn't built.
 - Copying only the leaving keeper's copy would write a third of what a new segment does.
