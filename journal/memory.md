@@ -78,3 +78,7 @@ keep their largest size. The samples would miss a leak under about 0.1 MB, or on
 The second guess was the allocator of the time, mimalloc, which keeps pages for each size. That was wrong too. With seed 7, one run each, the node ended at 109 MB
 with mimalloc, at 112 with large blocks left to glibc (`attempts/allocator-by-size.patch`), and at 106 with glibc alone. So nothing was changed
 then. jemalloc came later, for another reason ([stalls](stalls.md#fresh-memory)).
+
+At bda0a2a the hour failed with seed 7: the node went from 80 to 92 MB, in steps. It had gained as much before, from a higher start. We had
+kept freed pages for five minutes for the sake of large snapshots, without having measured that against less. A hot room reuses its pages
+every few seconds, so 30 s should serve it as well, and two hours with 30 s had been level.

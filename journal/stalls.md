@@ -69,7 +69,8 @@ The host took the cores away for minutes in the runs in brackets. Huge pages sav
 know how the third row's gain divides between its two changes; only the links between nodes kept Reno.
 
 Keeping all that is freed had a price: after a burst of 400,000 new actors, an idle one seemed to take 2.1 to 3.3 KB beyond its state.
-So pages now go back over five minutes, which is long beside a drain. With 30 s the figure was 1.25 KB, against mimalloc's 1.0.
+So pages went back over five minutes, and now do over 30 s ([memory](memory.md#a-node-that-never-restarts)). With that the figure was
+1.25 KB, against mimalloc's 1.0.
 
 The reserve did harm with 200 nodes on one machine: its faults took 9 to 15% of all cores, in the middle of the drains. A low priority
 didn't help, since it is the virtual core that waits. So a process of under 160 MB had none.
