@@ -81,4 +81,5 @@ then. jemalloc came later, for another reason ([stalls](stalls.md#fresh-memory))
 
 At bda0a2a the hour failed with seed 7: the node went from 80 to 92 MB, in steps. It had gained as much before, from a higher start. We had
 kept freed pages for five minutes for the sake of large snapshots, without having measured that against less. A hot room reuses its pages
-every few seconds, so 30 s should serve it as well, and two hours with 30 s had been level.
+every few seconds, so 30 s should serve it as well, and two hours with 30 s had been level. In turn on `drain-one.toml`, 30 s gave a main number
+of 19.7, 14.6 and 19.3 ms, and five minutes 44.2, 31.7 and 13.8.
