@@ -85,9 +85,8 @@ impl Host {
     pub(crate) fn head_count(&self) -> (u64, u64) {
         let (mut all, mut remnants) = (self.actor_count(), self.remnants.len() as u64);
         for shard in self.shards().filter(|shard| matches!(shard.gate, Gate::Handed)) {
-            let Range { first, last } = shard.record.range;
             all -= shard.actors.len() as u64;
-            remnants -= self.remnants.range(first..=last).count() as u64;
+            remnants -= self.remnants.range(shard.record.range.ids()).count() as u64;
         }
         (all - remnants, remnants)
     }

@@ -114,12 +114,11 @@ impl Chain {
         if cx.view.reachable {
             return;
         }
-        let newest = self.record.segments.last().map_or(&[][..], |it| &it.keepers);
         if let Some(choice) = choice
             && let [writer, others @ ..] = &choice.keepers[..]
             && writer.id == cx.me.id
             && others.iter().all(|it| cx.linked.contains(&it.id))
-            && newest.iter().any(|it| it.id == keeper)
+            && self.keepers().iter().any(|it| it.id == keeper)
             && self.pending.is_none()
         {
             self.extend(cx, log, choice);
@@ -159,7 +158,7 @@ impl Chain {
             (segment.bytes > limit && self.record.segments.len() == 1)
                 || segment.leader.retained_bytes() > RETAINED_BYTES
         });
-        let current = self.record.segments.last().map_or(&[][..], |it| &it.keepers);
+        let current = self.keepers();
         // The first keepers are whichever nodes were up first. That is cheap to put right early on.
         let young = log.pace.state_bytes < YOUNG_BYTES
             && log.segment.as_ref().is_some_and(|it| it.bytes < YOUNG_BYTES);
@@ -187,6 +186,11 @@ impl Chain {
         unlinked.retain(|it| it.id != cx.me.id && !cx.linked.contains(&it.id));
         unlinked.iter().for_each(|it| cx.send(it.id, Traffic::Liveness(LivenessMessage::Ping)));
         !unlinked.is_empty() && !self.opening.has_lasted(LINKS_PATIENCE, cx.now.instant)
+    }
+
+    /// Those of the newest segment.
+    fn keepers(&self) -> &[KeeperRecord] {
+        self.record.segments.last().map_or(&[], |segment| &segment.keepers)
     }
 
     /// How soon the copies on this keeper should go.

@@ -23,15 +23,21 @@ impl Node {
         self.gateway.handle(&mut self.cx, id, event);
     }
 
+    /// Whether it drains, and has no door left to take its clients along.
+    pub(super) fn drains_by_handover(&self) -> bool {
+        self.cx.cordoned && !self.doors.must_move(&self.cx)
+    }
+
     pub(super) fn send_clients_away(&mut self) {
-        let cx = &mut self.cx;
-        let is_isolated = self.liveness.is_isolated(cx) && !self.log.has_lease(cx);
-        let count = match is_isolated {
+        let count = if self.liveness.is_isolated(&self.cx) && !self.log.has_lease(&self.cx) {
             // It can do nothing for them, and they can't tell, since it still answers their pings.
-            true => usize::MAX,
-            false if cx.cordoned && !self.doors.must_move(cx) => HANDOVERS_PER_TICK,
-            false => return,
+            usize::MAX
+        } else if self.drains_by_handover() {
+            HANDOVERS_PER_TICK
+        } else {
+            return;
         };
+        let cx = &mut self.cx;
         // If every node drains, clients have nowhere better to go, and one may yet join.
         if cx.view.active().any(|member| member.id() != cx.me.id) {
             self.gateway.hand_over(cx, count);

@@ -37,9 +37,8 @@ impl Node {
     }
 
     fn drain_obstacle(&self) -> Option<String> {
-        let stranded = self.cx.cordoned && !self.doors.must_move(&self.cx);
         let objection = self.placement.last_objection.as_ref().map(ToString::to_string);
-        let of_clients = || stranded.then(|| self.gateway.obstacle()).flatten();
+        let of_clients = || self.drains_by_handover().then(|| self.gateway.obstacle()).flatten();
         objection.or_else(|| self.doors.obstacle(&self.cx)).or_else(of_clients)
     }
 
