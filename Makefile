@@ -22,8 +22,8 @@ mutants: build-tools
 
 audit: build-tools
 	cargo build --release --locked -p audit-game -p decant-cli
-	python3 -m unittest audit.check.test_planted
-	python3 -m audit run $(AUDIT)
+	python3 -m unittest testing.audit.check.test_planted
+	python3 -m testing.audit run $(AUDIT)
 
 lint: test-tools
 	cargo fmt --all --check

@@ -1,7 +1,7 @@
 # The model
 
 The design has three places where an argument in prose is not enough: a claim that may land at any later time, two
-readings of a dead log that may differ, and a socket that exists twice. `crates/model` checks them in every reachable
+readings of a dead log that may differ, and a socket that exists twice. `testing/model` checks them in every reachable
 state at small size, with stateright. `cargo test -p decant-model -- --nocapture` prints all that follows, in about 20 s.
 
 | model | size | states |

@@ -41,7 +41,7 @@ feed itself, in these ways.
   300 ms late, or that has been behind for 1 s, says so in its pongs, and gets four timeouts; and it gives as many to others.
   That found a real death only after 6 s, and the audit caught it doing so after a mere burst. So it is two timeouts now.
 
-The fixes were not measured one by one, so some may add little. `crates/lab/tests/overload.rs` is a small run of the same kind.
+The fixes were not measured one by one, so some may add little. `testing/lab/tests/overload.rs` is a small run of the same kind.
 
 ## What is left
 

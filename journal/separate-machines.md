@@ -10,7 +10,7 @@ of two. Their traffic goes through tunnels that run on their own cores and cost 
 ## Faults
 
 On 6 VMs of 2 cores, with 72,000 idle actors or more, 3 etcd members on VMs of 1 core, and the
-[audit](../audit/README.md#separate-machines) sending 2,400 messages a second from a VM of 4 cores:
+[audit](../testing/audit/README.md#separate-machines) sending 2,400 messages a second from a VM of 4 cores:
 
 ```sh
 python3 -m audit etcd --host e1 --etcd e1,e2,e3 --data /data/etcd                      # on each of three

@@ -1,6 +1,6 @@
 # The simulator
 
-`crates/sim` runs the production core and the production client library in one thread, with simulated links, disks,
+`testing/sim` runs the production core and the production client library in one thread, with simulated links, disks,
 directory, doors and clocks. A seed picks the cluster (1 to 9 machines), its settings and a mix of the
 25 kinds of fault in `Fault`. After the storm everything heals, and the cluster must come to rest within 90 s.
 
@@ -49,7 +49,7 @@ in a single seed of the 100,000, so the slice in `make test` is no substitute fo
 
 ## Teeth
 
-Each patch in `crates/sim/mutants` removes a rule. These are the first seeds that caught them at d5bc6ad. Seven more patches each put
+Each patch in `testing/sim/mutants` removes a rule. These are the first seeds that caught them at d5bc6ad. Seven more patches each put
 a bug back, and each was caught by its test. `make lint` checks that all still apply.
 
 | removed | seed | how it showed |

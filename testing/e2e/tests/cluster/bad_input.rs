@@ -3,9 +3,9 @@
 use anyhow::{Result, bail};
 use decant::{Actor, Code, Ref, message};
 use decant_client::Error;
+use decant_e2e::ledger::{Account, Audit};
+use decant_e2e::puppet::{ChoreDone, Noise, Order, Puppet};
 use decant_lab::cluster::Plan;
-use decant_scenarios::ledger::{Account, Audit};
-use decant_scenarios::puppet::{ChoreDone, Noise, Order, Puppet};
 use decant_wire::{Delivery, DoorFrame, typed};
 use serde::{Deserialize, Serialize};
 use tungstenite::protocol::frame::coding::CloseCode;

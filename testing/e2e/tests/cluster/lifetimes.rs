@@ -4,9 +4,9 @@ use std::{fs, thread::sleep, time::Duration};
 
 use anyhow::{Result, ensure};
 use decant::{Actor, Code};
+use decant_e2e::ledger::{Account, Audit, Enter, Ledger};
+use decant_e2e::puppet::{Chore, Order, Puppet};
 use decant_lab::cluster::Plan;
-use decant_scenarios::ledger::{Account, Audit, Enter, Ledger};
-use decant_scenarios::puppet::{Chore, Order, Puppet};
 
 use crate::support::{Crowd, Line, Raw, Stage, eventually, plan};
 

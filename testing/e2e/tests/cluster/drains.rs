@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use decant::Actor;
 use decant_core::api::operator::{Command, Phase, Refusal, Standing};
+use decant_e2e::puppet::{Order, Puppet};
 use decant_lab::cluster::{Cut, Disk};
-use decant_scenarios::puppet::{Order, Puppet};
 
 use crate::support::{Crowd, Stage, eventually, plan};
 

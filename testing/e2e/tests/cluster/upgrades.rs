@@ -9,8 +9,8 @@ use arcade::room::{Board, Direction, Step};
 use arcade::{Lobby, Player, Room};
 use decant::{Actor, Ref};
 use decant_core::api::operator::{Command, Refusal};
+use decant_e2e::upgrade::{BOTCHED, GIFT};
 use decant_lab::cluster::Disk;
-use decant_scenarios::upgrade::{BOTCHED, GIFT};
 
 use crate::support::{Crowd, Line, NODE, Stage, eventually, plan};
 

@@ -1,4 +1,4 @@
-"""python3 -m audit: see README.md."""
+"""python3 -m testing.audit: see README.md."""
 
 import argparse
 import json
@@ -62,7 +62,7 @@ def etcd(options):
 
 
 def parser():
-    top = argparse.ArgumentParser(prog="python3 -m audit", description="Checks Decant's promises from outside.")
+    top = argparse.ArgumentParser(prog="python3 -m testing.audit", description="Checks Decant's promises from outside.")
     commands = top.add_subparsers(required=True)
 
     def command(function, text):

@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use decant::Actor;
 use decant_client::{Client, Config};
+use decant_e2e::puppet::{Order, Puppet};
 use decant_lab::cluster::{Cut, Disk, NetworkKind, Plan, Process, tethered};
-use decant_scenarios::puppet::{Order, Puppet};
 
 use crate::support::{Crowd, Line, NODE, Stage, eventually, plan};
 

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use decant_scenarios::game;
+use decant_e2e::game;
 
 fn main() -> Result<ExitCode, decant::NodeError> {
     match &std::env::args().collect::<Vec<_>>()[..] {

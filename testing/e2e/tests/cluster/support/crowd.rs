@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use arcade::At;
 use decant::{Actor, Ref};
 use decant_client::{Answer, Client};
-use decant_scenarios::ledger::{Account, Audit, Enter, Ledger};
+use decant_e2e::ledger::{Account, Audit, Enter, Ledger};
 use tokio::{sync::watch, task::JoinHandle};
 
 use super::{Line, PATIENCE, Stage, eventually};
