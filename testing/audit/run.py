@@ -26,7 +26,7 @@ STANDARD = [
     *("crowd:(calm|cancel)", "crowd:(death|directory)", "held_up", "roll", "hostile"),
 ]
 # Then it plays all of these. They are not drawn, so that a seed that once found a bug still plays the same episodes first.
-ALWAYS = [*writers.CATALOGUE, "executor_cut", "backlog", "directory_lost"]
+ALWAYS = [*writers.CATALOGUE, "coordinator_cut", "backlog", "directory_lost"]
 GROUPS = ("a", "b", "c")
 
 

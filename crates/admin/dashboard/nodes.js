@@ -79,7 +79,7 @@ function drawDetails() {
     ["Turns a second", status && count(node.turnRate)],
     ["Backlog", status && count(status.backlog)],
     ["Moves", status?.moves.length > 0 && `${status.moves.length} under way`],
-    ["Log kept by", node.keepers?.join(", ")],
+    ["Log kept by", node.replicas?.join(", ")],
     ["Zone", identity.zone],
     ["Game version", String(identity.game_version)],
     ["Admin address", identity.admin_address],

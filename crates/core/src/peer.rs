@@ -9,7 +9,7 @@ use crate::doors::DoorMessage;
 use crate::handoff::{ToSource, ToTarget};
 use crate::ids::{ActorId, MoveId, SegmentId};
 use crate::log::replication::ToLeader;
-use crate::log::{EnvoyMessage, Evidence, ToKeeper};
+use crate::log::{Evidence, ProxyMessage, ToReplica};
 use crate::mail::{Dispatch, Envelope, Mail, SessionMail};
 
 /// The oldest and the newest version of the peer protocol that this build speaks. A release that
@@ -42,12 +42,12 @@ pub(crate) enum Traffic {
     /// this fingerprint.
     Redirect(Route, Option<u64>),
     WhereIs(ActorId),
-    ToKeeper(ToKeeper),
+    ToReplica(ToReplica),
     ToWriter(SegmentId, ToLeader),
-    ToExecutor(Evidence),
+    ToCoordinator(Evidence),
     ToSource(MoveId, ToSource),
     ToTarget(MoveId, ToTarget),
     Liveness(LivenessMessage),
     Door(Tenure, DoorMessage),
-    Envoy(EnvoyMessage),
+    Proxy(ProxyMessage),
 }

@@ -176,7 +176,7 @@ def death_with_cut(stage, what):
     stage.sleep(LOST_FOR_S)
 
 
-def executor_cut(stage):
+def coordinator_cut(stage):
     """The survivor that can't reach the directory is the next on the ring of ids, which should recover the dead node."""
     node = stage.nodes[0]
     stage.promise(NODE_LOST_S)
@@ -336,7 +336,7 @@ def storm(stage):
 SINGLE = (drain, drain_too_many, terminate, moves, pause, cut_pair, cut_from_directory, outage, directory_lost)
 OVERLAPPING = (
     *(drain_through_outage, hiccup_in_outage, death_in_outage, death_in_doubt, death_with_member),
-    *(death_in_drain, death_after_drain, death_in_recovery, pause_many, restart_all, storm, executor_cut),
+    *(death_in_drain, death_after_drain, death_in_recovery, pause_many, restart_all, storm, coordinator_cut),
 )
 CATALOGUE = {
     **{episode.__name__: episode for episode in (*SINGLE, *OVERLAPPING)},

@@ -13,7 +13,7 @@ from .stage import DRAIN_S, LOST_FOR_S, NODE_LOST_S, Missed
 
 # Once a node is empty, its drain has this long to name the writer that holds it up.
 NAMED_S = 2
-# A write that was sent before a cut has landed by then, and its writer, which waits 0.7 s, hasn't yet turned to a keeper.
+# A write that was sent before a cut has landed by then, and its writer, which waits 0.7 s, hasn't yet turned to a replica.
 IN_FLIGHT_S = 0.2
 
 
@@ -23,54 +23,54 @@ class Writer:
     def __init__(self, stage):
         self.stage, self.name = stage, stage.owner(stage.ledgers[0])
 
-    def keepers(self, asking=None):
+    def replicas(self, asking=None):
         """The others that keep its newest segment. Its own view of them is stale."""
         cluster = self.stage.cluster
         asking = asking or next(node for node in cluster.running() if node != self.name)
         members = wait_for(lambda: cluster.get(asking, "/v1/cluster"), 5)["members"]
-        keepers = next(member["keepers"] for member in members if member["identity"]["name"] == self.name)
-        return [keeper for keeper in keepers if keeper != self.name]
+        replicas = next(member["replicas"] for member in members if member["identity"]["name"] == self.name)
+        return [replica for replica in replicas if replica != self.name]
 
-    def counts_on(self, keeper):
-        """Whether any segment of its log names the keeper. The admin API shows only the newest, so this asks etcd."""
+    def counts_on(self, replica):
+        """Whether any segment of its log names the replica. The admin API shows only the newest, so this asks etcd."""
         cluster = self.stage.cluster
         record = cluster.record(f"member/{cluster.get(self.name, '/v1/status')['id']}")
-        return any(listed["name"] == keeper for segment in record["segments"] for listed in segment["keepers"])
+        return any(listed["name"] == replica for segment in record["segments"] for listed in segment["replicas"])
 
-    def some_keeper(self):
-        return self.stage.random.choice(self.keepers())
+    def some_replica(self):
+        return self.stage.random.choice(self.replicas())
 
     def cut(self):
         self.stage.separate([self.name], [DIRECTORY])
 
-    def await_segment_without(self, keeper, patience_s):
-        if not wait_for(lambda: keeper not in self.keepers(asking=keeper), patience_s, every_s=0.005):
-            raise Missed(f"{self.name} opened no segment without {keeper}")
+    def await_segment_without(self, replica, patience_s):
+        if not wait_for(lambda: replica not in self.replicas(asking=replica), patience_s, every_s=0.005):
+            raise Missed(f"{self.name} opened no segment without {replica}")
 
-    def await_mid_drain(self, keeper):
+    def await_mid_drain(self, replica):
         """Returns between the new segment and the trim, or at any moment of the drain's first seconds."""
         if self.stage.random.random() < 0.5:
-            self.await_segment_without(keeper, DRAIN_S)
+            self.await_segment_without(replica, DRAIN_S)
         else:
             self.stage.sleep(0, 2)
 
-    def retire(self, *keepers, orders=None):
-        orders = orders or {keeper: self.stage.drain(keeper) for keeper in keepers}
+    def retire(self, *replicas, orders=None):
+        orders = orders or {replica: self.stage.drain(replica) for replica in replicas}
         self.stage.retire_all(orders)
         gone = orders.keys() - self.stage.cluster.running()
-        if not wait_for(lambda: gone.isdisjoint(self.keepers()), 1):
-            self.stage.flag("drain", f"{sorted(gone)} said safe, and the log of {self.name} is at {self.keepers()}")
+        if not wait_for(lambda: gone.isdisjoint(self.replicas()), 1):
+            self.stage.flag("drain", f"{sorted(gone)} said safe, and the log of {self.name} is at {self.replicas()}")
 
     def die(self):
-        """Its disk goes too, so all that it acknowledged during the cut must be with the keepers that the directory names."""
+        """Its disk goes too, so all that it acknowledged during the cut must be with the replicas that the directory names."""
         self.stage.promise(NODE_LOST_S)
         self.stage.kill(self.name)
         self.stage.spoil_disk(self.name, "empty")
         self.stage.sleep(LOST_FOR_S)
 
-    def expect_named(self, keeper, since):
+    def expect_named(self, replica, since):
         def drain():
-            return self.stage.drain_status(keeper) or {}
+            return self.stage.drain_status(replica) or {}
 
         def is_empty():
             status = drain()
@@ -80,42 +80,42 @@ class Writer:
             return f" of {self.name}" in (drain().get("blocked") or "")
 
         if not wait_for(is_empty, since + DRAIN_S - time.time()):
-            self.stage.flag("drain", f"{keeper} was not empty after {DRAIN_S} s: {drain()}")
+            self.stage.flag("drain", f"{replica} was not empty after {DRAIN_S} s: {drain()}")
         elif not wait_for(is_named, NAMED_S):
-            self.stage.flag("drain", f"{keeper} was empty for {NAMED_S} s, and didn't name {self.name}: {drain()}")
-        self.stage.say(f"after {time.time() - since:.1f} s {keeper} says: {drain().get('blocked')}")
+            self.stage.flag("drain", f"{replica} was empty for {NAMED_S} s, and didn't name {self.name}: {drain()}")
+        self.stage.say(f"after {time.time() - since:.1f} s {replica} says: {drain().get('blocked')}")
 
 
 def before(stage, writer):
-    keeper = writer.some_keeper()
+    replica = writer.some_replica()
     writer.cut()
-    writer.retire(keeper)
+    writer.retire(replica)
     stage.sleep(3)
 
 
 def midway(stage, writer):
     """The cut lands between the new segment and the trim."""
-    keeper = writer.some_keeper()
-    since = stage.drain(keeper)
-    writer.await_segment_without(keeper, 5)
+    replica = writer.some_replica()
+    since = stage.drain(replica)
+    writer.await_segment_without(replica, 5)
     writer.cut()
     time.sleep(IN_FLIGHT_S)
-    if not writer.counts_on(keeper):
+    if not writer.counts_on(replica):
         raise Missed(f"{writer.name} had trimmed its log before the cut")
-    writer.retire(orders={keeper: since})
+    writer.retire(orders={replica: since})
     stage.sleep(3)
 
 
 def writer_dies(stage, writer):
     writer.cut()
-    writer.retire(writer.some_keeper())
+    writer.retire(writer.some_replica())
     stage.sleep(stage.random.choice([0, 2]))
     writer.die()
 
 
-def both_keepers(stage, writer):
+def both_replicas(stage, writer):
     writer.cut()
-    writer.retire(*writer.keepers())
+    writer.retire(*writer.replicas())
     stage.sleep(stage.random.choice([0, 2]))
     writer.die()
 
@@ -123,14 +123,14 @@ def both_keepers(stage, writer):
 def stale_routes(stage, writer):
     """Its view still gives shards to two machines that are off, and players log in to new actors at it."""
     writer.cut()
-    writer.retire(*writer.keepers())
+    writer.retire(*writer.replicas())
     prober = Prober(stage)
     prober.run(prober.log_in(writer.name))
 
 
-def keeper_dies(stage, writer):
+def replica_dies(stage, writer):
     """The writer can't learn that the first is dead, and must still let the second go."""
-    first, second = stage.random.sample(writer.keepers(), 2)
+    first, second = stage.random.sample(writer.replicas(), 2)
     writer.cut()
     stage.drain(first)
     writer.await_mid_drain(first)
@@ -143,59 +143,59 @@ def keeper_dies(stage, writer):
 
 
 def cancel(stage, writer):
-    keeper = writer.some_keeper()
+    replica = writer.some_replica()
     writer.cut()
-    stage.drain(keeper)
-    writer.await_mid_drain(keeper)
-    stage.uncordon(keeper)
+    stage.drain(replica)
+    writer.await_mid_drain(replica)
+    stage.uncordon(replica)
     stage.sleep(0, 2)
-    writer.retire(writer.some_keeper())
+    writer.retire(writer.some_replica())
     writer.die()
 
 
 def cancels(stage, writer):
-    """Each node that could replace a keeper has itself been replaced for a drain, which was cancelled."""
+    """Each node that could replace a replica has itself been replaced for a drain, which was cancelled."""
     writer.cut()
     for _ in stage.nodes[3:]:
-        keeper = writer.some_keeper()
-        stage.drain(keeper)
-        writer.await_segment_without(keeper, DRAIN_S)
-        stage.uncordon(keeper)
+        replica = writer.some_replica()
+        stage.drain(replica)
+        writer.await_segment_without(replica, DRAIN_S)
+        stage.uncordon(replica)
         stage.sleep(1, 2)
-    writer.retire(writer.some_keeper())
+    writer.retire(writer.some_replica())
     stage.sleep(3)
 
 
-def from_keeper_too(stage, writer):
+def from_replica_too(stage, writer):
     """The documented exception. Once the two reach each other again it is over, though the directory stays cut."""
-    keeper = writer.some_keeper()
+    replica = writer.some_replica()
     stage.promise(None)
-    stage.separate([writer.name], [DIRECTORY, keeper])
-    since = stage.drain(keeper)
-    writer.expect_named(keeper, since)
-    stage.rejoin([writer.name], [keeper])
+    stage.separate([writer.name], [DIRECTORY, replica])
+    since = stage.drain(replica)
+    writer.expect_named(replica, since)
+    stage.rejoin([writer.name], [replica])
     stage.promise(NODE_LOST_S)
-    writer.retire(orders={keeper: since})
+    writer.retire(orders={replica: since})
     stage.sleep(3)
 
 
 def among_strangers(stage, writer):
-    """Every node that could replace a keeper has started since the cut."""
-    keepers = writer.keepers()
+    """Every node that could replace a replica has started since the cut."""
+    replicas = writer.replicas()
     writer.cut()
     for node in stage.nodes:
-        if node not in (writer.name, *keepers):
+        if node not in (writer.name, *replicas):
             stage.retire(node, stage.drain(node))
             stage.start(node)
             if not wait_for(lambda: (stage.cluster.get(node, "/v1/status") or {}).get("ready"), 20):
                 raise Missed(f"{node} did not join")
-    writer.retire(keepers[0])
+    writer.retire(replicas[0])
     writer.die()
 
 
 def from_successor_too(stage, writer):
-    """Nor can it reach the next on the ring of ids, which would replace the keeper. Messages between those two wait."""
-    taken = writer.keepers()
+    """Nor can it reach the next on the ring of ids, which would replace the replica. Messages between those two wait."""
+    taken = writer.replicas()
     successor = next(node for node in stage.ring_after(writer.name) if node not in taken)
     stage.promise(None)
     stage.separate([writer.name], [DIRECTORY, successor])
@@ -211,7 +211,7 @@ def play(stage, episode):
 
 
 EPISODES = (
-    *(before, midway, writer_dies, both_keepers, keeper_dies, cancel, cancels),
-    *(from_keeper_too, among_strangers, stale_routes, from_successor_too),
+    *(before, midway, writer_dies, both_replicas, replica_dies, cancel, cancels),
+    *(from_replica_too, among_strangers, stale_routes, from_successor_too),
 )
 CATALOGUE = {f"writer_cut:{episode.__name__}": partial(play, episode=episode) for episode in EPISODES}

@@ -1,5 +1,5 @@
-//! One segment of a log: a writer that may not know that it is dead, three keepers that restart
-//! with good, old or empty disks, and an executor that seals their copies.
+//! One segment of a log: a writer that may not know that it is dead, three replicas that restart
+//! with good, old or empty disks, and a coordinator that seals their copies.
 
 use stateright::{Model, Property};
 
@@ -17,20 +17,20 @@ pub struct Sealing {
 /// A rule of the design, or its assumption, broken.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Flaw {
-    /// A keeper acknowledges what it has not synced.
+    /// A replica acknowledges what it has not synced.
     NoSync,
-    /// A sealed keeper takes more batches.
+    /// A sealed replica takes more batches.
     AppendAfterSeal,
-    /// A keeper answers with what it has synced, and goes on to acknowledge what it had written.
+    /// A replica answers with what it has synced, and goes on to acknowledge what it had written.
     AnswerBeforeSync,
-    /// Any two answers are enough, even from keepers that restarted.
+    /// Any two answers are enough, even from replicas that restarted.
     TrustRestarted,
     /// Two disks lose what they had synced.
     TwoBadDisks,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
-struct Keeper {
+struct Replica {
     written: u8,
     synced: u8,
     /// What the writer has heard from it.
@@ -39,36 +39,36 @@ struct Keeper {
     sent: u8,
     restarted: bool,
     sealed: bool,
-    /// The length that the executor heard, and whether the keeper had restarted by then.
+    /// The length that the coordinator heard, and whether the replica had restarted by then.
     answer: Option<(u8, bool)>,
 }
 
-/// The keepers, of which the first is the writer, and the executor.
+/// The replicas, of which the first is the writer, and the coordinator.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 pub struct State {
-    keepers: [Keeper; 3],
+    replicas: [Replica; 3],
     appended: u8,
     committed: u8,
     bad_disks: u8,
     recovered: Option<u8>,
 }
 
-/// One step, of the keeper with this number.
+/// One step, of the replica with this number.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Step {
     /// The writer makes a batch.
     Append,
-    /// The keeper writes the next batch.
+    /// The replica writes the next batch.
     Write(usize),
-    /// The keeper syncs, and acknowledges.
+    /// The replica syncs, and acknowledges.
     Sync(usize),
-    /// The writer hears the keeper's acknowledgement.
+    /// The writer hears the replica's acknowledgement.
     Hear(usize),
-    /// The keeper restarts, and finds this many batches on its disk.
+    /// The replica restarts, and finds this many batches on its disk.
     Restart(usize, u8),
-    /// The keeper is sealed, and answers the executor.
+    /// The replica is sealed, and answers the coordinator.
     Seal(usize),
-    /// The executor reads the longest copy, from this keeper.
+    /// The coordinator reads the longest copy, from this replica.
     Read(usize),
 }
 
@@ -78,48 +78,51 @@ impl Sealing {
     }
 
     fn apply(&self, state: &mut State, step: Step) -> Option<()> {
-        let writer_runs = !state.keepers[0].restarted && !state.keepers[0].sealed;
+        let writer_runs = !state.replicas[0].restarted && !state.replicas[0].sealed;
         match step {
             Step::Append if writer_runs && state.appended < self.batches => state.appended += 1,
             Step::Append => return None,
             Step::Write(number) => {
-                let keeper = &mut state.keepers[number];
-                let open = !keeper.restarted && (!keeper.sealed || self.has(Flaw::AppendAfterSeal));
-                (open && keeper.written < state.appended).then(|| keeper.written += 1)?;
+                let replica = &mut state.replicas[number];
+                let open =
+                    !replica.restarted && (!replica.sealed || self.has(Flaw::AppendAfterSeal));
+                (open && replica.written < state.appended).then(|| replica.written += 1)?;
                 if self.has(Flaw::NoSync) {
-                    keeper.sent = keeper.written;
+                    replica.sent = replica.written;
                 }
             }
             Step::Sync(number) => {
-                let keeper = Some(&mut state.keepers[number]).filter(|keeper| !keeper.restarted)?;
-                (keeper.synced, keeper.sent) = (keeper.written, keeper.written);
+                let replica =
+                    Some(&mut state.replicas[number]).filter(|replica| !replica.restarted)?;
+                (replica.synced, replica.sent) = (replica.written, replica.written);
             }
             Step::Hear(number) => {
                 writer_runs.then_some(())?;
-                state.keepers[number].acknowledged = state.keepers[number].sent;
-                let mut heard = state.keepers.map(|keeper| keeper.acknowledged);
+                state.replicas[number].acknowledged = state.replicas[number].sent;
+                let mut heard = state.replicas.map(|replica| replica.acknowledged);
                 heard.sort_unstable();
                 state.committed = heard[1];
             }
             Step::Restart(number, found) => {
-                let keeper = &mut state.keepers[number];
-                state.bad_disks += u8::from(found < keeper.synced);
+                let replica = &mut state.replicas[number];
+                state.bad_disks += u8::from(found < replica.synced);
                 (state.bad_disks <= 1 + u8::from(self.has(Flaw::TwoBadDisks))).then_some(())?;
-                (keeper.written, keeper.synced) = (found, found);
-                (keeper.restarted, keeper.sealed) = (true, false);
+                (replica.written, replica.synced) = (found, found);
+                (replica.restarted, replica.sealed) = (true, false);
             }
             Step::Seal(number) => {
-                let keeper = &mut state.keepers[number];
-                (keeper.synced == keeper.written || self.has(Flaw::AnswerBeforeSync))
+                let replica = &mut state.replicas[number];
+                (replica.synced == replica.written || self.has(Flaw::AnswerBeforeSync))
                     .then_some(())?;
-                (keeper.sealed, keeper.answer) = (true, Some((keeper.synced, keeper.restarted)));
+                (replica.sealed, replica.answer) =
+                    (true, Some((replica.synced, replica.restarted)));
             }
             Step::Read(number) => {
-                let answers: Vec<_> = state.keepers.iter().filter_map(|k| k.answer).collect();
+                let answers: Vec<_> = state.replicas.iter().filter_map(|k| k.answer).collect();
                 let trusted = answers.iter().filter(|a| !a.1 || self.has(Flaw::TrustRestarted));
                 (trusted.count() >= 2 || answers.len() == 3).then_some(())?;
                 let longest = answers.iter().map(|answer| answer.0).max()?;
-                (state.keepers[number].written >= longest).then_some(())?;
+                (state.replicas[number].written >= longest).then_some(())?;
                 state.recovered.get_or_insert(longest);
             }
         }
@@ -137,10 +140,10 @@ impl Model for Sealing {
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         steps.push(Step::Append);
-        for (number, keeper) in state.keepers.iter().enumerate() {
+        for (number, replica) in state.replicas.iter().enumerate() {
             let own = [Step::Write, Step::Sync, Step::Hear, Step::Seal, Step::Read];
             steps.extend(own.map(|step| step(number)));
-            steps.extend((0..=keeper.written).map(|found| Step::Restart(number, found)));
+            steps.extend((0..=replica.written).map(|found| Step::Restart(number, found)));
         }
     }
 

@@ -186,7 +186,7 @@ impl World {
         self.stop(host, Death::PowerLoss)
     }
 
-    /// Recovery does without a destroyed machine unless another keeper has restarted too. Then the
+    /// Recovery does without a destroyed machine unless another replica has restarted too. Then the
     /// runbook has the operator start an empty one under its name.
     pub(crate) fn replace_destroyed_machine(&mut self) {
         let restarted = self.operator.restarted;

@@ -147,7 +147,7 @@ fn add_node(world: &mut World, address: &str, count: usize) {
             "admin_address": address, "max_actors": 1_000_000, "game_version": 1, "takes_doors": false,
         },
         "standing": "active", "shards": 64, "share": 1.0 / count as f64,
-        "keepers": [name], "copies_short": 0,
+        "replicas": [name], "copies_short": 0,
     });
     world.cluster.members.push(serde_json::from_value(member).unwrap());
     world.nodes.push(NodeStatus { name, id, ready: true, ..NodeStatus::default() });

@@ -157,7 +157,7 @@ pub struct MemberStatus {
     /// The part of all actor ids that it owns, from 0 to 1.
     pub share: f64,
     /// The names of the nodes that keep the newest segment of its log.
-    pub keepers: Vec<String>,
+    pub replicas: Vec<String>,
     /// How many copies its worst segment lacks.
     pub copies_short: usize,
 }

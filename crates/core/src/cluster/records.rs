@@ -68,13 +68,13 @@ impl MemberRecord {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SegmentRecord {
     pub(crate) number: u32,
-    pub(crate) keepers: Vec<KeeperRecord>,
+    pub(crate) replicas: Vec<ReplicaRecord>,
 }
 
-/// A keeper as it was when chosen. Another id under this name means a restart; another disk, a
+/// A replica as it was when chosen. Another id under this name means a restart; another disk, a
 /// loss.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct KeeperRecord {
+pub(crate) struct ReplicaRecord {
     pub(crate) id: NodeId,
     pub(crate) name: String,
     pub(crate) disk: DiskId,

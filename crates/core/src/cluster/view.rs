@@ -215,7 +215,7 @@ impl View {
 
     /// The writer of each segment that counts on the disk of the node with this name, from any run.
     pub(crate) fn writers_kept_by(&self, name: &str) -> impl Iterator<Item = &Member> {
-        let is_kept = move |it: &&SegmentRecord| it.keepers.iter().any(|it| it.name == name);
+        let is_kept = move |it: &&SegmentRecord| it.replicas.iter().any(|it| it.name == name);
         self.members()
             .flat_map(move |it| it.record.segments.iter().filter(is_kept).map(move |_| it))
     }

@@ -43,7 +43,7 @@ impl Writes {
     pub(crate) fn handle(&mut self, id: TxnId, outcome: Outcome, guard: &Entry) -> bool {
         let Some((txn, progress)) = self.open.get_mut(&Write(id)) else { return false };
         *progress = match outcome {
-            // A try through an envoy may have overtaken this one.
+            // A try through a proxy may have overtaken this one.
             _ if matches!(progress, Progress::Decided(_)) => return false,
             Outcome::Won => Progress::Decided(Verdict::Won),
             Outcome::Unknown => Progress::Unknown,

@@ -23,9 +23,9 @@
 //! - the source's own swap away from g wins;
 //! - the target has committed that it renounces. This needs no directory; `repair` mends the
 //!   record;
-//! - the target died, its log lacks the `Hold`, and its executor has handed the record back.
+//! - the target died, its log lacks the `Hold`, and its coordinator has handed the record back.
 //!
-//! Recovery is the same handoff with an executor as the source, but for one rule: the target
+//! Recovery is the same handoff with a coordinator as the source, but for one rule: the target
 //! commits its `Hold` before it claims, and never renounces, because there is no source to go back
 //! to.
 

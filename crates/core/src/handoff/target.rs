@@ -231,7 +231,7 @@ impl Arrival {
                 self.step = Step::Settling(cx.submit(records::swap(&[self.claim], &[settled])));
                 return;
             }
-            // Only this node's executor would write anything else, so the write can't lose.
+            // Only this node's coordinator would write anything else, so the write can't lose.
             Step::Settling(write) if cx.writes.verdict(write).is_some() => {}
             _ => return,
         }

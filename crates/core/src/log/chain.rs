@@ -1,6 +1,6 @@
 //! The chain of segments that makes up this node's log.
 //!
-//! A segment's keepers never change. To replace one that is dead, slow or draining, and to trim the
+//! A segment's replicas never change. To replace one that is dead, slow or draining, and to trim the
 //! log, the node opens a new segment, checkpoints every actor into it, and drops the older ones.
 //! The directory lists a segment before it is written to, and until it is no longer needed.
 
@@ -8,35 +8,35 @@ use std::cmp::Ordering;
 use std::time::Duration;
 
 use super::choice::{self, Choice, Score, Shunned};
-use super::{EnvoyMessage, Log, Urgency};
+use super::{Log, ProxyMessage, Urgency};
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{Notice, Standing};
 use crate::cluster::liveness::LivenessMessage;
 use crate::cluster::membership;
-use crate::cluster::records::{KeeperRecord, MemberRecord, SegmentRecord};
+use crate::cluster::records::{MemberRecord, ReplicaRecord, SegmentRecord};
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::ids::{Index, NodeId, SegmentId};
 use crate::peer::Traffic;
 use crate::time::{Instant, Spell};
 
-/// A keeper that takes this long over a batch is replaced, and then passed over for a while.
-const SLOW_KEEPER: Duration = Duration::from_secs(3);
+/// A replica that takes this long over a batch is replaced, and then passed over for a while.
+const SLOW_REPLICA: Duration = Duration::from_secs(3);
 const SHUNNED_FOR: Duration = Duration::from_secs(30);
 /// A node that drains is about to drop its log, so it only renews it for others' sake after this.
 const DRAIN_PATIENCE: Duration = Duration::from_secs(20);
-/// How long a new log waits for links to its best keepers, before it makes do with others.
+/// How long a new log waits for links to its best replicas, before it makes do with others.
 const LINKS_PATIENCE: Duration = Duration::from_millis(500);
 /// The log is trimmed at this multiple of the state, which bounds the cost of checkpoints.
 const TRIM_FACTOR: u64 = 4;
-/// The memory that batches may take while they wait for the slowest keeper.
+/// The memory that batches may take while they wait for the slowest replica.
 const RETAINED_BYTES: usize = 64 << 20;
 const YOUNG_BYTES: u64 = 256 << 10;
 
 pub(crate) struct Chain {
     record: MemberRecord,
     pending: Option<(Write, MemberRecord)>,
-    /// What was committed at a recent moment. Every keeper should have that by `SLOW_KEEPER` later.
+    /// What was committed at a recent moment. Every replica should have that by `SLOW_REPLICA` later.
     mark: (Instant, Index),
     shunned: Shunned,
     /// Of needing a log and having none.
@@ -91,10 +91,14 @@ impl Chain {
         let (Verdict::Won, Some((_, record))) = (verdict, self.pending.take()) else { return };
         match record.segments.last() {
             Some(newest) if record.next_segment > self.record.next_segment => {
-                let names: Vec<_> = newest.keepers.iter().map(|it| it.name.as_str()).collect();
+                let names: Vec<_> = newest.replicas.iter().map(|it| it.name.as_str()).collect();
                 cx.notice(Notice::Info(format!("the log goes on at {}", names.join(", "))));
                 let id = SegmentId { writer: cx.me.id, number: newest.number };
-                log.open_segment(cx, id, newest.keepers.iter().map(|keeper| keeper.id).collect());
+                log.open_segment(
+                    cx,
+                    id,
+                    newest.replicas.iter().map(|replica| replica.id).collect(),
+                );
                 self.mark = (cx.now.instant, log.committed());
             }
             Some(_) => {}
@@ -103,28 +107,28 @@ impl Chain {
         self.record = record;
     }
 
-    /// Takes up a draining keeper's offer to stand in for the directory, if that is unreachable.
+    /// Takes up a draining replica's offer to stand in for the directory, if that is unreachable.
     pub(crate) fn take_offer(
         &mut self,
         cx: &mut Context,
         log: &Log,
-        keeper: NodeId,
+        replica: NodeId,
         choice: Option<Choice>,
     ) {
         if cx.view.reachable {
             return;
         }
         if let Some(choice) = choice
-            && let [writer, others @ ..] = &choice.keepers[..]
+            && let [writer, others @ ..] = &choice.replicas[..]
             && writer.id == cx.me.id
             && others.iter().all(|it| cx.linked.contains(&it.id))
-            && self.keepers().iter().any(|it| it.id == keeper)
+            && self.replicas().iter().any(|it| it.id == replica)
             && self.pending.is_none()
         {
             self.extend(cx, log, choice);
         }
         if let Some((id, txn)) = self.pending.as_ref().and_then(|it| cx.writes.undecided(it.0)) {
-            cx.send(keeper, Traffic::Envoy(EnvoyMessage::Run(id, txn)));
+            cx.send(replica, Traffic::Proxy(ProxyMessage::Run(id, txn)));
         }
     }
 
@@ -134,10 +138,10 @@ impl Chain {
         if standing == Standing::Active {
             self.active_at = cx.now.instant;
         }
-        self.find_slow_keepers(cx, log);
-        let keepers = self.record.segments.iter().flat_map(|segment| &segment.keepers);
+        self.find_slow_replicas(cx, log);
+        let replicas = self.record.segments.iter().flat_map(|segment| &segment.replicas);
         self.urgency =
-            keepers.map(|it| self.urgency_of(cx, it.id)).min().unwrap_or(Urgency::Routine);
+            replicas.map(|it| self.urgency_of(cx, it.id)).min().unwrap_or(Urgency::Routine);
         self.opening.note(cx.now.instant, needed && self.is_closed());
         if self.pending.is_some() || !cx.view.reachable {
             return;
@@ -152,14 +156,14 @@ impl Chain {
             return;
         }
         let choice = choice::best(cx, &cx.me, &self.shunned, |it| cx.linked.contains(&it.id()));
-        let best = &choice.keepers;
+        let best = &choice.replicas;
         let oversized = log.segment.as_ref().is_some_and(|segment| {
             let limit = cx.config.log_trim_bytes.max(TRIM_FACTOR * log.pace.state_bytes);
             (segment.bytes > limit && self.record.segments.len() == 1)
                 || segment.leader.retained_bytes() > RETAINED_BYTES
         });
-        let current = self.keepers();
-        // The first keepers are whichever nodes were up first. That is cheap to put right early on.
+        let current = self.replicas();
+        // The first replicas are whichever nodes were up first. That is cheap to put right early on.
         let young = log.pace.state_bytes < YOUNG_BYTES
             && log.segment.as_ref().is_some_and(|it| it.bytes < YOUNG_BYTES);
         let score = self.score(cx, current);
@@ -172,43 +176,43 @@ impl Chain {
             }
             unequal => unequal.is_gt(),
         };
-        // Only a keeper that is dead or slow can't wait to see who else will drain.
+        // Only a replica that is dead or slow can't wait to see who else will drain.
         let waits = cx.exodus.is_gathering(cx.now.instant) && score.prompt == cx.config.copies;
         if best.len() > cx.config.copies / 2 && (oversized || better) && !waits {
             self.extend(cx, log, choice);
         }
     }
 
-    /// Has the links to a new log's best keepers made first. Those that are up by chance are often
+    /// Has the links to a new log's best replicas made first. Those that are up by chance are often
     /// to nodes that drain, which would then have to wait for this one to replace them.
     fn awaits_links(&self, cx: &mut Context) -> bool {
-        let mut unlinked = choice::best(cx, &cx.me, &self.shunned, |_| true).keepers;
+        let mut unlinked = choice::best(cx, &cx.me, &self.shunned, |_| true).replicas;
         unlinked.retain(|it| it.id != cx.me.id && !cx.linked.contains(&it.id));
         unlinked.iter().for_each(|it| cx.send(it.id, Traffic::Liveness(LivenessMessage::Ping)));
         !unlinked.is_empty() && !self.opening.has_lasted(LINKS_PATIENCE, cx.now.instant)
     }
 
     /// Those of the newest segment.
-    fn keepers(&self) -> &[KeeperRecord] {
-        self.record.segments.last().map_or(&[], |segment| &segment.keepers)
+    fn replicas(&self) -> &[ReplicaRecord] {
+        self.record.segments.last().map_or(&[], |segment| &segment.replicas)
     }
 
-    /// How soon the copies on this keeper should go.
-    fn urgency_of(&self, cx: &Context, keeper: NodeId) -> Urgency {
-        match cx.view.member(keeper).filter(|it| it.standing != Standing::Dead) {
+    /// How soon the copies on this replica should go.
+    fn urgency_of(&self, cx: &Context, replica: NodeId) -> Urgency {
+        match cx.view.member(replica).filter(|it| it.standing != Standing::Dead) {
             None => Urgency::Repair,
-            Some(_) if self.shunned.contains_key(&keeper) => Urgency::Repair,
+            Some(_) if self.shunned.contains_key(&replica) => Urgency::Repair,
             Some(member) if member.standing == Standing::Active => Urgency::Routine,
             Some(_) => Urgency::Awaited,
         }
     }
 
-    fn extend(&mut self, cx: &mut Context, log: &Log, Choice { keepers, expect }: Choice) {
+    fn extend(&mut self, cx: &mut Context, log: &Log, Choice { replicas, expect }: Choice) {
         let mut record = self.record.clone();
         if record.segments.is_empty() {
             record.log_start = log.committed().next();
         }
-        record.segments.push(SegmentRecord { number: record.next_segment, keepers });
+        record.segments.push(SegmentRecord { number: record.next_segment, replicas });
         record.next_segment += 1;
         self.submit(cx, record, expect);
     }
@@ -219,29 +223,29 @@ impl Chain {
         self.pending = Some((write, record));
     }
 
-    fn find_slow_keepers(&mut self, cx: &Context, log: &mut Log) {
+    fn find_slow_replicas(&mut self, cx: &Context, log: &mut Log) {
         let (Some(segment), Some(listed)) = (&mut log.segment, self.record.segments.last()) else {
             return;
         };
-        if !cx.is_past(self.mark.0 + SLOW_KEEPER) {
+        if !cx.is_past(self.mark.0 + SLOW_REPLICA) {
             return;
         }
-        // Without the directory the keeper can't be replaced, and memory must not wait for that.
+        // Without the directory the replica can't be replaced, and memory must not wait for that.
         if segment.leader.retained_bytes() > 2 * RETAINED_BYTES {
             segment.leader.write_off(self.mark.1);
         }
         self.shunned.retain(|_, until| !cx.is_past(*until));
-        for keeper in listed.keepers.iter().filter(|keeper| keeper.id != cx.me.id) {
-            // Even an idle log has grown since, so a keeper that is only at the mark is stuck too.
-            if segment.leader.stored_by(keeper.id) <= self.mark.1 {
-                self.shunned.insert(keeper.id, cx.after(SHUNNED_FOR));
+        for replica in listed.replicas.iter().filter(|replica| replica.id != cx.me.id) {
+            // Even an idle log has grown since, so a replica that is only at the mark is stuck too.
+            if segment.leader.stored_by(replica.id) <= self.mark.1 {
+                self.shunned.insert(replica.id, cx.after(SHUNNED_FOR));
             }
         }
         self.mark = (cx.now.instant, log.committed());
     }
 
-    fn score(&self, cx: &Context, keepers: &[KeeperRecord]) -> Score {
-        let score = choice::score(cx, keepers, &self.shunned);
+    fn score(&self, cx: &Context, replicas: &[ReplicaRecord]) -> Score {
+        let score = choice::score(cx, replicas, &self.shunned);
         let is_leaving =
             cx.now.instant > self.active_at && !cx.is_past(self.active_at + DRAIN_PATIENCE);
         if is_leaving { Score { staying: 0, zones: 0, ..score } } else { score }

@@ -1,4 +1,4 @@
-//! Choosing the keepers of a segment.
+//! Choosing the replicas of a segment.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,25 +7,25 @@ use serde::{Deserialize, Serialize};
 use crate::api::config::Identity;
 use crate::api::directory::Entry;
 use crate::api::operator::Standing;
-use crate::cluster::records::{self, KeeperRecord};
+use crate::cluster::records::{self, ReplicaRecord};
 use crate::cluster::view::Member;
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::time::Instant;
 
-/// Keepers that were slow, and until when they are passed over.
+/// Replicas that were slow, and until when they are passed over.
 pub(super) type Shunned = BTreeMap<NodeId, Instant>;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Choice {
     /// The writer comes first.
-    pub(super) keepers: Vec<KeeperRecord>,
+    pub(super) replicas: Vec<ReplicaRecord>,
     /// What the directory must still say of the others. One that is drained meanwhile must not be
     /// chosen: it may be off by the time that it is written to.
     pub(super) expect: Vec<Entry>,
 }
 
-/// How good a set of keepers is: how many of them are what, the weightiest point first.
+/// How good a set of replicas is: how many of them are what, the weightiest point first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Score {
     pub(super) alive: usize,
@@ -57,15 +57,15 @@ pub(super) fn best(
     let as_seen = |it: &&Identity| {
         [records::live(&it.name, it.id), records::standing(it.id, cx.view.standing_record(it.id))]
     };
-    let record = |it: &&Identity| KeeperRecord { id: it.id, name: it.name.clone(), disk: it.disk };
+    let record = |it: &&Identity| ReplicaRecord { id: it.id, name: it.name.clone(), disk: it.disk };
     Choice {
-        keepers: chosen.iter().map(record).collect(),
+        replicas: chosen.iter().map(record).collect(),
         expect: chosen[1..].iter().flat_map(as_seen).collect(),
     }
 }
 
-pub(super) fn score(cx: &Context, keepers: &[KeeperRecord], shunned: &Shunned) -> Score {
-    let members = keepers.iter().filter_map(|keeper| cx.view.member(keeper.id));
+pub(super) fn score(cx: &Context, replicas: &[ReplicaRecord], shunned: &Shunned) -> Score {
+    let members = replicas.iter().filter_map(|replica| cx.view.member(replica.id));
     let alive: Vec<_> = members.filter(|member| member.standing != Standing::Dead).collect();
     Score {
         alive: alive.len(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::ToKeeper;
+use super::ToReplica;
 use super::pace::Pace;
 use super::record::{Record, encode_into};
 use super::replication::{Leader, ToLeader};
@@ -40,7 +40,7 @@ pub(super) struct Segment {
     pub(super) first: Index,
     pub(super) bytes: u64,
     pub(super) leader: Leader,
-    keepers: Vec<NodeId>,
+    replicas: Vec<NodeId>,
 }
 
 #[derive(Default)]
@@ -71,7 +71,7 @@ impl Log {
         self.committed
     }
 
-    /// Whether no other node can have been given this one's shards yet. Keepers testify against a
+    /// Whether no other node can have been given this one's shards yet. Replicas testify against a
     /// writer only a whole lease after the last batch that they took from it.
     pub(crate) fn has_lease(&self, cx: &Context) -> bool {
         !cx.is_past(self.lease_until)
@@ -158,10 +158,10 @@ impl Log {
     }
 
     /// Goes on in a segment that the directory lists, starting with all that isn't committed.
-    pub(super) fn open_segment(&mut self, cx: &mut Context, id: SegmentId, keepers: Vec<NodeId>) {
+    pub(super) fn open_segment(&mut self, cx: &mut Context, id: SegmentId, replicas: Vec<NodeId>) {
         let first = self.committed.next();
-        let leader = Leader::new(id.writer, &keepers, first);
-        let segment = self.segment.insert(Segment { id, first, bytes: 0, leader, keepers });
+        let leader = Leader::new(id.writer, &replicas, first);
+        let segment = self.segment.insert(Segment { id, first, bytes: 0, leader, replicas });
         self.in_flight.iter().for_each(|proposal| segment.propose(cx, proposal));
     }
 
@@ -174,7 +174,7 @@ impl Log {
     }
 
     pub(crate) fn link_reset(&mut self, cx: &mut Context, node: NodeId) {
-        if self.segment.as_ref().is_some_and(|segment| segment.keepers.contains(&node)) {
+        if self.segment.as_ref().is_some_and(|segment| segment.replicas.contains(&node)) {
             self.drive(cx, None, |leader| leader.link_reset(node));
         }
     }
@@ -231,11 +231,11 @@ impl Segment {
     }
 
     fn send(&mut self, cx: &mut Context) {
-        while let Some((keeper, message)) = self.leader.poll_message() {
-            let (segment, first, keepers) = (self.id, self.first, self.keepers.clone());
+        while let Some((replica, message)) = self.leader.poll_message() {
+            let (segment, first, replicas) = (self.id, self.first, self.replicas.clone());
             cx.send(
-                keeper,
-                Traffic::ToKeeper(ToKeeper::Append { segment, first, keepers, message }),
+                replica,
+                Traffic::ToReplica(ToReplica::Append { segment, first, replicas, message }),
             );
         }
     }

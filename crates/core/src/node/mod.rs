@@ -21,7 +21,7 @@ use crate::gateway::Gateway;
 use crate::handoff::{Handoffs, Parts};
 use crate::host::Host;
 use crate::ids::NodeId;
-use crate::log::{Chain, Envoy, EnvoyMessage, Keeper, Log};
+use crate::log::{Chain, Log, Proxy, ProxyMessage, Replica};
 use crate::mail::Mail;
 use crate::peer::Traffic;
 use crate::placement::{Placement, Remains};
@@ -44,8 +44,8 @@ pub struct Node {
     liveness: Liveness,
     log: Log,
     chain: Chain,
-    keeper: Keeper,
-    envoy: Envoy,
+    replica: Replica,
+    proxy: Proxy,
     host: Host,
     gateway: Gateway,
     doors: Doors,
@@ -78,8 +78,8 @@ impl Node {
             liveness: Liveness::default(),
             log: Log::default(),
             chain: Chain::new(&cx),
-            keeper: Keeper::new(inventory, now.instant),
-            envoy: Envoy::default(),
+            replica: Replica::new(inventory, now.instant),
+            proxy: Proxy::default(),
             host: Host::new(game, &cx.me.name),
             gateway: Gateway::default(),
             doors: Doors::default(),
@@ -180,8 +180,8 @@ impl Node {
         cx.tick();
         self.liveness.tick(cx);
         self.log.tick(cx);
-        self.keeper.tick(cx);
-        self.envoy.tick(cx);
+        self.replica.tick(cx);
+        self.proxy.tick(cx);
         self.host.tick(cx, &mut self.log);
         self.gateway.tick(cx);
         self.handoffs.tick(cx);
@@ -200,7 +200,7 @@ impl Node {
         let Self { cx, log, host, .. } = self;
         self.membership.advance(cx, log, host);
         self.chain.advance(cx, log);
-        self.envoy.advance(cx);
+        self.proxy.advance(cx);
         self.handoffs.advance(&mut Parts { cx, log, host }, budget);
         let replan = std::mem::take(&mut self.replan);
         if self.membership.is_joined() {
@@ -263,9 +263,9 @@ impl Node {
                     .into_iter()
                     .for_each(|it| cx.send(from, Traffic::Redirect(it, None)));
             }
-            Traffic::ToKeeper(message) => self.keeper.handle(cx, from, message),
+            Traffic::ToReplica(message) => self.replica.handle(cx, from, message),
             Traffic::ToWriter(segment, message) => log.handle(cx, from, segment, message),
-            Traffic::ToExecutor(evidence) => self.recovery.handle(cx, from, evidence),
+            Traffic::ToCoordinator(evidence) => self.recovery.handle(cx, from, evidence),
             Traffic::ToSource(id, message) => {
                 self.recovery.handle_at_source(cx, id, &message);
                 self.handoffs.handle_at_source(&mut Parts { cx, log, host }, from, id, &message);
@@ -284,11 +284,11 @@ impl Node {
                 self.doors.hear(cx, &mut self.gateway, from, tenure, message)
             }
             Traffic::Liveness(message) => self.liveness.handle(cx, from, message),
-            Traffic::Envoy(EnvoyMessage::Offer(choice)) => {
+            Traffic::Proxy(ProxyMessage::Offer(choice)) => {
                 self.chain.take_offer(cx, log, from, choice)
             }
-            Traffic::Envoy(EnvoyMessage::Run(id, txn)) => self.envoy.run(cx, from, id, txn),
-            Traffic::Envoy(EnvoyMessage::Outcome(id, outcome)) => {
+            Traffic::Proxy(ProxyMessage::Run(id, txn)) => self.proxy.run(cx, from, id, txn),
+            Traffic::Proxy(ProxyMessage::Outcome(id, outcome)) => {
                 self.handle_directory(DirectoryEvent::Outcome(id, outcome));
             }
         }
@@ -336,11 +336,11 @@ impl Node {
         match event {
             DiskEvent::Synced(copies) => {
                 for (segment, upto) in copies {
-                    self.keeper.synced(&mut self.cx, segment, upto);
+                    self.replica.synced(&mut self.cx, segment, upto);
                     self.log.synced(&mut self.cx, segment, upto);
                 }
             }
-            DiskEvent::Page(id, batches) => self.keeper.page(&mut self.cx, id, batches),
+            DiskEvent::Page(id, batches) => self.replica.page(&mut self.cx, id, batches),
             DiskEvent::Failed(why) => {
                 let problem =
                     format!("the disk failed, so this node drains; mend it and restart: {why}");

@@ -61,7 +61,7 @@ impl Node {
         problems.extend(self.disk_failure.clone().into_iter().chain(self.doors.problems()));
         if self.membership.is_joined() && self.log.is_open() && self.log.is_stuck(&self.cx) {
             problems.push(
-                "its log doesn't commit, so no turn runs; look at its keepers and its network"
+                "its log doesn't commit, so no turn runs; look at its replicas and its network"
                     .into(),
             );
         }
@@ -94,16 +94,16 @@ pub(super) fn cluster(cx: &Context) -> ClusterStatus {
 fn member(cx: &Context, member: &Member) -> MemberStatus {
     let (holding, segments) = (cx.view.holding(member.id()), &member.record.segments);
     let lacking = |segment: &SegmentRecord| {
-        let alive = segment.keepers.iter().filter(|keeper| !cx.view.is_dead(keeper.id));
+        let alive = segment.replicas.iter().filter(|replica| !cx.view.is_dead(replica.id));
         cx.config.copies.saturating_sub(alive.count())
     };
-    let keepers = segments.last().into_iter().flat_map(|segment| &segment.keepers);
+    let replicas = segments.last().into_iter().flat_map(|segment| &segment.replicas);
     MemberStatus {
         identity: member.identity().clone(),
         standing: member.standing,
         shards: holding.owned,
         share: holding.share,
-        keepers: keepers.map(|keeper| keeper.name.clone()).collect(),
+        replicas: replicas.map(|replica| replica.name.clone()).collect(),
         copies_short: segments.iter().map(lacking).max().unwrap_or(0),
     }
 }

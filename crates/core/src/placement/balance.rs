@@ -190,7 +190,7 @@ mod tests {
     fn join(view: &mut View, owner: NodeId, range: Range) {
         let identity = Identity::for_test(owner);
         let live = records::live(&identity.name, owner);
-        let segments = vec![SegmentRecord { number: 0, keepers: Vec::new() }];
+        let segments = vec![SegmentRecord { number: 0, replicas: Vec::new() }];
         let member = MemberRecord { identity, log_start: Index(1), segments, next_segment: 1 };
         let shard = ShardRecord { range, owner, generation: Generation(1), source: None };
         view.apply([live, member.entry(), shard.entry()]);

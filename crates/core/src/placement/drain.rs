@@ -1,6 +1,6 @@
 //! A drain: the node's standing in the directory, and when it is safe to switch off.
 //!
-//! Being `Draining` there makes the others stop choosing this node and replace it as a keeper.
+//! Being `Draining` there makes the others stop choosing this node and replace it as a replica.
 //! Being `Drained` makes every choice that is still in flight lose. So a view that shows it
 //! drained, and shows nothing counting on it, is final.
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crate::cluster::records::ShardRecord;
 use crate::context::{Budget, Context};
 use crate::ids::{self, ActorId, Generation, Index, NodeId, Range, SegmentId};
-use crate::log::{Assembly, Image, Record, ToKeeper};
+use crate::log::{Assembly, Image, Record, ToReplica};
 use crate::peer::Traffic;
 use crate::range_map::RangeMap;
 
@@ -19,7 +19,7 @@ const BATCHES_AHEAD: usize = 20_000;
 /// A copy of one segment.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct SealedCopy {
-    pub(super) keeper: NodeId,
+    pub(super) replica: NodeId,
     pub(super) segment: SegmentId,
     pub(super) end: Index,
 }
@@ -110,7 +110,7 @@ pub(super) struct Reader {
 
 impl Reader {
     pub(super) fn new(cx: &Context, start: Index, mut copies: Vec<SealedCopy>) -> Self {
-        copies.sort_by_key(|copy| (copy.segment, copy.keeper != cx.me.id));
+        copies.sort_by_key(|copy| (copy.segment, copy.replica != cx.me.id));
         let (unfolded, estate) = Default::default();
         Self { copies, next: start, failed: 0, asked: false, silent_ticks: 0, unfolded, estate }
     }
@@ -126,7 +126,7 @@ impl Reader {
         from: Index,
         batches: Vec<Bytes>,
     ) {
-        if from != self.next || self.copy().is_none_or(|it| (it.keeper, it.segment) != asked) {
+        if from != self.next || self.copy().is_none_or(|it| (it.replica, it.segment) != asked) {
             return;
         }
         self.failed = if batches.is_empty() { self.failed + 1 } else { 0 };
@@ -139,7 +139,7 @@ impl Reader {
     pub(super) fn tick(&mut self, cx: &Context) {
         self.silent_ticks += u32::from(self.asked);
         self.asked &= !self.silent_ticks.is_multiple_of(TICKS_TO_ASK_AGAIN);
-        let dead = self.copy().is_some_and(|copy| cx.view.is_dead(copy.keeper));
+        let dead = self.copy().is_some_and(|copy| cx.view.is_dead(copy.replica));
         if dead || self.silent_ticks >= TICKS_TO_GIVE_UP {
             (self.failed, self.silent_ticks, self.asked) = (self.failed + 1, 0, false);
         }
@@ -154,8 +154,8 @@ impl Reader {
         let read_all = self.copies.iter().all(|copy| copy.end < self.next);
         if !read_all && !self.asked && self.unfolded.len() < BATCHES_AHEAD {
             let unreadable = || format!("no copy of batch {} of its log can be read", self.next.0);
-            let SealedCopy { keeper, segment, .. } = self.copy().ok_or_else(unreadable)?;
-            cx.send(keeper, Traffic::ToKeeper(ToKeeper::Read { segment, from: self.next }));
+            let SealedCopy { replica, segment, .. } = self.copy().ok_or_else(unreadable)?;
+            cx.send(replica, Traffic::ToReplica(ToReplica::Read { segment, from: self.next }));
             self.asked = true;
         }
         while let Some(batch) = self.unfolded.pop_front() {

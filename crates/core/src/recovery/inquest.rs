@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::estate::SealedCopy;
-use crate::cluster::records::{KeeperRecord, MemberRecord, SegmentRecord};
+use crate::cluster::records::{MemberRecord, ReplicaRecord, SegmentRecord};
 use crate::context::Context;
 use crate::ids::{NodeId, SegmentId};
-use crate::log::{Testimony, ToKeeper};
+use crate::log::{Testimony, ToReplica};
 use crate::peer::Traffic;
 use crate::time::Instant;
 
@@ -17,7 +17,7 @@ const PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) struct Inquest {
     begins: Instant,
-    /// By the keeper's name, with the run of it that testified.
+    /// By the replica's name, with the run of it that testified.
     heard: BTreeMap<String, (NodeId, Testimony)>,
 }
 
@@ -30,23 +30,23 @@ impl Inquest {
         Self { begins: cx.after(PAUSE), heard: BTreeMap::new() }
     }
 
-    /// Asks whoever now runs under each keeper's name. Returns what is missing, if it is overdue.
+    /// Asks whoever now runs under each replica's name. Returns what is missing, if it is overdue.
     pub(super) fn ask(&mut self, cx: &mut Context, dead: &MemberRecord) -> Option<String> {
         if !cx.is_past(self.begins) {
             return None;
         }
         self.heard.retain(|_, (node, _)| !cx.view.is_dead(*node));
-        let keepers = dead.segments.iter().flat_map(|segment| &segment.keepers);
+        let replicas = dead.segments.iter().flat_map(|segment| &segment.replicas);
         let nodes: BTreeSet<_> =
-            keepers.filter_map(|keeper| cx.view.live_id(&keeper.name)).collect();
+            replicas.filter_map(|replica| cx.view.live_id(&replica.name)).collect();
         for node in nodes {
-            cx.send(node, Traffic::ToKeeper(ToKeeper::Seal(dead.identity.id)));
+            cx.send(node, Traffic::ToReplica(ToReplica::Seal(dead.identity.id)));
         }
         self.verdict(dead).err().filter(|_| cx.is_past(self.begins + PATIENCE))
     }
 
-    pub(super) fn hear(&mut self, cx: &Context, keeper: NodeId, testimony: Testimony) {
-        self.heard.insert(cx.view.name(keeper), (keeper, testimony));
+    pub(super) fn hear(&mut self, cx: &Context, replica: NodeId, testimony: Testimony) {
+        self.heard.insert(cx.view.name(replica), (replica, testimony));
     }
 
     /// The copies to read, if between them they must have every committed batch.
@@ -55,35 +55,35 @@ impl Inquest {
         for segment in &dead.segments {
             self.judge(segment)?;
             let id = SegmentId { writer: dead.identity.id, number: segment.number };
-            for (keeper, testimony) in
-                segment.keepers.iter().filter_map(|it| self.heard.get(&it.name))
+            for (replica, testimony) in
+                segment.replicas.iter().filter_map(|it| self.heard.get(&it.name))
             {
                 let end = testimony.ends.get(&segment.number);
-                copies.extend(end.map(|&end| SealedCopy { keeper: *keeper, segment: id, end }));
+                copies.extend(end.map(|&end| SealedCopy { replica: *replica, segment: id, end }));
             }
         }
         Ok(copies)
     }
 
-    /// A committed batch is on a majority of the disks, so some keepers may lack it, and no more
-    /// than that many may be unheard. A keeper that has restarted can't tell whether its disk is an
+    /// A committed batch is on a majority of the disks, so some replicas may lack it, and no more
+    /// than that many may be unheard. A replica that has restarted can't tell whether its disk is an
     /// old one; its word counts only when all have spoken, and then that many disks may be bad.
     fn judge(&self, segment: &SegmentRecord) -> Result<(), String> {
-        let keepers = &segment.keepers;
-        let heard = |keeper: &KeeperRecord| self.heard.get(&keeper.name);
+        let replicas = &segment.replicas;
+        let heard = |replica: &ReplicaRecord| self.heard.get(&replica.name);
         let never_restarted =
-            |keeper: &&KeeperRecord| heard(keeper).is_some_and(|it| it.0 == keeper.id);
-        let lost = |keeper: &&KeeperRecord| {
-            let bad = |(_, it): &(NodeId, Testimony)| it.damaged || it.disk != keeper.disk;
-            !never_restarted(keeper) && heard(keeper).is_some_and(bad)
+            |replica: &&ReplicaRecord| heard(replica).is_some_and(|it| it.0 == replica.id);
+        let lost = |replica: &&ReplicaRecord| {
+            let bad = |(_, it): &(NodeId, Testimony)| it.damaged || it.disk != replica.disk;
+            !never_restarted(replica) && heard(replica).is_some_and(bad)
         };
-        let majority = keepers.len() / 2 + 1;
-        if keepers.iter().filter(never_restarted).count() > keepers.len() - majority {
+        let majority = replicas.len() / 2 + 1;
+        if replicas.iter().filter(never_restarted).count() > replicas.len() - majority {
             return Ok(());
         }
-        let silent = names(keepers.iter().filter(|keeper| heard(keeper).is_none()));
-        if keepers.iter().filter(lost).count() >= majority {
-            let lost = names(keepers.iter().filter(lost));
+        let silent = names(replicas.iter().filter(|replica| heard(replica).is_none()));
+        if replicas.iter().filter(lost).count() >= majority {
+            let lost = names(replicas.iter().filter(lost));
             Err(format!(
                 "too many copies of its log are lost; bring back the disk of one of {lost}"
             ))
@@ -97,6 +97,6 @@ impl Inquest {
     }
 }
 
-fn names<'a>(keepers: impl Iterator<Item = &'a KeeperRecord>) -> String {
-    keepers.map(|keeper| keeper.name.as_str()).collect::<Vec<_>>().join(", ")
+fn names<'a>(replicas: impl Iterator<Item = &'a ReplicaRecord>) -> String {
+    replicas.map(|replica| replica.name.as_str()).collect::<Vec<_>>().join(", ")
 }

@@ -1,13 +1,13 @@
 //! Recovering the shards of a dead node.
 //!
-//! Its *executor*, the next working node on the ring that reaches the directory, does it in three
+//! Its *coordinator*, the next working node on the ring that reaches the directory, does it in three
 //! stages:
 //!
-//! 1. `inquest`: seals the copies of the log, until enough keepers have testified.
+//! 1. `inquest`: seals the copies of the log, until enough replicas have testified.
 //! 2. `estate`: reads the longest copy into an image of each actor.
 //! 3. `bequests`: hands each shard to a live node, by the ordinary handoff.
 //!
-//! Last, it removes the node's record, which frees the copies. An executor keeps nothing durable
+//! Last, it removes the node's record, which frees the copies. A coordinator keeps nothing durable
 //! and decides nothing alone: if it dies the next begins afresh, and two at once only waste work.
 
 mod bequests;
@@ -58,7 +58,7 @@ impl Recovery {
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         let dead = cx.view.members().filter(|member| member.standing == Standing::Dead);
         let mine: Vec<_> =
-            dead.filter(|it| is_executor(cx, it.id())).map(|it| it.record.clone()).collect();
+            dead.filter(|it| is_coordinator(cx, it.id())).map(|it| it.record.clone()).collect();
         self.cases.retain(|&node, case| {
             let begun = !matches!(case.stage, Stage::Inquest(_));
             let goes_on = cx.view.member(node).is_some() && (begun || mine.contains(&case.dead));
@@ -74,7 +74,7 @@ impl Recovery {
         self.cases.values_mut().for_each(|case| case.tick(cx));
     }
 
-    pub(crate) fn handle(&mut self, cx: &mut Context, keeper: NodeId, evidence: Evidence) {
+    pub(crate) fn handle(&mut self, cx: &mut Context, replica: NodeId, evidence: Evidence) {
         let writer = match &evidence {
             Evidence::Testimony(writer, _) => *writer,
             Evidence::Page { segment, .. } => segment.writer,
@@ -82,13 +82,13 @@ impl Recovery {
         let Some(case) = self.cases.get_mut(&writer) else { return };
         match (evidence, &mut case.stage) {
             (Evidence::Testimony(_, testimony), Stage::Inquest(inquest)) => {
-                inquest.hear(cx, keeper, testimony);
+                inquest.hear(cx, replica, testimony);
                 if let Ok(copies) = inquest.verdict(&case.dead) {
                     case.stage = Stage::Reading(Reader::new(cx, case.dead.log_start, copies));
                 }
             }
             (Evidence::Page { segment, from, batches }, Stage::Reading(reader)) => {
-                reader.take_page(cx, (keeper, segment), from, batches);
+                reader.take_page(cx, (replica, segment), from, batches);
             }
             _ => {}
         }
@@ -186,7 +186,7 @@ impl Case {
 }
 
 /// A node watches those just before it on the ring, so it knows when it must stand in for them.
-fn is_executor(cx: &Context, dead: NodeId) -> bool {
+fn is_coordinator(cx: &Context, dead: NodeId) -> bool {
     let is_cut_off = |member: &Member| {
         cx.view.reachable && cx.neighbours.get(&member.id()).is_some_and(|it| !it.reaches_directory)
     };

@@ -92,7 +92,7 @@ fn a_full_disk_is_named_and_the_cluster_works_around_it() {
         let members = cluster.overview().ok()?.members;
         let mut others = members.iter().filter(|member| member.identity.name != "n2");
         let spared = others.all(|other| {
-            other.standing == Standing::Active && !other.keepers.contains(&"n2".to_owned())
+            other.standing == Standing::Active && !other.replicas.contains(&"n2".to_owned())
         });
         (spared && cluster.locate(&[actor.parse().unwrap()]).ok()?[0].node != "n2").then_some(())
     });

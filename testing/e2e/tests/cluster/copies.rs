@@ -53,10 +53,10 @@ fn copies_spread_over_zones_before_and_after_a_drain() -> Result<()> {
     let spread = || {
         let members = stage.overview()?.members;
         for writer in members.iter().filter(|member| member.shards > 0) {
-            let keepers =
-                members.iter().filter(|node| writer.keepers.contains(&node.identity.name));
-            let zones: BTreeSet<_> = keepers.map(|keeper| &keeper.identity.zone).collect();
-            ensure!(zones.len() == 3, "{:?} are in {zones:?}", writer.keepers);
+            let replicas =
+                members.iter().filter(|node| writer.replicas.contains(&node.identity.name));
+            let zones: BTreeSet<_> = replicas.map(|replica| &replica.identity.zone).collect();
+            ensure!(zones.len() == 3, "{:?} are in {zones:?}", writer.replicas);
         }
         Ok(())
     };
@@ -78,7 +78,7 @@ fn with_too_many_copies_lost_actors_stop_and_never_restart_empty() -> Result<()>
     let member = members.iter().find(|member| member.identity.name == owner).context("no owner")?;
 
     // The one copy left may lack a batch that the other two committed.
-    let second = member.keepers.iter().find(|keeper| **keeper != owner).context("no keeper")?;
+    let second = member.replicas.iter().find(|replica| **replica != owner).context("no replica")?;
     let lost = [owner.clone(), second.clone()];
     stage.kill_together(&lost)?;
     for node in &lost {

@@ -144,10 +144,10 @@ fn drains_end_while_the_writer_of_a_log_that_they_keep_is_cut_from_the_directory
     let stage = Stage::start(plan(5, &[]))?;
     let crowd = Crowd::start(&stage)?;
     let writer = stage.location(&Crowd::ledger(0))?.node;
-    let keepers = || {
+    let replicas = || {
         let member = stage.overview()?.members.into_iter().find(|it| it.identity.name == writer);
-        let keepers = member.context("it is not a member")?.keepers;
-        anyhow::Ok(keepers.into_iter().filter(|keeper| *keeper != writer).collect::<Vec<_>>())
+        let replicas = member.context("it is not a member")?.replicas;
+        anyhow::Ok(replicas.into_iter().filter(|replica| *replica != writer).collect::<Vec<_>>())
     };
     stage.cut(&writer, Cut::Directory, false)?;
 
@@ -158,7 +158,7 @@ fn drains_end_while_the_writer_of_a_log_that_they_keep_is_cut_from_the_directory
         let new = stage.add(1)?.remove(0);
         eventually(|| check!(stage.status(&new)?.ready, "{new} hasn't joined"))?;
     }
-    assert!(keepers()?.iter().all(|keeper| stage.running().contains(keeper)));
+    assert!(replicas()?.iter().all(|replica| stage.running().contains(replica)));
     stage.heal(&writer)?;
     stage.wait_settled()?;
     crowd.finish_undisturbed()

@@ -23,8 +23,8 @@ const BATCH_BYTES: usize = 3000;
 
 /// Writes a batch in every commit interval, from this process.
 pub(super) fn time_syncs(cluster: &Cluster, span: Duration) -> Result<Step> {
-    let mut keepers = Streams::open(&cluster.doors(), cluster.ca().as_deref(), 2)?;
-    let mut copy = LogCopy::open(&cluster.data_dir("writer"), keepers.poll.registry())?;
+    let mut replicas = Streams::open(&cluster.doors(), cluster.ca().as_deref(), 2)?;
+    let mut copy = LogCopy::open(&cluster.data_dir("writer"), replicas.poll.registry())?;
     let used = || cpu(cluster.usage().into_iter().chain([Usage::of(std::process::id())]));
     let (interval, start) = (Config::default().commit_interval, clock::now());
     let due = |batch: u64| start + interval * batch as u32;
@@ -32,8 +32,10 @@ pub(super) fn time_syncs(cluster: &Cluster, span: Duration) -> Result<Step> {
     let (mut sent, mut kept, mut committed) = (0, [0; 2], 0);
     let (mut timings, mut before) = (Timings::new(), None);
     while committed < sent || due(sent) < end {
-        for (keeper, _) in keepers.wait(if due(sent) < end { due(sent) } else { end + PATIENCE })? {
-            kept[keeper] += 1;
+        for (replica, _) in
+            replicas.wait(if due(sent) < end { due(sent) } else { end + PATIENCE })?
+        {
+            kept[replica] += 1;
         }
         let mut synced = [copy.synced()?.0, kept[0], kept[1]];
         synced.sort_unstable();
@@ -45,7 +47,7 @@ pub(super) fn time_syncs(cluster: &Cluster, span: Duration) -> Result<Step> {
             let mut batch = vec![KEEP; BATCH_BYTES];
             fastrand::fill(&mut batch[1..]);
             copy.append(batch.clone().into());
-            (0..kept.len()).try_for_each(|keeper| keepers.send(keeper, &batch))?;
+            (0..kept.len()).try_for_each(|replica| replicas.send(replica, &batch))?;
             sent += 1;
         }
         if before.is_none() && clock::now() >= timed_from {

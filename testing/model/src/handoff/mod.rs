@@ -2,7 +2,7 @@
 //!
 //! There are no clocks: every deadline may pass at any moment, every transaction may land at any
 //! later moment, and a node that was given up runs on until its log is sealed. Each reading of a
-//! dead log sees what was committed and any part of the rest, since executors die too.
+//! dead log sees what was committed and any part of the rest, since coordinators die too.
 
 mod state;
 mod steps;
@@ -54,9 +54,9 @@ pub enum Flaw {
     InheritUncommitted,
     /// A source that still waits for the end of its move takes the shard from the target's estate.
     SourceInherits,
-    /// An executor hands a record back without looking for a hold.
+    /// A coordinator hands a record back without looking for a hold.
     HandBackBlindly,
-    /// An executor takes a hold from an earlier attempt for the one that the record names.
+    /// A coordinator takes a hold from an earlier attempt for the one that the record names.
     TrustOldHold,
     /// A dead node's log is deleted while a record names it as the source.
     DeleteSourceLog,

@@ -41,7 +41,7 @@ impl Record {
 /// A conditional write on its way.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Swap {
-    /// The node whose liveness it depends on. An executor stands for all, and always lives.
+    /// The node whose liveness it depends on. A coordinator stands for all, and always lives.
     pub(super) writer: Option<NodeId>,
     pub(super) from: Record,
     pub(super) to: Record,

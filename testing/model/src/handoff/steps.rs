@@ -3,7 +3,7 @@
 use super::state::{Entry, Held, Life, NodeId, Record, Role, State, Swap, Turn};
 use super::{Flaw, Handoff};
 
-/// One step of one node, of an executor, or of the directory.
+/// One step of one node, of a coordinator, or of the directory.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum Step {
@@ -31,11 +31,11 @@ pub enum Step {
     Land(Swap),
     /// Peers remove the node's key, whether it crashed or not.
     GiveUp(NodeId),
-    /// An executor seals the node's log.
+    /// A coordinator seals the node's log.
     Seal(NodeId),
-    /// An executor reads the dead owner's log, with `tail` uncommitted entries, and acts on it.
+    /// A coordinator reads the dead owner's log, with `tail` uncommitted entries, and acts on it.
     Execute { tail: usize, heir: NodeId },
-    /// An executor deletes the node's log.
+    /// A coordinator deletes the node's log.
     Delete(NodeId),
 }
 

@@ -1,4 +1,4 @@
-//! The side of a keeper that is not the writer.
+//! The side of a replica that is not the writer.
 
 use std::collections::VecDeque;
 
@@ -35,11 +35,11 @@ impl Follower {
     /// Starts an empty copy, whose first batch will have the index `first`.
     ///
     /// # Panics
-    /// If `me` or `writer` is not among `keepers`.
-    pub(crate) fn new(me: NodeId, writer: NodeId, keepers: &[NodeId], first: Index) -> Self {
-        let group = Group::new(keepers, first);
-        let writer = group.id(writer).expect("a segment's writer is one of its keepers");
-        let me = group.id(me).expect("only a segment's keepers follow it");
+    /// If `me` or `writer` is not among `replicas`.
+    pub(crate) fn new(me: NodeId, writer: NodeId, replicas: &[NodeId], first: Index) -> Self {
+        let group = Group::new(replicas, first);
+        let writer = group.id(writer).expect("a segment's writer is one of its replicas");
+        let me = group.id(me).expect("only a segment's replicas follow it");
         let mut raft = group.start(me, OPENING);
         raft.raft.become_follower(TERM, writer);
         Self {

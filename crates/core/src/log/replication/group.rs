@@ -12,30 +12,30 @@ use crate::ids::{Index, NodeId};
 /// The only term of a segment.
 pub(super) const TERM: u64 = 1;
 
-/// The position of the empty entry with which Raft begins a term. Every keeper starts out as if it
+/// The position of the empty entry with which Raft begins a term. Every replica starts out as if it
 /// had stored that entry, which is what lets the writer lead without a round trip.
 pub(super) const OPENING: u64 = 1;
 
-/// A keeper that has fallen behind gets batches in messages of about this size, so that they don't
+/// A replica that has fallen behind gets batches in messages of about this size, so that they don't
 /// hold up others on the link.
 const MAX_MESSAGE_BYTES: u64 = 256 << 10;
 
-/// How many appends may be on their way to one keeper.
+/// How many appends may be on their way to one replica.
 const MAX_IN_FLIGHT: usize = 256;
 
 /// Translates between our names and Raft's, whose ids and positions are small numbers from 1.
 #[derive(Debug)]
 pub(super) struct Group {
-    keepers: Vec<NodeId>,
+    replicas: Vec<NodeId>,
     before_first: Index,
 }
 
 impl Group {
-    pub(super) fn new(keepers: &[NodeId], first: Index) -> Self {
-        let mut keepers = keepers.to_vec();
-        keepers.sort_unstable();
-        keepers.dedup();
-        Self { keepers, before_first: first.previous() }
+    pub(super) fn new(replicas: &[NodeId], first: Index) -> Self {
+        let mut replicas = replicas.to_vec();
+        replicas.sort_unstable();
+        replicas.dedup();
+        Self { replicas, before_first: first.previous() }
     }
 
     /// Starts Raft at `me`, with a log that is committed up to `start`.
@@ -64,15 +64,15 @@ impl Group {
     }
 
     pub(super) fn ids(&self) -> impl Iterator<Item = u64> + use<> {
-        1..=self.keepers.len() as u64
+        1..=self.replicas.len() as u64
     }
 
-    pub(super) fn id(&self, keeper: NodeId) -> Option<u64> {
-        self.keepers.iter().position(|&other| other == keeper).map(|at| at as u64 + 1)
+    pub(super) fn id(&self, replica: NodeId) -> Option<u64> {
+        self.replicas.iter().position(|&other| other == replica).map(|at| at as u64 + 1)
     }
 
-    pub(super) fn keeper(&self, id: u64) -> NodeId {
-        self.keepers[id as usize - 1]
+    pub(super) fn replica(&self, id: u64) -> NodeId {
+        self.replicas[id as usize - 1]
     }
 
     /// Raft's position for an index, unless the index is far outside the segment.

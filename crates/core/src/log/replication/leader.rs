@@ -14,13 +14,13 @@ use super::{
 };
 use crate::ids::{Index, NodeId};
 
-/// Sends a segment's batches to its other keepers, and works out what is committed.
+/// Sends a segment's batches to its other replicas, and works out what is committed.
 pub(crate) struct Leader {
     group: Group,
     raft: RawNode<Window>,
     /// Raft's rounds of work that wait for the local disk: the last position, and the number.
     unsynced: VecDeque<(u64, u64)>,
-    /// The keepers that were behind at the last tick, with what they had stored then.
+    /// The replicas that were behind at the last tick, with what they had stored then.
     behind: Vec<(u64, u64)>,
     outbox: VecDeque<(NodeId, ToFollower)>,
 }
@@ -29,10 +29,10 @@ impl Leader {
     /// Leads at once. The first proposal gets the index `first`.
     ///
     /// # Panics
-    /// If `writer` is not among `keepers`.
-    pub(crate) fn new(writer: NodeId, keepers: &[NodeId], first: Index) -> Self {
-        let group = Group::new(keepers, first);
-        let me = group.id(writer).expect("a segment's writer is one of its keepers");
+    /// If `writer` is not among `replicas`.
+    pub(crate) fn new(writer: NodeId, replicas: &[NodeId], first: Index) -> Self {
+        let group = Group::new(replicas, first);
+        let me = group.id(writer).expect("a segment's writer is one of its replicas");
         let mut raft = group.start(me, OPENING - 1);
         raft.raft.become_candidate();
         raft.raft.become_leader();
@@ -71,35 +71,35 @@ impl Leader {
         }
     }
 
-    /// Takes a keeper's message. One that no working keeper could have sent is ignored.
+    /// Takes a replica's message. One that no working replica could have sent is ignored.
     pub(crate) fn handle(&mut self, from: NodeId, message: ToLeader) {
         if let Some(message) = self.decode(from, message) {
             self.step(message);
         }
     }
 
-    /// Messages to or from `keeper` may have been lost.
-    pub(crate) fn link_reset(&mut self, keeper: NodeId) {
-        let Some(id) = self.follower(keeper) else { return };
+    /// Messages to or from `replica` may have been lost.
+    pub(crate) fn link_reset(&mut self, replica: NodeId) {
+        let Some(id) = self.follower(replica) else { return };
         if self.progress(id).matched < self.raft.store().last() {
             self.raft.report_unreachable(id);
-            self.outbox.push_back((keeper, ToFollower::Ping));
+            self.outbox.push_back((replica, ToFollower::Ping));
         }
     }
 
-    /// Call every 100 ms. Pings the keepers that are stuck; Raft resends when they answer.
+    /// Call every 100 ms. Pings the replicas that are stuck; Raft resends when they answer.
     pub(crate) fn tick(&mut self) {
         let behind: Vec<_> = (self.group.ids().filter(|&id| id != self.raft.raft.id))
             .map(|id| (id, self.progress(id).matched))
             .filter(|&(_, stored)| stored < self.raft.store().last())
             .collect();
-        for (id, _) in behind.iter().filter(|keeper| self.behind.contains(keeper)) {
-            self.outbox.push_back((self.group.keeper(*id), ToFollower::Ping));
+        for (id, _) in behind.iter().filter(|replica| self.behind.contains(replica)) {
+            self.outbox.push_back((self.group.replica(*id), ToFollower::Ping));
         }
         self.behind = behind;
     }
 
-    /// Stops keeping batches for the keepers that lack committed ones from before `horizon`. Their
+    /// Stops keeping batches for the replicas that lack committed ones from before `horizon`. Their
     /// copies end where they are, and the others must commit without them.
     pub(crate) fn write_off(&mut self, horizon: Index) {
         let horizon = self.group.position(horizon.min(self.committed())).unwrap_or(0);
@@ -117,17 +117,17 @@ impl Leader {
         self.advance();
     }
 
-    /// The last batch that most keepers have synced, or the index before the first.
+    /// The last batch that most replicas have synced, or the index before the first.
     pub(crate) fn committed(&self) -> Index {
         self.group.index(self.raft.raft.raft_log.committed)
     }
 
-    /// The last batch that `keeper` is known to have synced, or the index before the first.
-    pub(crate) fn stored_by(&self, keeper: NodeId) -> Index {
-        self.group.index(self.group.id(keeper).map_or(OPENING, |id| self.progress(id).matched))
+    /// The last batch that `replica` is known to have synced, or the index before the first.
+    pub(crate) fn stored_by(&self, replica: NodeId) -> Index {
+        self.group.index(self.group.id(replica).map_or(OPENING, |id| self.progress(id).matched))
     }
 
-    /// The size of the batches that are kept in memory because some keeper lacks them.
+    /// The size of the batches that are kept in memory because some replica lacks them.
     pub(crate) fn retained_bytes(&self) -> usize {
         self.raft.store().bytes()
     }
@@ -137,8 +137,8 @@ impl Leader {
         self.outbox.pop_front()
     }
 
-    fn follower(&self, keeper: NodeId) -> Option<u64> {
-        self.group.id(keeper).filter(|&id| id != self.raft.raft.id && self.is_served(id))
+    fn follower(&self, replica: NodeId) -> Option<u64> {
+        self.group.id(replica).filter(|&id| id != self.raft.raft.id && self.is_served(id))
     }
 
     fn is_served(&self, id: u64) -> bool {
@@ -146,7 +146,7 @@ impl Leader {
     }
 
     fn progress(&self, id: u64) -> &Progress {
-        self.raft.raft.prs().get(id).expect("every keeper is a voter")
+        self.raft.raft.prs().get(id).expect("every replica is a voter")
     }
 
     /// Raft trusts its peers, so positions are checked here.
@@ -172,14 +172,14 @@ impl Leader {
         self.advance();
     }
 
-    /// Does the work that Raft has ready, and releases the batches that every keeper has.
+    /// Does the work that Raft has ready, and releases the batches that every replica has.
     fn advance(&mut self) {
         let mut ready = self.raft.ready();
         for append in ready.take_messages() {
             assert_eq!(append.msg_type, MessageType::MsgAppend, "nothing else can be pending");
             let after = self.group.index(append.index);
             let batches = append.entries.into_iter().map(|entry| entry.data).collect();
-            let to = self.group.keeper(append.to);
+            let to = self.group.replica(append.to);
             self.outbox.push_back((to, ToFollower::Append { after, batches }));
         }
         for entry in ready.take_entries() {

@@ -1,11 +1,11 @@
-//! Copies one segment from its writer to its other keepers, with raft-rs.
+//! Copies one segment from its writer to its other replicas, with raft-rs.
 //!
-//! A segment is a Raft group that lives for one term. Its keepers never change and only its
-//! writer ever leads, so there are no elections, snapshots or changes of configuration: a keeper
+//! A segment is a Raft group that lives for one term. Its replicas never change and only its
+//! writer ever leads, so there are no elections, snapshots or changes of configuration: a replica
 //! that restarts or is sealed drops its [`Follower`], and the writer opens a new segment.
 //! `journal/replication.md` says why.
 //!
-//! A batch is committed once most keepers have synced it. Messages may be lost, repeated and
+//! A batch is committed once most replicas have synced it. Messages may be lost, repeated and
 //! reordered.
 
 mod follower;
@@ -20,17 +20,17 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::{follower::Follower, leader::Leader};
 use crate::ids::Index;
 
-/// From the writer of a segment to another keeper.
+/// From the writer of a segment to another replica.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum ToFollower {
     /// Keep these batches, which follow the one at `after`. With none, it asks whether `after`
     /// arrived.
     Append { after: Index, batches: Vec<Bytes> },
-    /// The writer has waited a whole tick for this keeper.
+    /// The writer has waited a whole tick for this replica.
     Ping,
 }
 
-/// From a keeper of a segment to its writer.
+/// From a replica of a segment to its writer.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum ToLeader {
     /// The copy is synced up to here.

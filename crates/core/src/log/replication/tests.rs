@@ -5,10 +5,10 @@ use super::*;
 use crate::ids::NodeId;
 
 const WRITER: NodeId = NodeId(70);
-const KEEPERS: [NodeId; 3] = [WRITER, NodeId(90), NodeId(0)];
+const REPLICAS: [NodeId; 3] = [WRITER, NodeId(90), NodeId(0)];
 const FIRST: Index = Index(41);
 
-/// A keeper other than the writer, with its disk and both directions of its link.
+/// A replica other than the writer, with its disk and both directions of its link.
 struct Peer {
     id: NodeId,
     follower: Follower,
@@ -39,21 +39,21 @@ fn after(batches: usize) -> Index {
 }
 
 impl Segment {
-    fn new(keepers: usize) -> Self {
-        let keepers = &KEEPERS[..keepers];
+    fn new(replicas: usize) -> Self {
+        let replicas = &REPLICAS[..replicas];
         let peer = |&id| Peer {
             id,
-            follower: Follower::new(id, WRITER, keepers, FIRST),
+            follower: Follower::new(id, WRITER, replicas, FIRST),
             written: Vec::new(),
             synced: after(0),
             down: Vec::new(),
             up: Vec::new(),
         };
         Self {
-            leader: Leader::new(WRITER, keepers, FIRST),
+            leader: Leader::new(WRITER, replicas, FIRST),
             proposed: Vec::new(),
             synced: after(0),
-            peers: keepers[1..].iter().map(peer).collect(),
+            peers: replicas[1..].iter().map(peer).collect(),
             messages: 0,
         }
     }
@@ -145,7 +145,7 @@ impl Segment {
 }
 
 #[test]
-fn a_lone_keeper_commits_what_it_has_synced() {
+fn a_lone_replica_commits_what_it_has_synced() {
     let mut segment = Segment::new(1);
     segment.propose(5);
     segment.propose(5);
@@ -166,7 +166,7 @@ fn two_followers_commit_without_the_writers_disk() {
 }
 
 #[test]
-fn a_keeper_that_is_written_off_holds_no_memory_and_stops_nothing() {
+fn a_replica_that_is_written_off_holds_no_memory_and_stops_nothing() {
     let mut segment = Segment::new(3);
     for round in 1..=3 {
         segment.propose(100);
@@ -203,7 +203,7 @@ fn batches_are_sent_without_waiting_for_answers() {
 }
 
 #[test]
-fn batches_are_kept_for_a_silent_keeper_until_its_link_is_back() {
+fn batches_are_kept_for_a_silent_replica_until_its_link_is_back() {
     let mut segment = Segment::new(3);
     (0..1000).for_each(|_| segment.propose(1000));
     segment.sync();
@@ -211,9 +211,9 @@ fn batches_are_kept_for_a_silent_keeper_until_its_link_is_back() {
     assert_eq!(segment.leader.committed(), after(1000));
     assert_eq!(segment.leader.retained_bytes(), 1_000_000);
     segment.peers[1].down.clear();
-    segment.leader.link_reset(KEEPERS[2]);
+    segment.leader.link_reset(REPLICAS[2]);
     segment.exchange(1);
-    assert_eq!(segment.leader.stored_by(KEEPERS[2]), after(1000));
+    assert_eq!(segment.leader.stored_by(REPLICAS[2]), after(1000));
     assert_eq!(segment.leader.retained_bytes(), 0);
 }
 
@@ -227,8 +227,8 @@ fn only_synced_batches_commit_when_messages_are_lost_repeated_and_reordered() {
             segment.disturb(&mut rng);
             let mut synced: Vec<_> = segment.peers.iter().map(|peer| peer.synced).collect();
             synced.push(segment.synced);
-            for (&keeper, &synced) in KEEPERS[1..=segment.peers.len()].iter().zip(&synced) {
-                assert!(segment.leader.stored_by(keeper) <= synced, "seed {seed}");
+            for (&replica, &synced) in REPLICAS[1..=segment.peers.len()].iter().zip(&synced) {
+                assert!(segment.leader.stored_by(replica) <= synced, "seed {seed}");
             }
             synced.sort_unstable();
             let by_most = synced[(synced.len() - 1) / 2];
@@ -251,7 +251,7 @@ fn nonsense_from_a_peer_causes_no_panic() {
                 _ => Index(rng.u64(..120)),
             };
             let (stored, after, last) = (index(), index(), index());
-            let from = *rng.choice(&[WRITER, KEEPERS[1], NodeId(5)]).unwrap();
+            let from = *rng.choice(&[WRITER, REPLICAS[1], NodeId(5)]).unwrap();
             segment.leader.handle(from, ToLeader::Stored(stored));
             segment.leader.handle(from, ToLeader::Gap { after, last });
             segment.leader.handle(from, ToLeader::Pong);

@@ -1,8 +1,8 @@
 //! Lending the directory to a writer that is cut off from it.
 //!
-//! Only a log's writer can replace a keeper. One that can't reach the directory would neither hear
-//! that its keeper drains nor be able to act on it, and the drain would wait for the cut to heal.
-//! So the keeper chooses the next keepers for it, and runs its writes. Those are conditional on all
+//! Only a log's writer can replace a replica. One that can't reach the directory would neither hear
+//! that its replica drains nor be able to act on it, and the drain would wait for the cut to heal.
+//! So the replica chooses the next replicas for it, and runs its writes. Those are conditional on all
 //! that they rely on, and may land at any time anyway, so it doesn't matter who sends them.
 
 use std::collections::BTreeMap;
@@ -24,23 +24,23 @@ use crate::time::Instant;
 const BETWEEN_OFFERS: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum EnvoyMessage {
-    /// From a keeper: it drains, and it reaches the directory. These could keep the log instead.
+pub(crate) enum ProxyMessage {
+    /// From a replica: it drains, and it reaches the directory. These could keep the log instead.
     Offer(Option<Choice>),
     /// From a writer that doesn't: the change to its chain that is waiting.
     Run(TxnId, Txn),
     Outcome(TxnId, Outcome),
 }
 
-/// The keeper's side. The writer's is in `chain`.
+/// The replica's side. The writer's is in `chain`.
 #[derive(Default)]
-pub(crate) struct Envoy {
+pub(crate) struct Proxy {
     next_offer: Instant,
     /// For each writer, its name for the write and ours.
     running: BTreeMap<NodeId, (TxnId, Write)>,
 }
 
-impl Envoy {
+impl Proxy {
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         if !cx.emptying || !cx.view.reachable || !cx.is_past(self.next_offer) {
             return;
@@ -49,11 +49,11 @@ impl Envoy {
         let offer = |writer: &Member| {
             let stays = |it: &Member| it.standing == Standing::Active;
             let choice = choice::best(cx, writer.identity(), &Shunned::new(), stays);
-            (writer.id(), Some(choice).filter(|it| it.keepers.len() == cx.config.copies))
+            (writer.id(), Some(choice).filter(|it| it.replicas.len() == cx.config.copies))
         };
         let offers: BTreeMap<_, _> = cx.view.writers_kept_by(&cx.me.name).map(offer).collect();
         for (writer, choice) in offers {
-            cx.send(writer, Traffic::Envoy(EnvoyMessage::Offer(choice)));
+            cx.send(writer, Traffic::Proxy(ProxyMessage::Offer(choice)));
         }
     }
 
@@ -73,7 +73,7 @@ impl Envoy {
                 Some(Verdict::Won) => Outcome::Won,
                 Some(Verdict::Lost(found)) => Outcome::Lost(found),
             };
-            cx.send(writer, Traffic::Envoy(EnvoyMessage::Outcome(id, outcome)));
+            cx.send(writer, Traffic::Proxy(ProxyMessage::Outcome(id, outcome)));
             false
         });
     }

@@ -16,15 +16,15 @@ use crate::ids::{DiskId, Index, NodeId, SegmentId};
 use crate::peer::Traffic;
 use crate::time::Instant;
 
-/// Large, because an executor waits for one page before it asks for the next.
+/// Large, because a coordinator waits for one page before it asks for the next.
 const PAGE_BYTES: usize = 4 << 20;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum ToKeeper {
+pub(crate) enum ToReplica {
     Append {
         segment: SegmentId,
         first: Index,
-        keepers: Vec<NodeId>,
+        replicas: Vec<NodeId>,
         message: ToFollower,
     },
     /// Take nothing more from this dead writer, and testify.
@@ -35,7 +35,7 @@ pub(crate) enum ToKeeper {
     },
 }
 
-/// What a keeper tells the executor of a dead writer.
+/// What a replica tells the coordinator of a dead writer.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Evidence {
     Testimony(NodeId, Testimony),
@@ -65,7 +65,7 @@ struct Copy {
     predates_view: bool,
 }
 
-pub(crate) struct Keeper {
+pub(crate) struct Replica {
     copies: BTreeMap<SegmentId, Copy>,
     sealed: BTreeSet<NodeId>,
     damaged: bool,
@@ -74,7 +74,7 @@ pub(crate) struct Keeper {
     last_read: u64,
 }
 
-impl Keeper {
+impl Replica {
     pub(crate) fn new(inventory: Inventory, started: Instant) -> Self {
         let found = |(id, synced)| (id, Copy { synced, predates_view: true, ..Copy::default() });
         Self {
@@ -87,22 +87,22 @@ impl Keeper {
         }
     }
 
-    pub(crate) fn handle(&mut self, cx: &mut Context, sender: NodeId, message: ToKeeper) {
+    pub(crate) fn handle(&mut self, cx: &mut Context, sender: NodeId, message: ToReplica) {
         match message {
-            ToKeeper::Append { segment, first, keepers, message } => {
+            ToReplica::Append { segment, first, replicas, message } => {
                 let rightful = segment.writer == sender
-                    && keepers.len() <= 3
-                    && [sender, cx.me.id].iter().all(|it| keepers.contains(it));
+                    && replicas.len() <= 3
+                    && [sender, cx.me.id].iter().all(|it| replicas.contains(it));
                 if !rightful || self.sealed.contains(&sender) || is_dropped(cx, segment) {
                     return;
                 }
                 let copy = self.copies.entry(segment).or_default();
-                let follow = || Follower::new(cx.me.id, sender, &keepers, first);
+                let follow = || Follower::new(cx.me.id, sender, &replicas, first);
                 copy.follower.get_or_insert_with(follow).handle(message);
                 copy.flush(cx, segment);
             }
-            ToKeeper::Seal(writer) => self.seal(cx, sender, writer),
-            ToKeeper::Read { segment, from } => {
+            ToReplica::Seal(writer) => self.seal(cx, sender, writer),
+            ToReplica::Read { segment, from } => {
                 self.last_read += 1;
                 let id = ReadId(self.last_read);
                 self.reads.insert(id, (sender, segment, from));
@@ -116,7 +116,7 @@ impl Keeper {
         }
     }
 
-    fn seal(&mut self, cx: &mut Context, executor: NodeId, writer: NodeId) {
+    fn seal(&mut self, cx: &mut Context, coordinator: NodeId, writer: NodeId) {
         self.sealed.insert(writer);
         let mut ends = BTreeMap::new();
         let mut lease_from = self.started;
@@ -125,10 +125,10 @@ impl Keeper {
             ends.insert(id.number, copy.synced);
             lease_from = lease_from.max(copy.grew_at);
         }
-        // The executor asks again. By then the writer has stopped starting turns.
+        // The coordinator asks again. By then the writer has stopped starting turns.
         if cx.is_past(lease_from + cx.config.lease) {
             let testimony = Testimony { disk: cx.me.disk, damaged: self.damaged, ends };
-            cx.send(executor, Traffic::ToExecutor(Evidence::Testimony(writer, testimony)));
+            cx.send(coordinator, Traffic::ToCoordinator(Evidence::Testimony(writer, testimony)));
         }
     }
 
@@ -144,8 +144,8 @@ impl Keeper {
     }
 
     pub(crate) fn page(&mut self, cx: &mut Context, id: ReadId, batches: Vec<Bytes>) {
-        if let Some((executor, segment, from)) = self.reads.remove(&id) {
-            cx.send(executor, Traffic::ToExecutor(Evidence::Page { segment, from, batches }));
+        if let Some((coordinator, segment, from)) = self.reads.remove(&id) {
+            cx.send(coordinator, Traffic::ToCoordinator(Evidence::Page { segment, from, batches }));
         }
     }
 
