@@ -1,14 +1,12 @@
 //! The lab: real clusters on one machine, with load, faults and a checker. It sees a cluster only
 //! as clients and operators do. `docs/lab.md` is the guide.
 //!
-//! [`cluster`] starts and breaks clusters of any game. [`run`] plays a [`workload`] on one: the
+//! The harness starts and breaks the clusters. [`run`] plays a [`workload`] on one: the
 //! clients of `load` talk to the actors of `game`, `check` judges what they saw, and [`report`]
 //! sums it up. [`floor`] times the same traffic without Decant.
 //! [`push`] loads a cluster on other machines.
 
 mod check;
-mod clock;
-pub mod cluster;
 pub mod floor;
 mod game;
 mod load;
@@ -19,6 +17,8 @@ pub mod soak;
 pub mod workload;
 
 use std::process::ExitCode;
+
+use decant_harness::{clock, cluster};
 
 /// The lab starts its own binary again for each node and each generator, so `main` calls this
 /// first. In such a process it returns the exit code, once its part is played.

@@ -9,8 +9,8 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
+use decant_harness::cluster::{self, DirectoryKind, NetworkKind, Plan};
 use decant_lab::{
-    cluster::{self, DirectoryKind, NetworkKind, Plan},
     floor::{self, Comparison},
     push,
     report::{Report, WindowReport},

@@ -9,8 +9,8 @@ use std::{
     time::Duration,
 };
 
+use decant_harness::cluster::{Cluster, Plan};
 use decant_lab::{
-    cluster::{Cluster, Plan},
     run::{self, Options},
     workload::Workload,
 };

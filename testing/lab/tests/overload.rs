@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use decant_harness::cluster::Plan;
 use decant_lab::{
-    cluster::Plan,
     run::{self, Options},
     workload::Workload,
 };

@@ -2,10 +2,8 @@
 
 use std::{thread, time::Duration};
 
-use decant_lab::{
-    cluster::{Cluster, NetworkKind, Plan},
-    push::{self, Options},
-};
+use decant_harness::cluster::{Cluster, NetworkKind, Plan};
+use decant_lab::push::{self, Options};
 
 #[test]
 fn every_answer_is_checked_through_a_drain() -> anyhow::Result<()> {

@@ -11,8 +11,8 @@ use std::{
 };
 
 use anyhow::ensure;
+use decant_harness::cluster::{Disk, NetworkKind, Plan, retry};
 use decant_lab::{
-    cluster::{Disk, NetworkKind, Plan, retry},
     floor,
     report::Check,
     run::{self, Options},

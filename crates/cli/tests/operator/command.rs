@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use decant_lab::cluster::{Cluster, tethered};
+use decant_harness::cluster::{Cluster, tethered};
 use serde_json::Value;
 
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use decant_core::api::operator::Phase;
 use decant_credentials::{Credentials, Verifier};
-use decant_lab::cluster::{Cluster, DirectoryKind, Disk, Plan, retry, set};
+use decant_harness::cluster::{Cluster, DirectoryKind, Disk, Plan, retry, set};
 
 use crate::{
     command::{Exits, PATIENCE, bare, decant, has},

@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context as _, Result, ensure};
 use decant::{Actor, Context, Game, Handle, Inbox, message};
 use decant_client::{Client, Config};
-use decant_lab::cluster::{Cluster, Plan};
+use decant_harness::cluster::{Cluster, Plan};
 use serde::{Deserialize, Serialize};
 use tokio::{
     task::JoinHandle,

@@ -4,7 +4,7 @@ use std::{fs, time::SystemTime};
 
 use anyhow::{Result, ensure};
 use decant_core::api::operator::Phase;
-use decant_lab::cluster::{Cluster, Disk, retry, set};
+use decant_harness::cluster::{Cluster, Disk, retry, set};
 
 use crate::{
     command::{Exits, PATIENCE, decant, has},

@@ -3,7 +3,7 @@
 use std::{fs, path::Path, process::Child};
 
 use anyhow::{Context, Result, ensure};
-use decant_lab::cluster::{Cluster, Disk, retry};
+use decant_harness::cluster::{Cluster, Disk, retry};
 
 use crate::{
     command::{Exits, PATIENCE, decant, has},

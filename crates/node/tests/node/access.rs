@@ -8,7 +8,7 @@ use std::{
 
 use decant_core::api::PEER_VERSIONS;
 use decant_credentials::{Claims, Credentials, PEER_NAME};
-use decant_lab::cluster::Cluster;
+use decant_harness::cluster::Cluster;
 use decant_wire::{ClientFrame, Code};
 use rustls::{
     ClientConfig, ClientConnection, StreamOwned,

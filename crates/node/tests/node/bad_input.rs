@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use decant_lab::cluster::Cluster;
+use decant_harness::cluster::Cluster;
 use decant_wire::{ClientFrame, Code, MAX_MESSAGE_BYTES, Message, binary, typed};
 use tungstenite::{protocol::frame::coding::CloseCode, stream::MaybeTlsStream};
 

@@ -3,7 +3,7 @@
 use std::{fs, net::TcpListener, path::Path, process::Command};
 
 use decant_credentials::Credentials;
-use decant_lab::cluster::set;
+use decant_harness::cluster::set;
 use decant_node::Config;
 
 use crate::GAME;

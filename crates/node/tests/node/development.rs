@@ -7,7 +7,7 @@ use std::{
     process::Stdio,
 };
 
-use decant_lab::cluster::{Process, tethered};
+use decant_harness::cluster::{Process, tethered};
 use decant_wire::Code;
 use rustix::process::{Pid, Signal, kill_process};
 use tungstenite::Connector;

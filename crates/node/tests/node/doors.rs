@@ -11,7 +11,7 @@ use std::{
 };
 
 use decant_core::api::operator::{Command, DoorStatus, Parked, Phase};
-use decant_lab::cluster::{self, Cluster, Cut, Disk, Plan};
+use decant_harness::cluster::{self, Cluster, Cut, Disk, Plan};
 use tungstenite::Connector;
 
 use crate::{

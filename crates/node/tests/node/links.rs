@@ -2,7 +2,7 @@
 
 use std::{thread, time::Duration};
 
-use decant_lab::cluster::{Cut, NetworkKind};
+use decant_harness::cluster::{Cut, NetworkKind};
 
 use crate::{actor_on, player::Player, start_on};
 

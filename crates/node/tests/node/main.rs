@@ -16,7 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use decant_lab::cluster::{self, Cluster, DirectoryKind, NetworkKind, Plan};
+use decant_harness::cluster::{self, Cluster, DirectoryKind, NetworkKind, Plan};
 
 const GAME: &str = env!("CARGO_BIN_EXE_decant-troublemaker");
 /// For what must happen. How soon it does is for the benchmarks.

@@ -2,7 +2,7 @@
 
 use std::{net::TcpStream, sync::Arc};
 
-use decant_lab::cluster::Cluster;
+use decant_harness::cluster::Cluster;
 use decant_wire::{
     Binding, Channel, ClientFrame, Delivery, DoorFrame, Failure, Message, json, typed,
 };

@@ -3,7 +3,7 @@
 use std::{fs, io, thread};
 
 use decant_core::api::operator::Standing;
-use decant_lab::cluster::{Cluster, Disk};
+use decant_harness::cluster::{Cluster, Disk};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{GAME, actor_on, eventually, player::Player, start};

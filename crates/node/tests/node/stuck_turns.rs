@@ -3,7 +3,7 @@
 use std::{sync::Arc, thread, time::Duration};
 
 use decant_admin::Quarantined;
-use decant_lab::cluster::Cluster;
+use decant_harness::cluster::Cluster;
 use decant_wire::{Code, Failure};
 use rustix::process::{Resource, Rlimit, Signal, kill_process, prlimit};
 use rustix::thread::{CpuSet, Pid, sched_getcpu, sched_setaffinity};

@@ -10,8 +10,8 @@ use std::{
 };
 
 use anyhow::Result;
+use decant_harness::cluster::{Cluster, DirectoryKind, Disk, Plan};
 use decant_lab::{
-    cluster::{Cluster, DirectoryKind, Disk, Plan},
     run::{self, Options},
     workload::Workload,
 };

@@ -10,7 +10,7 @@ use axum::{
     routing::get,
 };
 use decant_credentials::Claims;
-use decant_lab::cluster::Cluster;
+use decant_harness::cluster::Cluster;
 use serde_json::json;
 use tokio::net::TcpListener;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use arcade::player::GetProfile;
 use decant_client::{Client, Config};
-use decant_lab::cluster::{Cluster, retry};
+use decant_harness::cluster::{Cluster, retry};
 use tokio::{
     io::{self, AsyncReadExt},
     net::{TcpListener, TcpStream},

@@ -8,7 +8,7 @@ use arcade::{
     player::GetProfile,
 };
 use decant_client::{Client, Code, Config, Error, Failure};
-use decant_lab::cluster::Cluster;
+use decant_harness::cluster::Cluster;
 
 use crate::{config, one_node, program};
 

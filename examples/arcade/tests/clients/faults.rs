@@ -1,7 +1,7 @@
 //! Clients talk on while the nodes under them are drained, killed and frozen.
 
 use anyhow::Result;
-use decant_lab::cluster::{Cluster, Disk, NetworkKind, Plan};
+use decant_harness::cluster::{Cluster, Disk, NetworkKind, Plan};
 
 use crate::{
     plan,

@@ -8,7 +8,7 @@ mod rust_talker;
 mod talk;
 
 use decant_client::Config;
-use decant_lab::cluster::{Cluster, DirectoryKind, NetworkKind, Plan};
+use decant_harness::cluster::{Cluster, DirectoryKind, NetworkKind, Plan};
 
 fn plan() -> Plan {
     Plan::new(env!("CARGO_BIN_EXE_arcade"))

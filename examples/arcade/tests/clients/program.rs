@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use decant_lab::cluster::Cluster;
+use decant_harness::cluster::Cluster;
 use serde_json::json;
 
 use crate::talk::{Order, Report, Talker};

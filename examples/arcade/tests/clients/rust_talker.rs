@@ -8,7 +8,7 @@ use std::{
 use anyhow::Result;
 use arcade::chat::{Said, Say};
 use decant_client::{Actor, Client, Config, Error};
-use decant_lab::cluster::Cluster;
+use decant_harness::cluster::Cluster;
 use tokio::{
     runtime::Handle,
     sync::{mpsc, oneshot},

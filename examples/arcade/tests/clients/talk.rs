@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use decant_lab::cluster::retry;
+use decant_harness::cluster::retry;
 use serde::Deserialize;
 
 pub(crate) const LOBBY: &str = "lobby/main";

@@ -5,7 +5,7 @@ use decant::{Actor, Code, Ref, message};
 use decant_client::Error;
 use decant_e2e::ledger::{Account, Audit};
 use decant_e2e::puppet::{ChoreDone, Noise, Order, Puppet};
-use decant_lab::cluster::Plan;
+use decant_harness::cluster::Plan;
 use decant_wire::{Delivery, DoorFrame, typed};
 use serde::{Deserialize, Serialize};
 use tungstenite::protocol::frame::coding::CloseCode;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use decant::Actor;
 use decant_e2e::ledger::{Account, Enter, Ledger};
-use decant_lab::cluster::retry;
+use decant_harness::cluster::retry;
 use tokio::sync::watch;
 
 use crate::support::{Stage, plan};

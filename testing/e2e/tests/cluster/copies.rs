@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use decant::Actor;
 use decant_client::{Client, Config};
 use decant_e2e::puppet::{Order, Puppet};
-use decant_lab::cluster::{Cut, Disk, NetworkKind, Plan, Process, tethered};
+use decant_harness::cluster::{Cut, Disk, NetworkKind, Plan, Process, tethered};
 
 use crate::support::{Crowd, Line, NODE, Stage, eventually, plan};
 

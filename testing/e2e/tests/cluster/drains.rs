@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use decant::Actor;
 use decant_core::api::operator::{Command, Phase, Refusal, Standing};
 use decant_e2e::puppet::{Order, Puppet};
-use decant_lab::cluster::{Cut, Disk};
+use decant_harness::cluster::{Cut, Disk};
 
 use crate::support::{Crowd, Stage, eventually, plan};
 

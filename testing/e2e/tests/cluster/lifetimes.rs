@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use decant::{Actor, Code};
 use decant_e2e::ledger::{Account, Audit, Enter, Ledger};
 use decant_e2e::puppet::{Chore, Order, Puppet};
-use decant_lab::cluster::Plan;
+use decant_harness::cluster::Plan;
 
 use crate::support::{Crowd, Line, Raw, Stage, eventually, plan};
 

@@ -10,7 +10,7 @@ use arcade::{Lobby, Player, Room};
 use decant::{Actor, Ref};
 use decant_core::api::operator::{Command, Refusal};
 use decant_e2e::upgrade::{BOTCHED, GIFT};
-use decant_lab::cluster::Disk;
+use decant_harness::cluster::Disk;
 
 use crate::support::{Crowd, Line, NODE, Stage, eventually, plan};
 

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use decant::{Message, Ref};
 use decant_client::{Client, Config};
 use decant_core::api::operator::Location;
-use decant_lab::cluster::{Cluster, Plan, retry, set};
+use decant_harness::cluster::{Cluster, Plan, retry, set};
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::{Semaphore, SemaphorePermit};
 

@@ -1,7 +1,7 @@
 //! A real cluster on one machine: a process and a network namespace for each node, and a directory.
 //!
 //! ```no_run
-//! use decant_lab::cluster::{Cluster, Disk, Plan};
+//! use decant_harness::cluster::{Cluster, Disk, Plan};
 //!
 //! let cluster = Cluster::start(Plan { nodes: 5, ..Plan::new("target/debug/arcade") })?;
 //! cluster.drain("n2")?;
@@ -35,11 +35,12 @@ use anyhow::{Context, Result};
 use decant_credentials::{Claims, Credentials};
 use parking_lot::Mutex;
 
-pub(crate) use self::{cores::go_before_the_nodes, operator::DRAIN_LIMIT};
 pub use self::{
+    cores::go_before_the_nodes,
     directory::Directory,
     disk::{Disk, DiskImage},
     network::Cut,
+    operator::DRAIN_LIMIT,
     process::{Process, Usage, tethered},
     settings::set,
     site::retry,
@@ -173,7 +174,7 @@ impl Cluster {
     }
 
     /// Starts a command made with [`tethered`] in the clients' network.
-    pub(crate) fn spawn(&self, command: Command) -> Result<Process> {
+    pub fn spawn(&self, command: Command) -> Result<Process> {
         self.site.launcher.start(command, &self.site.network.outside)
     }
 
@@ -250,11 +251,12 @@ impl Cluster {
     }
 
     /// The authority of the doors' certificate, if they use TLS.
-    pub(crate) fn ca(&self) -> Option<String> {
+    pub fn ca(&self) -> Option<String> {
         self.plan.tls.then(|| self.credentials.ca.clone())
     }
 
-    pub(crate) fn url(&self, address: SocketAddr) -> String {
+    /// The URL with which a client connects to this address.
+    pub fn url(&self, address: SocketAddr) -> String {
         format!("{}://{address}/", if self.plan.tls { "wss" } else { "ws" })
     }
 
@@ -271,12 +273,12 @@ impl Drop for Cluster {
 }
 
 /// The name of the node with this number.
-pub(crate) fn name(number: usize) -> String {
+pub fn name(number: usize) -> String {
     format!("n{number}")
 }
 
 /// The number in a node's name.
-pub(crate) fn number(node: &str) -> Result<usize> {
+pub fn number(node: &str) -> Result<usize> {
     let number = node.strip_prefix('n').and_then(|digits| digits.parse().ok());
     number.with_context(|| format!("nodes are named n1, n2 and so on, not {node:?}"))
 }

@@ -23,7 +23,7 @@ const WEIGHT_PER_NICENESS: f64 = 1.25;
 
 /// For a thread that stands for another machine, which wouldn't queue for the nodes' cores. This
 /// takes privileges, and can do without.
-pub(crate) fn go_before_the_nodes() {
+pub fn go_before_the_nodes() {
     let _ = process::setpriority_process(None, -10);
 }
 
@@ -68,7 +68,7 @@ impl Cluster {
     /// Where nodes outnumber cores, weighs each one's threads by the time that they used since the
     /// last call. A scheduler is fair to threads, so it would starve a node with a hot room or a
     /// drain, which no machine of its own would.
-    pub(crate) fn weigh(&self, used_before: &mut HashMap<i32, u64>) {
+    pub fn weigh(&self, used_before: &mut HashMap<i32, u64>) {
         let nodes = self.running();
         if thread::available_parallelism().is_ok_and(|cores| nodes.len() <= cores.get()) {
             return;
@@ -88,7 +88,7 @@ impl Cluster {
     /// The running nodes get one half of this process's cores, and the `clients` processes the
     /// other. A node's main thread has one core and its other threads the next. If there are more
     /// nodes than cores, each process gets a group of cores instead, which it shares.
-    pub(crate) fn pin(&self, clients: impl IntoIterator<Item = u32>) -> Result<()> {
+    pub fn pin(&self, clients: impl IntoIterator<Item = u32>) -> Result<()> {
         let cores = cores_in(&sched_getaffinity(Pid::this())?);
         ensure!(cores.len() >= 2, "pinning takes two cores or more");
         let nodes = self.running().iter().map(|node| self.pid(node)).collect::<Result<Vec<_>>>()?;

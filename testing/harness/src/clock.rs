@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-pub(crate) use decant_core::time::WallTime as Time;
+pub use decant_core::time::WallTime as Time;
 use nix::time::{ClockId, clock_gettime};
 
 const BOOT_VARIABLE: &str = "DECANT_LAB_BOOT_US";
@@ -24,7 +24,8 @@ static ORIGIN: LazyLock<(Instant, Time)> = LazyLock::new(|| {
     (Instant::now(), boot + monotonic())
 });
 
-pub(crate) const NEVER: Time = Time(u64::MAX);
+/// A time that never comes.
+pub const NEVER: Time = Time(u64::MAX);
 
 fn monotonic() -> Duration {
     clock_gettime(ClockId::CLOCK_MONOTONIC).expect("Linux has this clock").into()
@@ -35,23 +36,28 @@ pub(crate) fn share_with(child: &mut Command) {
     child.env(BOOT_VARIABLE, BOOT.0.to_string());
 }
 
-pub(crate) fn now() -> Time {
+/// The time now.
+pub fn now() -> Time {
     of(Instant::now())
 }
 
-pub(crate) fn of(instant: Instant) -> Time {
+/// An instant of this process, on the shared clock.
+pub fn of(instant: Instant) -> Time {
     ORIGIN.1 + instant.saturating_duration_since(ORIGIN.0)
 }
 
-pub(crate) fn of_wall(time: SystemTime) -> Time {
+/// A reading of the wall clock, in the same units.
+pub fn of_wall(time: SystemTime) -> Time {
     Time(0) + time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
 }
 
-pub(crate) fn seconds(seconds: f64) -> Duration {
+/// This many seconds, clamped to what a duration can hold.
+pub fn seconds(seconds: f64) -> Duration {
     Duration::try_from_secs_f64(seconds.max(0.0)).unwrap_or(Duration::MAX)
 }
 
-pub(crate) fn sleep_until(time: Time) {
+/// Blocks the calling thread until then.
+pub fn sleep_until(time: Time) {
     std::thread::sleep(time.since(now()));
 }
 

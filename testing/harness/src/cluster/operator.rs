@@ -14,7 +14,7 @@ use super::{Cluster, machines::Condition, retry};
 use crate::clock::{self, Time};
 
 /// How long a drain may take.
-pub(crate) const DRAIN_LIMIT: Duration = Duration::from_secs(90);
+pub const DRAIN_LIMIT: Duration = Duration::from_secs(90);
 
 impl Cluster {
     /// An admin client of this node, for use on [`Cluster::tasks`].
@@ -120,7 +120,7 @@ impl Cluster {
     }
 
     /// The same, and notes for each node the last time at which it is known to have parked nothing.
-    pub(crate) fn park_noting(
+    pub fn park_noting(
         &self,
         phase: Phase,
         patience: Duration,
