@@ -12,7 +12,7 @@ use hyper::{Method, Request, StatusCode, header};
 use hyper_rustls::{FixedServerNameResolver, HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::{
     client::legacy::{self, connect::HttpConnector},
-    rt::{TokioCoordinator, TokioTimer},
+    rt::{TokioExecutor, TokioTimer},
 };
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -48,7 +48,7 @@ impl Client {
             .with_server_name_resolver(FixedServerNameResolver::new(name))
             .enable_http1()
             .wrap_connector(tcp);
-        let http = legacy::Client::builder(TokioCoordinator::new())
+        let http = legacy::Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_TIMEOUT / 2)
             .build(connector);
