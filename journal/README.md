@@ -9,7 +9,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [The handoff](handoff.md): what lies inside the pause, and stop-and-copy against copying ahead.
 - [Shards or actors](shards-or-actors.md): why the directory has a record for each range of ids.
 - [Segments](segments.md): a log whose keepers are listed in the directory.
-- [Replication](replication.md): raft-rs against plain quorum appends.
+- [Replication](replication.md): why plain quorum appends replaced raft-rs.
 - [The envoy](envoy.md): a drain that ends though a writer has lost the directory.
 - [Balancing](balancing.md): moving hot rooms by load, without a rush or a bounce.
 - [The baseline](baseline.md): the first commit that did the whole job, and its figures.

@@ -1,10 +1,11 @@
 # Replicating the log
 
-**Decision:** raft-rs copies each segment. Elections and changes of membership are not left to it.
+**Decision:** plain quorum appends copy each segment. A batch is committed once two of its three replicas have synced it.
 
-The rule was that an established library wins unless it can't reach the speed targets. So two versions were built behind
-one interface, and both pass the same tests: raft-rs 0.7, and plain quorum appends. The loser and the harness are in
-`attempts/quorum-appends.patch`.
+Two versions were built behind one interface, and both pass the same tests: raft-rs 0.7, and plain quorum appends. We first
+took raft-rs, by the rule that an established library wins unless it can't reach the speed targets. That was the wrong rule
+here, and [we went back on it](#why-raft-rs-went). The raft-rs version is in `attempts/raft-rs.patch`, and the harness that
+compared the two is in `attempts/replication-harness.patch`.
 
 ## Latency and CPU
 
@@ -26,9 +27,6 @@ pairs of six, so six more pairs were run at 8 nodes, quorum first. The p99s were
 and 3.2, 88, 22, 6.1, 20 and 19 ms for quorum; in the last five runs the machine was too busy to offer the full rate. The
 noise is far larger than any difference, and both send the same messages and ask for the same syncs. At 200 nodes the one
 disk is the limit, at about 27,000 syncs a second.
-
-Nothing here keeps the library from the targets, so it wins. It does not save code: the adapter has 380 lines, and the
-whole quorum version 154.
 
 We had expected the choice of library to matter for CPU. What matters is the number of batches. A profile shows the time
 going to sleeping and waking threads, which is dear in a virtual machine. At 5,000 messages a second on a node, a batch
@@ -54,9 +52,9 @@ an empty one gave the same results:
 
 That is no bug, since Raft assumes that a disk keeps what it synced. But we promise more, and a node can't tell that its
 disk is an old one. A restarted node would have to join as a new member; and after every node has restarted at once, no
-group would have a majority left to admit it. So the directory lists a segment's keepers, a keeper is one run of a
-process, and recovery asks the keepers itself. Each segment is a Raft group with one term, in which the library does flow
-control, repair after loss, and the commit rule. This is nearer to BookKeeper than to the usual use of Raft.
+group would have a majority left to admit it. So the directory lists a segment's replicas, a replica is one run of a
+process, and recovery asks the replicas itself. That leaves flow control, repair after loss, and the commit rule, which is nearer to
+BookKeeper than to Raft.
 
 ## Handing a copy to another node
 
@@ -73,15 +71,24 @@ difference because a new segment is also how the log is trimmed, so there is one
 
 ## The simulator
 
-- **raft-rs** has no IO, threads or clock. It draws its election timeout from `thread_rng`, but we never tick it, and give
-  the draw one outcome. The seeded tests in `log/replication` drive it with lost, repeated and reordered messages.
+- **raft-rs** has no IO, threads or clock. It draws its election timeout from `thread_rng`, but we never ticked it, and gave
+  the draw one outcome. The seeded tests in `log/replication` drove it, as they now drive the quorum appends, with lost,
+  repeated and reordered messages.
 - **openraft 0.10** was read, not run. Its pure `Engine` is private, and the public API is tasks on an async runtime. The
   runtime can be replaced, so a simulated one could drive it, but it could not live inside a core that is a plain state
   machine.
 
-## Catches
+## Why raft-rs went
 
-- Raft-rs trusts its peers and panics on impossible positions. Our own three answers and two requests go on the wire, and
-  are checked before Raft sees them.
-- It depends on protobuf 2, which overflows its stack on crafted input (RUSTSEC-2024-0437). We never parse protobuf with it.
-- `RawNode::propose` takes a `Vec`, so proposals are stepped in as messages, which shares the batch.
+Speed could not tell the two apart, so what remained was how much there is to understand.
+
+- A segment has one writer and fixed replicas, so the library's hard parts never ran: no election, no snapshot, no change of
+  membership. The adapter had to fake a won election, and wrote a replica off by making it wait for a snapshot that never came.
+- The adapter took 497 lines with its comments. The whole of the quorum appends takes 258.
+- Raft-rs trusts its peers and panics on impossible positions, so every message had to be checked and translated first.
+- It depends on protobuf 2, which overflows its stack on crafted input (RUSTSEC-2024-0437). We never parsed protobuf with it, but
+  every audit of a game's dependencies would have reported it. Sixteen crates left `Cargo.lock` with it.
+
+The messages on the wire and the tests are unchanged. Two things behave differently. A replica answers a ping at once, and
+repeats how far it has synced. And one that has fallen behind gets a message for each batch, with 256 on their way at most,
+where Raft packed several into one. After the change 4,000 seeds of the simulator passed, and it still caught the mutant `no-sync`.

@@ -15,8 +15,8 @@ So the list of keepers has to be somewhere that doesn't go back: the directory.
 ## What we chose
 
 Once it is there, little else needs consensus. Nobody ever continues a dead node's log, so a log has one writer for life, and a
-batch has the same bytes wherever it is found. Keepers never change within a segment; raft-rs replicates and commits each segment
-(`replication.md`), and holds no elections.
+batch has the same bytes wherever it is found. Keepers never change within a segment; plain quorum appends copy each segment
+(`replication.md`), and nothing is ever elected.
 
 Replacing a keeper and trimming are one operation: open a segment, checkpoint every actor into it, drop the old ones. There is no
 catching up from disk, no snapshot transfer and no joint configuration. A restarted node is a new node, whose old copies

@@ -6,7 +6,7 @@ Every answer waits for a sync, so the tail of a sync is part of the main number,
 before, and reused instead of deleted.
 
 All figures are from one virtual disk (ext4 without a journal, mounted with `discard`), in runs of 2 to 6 s, **while other
-builds and tests ran**. The programs are in `attempts/quorum-appends.patch`.
+builds and tests ran**. The programs are in `attempts/replication-harness.patch`.
 
 ## How to sync
 

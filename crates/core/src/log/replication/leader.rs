@@ -3,26 +3,38 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use raft::{
-    Progress, ProgressState, RawNode,
-    eraftpb::{Entry, Message, MessageType},
-};
 
-use super::{
-    ToFollower, ToLeader,
-    group::{Group, OPENING, Window, message},
-};
+use super::{ToFollower, ToLeader};
 use crate::ids::{Index, NodeId};
+
+/// How many batches may be on their way to one replica.
+const MAX_IN_FLIGHT: u64 = 256;
 
 /// Sends a segment's batches to its other replicas, and works out what is committed.
 pub(crate) struct Leader {
-    group: Group,
-    raft: RawNode<Window>,
-    /// Raft's rounds of work that wait for the local disk: the last position, and the number.
-    unsynced: VecDeque<(u64, u64)>,
-    /// The replicas that were behind at the last tick, with what they had stored then.
-    behind: Vec<(u64, u64)>,
+    writer: NodeId,
+    /// The last batch that the writer's own disk has synced.
+    synced: Index,
+    followers: Vec<Progress>,
+    /// The last batch that is no longer kept. `batches` are those after it.
+    released: Index,
+    batches: VecDeque<Bytes>,
+    bytes: usize,
     outbox: VecDeque<(NodeId, ToFollower)>,
+}
+
+/// What the writer knows of another replica.
+struct Progress {
+    replica: NodeId,
+    stored: Index,
+    sent: Index,
+    /// Where the last resend began. One loss makes every later append report the same gap, and
+    /// only the first of those reports calls for a resend.
+    resent_after: Option<Index>,
+    /// What it had stored at the last tick, if it was behind then.
+    behind_at: Option<Index>,
+    /// False once it is written off.
+    served: bool,
 }
 
 impl Leader {
@@ -31,105 +43,119 @@ impl Leader {
     /// # Panics
     /// If `writer` is not among `replicas`.
     pub(crate) fn new(writer: NodeId, replicas: &[NodeId], first: Index) -> Self {
-        let group = Group::new(replicas, first);
-        let me = group.id(writer).expect("a segment's writer is one of its replicas");
-        let mut raft = group.start(me, OPENING - 1);
-        raft.raft.become_candidate();
-        raft.raft.become_leader();
-        for (_, progress) in raft.raft.mut_prs().iter_mut().filter(|(id, _)| **id != me) {
-            progress.maybe_update(OPENING);
-            progress.become_replicate();
-        }
-        let mut leader = Self {
-            group,
-            raft,
-            unsynced: VecDeque::new(),
-            behind: Vec::new(),
-            outbox: VecDeque::new(),
+        assert!(replicas.contains(&writer), "a segment's writer is one of its replicas");
+        let start = first.previous();
+        let mut others: Vec<_> = replicas.iter().copied().filter(|&it| it != writer).collect();
+        // A replica that was named twice must not count twice towards a commit.
+        others.sort_unstable();
+        others.dedup();
+        let progress = |replica| Progress {
+            replica,
+            stored: start,
+            sent: start,
+            resent_after: None,
+            behind_at: None,
+            served: true,
         };
-        leader.advance();
-        leader.synced(first.previous());
-        leader
+        Self {
+            writer,
+            synced: start,
+            followers: others.into_iter().map(progress).collect(),
+            released: start,
+            batches: VecDeque::new(),
+            bytes: 0,
+            outbox: VecDeque::new(),
+        }
     }
 
     /// Adds a batch at the next index. The caller writes it to the local disk.
     pub(crate) fn propose(&mut self, batch: Bytes) {
-        // `RawNode::propose` would need a copy of the batch.
-        let mut proposal = message(MessageType::MsgPropose, self.raft.raft.id);
-        proposal.entries.push(Entry { data: batch, ..Entry::default() });
-        self.step(proposal);
+        self.bytes += batch.len();
+        self.batches.push_back(batch);
+        self.advance();
     }
 
     /// The local disk has everything up to `upto`.
     pub(crate) fn synced(&mut self, upto: Index) {
-        let Some(upto) = self.group.position(upto) else { return };
-        let done = self.unsynced.partition_point(|&(last, _)| last <= upto);
-        let newest = self.unsynced.drain(..done).next_back();
-        if let Some((_, number)) = newest {
-            self.raft.on_persist_ready(number);
-            self.advance();
-        }
+        self.synced = self.synced.max(upto.min(self.last()));
+        self.advance();
     }
 
     /// Takes a replica's message. One that no working replica could have sent is ignored.
     pub(crate) fn handle(&mut self, from: NodeId, message: ToLeader) {
-        if let Some(message) = self.decode(from, message) {
-            self.step(message);
+        let proposed = self.last();
+        let Some(follower) = self.served(from) else { return };
+        match message {
+            ToLeader::Stored(upto) if upto <= proposed => {
+                follower.stored = follower.stored.max(upto);
+                follower.sent = follower.sent.max(upto);
+            }
+            ToLeader::Stored(_) => {}
+            ToLeader::Gap { last, .. } => {
+                // A gap that was filled since would send us back to batches that are released.
+                let open = (follower.stored..follower.sent).contains(&last);
+                if open && follower.resent_after != Some(last) {
+                    (follower.sent, follower.resent_after) = (last, Some(last));
+                }
+            }
+            ToLeader::Pong => {
+                // The resend may have been lost too. An empty append finds any gap that is left.
+                follower.resent_after = None;
+                let probe = ToFollower::Append { after: follower.sent, batches: Vec::new() };
+                self.outbox.push_back((from, probe));
+            }
         }
+        self.advance();
     }
 
     /// Messages to or from `replica` may have been lost.
     pub(crate) fn link_reset(&mut self, replica: NodeId) {
-        let Some(id) = self.follower(replica) else { return };
-        if self.progress(id).matched < self.raft.store().last() {
-            self.raft.report_unreachable(id);
+        let proposed = self.last();
+        if self.served(replica).is_some_and(|follower| follower.stored < proposed) {
             self.outbox.push_back((replica, ToFollower::Ping));
         }
     }
 
-    /// Call every 100 ms. Pings the replicas that are stuck; Raft resends when they answer.
+    /// Call every 100 ms. Pings the replicas that are stuck; their answers lead to a resend.
     pub(crate) fn tick(&mut self) {
-        let behind: Vec<_> = (self.group.ids().filter(|&id| id != self.raft.raft.id))
-            .map(|id| (id, self.progress(id).matched))
-            .filter(|&(_, stored)| stored < self.raft.store().last())
-            .collect();
-        for (id, _) in behind.iter().filter(|replica| self.behind.contains(replica)) {
-            self.outbox.push_back((self.group.replica(*id), ToFollower::Ping));
+        let proposed = self.last();
+        for follower in self.followers.iter_mut().filter(|it| it.served) {
+            if follower.behind_at == Some(follower.stored) {
+                self.outbox.push_back((follower.replica, ToFollower::Ping));
+            }
+            follower.behind_at = (follower.stored < proposed).then_some(follower.stored);
         }
-        self.behind = behind;
     }
 
     /// Stops keeping batches for the replicas that lack committed ones from before `horizon`. Their
     /// copies end where they are, and the others must commit without them.
     pub(crate) fn write_off(&mut self, horizon: Index) {
-        let horizon = self.group.position(horizon.min(self.committed())).unwrap_or(0);
-        let me = self.raft.raft.id;
-        for (_, progress) in self
-            .raft
-            .raft
-            .mut_prs()
-            .iter_mut()
-            .filter(|(id, it)| **id != me && it.matched < horizon)
-        {
-            // Raft sends nothing to a follower that waits for a snapshot, and none ever comes.
-            progress.become_snapshot(u64::MAX);
+        let horizon = horizon.min(self.committed());
+        for follower in self.followers.iter_mut().filter(|it| it.stored < horizon) {
+            follower.served = false;
         }
         self.advance();
     }
 
     /// The last batch that most replicas have synced, or the index before the first.
     pub(crate) fn committed(&self) -> Index {
-        self.group.index(self.raft.raft.raft_log.committed)
+        let ends = || self.followers.iter().map(|it| it.stored).chain([self.synced]);
+        let most_have = |&at: &Index| 2 * ends().filter(|&end| end >= at).count() > ends().count();
+        ends().filter(most_have).max().expect("all replicas have what the shortest copy has")
     }
 
-    /// The last batch that `replica` is known to have synced, or the index before the first.
+    /// The last batch that `replica` is known to have synced, or 0 if it has no copy.
     pub(crate) fn stored_by(&self, replica: NodeId) -> Index {
-        self.group.index(self.group.id(replica).map_or(OPENING, |id| self.progress(id).matched))
+        match self.followers.iter().find(|it| it.replica == replica) {
+            Some(follower) => follower.stored,
+            None if replica == self.writer => self.synced,
+            None => Index::default(),
+        }
     }
 
     /// The size of the batches that are kept in memory because some replica lacks them.
     pub(crate) fn retained_bytes(&self) -> usize {
-        self.raft.store().bytes()
+        self.bytes
     }
 
     /// The next message to send, and to whom.
@@ -137,62 +163,29 @@ impl Leader {
         self.outbox.pop_front()
     }
 
-    fn follower(&self, replica: NodeId) -> Option<u64> {
-        self.group.id(replica).filter(|&id| id != self.raft.raft.id && self.is_served(id))
+    fn last(&self) -> Index {
+        Index(self.released.0 + self.batches.len() as u64)
     }
 
-    fn is_served(&self, id: u64) -> bool {
-        self.progress(id).state != ProgressState::Snapshot
+    fn served(&mut self, replica: NodeId) -> Option<&mut Progress> {
+        self.followers.iter_mut().find(|it| it.replica == replica && it.served)
     }
 
-    fn progress(&self, id: u64) -> &Progress {
-        self.raft.raft.prs().get(id).expect("every replica is a voter")
-    }
-
-    /// Raft trusts its peers, so positions are checked here.
-    fn decode(&self, from: NodeId, answer: ToLeader) -> Option<Message> {
-        let from = self.follower(from)?;
-        let proposed =
-            |index| self.group.position(index).filter(|&at| at <= self.raft.store().last());
-        let response = message(MessageType::MsgAppendResponse, from);
-        match answer {
-            ToLeader::Stored(index) => Some(Message { index: proposed(index)?, ..response }),
-            ToLeader::Gap { after, last } => {
-                let (index, reject_hint) = (proposed(after)?, proposed(last)?);
-                // A gap that was filled since would send Raft back to batches that are released.
-                let open = (self.progress(from).matched..index).contains(&reject_hint);
-                open.then_some(Message { index, reject: true, reject_hint, ..response })
-            }
-            ToLeader::Pong => Some(message(MessageType::MsgHeartbeatResponse, from)),
-        }
-    }
-
-    fn step(&mut self, message: Message) {
-        self.raft.step(message).expect("the writer always leads, and hears only from voters");
-        self.advance();
-    }
-
-    /// Does the work that Raft has ready, and releases the batches that every replica has.
+    /// Sends what may be sent, and releases the batches that every replica has.
     fn advance(&mut self) {
-        let mut ready = self.raft.ready();
-        for append in ready.take_messages() {
-            assert_eq!(append.msg_type, MessageType::MsgAppend, "nothing else can be pending");
-            let after = self.group.index(append.index);
-            let batches = append.entries.into_iter().map(|entry| entry.data).collect();
-            let to = self.group.replica(append.to);
-            self.outbox.push_back((to, ToFollower::Append { after, batches }));
+        let proposed = self.last();
+        let mut everywhere = self.synced;
+        for follower in self.followers.iter_mut().filter(|it| it.served) {
+            while follower.sent < proposed.min(Index(follower.stored.0 + MAX_IN_FLIGHT)) {
+                let after = follower.sent;
+                let batches = vec![self.batches[(after.0 - self.released.0) as usize].clone()];
+                self.outbox.push_back((follower.replica, ToFollower::Append { after, batches }));
+                follower.sent = after.next();
+            }
+            everywhere = everywhere.min(follower.stored);
         }
-        for entry in ready.take_entries() {
-            self.raft.mut_store().push(entry);
-        }
-        // Rounds with nothing to write are covered by the next one that has something.
-        let last = self.raft.store().last();
-        if last > self.unsynced.back().map_or(self.raft.raft.raft_log.persisted, |round| round.0) {
-            self.unsynced.push_back((last, ready.number()));
-        }
-        self.raft.advance_append_async(ready);
-        let served = self.group.ids().filter(|&id| self.is_served(id));
-        let everywhere = served.map(|id| self.progress(id).matched).min().unwrap_or(0);
-        while self.raft.mut_store().release(everywhere).is_some() {}
+        let done = (everywhere.0 - self.released.0) as usize;
+        self.bytes -= self.batches.drain(..done).map(|batch| batch.len()).sum::<usize>();
+        self.released = everywhere;
     }
 }

@@ -1,15 +1,13 @@
-//! Copies one segment from its writer to its other replicas, with raft-rs.
+//! Copies one segment from its writer to its other replicas, by plain quorum appends.
 //!
-//! A segment is a Raft group that lives for one term. Its replicas never change and only its
-//! writer ever leads, so there are no elections, snapshots or changes of configuration: a replica
-//! that restarts or is sealed drops its [`Follower`], and the writer opens a new segment.
-//! `journal/replication.md` says why.
+//! A segment's replicas never change and only its writer ever leads, so a batch is never replaced
+//! and nothing is elected: a replica that restarts or is sealed drops its [`Follower`], and the
+//! writer opens a new segment. `journal/replication.md` says why.
 //!
 //! A batch is committed once most replicas have synced it. Messages may be lost, repeated and
 //! reordered.
 
 mod follower;
-mod group;
 mod leader;
 #[cfg(test)]
 mod tests;
@@ -37,6 +35,6 @@ pub(crate) enum ToLeader {
     Stored(Index),
     /// An append that followed `after` was dropped, because the copy ends at `last`.
     Gap { after: Index, last: Index },
-    /// Answers a ping, once all that came before it is synced.
+    /// Answers a ping.
     Pong,
 }
