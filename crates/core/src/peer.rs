@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::api::door::Tenure;
+use crate::api::door::Ownership;
 use crate::cluster::liveness::LivenessMessage;
 use crate::cluster::routes::Route;
 use crate::doors::DoorMessage;
@@ -48,6 +48,6 @@ pub(crate) enum Traffic {
     ToSource(MoveId, ToSource),
     ToTarget(MoveId, ToTarget),
     Liveness(LivenessMessage),
-    Door(Tenure, DoorMessage),
+    Door(Ownership, DoorMessage),
     Proxy(ProxyMessage),
 }

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use decant_core::{
-    api::door::{DoorAction, DoorEvent, Tenure},
+    api::door::{DoorAction, DoorEvent, Ownership},
     ids::ConnectionId,
 };
 use mio::{Registry, Token};
@@ -41,7 +41,7 @@ pub enum EdgeEvent {
     /// The connection broke, or the client closed it. It may never have sent a message.
     Closed(ConnectionId),
     /// A door reports on an [`Edge::act`].
-    Door(Tenure, DoorEvent),
+    Door(Ownership, DoorEvent),
 }
 
 /// The client connections of one event loop.
@@ -86,9 +86,9 @@ impl Edge {
     }
 
     /// Does something with a door. It takes [`enable_doors`](Self::enable_doors) first.
-    pub fn act(&mut self, tenure: Tenure, action: DoorAction) {
+    pub fn act(&mut self, ownership: Ownership, action: DoorAction) {
         let doors = self.doors.as_mut().expect("only a node that can hold doors is given one");
-        doors.act(tenure, action, &mut self.table);
+        doors.act(ownership, action, &mut self.table);
     }
 
     /// Where it listens, with the port that the kernel chose if the configured one was 0.

@@ -163,7 +163,9 @@ impl EventLoop {
                 Action::Client(connection, action) => {
                     self.clients.order(Order::Client(connection, action))
                 }
-                Action::Door(tenure, action) => self.clients.order(Order::Door(tenure, action)),
+                Action::Door(ownership, action) => {
+                    self.clients.order(Order::Door(ownership, action))
+                }
                 Action::RunEffect { actor, address, effect, work } => {
                     self.effects.start(actor, address, effect, work)?;
                 }

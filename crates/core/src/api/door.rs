@@ -27,10 +27,10 @@ impl fmt::Display for DoorId {
     }
 }
 
-/// A door at one generation. An event has the tenure of the action that caused it, so that a late
-/// one is known as such.
+/// A door at one generation. An event carries the ownership of the action that caused it, so that
+/// a late one can be told apart.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tenure {
+pub struct Ownership {
     /// The door.
     pub door: DoorId,
     /// Rises with every write to the door's record.

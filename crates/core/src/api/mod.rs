@@ -37,7 +37,7 @@ pub enum Event {
     /// A client connection did something.
     Client(ConnectionId, client::ClientEvent),
     /// A door reports.
-    Door(door::Tenure, door::DoorEvent),
+    Door(door::Ownership, door::DoorEvent),
     /// An effect finished, and `result` is the message for its actor.
     EffectDone { actor: ActorId, effect: EffectId, result: Message },
     /// An operator asked for something. One [`Action::Reply`] will carry the same ticket.
@@ -63,7 +63,7 @@ pub enum Action {
     /// Use a client connection.
     Client(ConnectionId, client::ClientAction),
     /// Use a door.
-    Door(door::Tenure, door::DoorAction),
+    Door(door::Ownership, door::DoorAction),
     /// Start outside work, and report it with [`Event::EffectDone`].
     RunEffect { actor: ActorId, address: Address, effect: EffectId, work: Message },
     /// Answer an operator.

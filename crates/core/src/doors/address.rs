@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::api::Action;
-use crate::api::door::{DoorAction, Tenure};
+use crate::api::door::{DoorAction, Ownership};
 use crate::api::operator::Notice;
 use crate::context::Context;
 use crate::time::Instant;
@@ -18,7 +18,7 @@ const REPEAT_AFTER: Duration = Duration::from_secs(2);
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Step {
     /// The door is to be opened, but not before then.
-    Shut(Instant),
+    Closed(Instant),
     Opening,
     /// It is open, and may be announced from then on.
     Open(Instant),
@@ -41,14 +41,14 @@ pub(super) struct DoorAddress {
 
 impl DoorAddress {
     pub(super) fn new() -> Self {
-        let (step, renew_at) = (Step::Shut(Instant(0)), Instant(0));
+        let (step, renew_at) = (Step::Closed(Instant(0)), Instant(0));
         Self { step, wanted: false, announced: None, renew_at, room: 0, failure: None }
     }
 
-    /// Has the driver serve every packet itself, from now on and under this tenure.
-    pub(super) fn open(&mut self, cx: &mut Context, tenure: Tenure) {
+    /// Has the driver serve every packet itself, from now on and under this ownership.
+    pub(super) fn open(&mut self, cx: &mut Context, ownership: Ownership) {
         self.step = Step::Opening;
-        cx.act(Action::Door(tenure, DoorAction::Open));
+        cx.act(Action::Door(ownership, DoorAction::Open));
     }
 
     pub(super) fn room(&self) -> Option<usize> {
@@ -56,7 +56,7 @@ impl DoorAddress {
     }
 
     /// Whether the door is open, and no announcement is under way that could overtake a later one.
-    pub(super) fn is_at_rest(&self) -> bool {
+    pub(super) fn is_idle(&self) -> bool {
         matches!(self.step, Step::Open(_))
     }
 
@@ -69,7 +69,7 @@ impl DoorAddress {
     }
 
     /// Takes the address, or announces it again if the last time was long ago.
-    pub(super) fn insist(&mut self, cx: &Context) {
+    pub(super) fn announce_again(&mut self, cx: &Context) {
         self.wanted = true;
         self.announced = self.announced.filter(|&at| !cx.is_past(at + REPEAT_AFTER));
     }
@@ -91,32 +91,32 @@ impl DoorAddress {
         }
     }
 
-    pub(super) fn failed(&mut self, cx: &mut Context, tenure: Tenure, reason: String) {
+    pub(super) fn failed(&mut self, cx: &mut Context, ownership: Ownership, reason: String) {
         self.step = match self.step {
-            Step::Opening => Step::Shut(cx.after(RETRY_AFTER)),
+            Step::Opening => Step::Closed(cx.after(RETRY_AFTER)),
             Step::Announcing => Step::Open(cx.after(RETRY_AFTER)),
-            Step::Shut(_) | Step::Open(_) => return,
+            Step::Closed(_) | Step::Open(_) => return,
         };
-        let failure = format!("door {} is not served: {reason}", tenure.door);
+        let failure = format!("door {} is not served: {reason}", ownership.door);
         cx.notice(Notice::Warning(failure.clone()));
         self.failure = Some(failure);
     }
 
     /// Without its lease a node may have been given up, so it then says nothing about an address.
-    pub(super) fn advance(&mut self, cx: &mut Context, tenure: Tenure, has_lease: bool) {
-        if matches!(self.step, Step::Shut(at) if cx.is_past(at)) {
-            self.open(cx, tenure);
+    pub(super) fn advance(&mut self, cx: &mut Context, ownership: Ownership, has_lease: bool) {
+        if matches!(self.step, Step::Closed(at) if cx.is_past(at)) {
+            self.open(cx, ownership);
         }
         if !self.wanted || !has_lease {
             return;
         }
         if cx.is_past(self.renew_at) {
             self.renew_at = cx.after(RENEW_AFTER);
-            cx.act(Action::Door(tenure, DoorAction::Answer(ANSWER_FOR)));
+            cx.act(Action::Door(ownership, DoorAction::Answer(ANSWER_FOR)));
         }
         if self.announced.is_none() && matches!(self.step, Step::Open(at) if cx.is_past(at)) {
             self.step = Step::Announcing;
-            cx.act(Action::Door(tenure, DoorAction::Announce));
+            cx.act(Action::Door(ownership, DoorAction::Announce));
         }
     }
 }

@@ -4,9 +4,9 @@
 use bytes::Bytes;
 
 use super::address::DoorAddress;
-use super::message::{Answer, BatchNumber, DoorMessage, Order};
+use super::message::{Answer, BatchNumber, DoorMessage, Request};
 use crate::api::Action;
-use crate::api::door::{DoorAction, DoorEvent, Tenure};
+use crate::api::door::{DoorAction, DoorEvent, Ownership};
 use crate::context::Context;
 use crate::gateway::Gateway;
 use crate::ids::{ConnectionId, NodeId};
@@ -22,7 +22,7 @@ struct SilentBatch {
 
 #[derive(Debug)]
 pub(super) struct Arrival {
-    tenure: Tenure,
+    ownership: Ownership,
     pub(super) source: NodeId,
     batch: Option<SilentBatch>,
     /// How many `Restore`s the driver has yet to answer. Only the last one counts.
@@ -30,46 +30,46 @@ pub(super) struct Arrival {
 }
 
 impl Arrival {
-    pub(super) fn new(tenure: Tenure, source: NodeId) -> Self {
-        Self { tenure, source, batch: None, restoring: 0 }
+    pub(super) fn new(ownership: Ownership, source: NodeId) -> Self {
+        Self { ownership, source, batch: None, restoring: 0 }
     }
 
-    pub(super) fn obey(
+    pub(super) fn hear(
         &mut self,
         cx: &mut Context,
         gateway: &mut Gateway,
         address: &mut DoorAddress,
         released: BatchNumber,
-        order: Order,
+        request: Request,
     ) {
         if let Some(batch) = self.batch.take_if(|batch| batch.number == released) {
             self.wake(cx, gateway, batch);
         }
-        match order {
-            Order::Ask => self.report_ready(cx, address),
-            Order::Restore(number, parcels) => {
+        match request {
+            Request::Ping => self.report_ready(cx, address),
+            Request::Restore(number, frozen) => {
                 let (sockets, sessions) =
-                    parcels.into_iter().map(|it| (it.socket, it.session)).unzip();
+                    frozen.into_iter().map(|it| (it.socket, it.session)).unzip();
                 self.batch = Some(SilentBatch { number, sessions, connections: None });
                 self.restoring += 1;
-                cx.act(Action::Door(self.tenure, DoorAction::Restore(sockets)));
+                cx.act(Action::Door(self.ownership, DoorAction::Restore(sockets)));
             }
-            Order::Inject(packets) if packets.is_empty() => {}
-            Order::Inject(packets) => {
-                cx.act(Action::Door(self.tenure, DoorAction::Inject(packets)))
+            Request::Inject(packets) if packets.is_empty() => {}
+            Request::Inject(packets) => {
+                cx.act(Action::Door(self.ownership, DoorAction::Inject(packets)))
             }
-            Order::Flip => {
+            Request::TakeAddress => {
                 if address.is_announced() {
-                    self.answer(cx, Answer::Flipped);
+                    self.answer(cx, Answer::Announced);
                 }
-                address.insist(cx);
+                address.announce_again(cx);
             }
         }
     }
 
     fn wake(&self, cx: &mut Context, gateway: &mut Gateway, batch: SilentBatch) {
         let connections = batch.connections.expect("a batch is released only once it is restored");
-        cx.act(Action::Door(self.tenure, DoorAction::Wake));
+        cx.act(Action::Door(self.ownership, DoorAction::Wake));
         for (id, session) in connections.into_iter().zip(batch.sessions) {
             session.into_iter().for_each(|session| gateway.import(cx, id, &session));
         }
@@ -82,7 +82,7 @@ impl Arrival {
     pub(super) fn handle(&mut self, cx: &mut Context, address: &DoorAddress, event: DoorEvent) {
         let restored = match event {
             DoorEvent::Opened { .. } => return self.report_ready(cx, address),
-            DoorEvent::Announced => return self.answer(cx, Answer::Flipped),
+            DoorEvent::Announced => return self.answer(cx, Answer::Announced),
             DoorEvent::Restored(connections) => Ok(connections),
             DoorEvent::Failed(reason) if self.is_restoring() => Err(reason),
             _ => return,
@@ -106,6 +106,6 @@ impl Arrival {
     }
 
     fn answer(&self, cx: &mut Context, answer: Answer) {
-        cx.send(self.source, Traffic::Door(self.tenure, DoorMessage::ToSource(answer)));
+        cx.send(self.source, Traffic::Door(self.ownership, DoorMessage::ToSource(answer)));
     }
 }

@@ -9,11 +9,11 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::address::DoorAddress;
-use super::message::{Answer, BatchNumber, DoorMessage, Order, Parcel};
+use super::message::{Answer, BatchNumber, DoorMessage, FrozenConnection, Request};
 use super::move_id;
-use super::tally::Tally;
+use super::pace::Pace;
 use crate::api::Action;
-use crate::api::door::{DoorAction, DoorEvent, Tenure};
+use crate::api::door::{DoorAction, DoorEvent, Ownership};
 use crate::api::operator::{Notice, Phase};
 use crate::context::{Context, TICK};
 use crate::gateway::Gateway;
@@ -22,9 +22,9 @@ use crate::peer::Traffic;
 use crate::time::Instant;
 
 /// The rest between two batches when no connection was ready.
-const STRAGGLER_INTERVAL: Duration = Duration::from_millis(5);
+const EMPTY_PICK_INTERVAL: Duration = Duration::from_millis(5);
 /// A move that has released nothing is undone after this many give-backs, or this long a silence.
-const MAX_GIVE_BACKS: u32 = 3;
+const MAX_RETRIES: u32 = 3;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const DIVERT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection is invisible during its TCP handshake. Those that began here get this long to
@@ -52,9 +52,9 @@ enum Stage {
         restored: bool,
     },
     /// The address is the target's to take.
-    Flipping,
+    Announcing,
     /// It has, and packets that still come here are passed on.
-    Lingering {
+    Forwarding {
         quiet_at: Instant,
     },
     Finished,
@@ -70,7 +70,7 @@ pub(super) enum Ending {
 
 #[derive(Debug)]
 pub(super) struct Departure {
-    tenure: Tenure,
+    ownership: Ownership,
     pub(super) target: NodeId,
     stage: Stage,
     since: Instant,
@@ -85,18 +85,18 @@ pub(super) struct Departure {
     released: BatchNumber,
     first_release: Option<Instant>,
     /// Since the last release.
-    give_backs: u32,
+    retries: u32,
     /// Whether the last pick found nothing to move.
     idle: bool,
     remind_at: Instant,
     picked_at: Instant,
-    tally: Tally,
+    pace: Pace,
 }
 
 impl Departure {
-    pub(super) fn new(cx: &Context, tenure: Tenure, target: NodeId) -> Self {
+    pub(super) fn new(cx: &Context, ownership: Ownership, target: NodeId) -> Self {
         Self {
-            tenure,
+            ownership,
             target,
             stage: Stage::Waiting,
             since: cx.now.instant,
@@ -107,11 +107,11 @@ impl Departure {
             number: BatchNumber(0),
             released: BatchNumber(0),
             first_release: None,
-            give_backs: 0,
+            retries: 0,
             idle: false,
             remind_at: cx.now.instant,
             picked_at: cx.now.instant,
-            tally: Tally::default(),
+            pace: Pace::default(),
         }
     }
 
@@ -131,8 +131,8 @@ impl Departure {
     pub(super) fn step(&self) -> &'static str {
         match self.stage {
             Stage::Waiting => "waiting",
-            Stage::Flipping => "flipping",
-            Stage::Lingering { .. } => "lingering",
+            Stage::Announcing => "announcing",
+            Stage::Forwarding { .. } => "confirming",
             Stage::Finished => "settling",
             Stage::Failed => "undoing",
             _ => "sockets",
@@ -141,17 +141,17 @@ impl Departure {
 
     /// What holds the move up, if it is slow.
     pub(super) fn obstacle(&self, cx: &Context) -> Option<String> {
-        let (door, target) = (self.tenure.door, cx.view.name(self.target));
+        let (door, target) = (self.ownership.door, cx.view.name(self.target));
         let slow = cx.is_past(self.since + SLOW);
         Some(match self.stage {
-            _ if self.give_backs > MAX_GIVE_BACKS => {
+            _ if self.retries > MAX_RETRIES => {
                 format!("{target} fails to take the sockets of door {door}")
             }
             Stage::Waiting if slow && self.diverted => {
                 format!("{target} has part of door {door}, and is silent")
             }
-            Stage::Flipping if slow => format!("{target} has not taken the address {door} yet"),
-            Stage::Lingering { .. } if slow => {
+            Stage::Announcing if slow => format!("{target} has not taken the address {door} yet"),
+            Stage::Forwarding { .. } if slow => {
                 format!("the network still sends {door} here, not to {target}")
             }
             _ => return None,
@@ -163,20 +163,20 @@ impl Departure {
     }
 
     fn act(&self, cx: &mut Context, action: DoorAction) {
-        cx.act(Action::Door(self.tenure, action));
+        cx.act(Action::Door(self.ownership, action));
     }
 
-    fn order(&self, cx: &mut Context, order: Order) {
-        let message = DoorMessage::ToTarget { released: self.released, order };
-        cx.send(self.target, Traffic::Door(self.tenure, message));
+    fn send(&self, cx: &mut Context, request: Request) {
+        let message = DoorMessage::ToTarget { released: self.released, request };
+        cx.send(self.target, Traffic::Door(self.ownership, message));
     }
 
     /// `may_start` is false while another door of this node is busy.
     pub(super) fn advance(&mut self, cx: &mut Context, gateway: &mut Gateway, may_start: bool) {
         if cx.is_past(self.remind_at) && self.ending().is_none() {
             self.remind_at = cx.after(TICK);
-            let has_yielded = matches!(self.stage, Stage::Flipping | Stage::Lingering { .. });
-            self.order(cx, if has_yielded { Order::Flip } else { Order::Ask });
+            let has_yielded = matches!(self.stage, Stage::Announcing | Stage::Forwarding { .. });
+            self.send(cx, if has_yielded { Request::TakeAddress } else { Request::Ping });
         }
         match self.stage {
             Stage::Waiting => self.wait(cx, gateway, may_start),
@@ -187,15 +187,15 @@ impl Departure {
                 self.enter(cx, Stage::Picking);
                 self.act(
                     cx,
-                    DoorAction::Pick(self.tally.next_batch_size(cx.config.commit_interval)),
+                    DoorAction::Pick(self.pace.next_batch_size(cx.config.commit_interval)),
                 );
             }
             Stage::Resting(until) => cx.wake_at(until),
             Stage::Sent { restored } => self.watch_batch(cx, gateway, restored),
-            Stage::Lingering { quiet_at } if cx.is_past(quiet_at) => {
+            Stage::Forwarding { quiet_at } if cx.is_past(quiet_at) => {
                 cx.notice(Notice::Info(format!(
                     "door {} has left, with {}",
-                    self.tenure.door, self.tally
+                    self.ownership.door, self.pace
                 )));
                 self.enter(cx, Stage::Finished);
                 self.act(cx, DoorAction::Close);
@@ -224,7 +224,7 @@ impl Departure {
         let doors = cx.config.doors.doors.len() / cx.view.members().count().max(1);
         let part = sockets as f64 / (self.connections.max(sockets) * doors.max(1)).max(1) as f64;
         let share = cx.exodus.spread(&cx.config).mul_f64(part * SHARE_OF_SPREAD);
-        self.rest(cx, self.tally.rest(sockets, share, cx.config.commit_interval));
+        self.rest(cx, self.pace.rest(sockets, share, cx.config.commit_interval));
     }
 
     fn rest(&mut self, cx: &mut Context, span: Duration) {
@@ -234,7 +234,7 @@ impl Departure {
 
     fn is_parked(&self, cx: &mut Context) -> bool {
         !self.batch.is_empty()
-            && cx.parks(move_id(self.tenure), Phase::Sockets, cx.me.id, self.target)
+            && cx.parks(move_id(self.ownership), Phase::Sockets, cx.me.id, self.target)
     }
 
     fn watch_batch(&mut self, cx: &mut Context, gateway: &mut Gateway, restored: bool) {
@@ -242,7 +242,7 @@ impl Departure {
             return;
         }
         let deadline =
-            self.since + self.tally.batch_timeout(self.give_backs, cx.config.commit_interval);
+            self.since + self.pace.batch_timeout(self.retries, cx.config.commit_interval);
         if cx.is_past(deadline) {
             self.retry(cx, gateway, "the target didn't restore them in time");
         } else if restored {
@@ -255,23 +255,23 @@ impl Departure {
     fn release(&mut self, cx: &mut Context) {
         let sockets = mem::take(&mut self.batch).len();
         cx.counters.sockets_moved += sockets as u64;
-        self.tally.add(sockets, self.picked_at, cx.now.instant);
+        self.pace.add(sockets, self.picked_at, cx.now.instant);
         self.first_release.get_or_insert(cx.now.instant);
-        (self.released, self.give_backs) = (self.number, 0);
-        self.order(cx, Order::Inject(Vec::new()));
+        (self.released, self.retries) = (self.number, 0);
+        self.send(cx, Request::Inject(Vec::new()));
         self.act(cx, DoorAction::Release);
         self.rest_after_batch(cx, sockets);
     }
 
     /// Gives the batch back, and freezes no other until the target has been heard again.
     fn retry(&mut self, cx: &mut Context, gateway: &mut Gateway, reason: &str) {
-        self.give_backs += 1;
-        if self.first_release.is_none() && self.give_backs >= MAX_GIVE_BACKS {
+        self.retries += 1;
+        if self.first_release.is_none() && self.retries >= MAX_RETRIES {
             return self.fail(cx, gateway, reason);
         }
         cx.notice(Notice::Info(format!(
             "took back sockets of door {}: {reason}",
-            self.tenure.door
+            self.ownership.door
         )));
         self.give_back(cx, gateway);
         self.ready = None;
@@ -289,7 +289,7 @@ impl Departure {
 
     /// The caller knows that nothing was released, or that the target is dead.
     pub(super) fn fail(&mut self, cx: &mut Context, gateway: &mut Gateway, reason: &str) {
-        let (door, target) = (self.tenure.door, cx.view.name(self.target));
+        let (door, target) = (self.ownership.door, cx.view.name(self.target));
         cx.notice(Notice::Warning(format!(
             "the move of door {door} to {target} is undone: {reason}"
         )));
@@ -312,8 +312,8 @@ impl Departure {
             (Answer::NotRestored(number, reason), Stage::Sent { .. }) if number == self.number => {
                 self.retry(cx, gateway, &reason);
             }
-            (Answer::Flipped, Stage::Flipping) => {
-                self.enter(cx, Stage::Lingering { quiet_at: cx.after(QUIET_TIME) });
+            (Answer::Announced, Stage::Announcing) => {
+                self.enter(cx, Stage::Forwarding { quiet_at: cx.after(QUIET_TIME) });
             }
             _ => {}
         }
@@ -340,10 +340,10 @@ impl Departure {
             }
             (DoorEvent::Frozen(images), Stage::Freezing) => self.frozen(cx, images),
             (DoorEvent::Packets(packets), stage) if *stage != Stage::Failed => {
-                if let Stage::Lingering { quiet_at } = stage {
+                if let Stage::Forwarding { quiet_at } = stage {
                     *quiet_at = cx.after(QUIET_TIME);
                 }
-                self.order(cx, Order::Inject(packets));
+                self.send(cx, Request::Inject(packets));
             }
             _ => {}
         }
@@ -366,30 +366,30 @@ impl Departure {
                 self.act(cx, DoorAction::Freeze);
             }
             Some(first) if left > 0 || !cx.is_past(first + HALF_OPEN_TIME) => {
-                self.rest(cx, STRAGGLER_INTERVAL)
+                self.rest(cx, EMPTY_PICK_INTERVAL)
             }
             Some(_) => {
                 address.give_up();
                 self.act(cx, DoorAction::Yield);
-                self.order(cx, Order::Flip);
-                self.enter(cx, Stage::Flipping);
+                self.send(cx, Request::TakeAddress);
+                self.enter(cx, Stage::Announcing);
             }
         }
     }
 
     fn frozen(&mut self, cx: &mut Context, images: Vec<Option<Bytes>>) {
-        let mut parcels = Vec::new();
+        let mut frozen = Vec::new();
         for ((id, session), image) in mem::take(&mut self.batch).into_iter().zip(images) {
             match image {
                 Some(socket) => {
-                    parcels.push(Parcel { socket, session: session.clone() });
+                    frozen.push(FrozenConnection { socket, session: session.clone() });
                     self.batch.push((id, session));
                 }
                 None => session.into_iter().for_each(|session| Gateway::discard(cx, &session)),
             }
         }
         self.number.0 += 1;
-        self.order(cx, Order::Restore(self.number, parcels));
+        self.send(cx, Request::Restore(self.number, frozen));
         self.enter(cx, Stage::Sent { restored: false });
     }
 }

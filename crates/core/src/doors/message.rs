@@ -13,35 +13,35 @@ pub(crate) enum DoorMessage {
     /// release, and any later message makes up for a lost one.
     ToTarget {
         released: BatchNumber,
-        order: Order,
+        request: Request,
     },
     ToSource(Answer),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum Order {
+pub(crate) enum Request {
     /// Are you there, and is your door open?
-    Ask,
-    Restore(BatchNumber, Vec<Parcel>),
+    Ping,
+    Restore(BatchNumber, Vec<FrozenConnection>),
     /// Packets for connections that were released, or that are new. There may be none.
     Inject(Vec<Bytes>),
     /// No connection is left here: take the address.
-    Flip,
+    TakeAddress,
 }
 
 /// One connection on its way.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Parcel {
+pub(crate) struct FrozenConnection {
     /// The driver's image.
     pub(super) socket: Bytes,
     /// The gateway's, unless the client has yet to say `Hello`.
     pub(super) session: Option<Bytes>,
 }
 
-impl std::fmt::Debug for Parcel {
+impl std::fmt::Debug for FrozenConnection {
     /// The image holds TLS keys, which no log may show.
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("Parcel").finish_non_exhaustive()
+        f.debug_struct("FrozenConnection").finish_non_exhaustive()
     }
 }
 
@@ -53,5 +53,5 @@ pub(crate) enum Answer {
     },
     Restored(BatchNumber),
     NotRestored(BatchNumber, String),
-    Flipped,
+    Announced,
 }

@@ -7,12 +7,12 @@
 
 mod address;
 mod arrival;
-mod deal;
 mod departure;
 mod message;
-mod placing;
+mod pace;
+mod plan;
+mod planner;
 mod record;
-mod tally;
 #[cfg(test)]
 mod tests;
 
@@ -22,12 +22,12 @@ use self::address::DoorAddress;
 use self::arrival::Arrival;
 use self::departure::{Departure, Ending};
 pub(crate) use self::message::DoorMessage;
-use self::placing::Placing;
-pub(crate) use self::placing::{are_settled, some_urls, status};
+use self::planner::Planner;
+pub(crate) use self::planner::{are_settled, some_urls, status};
 pub(crate) use self::record::DoorRecord;
 use self::record::is_gone;
 use crate::api::Action;
-use crate::api::door::{DoorAction, DoorEvent, DoorId, Tenure};
+use crate::api::door::{DoorAction, DoorEvent, DoorId, Ownership};
 use crate::api::operator::{MoveStatus, Notice};
 use crate::cluster::records;
 use crate::cluster::writes::{Verdict, Write};
@@ -43,7 +43,7 @@ const DEPARTURES_BESIDE_OTHER_DRAINS: usize = 2;
 
 #[derive(Debug)]
 enum Role {
-    Keeping,
+    Serving,
     Leaving(Departure),
     Arriving(Arrival),
 }
@@ -65,12 +65,12 @@ pub(crate) struct Doors {
     writing: BTreeMap<DoorId, (Write, DoorRecord)>,
     /// Doors whose last write lost. They wait for a tick, by which the view may say why.
     lost: BTreeSet<DoorId>,
-    placing: Placing,
+    planner: Planner,
 }
 
 /// The id of a move in statuses and hold points.
-fn move_id(tenure: Tenure) -> MoveId {
-    let name = format!("{} {}", tenure.door, tenure.generation);
+fn move_id(ownership: Ownership) -> MoveId {
+    let name = format!("{} {}", ownership.door, ownership.generation);
     MoveId(xxhash_rust::xxh3::xxh3_64(name.as_bytes()))
 }
 
@@ -79,7 +79,7 @@ impl Doors {
     /// clients must hand over.
     pub(crate) fn must_move(&self, cx: &Context) -> bool {
         let moving = self.here.values().any(|door| door.record.source.is_some());
-        let wanted = || placing::takers(cx).any(|node| node != cx.me.id);
+        let wanted = || planner::eligible_nodes(cx).any(|node| node != cx.me.id);
         moving || !self.writing.is_empty() || (!self.here.is_empty() && wanted())
     }
 
@@ -88,9 +88,9 @@ impl Doors {
             .values()
             .find_map(|door| match &door.role {
                 Role::Leaving(departure) => departure.obstacle(cx),
-                Role::Keeping | Role::Arriving(_) => None,
+                Role::Serving | Role::Arriving(_) => None,
             })
-            .or_else(|| self.placing.obstacle(cx).filter(|_| !self.here.is_empty()))
+            .or_else(|| self.planner.obstacle(cx).filter(|_| !self.here.is_empty()))
     }
 
     pub(crate) fn problems(&self) -> impl Iterator<Item = String> {
@@ -100,12 +100,12 @@ impl Doors {
     pub(crate) fn moves(&self, cx: &Context) -> impl Iterator<Item = MoveStatus> {
         self.here.values().filter_map(|door| {
             let (peer, step) = match &door.role {
-                Role::Keeping => return None,
+                Role::Serving => return None,
                 Role::Leaving(departure) => (departure.target, departure.step()),
                 Role::Arriving(arrival) => (arrival.source, "arriving"),
             };
             Some(MoveStatus {
-                id: move_id(door.record.tenure()),
+                id: move_id(door.record.ownership()),
                 peer: cx.view.name(peer),
                 step: format!("door {} {step}", door.record.door),
                 age_ms: cx.now.instant.since(door.since).as_millis() as u64,
@@ -115,7 +115,7 @@ impl Doors {
 
     /// Takes in what the watch brought.
     pub(crate) fn learn(&mut self, cx: &mut Context, gateway: &mut Gateway, doors: &[DoorId]) {
-        self.placing.invalidate();
+        self.planner.invalidate();
         doors.iter().for_each(|&door| self.follow_record(cx, gateway, door));
     }
 
@@ -130,9 +130,9 @@ impl Doors {
         if self.here.get(&id).is_some_and(|door| door.record.generation >= record.generation) {
             return;
         }
-        let (tenure, old) = (record.tenure(), self.here.remove(&id));
+        let (ownership, old) = (record.ownership(), self.here.remove(&id));
         if let Some(old) = &old {
-            cx.parked.take_if(|(parked, _)| *parked == move_id(old.record.tenure()));
+            cx.parked.take_if(|(parked, _)| *parked == move_id(old.record.ownership()));
         }
         if !record.names(cx.me.id) {
             return old.into_iter().for_each(|old| old.close(cx, gateway));
@@ -140,13 +140,13 @@ impl Doors {
         let mut address = old.map_or_else(DoorAddress::new, |old| old.address);
         let role = match record.source {
             Some(source) if source == cx.me.id => {
-                Role::Leaving(Departure::new(cx, tenure, record.owner))
+                Role::Leaving(Departure::new(cx, ownership, record.owner))
             }
-            Some(source) => Role::Arriving(Arrival::new(tenure, source)),
-            None => Role::Keeping,
+            Some(source) => Role::Arriving(Arrival::new(ownership, source)),
+            None => Role::Serving,
         };
         match &role {
-            Role::Keeping => {
+            Role::Serving => {
                 cx.notice(Notice::Info(format!(
                     "door {id} is here, at generation {}",
                     record.generation
@@ -161,7 +161,7 @@ impl Doors {
             }
             Role::Arriving(_) => address.give_up(),
         }
-        address.open(cx, tenure);
+        address.open(cx, ownership);
         self.here.insert(id, Door { record, since: cx.now.instant, role, address });
         cx.wake_now();
     }
@@ -170,22 +170,23 @@ impl Doors {
         &mut self,
         cx: &mut Context,
         gateway: &mut Gateway,
-        tenure: Tenure,
+        ownership: Ownership,
         event: DoorEvent,
     ) {
-        let door = self.here.get_mut(&tenure.door).filter(|door| door.record.tenure() == tenure);
+        let door =
+            self.here.get_mut(&ownership.door).filter(|door| door.record.ownership() == ownership);
         let Some(Door { role, address, .. }) = door else { return };
         let is_restoring = matches!(role, Role::Arriving(arrival) if arrival.is_restoring());
         match &event {
             DoorEvent::Opened { room } => address.opened(*room),
             DoorEvent::Announced => address.announced(cx),
             DoorEvent::Failed(reason) if !is_restoring => {
-                address.failed(cx, tenure, reason.clone())
+                address.failed(cx, ownership, reason.clone())
             }
             _ => {}
         }
         match role {
-            Role::Keeping => {}
+            Role::Serving => {}
             Role::Leaving(departure) => departure.handle(cx, gateway, address, event),
             Role::Arriving(arrival) => arrival.handle(cx, address, event),
         }
@@ -196,10 +197,11 @@ impl Doors {
         cx: &mut Context,
         gateway: &mut Gateway,
         from: NodeId,
-        tenure: Tenure,
+        ownership: Ownership,
         message: DoorMessage,
     ) {
-        let door = self.here.get_mut(&tenure.door).filter(|door| door.record.tenure() == tenure);
+        let door =
+            self.here.get_mut(&ownership.door).filter(|door| door.record.ownership() == ownership);
         let Some(Door { role, address, .. }) = door else { return };
         match (role, message) {
             (Role::Leaving(departure), DoorMessage::ToSource(answer))
@@ -207,10 +209,10 @@ impl Doors {
             {
                 departure.hear(cx, gateway, answer);
             }
-            (Role::Arriving(arrival), DoorMessage::ToTarget { released, order })
+            (Role::Arriving(arrival), DoorMessage::ToTarget { released, request })
                 if from == arrival.source =>
             {
-                arrival.obey(cx, gateway, address, released, order);
+                arrival.hear(cx, gateway, address, released, request);
             }
             _ => {}
         }
@@ -226,12 +228,12 @@ impl Doors {
         let mut departures = leaving.count() + self.writing.len();
         let most =
             if cx.exodus.size() > 1 { DEPARTURES_BESIDE_OTHER_DRAINS } else { MAX_DEPARTURES };
-        for (last, next) in self.placing.my_part(cx) {
+        for (last, next) in self.planner.own_writes(cx) {
             // The plan was made from the view, which may lack this node's last write.
             if self.record(cx, next.door) != last {
                 continue;
             }
-            let may_leave = self.here.get(&next.door).is_some_and(|door| door.address.is_at_rest())
+            let may_leave = self.here.get(&next.door).is_some_and(|door| door.address.is_idle())
                 && cx.emptying == cx.cordoned;
             if next.source.is_none() || (may_leave && departures < most) {
                 departures += 1;
@@ -258,13 +260,13 @@ impl Doors {
         let mut may_start = !self.here.values().any(is_busy);
         let mut endings = Vec::new();
         for door in self.here.values_mut() {
-            door.address.advance(cx, door.record.tenure(), has_lease);
+            door.address.advance(cx, door.record.ownership(), has_lease);
             endings.extend(door.advance(cx, gateway, may_start).map(|owner| (door.record, owner)));
             may_start &= !is_busy(door);
         }
         for (last, owner) in endings {
             if owner != last.owner {
-                self.placing.shun(cx, last.owner);
+                self.planner.avoid(cx, last.owner);
             }
             self.write(cx, Some(last), DoorRecord::after(last.door, Some(last), owner, None));
         }
@@ -296,7 +298,7 @@ impl Door {
         may_start: bool,
     ) -> Option<NodeId> {
         match &mut self.role {
-            Role::Keeping => None,
+            Role::Serving => None,
             Role::Arriving(arrival) => is_gone(&cx.view, arrival.source).then_some(cx.me.id),
             Role::Leaving(departure) => {
                 if departure.ending().is_none() && is_gone(&cx.view, departure.target) {
@@ -315,6 +317,6 @@ impl Door {
         if let Role::Leaving(departure) = &mut self.role {
             departure.give_back(cx, gateway);
         }
-        cx.act(Action::Door(self.record.tenure(), DoorAction::Close));
+        cx.act(Action::Door(self.record.ownership(), DoorAction::Close));
     }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::api::directory::{Entry, Txn};
-use crate::api::door::{DoorId, Tenure};
+use crate::api::door::{DoorId, Ownership};
 use crate::api::operator::Standing;
 use crate::cluster::records;
 use crate::cluster::view::View;
@@ -32,8 +32,8 @@ impl DoorRecord {
         Self { door, owner, generation, source }
     }
 
-    pub(super) fn tenure(&self) -> Tenure {
-        Tenure { door: self.door, generation: self.generation }
+    pub(super) fn ownership(&self) -> Ownership {
+        Ownership { door: self.door, generation: self.generation }
     }
 
     pub(super) fn names(&self, node: NodeId) -> bool {
@@ -41,7 +41,7 @@ impl DoorRecord {
     }
 
     /// Whether every node that it names is dead.
-    pub(super) fn is_orphan(&self, view: &View) -> bool {
+    pub(super) fn has_no_live_node(&self, view: &View) -> bool {
         is_gone(view, self.owner) && self.source.is_none_or(|source| is_gone(view, source))
     }
 

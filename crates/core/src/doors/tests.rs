@@ -9,7 +9,7 @@ use super::departure::{Departure, Ending};
 use super::message::{Answer, BatchNumber};
 use crate::api::Action;
 use crate::api::config::{Config, Identity};
-use crate::api::door::{DoorAction, DoorEvent, DoorId, Tenure};
+use crate::api::door::{DoorAction, DoorEvent, DoorId, Ownership};
 use crate::context::Context;
 use crate::gateway::Gateway;
 use crate::ids::{ConnectionId, Generation, NodeId};
@@ -27,9 +27,9 @@ impl Source {
         let me = Identity { takes_doors: true, ..Identity::for_test(NodeId(1)) };
         let cx =
             Context::new(Config::default(), me, 0, Now { instant: Instant(0), wall: WallTime(0) });
-        let tenure =
-            Tenure { door: DoorId("10.0.0.1:443".parse().unwrap()), generation: Generation(2) };
-        let departure = Departure::new(&cx, tenure, NodeId(2));
+        let ownership =
+            Ownership { door: DoorId("10.0.0.1:443".parse().unwrap()), generation: Generation(2) };
+        let departure = Departure::new(&cx, ownership, NodeId(2));
         let mut source = Self { cx, gateway: Gateway::default(), departure, batches: 0 };
         source.hear(Answer::Ready { room: 9 });
         assert_eq!(source.after_ms(0), [DoorAction::Divert]);
@@ -102,7 +102,7 @@ fn the_answer_for_a_batch_that_was_given_back_releases_nothing() {
 }
 
 #[test]
-fn give_backs_undo_a_move_only_until_its_first_release() {
+fn retries_undo_a_move_only_until_its_first_release() {
     for (released_one, ending) in [(false, Some(Ending::Undone)), (true, None)] {
         let mut source = Source::diverted();
         if released_one {

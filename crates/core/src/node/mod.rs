@@ -114,7 +114,9 @@ impl Node {
             Event::Directory(event) => self.handle_directory(event),
             Event::Disk(event) => self.handle_disk(event),
             Event::Client(id, event) => self.handle_client(id, event),
-            Event::Door(tenure, event) => self.doors.handle(cx, &mut self.gateway, tenure, event),
+            Event::Door(ownership, event) => {
+                self.doors.handle(cx, &mut self.gateway, ownership, event)
+            }
             Event::EffectDone { actor, effect, mut result } => {
                 if result.body.len() > MAX_BODY_BYTES {
                     let name = &result.name;
@@ -280,8 +282,8 @@ impl Node {
                     message,
                 );
             }
-            Traffic::Door(tenure, message) => {
-                self.doors.hear(cx, &mut self.gateway, from, tenure, message)
+            Traffic::Door(ownership, message) => {
+                self.doors.hear(cx, &mut self.gateway, from, ownership, message)
             }
             Traffic::Liveness(message) => self.liveness.handle(cx, from, message),
             Traffic::Proxy(ProxyMessage::Offer(choice)) => {

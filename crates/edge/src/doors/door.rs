@@ -4,7 +4,7 @@ use std::{io, mem, net::SocketAddr, time::Instant};
 
 use bytes::Bytes;
 use decant_core::{
-    api::door::{DoorEvent, Tenure},
+    api::door::{DoorEvent, Ownership},
     ids::ConnectionId,
 };
 use mio::Token;
@@ -22,7 +22,7 @@ use crate::{
 
 pub(super) struct Door {
     /// That of the last action.
-    pub(super) tenure: Tenure,
+    pub(super) ownership: Ownership,
     /// For the listener and the tap alike.
     pub(super) token: Token,
     pub(super) listener: Listener,
@@ -32,7 +32,7 @@ pub(super) struct Door {
 
 impl Door {
     pub(super) fn accept(&mut self, table: &mut Table, now: Instant) {
-        let door = self.tenure.door.0;
+        let door = self.ownership.door.0;
         self.listener.accept(table, now, |table, socket, client| {
             let SocketAddr::V4(client) = client else { unreachable!("doors are IPv4") };
             let id = table.accept(socket, Some(Flow { door, client }), now)?;
@@ -60,7 +60,7 @@ impl Door {
         let left = diversion.left() + usize::from(self.listener.due.is_some());
         table
             .events
-            .push_back(EdgeEvent::Door(self.tenure, DoorEvent::Picked { connections, left }));
+            .push_back(EdgeEvent::Door(self.ownership, DoorEvent::Picked { connections, left }));
     }
 
     pub(super) fn freeze(&mut self, table: &mut Table) {
@@ -68,7 +68,7 @@ impl Door {
         // The protocol must hear of the batch before it hears that one of them has closed.
         let position = table.events.len();
         let event = DoorEvent::Frozen(diversion.freeze(table));
-        table.events.insert(position, EdgeEvent::Door(self.tenure, event));
+        table.events.insert(position, EdgeEvent::Door(self.ownership, event));
     }
 
     pub(super) fn release(&mut self, table: &mut Table, injector: &Injector) {
@@ -79,7 +79,7 @@ impl Door {
     fn pass_on(&mut self, table: &mut Table) {
         let packets = self.diversion.as_mut().map(|diversion| mem::take(&mut diversion.for_target));
         if let Some(packets) = packets.filter(|packets| !packets.is_empty()) {
-            table.events.push_back(EdgeEvent::Door(self.tenure, DoorEvent::Packets(packets)));
+            table.events.push_back(EdgeEvent::Door(self.ownership, DoorEvent::Packets(packets)));
         }
     }
 
@@ -94,7 +94,7 @@ impl Door {
             }
             Err(error) => DoorEvent::Failed(format!("can't restore a socket: {error}")),
         };
-        table.events.push_back(EdgeEvent::Door(self.tenure, event));
+        table.events.push_back(EdgeEvent::Door(self.ownership, event));
     }
 
     pub(super) fn drop_restored(&mut self, table: &mut Table) {
@@ -112,7 +112,7 @@ impl Door {
         if let Some(mut diversion) = self.diversion.take() {
             diversion.undo(table, injector);
             diversion.steer_packets(injector, buffer);
-            worker.submit(self.tenure, Job::CloseTap(diversion.tap));
+            worker.submit(self.ownership, Job::CloseTap(diversion.tap));
         }
     }
 }

@@ -7,19 +7,19 @@ use std::{
     time::{Duration, Instant},
 };
 
-use decant_core::api::door::Tenure;
+use decant_core::api::door::Ownership;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Runs `command... VERB ADDRESS GENERATION` to its end.
-pub(super) fn run(command: &[String], verb: &str, tenure: Tenure) -> io::Result<()> {
+pub(super) fn run(command: &[String], verb: &str, ownership: Ownership) -> io::Result<()> {
     let (program, arguments) =
         command.split_first().ok_or(io::Error::other("the hook is empty"))?;
     let failure = |what: String| io::Error::other(format!("the hook `{program} {verb}` {what}"));
     let mut child = Command::new(program)
         .args(arguments)
-        .args([verb, &tenure.door.0.ip().to_string(), &tenure.generation.to_string()])
+        .args([verb, &ownership.door.0.ip().to_string(), &ownership.generation.to_string()])
         .stdin(Stdio::null())
         .spawn()
         .map_err(|error| failure(format!("can't be started: {error}")))?;

@@ -10,7 +10,7 @@ mod worker;
 
 use std::{collections::BTreeMap, io, mem, ops::Range, time::Instant};
 
-use decant_core::api::door::{DoorAction, DoorEvent, DoorId, Tenure};
+use decant_core::api::door::{DoorAction, DoorEvent, DoorId, Ownership};
 use mio::{Interest, Token, unix::SourceFd};
 
 use self::{
@@ -86,8 +86,8 @@ impl Doors {
     /// Steers the packets that have come, once in a pass, and hears the worker.
     pub(crate) fn poll(&mut self, table: &mut Table) {
         if mem::take(&mut self.has_reports) {
-            for (tenure, report) in self.worker.reports() {
-                self.hear(tenure, report, table);
+            for (ownership, report) in self.worker.reports() {
+                self.hear(ownership, report, table);
             }
         }
         if mem::replace(&mut self.steered, true) {
@@ -111,19 +111,21 @@ impl Doors {
         deadlines.flatten().min()
     }
 
-    fn hear(&mut self, tenure: Tenure, report: Report, table: &mut Table) {
-        let door = self.open.get_mut(&tenure.door);
+    fn hear(&mut self, ownership: Ownership, report: Report, table: &mut Table) {
+        let door = self.open.get_mut(&ownership.door);
         let event = match (report, door) {
             // A late tap is still needed: the route that goes with it is set, or is about to be.
             (Report::Tapped(tap), Some(door)) => {
                 let source = &mut SourceFd(&tap.descriptor());
                 let registered = table.registry.register(source, door.token, Interest::READABLE);
                 door.end_diversion(table, &self.injector, &mut self.buffer, &self.worker);
-                door.diversion = Some(Diversion::new(tenure.door.0, tap, table));
+                door.diversion = Some(Diversion::new(ownership.door.0, tap, table));
                 let Err(error) = registered else { return };
                 DoorEvent::Failed(format!("can't wait for its packets: {error}"))
             }
-            (Report::Tapped(tap), None) => return self.worker.submit(tenure, Job::CloseTap(tap)),
+            (Report::Tapped(tap), None) => {
+                return self.worker.submit(ownership, Job::CloseTap(tap));
+            }
             (Report::Delivering, Some(door)) => {
                 door.end_diversion(table, &self.injector, &mut self.buffer, &self.worker);
                 DoorEvent::Opened { room: table.room() }
@@ -135,34 +137,34 @@ impl Doors {
             (Report::Failed(error), _) => DoorEvent::Failed(error.to_string()),
             (Report::Delivering | Report::Diverted, _) => return,
         };
-        table.events.push_back(EdgeEvent::Door(tenure, event));
+        table.events.push_back(EdgeEvent::Door(ownership, event));
     }
 
-    pub(crate) fn act(&mut self, tenure: Tenure, action: DoorAction, table: &mut Table) {
-        let address = tenure.door.0;
+    pub(crate) fn act(&mut self, ownership: Ownership, action: DoorAction, table: &mut Table) {
+        let address = ownership.door.0;
         if action == DoorAction::Open
-            && let Err(error) = self.listen(tenure, table)
+            && let Err(error) = self.listen(ownership, table)
         {
             let failure = DoorEvent::Failed(format!("can't listen on {address}: {error}"));
-            return table.events.push_back(EdgeEvent::Door(tenure, failure));
+            return table.events.push_back(EdgeEvent::Door(ownership, failure));
         }
-        let Some(door) = self.open.get_mut(&tenure.door) else { return };
-        door.tenure = tenure;
+        let Some(door) = self.open.get_mut(&ownership.door) else { return };
+        door.ownership = ownership;
         match action {
             DoorAction::Open => {
                 door.drop_restored(table);
                 door.diversion
                     .iter_mut()
                     .for_each(|diversion| diversion.undo(table, &self.injector));
-                self.worker.submit(tenure, Job::Deliver);
+                self.worker.submit(ownership, Job::Deliver);
             }
-            DoorAction::Announce => self.worker.submit(tenure, Job::Announce),
+            DoorAction::Announce => self.worker.submit(ownership, Job::Announce),
             DoorAction::Answer(span) => {
                 if let Announcer::Arp(arp) = &self.announcer {
                     arp.hold(*address.ip(), Instant::now() + span);
                 }
             }
-            DoorAction::Divert => self.worker.submit(tenure, Job::Divert),
+            DoorAction::Divert => self.worker.submit(ownership, Job::Divert),
             DoorAction::Pick(most) => {
                 door.diversion.iter_mut().for_each(|it| it.pick_wanted = Some(most))
             }
@@ -173,28 +175,28 @@ impl Doors {
             DoorAction::Release => door.release(table, &self.injector),
             DoorAction::Yield => {
                 door.diversion.iter_mut().for_each(Diversion::pass_everything);
-                self.stop_answering(tenure.door);
+                self.stop_answering(ownership.door);
             }
             DoorAction::Restore(images) => door.restore(&images, table),
             DoorAction::Wake => door.restored.drain(..).for_each(|(id, one)| table.wake(id, one)),
             DoorAction::Inject(packets) => {
                 packets.iter().for_each(|packet| self.injector.inject(address, packet));
             }
-            DoorAction::Close => self.close(tenure.door, table),
+            DoorAction::Close => self.close(ownership.door, table),
         }
     }
 
-    fn listen(&mut self, tenure: Tenure, table: &Table) -> io::Result<()> {
-        if self.open.contains_key(&tenure.door) {
+    fn listen(&mut self, ownership: Ownership, table: &Table) -> io::Result<()> {
+        if self.open.contains_key(&ownership.door) {
             return Ok(());
         }
         let is_free = |token: &Token| self.open.values().all(|door| door.token != *token);
         let token = self.tokens.clone().skip(1).map(Token).find(is_free);
         let token = token.ok_or(io::Error::other("too many doors"))?;
-        let socket = listener::door_socket(tenure.door.0)?;
-        let listener = Listener::new(socket, tenure.door.0.into(), table, token)?;
-        let door = Door { tenure, token, listener, diversion: None, restored: Vec::new() };
-        self.open.insert(tenure.door, door);
+        let socket = listener::door_socket(ownership.door.0)?;
+        let listener = Listener::new(socket, ownership.door.0.into(), table, token)?;
+        let door = Door { ownership, token, listener, diversion: None, restored: Vec::new() };
+        self.open.insert(ownership.door, door);
         Ok(())
     }
 
@@ -208,10 +210,10 @@ impl Doors {
         let Some(mut door) = self.open.remove(&id) else { return };
         self.stop_answering(id);
         door.drop_restored(table);
-        self.worker.submit(door.tenure, Job::Close);
+        self.worker.submit(door.ownership, Job::Close);
         if let Some(mut diversion) = door.diversion {
             diversion.abandon(table);
-            self.worker.submit(door.tenure, Job::CloseTap(diversion.tap));
+            self.worker.submit(door.ownership, Job::CloseTap(diversion.tap));
         }
         let connections: Vec<_> = table.at_door(id.0).collect();
         connections.into_iter().for_each(|(connection, _)| table.abandon(connection));
@@ -222,7 +224,7 @@ impl Drop for Doors {
     fn drop(&mut self) {
         for (id, door) in &self.open {
             self.stop_answering(*id);
-            self.worker.submit(door.tenure, Job::Close);
+            self.worker.submit(door.ownership, Job::Close);
         }
     }
 }

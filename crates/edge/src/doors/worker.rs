@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use decant_core::api::door::{DoorId, Tenure};
+use decant_core::api::door::{DoorId, Ownership};
 use mio::{Interest, Registry, Token, unix::pipe};
 
 use super::hook;
@@ -49,21 +49,21 @@ pub(super) enum Report {
 
 #[derive(Clone)]
 struct Reporter {
-    reports: mpsc::Sender<(Tenure, Report)>,
+    reports: mpsc::Sender<(Ownership, Report)>,
     bell: Arc<pipe::Sender>,
 }
 
 impl Reporter {
-    fn report(&self, tenure: Tenure, report: io::Result<Report>) {
+    fn report(&self, ownership: Ownership, report: io::Result<Report>) {
         // Either fails only if the edge is gone, or if the bell is ringing already.
-        let _ = self.reports.send((tenure, report.unwrap_or_else(Report::Failed)));
+        let _ = self.reports.send((ownership, report.unwrap_or_else(Report::Failed)));
         let _ = (&*self.bell).write(&[0]);
     }
 }
 
 pub(super) struct Worker {
-    jobs: Option<mpsc::Sender<(Tenure, Job)>>,
-    reports: mpsc::Receiver<(Tenure, Report)>,
+    jobs: Option<mpsc::Sender<(Ownership, Job)>>,
+    reports: mpsc::Receiver<(Ownership, Report)>,
     bell: pipe::Receiver,
     thread: Option<JoinHandle<()>>,
 }
@@ -81,21 +81,21 @@ impl Worker {
         let reporter = Reporter { reports: outbox, bell: Arc::new(ring) };
         let mut state = State { interface, announcer, reporter, hooks: BTreeMap::new() };
         let thread = thread::Builder::new().name("decant-doors".into()).spawn(move || {
-            for (tenure, job) in inbox {
-                if let Err(error) = state.run(tenure, job) {
-                    state.reporter.report(tenure, Err(error));
+            for (ownership, job) in inbox {
+                if let Err(error) = state.run(ownership, job) {
+                    state.reporter.report(ownership, Err(error));
                 }
             }
         })?;
         Ok(Self { jobs: Some(jobs), reports, bell, thread: Some(thread) })
     }
 
-    pub(super) fn submit(&self, tenure: Tenure, job: Job) {
+    pub(super) fn submit(&self, ownership: Ownership, job: Job) {
         let jobs = self.jobs.as_ref().expect("taken only on drop");
-        jobs.send((tenure, job)).expect("the doors' thread lives as long as the edge");
+        jobs.send((ownership, job)).expect("the doors' thread lives as long as the edge");
     }
 
-    pub(super) fn reports(&mut self) -> Vec<(Tenure, Report)> {
+    pub(super) fn reports(&mut self) -> Vec<(Ownership, Report)> {
         while self.bell.read(&mut [0; 64]).is_ok_and(|length| length == 64) {}
         self.reports.try_iter().collect()
     }
@@ -123,34 +123,34 @@ struct State {
 }
 
 impl State {
-    fn run(&mut self, tenure: Tenure, job: Job) -> io::Result<()> {
-        let address = *tenure.door.0.ip();
+    fn run(&mut self, ownership: Ownership, job: Job) -> io::Result<()> {
+        let address = *ownership.door.0.ip();
         let route = |route| netlink::set_route(address, route).map_err(cannot("set its route"));
         match job {
             Job::Deliver => {
                 route(Route::Deliver)?;
-                self.reporter.report(tenure, Ok(Report::Delivering));
+                self.reporter.report(ownership, Ok(Report::Delivering));
             }
             Job::Divert => {
                 let tap =
                     Tap::open(&self.interface, address).map_err(cannot("read its packets"))?;
-                self.reporter.report(tenure, Ok(Report::Tapped(tap)));
+                self.reporter.report(ownership, Ok(Report::Tapped(tap)));
                 route(Route::Discard)?;
                 kernel::wait_for_packets_in_flight();
-                self.reporter.report(tenure, Ok(Report::Diverted));
+                self.reporter.report(ownership, Ok(Report::Diverted));
             }
             Job::Announce => match self.announcer.clone() {
                 Announcer::Arp(arp) => {
-                    self.announce_by_arp(arp, tenure).map_err(cannot("announce it by ARP"))?
+                    self.announce_by_arp(arp, ownership).map_err(cannot("announce it by ARP"))?
                 }
-                Announcer::Hook(command) => self.run_hook(command, tenure, true)?,
+                Announcer::Hook(command) => self.run_hook(command, ownership, true)?,
             },
             Job::Close => {
                 route(Route::Discard)?;
                 let announced =
-                    self.hooks.get(&tenure.door).is_some_and(|(_, announced)| *announced);
+                    self.hooks.get(&ownership.door).is_some_and(|(_, announced)| *announced);
                 if let (Announcer::Hook(command), true) = (self.announcer.clone(), announced) {
-                    self.run_hook(command, tenure, false)?;
+                    self.run_hook(command, ownership, false)?;
                 }
             }
             Job::CloseTap(tap) => drop(tap),
@@ -158,11 +158,11 @@ impl State {
         Ok(())
     }
 
-    fn announce_by_arp(&self, arp: Arc<Arp>, tenure: Tenure) -> io::Result<()> {
-        let address = *tenure.door.0.ip();
+    fn announce_by_arp(&self, arp: Arc<Arp>, ownership: Ownership) -> io::Result<()> {
+        let address = *ownership.door.0.ip();
         arp.refresh_filter()?;
         arp.announce(address)?;
-        self.reporter.report(tenure, Ok(Report::Announced));
+        self.reporter.report(ownership, Ok(Report::Announced));
         let repeat = move || {
             for pause in REPEATS_AFTER {
                 thread::sleep(pause);
@@ -173,18 +173,23 @@ impl State {
     }
 
     /// Hooks of different doors run side by side, and those of one door in order.
-    fn run_hook(&mut self, command: Vec<String>, tenure: Tenure, announce: bool) -> io::Result<()> {
-        let (previous, reporter) = (self.hooks.remove(&tenure.door), self.reporter.clone());
+    fn run_hook(
+        &mut self,
+        command: Vec<String>,
+        ownership: Ownership,
+        announce: bool,
+    ) -> io::Result<()> {
+        let (previous, reporter) = (self.hooks.remove(&ownership.door), self.reporter.clone());
         let thread = thread::Builder::new().name("decant-hook".into()).spawn(move || {
             let _ = previous.map(|(thread, _)| thread.join());
             if announce {
-                let result = hook::run(&command, "announce", tenure);
-                reporter.report(tenure, result.map(|()| Report::Announced));
-            } else if let Err(error) = hook::run(&command, "withdraw", tenure) {
-                tracing::warn!(door = %tenure.door, "{error}");
+                let result = hook::run(&command, "announce", ownership);
+                reporter.report(ownership, result.map(|()| Report::Announced));
+            } else if let Err(error) = hook::run(&command, "withdraw", ownership) {
+                tracing::warn!(door = %ownership.door, "{error}");
             }
         })?;
-        self.hooks.insert(tenure.door, (thread, announce));
+        self.hooks.insert(ownership.door, (thread, announce));
         Ok(())
     }
 }

@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use decant_core::{
-    api::door::{DoorAction, DoorEvent, DoorId, Tenure},
+    api::door::{DoorAction, DoorEvent, DoorId, Ownership},
     ids::Generation,
 };
 use decant_edge::{DoorConfig, EdgeEvent, Limits};
@@ -27,7 +27,7 @@ use crate::{
 
 const ADDRESS: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(10, 0, 0, 100), 443);
 pub(crate) const DOOR: SocketAddr = SocketAddr::V4(ADDRESS);
-const TENURE: Tenure = Tenure { door: DoorId(ADDRESS), generation: Generation(1) };
+const OWNERSHIP: Ownership = Ownership { door: DoorId(ADDRESS), generation: Generation(1) };
 
 pub(crate) fn shell(script: &str) {
     assert!(Command::new("sh").args(["-ec", script]).status().unwrap().success(), "{script}");
@@ -77,7 +77,7 @@ impl Host {
     }
 
     pub(crate) fn act(&self, action: DoorAction) {
-        self.0.with(|edge| edge.act(TENURE, action));
+        self.0.with(|edge| edge.act(OWNERSHIP, action));
     }
 
     /// Acts, and waits for the door's report.

@@ -109,8 +109,9 @@ fn run(
             order(&mut edge);
         }
         while let Some(event) = edge.poll() {
-            if let EdgeEvent::Door(tenure, DoorEvent::Packets(packets)) = event {
-                let inject = move |edge: &mut Edge| edge.act(tenure, DoorAction::Inject(packets));
+            if let EdgeEvent::Door(ownership, DoorEvent::Packets(packets)) = event {
+                let inject =
+                    move |edge: &mut Edge| edge.act(ownership, DoorAction::Inject(packets));
                 target.lock().unwrap().as_ref().unwrap().send(Some(Box::new(inject)));
                 continue;
             }

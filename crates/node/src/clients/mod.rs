@@ -23,7 +23,7 @@ use decant_core::{
     api::{
         Event,
         client::ClientAction,
-        door::{DoorAction, Tenure},
+        door::{DoorAction, Ownership},
     },
     ids::ConnectionId,
 };
@@ -48,7 +48,7 @@ const UNTAKEN_WAIT: Duration = Duration::from_micros(500);
 
 pub(crate) enum Order {
     Client(ConnectionId, ClientAction),
-    Door(Tenure, DoorAction),
+    Door(Ownership, DoorAction),
     Stop,
 }
 
@@ -142,11 +142,11 @@ impl ClientLoop {
             for order in orders.drain(..) {
                 match order {
                     Order::Client(connection, action) => translator.act(connection, action),
-                    Order::Door(tenure, action) => {
+                    Order::Door(ownership, action) => {
                         if steers_packets(&action) {
                             self.reading.suspend(Instant::now());
                         }
-                        translator.act_on_door(tenure, action);
+                        translator.act_on_door(ownership, action);
                     }
                     Order::Stop => {
                         translator.flush(Instant::now());

@@ -9,7 +9,7 @@ use decant_core::{
     api::{
         Event,
         client::{ClientAction, ClientEvent, Grant},
-        door::{DoorAction, Tenure},
+        door::{DoorAction, Ownership},
     },
     ids::ConnectionId,
 };
@@ -56,7 +56,7 @@ impl Translator {
                     emit(ClientEvent::Closed);
                 }
             }
-            EdgeEvent::Door(tenure, event) => handle(Event::Door(tenure, event)),
+            EdgeEvent::Door(ownership, event) => handle(Event::Door(ownership, event)),
             EdgeEvent::Congested(id) => handle(Event::Client(id, ClientEvent::Congested)),
             EdgeEvent::Writable(id) => handle(Event::Client(id, ClientEvent::Writable)),
             EdgeEvent::Closed(id) => handle(Event::Client(id, ClientEvent::Closed)),
@@ -81,8 +81,8 @@ impl Translator {
         }
     }
 
-    pub(super) fn act_on_door(&mut self, tenure: Tenure, action: DoorAction) {
-        self.edge.act(tenure, action);
+    pub(super) fn act_on_door(&mut self, ownership: Ownership, action: DoorAction) {
+        self.edge.act(ownership, action);
     }
 
     pub(super) fn flush(&mut self, now: Instant) {

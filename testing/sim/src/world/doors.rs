@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use decant_core::api::Event;
-use decant_core::api::door::{DoorAction, DoorEvent, DoorId, Tenure};
+use decant_core::api::door::{DoorAction, DoorEvent, DoorId, Ownership};
 use decant_core::ids::{ConnectionId, NodeId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -16,7 +16,7 @@ use crate::check::{Verdict, Violation};
 
 /// A door that is open in one process.
 pub(super) struct Door {
-    tenure: Tenure,
+    ownership: Ownership,
     /// Whether packets that no socket here takes are passed on.
     passing: bool,
     /// The picked or frozen sockets of a source, or the restored ones of a target.
@@ -55,27 +55,27 @@ impl World {
         self.doors.learned.insert(id, node);
         let door = &self.doors.open[&(id, node)];
         if door.passing && self.sockets_of(flow).all(|(_, socket)| socket.host != host) {
-            self.post(host, Event::Door(door.tenure, DoorEvent::Packets(vec![pack(&flow)])));
+            self.post(host, Event::Door(door.ownership, DoorEvent::Packets(vec![pack(&flow)])));
             return Ok(());
         }
         self.take_in(host, flow)
     }
 
-    pub(super) fn announced(&mut self, node: NodeId, tenure: Tenure) {
+    pub(super) fn announced(&mut self, node: NodeId, ownership: Ownership) {
         if let Some(host) = self.host_of(node) {
-            self.doors.learned.insert(tenure.door, node);
-            self.post(host, Event::Door(tenure, DoorEvent::Announced));
+            self.doors.learned.insert(ownership.door, node);
+            self.post(host, Event::Door(ownership, DoorEvent::Announced));
         }
     }
 
     pub(super) fn work_door(
         &mut self,
         node: NodeId,
-        tenure: Tenure,
+        ownership: Ownership,
         action: DoorAction,
     ) -> Verdict {
         use DoorAction::*;
-        let (host, key) = (self.hosts[&node], (tenure.door, node));
+        let (host, key) = (self.hosts[&node], (ownership.door, node));
         if matches!(action, Open | Restore(_) | Close) {
             self.take_batch(key).into_iter().for_each(|id| self.socket(id).stage = Stage::Gone);
         }
@@ -85,12 +85,12 @@ impl World {
                 Some(DoorEvent::Failed("the kernel refused".into()))
             }
             Open => {
-                self.doors.open.insert(key, Door { tenure, passing: false, batch: Vec::new() });
+                self.doors.open.insert(key, Door { ownership, passing: false, batch: Vec::new() });
                 Some(DoorEvent::Opened { room: 1000 })
             }
             Announce => {
                 let delay = self.delay() << self.rng.u8(..6);
-                self.agenda.after(delay, Happening::Announced(node, tenure));
+                self.agenda.after(delay, Happening::Announced(node, ownership));
                 None
             }
             Answer(span) => {
@@ -99,7 +99,7 @@ impl World {
             }
             Close => {
                 self.doors.open.remove(&key);
-                for id in self.live_at(host, tenure.door) {
+                for id in self.live_at(host, ownership.door) {
                     let flow = self.socket(id).flow;
                     self.send_down(flow, None);
                     self.lose_socket(id);
@@ -109,7 +109,7 @@ impl World {
             _ if !self.doors.open.contains_key(&key) => None,
             action => self.move_sockets(host, key, action)?,
         };
-        event.into_iter().for_each(|event| self.post(host, Event::Door(tenure, event)));
+        event.into_iter().for_each(|event| self.post(host, Event::Door(ownership, event)));
         Ok(())
     }
 

@@ -214,9 +214,9 @@ impl World {
                 }
             }
             Action::Client(connection, action) => self.serve(connection, action)?,
-            Action::Door(tenure, action) => {
+            Action::Door(ownership, action) => {
                 let moves_sockets = matches!(action, Freeze | Restore(_) | Release | Wake | Yield);
-                self.work_door(id, tenure, action)?;
+                self.work_door(id, ownership, action)?;
                 if moves_sockets {
                     self.ambush(host, None)?;
                 }

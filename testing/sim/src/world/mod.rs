@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use decant_core::api::Event;
 use decant_core::api::directory::{Txn, TxnId};
-use decant_core::api::door::Tenure;
+use decant_core::api::door::Ownership;
 use decant_core::api::operator::Command;
 use decant_core::ids::NodeId;
 use fastrand::Rng;
@@ -55,7 +55,7 @@ pub(crate) enum Happening {
     /// A transaction reaches the directory, and someone may still wait for its outcome.
     Land(Option<(NodeId, TxnId)>, Txn),
     Watch(NodeId),
-    Announced(NodeId, Tenure),
+    Announced(NodeId, Ownership),
     Upstream(FlowId),
     Downstream(FlowId),
     Play(usize),
@@ -164,7 +164,7 @@ impl World {
             Happening::Arrive(from, to) => self.arrive(from, to),
             Happening::Land(asker, txn) => self.land(asker, txn)?,
             Happening::Watch(node) => self.watch(node),
-            Happening::Announced(node, tenure) => self.announced(node, tenure),
+            Happening::Announced(node, ownership) => self.announced(node, ownership),
             Happening::Upstream(flow) => self.upstream(flow)?,
             Happening::Downstream(flow) => self.downstream(flow)?,
             Happening::Play(player) => self.play(player)?,

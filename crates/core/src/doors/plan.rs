@@ -26,35 +26,35 @@ pub(super) struct Assignment {
     pub(super) to: NodeId,
 }
 
-/// Gives the doors that no taker has to the takers that have fewest. With `even_out`, also moves
-/// doors until no taker has two more than another; so no door ever moves back and forth.
+/// Gives the doors that no eligible node has to those that have fewest. With `even_out`, also moves
+/// doors until no node has two more than another; so no door ever moves back and forth.
 pub(super) fn plan(
     doors: &[(DoorId, Place)],
-    takers: &[NodeId],
+    eligible: &[NodeId],
     even_out: bool,
 ) -> Vec<Assignment> {
     let mut holdings: BTreeMap<NodeId, (usize, Vec<DoorId>)> =
-        takers.iter().map(|&node| (node, (0, Vec::new()))).collect();
-    let mut homeless = Vec::new();
+        eligible.iter().map(|&node| (node, (0, Vec::new()))).collect();
+    let mut unplaced = Vec::new();
     for &(door, place) in doors {
         match place {
-            Place::Nowhere => homeless.push((None, door)),
+            Place::Nowhere => unplaced.push((None, door)),
             Place::At(node) => match holdings.get_mut(&node) {
                 Some((count, movable)) => {
                     *count += 1;
                     movable.push(door);
                 }
-                None => homeless.push((Some(node), door)),
+                None => unplaced.push((Some(node), door)),
             },
             Place::Heading(node) => holdings.get_mut(&node).into_iter().for_each(|it| it.0 += 1),
         }
     }
-    // One node's doors are dealt out together, so that they go to different takers.
-    homeless.sort_unstable();
+    // One node's doors are placed together, so that they go to different nodes.
+    unplaced.sort_unstable();
 
     let mut by_count: BTreeSet<_> = holdings.iter().map(|(&node, it)| (it.0, node)).collect();
     let mut assignments = Vec::new();
-    for (from, door) in homeless {
+    for (from, door) in unplaced {
         let Some((count, to)) = by_count.pop_first() else { break };
         by_count.insert((count + 1, to));
         assignments.push(Assignment { door, from, to });
@@ -108,21 +108,21 @@ mod tests {
     fn any_plan_carried_out_is_even_and_leaves_nothing_to_plan() {
         for seed in 0..2000 {
             let mut random = fastrand::Rng::with_seed(seed);
-            let takers = nodes(0..random.u64(1..9));
+            let eligible = nodes(0..random.u64(1..9));
             let mut doors = doors((0..random.usize(..40)).map(|_| match random.u64(..12) {
                 11 => Place::Nowhere,
                 node => Place::At(NodeId(node)),
             }));
-            for assignment in plan(&doors, &takers, true) {
+            for assignment in plan(&doors, &eligible, true) {
                 doors[usize::from(assignment.door.0.port())].1 = Place::At(assignment.to);
             }
             let count = |node| doors.iter().filter(|it| it.1 == Place::At(node)).count();
-            let share = doors.len() / takers.len();
+            let share = doors.len() / eligible.len();
             assert!(
-                takers.iter().all(|&it| (share..=share + 1).contains(&count(it))),
+                eligible.iter().all(|&it| (share..=share + 1).contains(&count(it))),
                 "seed {seed}"
             );
-            assert_eq!(plan(&doors, &takers, true), [], "seed {seed}");
+            assert_eq!(plan(&doors, &eligible, true), [], "seed {seed}");
         }
     }
 }

@@ -7,7 +7,8 @@ use std::time::Duration;
 use crate::time::Instant;
 
 /// A player waits for the whole of its batch, on both nodes, so a batch is small. But where most of
-/// that wait is for the network or for a long beat, a larger one adds little and ends sooner.
+/// that wait is for the network or for a long commit interval, a larger one adds little and ends
+/// sooner.
 const BATCH_SIZES: (usize, usize) = (12, 128);
 const HOLD_PER_SOCKET: Duration = Duration::from_micros(400);
 /// Several times what a socket costs either node, whose thread for clients may be half full
@@ -18,26 +19,27 @@ const LEAST_REST: Duration = Duration::from_micros(500);
 /// slow too: then that would only hold the same players again and again.
 const BATCH_TIMEOUTS: (Duration, Duration) =
     (Duration::from_millis(100), Duration::from_millis(1600));
-/// A long beat says that the nodes are slow to answer, before any batch has shown it.
-const TIMEOUT_BEATS: u32 = 16;
+/// A long commit interval says that the nodes are slow to answer, before any batch has shown it.
+const TIMEOUT_COMMIT_INTERVALS: u32 = 16;
 /// How many batches count for the timeout, and how many for the shortest hold. That one must not
 /// follow a queue at the target, since larger batches would only lengthen it.
 const RECENT: usize = 3;
 const REMEMBERED: usize = 24;
 
 #[derive(Debug, Default)]
-pub(super) struct Tally {
+pub(super) struct Pace {
     sockets: usize,
     /// When each released batch was picked, and for how long the source held it.
     batches: Vec<(Instant, Duration)>,
 }
 
-impl Tally {
-    pub(super) fn batch_timeout(&self, give_backs: u32, beat: Duration) -> Duration {
+impl Pace {
+    pub(super) fn batch_timeout(&self, retries: u32, commit_interval: Duration) -> Duration {
         let slowest = self.batches.iter().rev().take(RECENT).map(|&(_, held)| held).max();
-        let usual =
-            (slowest.unwrap_or_default() * 4).max(BATCH_TIMEOUTS.0).max(beat * TIMEOUT_BEATS);
-        usual.saturating_mul(2u32.saturating_pow(give_backs)).min(BATCH_TIMEOUTS.1)
+        let usual = (slowest.unwrap_or_default() * 4)
+            .max(BATCH_TIMEOUTS.0)
+            .max(commit_interval * TIMEOUT_COMMIT_INTERVALS);
+        usual.saturating_mul(2u32.saturating_pow(retries)).min(BATCH_TIMEOUTS.1)
     }
 
     fn shortest_hold(&self) -> Duration {
@@ -47,15 +49,24 @@ impl Tally {
 
     /// The rest after the last batch, which fills up its `share` of a drain's spread at least. If
     /// the batch was slower than it can be, it met a queue, which gets as long again to drain.
-    pub(super) fn rest(&self, sockets: usize, share: Duration, beat: Duration) -> Duration {
+    pub(super) fn rest(
+        &self,
+        sockets: usize,
+        share: Duration,
+        commit_interval: Duration,
+    ) -> Duration {
         let held = self.batches.last().map(|&(_, held)| held).unwrap_or_default();
-        let queued = held.saturating_sub(self.shortest_hold().max(beat) * 2);
+        let queued = held.saturating_sub(self.shortest_hold().max(commit_interval) * 2);
         let own = (TIME_PER_SOCKET * sockets as u32).max(held + LEAST_REST);
         (own + queued.min(BATCH_TIMEOUTS.0)).max(share) - held
     }
 
-    pub(super) fn next_batch_size(&self, beat: Duration) -> usize {
-        let hold = if self.batches.len() < RECENT { beat } else { self.shortest_hold().max(beat) };
+    pub(super) fn next_batch_size(&self, commit_interval: Duration) -> usize {
+        let hold = if self.batches.len() < RECENT {
+            commit_interval
+        } else {
+            self.shortest_hold().max(commit_interval)
+        };
         (hold.div_duration_f64(HOLD_PER_SOCKET) as usize).clamp(BATCH_SIZES.0, BATCH_SIZES.1)
     }
 
@@ -67,7 +78,7 @@ impl Tally {
     }
 }
 
-impl fmt::Display for Tally {
+impl fmt::Display for Pace {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (Some(&(first, _)), Some(&(last, held))) = (self.batches.first(), self.batches.last())
         else {
@@ -88,24 +99,24 @@ impl fmt::Display for Tally {
 mod tests {
     use super::*;
 
-    const BEAT: Duration = Duration::from_millis(2);
+    const COMMIT_INTERVAL: Duration = Duration::from_millis(2);
 
-    fn after(holds_ms: &[u64]) -> Tally {
-        let mut tally = Tally::default();
-        holds_ms.iter().for_each(|ms| tally.add(1, Instant(0), Instant(ms * 1000)));
-        tally
+    fn after(holds_ms: &[u64]) -> Pace {
+        let mut pace = Pace::default();
+        holds_ms.iter().for_each(|ms| pace.add(1, Instant(0), Instant(ms * 1000)));
+        pace
     }
 
     fn size_after(holds_ms: &[u64]) -> usize {
-        after(holds_ms).next_batch_size(BEAT)
+        after(holds_ms).next_batch_size(COMMIT_INTERVAL)
     }
 
     #[test]
     fn a_queue_at_the_target_lengthens_the_rest_and_not_the_batch() {
         let (quick, queued) = (after(&[2, 2, 2, 2]), after(&[2, 20, 30, 40]));
-        assert_eq!(queued.next_batch_size(BEAT), quick.next_batch_size(BEAT));
+        assert_eq!(queued.next_batch_size(COMMIT_INTERVAL), quick.next_batch_size(COMMIT_INTERVAL));
         assert_eq!(
-            [quick, queued].map(|it| it.rest(12, Duration::ZERO, BEAT).as_millis()),
+            [quick, queued].map(|it| it.rest(12, Duration::ZERO, COMMIT_INTERVAL).as_millis()),
             [5, 36]
         );
     }

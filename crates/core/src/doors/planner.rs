@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::deal::{self, Assignment, Place};
+use super::plan::{self, Assignment, Place};
 use super::record::{DoorRecord, is_gone};
 use crate::api::door::DoorId;
 use crate::api::operator::DoorStatus;
@@ -11,21 +11,22 @@ use crate::context::Context;
 use crate::ids::NodeId;
 use crate::time::Instant;
 
-/// Doors are first dealt out, or evened out, only once no node has come or gone for this long.
-const CALM: Duration = Duration::from_secs(1);
+/// Doors are first placed, or evened out, only once no node has come or gone for this long.
+const STABLE_FOR: Duration = Duration::from_secs(1);
 /// A node that should claim a door and doesn't may be cut off, so after this long another tries.
 const CLAIM_TIMEOUT: Duration = Duration::from_millis(700);
 
 /// How long a node is offered no door after it failed to take one.
-const SHUN_FOR: Duration = Duration::from_secs(10);
+const AVOID_FOR: Duration = Duration::from_secs(10);
 
 /// The nodes that should have doors.
-pub(super) fn takers(cx: &Context) -> impl Iterator<Item = NodeId> {
+pub(super) fn eligible_nodes(cx: &Context) -> impl Iterator<Item = NodeId> {
     cx.view.active().filter(|member| member.identity().takes_doors).map(|member| member.id())
 }
 
 fn places(cx: &Context) -> Vec<(DoorId, Place)> {
-    let place = |door| match cx.view.door(door).filter(|record| !record.is_orphan(&cx.view)) {
+    let place = |door| match cx.view.door(door).filter(|record| !record.has_no_live_node(&cx.view))
+    {
         None => Place::Nowhere,
         Some(DoorRecord { owner, source: None, .. }) => Place::At(owner),
         Some(DoorRecord { owner, source: Some(source), .. }) => {
@@ -37,9 +38,9 @@ fn places(cx: &Context) -> Vec<(DoorId, Place)> {
 
 /// Whether no door is moving or should be.
 pub(crate) fn are_settled(cx: &Context) -> bool {
-    let (places, takers) = (places(cx), takers(cx).collect::<Vec<_>>());
+    let (places, eligible) = (places(cx), eligible_nodes(cx).collect::<Vec<_>>());
     places.iter().all(|(_, place)| !matches!(place, Place::Heading(_)))
-        && deal::plan(&places, &takers, cx.config.rebalance).is_empty()
+        && plan::plan(&places, &eligible, cx.config.rebalance).is_empty()
 }
 
 pub(crate) fn status(cx: &Context) -> Vec<DoorStatus> {
@@ -69,52 +70,52 @@ pub(crate) fn some_urls(cx: &mut Context, count: usize) -> Vec<String> {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Placing {
-    takers: Vec<NodeId>,
-    calm_at: Instant,
+pub(super) struct Planner {
+    eligible: Vec<NodeId>,
+    stable_at: Instant,
     /// Whether the last plan was final and empty, and nothing has changed since.
-    at_rest: bool,
+    is_done: bool,
     /// Since when each door has waited to be claimed.
     unclaimed: BTreeMap<DoorId, Instant>,
     /// Until when each node is passed over.
-    shunned: BTreeMap<NodeId, Instant>,
+    avoided: BTreeMap<NodeId, Instant>,
 }
 
-impl Placing {
+impl Planner {
     pub(super) fn invalidate(&mut self) {
-        self.at_rest = false;
+        self.is_done = false;
     }
 
-    pub(super) fn shun(&mut self, cx: &Context, node: NodeId) {
-        self.shunned.insert(node, cx.after(SHUN_FOR));
+    pub(super) fn avoid(&mut self, cx: &Context, node: NodeId) {
+        self.avoided.insert(node, cx.after(AVOID_FOR));
     }
 
     pub(super) fn obstacle(&self, cx: &Context) -> Option<String> {
-        let is_stuck =
-            !self.shunned.is_empty() && takers(cx).all(|node| self.shunned.contains_key(&node));
+        let is_stuck = !self.avoided.is_empty()
+            && eligible_nodes(cx).all(|node| self.avoided.contains_key(&node));
         is_stuck
             .then(|| "every other node has failed to take a door; this node's log says why".into())
     }
 
     /// The records that this node should replace, each with its replacement.
-    pub(super) fn my_part(&mut self, cx: &Context) -> Vec<(Option<DoorRecord>, DoorRecord)> {
-        self.shunned.retain(|_, until| !cx.is_past(*until));
-        if self.at_rest {
+    pub(super) fn own_writes(&mut self, cx: &Context) -> Vec<(Option<DoorRecord>, DoorRecord)> {
+        self.avoided.retain(|_, until| !cx.is_past(*until));
+        if self.is_done {
             return Vec::new();
         }
-        if !takers(cx).eq(self.takers.iter().copied()) {
-            (self.takers, self.calm_at) = (takers(cx).collect(), cx.after(CALM));
+        if !eligible_nodes(cx).eq(self.eligible.iter().copied()) {
+            (self.eligible, self.stable_at) = (eligible_nodes(cx).collect(), cx.after(STABLE_FOR));
         }
-        let (is_calm, mut places) = (cx.is_past(self.calm_at), places(cx));
-        places.retain(|&(door, _)| is_calm || cx.view.door(door).is_some());
-        let is_final = is_calm && !cx.exodus.may_go_on(cx.now.instant);
-        let mut plan = deal::plan(&places, &self.takers, is_final && cx.config.rebalance);
-        self.at_rest = is_final && plan.is_empty();
+        let (is_stable, mut places) = (cx.is_past(self.stable_at), places(cx));
+        places.retain(|&(door, _)| is_stable || cx.view.door(door).is_some());
+        let is_final = is_stable && !cx.exodus.may_go_on(cx.now.instant);
+        let mut plan = plan::plan(&places, &self.eligible, is_final && cx.config.rebalance);
+        self.is_done = is_final && plan.is_empty();
         // Each source paces only its own sockets, so a new node is given one door at a time.
         let heading =
             |(_, place): &(_, Place)| if let Place::Heading(to) = place { Some(*to) } else { None };
         let mut busy: BTreeSet<_> = places.iter().filter_map(heading).collect();
-        let can_wait = |from: NodeId| self.takers.binary_search(&from).is_ok();
+        let can_wait = |from: NodeId| self.eligible.binary_search(&from).is_ok();
         plan.retain(|it| busy.insert(it.to) || !it.from.is_some_and(can_wait));
 
         let claims = plan.iter().filter(|assignment| assignment.from.is_none());
@@ -136,21 +137,22 @@ impl Placing {
     /// waits.
     fn target(&self, from: NodeId, planned: NodeId) -> Option<NodeId> {
         let (before, after) =
-            self.takers.split_at(self.takers.partition_point(|&node| node < planned));
-        let choices = if self.takers.binary_search(&from).is_ok() { 1 } else { self.takers.len() };
+            self.eligible.split_at(self.eligible.partition_point(|&node| node < planned));
+        let choices =
+            if self.eligible.binary_search(&from).is_ok() { 1 } else { self.eligible.len() };
         after
             .iter()
             .chain(before)
             .take(choices)
             .copied()
-            .find(|node| !self.shunned.contains_key(node))
+            .find(|node| !self.avoided.contains_key(node))
     }
 
     /// The planned node, and after each timeout the next one.
     fn claimant(&self, cx: &Context, door: DoorId, planned: NodeId) -> NodeId {
         let waited = cx.now.instant.since(self.unclaimed[&door]);
         let timeouts = (waited.as_millis() / CLAIM_TIMEOUT.as_millis()) as usize;
-        let first = self.takers.partition_point(|&node| node < planned);
-        self.takers[(first + timeouts) % self.takers.len()]
+        let first = self.eligible.partition_point(|&node| node < planned);
+        self.eligible[(first + timeouts) % self.eligible.len()]
     }
 }
