@@ -2,6 +2,8 @@
 
 use std::{io, net::SocketAddr, time::Duration};
 
+use crate::Proxies;
+
 /// Where clients connect, and on what terms.
 #[derive(Debug, Clone)]
 pub struct EdgeConfig {
@@ -9,6 +11,8 @@ pub struct EdgeConfig {
     pub listen: SocketAddr,
     /// `None` serves plain `ws://`.
     pub tls: Option<TlsIdentity>,
+    /// Who may name a client's address, on connections to `listen`.
+    pub proxies: Proxies,
     /// What one client may cost.
     pub limits: Limits,
 }

@@ -1,7 +1,7 @@
 //! What an event loop sees of its clients.
 
 use std::{
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     ops::Range,
     time::{Duration, Instant},
 };
@@ -64,13 +64,13 @@ impl Edge {
         registry: &Registry,
         tokens: Range<usize>,
     ) -> Result<Self, StartError> {
-        let EdgeConfig { listen, tls, limits } = config;
+        let EdgeConfig { listen, tls, proxies, limits } = config;
         assert!(tokens.len() >= RESERVED_TOKENS + limits.max_connections, "too few tokens");
         let acceptor = tls.as_ref().map(Acceptor::new).transpose();
         let acceptor = acceptor.map_err(|error| StartError::Tls(error.to_string()))?;
         kernel::grow_file_table(registry, limits.max_connections + OTHER_FILES);
         let registry = registry.try_clone().map_err(StartError::Registry)?;
-        let table = Table::new(registry, tokens.start + RESERVED_TOKENS, acceptor, limits);
+        let table = Table::new(registry, tokens.start + RESERVED_TOKENS, acceptor, proxies, limits);
         let (local_address, listener) = listener::tcp_socket(listen)
             .and_then(|socket| Listener::new(socket, listen, &table, Token(tokens.start)))
             .and_then(|listener| Ok((listener.address()?, listener)))
@@ -115,8 +115,8 @@ impl Edge {
     /// Ends a pass: writes once to each connection that has output, and accepts some new ones.
     pub fn flush(&mut self, now: Instant) {
         self.table.flush(now);
-        self.listener.accept(&mut self.table, now, |table, socket, _| {
-            table.accept(socket, None, now).map(drop)
+        self.listener.accept(&mut self.table, now, |table, socket, peer| {
+            table.accept(socket, peer.ip(), None, now).map(drop)
         });
         self.doors.iter_mut().for_each(|doors| doors.flush(&mut self.table, now));
     }
@@ -143,6 +143,12 @@ impl Edge {
     /// The connection's tag, if it is open.
     pub fn tag(&self, connection: ConnectionId) -> Option<u32> {
         self.table.tag(connection)
+    }
+
+    /// The client's address: the one that a trusted proxy named, or else the socket's far end. It
+    /// is known before the connection's first message.
+    pub fn client_address(&self, connection: ConnectionId) -> Option<IpAddr> {
+        self.table.client_address(connection)
     }
 
     /// Gives the connection a number that moves with it. One that still has 0 after

@@ -10,9 +10,11 @@ mod doors;
 mod edge;
 mod kernel;
 mod listener;
+mod origin;
 mod tls;
 mod websocket;
 
 pub use config::{DoorConfig, DoorsUnavailable, EdgeConfig, Limits, StartError, TlsIdentity};
 pub use edge::{Edge, EdgeEvent};
+pub use origin::{ADDRESS_HEADER, Forwarding, Proxies};
 pub use websocket::Kind;

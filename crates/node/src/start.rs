@@ -7,7 +7,7 @@ use decant_core::{
     api::{Event, PeerMessage, config::Identity},
     ids::NodeId,
 };
-use decant_edge::{DoorConfig, Edge, EdgeConfig, StartError, TlsIdentity};
+use decant_edge::{DoorConfig, Edge, EdgeConfig, StartError};
 use decant_store::Store;
 use mio::Registry;
 
@@ -136,10 +136,8 @@ fn listen_for_clients(
     }
     let edge = EdgeConfig {
         listen: config.clients.listen,
-        tls: secrets.certificates.as_ref().map(|files| TlsIdentity {
-            certificate_pem: files.door_certificate.clone(),
-            key_pem: files.door_key.clone(),
-        }),
+        tls: secrets.door.clone(),
+        proxies: config.balancer.as_ref().map(|it| it.proxies()).unwrap_or_default(),
         limits: decant_edge::Limits {
             max_connections: config.limits.connections.min(room),
             max_message_bytes: decant_wire::MAX_MESSAGE_BYTES,
@@ -171,7 +169,7 @@ fn enable_doors(config: &Config, edge: &mut Edge) -> bool {
 }
 
 fn client_url(config: &Config, bound: SocketAddr) -> String {
-    let scheme = if config.tls { "wss" } else { "ws" };
+    let scheme = if config.clients_use_tls() { "wss" } else { "ws" };
     config.clients.url.clone().unwrap_or_else(|| format!("{scheme}://{bound}/"))
 }
 

@@ -18,7 +18,8 @@ pub(crate) use self::table::{
     moving::{Dormant, Movability},
 };
 use crate::{
-    Kind,
+    Kind, Proxies,
+    origin::{NoProxyHeader, Origin},
     tls::{Acceptor, TlsError},
     websocket::Step,
 };
@@ -31,6 +32,7 @@ const STOP_READING_BYTES: usize = 2 << 20;
 /// What reading needs, and all connections share.
 struct Reader {
     acceptor: Option<Acceptor>,
+    proxies: Proxies,
     max_message_bytes: usize,
     buffer: Vec<u8>,
 }
@@ -43,6 +45,8 @@ enum End {
     Goodbye,
     #[error("the socket was closed")]
     Hangup,
+    #[error(transparent)]
+    Proxy(#[from] NoProxyHeader),
     #[error(transparent)]
     Tls(#[from] TlsError),
     #[error(transparent)]
@@ -81,6 +85,7 @@ struct Connection {
     stream: Stream,
     /// `None` for a connection to the node's own address, which can't move.
     flow: Option<Flow>,
+    origin: Origin,
     stage: Stage,
     tag: u32,
     unread: Unread,
@@ -95,11 +100,18 @@ struct Connection {
 }
 
 impl Connection {
-    fn new(socket: TcpStream, stream: Stream, flow: Option<Flow>, tag: u32) -> Self {
+    fn new(
+        socket: TcpStream,
+        stream: Stream,
+        origin: Origin,
+        flow: Option<Flow>,
+        tag: u32,
+    ) -> Self {
         Self {
             socket,
             stream,
             flow,
+            origin,
             stage: Stage::Live,
             tag,
             unread: Unread::Nothing,
@@ -135,7 +147,7 @@ impl Connection {
         }
         let mut has_read = false;
         for _ in 0..STEPS_PER_TURN {
-            match self.stream.step(reader.acceptor.as_ref(), reader.max_message_bytes)? {
+            match self.stream.step(reader, &mut self.origin)? {
                 Step::Message(kind, payload) => {
                     deliver(kind, payload);
                     // The owner may answer this message with a tag, which the next must carry.

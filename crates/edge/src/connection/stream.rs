@@ -4,8 +4,10 @@ use std::mem;
 
 use bytes::BytesMut;
 
+use super::{End, Reader};
 use crate::{
-    tls::{Acceptor, Tls, TlsError},
+    origin::Origin,
+    tls::{Tls, TlsError},
     websocket::{Step, WebSocket},
 };
 
@@ -22,14 +24,14 @@ pub(super) struct Stream {
 
 impl Stream {
     /// Handles one frame or one record.
-    pub(super) fn step(
-        &mut self,
-        acceptor: Option<&Acceptor>,
-        max_message_bytes: usize,
-    ) -> Result<Step, TlsError> {
-        let step = self.websocket.step(max_message_bytes);
+    pub(super) fn step(&mut self, reader: &Reader, origin: &mut Origin) -> Result<Step, End> {
+        let Reader { acceptor, proxies, max_message_bytes, .. } = reader;
+        let step = self.websocket.step(*max_message_bytes, |it| origin.read_request(it, proxies));
         if step != Step::Starved || self.input.is_empty() {
             return Ok(step);
+        }
+        if !origin.read_preamble(&mut self.input, proxies)? || self.input.is_empty() {
+            return Ok(Step::Starved);
         }
         let tls = match (&mut self.tls, acceptor) {
             (Some(tls), _) => tls,

@@ -35,7 +35,8 @@ impl Door {
         let door = self.ownership.door.0;
         self.listener.accept(table, now, |table, socket, client| {
             let SocketAddr::V4(client) = client else { unreachable!("doors are IPv4") };
-            let id = table.accept(socket, Some(Flow { door, client }), now)?;
+            let id =
+                table.accept(socket, (*client.ip()).into(), Some(Flow { door, client }), now)?;
             self.diversion.iter_mut().for_each(|diversion| diversion.add(id, client));
             Ok(())
         });

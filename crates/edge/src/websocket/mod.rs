@@ -6,6 +6,7 @@ mod tests;
 mod upgrade;
 
 use bytes::{Bytes, BytesMut};
+use httparse::Header;
 use serde::{Deserialize, Serialize};
 
 use self::frame::{Frame, Opcode};
@@ -61,10 +62,15 @@ pub(crate) struct WebSocket {
 const NORMAL_CLOSURE: u16 = 1000;
 
 impl WebSocket {
-    /// Handles the request, or one frame.
-    pub(crate) fn step(&mut self, max_message_bytes: usize) -> Step {
+    /// Handles the request, or one frame. `greet` sees the request's headers, and returns lines to
+    /// add to the answer.
+    pub(crate) fn step(
+        &mut self,
+        max_message_bytes: usize,
+        greet: impl FnOnce(&[Header]) -> String,
+    ) -> Step {
         let step = match self.stage {
-            Stage::Upgrading => self.upgrade(),
+            Stage::Upgrading => self.upgrade(greet),
             Stage::Open => self.read_frame(max_message_bytes),
             Stage::Ended => Ok(Step::Ended),
         };
@@ -111,8 +117,8 @@ impl WebSocket {
         self.input = BytesMut::new();
     }
 
-    fn upgrade(&mut self) -> Result<Step, Violation> {
-        let Some(answer) = upgrade::take(&mut self.input)? else { return Ok(Step::Starved) };
+    fn upgrade(&mut self, greet: impl FnOnce(&[Header]) -> String) -> Result<Step, Violation> {
+        let Some(answer) = upgrade::take(&mut self.input, greet)? else { return Ok(Step::Starved) };
         self.output.extend_from_slice(answer.as_bytes());
         self.stage = Stage::Open;
         Ok(Step::Progress)

@@ -30,7 +30,7 @@ fn run<'a>(pieces: impl IntoIterator<Item = &'a [u8]>) -> Transcript {
     for piece in pieces {
         socket.input.extend_from_slice(piece);
         while !transcript.ended {
-            match socket.step(LIMIT) {
+            match socket.step(LIMIT, |_| String::new()) {
                 Step::Starved => break,
                 Step::Progress => {}
                 Step::Message(kind, payload) => transcript.messages.push((kind, payload)),

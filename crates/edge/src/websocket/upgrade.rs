@@ -15,7 +15,10 @@ pub(super) const REFUSAL: &[u8] = b"HTTP/1.1 426 Upgrade Required\r\nUpgrade: we
     Content-Length: 30\r\n\r\nThis address speaks WebSocket.";
 
 /// Takes the request off `input` once all of it is there, and returns the answer.
-pub(super) fn take(input: &mut BytesMut) -> Result<Option<String>, Violation> {
+pub(super) fn take(
+    input: &mut BytesMut,
+    greet: impl FnOnce(&[httparse::Header]) -> String,
+) -> Result<Option<String>, Violation> {
     let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
     let mut request = httparse::Request::new(&mut headers);
     let length = match request.parse(&input[..input.len().min(MAX_REQUEST_BYTES)]) {
@@ -27,10 +30,11 @@ pub(super) fn take(input: &mut BytesMut) -> Result<Option<String>, Violation> {
     let mut digest = sha1_smol::Sha1::from(key);
     digest.update(KEY_SUFFIX);
     let accept = BASE64.encode(&digest.digest().bytes());
+    let greeting = greet(request.headers);
     input.advance(length);
     Ok(Some(format!(
         "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
-         Sec-WebSocket-Accept: {accept}\r\n\r\n"
+         Sec-WebSocket-Accept: {accept}\r\n{greeting}\r\n"
     )))
 }
 

@@ -4,4 +4,5 @@ mod clients;
 mod connections;
 mod moves;
 mod network;
+mod proxies;
 mod server;

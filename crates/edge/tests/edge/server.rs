@@ -11,7 +11,7 @@ use decant_core::{
     api::door::{DoorAction, DoorEvent},
     ids::ConnectionId,
 };
-use decant_edge::{Edge, EdgeConfig, EdgeEvent, Limits};
+use decant_edge::{Edge, EdgeConfig, EdgeEvent, Limits, Proxies};
 use mio::{Events, Poll, Token, Waker};
 
 use crate::clients::{self, PATIENCE};
@@ -45,7 +45,12 @@ pub(crate) struct Server {
 }
 
 pub(crate) fn config(limits: Limits) -> EdgeConfig {
-    EdgeConfig { listen: "127.0.0.1:0".parse().unwrap(), tls: Some(clients::identity()), limits }
+    EdgeConfig {
+        listen: "127.0.0.1:0".parse().unwrap(),
+        tls: Some(clients::identity()),
+        proxies: Proxies::default(),
+        limits,
+    }
 }
 
 impl Server {

@@ -4,7 +4,7 @@ use super::{Config, ConfigError};
 
 const MAX_NAME_BYTES: usize = 63;
 
-fn require(holds: bool, key: &str, problem: &str) -> Result<(), ConfigError> {
+pub(super) fn require(holds: bool, key: &str, problem: &str) -> Result<(), ConfigError> {
     if holds { Ok(()) } else { Err(ConfigError::key(key, problem)) }
 }
 
@@ -17,6 +17,9 @@ impl Config {
             require(plain && fits, key, "use 1 to 63 letters, digits, `-`, `_` and `.`")?;
         }
         self.check_addresses()?;
+        let alone = self.balancer.is_none() || self.doors.is_none();
+        require(alone, "balancer", "sockets can't move behind a balancer, so leave [doors] out")?;
+        self.balancer.iter().try_for_each(|balancer| balancer.check())?;
         self.check_directory()?;
         self.check_numbers()
     }

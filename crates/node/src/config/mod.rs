@@ -1,5 +1,6 @@
 //! The node's configuration file. `docs/configuration.md` describes every key.
 
+mod balancer;
 mod check;
 mod doors;
 mod protocol;
@@ -50,6 +51,7 @@ pub struct Config {
     pub(crate) peers: Endpoint,
     pub(crate) clients: Clients,
     pub(crate) doors: Option<doors::Doors>,
+    pub(crate) balancer: Option<balancer::Balancer>,
     pub(crate) admin: Endpoint,
     pub(crate) directory: Directory,
     pub(crate) credentials: secrets::Files,
@@ -85,6 +87,7 @@ pub(crate) struct Endpoint {
 pub(crate) struct Clients {
     pub(crate) listen: SocketAddr,
     pub(crate) url: Option<String>,
+    tls: Option<bool>,
 }
 
 #[derive(Debug, Clone, Deserialize)]
@@ -160,8 +163,13 @@ impl Config {
         Ok(config)
     }
 
+    pub(crate) fn clients_use_tls(&self) -> bool {
+        self.clients.tls.unwrap_or(self.tls)
+    }
+
     pub(crate) fn settings(&self) -> decant_core::api::config::Config {
-        let doors = self.doors.as_ref().map(|doors| doors.pool(self.tls)).unwrap_or_default();
+        let doors =
+            self.doors.as_ref().map(|doors| doors.pool(self.clients_use_tls())).unwrap_or_default();
         decant_core::api::config::Config { doors, ..self.protocol.settings() }
     }
 

@@ -3,6 +3,7 @@
 use std::{fs, path::PathBuf};
 
 use decant_credentials::{Verifier, file};
+use decant_edge::TlsIdentity;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use serde::Deserialize;
 
@@ -24,6 +25,8 @@ pub(crate) struct Files {
 pub(crate) struct Secrets {
     /// Absent when TLS is off.
     pub(crate) certificates: Option<Certificates>,
+    /// Absent when TLS is off for clients.
+    pub(crate) door: Option<TlsIdentity>,
     pub(crate) verifier: Verifier,
     pub(crate) admin_token: String,
 }
@@ -33,8 +36,6 @@ pub(crate) struct Certificates {
     pub(crate) ca: Vec<u8>,
     pub(crate) peer_certificate: Vec<u8>,
     pub(crate) peer_key: Vec<u8>,
-    pub(crate) door_certificate: Vec<u8>,
-    pub(crate) door_key: Vec<u8>,
 }
 
 impl Secrets {
@@ -44,6 +45,7 @@ impl Secrets {
         let admin_token = files.read("admin_token", &files.admin_token, file::ADMIN_TOKEN)?;
         Ok(Self {
             certificates: config.tls.then(|| files.certificates()).transpose()?,
+            door: config.clients_use_tls().then(|| files.door()).transpose()?,
             verifier: Verifier::new(token_key).map_err(|why| bad("token_key", why))?,
             admin_token: String::from_utf8_lossy(admin_token.trim_ascii()).into_owned(),
         })
@@ -67,13 +69,23 @@ impl Files {
     fn certificates(&self) -> Result<Certificates, ConfigError> {
         let certificate = |key, path, default| self.pem::<CertificateDer>(key, path, default);
         let private = |key, path, default| self.pem::<PrivateKeyDer>(key, path, default);
-        let (peer, door) = (&self.peer_certificate, &self.door_certificate);
+        let peer = &self.peer_certificate;
         Ok(Certificates {
             ca: certificate("ca", &self.ca, file::CA)?,
             peer_certificate: certificate("peer_certificate", peer, file::PEER_CERTIFICATE)?,
             peer_key: private("peer_key", &self.peer_key, file::PEER_KEY)?,
-            door_certificate: certificate("door_certificate", door, file::DOOR_CERTIFICATE)?,
-            door_key: private("door_key", &self.door_key, file::DOOR_KEY)?,
+        })
+    }
+
+    fn door(&self) -> Result<TlsIdentity, ConfigError> {
+        let (certificate, key) = (&self.door_certificate, &self.door_key);
+        Ok(TlsIdentity {
+            certificate_pem: self.pem::<CertificateDer>(
+                "door_certificate",
+                certificate,
+                file::DOOR_CERTIFICATE,
+            )?,
+            key_pem: self.pem::<PrivateKeyDer>("door_key", key, file::DOOR_KEY)?,
         })
     }
 

@@ -24,8 +24,6 @@ fn certificates(authority: &Credentials, own: &Credentials) -> Certificates {
         ca: authority.ca.clone().into(),
         peer_certificate: own.peer_certificate.clone().into(),
         peer_key: own.peer_key.clone().into(),
-        door_certificate: Vec::new(),
-        door_key: Vec::new(),
     }
 }
 

@@ -54,6 +54,8 @@ fn a_bad_configuration_names_the_key() {
         "peers.lisen=127.0.0.1:1",
         "peers.listen=nowhere",
         "clients.url=http://example.com",
+        "balancer.trusted=['10.0.0.0/8']",
+        "balancer.lisen=1",
         "directory.etcd=['http://127.0.0.1:1']",
         "directory.ca=absent",
         "credentials.dir=absent",

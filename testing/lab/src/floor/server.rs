@@ -75,6 +75,7 @@ pub(crate) fn serve(path: &Path) -> Result<()> {
     let edge = EdgeConfig {
         listen: text(&config["clients"]["listen"]).parse()?,
         tls: (config["tls"].as_bool() == Some(true)).then_some(tls),
+        proxies: decant_edge::Proxies::default(),
         limits: Limits::default(),
     };
     let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(1024));

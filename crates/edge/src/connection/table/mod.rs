@@ -5,6 +5,7 @@ pub(super) mod moving;
 use std::{
     collections::VecDeque,
     io, mem,
+    net::IpAddr,
     time::{Duration, Instant},
 };
 
@@ -12,7 +13,7 @@ use decant_core::ids::ConnectionId;
 use mio::{Interest, Registry, Token, net::TcpStream};
 
 use super::{Connection, End, Flow, Reader, Stage, Unread, stream::Stream};
-use crate::{EdgeEvent, Kind, Limits, tls::Acceptor};
+use crate::{EdgeEvent, Kind, Limits, Proxies, origin::Origin, tls::Acceptor};
 
 /// The most connections that are read in one pass of the event loop.
 const TURNS_PER_PASS: usize = 256;
@@ -75,6 +76,7 @@ impl Table {
         registry: Registry,
         first_token: usize,
         acceptor: Option<Acceptor>,
+        proxies: Proxies,
         limits: Limits,
     ) -> Self {
         let max_message_bytes = limits.max_message_bytes;
@@ -82,7 +84,7 @@ impl Table {
             registry,
             first_token,
             limits,
-            reader: Reader { acceptor, max_message_bytes, buffer: vec![0; READ_BYTES] },
+            reader: Reader { acceptor, proxies, max_message_bytes, buffer: vec![0; READ_BYTES] },
             slots: Vec::new(),
             free: Vec::new(),
             players: VecDeque::new(),
@@ -109,11 +111,17 @@ impl Table {
     pub(crate) fn accept(
         &mut self,
         socket: TcpStream,
+        peer: IpAddr,
         flow: Option<Flow>,
         now: Instant,
     ) -> io::Result<ConnectionId> {
         let id = self.reserve();
-        let filled = self.fill(id, Connection::new(socket, Stream::default(), flow, 0), now);
+        let origin = match flow {
+            Some(_) => Origin::Socket(peer),
+            None => Origin::of_socket(peer, &self.reader.proxies),
+        };
+        let filled =
+            self.fill(id, Connection::new(socket, Stream::default(), origin, flow, 0), now);
         filled.map(|()| id).inspect_err(|_| self.free_reserved(id))
     }
 
@@ -270,6 +278,11 @@ impl Table {
     pub(crate) fn tag(&self, id: ConnectionId) -> Option<u32> {
         let slot = self.slots.get(index(id)).filter(|slot| slot.id == id)?;
         slot.connection.as_ref().filter(|c| c.stage != Stage::Closing).map(|c| c.tag)
+    }
+
+    pub(crate) fn client_address(&self, id: ConnectionId) -> Option<IpAddr> {
+        let slot = self.slots.get(index(id)).filter(|slot| slot.id == id)?;
+        slot.connection.as_ref()?.origin.client()
     }
 
     pub(crate) fn set_tag(&mut self, id: ConnectionId, tag: u32) {

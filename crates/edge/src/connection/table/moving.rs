@@ -19,6 +19,7 @@ use crate::{
     connection::{Connection, End, Flow, Stage, Unread, stream::Stream},
     kernel::repair::{self, SilentSocket, TcpImage},
     listener,
+    origin::Origin,
     websocket::WebSocket,
 };
 
@@ -131,8 +132,14 @@ impl Table {
         let Dormant { socket, stream, flow, tag } = dormant;
         let woken = socket.wake().and_then(|socket| {
             listener::tune(&socket)?;
-            let mut connection =
-                Connection::new(TcpStream::from_std(socket.into()), stream, Some(flow), tag);
+            let origin = Origin::Socket((*flow.client.ip()).into());
+            let mut connection = Connection::new(
+                TcpStream::from_std(socket.into()),
+                stream,
+                origin,
+                Some(flow),
+                tag,
+            );
             connection.unread = Unread::Bytes;
             self.fill(id, connection, Instant::now())
         });

@@ -1,0 +1,61 @@
+//! The `[balancer]` table.
+
+use std::net::IpAddr;
+
+use decant_edge::{Forwarding, Proxies};
+use ipnet::IpNet;
+use serde::Deserialize;
+
+use super::{ConfigError, check::require};
+
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Balancer {
+    #[serde(default)]
+    trusted: Vec<Network>,
+    #[serde(default)]
+    proxy_protocol: bool,
+    header: Option<String>,
+}
+
+#[derive(Debug, Clone, Deserialize)]
+#[serde(try_from = "String")]
+struct Network(IpNet);
+
+impl TryFrom<String> for Network {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let network = text.parse().or_else(|_| text.parse::<IpAddr>().map(IpNet::from));
+        network.map(Self).map_err(|_| "write an address, or a network such as 10.0.0.0/24")
+    }
+}
+
+impl Balancer {
+    pub(super) fn check(&self) -> Result<(), ConfigError> {
+        let both = self.proxy_protocol && self.header.is_some();
+        require(!both, "balancer.header", "set either this or balancer.proxy_protocol")?;
+        let forwards = self.proxy_protocol || self.header.is_some();
+        require(
+            forwards != self.trusted.is_empty(),
+            "balancer.trusted",
+            "list the balancer's addresses here if, and only if, balancer.proxy_protocol or \
+             balancer.header is set",
+        )?;
+        let is_name = |name: &String| {
+            !name.is_empty() && name.bytes().all(|b| b.is_ascii_alphanumeric() || b == b'-')
+        };
+        require(
+            self.header.iter().all(is_name),
+            "balancer.header",
+            "write the name of a header, such as X-Forwarded-For",
+        )
+    }
+
+    pub(crate) fn proxies(&self) -> Proxies {
+        Proxies {
+            trusted: self.trusted.iter().map(|network| network.0).collect(),
+            forwarding: self.header.clone().map_or(Forwarding::ProxyProtocol, Forwarding::Header),
+        }
+    }
+}
