@@ -2,11 +2,12 @@
 
 #![allow(missing_docs, reason = "the fields of messages are described with their types")]
 
-pub mod ledger;
 pub mod puppet;
+pub mod troublemaker;
 pub mod upgrade;
 
 use decant::Game;
+use decant_harness::ledger::Ledger;
 
 /// The game that a node's first argument names.
 pub fn game(name: &str) -> Option<Game> {
@@ -17,5 +18,6 @@ pub fn game(name: &str) -> Option<Game> {
         "arcade-2-botched" => arcade_2.actor::<upgrade::Player<false>>(),
         _ => return None,
     };
-    Some(game.actor::<ledger::Ledger>().actor::<puppet::Puppet>().effect(puppet::do_chore))
+    let game = troublemaker::add_to(game);
+    Some(game.actor::<Ledger>().actor::<puppet::Puppet>().effect(puppet::do_chore))
 }

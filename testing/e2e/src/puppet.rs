@@ -6,9 +6,8 @@ use decant::{
     Actor, Address, Client, Code, Context, Failure, Handle, HandleAnswer, Inbox, Job, Ref,
     SessionId, TimerId, message,
 };
+use decant_harness::ledger::{Enter, Ledger};
 use serde::{Deserialize, Serialize};
-
-use crate::ledger::{Enter, Ledger};
 
 /// The state is also the answer to every [`Order`].
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

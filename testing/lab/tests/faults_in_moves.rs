@@ -84,8 +84,8 @@ fn survives(fault: &str, phase: &str) {
     let plan = Plan::new(env!("CARGO_BIN_EXE_decant-lab"));
     let options = Options { aftermath: Duration::from_secs(1), ..Options::new(plan) };
     let cluster = run::start_cluster(&workload, &options).unwrap();
-    if !cluster.moves_sockets() && (phase == "sockets" || fault.contains("cut")) {
-        return eprintln!("not tested: this case needs network namespaces, so run it as root");
+    if (phase == "sockets" || fault.contains("cut")) && cluster.skips_without_root() {
+        return;
     }
     let report = run::run_on(&cluster, workload, &options);
     let report = report.unwrap_or_else(|error| panic!("{error:#}\n{}", logs(&cluster)));

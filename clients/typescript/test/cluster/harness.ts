@@ -1,4 +1,4 @@
-// What the programs in this folder share. `examples/arcade/tests/clients` starts them.
+// What the programs in this folder share. `testing/e2e/tests/clients` starts them.
 
 import { createInterface } from "node:readline";
 import WebSocket from "ws";
@@ -23,7 +23,7 @@ export type Lobby = {
   pushes: { said: { from: string; text: string }; waiting: { players: string[] } };
 };
 
-/** See `Order` and `Report` in `examples/arcade/tests/clients/talk.rs`. */
+/** See `Order` and `Report` in `testing/e2e/tests/clients/talk.rs`. */
 export interface Talker {
   talk(): unknown;
   hush(): Promise<unknown>;

@@ -36,7 +36,10 @@ pub(crate) fn shell(script: &str) {
 /// Puts this thread in a new network, with two hosts of which the first has the door.
 pub(crate) fn two_hosts(hook: Option<Vec<String>>) -> Option<[Host; 2]> {
     if let Err(error) = unshare(CloneFlags::CLONE_NEWNET) {
-        eprintln!("SKIPPED: socket moves need root, and a namespace was refused: {error}");
+        // The test runner would hide an `eprintln!`.
+        let line =
+            format!("SKIPPED: socket moves need root, and a namespace was refused: {error}\n");
+        std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes()).unwrap();
         return None;
     }
     shell("ip link add br0 up type bridge; ip address add 10.0.0.1/24 dev br0");

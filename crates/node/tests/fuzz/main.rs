@@ -5,7 +5,6 @@
 //!
 //! `DECANT_FUZZ_SEEDS=0..5000` picks the seeds.
 
-#[path = "../game/counters.rs"]
 mod counters;
 mod world;
 

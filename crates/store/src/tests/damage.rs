@@ -157,7 +157,9 @@ impl Drop for Tiny {
 #[test]
 fn a_full_disk_keeps_what_it_synced_and_works_again_with_room() {
     let Some(tiny) = Tiny::mount() else {
-        return eprintln!("skipped: mounting a small file system needs root");
+        // The test runner would hide an `eprintln!`.
+        let line = b"SKIPPED: mounting a small file system needs root\n";
+        return std::io::Write::write_all(&mut std::io::stderr(), line).unwrap();
     };
     let (path, ballast) = (tiny.0.path().join("data"), tiny.0.path().join("ballast"));
     fs::write(&ballast, vec![1; 300_000]).unwrap();

@@ -3,14 +3,14 @@
 use anyhow::{Result, bail};
 use decant::{Actor, Code, Ref, message};
 use decant_client::Error;
-use decant_e2e::ledger::{Account, Audit};
 use decant_e2e::puppet::{ChoreDone, Noise, Order, Puppet};
 use decant_harness::cluster::Plan;
+use decant_harness::ledger::{Account, Audit};
 use decant_wire::{Delivery, DoorFrame, typed};
 use serde::{Deserialize, Serialize};
 use tungstenite::protocol::frame::coding::CloseCode;
 
-use crate::support::{Crowd, Raw, Stage, eventually, plan};
+use crate::support::{Crowd, RawClient, Stage, eventually, plan};
 
 #[derive(Serialize, Deserialize)]
 struct Unheard {}
@@ -56,16 +56,17 @@ fn unknown_malformed_oversized_and_forged_messages_get_clear_errors() -> Result<
     assert_eq!(line.refusal(ChoreDone { id: "forged".into() })?.code, Code::Denied);
     assert_eq!(line.ask(Order::Show)?, Puppet::default());
 
-    let mut client = Raw::connect(&stage, "mallory", 1)?;
-    client.write_text("{\"type\":")?;
-    assert_eq!(client.read_to_end()?.1.code, Code::Malformed);
+    let mut client = RawClient::resumable(&stage, "mallory", 1)?;
+    client.socket.send("{\"type\":".into())?;
+    assert_eq!(client.read_to_end().1.code, Code::Malformed);
 
-    let mut client = Raw::connect(&stage, "mallory", 2)?;
+    let mut client = RawClient::resumable(&stage, "mallory", 2)?;
     // The door may close the connection before all of it is written.
-    let _ = client.write_text(&"x".repeat(decant_wire::MAX_MESSAGE_BYTES + 1));
-    assert_eq!(client.read_close()?, CloseCode::Size);
+    let _ = client.socket.send("x".repeat(decant_wire::MAX_MESSAGE_BYTES + 1).into());
+    assert_eq!(client.read_close(), CloseCode::Size);
 
-    let no_such_kind = Raw::connect(&stage, "bob", 1)?.join(&"dragon/1".parse()?).unwrap_err();
+    let no_such_kind =
+        RawClient::resumable(&stage, "bob", 1)?.subscribe(&"dragon/1".parse()?).unwrap_err();
     assert!(no_such_kind.to_string().contains("no actors of kind"), "{no_such_kind}");
     crowd.finish_undisturbed()
 }
@@ -87,8 +88,8 @@ fn a_client_that_stops_reading_gets_a_reason_and_no_gap_and_delays_nobody() -> R
     let stage = Stage::start(Plan { tls: false, ..plan(4, &[]) })?;
     let crowd = Crowd::start(&stage)?;
     let puppet = Puppet::at("loud");
-    let mut sleeper = Raw::connect(&stage, "sleeper", 1)?;
-    sleeper.join(puppet.address())?;
+    let mut sleeper = RawClient::resumable(&stage, "sleeper", 1)?;
+    sleeper.subscribe(puppet.address())?;
 
     let line = stage.player("ann", &puppet)?;
     for number in 1..=SHOUTS {
@@ -100,7 +101,7 @@ fn a_client_that_stops_reading_gets_a_reason_and_no_gap_and_delays_nobody() -> R
     }
     assert_eq!(line.ask(Order::Show)?.departures, [("sleeper".into(), Code::TooSlow)]);
 
-    let (frames, why) = sleeper.read_to_end()?;
+    let (frames, why) = sleeper.read_to_end();
     assert_eq!(why.code, Code::TooSlow);
     assert!((1..SHOUTS).contains(&(frames.len() as u64)), "{} frames", frames.len());
     for (number, frame) in (1..).zip(frames) {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use decant::Actor;
-use decant_e2e::ledger::{Account, Enter, Ledger};
 use decant_harness::cluster::retry;
+use decant_harness::ledger::{Account, Enter, Ledger};
 use tokio::sync::watch;
 
 use crate::support::{Stage, plan};

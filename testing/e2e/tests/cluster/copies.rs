@@ -100,6 +100,9 @@ fn with_too_many_copies_lost_actors_stop_and_never_restart_empty() -> Result<()>
 #[test]
 fn a_node_that_only_its_clients_can_reach_hands_them_over() -> Result<()> {
     let stage = Stage::start(Plan { network: NetworkKind::NoDoors, ..plan(4, &[]) })?;
+    if stage.skips_without_root() {
+        return Ok(());
+    }
     let crowd = Crowd::start(&stage)?;
     let fullest = stage.statuses().into_iter().max_by_key(|status| status.connections);
     let node = fullest.context("no node answers")?.name;

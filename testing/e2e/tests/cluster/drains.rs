@@ -142,6 +142,9 @@ fn a_busy_handler_that_is_not_deterministic_does_not_hang_a_drain() -> Result<()
 #[test]
 fn drains_end_while_the_writer_of_a_log_that_they_keep_is_cut_from_the_directory() -> Result<()> {
     let stage = Stage::start(plan(5, &[]))?;
+    if stage.skips_without_root() {
+        return Ok(());
+    }
     let crowd = Crowd::start(&stage)?;
     let writer = stage.location(&Crowd::ledger(0))?.node;
     let replicas = || {

@@ -4,11 +4,11 @@ use std::{fs, thread::sleep, time::Duration};
 
 use anyhow::{Result, ensure};
 use decant::{Actor, Code};
-use decant_e2e::ledger::{Account, Audit, Enter, Ledger};
 use decant_e2e::puppet::{Chore, Order, Puppet};
 use decant_harness::cluster::Plan;
+use decant_harness::ledger::{Account, Audit, Enter, Ledger};
 
-use crate::support::{Crowd, Line, Raw, Stage, eventually, plan};
+use crate::support::{Crowd, Line, RawClient, Stage, eventually, plan};
 
 /// An order to end, which leaves an entry in `ledger/ends`.
 fn end(number: u64) -> Order {
@@ -138,19 +138,19 @@ fn a_clients_resend_does_not_run_in_the_actors_next_life() -> Result<()> {
     let stage = Stage::start(Plan { tls: false, ..plan(4, &[]) })?;
     let crowd = Crowd::start(&stage)?;
     let (puppet, ledger) = (Puppet::at("phoenix"), stage.backend(&Ledger::at("ends"))?);
-    let mut first = Raw::connect(&stage, "ann", 1)?;
-    let binding = first.join(puppet.address())?;
-    first.tell(1, &end(1))?;
+    let mut first = RawClient::resumable(&stage, "ann", 1)?;
+    let binding = first.subscribe(puppet.address())?;
+    first.tell(1, &end(1));
     await_ends(&ledger, 1)?;
     drop(first);
     let next_life = stage.player("bob", &puppet)?;
     next_life.ask(Order::Count)?;
     stage.displace(&puppet)?;
 
-    let mut second = Raw::connect(&stage, "ann", 2)?;
-    second.resume(puppet.address(), binding)?;
-    second.tell(1, &end(1))?;
-    assert_eq!(second.read_to_end()?.1.code, Code::Ended);
+    let mut second = RawClient::resumable(&stage, "ann", 2)?;
+    second.resume(puppet.address(), binding);
+    second.tell(1, &end(1));
+    assert_eq!(second.read_to_end().1.code, Code::Ended);
     assert_eq!(next_life.ask(Order::Show)?.count, 1);
     await_ends(&ledger, 1)?;
     crowd.finish_undisturbed()
@@ -163,9 +163,9 @@ fn a_sender_that_stays_away_expires_and_its_resend_is_refused() -> Result<()> {
     let crowd = Crowd::start(&stage)?;
     let puppet = Puppet::at("patient");
     let watcher = stage.player("watcher", &puppet)?;
-    let mut first = Raw::connect(&stage, "ann", 1)?;
-    let binding = first.join(puppet.address())?;
-    first.tell(1, &Order::Count)?;
+    let mut first = RawClient::resumable(&stage, "ann", 1)?;
+    let binding = first.subscribe(puppet.address())?;
+    first.tell(1, &Order::Count);
     eventually(|| check!(watcher.ask(Order::Show)?.count == 1, "it hasn't run"))?;
     drop(first);
     stage.displace(&puppet)?;
@@ -174,10 +174,10 @@ fn a_sender_that_stays_away_expires_and_its_resend_is_refused() -> Result<()> {
         let departures = watcher.ask(Order::Show)?.departures;
         check!(departures == [("ann".into(), Code::Expired)], "{departures:?}")
     })?;
-    let mut second = Raw::connect(&stage, "ann", 2)?;
-    second.resume(puppet.address(), binding)?;
-    second.tell(1, &Order::Count)?;
-    assert_eq!(second.read_to_end()?.1.code, Code::Expired);
+    let mut second = RawClient::resumable(&stage, "ann", 2)?;
+    second.resume(puppet.address(), binding);
+    second.tell(1, &Order::Count);
+    assert_eq!(second.read_to_end().1.code, Code::Expired);
     assert_eq!(watcher.ask(Order::Show)?.count, 1);
     crowd.finish_undisturbed()
 }
@@ -188,9 +188,9 @@ fn an_ended_actor_whose_sender_expired_leaves_nothing_behind() -> Result<()> {
         Stage::start(Plan { tls: false, ..plan(3, &["protocol.session_timeout_ms=2000"]) })?;
     let ledger = stage.backend(&Ledger::at("ends"))?;
     for number in 1..=20 {
-        let mut client = Raw::connect(&stage, &format!("ghost-{number}"), 1)?;
-        client.join(Puppet::at(number).address())?;
-        client.tell(1, &end(number))?;
+        let mut client = RawClient::resumable(&stage, &format!("ghost-{number}"), 1)?;
+        client.subscribe(Puppet::at(number).address())?;
+        client.tell(1, &end(number));
         await_ends(&ledger, number)?;
     }
     await_counts(&stage, (1, 0))
@@ -201,9 +201,9 @@ fn an_ended_actor_is_counted_as_a_remnant_wherever_it_goes_until_it_lives_again(
     let stage = Stage::start(Plan { tls: false, ..plan(4, &[]) })?;
     let ledger = stage.backend(&Ledger::at("ends"))?;
     let puppet = Puppet::at("mayfly");
-    let mut client = Raw::connect(&stage, "ann", 1)?;
-    client.join(puppet.address())?;
-    client.tell(1, &end(1))?;
+    let mut client = RawClient::resumable(&stage, "ann", 1)?;
+    client.subscribe(puppet.address())?;
+    client.tell(1, &end(1));
     await_ends(&ledger, 1)?;
     await_counts(&stage, (1, 1))?;
     stage.displace(&puppet)?;

@@ -2,12 +2,8 @@
 //!
 //! Nearly every test runs beside a [`support::Crowd`], whose every message is checked.
 
-/// Like `ensure!`, but as a value, for the end of a closure.
-macro_rules! check {
-    ($condition:expr, $($complaint:tt)+) => {
-        if $condition { Ok(()) } else { Err(anyhow::anyhow!($($complaint)+)) }
-    };
-}
+#[macro_use(check)]
+extern crate decant_harness;
 
 mod bad_input;
 mod balancing;

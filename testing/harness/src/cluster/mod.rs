@@ -122,6 +122,18 @@ impl Plan {
             keep_logs: None,
         }
     }
+
+    /// The same plan with further settings, each written `KEY=VALUE`.
+    ///
+    /// # Panics
+    /// If one is written otherwise.
+    #[must_use]
+    pub fn with(mut self, settings: &[&str]) -> Self {
+        for setting in settings {
+            set(&mut self.settings, setting).expect("a setting");
+        }
+        self
+    }
 }
 
 /// A running cluster. Dropping it ends every process and deletes every file.
@@ -196,6 +208,16 @@ impl Cluster {
     /// Whether drains move sockets. If not, clients get handovers.
     pub fn moves_sockets(&self) -> bool {
         !self.doors.is_empty()
+    }
+
+    /// Whether the cluster runs without the network namespaces that cuts and socket moves need. If
+    /// so, this says that the calling test is skipped, and the test should return.
+    pub fn skips_without_root(&self) -> bool {
+        let skips = !self.site.network.is_bridged();
+        if skips {
+            crate::say_skipped("cuts and socket moves need network namespaces, so run it as root");
+        }
+        skips
     }
 
     /// Whether the nodes' folders are in memory rather than on a disk.

@@ -1,0 +1,84 @@
+//! The `decant` command. `docs/cli.md` describes it.
+
+mod cluster;
+mod commands;
+mod failure;
+mod output;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+use crate::{
+    cluster::Access,
+    commands::{actors, credentials, directory, drain, roll, status},
+    failure::{EXIT_CODES, Failure},
+    output::Output,
+};
+
+/// Looks at a Decant cluster, and empties its nodes.
+#[derive(Parser)]
+#[command(name = "decant", version, after_help = EXIT_CODES)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    access: Access,
+    /// Print one JSON value, for an error too
+    #[arg(long, global = true, help_heading = "Global options")]
+    json: bool,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Sum up the cluster, and list whatever needs an operator
+    Status,
+    /// List the nodes and their load
+    Nodes,
+    /// Show which node runs an actor
+    Where(actors::Where),
+    /// Move one actor to one node
+    Move(actors::Move),
+    /// Empty nodes until they are safe to switch off
+    Drain(drain::Drain),
+    /// Cancel or end a drain, so that the node takes its share again
+    Uncordon(drain::Uncordon),
+    /// Drain nodes a few at a time, run a command for each, and wait for its return
+    Roll(roll::Roll),
+    /// List the actors that are kept from running because a turn never ended
+    Quarantine(actors::Quarantine),
+    /// Make the keys and certificates of a new cluster
+    Credentials(credentials::Generate),
+    /// Make a token with which a client can connect
+    Token(credentials::Token),
+    /// Serve the development directory, or recover a lost one
+    #[command(subcommand)]
+    Directory(directory::Command),
+}
+
+/// Runs the command that this process was given, and returns its exit code.
+#[tokio::main(flavor = "current_thread")]
+pub async fn main() -> ExitCode {
+    let Arguments { command, access, json } = Arguments::parse();
+    let output = Output { json };
+    match run(command, &access, output).await {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(failure) => failure.report(output),
+    }
+}
+
+async fn run(command: Command, access: &Access, output: Output) -> Result<(), Failure> {
+    match command {
+        Command::Status => status::summary(&access.connect().await?, output).await,
+        Command::Nodes => status::nodes(&access.connect().await?, output).await,
+        Command::Where(it) => it.run(&access.connect().await?, output).await,
+        Command::Move(it) => it.run(&access.connect().await?, output).await,
+        Command::Drain(it) => it.run(&access.connect().await?, output).await,
+        Command::Uncordon(it) => it.run(&access.connect().await?, output).await,
+        Command::Roll(it) => it.run(&access.connect().await?, output).await,
+        Command::Quarantine(it) => it.run(&access.connect().await?, output).await,
+        Command::Credentials(it) => it.run(output),
+        Command::Token(it) => it.run(access, output),
+        Command::Directory(it) => it.run(access, output).await,
+    }
+}

@@ -1,0 +1,23 @@
+//! The commands that need no cluster. The others are tested in `testing/e2e/tests/operator`.
+
+use std::process::Command;
+
+use decant_credentials::{Credentials, Verifier};
+
+#[test]
+fn credentials_are_made_once_and_sign_tokens() {
+    let folder = tempfile::tempdir().unwrap();
+    let decant = |line: &str, code| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_decant"));
+        let output = command.args(line.split(' ')).current_dir(&folder).output().unwrap();
+        assert_eq!(output.status.code(), Some(code), "{line}: {output:?}");
+        output.stdout
+    };
+    decant("credentials keys --door play.example.com", 0);
+    decant("credentials keys", 2);
+    let made = decant("token ada room/* --credentials keys --json", 0);
+    let made: serde_json::Value = serde_json::from_slice(&made).unwrap();
+    let key = Credentials::read(&folder.path().join("keys")).unwrap().token_key;
+    let claims = Verifier::new(key).unwrap().verify(made["token"].as_str().unwrap()).unwrap();
+    assert!(claims.subject == "ada" && claims.actors == ["room/*"] && !claims.backend);
+}

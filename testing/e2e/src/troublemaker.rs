@@ -1,0 +1,152 @@
+//! A counter that misbehaves on request. Every message is answered with its value.
+
+use std::{
+    fs, hint,
+    path::PathBuf,
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
+    time::Duration,
+};
+
+use decant::{Actor, Context, Game, Handle, Inbox, Job, message};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::Error};
+
+#[derive(Default)]
+pub struct Counter(u64);
+
+/// Values at which the code around the handlers goes wrong.
+const SAVE_FAILS: u64 = 1 << 40;
+const SAVE_HANGS: u64 = 1 << 41;
+const LOAD_HANGS: u64 = 1 << 42;
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+impl Serialize for Counter {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.0 {
+            SAVE_FAILS => Err(S::Error::custom("as requested")),
+            SAVE_HANGS => hang(),
+            value => value.serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Counter {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match u64::deserialize(deserializer)? {
+            LOAD_HANGS => hang(),
+            value => Ok(Self(value)),
+        }
+    }
+}
+
+/// Defines each message with its name, its body and its handler, and registers them all.
+macro_rules! messages {
+    ($($type:ident $name:literal ($body:ty) |$counter:pat_param, $value:pat_param, $cx:pat_param| $turn:expr;)*) => {
+        $(
+            #[derive(Serialize, Deserialize)]
+            pub struct $type(pub $body);
+            message!($type, $name => u64);
+
+            impl Handle<$type> for Counter {
+                fn handle(&mut self, message: $type, cx: &mut Context<Self>) -> u64 {
+                    let turn: fn(&mut u64, $body, &mut Context<Self>) =
+                        |$counter, $value, $cx| $turn;
+                    turn(&mut self.0, message.0, cx);
+                    self.0
+                }
+            }
+        )*
+
+        impl Actor for Counter {
+            const KIND: &str = "counter";
+
+            fn register(inbox: &mut Inbox<Self>) {
+                $(inbox.public::<$type>();)*
+            }
+        }
+    };
+}
+
+/// A body that does nothing but take room.
+type Padding = Option<String>;
+
+messages! {
+    Read "read" (Padding) |_, _, _| {};
+    Add "add" (Padding) |count, _, _| *count += 1;
+    Panic "panic" (()) |count, (), _| {
+        *count += 1000;
+        panic!("as requested");
+    };
+    Spin "spin" (()) |_, (), _| loop {
+        hint::spin_loop();
+    };
+    Hang "hang" (()) |_, (), _| hang();
+    Overflow "overflow" (()) |count, (), _| *count = descend(0);
+    Abort "abort" (()) |_, (), _| std::process::abort();
+    FailToSave "fail_to_save" (()) |count, (), _| *count = SAVE_FAILS;
+    HangInSave "hang_in_save" (()) |count, (), _| *count = SAVE_HANGS;
+    HangInLoad "hang_in_load" (()) |count, (), _| *count = LOAD_HANGS;
+    // A letter that no link can carry.
+    Bloat "bloat" (()) |count, (), cx| {
+        *count += 1000;
+        cx.tell(&Counter::at(cx.key()), padded_add(65 << 20));
+    };
+    // Takes 32 MB in timers, each just under the size limit of a message.
+    Grow "grow" (()) |_, (), cx| for _ in 0..8 {
+        cx.after(HOUR, padded_add((4 << 20) - 8));
+    };
+    // Goes round for ever, and is slow on any node but the process that the body names.
+    Toil "toil" ((u32, String)) |_, (pid, padding), cx| {
+        if pid != std::process::id() {
+            thread::sleep(Duration::from_millis(10));
+        }
+        cx.tell(&Counter::at(cx.key()), Toil((pid, padding)));
+    };
+    // Half of them fire at once.
+    ManyTimers "many_timers" (()) |_, (), cx| for _ in 0..100_000 {
+        cx.after(HOUR, Add(None));
+        cx.after(Duration::ZERO, Add(None));
+    };
+    // Makes the file that the body names, and then takes a while.
+    Dawdle "dawdle" (PathBuf) |_, marker, _| {
+        let _ = fs::write(marker, "");
+        (0..50).for_each(|_| thread::sleep(Duration::from_millis(10)));
+    };
+    BlockingEffect "blocking_effect" (()) |_, (), cx| _ = cx.effect(Work::Block);
+    FlakyEffect "flaky_effect" (()) |_, (), cx| _ = cx.effect(Work::FailOnce);
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+enum Work {
+    /// Blocks its thread.
+    Block,
+    /// Panics if it is the first work that the process does.
+    FailOnce,
+}
+message!(Work, "work" => Add);
+
+pub(crate) fn add_to(game: Game) -> Game {
+    game.actor::<Counter>().effect(|work: Work, _: Job| async move {
+        static FAILED_BEFORE: AtomicBool = AtomicBool::new(false);
+        if work == Work::Block {
+            thread::sleep(HOUR);
+        }
+        assert!(FAILED_BEFORE.swap(true, Ordering::Relaxed), "the first attempt fails");
+        Add(None)
+    })
+}
+
+fn padded_add(bytes: usize) -> Add {
+    Add(Some("x".repeat(bytes)))
+}
+
+fn descend(depth: u64) -> u64 {
+    if hint::black_box(depth) == u64::MAX { 0 } else { hint::black_box(descend(depth + 1)) + 1 }
+}
+
+fn hang() -> ! {
+    loop {
+        thread::park();
+    }
+}

@@ -1,0 +1,64 @@
+//! `--dev`.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    path::Path,
+    process::Stdio,
+};
+
+use decant_harness::{
+    cluster::{Process, tethered},
+    raw::RawClient,
+};
+use decant_wire::Code;
+use rustix::process::{Pid, Signal, kill_process};
+use tungstenite::Connector;
+
+use crate::{GAME, eventually};
+
+/// The local addresses, as the kernel prints them, of the process's listening sockets.
+fn listeners(pid: u32) -> Vec<String> {
+    let files = fs::read_dir(format!("/proc/{pid}/fd")).unwrap();
+    let files: Vec<_> = files.filter_map(|file| fs::read_link(file.ok()?.path()).ok()).collect();
+    let tables =
+        ["tcp", "tcp6"].map(|table| fs::read_to_string(format!("/proc/{pid}/net/{table}")));
+    let tables: String = tables.into_iter().flatten().collect();
+    let rows = tables.lines().map(|row| row.split_whitespace().collect::<Vec<_>>());
+    rows.filter(|row| row[3] == "0A" && files.contains(&format!("socket:[{}]", row[9]).into()))
+        .map(|row| row[1].to_owned())
+        .collect()
+}
+
+#[test]
+fn development_mode_works_alone_stays_on_the_loopback_and_leaves_nothing_behind() {
+    let mut command = tethered(GAME);
+    let mut node = Process(
+        command
+            .args(["--dev", "--port=0"])
+            .stdout(Stdio::piped())
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap(),
+    );
+    let mut lines = BufReader::new(node.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.next().unwrap().contains("one copy"));
+    let [url, token, _admin, credentials] =
+        [(); 4].map(|()| lines.next().unwrap().split_whitespace().nth(1).unwrap().to_owned());
+
+    let listeners = listeners(node.0.id());
+    assert_eq!(listeners.len(), 4, "peers, clients, admin and the directory");
+    assert!(listeners.iter().all(|address| address.starts_with("0100007F:")), "{listeners:?}");
+
+    let refusal = RawClient::at(&url, Connector::Plain).hello("", None).unwrap_err();
+    assert_eq!(refusal.code, Code::Denied);
+    // What was printed works at once.
+    let mut player = RawClient::at(&url, Connector::Plain);
+    player.hello(&token, None).unwrap();
+    player.join("counter/1").unwrap();
+    assert_eq!(player.ask("add"), Ok(1));
+
+    kill_process(Pid::from_child(&node.0), Signal::INT).unwrap();
+    assert!(eventually("it exits", || node.0.try_wait().unwrap()).success());
+    assert!(!Path::new(&credentials).parent().unwrap().exists());
+}

@@ -1,0 +1,104 @@
+//! SIGTERM, being given up, and a full disk.
+
+use std::{fs, io, thread};
+
+use decant_core::api::operator::Standing;
+use decant_harness::{
+    cluster::{Cluster, Disk},
+    raw::RawClient,
+};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::{GAME, actor_on, eventually, start};
+
+#[test]
+fn sigterm_drains_and_then_exits() {
+    let cluster = start(4, &[]);
+    let mut player = RawClient::joined(&cluster, "n1", &actor_on(&cluster, "n2"));
+    let mut count = 0;
+    thread::scope(|scope| {
+        let stopping = scope.spawn(|| cluster.terminate("n2").unwrap());
+        while !stopping.is_finished() {
+            count += 1;
+            assert_eq!(player.ask("add"), Ok(count));
+        }
+        assert!(stopping.join().unwrap().success(), "{}", cluster.log("n2"));
+    });
+    assert!(cluster.log("n2").contains("safe to switch off"));
+
+    // Nothing counts on that disk, so the cluster can lose another node at once.
+    cluster.switch_off("n2", Disk::Empty).unwrap();
+    cluster.switch_off("n3", Disk::Empty).unwrap();
+    assert_eq!(player.ask("add"), Ok(count + 1));
+}
+
+#[test]
+fn a_node_that_cannot_drain_says_why_and_serves_on_until_a_second_signal() {
+    let cluster = start(1, &[]);
+    let mut player = RawClient::joined(&cluster, "n1", "counter/1");
+    let pid = Pid::from_raw(cluster.pid("n1").unwrap() as i32).unwrap();
+    kill_process(pid, Signal::TERM).unwrap();
+    eventually("it says why", || cluster.log("n1").contains("the drain waits").then_some(()));
+    assert_eq!(player.ask("add"), Ok(1));
+    assert_eq!(cluster.terminate("n1").unwrap().code(), Some(1));
+}
+
+#[test]
+fn a_node_that_was_given_up_rejoins_in_the_same_process() {
+    let cluster = start(4, &[]);
+    let mut player = RawClient::joined(&cluster, "n1", &actor_on(&cluster, "n2"));
+    let first_run = cluster.status("n2").unwrap().id;
+    assert_eq!(player.ask("add"), Ok(1));
+    cluster.pause("n2").unwrap();
+    assert_eq!(player.ask("add"), Ok(2));
+    cluster.resume("n2").unwrap();
+
+    eventually("n2 runs under a new id", || {
+        cluster.status("n2").ok().filter(|status| status.ready && status.id != first_run)
+    });
+    cluster.wait_settled().unwrap();
+    cluster.check_processes().unwrap();
+    assert_eq!(player.ask("add"), Ok(3));
+}
+
+/// Restarts the node with its data on a small file system of its own.
+fn restart_on_a_small_disk(cluster: &Cluster, node: &str) {
+    cluster.terminate(node).unwrap();
+    let folder = cluster.data_dir(node);
+    let script = format!(r#"mount -t tmpfs -o size=200m small {folder:?} && exec {GAME:?} "$@""#);
+    let arguments = ["--map-root-user", "--mount", "sh", "-c", &script, "sh"];
+    cluster.restart_with(node, "unshare", &arguments).unwrap();
+    eventually("it is back", || cluster.status(node).ok().filter(|status| status.ready));
+    cluster.wait_settled().unwrap();
+}
+
+#[test]
+fn a_full_disk_is_named_and_the_cluster_works_around_it() {
+    let cluster = start(4, &[]);
+    restart_on_a_small_disk(&cluster, "n2");
+    let actor = actor_on(&cluster, "n2");
+    let mut player = RawClient::joined(&cluster, "n1", &actor);
+    let (pid, folder) = (cluster.pid("n2").unwrap(), cluster.data_dir("n2"));
+    let mut filler =
+        fs::File::create(format!("/proc/{pid}/root{}/filler", folder.display())).unwrap();
+    let full = io::copy(&mut io::repeat(1), &mut filler).unwrap_err();
+    assert_eq!(full.kind(), io::ErrorKind::StorageFull);
+
+    let (mut count, padding) = (0, "x".repeat(500_000));
+    eventually("the node runs out of room", || {
+        count += 1;
+        player.post(None, "add", &padding);
+        assert_eq!(player.answer(), Ok(count));
+        cluster.log("n2").contains("No space left").then_some(())
+    });
+    eventually("no log counts on that disk", || {
+        let members = cluster.overview().ok()?.members;
+        let mut others = members.iter().filter(|member| member.identity.name != "n2");
+        let spared = others.all(|other| {
+            other.standing == Standing::Active && !other.replicas.contains(&"n2".to_owned())
+        });
+        (spared && cluster.locate(&[actor.parse().unwrap()]).ok()?[0].node != "n2").then_some(())
+    });
+    cluster.switch_off("n2", Disk::Kept).unwrap();
+    assert_eq!(player.ask("add"), Ok(count + 1));
+}

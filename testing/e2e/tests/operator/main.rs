@@ -1,0 +1,12 @@
+//! The `decant` command, against real node processes and a real etcd, with players at play.
+
+mod command;
+mod daily;
+mod recovery;
+mod roll;
+
+use decant_harness::cluster::Plan;
+
+fn plan(nodes: usize) -> Plan {
+    Plan { nodes, ..Plan::new(env!("CARGO_BIN_EXE_scenario-node")) }
+}

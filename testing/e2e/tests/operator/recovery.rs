@@ -1,0 +1,97 @@
+//! The runbook's way back from an etcd that was lost.
+
+use std::{fs, time::SystemTime};
+
+use anyhow::{Result, ensure};
+use decant_core::api::operator::Phase;
+use decant_harness::{
+    cluster::{Cluster, Disk, retry},
+    crowd::Crowd,
+};
+
+use crate::{
+    command::{Exits, PATIENCE, decant, has},
+    plan,
+};
+
+fn recover(cluster: &Cluster) -> String {
+    format!("directory recover --etcd {}", cluster.directory().endpoints().join(","))
+}
+
+fn start_an_empty_etcd(cluster: &Cluster) -> Result<()> {
+    cluster.directory().start_all()?;
+    retry(PATIENCE, || {
+        has(&decant(cluster, "status").exits_with(6)?, "closed, because it is empty")
+    })
+}
+
+#[test]
+fn etcd_is_lost_in_a_drain_and_rebuilt_from_the_nodes() -> Result<()> {
+    let cluster = Cluster::start(plan(5).with(&["protocol.hold_points=true"]))?;
+    let players = Crowd::start(&cluster)?;
+    has(&decant(&cluster, &recover(&cluster)).exits_with(5)?, "nothing to recover")?;
+
+    // The second loss is of the recovered directory.
+    for (node, phase) in [("n2", Phase::Claiming), ("n3", Phase::Claimed)] {
+        cluster.arm(phase)?;
+        retry(PATIENCE, || decant(&cluster, &format!("drain {node} --no-wait")).exits_with(0))?;
+        cluster.park(phase, PATIENCE)?;
+        cluster.directory().destroy()?;
+        cluster.unpark()?;
+        start_an_empty_etcd(&cluster)?;
+
+        // Until every node has noticed, the command refuses.
+        let words = retry(PATIENCE, || decant(&cluster, &recover(&cluster)).exits_with(0))?;
+        has(&words, &format!("as {} nodes knew them", cluster.running().len()))?;
+        decant(&cluster, &format!("drain {node}")).exits_with(0)?;
+        cluster.switch_off(node, Disk::Empty)?;
+        cluster.wait_settled()?;
+    }
+    retry(PATIENCE, || decant(&cluster, "status").exits_with(0))?;
+    players.finish_undisturbed()
+}
+
+#[test]
+fn a_node_that_died_with_etcd_must_be_named() -> Result<()> {
+    let cluster = Cluster::start(plan(5))?;
+    let players = Crowd::start(&cluster)?;
+    cluster.directory().destroy()?;
+    cluster.kill("n4")?;
+    start_an_empty_etcd(&cluster)?;
+
+    retry(PATIENCE, || {
+        has(&decant(&cluster, &recover(&cluster)).exits_with(5)?, "no answer from n4")
+    })?;
+    decant(&cluster, &recover(&cluster)).args(["--without", "n4"]).exits_with(0)?;
+    cluster.wait_settled()?;
+    cluster.restart("n4")?;
+    cluster.wait_settled()?;
+    players.finish().map(drop)
+}
+
+#[test]
+fn nodes_that_restarted_after_the_loss_remember_enough() -> Result<()> {
+    let cluster = Cluster::start(plan(4))?;
+    let players = Crowd::start(&cluster)?;
+    let (nodes, lost) = (cluster.running(), SystemTime::now());
+    cluster.directory().destroy()?;
+    for node in &nodes {
+        let memory = cluster.data_dir(node).join("directory-memory.json");
+        retry(PATIENCE, || {
+            ensure!(fs::metadata(&memory)?.modified()? > lost, "{node} has not saved its memory");
+            Ok(())
+        })?;
+    }
+    cluster.kill_together(&nodes)?;
+    cluster.directory().start_all()?;
+    nodes.iter().try_for_each(|node| cluster.restart(node))?;
+
+    retry(PATIENCE, || {
+        has(&decant(&cluster, &recover(&cluster)).exits_with(5)?, "no answer from n2, n3, n4")
+    })?;
+    let all: Vec<_> = nodes.iter().map(|node| cluster.admin_address(node).to_string()).collect();
+    let line = format!("{} --admin {}", recover(&cluster), all.join(","));
+    retry(PATIENCE, || decant(&cluster, &line).exits_with(0))?;
+    cluster.wait_settled()?;
+    players.finish().map(drop)
+}
