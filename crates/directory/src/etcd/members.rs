@@ -1,24 +1,26 @@
 //! A connection to each member of etcd, and the choice among them.
 //!
-//! The client library's own balancer would send every third request to a paused member.
+//! gRPC's own balancer would send every third request to a paused member.
 
 use std::{
     fs,
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
-use etcd_client::{Channel, Client, ConnectOptions, GetOptions, GetResponse};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep},
 };
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 
-use super::unreachable;
+use super::{
+    client::Client,
+    messages::{Range, RangeResponse},
+};
 use crate::{Error, EtcdOptions, EtcdTls, store::within};
 
 /// How long the preferred member has a read to itself, before the others are asked too.
@@ -46,32 +48,29 @@ struct Search {
 
 struct Member {
     endpoint: Endpoint,
-    connection: tokio::sync::Mutex<Option<(Client, Instant)>>,
+    connection: Mutex<Option<(Client, Instant)>>,
 }
 
 impl Member {
-    async fn client(&self) -> Result<Client, Error> {
-        let mut connection = self.connection.lock().await;
-        if let Some((client, _)) = &*connection {
-            return Ok(client.clone());
-        }
-        let options = ConnectOptions::new().with_require_leader(true);
-        let channel = Channel::Tonic(self.endpoint.connect_lazy());
-        let client = Client::from_channel(channel, Some(options)).await.map_err(unreachable)?;
-        Ok(connection.insert((client, Instant::now())).0.clone())
+    fn connection(&self) -> MutexGuard<'_, Option<(Client, Instant)>> {
+        self.connection.lock().expect("nothing panics under this lock")
+    }
+
+    fn client(&self) -> Client {
+        let connect = || (Client::new(self.endpoint.connect_lazy()), Instant::now());
+        self.connection().get_or_insert_with(connect).0.clone()
     }
 
     async fn call<T>(
         &self,
-        request: impl AsyncFnOnce(Client) -> Result<T, etcd_client::Error>,
+        request: impl AsyncFnOnce(Client) -> Result<T, Error>,
         deadline: Duration,
     ) -> Result<T, Error> {
-        let client = self.client().await?;
-        let answer = within(deadline, async { Ok(request(client).await) }).await;
+        let answer = within(deadline, async { Ok(request(self.client()).await) }).await;
         if answer.is_err() {
-            self.connection.lock().await.take_if(|(_, made)| made.elapsed() > RECONNECT_INTERVAL);
+            self.connection().take_if(|(_, made)| made.elapsed() > RECONNECT_INTERVAL);
         }
-        answer?.map_err(unreachable)
+        answer?
     }
 }
 
@@ -89,24 +88,20 @@ impl Members {
         Ok(Self { all, preferred: Arc::default(), turn, search: Arc::default() })
     }
 
-    pub(super) async fn preferred(&self) -> Result<Client, Error> {
-        self.all[self.preferred.load(Relaxed)].client().await
+    pub(super) fn preferred(&self) -> Client {
+        self.all[self.preferred.load(Relaxed)].client()
     }
 
-    pub(super) async fn next(&self) -> Result<Client, Error> {
-        self.all[self.turn.fetch_add(1, Relaxed) % self.all.len()].client().await
+    pub(super) fn next(&self) -> Client {
+        self.all[self.turn.fetch_add(1, Relaxed) % self.all.len()].client()
     }
 
     /// A linearizable read from whichever member gives it, which is then preferred.
-    pub(super) async fn read_anywhere(
-        &self,
-        key: String,
-        options: GetOptions,
-    ) -> Result<GetResponse, Error> {
+    pub(super) async fn read_anywhere(&self, range: Range) -> Result<RangeResponse, Error> {
         let deadline = Instant::now() + READ_DEADLINE;
         let ask = |index: usize| {
-            let (member, key, options) = (self.all[index].clone(), key.clone(), options.clone());
-            let get = async move |mut client: Client| client.get(key, Some(options)).await;
+            let (member, range) = (self.all[index].clone(), range.clone());
+            let get = async move |client: Client| client.range(range).await;
             async move { (index, member.call(get, deadline - Instant::now()).await) }
         };
         let first = self.preferred.load(Relaxed);
@@ -126,7 +121,7 @@ impl Members {
                     if index != first {
                         self.preferred.store(index, Relaxed);
                     }
-                    self.seek_leader(index, read.header().map_or(0, |header| header.raft_term()));
+                    self.seek_leader(index, read.header.raft_term);
                     return Ok(read);
                 }
                 Some(Ok((_, Err(error)))) => failure = error,
@@ -150,14 +145,13 @@ impl Members {
         for (index, member) in self.all.iter().cloned().enumerate() {
             let (preferred, search) = (self.preferred.clone(), self.search.clone());
             tokio::spawn(async move {
-                let status = async |mut client: Client| client.status().await;
-                if let Ok(status) = member.call(status, READ_DEADLINE).await
-                    && status.header().is_some_and(|header| header.member_id() == status.leader())
-                    && status.raft_term() >= term
+                if let Ok(status) = member.call(Client::status, READ_DEADLINE).await
+                    && status.header.member_id == status.leader
+                    && status.raft_term >= term
                 {
                     preferred.store(index, Relaxed);
                     let mut search = search.lock().expect("nothing panics under this lock");
-                    search.found = Some((index, status.raft_term()));
+                    search.found = Some((index, status.raft_term));
                 }
             });
         }

@@ -3,16 +3,17 @@
 //! Every transaction also puts the key `_count`, so that key's version counts them. etcd's own
 //! revision can't: it also rises with writes under other prefixes.
 
+mod client;
 mod members;
+mod messages;
 mod watch;
 
 use std::collections::BTreeMap;
 
-use etcd_client::{
-    Compare, CompareOp, GetOptions, KeyValue, ResponseHeader, Txn, TxnOp, TxnOpResponse,
+use self::{
+    members::Members,
+    messages::{Answer, Compare, Header, KeyValue, Operation, Range, Txn},
 };
-
-use self::members::Members;
 use crate::{
     Error, EtcdOptions,
     store::{Committed, Head, LINEAGE_KEY, Snapshot, Store, Write},
@@ -36,23 +37,28 @@ impl Prefix {
         format!("{}{key}", self.0)
     }
 
+    /// Every key under the prefix. It ends in a slash, and the next character is the zero.
+    fn all(&self) -> Range {
+        Range { key: self.0.clone(), end: format!("{}0", &self.0[..self.0.len() - 1]) }
+    }
+
     fn strip(&self, pair: &KeyValue) -> (String, String) {
-        let key = pair.key().get(self.0.len()..).unwrap_or_default();
-        (String::from_utf8_lossy(key).into(), String::from_utf8_lossy(pair.value()).into())
+        let key = pair.key.get(self.0.len()..).unwrap_or_default();
+        (String::from_utf8_lossy(key).into(), String::from_utf8_lossy(&pair.value).into())
     }
 
     /// Sorts the pairs of a read into the head and the protocol's keys.
-    fn snapshot(&self, header: Option<&ResponseHeader>, pairs: &[KeyValue]) -> Snapshot {
-        let mut head = Head { store: header.map_or(0, |h| h.cluster_id()), ..Head::default() };
+    fn snapshot(&self, header: Header, pairs: &[KeyValue]) -> Snapshot {
+        let mut head = Head { store: header.cluster_id, ..Head::default() };
         let mut entries = BTreeMap::new();
         for pair in pairs {
             match self.strip(pair) {
-                (key, _) if key == COUNT_KEY => head.count = pair.version().cast_unsigned(),
+                (key, _) if key == COUNT_KEY => head.count = pair.version,
                 (key, value) if key == LINEAGE_KEY => head.lineage = Some(value),
                 (key, value) => drop(entries.insert(key, value)),
             }
         }
-        Snapshot { head, revision: header.map_or(0, |h| h.revision().cast_unsigned()), entries }
+        Snapshot { head, revision: header.revision, entries }
     }
 }
 
@@ -65,31 +71,30 @@ impl Etcd {
     fn txn(&self, write: &Write) -> Txn {
         let key = |key: &str| self.prefix.key(key);
         let expect = write.expect.iter().map(|(name, value)| match value {
-            Some(value) => Compare::value(key(name), CompareOp::Equal, value.as_str()),
-            None => Compare::version(key(name), CompareOp::Equal, 0),
+            Some(value) => Compare::holds(key(name), value),
+            None => Compare::is_absent(key(name)),
         });
-        let floor = write.at_least.cast_signed() - 1;
-        let not_gone_back = Compare::version(key(COUNT_KEY), CompareOp::Greater, floor);
+        let not_gone_back = Compare::version_at_least(key(COUNT_KEY), write.at_least);
 
         let writes = write.write.iter().map(|(name, value)| match value {
-            Some(value) => TxnOp::put(key(name), value.as_str(), None),
-            None => TxnOp::delete(key(name), None),
+            Some(value) => Operation::put(key(name), value.clone()),
+            None => Operation::delete(key(name)),
         });
         let count = [
-            TxnOp::put(key(COUNT_KEY), watch::Manifest::of(write).encode(), None),
-            TxnOp::get(key(COUNT_KEY), None),
+            Operation::put(key(COUNT_KEY), watch::Manifest::of(write).encode()),
+            Operation::get(key(COUNT_KEY)),
         ];
 
         let names = write.keys().into_iter().chain([COUNT_KEY]);
-        let mut reads: Vec<_> = names.map(|name| TxnOp::get(key(name), None)).collect();
+        let mut reads: Vec<_> = names.map(|name| Operation::get(key(name))).collect();
         if reads.len() > MOST_FLAT_READS {
-            let nest = |some: &[TxnOp]| TxnOp::txn(Txn::new().and_then(some));
-            reads = reads.chunks(READS_IN_A_NEST).map(nest).collect();
+            reads = reads.chunks(READS_IN_A_NEST).map(Operation::nest).collect();
         }
-        Txn::new()
-            .when(expect.chain([not_gone_back]).collect::<Vec<_>>())
-            .and_then(writes.chain(count).collect::<Vec<_>>())
-            .or_else(reads)
+        Txn {
+            when: expect.chain([not_gone_back]).collect(),
+            then: writes.chain(count).collect(),
+            otherwise: reads,
+        }
     }
 }
 
@@ -99,55 +104,40 @@ impl Store for Etcd {
     async fn head(&self) -> Result<Head, Error> {
         // One range over both keys, because a reading transaction costs etcd 3.4 much more.
         let past_lineage = format!("{}\0", self.prefix.key(LINEAGE_KEY));
-        let both = GetOptions::new().with_range(past_lineage);
-        let read = self.members.read_anywhere(self.prefix.key(COUNT_KEY), both).await?;
-        Ok(self.prefix.snapshot(read.header(), read.kvs()).head)
+        let both = Range { key: self.prefix.key(COUNT_KEY), end: past_lineage };
+        let read = self.members.read_anywhere(both).await?;
+        Ok(self.prefix.snapshot(read.header, &read.pairs).head)
     }
 
     async fn snapshot(&self) -> Result<Snapshot, Error> {
-        let mut kv =
-            self.members.preferred().await?.kv_client().max_decoding_message_size(usize::MAX);
-        let all = GetOptions::new().with_prefix();
-        let read = kv.get(self.prefix.key(""), Some(all)).await.map_err(unreachable)?;
-        Ok(self.prefix.snapshot(read.header(), read.kvs()))
+        let read = self.members.preferred().range(self.prefix.all()).await?;
+        Ok(self.prefix.snapshot(read.header, &read.pairs))
     }
 
     async fn commit(&self, write: &Write) -> Result<Committed, Error> {
-        let mut client = self.members.preferred().await?;
-        let answer = client.txn(self.txn(write)).await.map_err(unreachable)?;
+        let answer = self.members.preferred().txn(self.txn(write)).await?;
         let mut pairs = Vec::new();
-        collect_reads(answer.op_responses(), &mut pairs);
-        let Snapshot { head, mut entries, .. } = self.prefix.snapshot(answer.header(), &pairs);
+        collect_reads(answer.answers, &mut pairs);
+        let Snapshot { head, mut entries, .. } = self.prefix.snapshot(answer.header, &pairs);
         entries.extend(head.lineage.map(|lineage| (LINEAGE_KEY.into(), lineage)));
         let values = || write.keys().into_iter().map(|k| (k.into(), entries.remove(k))).collect();
         Ok(Committed {
             store: head.store,
             count: head.count,
-            lost: (!answer.succeeded()).then(values),
+            lost: (!answer.succeeded).then(values),
         })
     }
 
     async fn watch(&self, revision: u64) -> Result<Self::Watch, Error> {
-        watch::EtcdWatch::open(self.members.next().await?, self.prefix.clone(), revision).await
+        watch::EtcdWatch::open(self.members.next(), self.prefix.clone(), revision).await
     }
 }
 
-fn collect_reads(answers: Vec<TxnOpResponse>, pairs: &mut Vec<KeyValue>) {
-    for answer in answers {
-        match answer {
-            TxnOpResponse::Get(mut read) => pairs.append(&mut read.take_kvs()),
-            TxnOpResponse::Txn(nest) => collect_reads(nest.op_responses(), pairs),
-            TxnOpResponse::Put(_) | TxnOpResponse::Delete(_) => {}
+fn collect_reads(answers: Vec<Answer>, pairs: &mut Vec<KeyValue>) {
+    for Answer { read, nest } in answers {
+        pairs.extend(read.into_iter().flat_map(|read| read.pairs));
+        if let Some(nest) = nest {
+            collect_reads(nest.answers, pairs);
         }
-    }
-}
-
-fn unreachable(error: etcd_client::Error) -> Error {
-    match error {
-        etcd_client::Error::GRpcStatus(status) if std::error::Error::source(&status).is_none() => {
-            Error::Unreachable(status.message().into())
-        }
-        etcd_client::Error::GRpcStatus(status) => Error::unreachable(status),
-        other => Error::unreachable(other),
     }
 }

@@ -1,9 +1,13 @@
 //! etcd's watch, cut into whole transactions.
 
-use etcd_client::{Client, Event, EventType, WatchOptions, WatchStream};
 use serde::{Deserialize, Serialize};
+use tonic::Streaming;
 
-use super::{COUNT_KEY, Prefix, unreachable};
+use super::{
+    COUNT_KEY, Prefix,
+    client::{Client, unreachable},
+    messages::{CreateWatch, Event, Range, WatchResponse},
+};
 use crate::{
     Error,
     store::{Change, Watch, Write},
@@ -30,24 +34,21 @@ impl Manifest {
 }
 
 pub(crate) struct EtcdWatch {
-    stream: WatchStream,
+    stream: Streaming<WatchResponse>,
     prefix: Prefix,
 }
 
 impl EtcdWatch {
     pub(super) async fn open(client: Client, prefix: Prefix, after: u64) -> Result<Self, Error> {
-        let options =
-            WatchOptions::new().with_prefix().with_start_revision(after.cast_signed() + 1);
-        let mut client = client.watch_client().max_decoding_message_size(usize::MAX);
-        let stream = client.watch(prefix.key(""), Some(options)).await.map_err(unreachable)?;
+        let Range { key, end } = prefix.all();
+        let stream = client.watch(CreateWatch { key, end, start_revision: after + 1 }).await?;
         Ok(Self { stream, prefix })
     }
 
     /// `None` for a revision that is incomplete, or that someone wrote by hand.
     fn change(&self, events: &[Event]) -> Option<Change> {
         let (mut write, mut stamp) = (Vec::new(), None);
-        for event in events.iter().filter(|event| event.event_type() == EventType::Put) {
-            let pair = event.kv()?;
+        for Event { pair, .. } in events.iter().filter(|event| event.is_put()) {
             match self.prefix.strip(pair) {
                 (key, manifest) if key == COUNT_KEY => stamp = Some((pair, manifest)),
                 (key, value) => write.push((key, Some(value))),
@@ -59,8 +60,7 @@ impl EtcdWatch {
             return None;
         }
         write.extend(manifest.deletes.into_iter().map(|key| (key, None)));
-        let (count, revision) = (pair.version(), pair.mod_revision());
-        Some(Change { count: count.cast_unsigned(), revision: revision.cast_unsigned(), write })
+        Some(Change { count: pair.version, revision: pair.mod_revision, write })
     }
 }
 
@@ -68,14 +68,13 @@ impl Watch for EtcdWatch {
     async fn next(&mut self) -> Result<Vec<Change>, Error> {
         let message = self.stream.message().await.map_err(unreachable)?;
         let message = message.ok_or_else(|| Error::Unreachable("the watch ended".into()))?;
-        if message.compact_revision() > 0 {
+        if message.compact_revision > 0 {
             return Err(Error::Gap("etcd has compacted them".into()));
         }
-        if message.canceled() {
-            return Err(Error::Unreachable(message.cancel_reason().into()));
+        if message.canceled {
+            return Err(Error::Unreachable(message.cancel_reason));
         }
-        let revision = |event: &Event| event.kv().map(|pair| pair.mod_revision());
-        let revisions = message.events().chunk_by(|a, b| revision(a) == revision(b));
+        let revisions = message.events.chunk_by(|a, b| a.pair.mod_revision == b.pair.mod_revision);
         let changes: Option<_> = revisions.map(|events| self.change(events)).collect();
         changes.ok_or_else(|| Error::Gap("a revision was incomplete, or written by hand".into()))
     }
