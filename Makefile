@@ -1,15 +1,19 @@
 # Each target installs what it lacks on a Debian machine. See scripts/install-tools.
 export PATH := $(CURDIR)/target/node/node_modules/.bin:$(HOME)/.cargo/bin:$(PATH):/usr/sbin:/sbin
 
-.PHONY: build test simulate mutants audit lint demo build-tools test-tools
+.PHONY: build test packages simulate mutants audit lint demo build-tools test-tools
 
 build: build-tools
 	cargo build --release --locked
 
 test: lint
 	cargo test --workspace --locked --no-fail-fast
+	scripts/check-laptop
 	cd clients/typescript && npm test
 	target/debug/decant-lab run workloads/smoke.toml --report target/smoke.json
+
+packages: test-tools
+	scripts/check-packages
 
 demo: build-tools
 	cargo run --release --locked --package arcade --example demo

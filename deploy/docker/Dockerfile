@@ -1,7 +1,6 @@
 # Tested: see ../README.md. This file has not been built by Docker.
 # From the repository's root: docker build -f deploy/docker/Dockerfile -t arcade .
 FROM rust:1-bookworm AS build
-RUN apt-get update && apt-get install -y --no-install-recommends protobuf-compiler libprotobuf-dev
 WORKDIR /source
 COPY . .
 ARG GAME=arcade

@@ -3,7 +3,6 @@
 use std::{
     fs,
     io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
@@ -126,7 +125,10 @@ impl Credentials {
         }
         for (name, text) in files {
             let path = folder.join(name);
-            let new = fs::File::options().write(true).create_new(true).mode(0o600).open(&path);
+            let mut options = fs::File::options();
+            #[cfg(unix)]
+            std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+            let new = options.write(true).create_new(true).open(&path);
             new.and_then(|mut file| file.write_all(text.as_bytes()))
                 .map_err(|why| CredentialsError::File(path, why))?;
         }

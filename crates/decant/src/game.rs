@@ -85,6 +85,8 @@ impl Game {
     }
 
     /// Runs a node until it is told to stop, as the command line says: `--dev`, or `--config FILE`.
+    ///
+    /// It blocks the calling thread. That may be one of a Tokio runtime, as under `#[tokio::main]`.
     pub fn main(self) -> ExitCode {
         decant_node::main(self.into_app())
     }

@@ -257,8 +257,9 @@ fn on_leave_is_for_sessions_that_the_actor_did_not_close() {
     assert_eq!(lines(&world), ["start", "ann Left"]);
 }
 
-#[test]
-fn an_effect_may_run_twice_under_its_id_but_its_result_comes_once() {
+// A test may be async, as this one is.
+#[tokio::test]
+async fn an_effect_may_run_twice_under_its_id_but_its_result_comes_once() {
     let ids = Arc::new(Mutex::new(Vec::new()));
     let seen = ids.clone();
     let (mut world, ann) = start(game().effect(move |Fetch, job: Job| {

@@ -16,7 +16,9 @@ pub(crate) fn replace(path: &Path, contents: &[u8]) -> Result<(), Error> {
         file.write_all(contents)?;
         file.sync_all()?;
         fs::rename(&draft, path)?;
-        path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+        // Windows can't open a folder as a file.
+        let folder = path.parent().filter(|_| cfg!(unix));
+        folder.map_or(Ok(()), |folder| File::open(folder)?.sync_all())
     };
     write().map_err(Error::file(path)).inspect_err(|_| drop(fs::remove_file(&draft)))
 }

@@ -17,7 +17,6 @@ use crate::{
     DoorConfig, DoorsUnavailable, EdgeConfig, Kind, StartError,
     connection::Table,
     doors::Doors,
-    kernel,
     listener::{self, Listener},
     tls::Acceptor,
 };
@@ -68,7 +67,8 @@ impl Edge {
         assert!(tokens.len() >= RESERVED_TOKENS + limits.max_connections, "too few tokens");
         let acceptor = tls.as_ref().map(Acceptor::new).transpose();
         let acceptor = acceptor.map_err(|error| StartError::Tls(error.to_string()))?;
-        kernel::grow_file_table(registry, limits.max_connections + OTHER_FILES);
+        #[cfg(linux)]
+        crate::kernel::grow_file_table(registry, limits.max_connections + OTHER_FILES);
         let registry = registry.try_clone().map_err(StartError::Registry)?;
         let table = Table::new(registry, tokens.start + RESERVED_TOKENS, acceptor, proxies, limits);
         let (local_address, listener) = listener::tcp_socket(listen)

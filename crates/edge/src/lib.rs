@@ -4,13 +4,18 @@
 //! TLS in s2n-tls, which only ever sees whole records, and WebSocket in a plain struct.
 //! [`Edge`] is the whole interface.
 
+#![cfg_attr(not(linux), allow(dead_code, reason = "some of the table is only for doors"))]
+
 mod config;
 mod connection;
+#[cfg_attr(not(linux), path = "portable/doors.rs")]
 mod doors;
 mod edge;
+#[cfg(linux)]
 mod kernel;
 mod listener;
 mod origin;
+#[cfg_attr(not(linux), path = "portable/tls.rs")]
 mod tls;
 mod websocket;
 

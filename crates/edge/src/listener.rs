@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, ErrorKind},
-    net::{Shutdown, SocketAddr, SocketAddrV4},
+    net::{Shutdown, SocketAddr},
     time::{Duration, Instant},
 };
 
@@ -29,18 +29,23 @@ pub(crate) fn tune(socket: &Socket) -> io::Result<()> {
     // Three probes, in the second half of the time.
     let keepalive = TcpKeepalive::new().with_time(DEAD_CLIENT_TIMEOUT / 2);
     socket.set_tcp_keepalive(&keepalive.with_interval(DEAD_CLIENT_TIMEOUT / 6))?;
+    #[cfg(linux)]
     socket.set_tcp_user_timeout(Some(DEAD_CLIENT_TIMEOUT))?;
     socket.set_tcp_nodelay(true)?;
+    #[cfg(linux)]
     socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
     socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)
 }
 
 pub(crate) fn tcp_socket(address: SocketAddr) -> io::Result<Socket> {
-    Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_nonblocking(true)?;
+    Ok(socket)
 }
 
 /// A socket that may use the door's address, which no interface has.
-pub(crate) fn door_socket(door: SocketAddrV4) -> io::Result<Socket> {
+#[cfg(linux)]
+pub(crate) fn door_socket(door: std::net::SocketAddrV4) -> io::Result<Socket> {
     let socket = tcp_socket(door.into())?;
     socket.set_ip_transparent_v4(true)?;
     Ok(socket)
@@ -60,7 +65,8 @@ impl Listener {
         token: Token,
     ) -> io::Result<Self> {
         tune(&socket)?;
-        socket.set_reuse_address(true)?;
+        // On Windows this option would let two nodes listen on one port.
+        socket.set_reuse_address(cfg!(unix))?;
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
         let mut socket = TcpListener::from_std(socket.into());

@@ -18,6 +18,7 @@ const TOKEN_LIFE: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 
 static FOLDER: OnceLock<PathBuf> = OnceLock::new();
 
+#[cfg(unix)]
 pub(crate) fn inheritance() -> Option<(&'static str, &'static PathBuf)> {
     FOLDER.get().map(|folder| (FOLDER_VARIABLE, folder))
 }

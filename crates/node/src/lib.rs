@@ -11,7 +11,7 @@
 //!
 //! The others reach the loop through its inbox, and the loop never waits for them.
 
-#[cfg(feature = "jemalloc")]
+#[cfg(all(feature = "jemalloc", target_os = "linux"))]
 mod allocator;
 mod budget;
 mod clients;
@@ -30,13 +30,16 @@ mod sleeper;
 mod start;
 mod watchdog;
 
-use std::{path::PathBuf, process::ExitCode, sync::Arc};
+use std::{panic, path::PathBuf, process::ExitCode, sync::Arc, thread};
 
 use clap::{ArgGroup, Parser};
 pub use config::{Config, ConfigError};
 use decant_core::api::game::Game;
 pub use effects::EffectRunner;
 use start::Started;
+
+/// As much as a main thread has on Linux.
+const STACK_BYTES: usize = 8 << 20;
 
 /// What a node runs.
 pub struct App {
@@ -60,6 +63,12 @@ pub enum Error {
     /// Development mode can't make its keys.
     #[error(transparent)]
     Credentials(#[from] decant_credentials::CredentialsError),
+    /// A cluster's node needs code that this build doesn't have.
+    #[error(
+        "this program runs only with --dev; for a cluster, build it for Linux with the feature \
+         `linux` of decant, which is on by default"
+    )]
+    DevelopmentOnly,
     /// The system refused a thread, a file or a timer.
     #[error(transparent)]
     System(#[from] std::io::Error),
@@ -98,18 +107,38 @@ pub fn main(app: App) -> ExitCode {
     ExitCode::from(if matches!(error, Error::Config(_)) { 2 } else { 1 })
 }
 
-/// Runs a node on this thread, until SIGTERM has come and the node has drained.
+/// Runs a node, until SIGTERM has come and the node has drained.
 ///
 /// The node takes the process over: it handles signals, and if the cluster gives it up it executes
 /// the program anew, with the same arguments.
 pub fn run(config: Config, app: App) -> Result<(), Error> {
+    if !cfg!(linux) {
+        return Err(Error::DevelopmentOnly);
+    }
     in_process(&config, || Started::new(&config, Mode::Cluster, app)?.run())
 }
 
 /// Sets up what the whole process shares.
-fn in_process(config: &Config, run: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
+fn in_process(
+    config: &Config,
+    run: impl FnOnce() -> Result<(), Error> + Send,
+) -> Result<(), Error> {
     let _logs = logging::start(&config.log);
     watchdog::quieten_panics_in_turns();
-    watchdog::catch_aborts_in_turns()?;
-    run()
+    outside_tokio(|| {
+        watchdog::catch_aborts_in_turns()?;
+        run()
+    })
+}
+
+/// A thread that is inside a Tokio runtime, as under `#[tokio::main]`, may not wait for the node's
+/// own runtimes. The node then gets a new thread, and this one waits for that.
+fn outside_tokio(run: impl FnOnce() -> Result<(), Error> + Send) -> Result<(), Error> {
+    if tokio::runtime::Handle::try_current().is_err() {
+        return run();
+    }
+    thread::scope(|scope| {
+        let node = thread::Builder::new().name("node".into()).stack_size(STACK_BYTES);
+        node.spawn_scoped(scope, run)?.join().unwrap_or_else(|panic| panic::resume_unwind(panic))
+    })
 }

@@ -1,21 +1,21 @@
 //! The process itself: its limits, and starting it anew.
 
-use std::{env, os::unix::process::CommandExt, process::Command};
+use crate::logging;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-
-use crate::{development, logging};
+/// What a process may usually open, if the system won't say.
+const USUAL_FILE_LIMIT: u64 = 1024;
 
 /// Raises the limit on open files as far as is allowed, and returns it.
 pub(crate) fn raise_file_limit() -> u64 {
-    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
-    let raised = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).is_ok();
-    if raised { maximum } else { current }.unwrap_or(u64::MAX)
+    rlimit::increase_nofile_limit(u64::MAX).unwrap_or(USUAL_FILE_LIMIT)
 }
 
 /// Runs the program again in this process, so that a supervisor sees nothing. To the cluster it is
 /// a crash, which needs no tidying up.
+#[cfg(unix)]
 pub(crate) fn restart(reason: &str) -> ! {
+    use std::{env, os::unix::process::CommandExt, process::Command};
+
     tracing::warn!("restarting, because {reason}");
     logging::finish();
     // The path gives the process its usual name, but is gone if an upgrade has replaced the file.
@@ -23,7 +23,15 @@ pub(crate) fn restart(reason: &str) -> ! {
     let mut command = Command::new(program.unwrap_or_else(|| "/proc/self/exe".into()));
     let mut arguments = env::args_os();
     command.arg0(arguments.next().unwrap_or_default()).args(arguments);
-    let why = command.envs(development::inheritance()).exec();
+    let why = command.envs(crate::development::inheritance()).exec();
     eprintln!("error: can't restart: {why}");
+    std::process::exit(1)
+}
+
+/// Windows can't replace a running program.
+#[cfg(not(unix))]
+pub(crate) fn restart(reason: &str) -> ! {
+    tracing::error!("stopping, because {reason}");
+    logging::finish();
     std::process::exit(1)
 }

@@ -3,21 +3,35 @@
 use std::{io, time::Duration};
 
 use decant_core::api::operator::{Command, Refusal};
-use tokio::{
-    signal::unix::{Signal, SignalKind, signal},
-    time::sleep,
-};
+#[cfg(unix)]
+use tokio::signal::unix::{Signal, SignalKind, signal};
+#[cfg(windows)]
+use tokio::signal::windows::{CtrlBreak, CtrlC, ctrl_break, ctrl_c};
+use tokio::time::sleep;
 
 use crate::inbox::Inbox;
 
 const LOOK_GAP: Duration = Duration::from_millis(50);
 
+#[cfg(unix)]
 pub(crate) struct Signals {
     terminate: Signal,
     interrupt: Signal,
 }
 
+#[cfg(windows)]
+pub(crate) struct Signals {
+    terminate: CtrlBreak,
+    interrupt: CtrlC,
+}
+
 impl Signals {
+    #[cfg(windows)]
+    pub(crate) fn new() -> io::Result<Self> {
+        Ok(Self { terminate: ctrl_break()?, interrupt: ctrl_c()? })
+    }
+
+    #[cfg(unix)]
     pub(crate) fn new() -> io::Result<Self> {
         Ok(Self {
             terminate: signal(SignalKind::terminate())?,

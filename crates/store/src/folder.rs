@@ -1,15 +1,14 @@
-//! The data folder and its files, with IO that bypasses the page cache.
+//! The data folder and its files.
 
 use std::{
     fmt,
-    fs::{self, File, OpenOptions, TryLockError},
+    fs::{self, File, TryLockError},
     io,
-    os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use crate::OpenError;
+use crate::{OpenError, disk};
 
 /// Every write covers whole blocks, and no block is written again while it is needed. So a torn
 /// write can't harm an earlier one.
@@ -37,16 +36,16 @@ impl FileId {
 /// A data folder that this process has locked. Other files in it are left alone.
 pub(crate) struct Folder {
     path: PathBuf,
-    handle: File,
+    lock: File,
 }
 
 impl Folder {
     pub(crate) fn lock(path: &Path) -> Result<Self, OpenError> {
         let refused = |source| OpenError::Io { path: path.into(), source };
         make_durably(path).map_err(refused)?;
-        let handle = File::open(path).map_err(refused)?;
-        match handle.try_lock() {
-            Ok(()) => Ok(Self { path: path.into(), handle }),
+        let lock = disk::open_lock(path).map_err(refused)?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Self { path: path.into(), lock }),
             Err(TryLockError::WouldBlock) => Err(OpenError::Locked(path.into())),
             Err(TryLockError::Error(error)) => Err(refused(error)),
         }
@@ -75,7 +74,7 @@ impl Folder {
     pub(crate) fn create(&self, id: FileId) -> io::Result<Arc<LogFile>> {
         let file = self.open(id, true)?;
         file.handle.sync_all()?;
-        self.handle.sync_all()?;
+        disk::sync_folder(&self.path)?;
         Ok(file)
     }
 
@@ -85,15 +84,7 @@ impl Folder {
 
     fn open(&self, id: FileId, create: bool) -> io::Result<Arc<LogFile>> {
         let path = self.path.join(id.to_string());
-        let mut options = OpenOptions::new();
-        options.read(true).write(true).create(create).mode(0o600);
-        let handle = match options.custom_flags(libc::O_DSYNC | libc::O_DIRECT).open(&path) {
-            // Some file systems have no direct IO. Writes are just as durable without it.
-            Err(error) if error.raw_os_error() == Some(libc::EINVAL) => {
-                options.custom_flags(libc::O_DSYNC).open(&path)
-            }
-            other => other,
-        }?;
+        let handle = disk::open(&path, create)?;
         Ok(Arc::new(LogFile { id, path, handle }))
     }
 }
@@ -101,7 +92,7 @@ impl Folder {
 impl Drop for Folder {
     /// Closing would not be enough: a child that is just being started shares the descriptor.
     fn drop(&mut self) {
-        let _ = self.handle.unlock();
+        let _ = self.lock.unlock();
     }
 }
 
@@ -109,7 +100,7 @@ fn make_durably(folder: &Path) -> io::Result<()> {
     let folder = std::path::absolute(folder)?;
     let missing = folder.ancestors().take_while(|folder| !folder.exists()).count();
     fs::create_dir_all(&folder)?;
-    folder.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
+    folder.ancestors().skip(1).take(missing).try_for_each(disk::sync_folder)
 }
 
 /// One open file. It is not reused while anyone but its [`Space`](crate::space::Space) holds it.
@@ -123,13 +114,13 @@ pub(crate) struct LogFile {
 impl LogFile {
     /// Returns once the blocks are durable. They must come from a [`Buffer`].
     pub(crate) fn write(&self, offset: usize, blocks: &[u8]) -> io::Result<()> {
-        self.handle.write_all_at(blocks, offset as u64)
+        disk::write_at(&self.handle, blocks, offset as u64)
     }
 
     /// Fills `blocks`, which must come from a [`Buffer`].
     pub(crate) fn read(&self, offset: usize, blocks: &mut [u8]) -> io::Result<()> {
         let mut steps = blocks.chunks_mut(STEP_BYTES).zip((offset..).step_by(STEP_BYTES));
-        steps.try_for_each(|(step, at)| self.handle.read_exact_at(step, at as u64))
+        steps.try_for_each(|(step, at)| disk::read_at(&self.handle, step, at as u64))
     }
 
     /// Makes durable what a process wrote just before it was killed.

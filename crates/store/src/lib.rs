@@ -15,6 +15,9 @@
 //! | `reader`, `janitor` | The threads that do what would delay a sync. |
 
 mod catalog;
+#[cfg_attr(all(feature = "linux", target_os = "linux"), path = "disk/linux.rs")]
+#[cfg_attr(not(all(feature = "linux", target_os = "linux")), path = "disk/portable.rs")]
+mod disk;
 mod folder;
 mod frame;
 mod janitor;

@@ -154,7 +154,7 @@ impl World {
     ///
     /// # Panics
     ///
-    /// If an effect panics, or if this is called from async code.
+    /// If an effect panics.
     #[track_caller]
     pub fn run_effects(&mut self) {
         self.runtime.run_effects();

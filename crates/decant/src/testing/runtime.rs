@@ -131,15 +131,17 @@ impl Runtime {
 
     #[track_caller]
     pub(super) fn run_effects(&mut self) {
-        let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        let tokio = tokio.expect("a runtime for effects");
         let waiting: Vec<EffectId> = self.effects.iter().map(|(job, _)| job.id).collect();
         for id in waiting {
             // An earlier result may have ended the actor, and its effects with it.
             let Some(at) = self.effects.iter().position(|(job, _)| job.id == id) else { continue };
             let (job, work) = self.effects.remove(at);
-            tokio.block_on(self.game.effects.attempt(job.clone(), work.clone()));
-            let result = tokio.block_on(self.game.effects.attempt(job.clone(), work));
+            let attempt = || self.game.effects.attempt(job.clone(), work.clone());
+            let (first, second) = (attempt(), attempt());
+            let result = block_on(async {
+                first.await;
+                second.await
+            });
             let from = Sender::Effect(id);
             self.unwatched_turn(&job.actor, Call::Message { from, message: &result, ask: false });
             self.settle();
@@ -271,4 +273,14 @@ impl Runtime {
         let all = (0..).map(SessionId).zip(&mut self.sessions);
         all.filter(move |(_, session)| session.actor == *actor && session.closed.is_none())
     }
+}
+
+/// Runs `work` on a thread of its own, because a test may be inside a Tokio runtime already.
+fn block_on<T: Send>(work: impl Future<Output = T> + Send) -> T {
+    let run = || {
+        let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        tokio.expect("a runtime for effects").block_on(work)
+    };
+    let ended = std::thread::scope(|scope| scope.spawn(run).join());
+    ended.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

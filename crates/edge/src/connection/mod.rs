@@ -13,10 +13,9 @@ use mio::net::TcpStream;
 use serde::{Deserialize, Serialize};
 
 use self::stream::Stream;
-pub(crate) use self::table::{
-    Table,
-    moving::{Dormant, Movability},
-};
+pub(crate) use self::table::Table;
+#[cfg(linux)]
+pub(crate) use self::table::moving::{Dormant, Movability};
 use crate::{
     Kind, Proxies,
     origin::{NoProxyHeader, Origin},
@@ -28,6 +27,9 @@ use crate::{
 const STEPS_PER_TURN: usize = 32;
 /// A client with this much unsent output is not read, so that it can't ask for more.
 const STOP_READING_BYTES: usize = 2 << 20;
+/// On Linux a short read or write shows that the socket has no more to give or take. Elsewhere it
+/// is reported ready again only after a call has failed with `WouldBlock`.
+const SHORT_IO_IS_FINAL: bool = cfg!(linux);
 
 /// What reading needs, and all connections share.
 struct Reader {
@@ -175,7 +177,7 @@ impl Connection {
         match self.socket.read(buffer) {
             Ok(0) => Err(End::Hangup),
             Ok(length) => {
-                if length < buffer.len() && self.unread == Unread::Bytes {
+                if SHORT_IO_IS_FINAL && length < buffer.len() && self.unread == Unread::Bytes {
                     self.unread = Unread::Nothing;
                 }
                 Ok(length)
@@ -188,17 +190,22 @@ impl Connection {
         }
     }
 
-    /// Writes once at most.
+    /// Writes what the socket takes, on Linux in one call.
     fn write(&mut self) -> Result<(), End> {
         if self.full {
             return Ok(());
         }
         self.stream.seal()?;
         if !self.stream.output.is_empty() {
-            match self.socket.write(&self.stream.output) {
-                Ok(length) => self.stream.output.advance(length),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                Err(error) => return Err(error.into()),
+            loop {
+                match self.socket.write(&self.stream.output) {
+                    Ok(length) => self.stream.output.advance(length),
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                    Err(error) => return Err(error.into()),
+                }
+                if SHORT_IO_IS_FINAL || self.stream.output.is_empty() {
+                    break;
+                }
             }
             self.full = !self.stream.output.is_empty();
             self.stream.shrink();

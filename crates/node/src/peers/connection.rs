@@ -8,17 +8,13 @@ use std::{
 
 use decant_core::ids::NodeId;
 use mio::{event::Event, net::TcpStream};
-use rustix::net::sockopt;
 use serde::Serialize;
-use socket2::SockRef;
 
 use super::{
     Lane,
     frames::{Frames, invalid},
 };
 
-/// After a cut, TCP's own retries soon lie many seconds apart. A new connection is quicker.
-const UNACKNOWLEDGED_LIMIT_MS: u32 = 2000;
 /// What one link may write in one pass, so that bulk doesn't hold up the rest of the loop.
 const WRITE_BYTES_PER_PASS: usize = 256 << 10;
 /// Once this much waits to be written, here and again in the kernel, mail waits behind all else.
@@ -26,6 +22,20 @@ const SHORT_QUEUE_BYTES: usize = 128 << 10;
 /// Actors forget a stream some time after its end, so mail must not be on its way for ever. The
 /// link breaks unless what is in the slow lane at one look has left it by the next.
 const BETWEEN_LOOKS: Duration = Duration::from_secs(30);
+
+#[cfg(linux)]
+fn tune(socket: &TcpStream) -> io::Result<()> {
+    /// After a cut, TCP's own retries soon lie many seconds apart. A new connection is quicker.
+    const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(2);
+
+    let socket = socket2::SockRef::from(socket);
+    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_LIMIT))?;
+    socket.set_tcp_notsent_lowat(SHORT_QUEUE_BYTES as u32)?;
+    // BBR, where it is the default, paces by what a link has lately carried, and so delays the
+    // first burst of a drain. A system that insists on its own only costs that.
+    let _ = socket.set_tcp_congestion(b"reno");
+    Ok(())
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -66,11 +76,8 @@ impl Connection {
         now: Instant,
     ) -> io::Result<Self> {
         socket.set_nodelay(true)?;
-        sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_LIMIT_MS)?;
-        SockRef::from(&socket).set_tcp_notsent_lowat(SHORT_QUEUE_BYTES as u32)?;
-        // BBR, where it is the default, paces by what a link has lately carried, and so delays the
-        // first burst of a drain. A system that insists on its own only costs that.
-        let _ = SockRef::from(&socket).set_tcp_congestion(b"reno");
+        #[cfg(linux)]
+        tune(&socket)?;
         Ok(Self {
             socket,
             remote,

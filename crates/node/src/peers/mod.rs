@@ -97,7 +97,7 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
     ) -> io::Result<Self> {
         let mut listener = TcpListener::bind(address)?;
         // A node that joins is dialled by the whole cluster at once.
-        rustix::net::listen(&listener, 4096)?;
+        socket2::SockRef::from(&listener).listen(4096)?;
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
         let now = Instant::now();
         Ok(Self {

@@ -4,7 +4,11 @@
 //! another. Before that can spread, the watchdog puts the message in quarantine and restarts the
 //! process, which is the only way to end a turn.
 
+#[cfg(linux)]
 mod aborts;
+#[cfg(not(linux))]
+mod portable;
+#[cfg(linux)]
 mod thread_state;
 mod watched;
 
@@ -17,6 +21,8 @@ pub(crate) use aborts::catch_aborts_in_turns;
 use decant_core::api::directory::{Outcome, QUARANTINE, Txn, TxnId};
 use decant_directory::Directory;
 use decant_wire::Address;
+#[cfg(not(linux))]
+use portable::{aborts, thread_state};
 pub(crate) use thread_state::LoopThread;
 use tokio::{sync::mpsc, time::sleep};
 pub(crate) use watched::{Slate, quieten_panics_in_turns};

@@ -1,5 +1,6 @@
 //! All connections of a node, and whose turn it is.
 
+#[cfg(linux)]
 pub(super) mod moving;
 
 use std::{

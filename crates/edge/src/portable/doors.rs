@@ -1,0 +1,33 @@
+//! Stands in for the doors in a build without Linux's code. No value of it can exist.
+
+use std::{io, ops::Range, time::Instant};
+
+use decant_core::api::door::{DoorAction, Ownership};
+use mio::Token;
+
+use crate::{DoorConfig, DoorsUnavailable, connection::Table};
+
+pub(crate) enum Doors {}
+
+impl Doors {
+    pub(crate) fn start(
+        _: DoorConfig,
+        _: &Table,
+        _: Range<usize>,
+    ) -> Result<Self, DoorsUnavailable> {
+        let error = io::Error::other("it was built without Linux's code");
+        Err(DoorsUnavailable { what: "move sockets", error })
+    }
+
+    pub(crate) fn note(&mut self, _: Token) {}
+
+    pub(crate) fn poll(&mut self, _: &mut Table) {}
+
+    pub(crate) fn flush(&mut self, _: &mut Table, _: Instant) {}
+
+    pub(crate) fn deadline(&self, _: Instant) -> Option<Instant> {
+        None
+    }
+
+    pub(crate) fn act(&mut self, _: Ownership, _: DoorAction, _: &mut Table) {}
+}

@@ -1,0 +1,46 @@
+//! A timer of Linux's that a loop can wait for.
+
+use std::{
+    io,
+    os::fd::{AsRawFd, OwnedFd},
+    time::{Duration, Instant},
+};
+
+use mio::{Interest, Registry, Token, unix::SourceFd};
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
+};
+
+/// Wakes the loop to the microsecond. The timeout of `epoll_wait` is rounded up to a millisecond,
+/// which is as long as a whole commit interval.
+pub(super) struct Alarm {
+    timer: OwnedFd,
+    set_for: Option<Instant>,
+}
+
+impl Alarm {
+    pub(super) fn new(registry: &Registry, token: Token) -> io::Result<Self> {
+        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        // Every expiry is an edge, so the timer is never read.
+        registry.register(&mut SourceFd(&timer.as_raw_fd()), token, Interest::READABLE)?;
+        Ok(Self { timer, set_for: None })
+    }
+
+    /// Makes sure of a wake-up at `deadline` or before. An earlier one is left as it is: setting
+    /// the timer costs a system call on every pass, and waking in vain only now and then.
+    pub(super) fn ring_by(&mut self, deadline: Instant, now: Instant) -> io::Result<()> {
+        if self.set_for.is_some_and(|set_for| now < set_for && set_for <= deadline) {
+            return Ok(());
+        }
+        // Zero would switch the timer off.
+        let span = (deadline - now).max(Duration::from_nanos(1));
+        let once = Itimerspec {
+            it_interval: Timespec::default(),
+            it_value: span.try_into().map_err(io::Error::other)?,
+        };
+        timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
+        self.set_for = Some(deadline);
+        Ok(())
+    }
+}

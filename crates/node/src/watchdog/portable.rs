@@ -1,0 +1,37 @@
+//! What the watchdog has to make do with in a build without Linux's code.
+
+/// An abort in a turn ends the process, as it would in any program.
+pub(super) mod aborts {
+    pub(crate) fn catch_aborts_in_turns() -> std::io::Result<()> {
+        Ok(())
+    }
+
+    pub(crate) fn was_caught() -> bool {
+        false
+    }
+
+    pub(crate) fn cancel_alarm() {}
+}
+
+/// Nothing is known of the thread, so a turn is judged by the clock alone.
+pub(super) mod thread_state {
+    use std::time::Duration;
+
+    #[derive(Clone, Copy)]
+    pub(crate) struct LoopThread;
+
+    pub(crate) struct ThreadState {
+        pub(crate) waiting: bool,
+        pub(crate) cpu: Duration,
+    }
+
+    impl LoopThread {
+        pub(crate) fn current() -> Self {
+            Self
+        }
+
+        pub(crate) fn state(self) -> Option<ThreadState> {
+            Some(ThreadState { waiting: true, cpu: Duration::ZERO })
+        }
+    }
+}
