@@ -20,17 +20,32 @@ use std::process::ExitCode;
 
 use decant_harness::{clock, cluster};
 
+/// The version of the game that a cluster starts with.
+const FIRST_VERSION: u32 = 1;
+const VERSION_FLAG: &str = "--game-version";
+
+/// What comes before `--config FILE` for a node that runs a later version of the game.
+fn version_arguments(version: u32) -> [String; 2] {
+    [VERSION_FLAG.into(), version.to_string()]
+}
+
 /// The lab starts its own binary again for each node and each generator, so `main` calls this
 /// first. In such a process it returns the exit code, once its part is played.
 ///
-/// The nodes run `game`, with the workload's actors added.
-pub fn play_part(game: decant::Game) -> Option<ExitCode> {
+/// The nodes run what `game` gives for their version, with the workload's actors added.
+pub fn play_part(game: fn(u32) -> decant::Game) -> Option<ExitCode> {
     // The names tell the parts apart in `top` and in profiles.
     let name = |name| nix::sys::prctl::set_name(name).unwrap_or_default();
-    match std::env::args().nth(1)?.as_str() {
+    let argument = |nth| std::env::args().nth(nth);
+    match argument(1)?.as_str() {
         "--config" => {
             name(c"decant-node");
-            Some(game.actor::<game::Figure>().main())
+            Some(game::with_test_actors(game(FIRST_VERSION)).main())
+        }
+        VERSION_FLAG => {
+            name(c"decant-node");
+            let game = game::with_test_actors(game(argument(2)?.parse().ok()?));
+            Some(exit_code(game.run(argument(4)?).map_err(Into::into)))
         }
         load::GENERATOR_FLAG => {
             name(c"decant-load");

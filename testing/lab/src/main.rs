@@ -97,7 +97,7 @@ struct Common {
 }
 
 fn main() -> ExitCode {
-    if let Some(code) = decant_lab::play_part(decant::Game::new(1)) {
+    if let Some(code) = decant_lab::play_part(decant::Game::new) {
         return code;
     }
     let passed = match Command::parse() {

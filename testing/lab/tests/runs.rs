@@ -11,10 +11,10 @@ use std::{
 };
 
 use anyhow::ensure;
-use decant_harness::cluster::{Disk, NetworkKind, Plan, retry};
+use decant_harness::cluster::{Cluster, Disk, NetworkKind, Plan, retry};
 use decant_lab::{
     floor,
-    report::Check,
+    report::{Check, Report},
     run::{self, Options},
     workload::Workload,
 };
@@ -141,6 +141,124 @@ fn actors_and_clients_that_come_and_go_cause_no_error() {
     assert!(report.streams.logins > 10, "{:?}", report.streams);
 }
 
+/// Returning clients hold nearly all of their block's players, so that each player has many.
+const RETURNING: &str = r#"
+[[actors]]
+name = "away"
+kind = "player"
+count = 32
+state = 700
+
+[[actors]]
+name = "world"
+kind = "room"
+count = 1
+state = 500000
+shape = "structs"
+timer_ms = 100
+
+[[clients]]
+name = "returning"
+count = 30
+player_state = 1
+returns_from = "away"
+joins = "world"
+rate = 5
+payload = 64
+via_player = 0.5
+stay_s = 1
+
+[[events]]
+at_s = 0.5
+do = "drain"
+pick = "hosting:world"
+then = "upgrade"
+
+[[events]]
+at_s = 2.5
+do = "snapshots"
+fault = "pause"
+for_s = 0.3
+"#;
+
+#[test]
+fn players_return_to_their_actors_while_a_node_is_upgraded() {
+    let (workload, options) = (small_with(RETURNING), options(NetworkKind::Best));
+    let cluster = run::start_cluster(&workload, &options).unwrap();
+    let report = run::run_on(&cluster, workload, &options).unwrap();
+    assert!(report.passed, "{report}");
+    assert!(report.streams.wakes > 0 && report.streams.logins == 0, "{:?}", report.streams);
+    assert_eq!((report.checks.actors_checked, report.faults.false_deaths), (20 + 100 + 32 + 1, 0));
+    assert!(report.cost.stored_mb > report.cluster.state_mb, "{report}");
+
+    let members = cluster.overview().unwrap().members;
+    let upgraded = members.iter().filter(|member| member.identity.game_version == 2);
+    let upgraded: Vec<_> = upgraded.map(|member| Some(member.identity.name.clone())).collect();
+    assert_eq!(upgraded, [report.drains.windows[0].node.clone()]);
+}
+
+#[test]
+fn moves_go_on_when_the_node_that_they_ask_is_killed() {
+    let events = "[[events]]\nat_s = 0.5\ndo = 'move'\nactors = 'rooms'\ncount = 20\ntimes = 3\nevery_s = 0.5\nhold_ms = 200
+        [[events]]\nat_s = 0.6\ndo = 'kill'\npick = 'hosting:rooms'";
+    let report = run::run(small_with(events), &options(NetworkKind::Best)).unwrap();
+    assert!(report.passed, "{report}");
+    assert_eq!((report.drains.actors_moved, report.faults.count), (60, 1));
+}
+
+/// Runs the small workload, and does something that the lab doesn't know of once it is under way.
+fn meddled_with(options: &Options, meddle: impl FnOnce(&Cluster) + Send) -> Report {
+    let workload = small_with("");
+    let cluster = run::start_cluster(&workload, options).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let is_playing = || {
+                let turns: u64 =
+                    cluster.statuses().iter().map(|status| status.counters.turns).sum();
+                ensure!(turns > 900, "seeding and logging in take under 500");
+                Ok(())
+            };
+            retry(Duration::from_secs(120), is_playing).unwrap();
+            meddle(&cluster);
+        });
+        run::run_on(&cluster, workload, options).unwrap()
+    })
+}
+
+#[test]
+fn a_run_on_a_stuck_cluster_is_cut_short_with_a_verdict_and_the_status() {
+    let options = Options { patience: Duration::from_secs(10), ..options(NetworkKind::Best) };
+    let report = meddled_with(&options, |cluster| {
+        ["n1", "n2", "n3"].into_iter().for_each(|node| cluster.pause(node).unwrap());
+    });
+    assert!(!report.passed && report.cut_short, "{report}");
+    assert!(report.checks.errors[&Check::Unanswered] > 0, "{report}");
+    let (text, page) = (report.to_string(), report.html("stuck"));
+    for part in ["$ decant status", "n1: no answer", "waiting for the last answers", "FAILED"] {
+        assert!(text.contains(part) && page.contains(part), "no {part:?} in {text}");
+    }
+}
+
+#[test]
+fn nodes_that_cannot_start_fail_the_run_with_a_report() {
+    let folder = fresh_folder("unstarted");
+    let (file, out) = (folder.join("workload.toml"), folder.join("out.json"));
+    fs::write(&file, SMALL).unwrap();
+    let mut lab = Command::new(LAB);
+    lab.arg("run").arg(file).args(["--set", "no_such_key=1", "--report"]).arg(&out);
+    assert_eq!(lab.status().unwrap().code(), Some(1));
+    let report: Value = serde_json::from_slice(&fs::read(&out).unwrap()).unwrap();
+    assert!(report["failures"].to_string().contains("no_such_key"), "{report}");
+}
+
+#[test]
+fn a_node_that_restarts_with_no_fault_to_explain_it_is_a_false_death() {
+    let report = meddled_with(&options(NetworkKind::Best), |cluster| {
+        cluster.kill("n2").and_then(|()| cluster.restart("n2")).unwrap();
+    });
+    assert_eq!(report.faults.false_deaths, 1, "{report}");
+}
+
 #[test]
 fn on_loopback_and_without_tls_a_drain_hands_clients_over() {
     let text =
@@ -158,20 +276,8 @@ fn on_loopback_and_without_tls_a_drain_hands_clients_over() {
 
 #[test]
 fn a_node_that_is_switched_off_without_a_drain_shows_as_reconnects() {
-    let (workload, options) = (small_with(""), options(NetworkKind::Best));
-    let cluster = run::start_cluster(&workload, &options).unwrap();
-    let report = thread::scope(|scope| {
-        scope.spawn(|| {
-            let is_playing = || {
-                let turns: u64 =
-                    cluster.statuses().iter().map(|status| status.counters.turns).sum();
-                ensure!(turns > 900, "seeding and logging in take under 500");
-                Ok(())
-            };
-            retry(Duration::from_secs(120), is_playing).unwrap();
-            cluster.switch_off("n2", Disk::Empty).unwrap();
-        });
-        run::run_on(&cluster, workload, &options).unwrap()
+    let report = meddled_with(&options(NetworkKind::Best), |cluster| {
+        cluster.switch_off("n2", Disk::Empty).unwrap();
     });
     assert!(!report.passed && report.checks.errors[&Check::Reconnects] > 0, "{report}");
     assert_eq!(report.checks.errors[&Check::Lost], 0, "{report}");
@@ -219,7 +325,7 @@ fn a_lab_that_is_killed_leaves_no_process_and_no_file() {
         .spawn()
         .unwrap();
     let mut progress = BufReader::new(lab.stderr.take().unwrap()).lines();
-    assert!(progress.any(|line| line.unwrap().starts_with("logged in")));
+    assert!(progress.any(|line| line.unwrap().starts_with("logging in")));
 
     // Nodes, directory members and generators all inherit this variable or name the folder.
     let mark = folder.to_str().unwrap();

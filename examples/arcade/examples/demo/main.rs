@@ -19,7 +19,7 @@ use decant_lab::{
 const BETWEEN_DRAINS: Duration = Duration::from_secs(5);
 
 fn main() -> Result<ExitCode> {
-    if let Some(code) = decant_lab::play_part(arcade::game()) {
+    if let Some(code) = decant_lab::play_part(|_| arcade::game()) {
         return Ok(code);
     }
     let workload = Workload::parse(include_str!("workload.toml"))?;

@@ -42,12 +42,17 @@ pub(super) enum Condition {
 impl Cluster {
     /// Starts new nodes, and returns their names without waiting for them to join.
     pub fn add(&self, count: usize) -> Result<Vec<String>> {
+        self.add_with(count, &self.plan.arguments)
+    }
+
+    /// The same with other arguments than the plan's.
+    pub fn add_with(&self, count: usize, arguments: &[String]) -> Result<Vec<String>> {
         let mut machines = self.machines.lock();
         let names: Vec<_> = (1..=count).map(|n| name(machines.len() + n)).collect();
         machines.extend(names.iter().map(|_| {
             Arc::new(Mutex::new(Machine {
                 program: self.plan.program.clone(),
-                arguments: self.plan.arguments.clone(),
+                arguments: arguments.to_vec(),
                 network: None,
                 runs: Runs::default(),
                 paused: false,

@@ -82,6 +82,8 @@ pub struct Usage {
     pub rss_bytes: u64,
     /// Resident memory at its most.
     pub peak_rss_bytes: u64,
+    /// What it has written to disks.
+    pub written_bytes: u64,
 }
 
 impl Process {
@@ -110,14 +112,15 @@ impl Usage {
         let (stat, status) = (read("stat"), read("status"));
         let after_name = stat.rsplit(')').next().unwrap_or_default();
         let ticks = after_name.split_whitespace().skip(11).take(4).flat_map(str::parse::<u32>);
-        let bytes = |key| {
-            let line = status.lines().find_map(|line| line.strip_prefix(key))?;
-            Some(line.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
+        let number = |text: &str, key| {
+            let line = text.lines().find_map(|line| line.strip_prefix(key));
+            line.and_then(|line| line.split_whitespace().next()?.parse::<u64>().ok()).unwrap_or(0)
         };
         Self {
             cpu: TICK * ticks.sum::<u32>(),
-            rss_bytes: bytes("VmRSS:").unwrap_or(0),
-            peak_rss_bytes: bytes("VmHWM:").unwrap_or(0),
+            rss_bytes: number(&status, "VmRSS:") * 1024,
+            peak_rss_bytes: number(&status, "VmHWM:") * 1024,
+            written_bytes: number(&read("io"), "write_bytes:"),
         }
     }
 }
@@ -148,6 +151,7 @@ impl Runs {
             cpu: self.past.cpu + now.cpu,
             rss_bytes: now.rss_bytes,
             peak_rss_bytes: self.past.peak_rss_bytes.max(now.peak_rss_bytes),
+            written_bytes: self.past.written_bytes + now.written_bytes,
         }
     }
 }

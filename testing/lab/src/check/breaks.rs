@@ -8,7 +8,7 @@ use super::{Check, Findings};
 use crate::{clock::Time, cluster::Cut, game::Key};
 
 /// A node that wakes or is healed may serve a socket this much longer before it learns its fate.
-const AFTERMATH: Duration = Duration::from_secs(3);
+pub(super) const AFTERMATH: Duration = Duration::from_secs(3);
 
 /// Why a connection broke whose client's ping went unanswered.
 pub(crate) const FELL_SILENT: &str = "it fell silent";

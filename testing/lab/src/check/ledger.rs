@@ -9,7 +9,9 @@ use crate::{
 };
 
 pub(crate) struct Ledger {
-    pub(crate) client: Key,
+    client: Key,
+    /// The client's own player actor.
+    player: Key,
     pub(crate) actor: Key,
     pub(crate) sent: u64,
     waiting: VecDeque<Waiting>,
@@ -27,9 +29,18 @@ struct Waiting {
 }
 
 impl Ledger {
-    pub(crate) fn new(client: Key, actor: Key) -> Self {
+    pub(crate) fn new(client: Key, player: Key, actor: Key) -> Self {
         let (waiting, broadcasts) = Default::default();
-        Self { client, actor, sent: 0, waiting, highest_answered: 0, out_of_turn: 0, broadcasts }
+        Self {
+            client,
+            player,
+            actor,
+            sent: 0,
+            waiting,
+            highest_answered: 0,
+            out_of_turn: 0,
+            broadcasts,
+        }
     }
 
     /// The play with the next number was sent.
@@ -56,7 +67,7 @@ impl Ledger {
         if !self.is_from_actor(played.stamp.actor, findings) {
             return None;
         }
-        let through_another = played.via.is_some_and(|via| via.actor != client);
+        let through_another = played.via.is_some_and(|via| via.actor != self.player);
         if played.to != client || number > self.sent || through_another {
             findings.count(Check::Misrouted, 1, describe);
             return None;

@@ -1,6 +1,7 @@
 //! The checker. It judges from what clients sent and got, never from the runtime's counters.
 
 mod breaks;
+mod deaths;
 mod ledger;
 mod owners;
 mod sequence;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
     breaks::{Break, Excuse, FELL_SILENT, Hold, judge_breaks},
+    deaths::{Harm, Incarnations},
     ledger::Ledger,
     owners::Owners,
     sequence::Sequence,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Check, Findings};
 use crate::{
-    game::{Key, Mark, Matter, Summary},
+    game::{Key, Mark, Payload, Summary},
     workload::Population,
 };
 
@@ -17,7 +17,8 @@ pub(crate) struct Plays {
     pub(crate) from: Key,
     pub(crate) to: Key,
     pub(crate) count: u64,
-    pub(crate) via_player: bool,
+    /// The player that passed them on, if one did.
+    pub(crate) via: Option<Key>,
 }
 
 /// What one actor was sent.
@@ -36,8 +37,8 @@ pub(crate) fn judge_summaries(
     let mut mail = HashMap::<Key, Mail>::new();
     for plays in plays {
         mail.entry(plays.to).or_default().plays.push(*plays);
-        if plays.via_player {
-            mail.entry(plays.from).or_default().plays.push(*plays);
+        if let Some(player) = plays.via {
+            mail.entry(player).or_default().plays.push(*plays);
         }
     }
     for (from, summary) in summaries {
@@ -63,18 +64,18 @@ pub(crate) fn judge_summaries(
     })
 }
 
-fn implied_state(population: &Population, actor: Key, mail: &Mail, firings: u64) -> Matter {
+fn implied_state(population: &Population, actor: Key, mail: &Mail, firings: u64) -> Payload {
     let plays = mail.plays.iter().flat_map(|&Plays { from, to, count, .. }| {
         (1..=count).map(move |n| Mark::of_play(from, n, &population.message(from, to, n).0))
     });
     let reports = (mail.reports.iter())
         .flat_map(|&(from, count)| (1..=count).map(move |n| Mark::of_report(from, n)));
-    let (mut matter, dirty) =
-        (Matter::new(population.state(actor)), population.traits(actor).dirty);
+    let traits = population.traits(actor);
+    let mut payload = Payload::new(traits.shape, &population.state(actor));
     for mark in plays.chain(reports).chain((1..=firings).map(Mark::of_firing)) {
-        matter.rewrite(dirty, mark);
+        payload.rewrite(traits.dirty, mark);
     }
-    matter
+    payload
 }
 
 /// A late firing is no error. It catches up, which a skipped one never does.

@@ -16,9 +16,9 @@ use crate::{
     workload::{Population, Workload},
 };
 
-const ROOM: Key = Key(0);
-const LOBBY: Key = Key(1);
-const CLIENT: Key = Key(2);
+const ROOM: Key = Key::new(Kind::Room, 0, 0);
+const LOBBY: Key = Key::new(Kind::Room, 1, 0);
+const CLIENT: Key = Key::client(2);
 const PLAYS: [u64; 4] = [1, 2, 3, 4];
 
 const WORKLOAD: &str = r#"
@@ -27,7 +27,7 @@ const WORKLOAD: &str = r#"
     duration_s = 0
     cluster.nodes = 1
     actors = [
-        { name = "room", kind = "room", count = 1, state = 500000, timer_ms = 100, reports_to = "lobby" },
+        { name = "room", kind = "room", count = 1, state = 500000, shape = "structs", timer_ms = 100, reports_to = "lobby" },
         { name = "lobby", kind = "lobby", count = 1, state = 1000 },
     ]
     clients = [
@@ -40,8 +40,9 @@ struct Round {
     population: Population,
     world: World,
     via_player: bool,
-    /// Sessions with the room, the lobby and the player, by slot.
-    sessions: Vec<Session<Figure>>,
+    /// Sessions with the room and the lobby, by slot.
+    sessions: [Session<Room>; 2],
+    player: Session<Player>,
     ledger: Ledger,
     findings: Findings,
     answers: Vec<Played>,
@@ -50,23 +51,30 @@ struct Round {
 }
 
 fn game() -> Game {
-    Game::new(1).actor::<Figure>()
+    with_test_actors(Game::new(1))
+}
+
+fn seeded<const IS_ROOM: bool>(
+    actor: Key,
+    population: &Population,
+    world: &mut World,
+) -> Session<TestActor<IS_ROOM>> {
+    let client = Client { subject: "c".into(), backend: true, subscribed: true };
+    let session = world.join_as(&actor.actor(), client).unwrap();
+    for seed in game::seeds(&population.state(actor), population.traits(actor)) {
+        world.ask(&session, seed).unwrap();
+    }
+    session
 }
 
 impl Round {
     fn new(via_player: bool) -> Self {
         let population = Population::new(Workload::parse(WORKLOAD).unwrap());
         let mut world = World::new(game());
-        let sessions = Vec::from([ROOM, LOBBY, CLIENT].map(|actor| {
-            let client = Client { subject: "c".into(), backend: true, subscribed: true };
-            let session = world.join_as(&actor.figure(), client).unwrap();
-            for seed in game::seeds(&population.state(actor), population.traits(actor)) {
-                world.ask(&session, seed).unwrap();
-            }
-            session
-        }));
+        let sessions = [ROOM, LOBBY].map(|actor| seeded(actor, &population, &mut world));
+        let player = seeded(CLIENT, &population, &mut world);
         world.ask(&sessions[0], ReportTo(LOBBY)).unwrap();
-        let (mut ledger, mut findings) = (Ledger::new(CLIENT, ROOM), Findings::default());
+        let (mut ledger, mut findings) = (Ledger::new(CLIENT, CLIENT, ROOM), Findings::default());
         ledger.count(&world.ask(&sessions[0], Enter { client: CLIENT }).unwrap(), &mut findings);
         PLAYS.iter().for_each(|number| ledger.send(Time(0), *number));
         world.advance(Duration::from_secs(1));
@@ -75,6 +83,7 @@ impl Round {
             world,
             via_player,
             sessions,
+            player,
             ledger,
             findings,
             answers: Vec::new(),
@@ -88,7 +97,7 @@ impl Round {
             let payload = self.population.message(CLIENT, ROOM, number).0.into();
             let play = Play { from: CLIENT, number, payload, shout: Some(Due { at: None }) };
             if self.via_player {
-                self.world.ask(&self.sessions[2], Relay { to: ROOM, play }).unwrap();
+                self.world.ask(&self.player, Relay { to: ROOM, play }).unwrap();
                 self.answers.extend(self.world.received::<Played>(&self.sessions[0]));
             } else {
                 self.answers.push(self.world.ask(&self.sessions[0], play).unwrap());
@@ -118,14 +127,15 @@ impl Round {
         let farewell = self.world.ask(room, Goodbye { client: CLIENT }).unwrap();
         self.ledger.close(self.ack, Some(farewell), &mut self.findings);
         self.world.ask(room, Stop { now: true }).unwrap();
-        let mut summaries = [ROOM, LOBBY, CLIENT].map(|actor| {
-            (
-                actor,
-                self.world.ask(&self.sessions[actor.0 as usize], Inspect { end: false }).unwrap(),
-            )
-        });
+        let inspect = Inspect { end: false };
+        let mut summaries = [
+            (ROOM, self.world.ask(room, inspect.clone()).unwrap()),
+            (LOBBY, self.world.ask(&self.sessions[1], inspect.clone()).unwrap()),
+            (CLIENT, self.world.ask(&self.player, inspect).unwrap()),
+        ];
         at_end(&mut summaries);
-        let plays = [Plays { from: CLIENT, to: ROOM, count: 4, via_player: self.via_player }];
+        let plays =
+            [Plays { from: CLIENT, to: ROOM, count: 4, via: self.via_player.then_some(CLIENT) }];
         self.findings.merge(judge_summaries(&self.population, &plays, &summaries));
         owners.judge(&mut self.findings);
         self.findings.errors.into_iter().filter(|(_, errors)| *errors > 0).collect()
@@ -213,7 +223,10 @@ fn a_second_owner_and_a_generation_that_did_not_rise_are_caught() {
 #[test]
 fn a_bad_state_is_caught_in_an_idle_actor_too() {
     let mut round = Round::new(false).runs(&PLAYS);
-    round.world.ask(&round.sessions[2], Seed { bytes: vec![0].into(), traits: None }).unwrap();
+    round
+        .world
+        .ask(&round.player, Seed { shape: Shape::Bytes, bytes: vec![0].into(), traits: None })
+        .unwrap();
     assert_eq!(round.verdict(), [(StateErrors, 1)]);
     assert_eq!(on_wire(|_, shouts| shouts[0].payload[5] ^= 1), [(StateErrors, 1)]);
 }
@@ -225,14 +238,17 @@ fn a_skipped_and_a_doubled_timer_are_caught() {
     assert_eq!(skipped, [(TimerErrors, 1)]);
 
     let mut round = Round::new(false).runs(&PLAYS);
-    round.world.ask_as_actor(&ROOM.figure(), Tick).unwrap();
+    round.world.ask_as_actor(&ROOM.actor::<Room>(), Tick).unwrap();
     assert_eq!(round.verdict(), [(TimerErrors, 1)]);
 }
 
 #[test]
 fn a_report_between_actors_that_is_repeated_or_lost_is_caught() {
     let mut round = Round::new(false).runs(&PLAYS);
-    round.world.ask_as_actor(&LOBBY.figure(), Report { from: ROOM, to: LOBBY, number: 1 }).unwrap();
+    round
+        .world
+        .ask_as_actor(&LOBBY.actor::<Room>(), Report { from: ROOM, to: LOBBY, number: 1 })
+        .unwrap();
     assert_eq!(round.verdict(), [(Duplicated, 1), (StateErrors, 1)]);
 
     let round = Round::new(false).runs(&PLAYS);
@@ -305,4 +321,17 @@ fn a_hold_excuses_only_silence_at_its_door_while_it_lasts() {
     for why in ["the other end closed the connection", "the client gave it up"] {
         assert!(is_reconnect(Break { why: why.into(), ..frozen.clone() }), "{why}");
     }
+}
+
+#[test]
+fn a_death_is_false_unless_that_very_node_was_harmed_at_the_time() {
+    let mut nodes = Incarnations::default();
+    for (second, id) in [(1, 7), (20, 7), (21, 8), (19, 7), (22, 8)] {
+        nodes.see(1, decant_core::ids::NodeId(id), at(second), at(second));
+    }
+    let count = |node, from, until| {
+        nodes.false_deaths(&[Harm { node, from: at(from), until: at(until) }]).len()
+    };
+    assert_eq!([count(1, 20, 20), count(1, 10, 19)], [0, 0]);
+    assert_eq!([count(2, 20, 20), count(1, 5, 10), count(1, 22, 23)], [1, 1, 1]);
 }

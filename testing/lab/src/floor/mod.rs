@@ -97,7 +97,7 @@ fn time_echoes(cluster: &Cluster, population: &Population, span: Duration) -> Re
     for index in 0..processes {
         let slots = population.client_slots().skip(index).step_by(processes);
         let streams = slots.map(|slot| {
-            let seat = population.seat(Key::new(slot, 0));
+            let seat = population.seat(Key::client(slot));
             (seat.rate + seat.probe_rate, population.client_block(slot).payload.draw(&mut random))
         });
         let brief = Brief {

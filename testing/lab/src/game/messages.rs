@@ -4,7 +4,7 @@ use decant::message;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::{Key, Traits};
+use super::{Key, Shape, Traits};
 use crate::clock::Time;
 
 /// Who ran a turn, and where.
@@ -22,10 +22,16 @@ pub(crate) struct Stamp {
 /// A piece of an actor's state. The last piece brings it to life.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Seed {
+    pub(crate) shape: Shape,
     pub(crate) bytes: ByteBuf,
     pub(crate) traits: Option<Traits>,
 }
 message!(Seed, "seed" => Stamp);
+
+/// Wakes a player that was away, and asks it who and where it is.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Ping;
+message!(Ping, "ping" => Stamp);
 
 /// A client becomes a member of the actor that it has joined.
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,35 +1,66 @@
-//! The game that workloads run, on the public API alone. One kind of actor, the [`Figure`], plays
-//! every part: room, lobby and player.
+//! The game that workloads run, on the public API alone. It has two kinds of actor, [`Player`] and
+//! [`Room`], and both are a [`TestActor`] with the same handlers. A lobby is a room.
 //!
-//! A figure only does as it is told and says what it did. The judging is in [`crate::check`].
+//! A test actor only does as it is told and says what it did. The judging is in [`crate::check`].
 
-mod figure;
-mod matter;
+mod actor;
 mod messages;
+mod payload;
 mod timer;
 
 use std::fmt;
 
-use decant::{Actor, Address, Ref};
+use decant::{Actor, Address, Game, Ref};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
-    figure::Figure,
-    matter::{Mark, Matter, checksum},
+    actor::{Player, Room, TestActor},
     messages::*,
+    payload::{Mark, Payload, Shape, checksum},
 };
 use crate::workload::Size;
 
-/// Well under the largest message, so that seeding doesn't hold up a connection.
-const SEED_BYTES: usize = 192 << 10;
+/// Well under the largest message, so that seeding doesn't hold up a connection. It is a whole
+/// number of records.
+const SEED_BYTES: usize = 3900 * payload::RECORD_BYTES;
 
-/// Names an actor, or a client and its player: a slot in the population, and which life in it.
+/// What a token must cover for a client to play.
+pub(crate) const ALL_ACTORS: [&str; 2] = ["test-player/*", "test-room/*"];
+
+/// Adds the workloads' actors to a game.
+pub(crate) fn with_test_actors(game: Game) -> Game {
+    game.actor::<Player>().actor::<Room>()
+}
+
+/// Which kind of actor a key names.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Kind {
+    Player,
+    #[serde(alias = "lobby")]
+    Room,
+}
+
+/// Names an actor or a client: its kind, a slot in the population, and which life in that slot.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Key(pub(crate) u64);
 
 impl Key {
-    pub(crate) fn new(slot: u32, life: u32) -> Self {
-        Self(u64::from(life) << 32 | u64::from(slot))
+    const ROOM_BIT: u64 = 1 << 63;
+
+    /// `life` has 31 bits.
+    pub(crate) const fn new(kind: Kind, slot: u32, life: u32) -> Self {
+        let number = ((life as u64) << 32 | slot as u64) & !Self::ROOM_BIT;
+        Self(if matches!(kind, Kind::Room) { number | Self::ROOM_BIT } else { number })
+    }
+
+    /// The first client in a slot, and the player that it brings.
+    pub(crate) const fn client(slot: u32) -> Self {
+        Self::new(Kind::Player, slot, 0)
+    }
+
+    pub(crate) fn kind(self) -> Kind {
+        if self.0 & Self::ROOM_BIT == 0 { Kind::Player } else { Kind::Room }
     }
 
     pub(crate) fn slot(self) -> u32 {
@@ -37,24 +68,28 @@ impl Key {
     }
 
     pub(crate) fn life(self) -> u32 {
-        (self.0 >> 32) as u32
+        ((self.0 & !Self::ROOM_BIT) >> 32) as u32
     }
 
     /// The one that replaces this.
     pub(crate) fn next(self) -> Self {
-        Self::new(self.slot(), self.life() + 1)
+        Self::new(self.kind(), self.slot(), self.life() + 1)
     }
 
-    pub(crate) fn figure(self) -> Ref<Figure> {
-        Figure::at(format_args!("{}.{}", self.slot(), self.life()))
+    /// `A` must be the actor of its [`kind`](Self::kind).
+    pub(crate) fn actor<A: Actor>(self) -> Ref<A> {
+        A::at(format_args!("{}.{}", self.slot(), self.life()))
     }
 
     pub(crate) fn address(self) -> Address {
-        self.figure().address().clone()
+        match self.kind() {
+            Kind::Player => self.actor::<Player>().address().clone(),
+            Kind::Room => self.actor::<Room>().address().clone(),
+        }
     }
 }
 
-/// What a figure that was never seeded calls itself.
+/// What a test actor that was never seeded calls itself.
 impl Default for Key {
     fn default() -> Self {
         Self(u64::MAX)
@@ -67,10 +102,11 @@ impl fmt::Debug for Key {
     }
 }
 
-/// How a figure behaves.
+/// How a test actor behaves.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Traits {
     pub(crate) key: Key,
+    pub(crate) shape: Shape,
     pub(crate) dirty: usize,
     pub(crate) turn_us: u64,
     pub(crate) timer: Option<TimerTraits>,
@@ -86,7 +122,8 @@ pub(crate) struct TimerTraits {
 
 /// The messages that give an actor this state and these traits.
 pub(crate) fn seeds(state: &[u8], traits: Traits) -> Vec<Seed> {
-    let piece = |bytes: &[u8], traits| Seed { bytes: bytes.to_vec().into(), traits };
+    let shape = traits.shape;
+    let piece = |bytes: &[u8], traits| Seed { shape, bytes: bytes.to_vec().into(), traits };
     let mut pieces = state.chunks(SEED_BYTES);
     let last = piece(pieces.next_back().unwrap_or_default(), Some(traits));
     pieces.map(|bytes| piece(bytes, None)).chain([last]).collect()

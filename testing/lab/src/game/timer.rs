@@ -1,11 +1,11 @@
-//! A figure's repeating timer, and the reports that its firings send.
+//! A test actor's repeating timer, and the reports that its firings send.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use decant::{Context, Failure, Handle, HandleAnswer, TimerId};
+use decant::{Actor, Context, Failure, Handle, HandleAnswer, TimerId};
 use serde::{Deserialize, Serialize};
 
-use super::{Figure, Key, Mark, TimerTraits, messages::*};
+use super::{Key, Kind, Mark, Player, Room, TestActor, TimerTraits, actor::tell, messages::*};
 use crate::{
     clock::{self, Time},
     workload::Size,
@@ -31,7 +31,7 @@ pub(super) struct Reporters {
 }
 
 impl Timer {
-    pub(super) fn set(traits: TimerTraits, cx: &mut Context<Figure>) -> Self {
+    pub(super) fn set(traits: TimerTraits, cx: &mut Context<impl Handle<Wind>>) -> Self {
         let id = Some(cx.after(Duration::from_micros(traits.first_us), Wind));
         Self {
             traits,
@@ -43,20 +43,27 @@ impl Timer {
         }
     }
 
-    fn firings_due(&self, cx: &Context<Figure>) -> u64 {
+    fn firings_due(&self, cx: &Context<impl Actor>) -> u64 {
         let since_wound = |wound_at| clock::of_wall(cx.now()).since(wound_at).as_micros() as u64;
         self.wound_at.map_or(0, since_wound) / self.traits.period_us
     }
 
-    fn finish_reports(&mut self, from: Key, cx: &mut Context<Figure>) {
+    fn finish_reports(
+        &mut self,
+        from: Key,
+        cx: &mut Context<impl HandleAnswer<LastReport, Then = ()>>,
+    ) {
         if let Some((to, 1..)) = self.reports.last() {
-            cx.ask(&to.figure(), LastReport { from }, ());
+            match to.kind() {
+                Kind::Player => cx.ask(&to.actor::<Player>(), LastReport { from }, ()),
+                Kind::Room => cx.ask(&to.actor::<Room>(), LastReport { from }, ()),
+            }
             self.unconfirmed += 1;
         }
     }
 }
 
-impl Handle<Wind> for Figure {
+impl<const IS_ROOM: bool> Handle<Wind> for TestActor<IS_ROOM> {
     fn handle(&mut self, _: Wind, cx: &mut Context<Self>) {
         let Some(timer) = &mut self.timer else { return };
         timer.wound_at = Some(clock::of_wall(cx.now()));
@@ -64,14 +71,14 @@ impl Handle<Wind> for Figure {
     }
 }
 
-impl Handle<Tick> for Figure {
+impl<const IS_ROOM: bool> Handle<Tick> for TestActor<IS_ROOM> {
     fn handle(&mut self, _: Tick, cx: &mut Context<Self>) {
         let Some(timer) = &mut self.timer else { return };
         timer.firings.count += 1;
         timer.firings.early += u64::from(timer.firings.count > timer.firings_due(cx));
         if let Some((to, number)) = timer.reports.last_mut() {
             *number += 1;
-            cx.tell(&to.figure(), Report { from: self.traits.key, to: *to, number: *number });
+            tell(*to, Report { from: self.traits.key, to: *to, number: *number }, cx);
         }
         let (number, traits) = (timer.firings.count, timer.traits);
         let due = timer.wound_at.map(|at| at + Duration::from_micros(number * traits.period_us));
@@ -84,7 +91,7 @@ impl Handle<Tick> for Figure {
     }
 }
 
-impl Handle<Stop> for Figure {
+impl<const IS_ROOM: bool> Handle<Stop> for TestActor<IS_ROOM> {
     fn handle(&mut self, Stop { now }: Stop, cx: &mut Context<Self>) -> bool {
         let Some(timer) = &mut self.timer else { return true };
         let due = timer.firings_due(cx);
@@ -97,7 +104,7 @@ impl Handle<Stop> for Figure {
     }
 }
 
-impl Handle<ReportTo> for Figure {
+impl<const IS_ROOM: bool> Handle<ReportTo> for TestActor<IS_ROOM> {
     fn handle(&mut self, ReportTo(to): ReportTo, cx: &mut Context<Self>) -> bool {
         let Some(timer) = &mut self.timer else { return true };
         if timer.reports.last().is_none_or(|(current, _)| *current != to) {
@@ -108,7 +115,7 @@ impl Handle<ReportTo> for Figure {
     }
 }
 
-impl Handle<Report> for Figure {
+impl<const IS_ROOM: bool> Handle<Report> for TestActor<IS_ROOM> {
     fn handle(&mut self, Report { from, to, number }: Report, cx: &mut Context<Self>) {
         self.work(Mark::of_report(from, number), cx);
         let reporters = self.reporters.get_or_insert_default();
@@ -120,13 +127,13 @@ impl Handle<Report> for Figure {
     }
 }
 
-impl Handle<LastReport> for Figure {
+impl<const IS_ROOM: bool> Handle<LastReport> for TestActor<IS_ROOM> {
     fn handle(&mut self, LastReport { from }: LastReport, _: &mut Context<Self>) {
         self.reporters.get_or_insert_default().each.remove(&from);
     }
 }
 
-impl HandleAnswer<LastReport> for Figure {
+impl<const IS_ROOM: bool> HandleAnswer<LastReport> for TestActor<IS_ROOM> {
     type Then = ();
 
     fn handle_answer(&mut self, _: Result<(), Failure>, (): (), _: &mut Context<Self>) {

@@ -60,7 +60,7 @@ impl Book {
     }
 
     fn current(&self, slot: u32) -> Key {
-        Key::new(slot, self.lives.get(&slot).copied().unwrap_or(0))
+        self.population.actor(slot, self.lives.get(&slot).copied().unwrap_or(0))
     }
 
     fn note_vacancy(&mut self, actor: Key) {

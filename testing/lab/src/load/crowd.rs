@@ -14,6 +14,7 @@ use mio::event::Event;
 use slab::Slab;
 
 use super::{
+    away::Away,
     book::Book,
     client::{Client, Io, client_of},
     player::Player,
@@ -22,7 +23,7 @@ use super::{
 };
 use crate::{
     clock::{self, NEVER, Time, seconds},
-    game::Key,
+    game::{ALL_ACTORS, Key},
     workload::{Pace, Purpose, exponential},
 };
 
@@ -35,6 +36,8 @@ pub(super) struct Crowd {
     pub(super) doors: Vec<Arc<[Arc<str>]>>,
     /// For each `[[clients]]` block.
     pub(super) paces: Vec<Pace>,
+    /// For each `[[actors]]` block.
+    pub(super) away: Vec<Away>,
     /// When the warm-up began.
     pub(super) started_at: Option<Time>,
     pub(super) roster: Roster,
@@ -99,9 +102,14 @@ impl Roster {
 
 impl Crowd {
     pub(super) fn log_in(&mut self, key: Key, due: Time) {
+        let population = &self.book.population;
+        let own = match population.seat(key).returns_from {
+            Some(block) => self.away[block].take(key).map(|slot| population.actor(slot, 0)),
+            None => Some(key),
+        };
+        let Some(own) = own else { return };
         let mut random = self.book.population.draws.of(Purpose::Client, [key.0]);
-        let claims =
-            Claims::new(key.address().key(), ["figure/*"], Duration::from_secs(7 * 86_400));
+        let claims = Claims::new(key.address().key(), ALL_ACTORS, Duration::from_secs(7 * 86_400));
         let options = Options {
             name: format!("{:x}", random.u64(..)),
             token: self.minter.mint(&claims),
@@ -110,7 +118,7 @@ impl Crowd {
             timing: self.timing,
         };
         let mut session = Session::new(Instant::now(), options);
-        let player = Player::log_in(key, &mut session, &mut self.book);
+        let player = Player::log_in(key, own, due, &mut session, &mut self.book);
         let index = self.roster.members.vacant_key();
         self.roster.by_slot.insert(key.slot(), index);
         self.roster.by_joined_slot.insert((player.seat.joins, index));
@@ -133,7 +141,7 @@ impl Crowd {
         let can_play = member.client.player.can_play();
         if let Some(due) = member.login_due.take_if(|_| can_play) {
             self.roster.logging_in -= 1;
-            if self.book.is_timed(due) {
+            if self.book.is_timed(due) && member.client.player.seat.returns_from.is_none() {
                 self.book.records.logins_us.push(micros(clock::now().since(due)));
             }
         }
@@ -201,7 +209,13 @@ impl Crowd {
         if self.roster.in_slot(player.key.slot()) == Some(index) {
             self.roster.by_slot.remove(&player.key.slot());
         }
+        // A player whose client never got its last answer may still have messages on the way.
+        let freed = player.seat.returns_from.filter(|_| player.has_left());
+        let next = freed.and_then(|block| self.away[block].give_back(player.actor.slot()));
         player.end(&mut self.book);
+        if let Some(client) = next.filter(|_| clock::now() < self.book.timed_until) {
+            self.log_in(client, clock::now());
+        }
     }
 
     fn do_duty(&mut self, due: Time, index: usize, key: Key, duty: Duty) {

@@ -8,13 +8,14 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use decant_client::session::Timing;
 use decant_credentials::Minter;
 use mio::{Events, Poll, Token, Waker};
 
 use super::{
     Alarm,
+    away::Away,
     book::Book,
     client::Io,
     crowd::{Crowd, Roster},
@@ -45,6 +46,7 @@ enum Stage {
     Stopping,
     Quiet,
     LoggingOut(Vec<usize>),
+    Abandoned,
 }
 
 /// What the workload has many clients do at once. They are taken one by one, between other work.
@@ -146,6 +148,7 @@ impl Generator {
             buffer: vec![0; 64 << 10],
         };
         let crowd = Crowd {
+            away: Away::of_each_block(&population, |slot| brief.runs(slot)),
             book: Book::new(population),
             io,
             minter: Minter::new(&brief.token_key)?,
@@ -165,12 +168,8 @@ impl Generator {
     /// This generator's first clients, and the `start_s` of each.
     fn clients(&self) -> impl Iterator<Item = (Key, f64)> {
         let population = &self.crowd.book.population;
-        let slots = population.client_slots().filter(|slot| self.runs(*slot));
-        slots.map(|slot| (Key::new(slot, 0), population.client_block(slot).start_s))
-    }
-
-    fn runs(&self, slot: u32) -> bool {
-        slot as usize % self.brief.generators == self.brief.index
+        let slots = population.client_slots().filter(|slot| self.brief.runs(*slot));
+        slots.map(|slot| (Key::client(slot), population.client_block(slot).start_s))
     }
 
     fn next_due(&self) -> Time {
@@ -199,6 +198,10 @@ impl Generator {
                 self.progress = (0, NEVER);
                 self.stage = Stage::LoggingOut(self.crowd.roster.indices());
             }
+            Order::Abandon => {
+                self.crowd.book.timed_until = self.crowd.book.timed_until.min(clock::now());
+                self.stage = Stage::Abandoned;
+            }
         }
     }
 
@@ -210,7 +213,9 @@ impl Generator {
             late.map(|(key, start_s)| (zero + seconds(start_s), Cue::LogIn(key))).collect();
         for (index, event) in population.workload.events.iter().enumerate() {
             let Action::Drop { for_s, .. } = event.action else { continue };
-            for slot in population.dropped_by(index).into_iter().filter(|slot| self.runs(*slot)) {
+            for slot in
+                population.dropped_by(index).into_iter().filter(|slot| self.brief.runs(*slot))
+            {
                 let from = zero + seconds(event.at_s);
                 cues.push((from, Cue::Vanish(slot, from + seconds(for_s))));
             }
@@ -256,6 +261,7 @@ impl Generator {
             Stage::LoggingIn(rest) => rest.len() + roster.logging_in,
             Stage::Stopping => roster.unanswered() + roster.logging_in,
             Stage::LoggingOut(_) => roster.len(),
+            Stage::Abandoned => 0,
             Stage::Playing | Stage::Quiet => return Ok(false),
         };
         if remaining != self.progress.0 {
@@ -268,9 +274,10 @@ impl Generator {
             Stage::LoggingIn(_) if remaining > 0 => {
                 let records = &self.crowd.book.records;
                 let (streams, broken) = (records.streams, records.breaks.last());
-                bail!(
+                tell(&News::Stuck(format!(
                     "{remaining} clients couldn't log in; {streams:?}; the last break: {broken:?}"
-                );
+                )))?;
+                self.stage = Stage::Quiet;
             }
             Stage::LoggingIn(_) => tell(&News::Ready).map(|()| self.stage = Stage::Playing)?,
             Stage::Stopping => tell(&News::Quiet).map(|()| self.stage = Stage::Quiet)?,

@@ -1,6 +1,7 @@
 //! The load: real WebSocket clients, in as many generator processes as it takes.
 
 mod alarm;
+mod away;
 mod book;
 mod client;
 mod crowd;
@@ -16,7 +17,7 @@ use std::{
     io::Read,
     process::ChildStdin,
     sync::{Arc, mpsc},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Result, bail};
@@ -50,6 +51,8 @@ type Vacancies = Mutex<HashMap<Key, (usize, oneshot::Sender<()>)>>;
 pub(crate) struct Generators {
     processes: Vec<(Process, Mutex<ChildStdin>)>,
     news: Mutex<mpsc::Receiver<News>>,
+    /// What those that have ended have handed in.
+    records: Mutex<Records>,
     vacancies: Arc<Vacancies>,
 }
 
@@ -81,7 +84,7 @@ impl Generators {
             std::thread::spawn(move || relay(output, &sender, &vacancies));
             processes.push((process, Mutex::new(input)));
         }
-        Ok(Self { processes, news: Mutex::new(news), vacancies })
+        Ok(Self { processes, news: Mutex::new(news), records: Mutex::default(), vacancies })
     }
 
     /// A generator that is gone can't hear it, which the next wait reports.
@@ -91,18 +94,36 @@ impl Generators {
         }
     }
 
-    /// Waits until all have done what they were last told, and returns the records if that was
-    /// `Finish`.
-    pub(crate) fn wait(&self) -> Result<Records> {
-        let (news, mut all) = (self.news.lock(), Records::default());
-        for _ in &self.processes {
-            match news.recv()? {
-                News::Failed(why) => bail!("a generator failed: {why}"),
-                News::Records(records) => all.merge(*records),
-                _ => {}
+    /// Waits until all have done what they were last told, but no longer than `limit`.
+    pub(crate) fn wait(&self, limit: Duration) -> Result<()> {
+        let (news, deadline) = (self.news.lock(), Instant::now() + limit);
+        for done in 0..self.processes.len() {
+            match news.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+                Ok(News::Failed(why)) => bail!("a generator failed: {why}"),
+                Ok(News::Stuck(why)) => bail!(why),
+                Ok(News::Records(records)) => self.records.lock().merge(*records),
+                Ok(_) => {}
+                Err(_) => bail!(
+                    "the clients of {} generators still waited after {limit:.0?}",
+                    self.processes.len() - done
+                ),
             }
         }
-        Ok(all)
+        Ok(())
+    }
+
+    /// Ends those that still run, wherever their clients are, and returns the records of all.
+    pub(crate) fn end(&self) -> Records {
+        /// A generator only has to close its books, however the cluster is doing.
+        const PATIENCE: Duration = Duration::from_secs(60);
+        self.order(&Order::Abandon);
+        let (news, mut all) = (self.news.lock(), std::mem::take(&mut *self.records.lock()));
+        while let Ok(news) = news.recv_timeout(PATIENCE) {
+            if let News::Records(records) = news {
+                all.merge(*records);
+            }
+        }
+        all
     }
 
     /// Sends an actor's members over to the next life in its slot, and waits until all have left.
@@ -143,7 +164,7 @@ fn relay(mut output: impl Read, sender: &mpsc::Sender<News>, vacancies: &Vacanci
 /// Enough for the open files, and for the traffic as far as there are cores.
 pub(crate) fn generators_needed(population: &Population) -> Result<usize> {
     let seats: Vec<_> =
-        population.client_slots().map(|slot| population.seat(Key::new(slot, 0))).collect();
+        population.client_slots().map(|slot| population.seat(Key::client(slot))).collect();
     let mut members = HashMap::<u32, f64>::new();
     for seat in &seats {
         *members.entry(seat.joins).or_default() += 1.0;

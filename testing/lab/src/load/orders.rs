@@ -35,6 +35,13 @@ pub(super) struct Brief {
     pub(super) idle_ping: Duration,
 }
 
+impl Brief {
+    /// Whether this generator runs the clients in a slot.
+    pub(super) fn runs(&self, slot: u32) -> bool {
+        slot as usize % self.generators == self.index
+    }
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Order {
     /// The warm-up starts at this time.
@@ -47,6 +54,8 @@ pub(crate) enum Order {
     Stop,
     /// Log everyone out. Answered with `Records`.
     Finish,
+    /// The run is cut short. Answered with `Records` at once, in which all that is open is an error.
+    Abandon,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,6 +65,8 @@ pub(super) enum News {
     Vacated(Key),
     /// Every answer is in, or they have stopped coming.
     Quiet,
+    /// Logins have stopped succeeding.
+    Stuck(String),
     Records(Box<Records>),
     Failed(String),
 }

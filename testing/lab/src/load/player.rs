@@ -1,4 +1,4 @@
-//! What one client does in the game: it seeds its player, enters an actor, plays, and logs out.
+//! What one client does in the game: it seeds or wakes its player, enters an actor, plays, and logs out.
 
 use decant_client::session::Session;
 use decant_wire::{Channel, Code, Delivery, Failure, typed, typed::Message};
@@ -8,14 +8,18 @@ use crate::{
     check::{Check, Ledger, Plays},
     clock::{self, NEVER, Time},
     game::{
-        self, Count, Due, Enter, Goodbye, Inspect, Key, Play, Played, Relay, Shout, Stamp, Summary,
+        self, Count, Due, Enter, Goodbye, Inspect, Key, Ping, Play, Played, Relay, Shout, Stamp,
+        Summary,
     },
     workload::Seat,
 };
 
 pub(super) struct Player {
     pub(super) key: Key,
+    /// Its own player actor. That has the client's key, unless the client has returned to it.
+    pub(super) actor: Key,
     pub(super) seat: Seat,
+    login_due: Time,
     career: u32,
     /// The channel to its own player actor, until that is closed.
     own: Option<Channel>,
@@ -45,18 +49,36 @@ enum Step {
 }
 
 impl Player {
-    pub(super) fn log_in(key: Key, session: &mut Session, book: &mut Book) -> Self {
+    pub(super) fn log_in(
+        key: Key,
+        actor: Key,
+        due: Time,
+        session: &mut Session,
+        book: &mut Book,
+    ) -> Self {
         let seat = book.population.seat(key);
         let career = book.records.careers.len() as u32;
         let (probe, via_player) = (seat.probe, seat.via_player);
-        book.records.careers.push(Career { client: key, probe, via_player, ties: Vec::new() });
-        let own = session.join(key.address(), false);
-        let seeds = game::seeds(&book.population.state(key), book.population.traits(key));
-        let last = seeds.iter().fold(0, |_, seed| send(session, own, seed, seed.traits.is_some()));
+        book.records.careers.push(Career {
+            client: key,
+            player: actor,
+            probe,
+            via_player,
+            ties: Vec::new(),
+        });
+        let own = session.join(actor.address(), false);
+        let last = if seat.returns_from.is_some() {
+            send(session, own, &Ping, true)
+        } else {
+            let seeds = game::seeds(&book.population.state(key), book.population.traits(key));
+            seeds.iter().fold(0, |_, seed| send(session, own, seed, seed.traits.is_some()))
+        };
         let (own, own_step) = (Some(own), Step::Opening(last));
         let mut player = Self {
             key,
+            actor,
             seat,
+            login_due: due,
             career,
             own,
             own_ack: 0,
@@ -74,7 +96,7 @@ impl Player {
             let actor = book.join(self.seat.joins);
             let channel = session.join(actor.address(), true);
             let step = Step::Opening(send(session, channel, &Enter { client: self.key }, true));
-            let ledger = Ledger::new(self.key, actor);
+            let ledger = Ledger::new(self.key, self.actor, actor);
             self.stays.push(Stay { channel, ack: 0, step, ledger, farewell: None });
         }
     }
@@ -168,7 +190,7 @@ impl Player {
         while !self.stays.is_empty() {
             self.end_stay(0, book);
         }
-        let describe = || format!("{:?} has no summary of its player", self.key);
+        let describe = || format!("{:?} has no last word from its player", self.key);
         book.records.findings.count(
             Check::Unanswered,
             (self.own_step != Step::Closed).into(),
@@ -198,20 +220,41 @@ impl Player {
     ) -> Option<()> {
         let Delivery::Answer { to, body } = delivery else { return None };
         if self.own_step == Step::Opening(*to) {
-            let stamp: Stamp = typed::decode(body).ok()?;
-            book.records.owners.see(stamp);
+            let stamp = typed::decode(body).ok()?;
+            self.see_own(stamp, book);
             self.tie(Support::Player, stamp.node, book);
             self.own_step = Step::Open;
+            if self.seat.returns_from.is_some() && self.seat.timed && book.is_timed(self.login_due)
+            {
+                let took = micros(clock::now().since(self.login_due));
+                book.records.wakes_us.push((self.login_due, took));
+            }
         } else if self.own_step == Step::Closing(*to) {
-            let summary: Summary = typed::decode(body).ok()?;
-            book.records.owners.see(summary.stamp);
-            book.records.summaries.push((self.key, summary));
+            // A player that stays alive is inspected at the end, when all its clients are known.
+            if self.seat.returns_from.is_some() {
+                self.see_own(typed::decode(body).ok()?, book);
+            } else {
+                let summary: Summary = typed::decode(body).ok()?;
+                book.records.owners.see(summary.stamp);
+                book.records.summaries.push((self.key, summary));
+            }
             self.own_step = Step::Closed;
             session.leave(self.own?);
         } else {
             return None;
         }
         Some(())
+    }
+
+    /// A player that came back empty, or with another's state, doesn't know its own name.
+    fn see_own(&self, stamp: Stamp, book: &mut Book) {
+        let describe = || format!("{:?} answered as {:?}", self.actor, stamp.actor);
+        book.records.findings.count(
+            Check::StateErrors,
+            (stamp.actor != self.actor).into(),
+            describe,
+        );
+        book.records.owners.see(stamp);
     }
 
     fn read_joined(
@@ -266,7 +309,8 @@ impl Player {
         Some(())
     }
 
-    /// Says goodbye to the actors that it is done with, and last of all ends its own.
+    /// Says goodbye to the actors that it is done with, and last of all to its own, which ends
+    /// unless the client returned to it.
     fn advance(&mut self, is_impatient: bool, session: &mut Session) {
         let done_with =
             if self.is_leaving { self.stays.len() } else { self.current().unwrap_or(0) };
@@ -278,15 +322,18 @@ impl Player {
         }
         let is_last = self.is_leaving && self.stays.is_empty() && self.own_step == Step::Open;
         if let Some(own) = self.own.filter(|_| is_last) {
-            self.own_step = Step::Closing(send(session, own, &Inspect { end: true }, true));
+            self.own_step = Step::Closing(match self.seat.returns_from {
+                Some(_) => send(session, own, &Ping, true),
+                None => send(session, own, &Inspect { end: true }, true),
+            });
         }
     }
 
     fn end_stay(&mut self, place: usize, book: &mut Book) -> Step {
         let Stay { ack, step, ledger, farewell, .. } = self.stays.remove(place);
-        let (to, via_player) = (ledger.actor, self.seat.via_player);
-        book.records.plays.push(Plays { from: self.key, to, count: ledger.sent, via_player });
-        let ack = if via_player { self.own_ack } else { ack };
+        let (to, via) = (ledger.actor, self.seat.via_player.then_some(self.actor));
+        book.records.plays.push(Plays { from: self.key, to, count: ledger.sent, via });
+        let ack = if via.is_some() { self.own_ack } else { ack };
         ledger.close(ack, farewell, &mut book.records.findings);
         self.untie(Support::Joined(to), book);
         book.leave(to);

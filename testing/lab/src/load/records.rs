@@ -24,6 +24,8 @@ pub(crate) struct Records {
     pub(crate) lags_us: Vec<u32>,
     /// How long each login took that was due after the warm-up, in microseconds.
     pub(crate) logins_us: Vec<u32>,
+    /// The same for returning clients, until their players answered, and when each was due.
+    pub(crate) wakes_us: Vec<(Time, u32)>,
     /// Messages that were due after the warm-up, and were answered.
     pub(crate) answered: u64,
     pub(crate) streams: Streams,
@@ -43,6 +45,8 @@ pub(crate) struct Streams {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Career {
     pub(crate) client: Key,
+    /// Its own player actor.
+    pub(crate) player: Key,
     pub(crate) probe: bool,
     pub(crate) via_player: bool,
     pub(crate) ties: Vec<Tie>,
@@ -97,6 +101,7 @@ impl Records {
         self.breaks.extend(other.breaks);
         self.lags_us.extend(other.lags_us);
         self.logins_us.extend(other.logins_us);
+        self.wakes_us.extend(other.wakes_us);
         self.answered += other.answered;
         self.streams.moved += other.streams.moved;
         self.streams.resumes += other.streams.resumes;

@@ -18,7 +18,7 @@ pub use self::tally::Outcome;
 use self::{sender::Sender, tally::Tally};
 use crate::{
     clock::{self, Time, seconds},
-    game::Key,
+    game::{ALL_ACTORS, Key, Kind},
 };
 
 /// How many connections log in and seed their actors at a time.
@@ -116,7 +116,7 @@ async fn open(options: &Options) -> Result<(Vec<Client>, Vec<Sender>)> {
         fs::read_to_string(&path).with_context(|| path.display().to_string())
     };
     let (ca, minter) = (read(file::CA)?, Minter::new(read(file::TOKEN_KEY)?.trim())?);
-    let token = minter.mint(&Claims::new("push", ["figure/*"], Duration::from_secs(24 * 3600)));
+    let token = minter.mint(&Claims::new("push", ALL_ACTORS, Duration::from_secs(24 * 3600)));
     // Fresh names, so that several loads can share a cluster.
     let (life, first_door) = (fastrand::u32(..), fastrand::usize(..options.doors.len()));
     let open_one = async |connection: u32| {
@@ -124,7 +124,7 @@ async fn open(options: &Options) -> Result<(Vec<Client>, Vec<Sender>)> {
         let config = Config::new(doors.take(options.doors.len()), &token).trust(&ca)?;
         let client = Client::connect(config).await?;
         let slots = connection * options.actors..(connection + 1) * options.actors;
-        let seed = |slot| Sender::seed(&client, Key::new(slot, life));
+        let seed = |slot| Sender::seed(&client, Key::new(Kind::Room, slot, life));
         let senders = try_join_all(slots.map(seed)).await?;
         anyhow::Ok((client, senders))
     };

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::{Schedule, Tally};
 use crate::{
     clock::{self, Time, seconds},
-    game::{Inspect, Key, Mark, Matter, Play, Played, Seed, Stamp, Traits},
+    game::{Inspect, Key, Mark, Payload, Play, Played, Seed, Shape, Stamp, Traits},
     workload::exponential,
 };
 
@@ -32,7 +32,7 @@ pub(super) struct Sender {
     key: Key,
     random: Rng,
     /// The state that the actor must have once all that was sent has run.
-    matter: Matter,
+    state: Payload,
     sent: u64,
     answered: u64,
     last: Stamp,
@@ -45,8 +45,17 @@ impl Sender {
         random.fill(&mut state);
         let actor = client.join(key.address()).await?;
         let traits = Some(Traits { key, dirty: DIRTY_BYTES, ..Traits::default() });
-        let last = actor.ask(&Seed { bytes: state.clone().into(), traits }).await?;
-        Ok(Self { actor, key, random, matter: Matter::new(state), sent: 0, answered: 0, last })
+        let last =
+            actor.ask(&Seed { shape: Shape::Bytes, bytes: state.clone().into(), traits }).await?;
+        Ok(Self {
+            actor,
+            key,
+            random,
+            state: Payload::new(Shape::Bytes, &state),
+            sent: 0,
+            answered: 0,
+            last,
+        })
     }
 
     pub(super) async fn run(mut self, schedule: Arc<Schedule>, tally: Arc<Mutex<Tally>>) {
@@ -85,7 +94,7 @@ impl Sender {
         let closing = schedule.end() + seconds(1.0 + self.random.f64() * CLOSING_SECONDS);
         sleep(closing.since(clock::now())).await;
         let summary = self.actor.ask(&Inspect { end: true }).await?;
-        ensure!(summary.digest == self.matter.digest(), "the state is not that of its messages");
+        ensure!(summary.digest == self.state.digest(), "the state is not that of its messages");
         self.follow(summary.stamp).map(drop)
     }
 
@@ -93,7 +102,7 @@ impl Sender {
         let mut payload = vec![0; PAYLOAD_BYTES];
         self.random.fill(&mut payload);
         self.sent += 1;
-        self.matter.rewrite(DIRTY_BYTES, Mark::of_play(self.key, self.sent, &payload));
+        self.state.rewrite(DIRTY_BYTES, Mark::of_play(self.key, self.sent, &payload));
         let play = Play { from: self.key, number: self.sent, payload: payload.into(), shout: None };
         Ok(self.actor.start_ask(&play).await?)
     }

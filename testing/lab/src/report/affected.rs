@@ -20,7 +20,7 @@ impl<'a> Affected<'a> {
         let causes = careers.par_iter().map(|career| {
             let through = |tie: &Tie| {
                 let (tie, id) =
-                    (*tie, actor_of(tie, career.client).map(|actor| ActorId::of(&actor.address())));
+                    (*tie, actor_of(tie, career.player).map(|actor| ActorId::of(&actor.address())));
                 let touched =
                     windows.iter().enumerate().filter(move |(_, window)| touches(window, &tie, id));
                 touched.map(move |(index, _)| (index, tie.to))
@@ -43,10 +43,10 @@ pub(super) fn falls_in(delay: &Delay, window: &Window) -> bool {
     delay.due <= window.until && window.from <= delay.arrival()
 }
 
-fn actor_of(tie: &Tie, client: Key) -> Option<Key> {
+fn actor_of(tie: &Tie, player: Key) -> Option<Key> {
     match tie.to {
         Support::Stream => None,
-        Support::Player => Some(client),
+        Support::Player => Some(player),
         Support::Joined(actor) => Some(actor),
     }
 }
@@ -78,7 +78,7 @@ mod tests {
 
     #[test]
     fn a_player_is_affected_only_by_what_was_on_the_node_during_its_drain() {
-        let (client, here, elsewhere) = (Key::new(9, 0), Key::new(1, 0), Key::new(2, 0));
+        let (client, here, elsewhere) = (Key::client(9), Key::client(1), Key::client(2));
         let ranges = [client, here].map(|key| Range::only(ActorId::of(&key.address())));
         let (from, done, until) = (Time(100), Time(200), Time(300));
         let subject = Subject::Node(3, ranges.into());
@@ -94,7 +94,7 @@ mod tests {
         }];
         let is_affected = |to, node, (from, until), (due, micros)| {
             let ties = vec![Tie { to, node, from: Time(from), until: Time(until) }];
-            let careers = [Career { client, probe: true, via_player: false, ties }];
+            let careers = [Career { client, player: client, probe: true, via_player: false, ties }];
             let delay = Delay { due: Time(due), micros, career: 0, is_broadcast: false };
             Affected::new(&windows, &careers).causes(&delay).next().is_some()
         };

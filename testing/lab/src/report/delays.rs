@@ -180,7 +180,7 @@ impl<'a> Delays<'a> {
             ms: f64::from(delay.micros) / 1e3,
             due_s: seconds_from(self.outcome.timed.0, delay.due),
             block: self.outcome.population.client_block(career.client.slot()).name.clone(),
-            player: career.client.address().to_string(),
+            player: career.player.address().to_string(),
             joined: joined.unwrap_or_default(),
             stream_on: held.map(|tie| format!("n{}", tie.node)).unwrap_or_default(),
             probe: career.probe,

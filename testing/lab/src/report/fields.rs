@@ -13,6 +13,11 @@ pub struct Report {
     pub passed: bool,
     /// What failed the run, besides `checks`.
     pub failures: Vec<String>,
+    /// Whether the run was given up before every check was made.
+    pub cut_short: bool,
+    /// How the cluster was doing when the run first went wrong.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub status: Option<String>,
     pub seed: u64,
     pub control: bool,
     pub timed_s: f64,
@@ -41,6 +46,9 @@ pub struct ClusterReport {
     pub streams: u64,
     pub directory: DirectoryKind,
     pub storage: &'static str,
+    pub snapshots: &'static str,
+    pub state_mb: f64,
+    pub cores: usize,
     pub tls: bool,
     pub stream_move: &'static str,
     pub pinned: bool,
@@ -50,6 +58,7 @@ pub struct ClusterReport {
 #[derive(Debug, Serialize)]
 pub struct Checks {
     pub acknowledged: u64,
+    pub actors_checked: usize,
     #[serde(flatten)]
     pub errors: BTreeMap<Check, u64>,
 }
@@ -65,6 +74,8 @@ pub struct Streams {
     pub logins: usize,
     pub login_p99_ms: f64,
     pub login_max_ms: f64,
+    pub wakes: usize,
+    pub wake_p99_ms: f64,
 }
 
 #[derive(Debug, Serialize)]
@@ -131,6 +142,7 @@ pub struct DirectoryReport {
 pub struct Faults {
     pub count: u64,
     pub worst_delay_max_ms: f64,
+    pub false_deaths: usize,
 }
 
 #[derive(Debug, Serialize)]
@@ -138,6 +150,9 @@ pub struct Cost {
     pub messages_per_s: f64,
     pub cpu_us_per_message: f64,
     pub rss_mb_per_node: f64,
+    pub disk_mb_written: f64,
+    pub stored_mb: f64,
+    pub rss_mb_at_end: f64,
     pub generator_lag_p99_ms: f64,
     pub generator_lag_max_ms: f64,
     pub generators: usize,

@@ -40,16 +40,28 @@ impl Report {
             from_s: seconds_from(*zero, mark.from),
             until_s: seconds_from(*zero, mark.until),
         });
+        let false_deaths = watch.incarnations.false_deaths(&history.harms());
+        let death_notes = false_deaths.iter().map(|death| {
+            let (node, at_s) =
+                (cluster::name(death.node as usize), seconds_from(*zero, death.noticed));
+            format!("{node}: by {at_s} s it had restarted or been given up, though nothing hit it")
+        });
         Self {
             passed: history.failures.is_empty()
                 && findings.errors.values().all(|errors| *errors == 0)
                 && history.windows.iter().all(|window| window.took < DRAIN_LIMIT),
             failures: history.failures.clone(),
+            cut_short: history.is_cut_short,
+            status: history.status.clone(),
             seed: outcome.population.workload.seed,
             control: options.is_control,
             timed_s: seconds_from(*zero, *end),
             cluster: cluster_report(&outcome, cluster),
-            checks: Checks { acknowledged: findings.acknowledged, errors: findings.errors.clone() },
+            checks: Checks {
+                acknowledged: findings.acknowledged,
+                actors_checked: outcome.actors_checked,
+                errors: findings.errors.clone(),
+            },
             streams: streams(&outcome),
             drains: drains(&outcome, delays.events(), options.is_control),
             quiet: delays.quiet(),
@@ -57,11 +69,12 @@ impl Report {
             faults: Faults {
                 count: history.faults,
                 worst_delay_max_ms: history.first_fault.map_or(0.0, |at| delays.worst_since(at)),
+                false_deaths: false_deaths.len(),
             },
             cost: cost(&outcome),
             levels: Vec::new(),
             error_examples: findings.examples.clone(),
-            node_problems: watch.problems.clone(),
+            node_problems: death_notes.chain(watch.problems.iter().cloned()).collect(),
             slowest: delays.slowest(),
             marks: marks.collect(),
             delay_over_time: delays.over_time(),
@@ -70,13 +83,19 @@ impl Report {
     }
 }
 
-fn cluster_report(Outcome { census, .. }: &Outcome, cluster: &Cluster) -> ClusterReport {
+fn cluster_report(
+    Outcome { census, population, .. }: &Outcome,
+    cluster: &Cluster,
+) -> ClusterReport {
     ClusterReport {
         nodes: census.nodes,
         actors: census.actors,
         streams: census.streams,
         directory: cluster.plan().directory,
         storage: if cluster.stores_in_memory() { "memory" } else { "disk" },
+        snapshots: "none",
+        state_mb: population.state_bytes() as f64 / MB,
+        cores: population.workload.cluster.cores(cluster.plan().nodes),
         tls: cluster.plan().tls,
         stream_move: if cluster.moves_sockets() { "socket" } else { "handover" },
         pinned: cluster.plan().pin,
@@ -84,7 +103,12 @@ fn cluster_report(Outcome { census, .. }: &Outcome, cluster: &Cluster) -> Cluste
     }
 }
 
-fn streams(Outcome { records, idle_ping, .. }: &Outcome) -> Streams {
+fn streams(Outcome { records, history, idle_ping, .. }: &Outcome) -> Streams {
+    let meets_fault = |(due, micros): &&(Time, u32)| {
+        let answered = Time(due.0 + u64::from(*micros));
+        history.store_outages.iter().any(|(from, until)| *from <= answered && due <= until)
+    };
+    let wakes = records.wakes_us.iter().filter(|wake| !meets_fault(wake));
     Streams {
         moved: records.streams.moved,
         resumes: records.streams.resumes,
@@ -95,6 +119,8 @@ fn streams(Outcome { records, idle_ping, .. }: &Outcome) -> Streams {
         logins: records.logins_us.len(),
         login_p99_ms: quantile_ms(records.logins_us.iter().copied(), 0.99),
         login_max_ms: quantile_ms(records.logins_us.iter().copied(), 1.0),
+        wakes: records.wakes_us.len(),
+        wake_p99_ms: quantile_ms(wakes.map(|(_, micros)| *micros), 0.99),
     }
 }
 
@@ -164,15 +190,25 @@ fn directory(
 
 fn cost(Outcome { records, watch, timed: (zero, end), .. }: &Outcome) -> Cost {
     let first = watch.readings.iter().find(|reading| reading.at >= *zero);
-    let cores =
-        first.zip(watch.readings.last()).map(|(a, b)| cores_between(a, b)).unwrap_or_default();
+    let last = watch.readings.last();
+    let cores = first.zip(last).map(|(a, b)| cores_between(a, b)).unwrap_or_default();
+    let written =
+        |reading: &Reading| reading.nodes.iter().map(|usage| usage.written_bytes).sum::<u64>();
     let messages_per_s = records.answered as f64 / end.since(*zero).as_secs_f64().max(1e-3);
-    let nodes = watch.readings.last().into_iter().flat_map(|reading| &reading.nodes);
+    let largest = |bytes: fn(&Usage) -> u64| {
+        last.into_iter().flat_map(|reading| &reading.nodes).map(bytes).max().unwrap_or(0) as f64
+            / MB
+    };
     let cpu_us = (cores.nodes + cores.directory) * 1e6;
     Cost {
         messages_per_s,
         cpu_us_per_message: if records.answered == 0 { 0.0 } else { cpu_us / messages_per_s },
-        rss_mb_per_node: nodes.map(|usage| usage.peak_rss_bytes).max().unwrap_or(0) as f64 / MB,
+        rss_mb_per_node: largest(|usage| usage.peak_rss_bytes),
+        disk_mb_written: first.zip(last).map_or(0, |(a, b)| written(b).saturating_sub(written(a)))
+            as f64
+            / MB,
+        stored_mb: last.map_or(0, |reading| reading.disk_bytes) as f64 / MB,
+        rss_mb_at_end: largest(|usage| usage.rss_bytes),
         generator_lag_p99_ms: quantile_ms(records.lags_us.iter().copied(), 0.99),
         generator_lag_max_ms: quantile_ms(records.lags_us.iter().copied(), 1.0),
         generators: first.map_or(0, |reading| reading.generators.len()),

@@ -17,12 +17,14 @@ impl Report {
     pub(super) fn lines(&self) -> Vec<(&'static str, String)> {
         let mut lines = self.setting_lines();
         lines.extend(self.speed_lines());
-        let Faults { count, worst_delay_max_ms } = self.faults;
-        if count > 0 {
-            lines.push((
-                "faults",
-                format!("{count} landed, worst delay {worst_delay_max_ms:.0} ms"),
-            ));
+        let Streams { wakes, wake_p99_ms, .. } = self.streams;
+        if wakes > 0 {
+            lines.push(("waking", format!("p99 {wake_p99_ms:.1} ms; {wakes} players returned")));
+        }
+        let Faults { count, worst_delay_max_ms, false_deaths } = self.faults;
+        if count > 0 || false_deaths > 0 {
+            let delay = format!("worst delay {worst_delay_max_ms:.0} ms");
+            lines.push(("faults", format!("{count} landed, {delay}, {false_deaths} false deaths")));
         }
         for Level { of, earlier_mb, last_mb, is_level } in &self.levels {
             let title = if *is_level { "level" } else { "growing" };
@@ -56,11 +58,15 @@ impl Report {
         lines
     }
 
-    fn speed_lines(&self) -> [(&'static str, String); 5] {
+    fn speed_lines(&self) -> [(&'static str, String); 6] {
         let Self { cost, quiet, drains, .. } = self;
         let Cores { nodes, directory, generators } = cost.cores;
         let cores =
             format!("nodes {nodes:.2}, directory {directory:.2}, generators {generators:.2}");
+        let state = format!(
+            "{:.0} MB; {:.0} MB stored, {:.0} MB written; {:.0} MB in the largest node at the end",
+            self.cluster.state_mb, cost.stored_mb, cost.disk_mb_written, cost.rss_mb_at_end
+        );
         let cost = format!(
             "{:.1} us a message at {:.0} a second; {:.0} MB a node; generator lag p99 {:.2} ms",
             cost.cpu_us_per_message,
@@ -84,6 +90,7 @@ impl Report {
             drains.count, drains.actors_moved, drains.slowest_s, drains.max_redirects_per_move
         );
         [
+            ("state", state),
             ("cost", cost),
             ("cores", cores),
             ("quiet", quiet),
@@ -101,7 +108,7 @@ impl Report {
         let examples = self.error_examples.iter().flat_map(|(check, examples)| {
             examples.iter().map(move |example| format!("{check}: {example}"))
         });
-        examples.chain(self.failures.iter().cloned())
+        self.status.iter().cloned().chain(examples).chain(self.failures.iter().cloned())
     }
 }
 

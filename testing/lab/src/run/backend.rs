@@ -2,7 +2,7 @@
 //! each for its summary.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering::SeqCst},
@@ -24,8 +24,6 @@ use crate::{
     workload::{Population, Purpose, exponential},
 };
 
-/// How long one errand may take. Longer than any fault that a cluster should survive.
-const PATIENCE: Duration = Duration::from_secs(180);
 /// How often a timer may be found behind before its missing firings count as skipped. It counts
 /// answers and not time, because an actor that doesn't run can't catch up.
 const CHANCES_TO_CATCH_UP: u32 = 300;
@@ -33,6 +31,8 @@ const ERRANDS_PER_CONNECTION: usize = 128;
 
 pub(super) struct Backend {
     population: Arc<Population>,
+    /// How long one errand may take.
+    patience: Duration,
     connections: Mutex<Vec<Client>>,
     slots: Vec<Slot>,
     pub(super) records: Mutex<Records>,
@@ -47,10 +47,11 @@ struct Slot {
 }
 
 impl Backend {
-    pub(super) fn new(population: Arc<Population>) -> Arc<Self> {
+    pub(super) fn new(population: Arc<Population>, patience: Duration) -> Arc<Self> {
         let slots = population.actor_slots().map(|_| Slot::default()).collect();
         Arc::new(Self {
             population,
+            patience,
             connections: Mutex::default(),
             slots,
             records: Mutex::default(),
@@ -59,7 +60,7 @@ impl Backend {
 
     /// The actor that is in this slot now.
     pub(super) fn current(&self, slot: u32) -> Key {
-        Key::new(slot, self.slots[slot as usize].life.load(SeqCst))
+        self.population.actor(slot, self.slots[slot as usize].life.load(SeqCst))
     }
 
     pub(super) fn has_mortals(&self) -> bool {
@@ -78,7 +79,7 @@ impl Backend {
         let (doors, token) = (cluster.doors(), cluster.token("backend", &["*"], true));
         let connect = async |first: usize| {
             let doors = doors.iter().cycle().skip(first).take(doors.len());
-            let config = Config { connect_timeout: PATIENCE, ..Config::new(doors, &token) };
+            let config = Config { connect_timeout: self.patience, ..Config::new(doors, &token) };
             Client::connect(config.trust(&cluster.credentials().ca)?).await
         };
         let count = cluster.running().len().clamp(1, 64);
@@ -101,8 +102,9 @@ impl Backend {
     }
 
     /// Stops all timers first, so that no report is on its way while summaries are taken.
-    pub(super) async fn inspect_all(self: &Arc<Self>) -> Result<()> {
-        let (population, slots) = (&self.population, self.population.actor_slots());
+    pub(super) async fn inspect_all(self: &Arc<Self>, had_a_client: &HashSet<u32>) -> Result<()> {
+        let (population, slots) =
+            (&self.population, self.population.slots_to_check(had_a_client).into_iter());
         let timed = slots.clone().filter(|slot| population.actor_block(*slot).timer_ms > 0);
         self.for_each(timed, |this, actor| async move { this.stop(actor).await }).await?;
         self.for_each(slots, |this, actor| async move { this.inspect(actor, false).await }).await
@@ -162,7 +164,7 @@ impl Backend {
             }
             anyhow::Ok(())
         };
-        let vacated = tokio::time::timeout(PATIENCE, generators.vacate(old));
+        let vacated = tokio::time::timeout(self.patience, generators.vacate(old));
         let (vacated, redirected) =
             tokio::join!(vacated, try_join_all(reporters.iter().map(redirect)));
         redirected.and(vacated.with_context(|| format!("the members of {old:?} never left")))?;
@@ -225,7 +227,7 @@ impl Backend {
             channel.leave().await?;
             anyhow::Ok(outcome)
         };
-        let outcome = tokio::time::timeout(PATIENCE, visit).await.map_err(anyhow::Error::from);
+        let outcome = tokio::time::timeout(self.patience, visit).await.map_err(anyhow::Error::from);
         outcome.flatten().with_context(|| format!("the backend's errand to {actor:?} failed"))
     }
 

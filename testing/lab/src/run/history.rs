@@ -6,7 +6,7 @@ use decant_core::ids::Range;
 use serde::Serialize;
 
 use crate::{
-    check::{Excuse, Hold},
+    check::{Excuse, Harm, Hold},
     clock::Time,
 };
 
@@ -18,12 +18,19 @@ pub(crate) struct History {
     pub(crate) holds: Vec<Hold>,
     /// When the directory was down or paused.
     pub(crate) outages: Vec<(Time, Time)>,
+    /// When the object store was.
+    pub(crate) store_outages: Vec<(Time, Time)>,
+    /// When drained nodes were switched off.
+    pub(crate) switch_offs: Vec<Harm>,
     /// The control has one too, though nothing happens then.
     pub(crate) first_fault: Option<Time>,
     pub(crate) faults: u64,
     pub(crate) moves_refused: u64,
     /// What fails the run, besides the checks.
     pub(crate) failures: Vec<String>,
+    /// How the cluster was doing when the run first went wrong.
+    pub(crate) status: Option<String>,
+    pub(crate) is_cut_short: bool,
 }
 
 /// The time around one node's drain, or around a `move` event.
@@ -69,6 +76,14 @@ pub enum MarkKind {
 }
 
 impl History {
+    /// All that the lab did to nodes which may have been their death.
+    pub(crate) fn harms(&self) -> Vec<Harm> {
+        let faults = self.excuses.iter().flat_map(|&Excuse { from, until, ref nodes, .. }| {
+            nodes.iter().map(move |&node| Harm { node, from, until })
+        });
+        faults.chain(self.switch_offs.iter().copied()).collect()
+    }
+
     /// The time from `from` to `until` in which the directory was up.
     pub(super) fn outside_outages(&self, from: Time, until: Time) -> Duration {
         let (mut counted_to, mut up) = (from, Duration::ZERO);

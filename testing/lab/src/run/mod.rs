@@ -3,9 +3,12 @@
 mod backend;
 mod events;
 pub(crate) mod history;
+mod limits;
+mod status;
 pub(crate) mod watch;
 
 use std::{
+    collections::HashSet,
     sync::{Arc, mpsc},
     thread,
     time::{Duration, Instant},
@@ -15,11 +18,12 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
-use self::{backend::Backend, events::Director, history::History, watch::Watch};
+use self::{backend::Backend, events::Director, history::History, limits::Limits, watch::Watch};
 use crate::{
     check::{self, Check},
     clock::{self, Time, seconds},
     cluster::{self, Cluster, Plan},
+    game::Key,
     load::{Generators, Order, Records},
     report::{Report, WindowReport},
     workload::{Population, Workload},
@@ -36,6 +40,9 @@ pub struct Options {
     pub windows: Vec<WindowReport>,
     /// How long a window lasts after the switch-off or the last move.
     pub aftermath: Duration,
+    /// How long the lab waits for a stage of the run, on top of what the workload's size needs,
+    /// before it cuts the run short. It is longer than any fault that a cluster should survive.
+    pub patience: Duration,
     /// The silence after which a client that waits for nothing pings, if not the lab's choice.
     pub idle_ping: Option<Duration>,
     /// A node that no pick hits, so that a leak has time to show.
@@ -52,6 +59,7 @@ impl Options {
             is_control: false,
             windows: Vec::new(),
             aftermath: Duration::from_secs(10),
+            patience: Duration::from_secs(180),
             idle_ping: None,
             spared: None,
             sweeps_disks: false,
@@ -66,6 +74,8 @@ pub(crate) struct Outcome {
     pub(crate) history: History,
     pub(crate) watch: Watch,
     pub(crate) census: Census,
+    /// How many actors' states were compared with what their messages imply.
+    pub(crate) actors_checked: usize,
     /// From the end of the warm-up until the clients stopped.
     pub(crate) timed: (Time, Time),
     pub(crate) idle_ping: Duration,
@@ -86,124 +96,208 @@ fn default_idle_ping(streams: usize) -> Duration {
 }
 
 /// Starts a cluster, and runs the workload on it.
+///
+/// It fails only if the cluster's processes can't be started. However badly the cluster does after
+/// that, there is a report within a bounded time.
 pub fn run(workload: Workload, options: &Options) -> Result<Report> {
-    let cluster = start_cluster(&workload, options)?;
+    let cluster = Cluster::launch(plan_for(&workload, options)?)?;
     run_on(&cluster, workload, options)
 }
 
-/// Starts the cluster that a workload needs.
+/// Starts the cluster that a workload needs, and waits until it has settled.
 pub fn start_cluster(workload: &Workload, options: &Options) -> Result<Cluster> {
+    Cluster::start(plan_for(workload, options)?)
+}
+
+fn plan_for(workload: &Workload, options: &Options) -> Result<Plan> {
     let mut plan =
         Plan { nodes: workload.cluster.nodes, tls: workload.cluster.tls, ..options.plan.clone() };
     if workload.events.iter().any(|event| event.action.hold_point().is_some()) {
         cluster::set(&mut plan.settings, "protocol.hold_points=true")?;
     }
-    step(&format!("started {} nodes", plan.nodes), || Cluster::start(plan))
+    Ok(plan)
 }
 
 /// Runs the workload on a cluster that [`start_cluster`] has started.
 pub fn run_on(cluster: &Cluster, workload: Workload, options: &Options) -> Result<Report> {
     cluster.enter()?;
     let population = Arc::new(Population::new(workload));
-    let (runtime, backend) = (Runtime::new()?, Backend::new(population.clone()));
-    let (actors, streams) = (population.actor_slots().len(), population.client_slots().len());
-    let explain = |error| cluster.check_processes().err().unwrap_or(error);
-    let seed = async {
-        backend.connect(cluster).await?;
-        backend.seed_all().await?;
-        if !backend.has_mortals() {
-            backend.disconnect().await;
-        }
-        Ok(())
+    let streams = population.client_slots().len();
+    let run = Run {
+        cluster,
+        options,
+        limits: Limits::new(&population, options.patience),
+        idle_ping: options.idle_ping.unwrap_or(default_idle_ping(streams)),
+        runtime: Runtime::new()?,
+        backend: Backend::new(population.clone(), options.patience),
+        population,
+        history: Mutex::default(),
+        watch: Mutex::default(),
     };
-    step(&format!("seeded {actors} actors"), || runtime.block_on(seed)).map_err(explain)?;
-
-    let idle_ping = options.idle_ping.unwrap_or(default_idle_ping(streams));
-    let generators =
-        Arc::new(Generators::start(cluster, &population, !options.is_control, idle_ping)?);
-    let processes = generators.pids().count();
-    if cluster.plan().pin {
-        cluster.pin(generators.pids())?;
-    }
-    step(&format!("logged in from {processes} generators"), || generators.wait())
-        .map_err(explain)?;
-    step("settled", || cluster.wait_settled())?;
-
-    let run = Run { cluster, options, runtime, backend, generators, population };
-    let mut outcome = run.play(idle_ping)?;
-    step("checked every actor", || run.judge(&mut outcome))?;
-    Ok(Report::new(outcome, cluster, options))
+    Ok(Report::new(run.carry_out(), cluster, options))
 }
 
-fn step<T>(done: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
+/// Does one stage of a run, and says how long it took or that it failed.
+fn stage<T>(name: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
     let begun = Instant::now();
-    work().inspect(|_| eprintln!("{done} in {:.1?}", begun.elapsed()))
+    let done = work().with_context(|| format!("the run was cut short while {name}"))?;
+    eprintln!("{name} took {:.1?}", begun.elapsed());
+    Ok(done)
 }
 
 struct Run<'a> {
     cluster: &'a Cluster,
     options: &'a Options,
+    limits: Limits,
+    idle_ping: Duration,
     runtime: Runtime,
     backend: Arc<Backend>,
-    generators: Arc<Generators>,
     population: Arc<Population>,
+    history: Mutex<History>,
+    watch: Mutex<Watch>,
+}
+
+/// What the traffic leaves for the report, however far it came.
+struct Traffic {
+    census: Census,
+    timed: (Time, Time),
 }
 
 impl Run<'_> {
-    /// The warm-up, the events, and the wait for every answer.
-    fn play(&self, idle_ping: Duration) -> Result<Outcome> {
-        let Self { cluster, options, backend, generators, population, .. } = self;
-        let (at_first, watch) = (self.census(), Mutex::new(Watch::default()));
+    fn carry_out(self) -> Outcome {
+        let mut traffic =
+            Traffic { census: Census::default(), timed: (clock::now(), clock::now()) };
+        let mut records = Records::default();
+        if let Some(generators) = self.attempt(|| self.prepare()) {
+            self.attempt(|| self.serve_clients(&generators, &mut traffic));
+            records = generators.end();
+        }
+        // What an actor's state should be is known only once all its clients have logged out.
+        let is_inspected = self.attempt(|| self.inspect(&records)).is_some();
+        records.merge(std::mem::take(&mut *self.backend.records.lock()));
+        let Self { population, history, watch, runtime, idle_ping, .. } = self;
+        runtime.shutdown_background();
+        let (history, watch) = (history.into_inner(), watch.into_inner());
+        let Traffic { census, timed } = traffic;
+        let mut outcome = Outcome {
+            population,
+            records,
+            history,
+            watch,
+            census,
+            actors_checked: 0,
+            timed,
+            idle_ping,
+        };
+        outcome.judge(is_inspected);
+        outcome
+    }
+
+    /// Does the work unless the run was cut short, and cuts it short if the work fails.
+    fn attempt<T>(&self, work: impl FnOnce() -> Result<T>) -> Option<T> {
+        if self.history.lock().is_cut_short {
+            return None;
+        }
+        let cut_short = |error| {
+            let mut history = self.history.lock();
+            history.is_cut_short = true;
+            history.failures.push(format!("{error:#}"));
+            let died = self.cluster.check_processes().err().map(|died| format!("{died:#}"));
+            let news = died.filter(|died| !history.failures.iter().any(|it| it.contains(died)));
+            history.failures.extend(news);
+            drop(history);
+            status::note(&self.history, self.cluster);
+        };
+        work().map_err(cut_short).ok()
+    }
+
+    fn within<T>(&self, limit: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let outcome = self.runtime.block_on(async { tokio::time::timeout(limit, work).await });
+        outcome.ok().with_context(|| format!("it took over {limit:.0?}"))?
+    }
+
+    /// Seeds the actors, and starts the generators.
+    fn prepare(&self) -> Result<Arc<Generators>> {
+        let Self { cluster, options, backend, population, .. } = self;
+        stage(&format!("starting {} nodes", cluster.plan().nodes), || cluster.wait_settled())?;
+        let seed = async {
+            backend.connect(cluster).await?;
+            backend.seed_all().await?;
+            if !backend.has_mortals() {
+                backend.disconnect().await;
+            }
+            Ok(())
+        };
+        let name = format!("seeding {} actors", population.actor_slots().len());
+        stage(&name, || self.within(self.limits.for_all_actors, seed))?;
+        let generators =
+            Generators::start(cluster, population, !options.is_control, self.idle_ping)?;
+        if cluster.plan().pin {
+            cluster.pin(generators.pids())?;
+        }
+        Ok(Arc::new(generators))
+    }
+
+    /// All from the first login to the last logout.
+    fn serve_clients(&self, generators: &Arc<Generators>, traffic: &mut Traffic) -> Result<()> {
+        let name = format!("logging in from {} generators", generators.pids().count());
+        stage(&name, || generators.wait(self.limits.for_all_clients))?;
+        stage("settling", || self.cluster.wait_settled())?;
+        traffic.census = self.census();
         let start = clock::now() + Duration::from_millis(200);
+        let (end_lives, is_over) = tokio::sync::watch::channel(false);
+        let lives = self.backend.clone().replace_mortals(generators.clone(), start, is_over);
+        let lives = self.runtime.spawn(lives);
+        traffic.timed = self.play(generators, start)?;
+        end_lives.send_replace(true);
+        stage("waiting for the last answers", || {
+            generators.wait(self.options.patience)?;
+            self.within(self.options.patience, async { lives.await? })
+        })?;
+        let (at_first, at_last) = (&mut traffic.census, self.census());
+        at_first.actors = at_first.actors.max(at_last.actors);
+        at_first.streams = at_first.streams.max(at_last.streams);
+        generators.order(&Order::Finish);
+        stage("logging out", || generators.wait(self.limits.for_all_clients))
+    }
+
+    /// The warm-up and the events. Returns the time that was timed.
+    fn play(&self, generators: &Generators, start: Time) -> Result<(Time, Time)> {
+        let Self { cluster, options, backend, population, history, watch, .. } = self;
         let zero = start + seconds(population.workload.warmup_s);
         generators.order(&Order::Go(start));
-        let (end_lives, is_over) = tokio::sync::watch::channel(false);
-        let lives =
-            self.runtime.spawn(backend.clone().replace_mortals(generators.clone(), start, is_over));
-        let reader =
+        let _reader =
             watch::read_directory(cluster.directory().endpoints(), watch.lock().reads.clone())?;
-
-        let (history, stage) = Default::default();
+        let stage = Default::default();
         let director =
-            Director { cluster, population, backend, watch: &watch, options, zero, history, stage };
+            Director { cluster, population, backend, watch, options, zero, history, stage };
         let (keep_watching, stop) = mpsc::channel::<()>();
         let end = thread::scope(|scope| {
-            scope.spawn(|| self.keep_watch(&director, start, stop));
+            scope.spawn(|| self.keep_watch(&director, generators, start, stop));
             director.direct();
             generators.order(&Order::Stop);
             drop(keep_watching);
             clock::now()
         });
-        drop(reader);
-        end_lives.send_replace(true);
-        generators.wait()?;
-        if let Err(error) = self.runtime.block_on(lives)? {
-            director.fail(format!("{error:#}"));
-        }
-        let at_last = self.census();
-        let (actors, streams) =
-            (at_first.actors.max(at_last.actors), at_first.streams.max(at_last.streams));
-        generators.order(&Order::Finish);
-        Ok(Outcome {
-            records: step("logged out", || generators.wait())?,
-            population: population.clone(),
-            history: director.history.into_inner(),
-            watch: watch.into_inner(),
-            census: Census { actors, streams, ..at_first },
-            timed: (zero, end),
-            idle_ping,
-        })
+        watch::look_for_the_given_up(watch, cluster);
+        Ok((zero, end))
     }
 
     /// Takes a reading each second, one of them as the warm-up ends, and a last one when stopped.
-    fn keep_watch(&self, director: &Director, start: Time, stop: mpsc::Receiver<()>) {
+    fn keep_watch(
+        &self,
+        director: &Director,
+        generators: &Generators,
+        start: Time,
+        stop: mpsc::Receiver<()>,
+    ) {
         let mut at = start + seconds(self.population.workload.warmup_s.fract());
         let mut thread_times = Default::default();
         loop {
             let is_last =
                 stop.recv_timeout(at.since(clock::now())) != Err(mpsc::RecvTimeoutError::Timeout);
             self.cluster.weigh(&mut thread_times);
-            watch::look(director.watch, self.cluster, &self.generators);
+            watch::look(director.watch, self.cluster, generators);
             if let Err(error) = self.cluster.check_processes() {
                 director.fail(format!("{error:#}"));
             }
@@ -232,20 +326,33 @@ impl Run<'_> {
         }
     }
 
-    fn judge(&self, outcome: &mut Outcome) -> Result<()> {
-        let Outcome { records, history, population, timed, .. } = outcome;
-        let inspected = self.runtime.block_on(async {
+    /// Has the backend ask the actors for their summaries.
+    fn inspect(&self, records: &Records) -> Result<()> {
+        let joined = records.plays.iter().map(|plays| plays.to);
+        let own = records.careers.iter().map(|career| career.player);
+        let had_a_client: HashSet<_> = joined.chain(own).map(Key::slot).collect();
+        let inspect = async {
             self.backend.connect(self.cluster).await.context("the backend can't connect")?;
-            self.backend.inspect_all().await
-        });
-        records.merge(std::mem::take(&mut *self.backend.records.lock()));
-        let findings = &mut records.findings;
-        if let Err(error) = inspected {
-            findings.count(Check::Unanswered, 1, || format!("{error:#}"));
+            self.backend.inspect_all(&had_a_client).await
+        };
+        if records.findings.errors[&Check::Unanswered] > 0 {
+            status::note(&self.history, self.cluster);
         }
-        findings.merge(check::judge_summaries(population, &records.plays, &records.summaries));
+        stage("checking the actors", || self.within(self.limits.for_all_actors, inspect))
+    }
+}
+
+impl Outcome {
+    /// Makes the checks that need all records. States are judged only if they were all collected,
+    /// since what one actor should hold depends on what the others say that they sent.
+    fn judge(&mut self, is_inspected: bool) {
+        let Self { records, history, population, timed, .. } = self;
+        let findings = &mut records.findings;
+        if is_inspected {
+            findings.merge(check::judge_summaries(population, &records.plays, &records.summaries));
+            self.actors_checked = records.summaries.len();
+        }
         std::mem::take(&mut records.owners).judge(findings);
         check::judge_breaks(&records.breaks, &history.excuses, &history.holds, timed.0, findings);
-        Ok(())
     }
 }

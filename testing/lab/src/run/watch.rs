@@ -4,13 +4,14 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use decant_core::{
-    api::operator::{Counters, NodeStatus},
+    api::operator::{Counters, NodeStatus, Standing},
     ids::NodeId,
 };
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::{
+    check::Incarnations,
     clock::{self, Time},
     cluster::{self, Cluster, Usage},
     load::{Generators, Order},
@@ -22,6 +23,7 @@ const READS_PER_SECOND: u32 = 200;
 pub(crate) struct Watch {
     /// The last that was seen of each run of each node.
     pub(crate) counters: HashMap<NodeId, Counters>,
+    pub(crate) incarnations: Incarnations,
     pub(crate) readings: Vec<Reading>,
     pub(crate) reads: Arc<Mutex<Vec<Read>>>,
     /// The turns that each node ran between the last two readings.
@@ -57,18 +59,33 @@ pub(super) fn look(watch: &Mutex<Watch>, cluster: &Cluster, generators: &Generat
         disk_bytes: cluster.running().iter().map(|node| cluster.disk_bytes(node)).sum(),
     };
     watch.lock().readings.push(reading);
-    let (statuses, doors) = (cluster.statuses(), cluster.doors());
+    let (asked, statuses, doors) = (clock::now(), cluster.statuses(), cluster.doors());
     let mut watch = watch.lock();
     for status in &statuses {
         let before = watch.counters.get(&status.id).map_or(0, |counters| counters.turns);
         watch
             .recent_turns
             .insert(status.name.clone(), status.counters.turns.saturating_sub(before));
-        watch.note(status);
+        watch.note(status, asked);
     }
     if !doors.is_empty() && doors != watch.doors {
         watch.doors.clone_from(&doors);
         generators.order(&Order::Doors(doors));
+    }
+}
+
+/// A node that is stuck never learns that it was given up, so the others are asked about it.
+pub(super) fn look_for_the_given_up(watch: &Mutex<Watch>, cluster: &Cluster) {
+    let Some(overview) =
+        cluster.overview().ok().filter(|all| all.directory_reachable && !all.members.is_empty())
+    else {
+        return;
+    };
+    let living = overview.members.iter().filter(|member| member.standing != Standing::Dead);
+    let living: Vec<_> = living.map(|member| &member.identity.name).collect();
+    let given_up = cluster.running().into_iter().filter(|node| !living.contains(&node));
+    for node in given_up.flat_map(|node| cluster::number(&node)) {
+        watch.lock().incarnations.give_up(node as u32, clock::now());
     }
 }
 
@@ -84,8 +101,11 @@ impl Watch {
     }
 
     /// Counters die with their node, so every status that the lab gets should come by here.
-    pub(super) fn note(&mut self, status: &NodeStatus) {
+    pub(super) fn note(&mut self, status: &NodeStatus, asked: Time) {
         const MOST_PROBLEMS: usize = 50;
+        if let Ok(node) = cluster::number(&status.name) {
+            self.incarnations.see(node as u32, status.id, asked, clock::now());
+        }
         self.counters.insert(status.id, status.counters.clone());
         for problem in status.problems.iter().map(|problem| format!("{}: {problem}", status.name)) {
             if self.problems.len() < MOST_PROBLEMS && !self.problems.contains(&problem) {

@@ -14,6 +14,8 @@ pub(crate) enum Purpose {
     Client,
     Message,
     Event,
+    Returns,
+    Sample,
 }
 
 #[derive(Debug, Clone, Copy)]

@@ -88,6 +88,10 @@ pub(crate) enum Action {
         phase: Option<Phase>,
         for_s: f64,
     },
+    Snapshots {
+        fault: SnapshotsFault,
+        for_s: f64,
+    },
     RestartAll {
         for_s: f64,
     },
@@ -110,6 +114,7 @@ pub(crate) enum Then {
     #[default]
     Off,
     Restart,
+    Upgrade,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
@@ -127,6 +132,13 @@ pub(crate) enum DirectoryFault {
     Down,
     Pause,
     KillLeader,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum SnapshotsFault {
+    Down,
+    Pause,
 }
 
 fn one() -> usize {
@@ -182,6 +194,7 @@ impl Action {
             | Self::Pause { for_s, .. }
             | Self::Cut { for_s, .. }
             | Self::Directory { for_s, .. }
+            | Self::Snapshots { for_s, .. }
             | Self::RestartAll { for_s } => Some(*for_s),
             Self::Kill { for_s, .. } => *for_s,
             Self::Drain { .. } | Self::Add { .. } | Self::Move { .. } => None,

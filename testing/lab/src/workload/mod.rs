@@ -12,10 +12,11 @@ use serde::Deserialize;
 
 pub(crate) use self::{
     draws::{Draws, Purpose, exponential},
-    event::{Action, DirectoryFault, DiskFate, Event, Pick, Then},
+    event::{Action, DirectoryFault, DiskFate, Event, Pick, SnapshotsFault, Then},
     pace::Pace,
     population::{Population, Seat},
 };
+use crate::game::{Kind, Shape};
 
 /// What `dirty` is unless a block says otherwise, and always for a client's own player.
 pub(crate) const DEFAULT_DIRTY: usize = 64;
@@ -49,16 +50,29 @@ pub(crate) struct ClusterBlock {
     pub(crate) nodes: usize,
     #[serde(default = "yes")]
     pub(crate) tls: bool,
+    cores: Option<usize>,
+    #[serde(default)]
+    #[expect(dead_code, reason = "the nodes have no object store to delay as yet")]
+    pub(crate) snapshot_delay_ms: u64,
+}
+
+impl ClusterBlock {
+    /// What each node is told that it may use, if so many share this machine.
+    pub(crate) fn cores(&self, sharing: usize) -> usize {
+        let here = std::thread::available_parallelism().map_or(1, usize::from);
+        self.cores.unwrap_or((here / sharing).max(2))
+    }
 }
 
 #[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct ActorBlock {
     pub(crate) name: String,
-    #[expect(dead_code, reason = "it is checked, and the other keys say how the actors behave")]
-    kind: Kind,
+    pub(crate) kind: Kind,
     pub(crate) count: u32,
     pub(crate) state: Size,
+    #[serde(default)]
+    pub(crate) shape: Shape,
     #[serde(default = "default_dirty")]
     pub(crate) dirty: usize,
     #[serde(default)]
@@ -71,15 +85,6 @@ pub(crate) struct ActorBlock {
     pub(crate) reports_to: String,
     #[serde(default)]
     pub(crate) lifetime_s: f64,
-}
-
-/// What a block stands for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Kind {
-    Room,
-    Lobby,
-    Player,
 }
 
 #[derive(Debug, Clone, Deserialize)]
@@ -105,6 +110,10 @@ pub(crate) struct ClientBlock {
     pub(crate) broadcast: f64,
     #[serde(default)]
     pub(crate) stay_s: f64,
+    #[serde(default)]
+    pub(crate) returns_from: String,
+    #[serde(default = "yes")]
+    pub(crate) timed: bool,
     #[serde(default)]
     pub(crate) stall_s: f64,
 }
@@ -199,6 +208,7 @@ impl Workload {
     fn check(&self) -> Result<()> {
         not_negative(&[("warmup_s", self.warmup_s), ("duration_s", self.duration_s)])?;
         ensure!(self.cluster.nodes > 0, "cluster.nodes must be at least 1");
+        ensure!(self.cluster.cores != Some(0), "cluster.cores must be at least 1");
         for (index, block) in self.actors.iter().enumerate() {
             let name = &block.name;
             ensure!(self.actor_block(name)? == index, "two [[actors]] blocks are named {name:?}");
@@ -238,7 +248,26 @@ impl Workload {
         ])?;
         is_share("via_player", block.via_player)?;
         is_share("broadcast", block.broadcast)?;
+        if !block.returns_from.is_empty() {
+            self.check_returns_from(&block.returns_from)?;
+        }
         self.check_has_actors(&block.joins)
+    }
+
+    fn check_returns_from(&self, name: &str) -> Result<()> {
+        let away = &self.actors[self.actor_block(name)?];
+        ensure!(
+            away.kind == Kind::Player && away.lifetime_s == 0.0,
+            "returns_from needs a block of players without a lifetime_s, and {name:?} is not one"
+        );
+        let returning = self.clients.iter().filter(|block| block.returns_from == name);
+        let clients: u32 = returning.map(|block| block.count).sum();
+        ensure!(
+            clients <= away.count,
+            "returns_from needs a player for each of its {clients} clients, and {name:?} has {}",
+            away.count
+        );
+        Ok(())
     }
 }
 

@@ -5,12 +5,15 @@
 use std::{collections::HashSet, ops::Range};
 
 use super::{
-    Action, ActorBlock, ClientBlock, DEFAULT_DIRTY, Draws, Purpose, Workload, draws::Zipf,
+    Action, ActorBlock, ClientBlock, DEFAULT_DIRTY, Draws, Purpose, Size, Workload, draws::Zipf,
 };
 use crate::game::{Key, TimerTraits, Traits};
 
 /// A client of a block with this rate is a probe as it is, and other probes add this rate.
 const PROBE_RATE: f64 = 20.0;
+/// Of a larger block than this, only a sample is checked at the end.
+const MOST_CHECKED_IN_FULL: usize = 500_000;
+const SAMPLE: usize = 50_000;
 
 pub(crate) struct Population {
     pub(crate) workload: Workload,
@@ -42,8 +45,10 @@ pub(crate) struct Seat {
     pub(crate) probe: bool,
     /// Messages a second that it sends evenly, on top of `rate`.
     pub(crate) probe_rate: f64,
-    /// It neither stalls nor drops.
+    /// Its block is timed, and it neither stalls nor drops.
     pub(crate) timed: bool,
+    /// The `[[actors]]` block in which its player waits, unless it brings a new one.
+    pub(crate) returns_from: Option<usize>,
 }
 
 impl Population {
@@ -93,6 +98,11 @@ impl Population {
         self.actor_slots[self.workload.actor_block(block).expect("checked")].clone()
     }
 
+    /// The actor of this life in a slot of an `[[actors]]` block.
+    pub(crate) fn actor(&self, slot: u32, life: u32) -> Key {
+        Key::new(self.actor_block(slot).kind, slot, life)
+    }
+
     pub(crate) fn actor_block(&self, slot: u32) -> &ActorBlock {
         &self.workload.actors[self.actor_slots.partition_point(|slots| slots.end <= slot)]
     }
@@ -106,7 +116,40 @@ impl Population {
     }
 
     fn is_timed(&self, slot: u32) -> bool {
-        self.client_block(slot).stall_s == 0.0 && !self.droppers.contains(&slot)
+        let block = self.client_block(slot);
+        block.timed && block.stall_s == 0.0 && !self.droppers.contains(&slot)
+    }
+
+    /// The players of a block that only the `chosen` clients may return to. The players are dealt
+    /// to the clients in turn, so any group has at least as many players as it has clients.
+    pub(crate) fn players_for(&self, block: usize, chosen: impl Fn(u32) -> bool) -> Vec<u32> {
+        let name = &self.workload.actors[block].name;
+        let clients: Vec<_> = self
+            .client_slots()
+            .filter(|slot| self.client_block(*slot).returns_from == *name)
+            .collect();
+        let dealt = self.actor_slots[block].clone().zip(clients.iter().cycle());
+        dealt.filter(|(_, client)| chosen(**client)).map(|(player, _)| player).collect()
+    }
+
+    /// The slots whose actors are checked at the end. Of a very large block those are the ones that
+    /// `had_a_client` and a sample of the rest.
+    pub(crate) fn slots_to_check(&self, had_a_client: &HashSet<u32>) -> Vec<u32> {
+        let mut checked = Vec::new();
+        for slots in &self.actor_slots {
+            // Only its own summary says how many reports an actor sent, which its target's needs.
+            if slots.len() <= MOST_CHECKED_IN_FULL || self.reports_to(slots.start).is_some() {
+                checked.extend(slots.clone());
+                continue;
+            }
+            let (visited, rest): (Vec<_>, Vec<_>) =
+                slots.clone().partition(|slot| had_a_client.contains(slot));
+            checked.extend(visited);
+            checked.extend(
+                self.draws.of(Purpose::Sample, [slots.start.into()]).choose_multiple(rest, SAMPLE),
+            );
+        }
+        checked
     }
 
     /// The slots of the clients that lose their connections in this event.
@@ -135,27 +178,45 @@ impl Population {
             joins: crowd.joins.start + crowd.popularity.rank(quantile),
             rate: block.rate * count * crowd.rates.share(rank),
             via_player: random.f64() < block.via_player,
-            probe: is_fast || is_drawn,
+            probe: block.timed && (is_fast || is_drawn),
             probe_rate: if is_drawn && !is_fast { PROBE_RATE } else { 0.0 },
             timed: self.is_timed(slot),
+            returns_from: self
+                .workload
+                .actors
+                .iter()
+                .position(|away| !block.returns_from.is_empty() && away.name == block.returns_from),
         }
     }
 
     /// The state that an actor is given. The nodes never learn the seed that it comes from.
     pub(crate) fn state(&self, actor: Key) -> Vec<u8> {
-        let size = match actor.slot() {
-            slot if self.actor_slots().contains(&slot) => self.actor_block(slot).state,
-            slot => self.client_block(slot).player_state,
-        };
         let mut random = self.draws.of(Purpose::State, [actor.0]);
-        let mut state = vec![0; size.draw(&mut random)];
+        let mut state = vec![0; self.state_size(actor.slot()).draw(&mut random)];
         random.fill(&mut state);
         state
     }
 
+    /// The size of the states of all actors that the run begins with, the clients' players included.
+    pub(crate) fn state_bytes(&self) -> u64 {
+        let brings_player = |slot: &u32| self.client_block(*slot).returns_from.is_empty();
+        let players = self.client_slots().filter(brings_player).map(Key::client);
+        let size = |actor: Key| {
+            self.state_size(actor.slot()).draw(&mut self.draws.of(Purpose::State, [actor.0])) as u64
+        };
+        self.actor_slots().map(|slot| self.actor(slot, 0)).chain(players).map(size).sum()
+    }
+
+    fn state_size(&self, slot: u32) -> Size {
+        match self.actor_slots().contains(&slot) {
+            true => self.actor_block(slot).state,
+            false => self.client_block(slot).player_state,
+        }
+    }
+
     pub(crate) fn traits(&self, actor: Key) -> Traits {
         if !self.actor_slots().contains(&actor.slot()) {
-            return Traits { key: actor, dirty: DEFAULT_DIRTY, turn_us: 0, timer: None };
+            return Traits { key: actor, dirty: DEFAULT_DIRTY, ..Traits::default() };
         }
         let block = self.actor_block(actor.slot());
         let timer = (block.timer_ms > 0).then(|| TimerTraits {
@@ -163,7 +224,7 @@ impl Population {
             first_us: self.draws.of(Purpose::Traits, [actor.0]).u64(1..=block.timer_ms * 1000),
             broadcast: block.timer_broadcast,
         });
-        Traits { key: actor, dirty: block.dirty, turn_us: block.turn_us, timer }
+        Traits { key: actor, shape: block.shape, dirty: block.dirty, turn_us: block.turn_us, timer }
     }
 
     /// The slot that the actors in this slot send their reports to.

@@ -23,7 +23,7 @@ fn with(more: &str) -> Result<Workload> {
 
 fn seats(more: &str) -> Vec<Seat> {
     let population = Population::new(with(more).unwrap());
-    population.client_slots().map(|slot| population.seat(Key::new(slot, 0))).collect()
+    population.client_slots().map(|slot| population.seat(Key::client(slot))).collect()
 }
 
 #[test]
@@ -42,6 +42,7 @@ fn a_mistake_is_an_error_that_names_it() {
     for (more, named) in [
         ("rat = 1", "rat"),
         ("via_player = 2", "via_player"),
+        ("returns_from = 'rooms'", "returns_from"),
         ("[[events]]\nat_s = 1\ndo = 'drain'\nnode = 2", "node"),
         ("[[events]]\nat_s = 1\ndo = 'drain'\npick = 'hosting:halls'", "halls"),
         ("[[events]]\nat_s = 1\ndo = 'kill'\nphase = 'fenced'", "phase"),
@@ -106,4 +107,41 @@ fn overlapping_surges_multiply() {
         assert_eq!((pace.paced(real), pace.real(paced)), (paced, real));
     }
     assert_eq!((pace.paced(8.0), pace.real(15.0)), (15.0, 9.0));
+}
+
+#[test]
+fn an_untimed_block_has_no_probes_however_fast_it_sends() {
+    let untimed = "[[clients]]\nname = 'u'\ncount = 5000\nplayer_state = 0\njoins = 'rooms'\nrate = 20\npayload = 1\ntimed = false";
+    let seats = seats(untimed);
+    assert!(seats[1000..].iter().all(|seat| !seat.timed && !seat.probe));
+    assert_eq!(seats.iter().filter(|seat| seat.probe).count(), 30);
+}
+
+fn with_away(count: u32) -> Population {
+    let away = format!("{{ name = 'away', kind = 'player', count = {count}, state = 7 }}");
+    let text = BASE.replace("state = 100 }]", &format!("state = 100 }}, {away}]"));
+    Population::new(Workload::parse(&format!("{text}\nreturns_from = 'away'")).unwrap())
+}
+
+#[test]
+fn groups_of_returning_clients_share_no_player_and_each_has_enough() {
+    let population = with_away(1000);
+    let mut all = Vec::new();
+    for group in 0..7 {
+        let players = population.players_for(1, |client| client % 7 == group);
+        assert_eq!(players.len(), population.client_slots().filter(|c| c % 7 == group).count());
+        all.extend(players);
+    }
+    all.sort();
+    assert_eq!(all, Vec::from_iter(population.slots_of("away")));
+    assert_eq!(population.state_bytes(), 10 * 100 + 1000 * 7);
+}
+
+#[test]
+fn of_a_very_large_block_those_that_had_a_client_are_checked_and_a_sample_of_the_rest() {
+    let visited = (10..1010).collect();
+    assert_eq!(with_away(500_000).slots_to_check(&visited).len(), 500_010);
+    let checked: std::collections::HashSet<_> =
+        with_away(500_001).slots_to_check(&visited).into_iter().collect();
+    assert!(checked.len() == 10 + 1000 + 50_000 && checked.is_superset(&visited));
 }

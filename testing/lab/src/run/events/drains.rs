@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 
 use super::{Director, in_parallel};
 use crate::{
+    check::Harm,
     clock::{self, Time},
     cluster::{self, DRAIN_LIMIT, Disk},
     run::history::{MarkKind, Subject, Window},
@@ -63,7 +64,7 @@ impl Director<'_> {
                 }
                 false => self.drain(index, nth, &node, at_once, then),
             };
-            if then == Then::Restart || !self.options.is_control {
+            if then != Then::Off || !self.options.is_control {
                 self.stage.draining.lock().remove(&node);
             }
             outcome
@@ -98,15 +99,17 @@ impl Director<'_> {
         let end = self.follow_drain(node, from, poll_every, &mut progress);
         let took = self.since(from);
         if let Ok(End::Safe) = end {
+            let (number, now) = (cluster::number(node)? as u32, clock::now());
+            self.history.lock().switch_offs.push(Harm { node: number, from: now, until: now });
             self.cluster
-                .switch_off(node, if then == Then::Restart { Disk::Kept } else { Disk::Empty })?;
+                .switch_off(node, if then == Then::Off { Disk::Empty } else { Disk::Kept })?;
         }
         let moved = progress.moved.iter().map(|(_, first, last)| last - first).sum();
         let subject = Subject::Node(cluster::number(node)? as u32, progress.ranges);
         self.close_window(event, nth, subject, from, took, moved);
         self.mark(MarkKind::Drain, format!("drain {node}"), from);
-        if matches!(end?, End::Safe) && then == Then::Restart {
-            self.revive(node)?;
+        if matches!(end?, End::Safe) && then != Then::Off {
+            if then == Then::Upgrade { self.upgrade(node) } else { self.revive(node) }?;
             self.wait_until_ready(node)?;
         }
         Ok(())
@@ -123,6 +126,7 @@ impl Director<'_> {
         let kills = || self.stage.kills.lock().get(node).copied();
         let (kills_before, mut refusal) = (kills(), None);
         while self.since(from) < DRAIN_LIMIT {
+            let asked = clock::now();
             if kills() != kills_before {
                 let is_listed = |id| progress.moved.iter().any(|(run, ..)| *run == id);
                 let overview = self.cluster.overview();
@@ -130,7 +134,7 @@ impl Director<'_> {
                     return Ok(End::Recovered);
                 }
             } else if let Ok(status) = self.cluster.status(node) {
-                self.watch.lock().note(&status);
+                self.watch.lock().note(&status, asked);
                 let is_safe = status.drain.as_ref().map(|drain| drain.safe);
                 progress.see(status);
                 match is_safe {

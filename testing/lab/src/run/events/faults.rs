@@ -1,4 +1,4 @@
-//! The events that break things: `kill`, `pause`, `cut`, `directory` and `restart_all`.
+//! The events that break things: `kill`, `pause`, `cut`, `directory`, `snapshots` and `restart_all`.
 
 use std::{collections::HashMap, thread};
 
@@ -11,7 +11,7 @@ use crate::{
     clock::{self, NEVER, Time, seconds},
     cluster::{self, Disk, DiskImage},
     run::history::MarkKind,
-    workload::{Action, DirectoryFault, DiskFate, Event},
+    workload::{Action, DirectoryFault, DiskFate, Event, SnapshotsFault},
 };
 
 impl Director<'_> {
@@ -24,6 +24,7 @@ impl Director<'_> {
         }
         match event.action {
             Action::Directory { fault, for_s, .. } => self.break_directory(event, fault, for_s),
+            Action::Snapshots { fault, for_s } => self.break_store(fault, for_s),
             Action::RestartAll { for_s } => self.restart_all(for_s),
             _ => self.harm_nodes(index, event),
         }
@@ -182,6 +183,14 @@ impl Director<'_> {
             self.mark(MarkKind::Fault, label.into(), from);
             asking.map_or(Ok(()), joined)
         })
+    }
+
+    /// The nodes keep their snapshots in their logs as yet, so there is no store for this to hit.
+    fn break_store(&self, fault: SnapshotsFault, for_s: f64) -> Result<()> {
+        let from = clock::now();
+        self.wait_out(format!("no object store to hit with {fault:?}"), for_s)?;
+        self.history.lock().store_outages.push((from, clock::now()));
+        Ok(())
     }
 
     fn restart_all(&self, for_s: f64) -> Result<()> {

@@ -18,6 +18,7 @@ use super::{
     Options,
     backend::Backend,
     history::{History, Mark, MarkKind},
+    status,
     watch::Watch,
 };
 use crate::{
@@ -40,7 +41,7 @@ pub(super) struct Director<'a> {
     pub(super) options: &'a Options,
     /// The end of the warm-up.
     pub(super) zero: Time,
-    pub(super) history: Mutex<History>,
+    pub(super) history: &'a Mutex<History>,
     pub(super) stage: Stage,
 }
 
@@ -50,6 +51,8 @@ pub(super) struct Stage {
     /// In the control, also those that would be gone.
     draining: Mutex<BTreeSet<String>>,
     kills: Mutex<HashMap<String, u64>>,
+    /// The version of the game on each node that has a later one than the first.
+    versions: Mutex<HashMap<String, u32>>,
     /// Held by the event that has the hold points.
     aiming: Mutex<()>,
 }
@@ -75,10 +78,10 @@ impl Director<'_> {
     }
 
     pub(super) fn fail(&self, why: String) {
-        let mut history = self.history.lock();
-        if !history.failures.contains(&why) {
+        if !self.history.lock().failures.contains(&why) {
             self.say(&why);
-            history.failures.push(why);
+            self.history.lock().failures.push(why);
+            status::note(self.history, self.cluster);
         }
     }
 
@@ -114,7 +117,15 @@ impl Director<'_> {
 
     fn add(&self, count: usize) -> Result<()> {
         let from = clock::now();
-        let nodes = self.cluster.add(count)?;
+        let newest = self.stage.versions.lock().values().copied().max();
+        let nodes = match newest {
+            Some(version) => {
+                let nodes = self.cluster.add_with(count, &crate::version_arguments(version))?;
+                self.stage.versions.lock().extend(nodes.iter().map(|node| (node.clone(), version)));
+                nodes
+            }
+            None => self.cluster.add(count)?,
+        };
         nodes.iter().try_for_each(|node| self.wait_until_ready(node))?;
         self.mark(MarkKind::Other, format!("add {}", nodes.join(", ")), from);
         Ok(())
@@ -146,6 +157,19 @@ impl Director<'_> {
     fn revive(&self, node: &str) -> Result<()> {
         let is_running = || self.cluster.running().iter().any(|running| running == node);
         self.cluster.restart(node).or_else(|error| if is_running() { Ok(()) } else { Err(error) })
+    }
+
+    /// Starts a node that was switched off as the next version of the game.
+    fn upgrade(&self, node: &str) -> Result<()> {
+        let mut versions = self.stage.versions.lock();
+        let version = versions.entry(node.into()).or_insert(crate::FIRST_VERSION);
+        *version += 1;
+        let arguments = crate::version_arguments(*version);
+        self.cluster.restart_with(
+            node,
+            &self.cluster.plan().program,
+            &arguments.each_ref().map(String::as_str),
+        )
     }
 
     /// Notes something that began at `from` and has just ended.

@@ -1,8 +1,13 @@
 //! The `move` event, and the move that the lab asks for while the directory is out.
 
-use std::{collections::BTreeSet, thread, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::mpsc::{self, RecvTimeoutError},
+    thread,
+    time::Duration,
+};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use decant_admin::ClientError;
 use decant_core::api::operator::Refusal;
 use fastrand::Rng;
@@ -19,6 +24,10 @@ use crate::{
 
 const MOST_AT_ONCE: usize = 64;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+#[derive(Debug, thiserror::Error)]
+#[error("its owner is still {0}, which is down, paused or cut off")]
+struct OwnerHarmed(String);
 
 impl Director<'_> {
     pub(super) fn move_actors(
@@ -37,10 +46,12 @@ impl Director<'_> {
         let outcome = rounds.zip(0..).try_for_each(|(at, round)| {
             clock::sleep_until(at);
             let begun = clock::now();
+            let deadline = at + DRAIN_LIMIT + self.options.patience;
             let moves = if self.options.is_control { 0 } else { count };
             in_parallel(moves, MOST_AT_ONCE, |nth| {
                 let mut random = draws.of(Purpose::Event, [event as u64, round, nth as u64]);
-                self.move_for_sure(slots[nth], hold, &mut random).map(|span| took.lock().push(span))
+                self.move_for_sure(slots[nth], hold, &mut random, deadline)
+                    .map(|span| took.lock().push(span))
             })?;
             self.mark(MarkKind::Drain, format!("move {moves} of {block}"), begun);
             Ok(())
@@ -52,14 +63,28 @@ impl Director<'_> {
     }
 
     /// Other events may get a move refused or aborted, so it is asked for until it has happened.
-    fn move_for_sure(&self, slot: u32, hold: Duration, random: &mut Rng) -> Result<Duration> {
-        let from = clock::now();
-        loop {
-            match self.move_elsewhere(self.backend.current(slot), hold, random) {
-                Err(_) if self.since(from) < DRAIN_LIMIT => thread::sleep(RETRY_AFTER),
-                outcome => return outcome.map(|()| self.since(from)),
+    ///
+    /// An actor whose node was killed can't move until it is recovered. That wait belongs to the
+    /// fault, so the move's own time starts again afterwards.
+    fn move_for_sure(
+        &self,
+        slot: u32,
+        hold: Duration,
+        random: &mut Rng,
+        deadline: Time,
+    ) -> Result<Duration> {
+        let mut from = clock::now();
+        let mut outcome = Err(anyhow!("the earlier moves took all the time"));
+        while clock::now() < deadline && self.since(from) < DRAIN_LIMIT {
+            outcome = self.move_elsewhere(self.backend.current(slot), hold, random);
+            match &outcome {
+                Ok(()) => break,
+                Err(error) if error.is::<OwnerHarmed>() => from = clock::now(),
+                Err(_) => {}
             }
+            thread::sleep(RETRY_AFTER);
         }
+        outcome.map(|()| self.since(from)).context("a move didn't happen in time")
     }
 
     /// Asks for a move until it is refused for want of the directory, which is out until then.
@@ -85,11 +110,30 @@ impl Director<'_> {
         Ok(())
     }
 
+    /// Asks the owner itself, so that no other node's fault can hold the order up.
     fn move_elsewhere(&self, actor: Key, hold: Duration, random: &mut Rng) -> Result<()> {
         let owner = self.cluster.locate(&[actor.address()])?.pop().context("it has no owner")?.node;
+        let is_harmed = || !self.cluster.unharmed().contains(&owner);
+        ensure!(!is_harmed(), OwnerHarmed(owner));
         let mut targets = self.cluster.unharmed();
         targets.retain(|node| *node != owner && !self.stage.draining.lock().contains(node));
         let target = random.choice(targets).context("there is no other node to move to")?;
-        self.cluster.move_actor(&actor.address(), &target, hold).map(drop)
+        let (admin, hold_ms) = (self.cluster.admin(&owner), hold.as_millis().try_into()?);
+        let (done, answer) = mpsc::channel();
+        let order = self.cluster.tasks().spawn(async move {
+            let _ = done.send(admin.move_actor(&actor.address(), &target, hold_ms).await);
+        });
+        loop {
+            match answer.recv_timeout(RETRY_AFTER) {
+                Ok(Ok(_)) => return Ok(()),
+                _ if is_harmed() => {
+                    order.abort();
+                    bail!(OwnerHarmed(owner));
+                }
+                Ok(Err(error)) => return Err(error.into()),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
     }
 }

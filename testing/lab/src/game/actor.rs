@@ -1,33 +1,35 @@
 //! The actor: its state, and what it does for clients.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, time::Duration};
 
-use decant::{Actor, Context, Handle, Inbox, SessionId};
+use decant::{Actor, Context, Handle, Inbox, Message, SessionId};
+use nix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::{
-    Key, Mark, Matter, Traits, checksum,
+    Key, Kind, Mark, Payload, Traits, checksum,
     messages::*,
     timer::{Reporters, Timer},
 };
 use crate::clock::Time;
 
+/// A client's own actor, or one of a block of players.
+pub(crate) type Player = TestActor<false>;
+/// A room or a lobby.
+pub(crate) type Room = TestActor<true>;
+
 #[derive(Default, Serialize, Deserialize)]
-#[serde(default)]
-pub(crate) struct Figure {
+pub(crate) struct TestActor<const IS_ROOM: bool> {
     pub(super) traits: Traits,
-    matter: Matter,
+    payload: Payload,
     turns: u64,
     broadcasts: u64,
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     members: BTreeMap<Key, Member>,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) timer: Option<Box<Timer>>,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) reporters: Option<Box<Reporters>>,
 }
 
@@ -37,18 +39,18 @@ struct Member {
     runs: u64,
 }
 
-impl Actor for Figure {
-    const KIND: &str = "figure";
+impl<const IS_ROOM: bool> Actor for TestActor<IS_ROOM> {
+    const KIND: &str = if IS_ROOM { "test-room" } else { "test-player" };
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Seed>().public::<Inspect>().public::<Enter>().public::<Goodbye>();
-        inbox.public::<Play>().public::<Relay>().internal::<Relayed>();
+        inbox.public::<Ping>().public::<Play>().public::<Relay>().internal::<Relayed>();
         inbox.internal::<Wind>().internal::<Tick>().backend::<Stop>().backend::<ReportTo>();
         inbox.internal::<Report>().internal::<LastReport>().answer::<LastReport>();
     }
 }
 
-impl Figure {
+impl<const IS_ROOM: bool> TestActor<IS_ROOM> {
     fn stamp(&mut self, cx: &Context<Self>) -> Stamp {
         self.turns += 1;
         let node = cx.node().trim_start_matches('n').parse().unwrap_or(0);
@@ -57,13 +59,9 @@ impl Figure {
 
     /// What every turn of the workload does.
     pub(super) fn work(&mut self, mark: Mark, cx: &Context<Self>) -> Stamp {
-        self.matter.rewrite(self.traits.dirty, mark);
+        self.payload.rewrite(self.traits.dirty, mark);
         if self.traits.turn_us > 0 {
-            // The real clock only decides how long this takes, so the turn stays deterministic.
-            let until = Instant::now() + Duration::from_micros(self.traits.turn_us);
-            while Instant::now() < until {
-                std::hint::spin_loop();
-            }
+            burn(Duration::from_micros(self.traits.turn_us));
         }
         self.stamp(cx)
     }
@@ -85,9 +83,9 @@ impl Figure {
     }
 }
 
-impl Handle<Seed> for Figure {
+impl<const IS_ROOM: bool> Handle<Seed> for TestActor<IS_ROOM> {
     fn handle(&mut self, seed: Seed, cx: &mut Context<Self>) -> Stamp {
-        self.matter.append(&seed.bytes);
+        self.payload.append(seed.shape, &seed.bytes);
         if let Some(traits) = seed.traits {
             self.timer = traits.timer.map(|timer| Box::new(Timer::set(timer, cx)));
             self.traits = traits;
@@ -96,21 +94,27 @@ impl Handle<Seed> for Figure {
     }
 }
 
-impl Handle<Enter> for Figure {
+impl<const IS_ROOM: bool> Handle<Ping> for TestActor<IS_ROOM> {
+    fn handle(&mut self, _: Ping, cx: &mut Context<Self>) -> Stamp {
+        self.stamp(cx)
+    }
+}
+
+impl<const IS_ROOM: bool> Handle<Enter> for TestActor<IS_ROOM> {
     fn handle(&mut self, Enter { client }: Enter, cx: &mut Context<Self>) -> Count {
         self.members.insert(client, Member { session: cx.session(), runs: 0 });
         self.count(0, cx)
     }
 }
 
-impl Handle<Goodbye> for Figure {
+impl<const IS_ROOM: bool> Handle<Goodbye> for TestActor<IS_ROOM> {
     fn handle(&mut self, Goodbye { client }: Goodbye, cx: &mut Context<Self>) -> Count {
         let runs = self.members.remove(&client).unwrap_or_default().runs;
         self.count(runs, cx)
     }
 }
 
-impl Handle<Play> for Figure {
+impl<const IS_ROOM: bool> Handle<Play> for TestActor<IS_ROOM> {
     fn handle(&mut self, play: Play, cx: &mut Context<Self>) -> Played {
         let stamp = self.work(Mark::of_play(play.from, play.number, &play.payload), cx);
         if let Some(due) = play.shout {
@@ -122,14 +126,14 @@ impl Handle<Play> for Figure {
     }
 }
 
-impl Handle<Relay> for Figure {
+impl<const IS_ROOM: bool> Handle<Relay> for TestActor<IS_ROOM> {
     fn handle(&mut self, Relay { to, play }: Relay, cx: &mut Context<Self>) {
         let via = self.work(Mark::of_play(play.from, play.number, &play.payload), cx);
-        cx.tell(&to.figure(), Relayed { via, play });
+        tell(to, Relayed { via, play }, cx);
     }
 }
 
-impl Handle<Relayed> for Figure {
+impl<const IS_ROOM: bool> Handle<Relayed> for TestActor<IS_ROOM> {
     fn handle(&mut self, Relayed { via, play }: Relayed, cx: &mut Context<Self>) {
         let played = Played { via: Some(via), ..self.handle(play, cx) };
         if let Some(session) = self.members[&played.to].session {
@@ -138,14 +142,14 @@ impl Handle<Relayed> for Figure {
     }
 }
 
-impl Handle<Inspect> for Figure {
+impl<const IS_ROOM: bool> Handle<Inspect> for TestActor<IS_ROOM> {
     fn handle(&mut self, Inspect { end }: Inspect, cx: &mut Context<Self>) -> Summary {
         if end {
             cx.end();
         }
         Summary {
             stamp: self.stamp(cx),
-            digest: self.matter.digest(),
+            digest: self.payload.digest(),
             firings: self.timer.as_ref().map(|timer| timer.firings).unwrap_or_default(),
             reports_sent: self
                 .timer
@@ -154,5 +158,31 @@ impl Handle<Inspect> for Figure {
                 .unwrap_or_default(),
             reports: self.reporters.as_ref().map(|reporters| reporters.all).unwrap_or_default(),
         }
+    }
+}
+
+/// Tells a test actor of either kind.
+pub(super) fn tell<M: Message>(to: Key, message: M, cx: &mut Context<impl Actor>)
+where
+    Player: Handle<M>,
+    Room: Handle<M>,
+{
+    match to.kind() {
+        Kind::Player => cx.tell(&to.actor::<Player>(), message),
+        Kind::Room => cx.tell(&to.actor::<Room>(), message),
+    }
+}
+
+/// Uses this much of the thread's own CPU time, so that a thread that is kept waiting for a core
+/// gets no work done meanwhile. The clock only decides how long a turn takes, not what it does.
+fn burn(cpu: Duration) {
+    let used = || {
+        Duration::from(
+            clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).expect("Linux has this clock"),
+        )
+    };
+    let until = used() + cpu;
+    while used() < until {
+        (0..32).for_each(|_| std::hint::spin_loop());
     }
 }
