@@ -27,6 +27,8 @@ function fieldsOf(frame: ClientFrame): Field[] {
       return [0x07, frame.channel];
     case "ping":
       return [0x08];
+    case "renew":
+      return [0x09, frame.token];
   }
 }
 
@@ -94,6 +96,12 @@ function readFrame(input: Reader): DoorFrame {
       return { type: "pong" };
     case 0x8b:
       return { type: "error", ...input.failure() };
+    case 0x8c:
+      return { type: "renewed" };
+    case 0x8d:
+      return { type: "renew_failed", ...input.failure() };
+    case 0x8e:
+      return { type: "expiring", seconds: input.number() };
     default:
       throw new RangeError(`no frame from a door starts with the byte ${tag}`);
   }

@@ -14,6 +14,11 @@ export interface Config {
   doors: readonly string[];
   /** The signed token. */
   token: string;
+  /**
+   * Fetches a new token, whenever the door says that the old one is about to expire. If it throws,
+   * it is called again at the door's next reminder. Without it, call `setToken` in time.
+   */
+  renewToken?(): Promise<string> | string;
   /** Opens a WebSocket. Needed where there is no global one, as in Node 20. */
   openSocket?(url: string): Socket;
   /** How long the first connection may take (15 s). Later ones are tried for ever. */
@@ -31,6 +36,10 @@ export interface Status {
   readonly handovers: number;
   /** Connections made because the last one was lost. */
   readonly resumes: number;
+  /** New tokens that a door has accepted on an open connection. */
+  readonly renewals: number;
+  /** Why the last new token was refused, or couldn't be fetched. */
+  readonly renewalFailure?: Failure;
   /** Why the session is over, once it is. */
   readonly ended?: DecantError;
 }
@@ -40,7 +49,7 @@ const LINGER_MS = 120_000;
 
 /** A session with a cluster. Each message runs once and in order, through drains and crashes. */
 export class Client {
-  #status: Status = { handovers: 0, resumes: 0 };
+  #status: Status = { handovers: 0, resumes: 0, renewals: 0 };
   readonly #driver: Driver;
   readonly #channels = new Map<number, Channel<any>>();
   #settle = () => {};
@@ -99,9 +108,9 @@ export class Client {
     return this.#open(actor, true, listeners);
   }
 
-  /** Replaces the token for later connections. Call it before the old one expires. */
+  /** Replaces the token, on the open connection and for later ones. */
   setToken(token: string): void {
-    this.#driver.drive((session) => (session.token = token));
+    this.#driver.drive((session) => session.setToken(token));
   }
 
   /**
@@ -122,8 +131,14 @@ export class Client {
     listeners: Listeners<P>,
   ): Promise<Actor<P>> {
     // The door would close the whole connection over a bad name.
-    if (!/^[^/]+\/.+$/s.test(actor) || byteLength(actor) > 255) {
-      throw new TypeError("an actor is named KIND/KEY, such as room/7, in at most 255 bytes");
+    if (
+      !/^[^/]+\/.+$/.test(actor) ||
+      /[\p{Cc}\u2028\u2029]/u.test(actor) ||
+      byteLength(actor) > 255
+    ) {
+      throw new TypeError(
+        "an actor is named KIND/KEY, such as room/7, in at most 255 bytes and with no control character",
+      );
     }
     if (this.#status.ended) throw this.#status.ended;
     const number = this.#driver.drive((session) => session.join(actor, subscribe));
@@ -149,6 +164,12 @@ export class Client {
         return this.#update({ node: undefined });
       case "moved":
         return this.#update({ node: news.node });
+      case "expiring":
+        return void this.#renew();
+      case "renewed":
+        return this.#update({ renewals: this.#status.renewals + 1, renewalFailure: undefined });
+      case "renew_failed":
+        return this.#update({ renewalFailure: { code: news.code, reason: news.reason } });
       case "failed": {
         const ended = new DecantError("session", news);
         for (const channel of this.#channels.values()) channel.end(ended);
@@ -158,6 +179,14 @@ export class Client {
       default:
         this.#channels.get(news.channel)?.handle(news);
         if (news.type === "closed") this.#channels.delete(news.channel);
+    }
+  }
+
+  async #renew(): Promise<void> {
+    try {
+      if (this.config.renewToken) this.setToken(await this.config.renewToken());
+    } catch (error) {
+      this.#update({ renewalFailure: { code: "unavailable", reason: String(error) } });
     }
   }
 

@@ -14,6 +14,7 @@ export const CODES = [
   "expired",
   "superseded",
   "unavailable",
+  "limited",
 ] as const;
 
 /** Why a message, a channel or a connection failed or ended, for programs. */
@@ -49,7 +50,8 @@ export type ClientFrame =
   | ({ type: "tell" | "ask"; channel: number; seq?: number; received: number } & Message)
   | { type: "ack"; channel: number; received: number }
   | { type: "leave"; channel: number }
-  | { type: "ping" };
+  | { type: "ping" }
+  | { type: "renew"; token: string };
 
 export type Delivery = { channel: number; seq: number; ack: number } & (
   | { type: "answer"; to: number; body: Uint8Array }
@@ -66,4 +68,11 @@ export type DoorFrame =
   | { type: "moved"; node: string }
   | { type: "handover"; doors: string[] }
   | { type: "pong" }
-  | ({ type: "error" } & Failure);
+  | ({ type: "error" } & Failure)
+  | TokenNews;
+
+/** What a door says about the connection's token. */
+export type TokenNews =
+  | { type: "renewed" }
+  | ({ type: "renew_failed" } & Failure)
+  | { type: "expiring"; seconds: number };

@@ -89,7 +89,7 @@ class Player {
       case "leave":
         return session.leave(input.channel);
       case "token":
-        return (session.token = input.token);
+        return session.setToken(input.token);
       case "opened":
         return session.handleOpened(this.now, input.link);
       case "broken":

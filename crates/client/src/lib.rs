@@ -29,5 +29,5 @@ mod client;
 pub mod session;
 
 #[cfg(feature = "tokio")]
-pub use client::{Actor, Answer, Client, Config, Error, Push, Status};
+pub use client::{Actor, Answer, Client, Config, Error, Push, Status, TokenSource};
 pub use decant_wire::{Address, Code, Failure, message, typed::Message};

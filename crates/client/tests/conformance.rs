@@ -136,6 +136,9 @@ fn describe(event: Event) -> Value {
         Event::Closed { channel, ack, why } => {
             json!({"type": "closed", "channel": channel, "ack": ack, "code": why.code})
         }
+        Event::Expiring { within } => json!({"type": "expiring", "seconds": within.as_secs()}),
+        Event::Renewed => json!({"type": "renewed"}),
+        Event::RenewFailed(why) => json!({"type": "renew_failed", "code": why.code}),
         Event::Failed(why) => json!({"type": "failed", "code": why.code}),
     }
 }

@@ -181,7 +181,7 @@ fn neither_a_refused_client_nor_a_bad_message_starts_an_actor() {
 #[test]
 fn each_sender_reaches_only_the_messages_listed_for_it() {
     let (mut world, ann) = start(game());
-    let backend = Client { subject: "shop".into(), backend: true, subscribed: false };
+    let backend = Client { subject: "shop".into(), backend: true, ..Client::default() };
     let backend = world.join_as(&Diary::at("a"), backend).unwrap();
 
     assert_eq!(world.ask(&ann, Audit).unwrap_err().code, Code::Denied);

@@ -68,6 +68,6 @@ pub(crate) fn log(notice: &Notice) {
         ),
         Notice::Info(text) => tracing::info!("{text}"),
         Notice::Warning(text) => tracing::warn!("{text}"),
-        Notice::Pause(_) | Notice::Commit(_) => {}
+        Notice::Pause(_) | Notice::Commit(_) | Notice::Refused(_) => {}
     }
 }

@@ -11,7 +11,10 @@ pub struct Address(Arc<str>);
 
 /// The text is not an [`Address`].
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("an actor is named KIND/KEY, such as room/7, in at most {} bytes", Address::MAX_BYTES)]
+#[error(
+    "an actor is named KIND/KEY, such as room/7, in at most {} bytes and with no control character",
+    Address::MAX_BYTES
+)]
 pub struct AddressError;
 
 impl Address {
@@ -44,11 +47,17 @@ impl FromStr for Address {
 
     fn from_str(text: &str) -> Result<Self, AddressError> {
         let (kind, key) = text.split_once('/').ok_or(AddressError)?;
-        if kind.is_empty() || key.is_empty() || text.len() > Self::MAX_BYTES {
+        let fits = !kind.is_empty() && !key.is_empty() && text.len() <= Self::MAX_BYTES;
+        if !fits || text.contains(breaks_lines) {
             return Err(AddressError);
         }
         Ok(Self(text.into()))
     }
+}
+
+/// Addresses are chosen by players and shown in logs and terminals, where these would forge lines.
+fn breaks_lines(character: char) -> bool {
+    character.is_control() || matches!(character, '\u{2028}' | '\u{2029}')
 }
 
 impl TryFrom<String> for Address {

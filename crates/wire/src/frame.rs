@@ -50,6 +50,9 @@ pub enum ClientFrame {
     Leave { channel: Channel },
     /// Asks for a `Pong`.
     Ping,
+    /// Replaces the connection's token by a newer one of the same subject. `Renewed` or
+    /// `RenewFailed` answers it.
+    Renew { token: String },
 }
 
 /// What a door sends.
@@ -76,6 +79,13 @@ pub enum DoorFrame {
     Pong,
     /// The connection is about to be closed.
     Error { why: Failure },
+    /// The token of the last `Renew` now applies.
+    Renewed,
+    /// The token of the last `Renew` was refused. The connection goes on with the one before.
+    RenewFailed { why: Failure },
+    /// The token expires in this many seconds, or has expired if that is 0. The connection and its
+    /// channels outlive it, but it then opens no new channel.
+    Expiring { seconds: u32 },
 }
 
 /// What an actor sends to a client.
@@ -135,4 +145,6 @@ pub enum Code {
     Superseded,
     /// This node can't take the connection now; try another door.
     Unavailable,
+    /// The subject is over one of its limits. The same request may work later.
+    Limited,
 }

@@ -1,6 +1,6 @@
 // What goes into a session and what comes out. A link is a connection, numbered by its epoch.
 
-import type { Delivery, Failure } from "../frames.js";
+import type { Delivery, Failure, TokenNews } from "../frames.js";
 
 /** How quickly to notice a dead connection. The kernel of a dead node sends no reset. */
 export interface Timing {
@@ -43,4 +43,5 @@ export type SessionEvent =
   | { type: "acked"; channel: number; ack: number }
   | { type: "delivered"; channel: number; delivery: Delivery }
   | ({ type: "closed"; channel: number; ack: number } & Failure)
+  | TokenNews
   | ({ type: "failed" } & Failure);

@@ -32,8 +32,9 @@ const STABLE_MS = 1000;
  */
 export class Session {
   readonly events = new Queue<SessionEvent>();
-  /** Used for the connections that are made from now on. */
-  token: string;
+  #token: string;
+  /** Whether the token was replaced after the last hello. */
+  #tokenIsNew = false;
   readonly #channels = new Channels();
   readonly #dialer: Dialer;
   #current: { link: number; openedAt: number; heartbeat: Heartbeat } | undefined;
@@ -52,7 +53,7 @@ export class Session {
     now: number,
     private readonly options: SessionOptions,
   ) {
-    this.token = options.token;
+    this.#token = options.token;
     this.#dialer = new Dialer(options.doors);
     this.#dialer.start(now);
     this.#dial(now);
@@ -86,6 +87,13 @@ export class Session {
     if (state) this.#channels.update(state, () => state.leave());
   }
 
+  /** Replaces the token, on the open connection and for later ones. */
+  setToken(token: string): void {
+    this.#token = token;
+    this.#tokenIsNew = true;
+    this.#write([{ type: "renew", token }]);
+  }
+
   /** Ends the session at once. */
   fail({ code, reason }: Failure): void {
     this.#hangUpAll();
@@ -98,8 +106,9 @@ export class Session {
     const rivals = this.#dialer.choose(link, now + this.options.timing.dialMs);
     this.#frames = this.#frames.filter(([to]) => !rivals.includes(to));
     for (const rival of rivals) this.events.push({ type: "hangup", link: rival });
-    const { token, options } = this;
-    this.#frames.push([link, { type: "hello", token, session: options.name, epoch: link }]);
+    const session = this.options.name;
+    this.#frames.push([link, { type: "hello", token: this.#token, session, epoch: link }]);
+    this.#tokenIsNew = false;
   }
 
   /** A dial failed, or a socket broke or was closed. */
@@ -127,6 +136,9 @@ export class Session {
     this.#current.heartbeat.hear(now);
     switch (frame.type) {
       case "moved":
+      case "expiring":
+      case "renewed":
+      case "renew_failed":
         return this.events.push(frame);
       case "handover":
         if (frame.doors.length === 0) return;
@@ -165,6 +177,7 @@ export class Session {
       this.#hangUpAll();
       this.#wasConnected = true;
       this.#current = { link, openedAt: now, heartbeat: new Heartbeat(now, this.options.timing) };
+      if (this.#tokenIsNew) this.#write([{ type: "renew", token: this.#token }]);
       this.#write(this.#channels.openAll(frame.window));
       return this.events.push({ type: "connected", link, node: frame.node, cause });
     }

@@ -1,6 +1,6 @@
 //! How to reach a cluster.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::Pin, sync::Arc, time::Duration};
 
 use rustls::{
     ClientConfig, RootCertStore,
@@ -11,6 +11,10 @@ use rustls::{
 use super::{Error, tls};
 use crate::session::{Options, Timing};
 
+/// Fetches a new token from the game's login service. See [`Config::renew_with`].
+pub type TokenSource =
+    Arc<dyn Fn() -> Pin<Box<dyn Future<Output = Option<String>> + Send>> + Send + Sync>;
+
 /// How to reach a cluster.
 #[derive(Clone)]
 pub struct Config {
@@ -18,6 +22,8 @@ pub struct Config {
     pub doors: Vec<String>,
     /// The signed token.
     pub token: String,
+    /// Where the next token comes from. Without one, call `Client::set_token` in time.
+    pub token_source: Option<TokenSource>,
     /// The TLS settings. Without any, the system's certificate authorities are trusted.
     /// In settings of your own, put X25519 before P-384, or each login costs the door more.
     pub tls: Option<Arc<ClientConfig>>,
@@ -33,10 +39,20 @@ impl Config {
         Self {
             doors: doors.into_iter().map(Into::into).collect(),
             token: token.into(),
+            token_source: None,
             tls: None,
             connect_timeout: Duration::from_secs(15),
             timing: Timing::default(),
         }
+    }
+
+    /// Calls `fetch` for a new token whenever the door says that the old one is about to expire.
+    /// If it returns `None`, it is called again at the door's next reminder.
+    pub fn renew_with<F>(self, fetch: impl Fn() -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = Option<String>> + Send + 'static,
+    {
+        Self { token_source: Some(Arc::new(move || Box::pin(fetch()))), ..self }
     }
 
     /// Trusts only the certificate authorities in this PEM text.

@@ -15,7 +15,7 @@ use tokio::{
     sync::{Notify, Semaphore, watch},
 };
 
-use super::{Error, Status, socket::Socket, waiters::Waiters};
+use super::{Error, Status, TokenSource, socket::Socket, waiters::Waiters};
 use crate::session::{Cause, Event, Link, Options, Session};
 
 /// What all channels together may hold of unacknowledged messages before callers wait.
@@ -30,6 +30,7 @@ pub(super) struct Driver {
     pub(super) room: Arc<Semaphore>,
     pub(super) tls: Option<Arc<ClientConfig>>,
     pub(super) runtime: runtime::Handle,
+    token_source: Option<TokenSource>,
     timer: Notify,
 }
 
@@ -51,7 +52,11 @@ impl State {
 }
 
 impl Driver {
-    pub(super) fn start(options: Options, tls: Option<Arc<ClientConfig>>) -> Arc<Self> {
+    pub(super) fn start(
+        options: Options,
+        tls: Option<Arc<ClientConfig>>,
+        token_source: Option<TokenSource>,
+    ) -> Arc<Self> {
         let driver = Arc::new(Self {
             state: Mutex::new(State {
                 session: Session::new(Instant::now(), options),
@@ -65,6 +70,7 @@ impl Driver {
             room: Arc::new(Semaphore::new(CLIENT_ROOM)),
             tls,
             runtime: runtime::Handle::current(),
+            token_source,
             timer: Notify::new(),
         });
         tokio::spawn(driver.clone().keep_time());
@@ -162,7 +168,22 @@ impl Driver {
                     waiters.close(Error::Closed(why));
                 }
             }
+            Event::Expiring { .. } => drop(self.runtime.spawn(self.clone().renew())),
+            Event::Renewed => self.status.send_modify(|status| {
+                (status.renewals, status.renewal_failure) = (status.renewals + 1, None);
+            }),
+            Event::RenewFailed(why) => {
+                self.status.send_modify(|status| status.renewal_failure = Some(why));
+            }
             Event::Failed(why) => self.end(state, why),
+        }
+    }
+
+    async fn renew(self: Arc<Self>) {
+        if let Some(fetch) = &self.token_source
+            && let Some(token) = fetch().await
+        {
+            self.drive(|state| state.session.set_token(token));
         }
     }
 

@@ -10,13 +10,13 @@ mod waiters;
 
 use std::sync::Arc;
 
-use decant_wire::Address;
+use decant_wire::{Address, Failure};
 use tokio::sync::watch;
 
 use self::driver::Driver;
 pub use self::{
     actor::{Actor, Answer, Push},
-    config::Config,
+    config::{Config, TokenSource},
     error::Error,
 };
 
@@ -29,6 +29,10 @@ pub struct Status {
     pub handovers: u64,
     /// Connections made because the last one was lost.
     pub resumes: u64,
+    /// New tokens that a door has accepted on an open connection.
+    pub renewals: u64,
+    /// Why the last new token was refused, if it was.
+    pub renewal_failure: Option<Failure>,
     /// Why the session is over, once it is.
     pub ended: Option<Error>,
 }
@@ -54,7 +58,8 @@ impl Client {
     /// # Panics
     /// Outside a tokio runtime that has IO and time enabled.
     pub async fn connect(config: Config) -> Result<Self, Error> {
-        let client = Self(Arc::new(Owner(Driver::start(config.session_options()?, config.tls))));
+        let driver = Driver::start(config.session_options()?, config.tls, config.token_source);
+        let client = Self(Arc::new(Owner(driver)));
         let mut status = client.status();
         let settled = status.wait_for(|status| status.node.is_some() || status.ended.is_some());
         if tokio::time::timeout(config.connect_timeout, settled).await.is_err() {
@@ -74,7 +79,8 @@ impl Client {
         Actor::join(self.clone(), actor, true).await
     }
 
-    /// Replaces the token for later connections. Call it before the old one expires.
+    /// Replaces the token, on the open connection and for later ones. An expired token keeps its
+    /// channels, but opens no new one. [`Config::renew_with`] does this at the right time.
     pub fn set_token(&self, token: impl Into<String>) {
         self.driver().drive(|state| state.session.set_token(token.into()));
     }

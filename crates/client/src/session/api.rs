@@ -80,6 +80,12 @@ pub enum Event {
     /// The channel is over. Messages after `ack` never ran, unless the code is `Expired` or
     /// `Halted`.
     Closed { channel: Channel, ack: u64, why: Failure },
+    /// The token expires this soon, or has expired. Call `set_token` with a new one.
+    Expiring { within: Duration },
+    /// The door accepted a new token.
+    Renewed,
+    /// The door refused a new token. The connection goes on, but the next one would use it.
+    RenewFailed(Failure),
     /// The session is over, and with it every channel. Unacknowledged messages may have run.
     Failed(Failure),
 }

@@ -46,6 +46,8 @@ struct Current {
 pub struct Session {
     name: String,
     token: String,
+    /// Whether the token was replaced after the last hello.
+    token_is_new: bool,
     timing: Timing,
     channels: Channels,
     dialer: Dialer,
@@ -71,6 +73,7 @@ impl Session {
         let mut session = Self {
             name: options.name,
             token: options.token,
+            token_is_new: false,
             timing: options.timing,
             channels: Channels::new(),
             dialer: Dialer::new(options.doors, options.seed),
@@ -118,9 +121,11 @@ impl Session {
         self.channels.update(channel, ChannelState::leave);
     }
 
-    /// Replaces the token for later connections. Call it before the old one expires.
+    /// Replaces the token, on the open connection and for later ones. [`Event::Renewed`] or
+    /// [`Event::RenewFailed`] follows if a connection is open and lasts.
     pub fn set_token(&mut self, token: String) {
-        self.token = token;
+        (self.token, self.token_is_new) = (token, true);
+        self.send_token();
     }
 
     /// Says whether the driver reads its sockets. While it doesn't, silence means nothing.
@@ -155,6 +160,7 @@ impl Session {
             let rivals = self.dialer.choose(link, now + self.timing.dial);
             self.frames.retain(|(to, _)| !rivals.contains(to));
             self.events.extend(rivals.into_iter().map(|link| Event::Hangup { link }));
+            self.token_is_new = false;
             let (token, session) = (self.token.clone(), Some(self.name.clone()));
             self.frames.push_back((link, ClientFrame::Hello { token, session, epoch: link.0 }));
         }
@@ -213,6 +219,12 @@ impl Session {
     /// The next duty or piece of news.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
+    }
+
+    fn send_token(&mut self) {
+        if let Some(link) = self.link().filter(|_| self.token_is_new) {
+            self.frames.push_back((link, ClientFrame::Renew { token: self.token.clone() }));
+        }
     }
 
     /// What a connection that is made now would be for.

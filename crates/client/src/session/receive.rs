@@ -1,6 +1,6 @@
 //! What a door's frames do to the session.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use decant_wire::{Channel, Code, Delivery, DoorFrame, Failure};
 
@@ -46,6 +46,12 @@ impl Session {
             }
             DoorFrame::Pong if !self.channels.is_expecting() => self.silences = 0,
             DoorFrame::Pong => {}
+            DoorFrame::Expiring { seconds } => {
+                let within = Duration::from_secs(seconds.into());
+                self.events.push_back(Event::Expiring { within });
+            }
+            DoorFrame::Renewed => self.events.push_back(Event::Renewed),
+            DoorFrame::RenewFailed { why } => self.events.push_back(Event::RenewFailed(why)),
             // The same frames would be sent again, and refused again.
             DoorFrame::Error { why } if matches!(why.code, Code::Malformed | Code::TooLarge) => {
                 self.fail(why);
@@ -64,6 +70,7 @@ impl Session {
                 self.was_connected = true;
                 self.current =
                     Some(Current { link, opened_at: now, heartbeat: Heartbeat::new(now) });
+                self.send_token();
                 self.channels.open_all(window, |frame| self.frames.push_back((link, frame)));
                 self.events.push_back(Event::Connected { link, node, cause });
             }

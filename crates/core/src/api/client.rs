@@ -1,7 +1,15 @@
 //! Client connections, as the protocol sees them: authenticated, and already cut into frames.
 
-use decant_wire::{Address, ClientFrame, DoorFrame};
+use std::time::Duration;
+
+use decant_wire::{Address, ClientFrame, DoorFrame, Failure};
 use serde::{Deserialize, Serialize};
+
+use super::access::SubjectId;
+use crate::time::WallTime;
+
+/// Allows for a clock that is ahead of that of the token's issuer.
+const EXPIRY_LEEWAY: Duration = Duration::from_secs(5);
 
 /// What a verified token says.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,9 +20,23 @@ pub struct Grant {
     pub actors: Vec<String>,
     /// Whether it is one of the game's own servers, which may open many more channels.
     pub backend: bool,
+    /// From when on it opens no new channel.
+    pub expires: WallTime,
+    /// What the game can read as [`Client::claims`](super::game::Client::claims).
+    pub claims: String,
 }
 
 impl Grant {
+    /// A player's grant for every actor and for ever, as simulations need.
+    pub fn unrestricted(subject: String) -> Self {
+        let (actors, expires) = (vec!["*".into()], WallTime(u64::MAX));
+        Self { subject, actors, backend: false, expires, claims: String::new() }
+    }
+
+    pub(crate) fn has_expired(&self, now: WallTime) -> bool {
+        now > self.expires + EXPIRY_LEEWAY
+    }
+
     /// Whether the client may ask to join this actor.
     pub fn covers(&self, actor: &Address) -> bool {
         self.actors.iter().any(|pattern| match pattern.strip_suffix('*') {
@@ -28,8 +50,10 @@ impl Grant {
 #[derive(Debug)]
 #[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum ClientEvent {
-    /// It said `Hello` with a good token. This is the first event of a connection.
+    /// It said `Hello` with a genuine token, which may have expired. This is the first event.
     Opened { grant: Grant, session: Option<String>, epoch: u32 },
+    /// It sent `Renew`, and this is what came of checking the token.
+    Renewal(Result<Grant, Failure>),
     /// It sent any other frame.
     Frame(ClientFrame),
     /// Its unsent output passed the driver's limit. Deliveries wait at their actors from now on.
@@ -42,6 +66,7 @@ pub enum ClientEvent {
 
 /// What to do with a client connection.
 #[derive(Debug)]
+#[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum ClientAction {
     /// Write a frame. The driver never drops one.
     Send(DoorFrame),
@@ -49,6 +74,8 @@ pub enum ClientAction {
     PauseReading,
     /// Read again.
     ResumeReading,
+    /// Count what this connection sends against its subject. It has just moved here.
+    Meter { subject: SubjectId, backend: bool },
     /// Flush and close. No `Closed` event is needed afterwards.
     Close,
 }

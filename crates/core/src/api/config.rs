@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::access::AccessLimits;
 use super::door::DoorPool;
 use crate::ids::{DiskId, NodeId};
 
@@ -77,6 +78,8 @@ pub struct Config {
     pub hold_points: bool,
     /// The cluster's doors.
     pub doors: DoorPool,
+    /// What one subject may use of this node.
+    pub access: AccessLimits,
 }
 
 impl Default for Config {
@@ -94,6 +97,7 @@ impl Default for Config {
             rebalance: true,
             hold_points: false,
             doors: DoorPool::default(),
+            access: AccessLimits::default(),
         }
     }
 }

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 pub const LIVE: &str = "live/";
 /// `quarantine/ADDRESS` holds the name of a message on which that actor once hung a node.
 pub const QUARANTINE: &str = "quarantine/";
+/// `ban/SUBJECT` holds a [`Ban`](super::access::Ban), which keeps that subject off every node.
+pub const BAN: &str = "ban/";
 
 /// A key and its value; `None` means that the key is absent. Values are JSON, for operators' sake.
 pub type Entry = (String, Option<String>);

@@ -9,6 +9,7 @@
 //! 3. Every directory transaction gets exactly one outcome, within a second or so.
 //! 4. After [`Action::Restart`] the node is dropped, and a new one starts with a new id.
 
+pub mod access;
 pub mod client;
 pub mod config;
 pub mod directory;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use decant_wire::Address;
 use serde::{Deserialize, Serialize};
 
+use super::access::Refused;
 use super::config::Identity;
 use super::door::DoorId;
 use crate::ids::{Generation, MoveId, NodeId, Range};
@@ -278,6 +279,8 @@ pub enum Notice {
     Pause(Duration),
     /// A batch took this long from being sent until it was committed.
     Commit(Duration),
+    /// A client was turned away.
+    Refused(Refused),
     /// Something ordinary and rare happened.
     Info(String),
     /// Something went wrong.

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 
 use super::records::{self, MemberRecord, SegmentRecord, ShardRecord, StandingRecord};
 use crate::api::config::Identity;
-use crate::api::directory::{Entry, LIVE, QUARANTINE};
+use crate::api::directory::{BAN, Entry, LIVE, QUARANTINE};
 use crate::api::door::DoorId;
 use crate::api::operator::Standing;
 use crate::doors::DoorRecord;
@@ -61,6 +61,8 @@ pub(crate) struct Changes {
     pub(crate) doors: Vec<DoorId>,
     pub(crate) joined: Vec<NodeId>,
     pub(crate) died: Vec<NodeId>,
+    /// The subjects whose bans were written or lifted.
+    pub(crate) bans: Vec<String>,
     /// Whether any node joined, died, or changed its standing or its log.
     pub(crate) members: bool,
 }
@@ -116,6 +118,7 @@ impl View {
                     None => self.quarantined.remove(&address),
                 };
             }
+            changes.bans.extend(key.strip_prefix(BAN).map(str::to_owned));
             let id = key.strip_prefix(records::MEMBER).or(key.strip_prefix(records::STANDING));
             touched.extend(id.and_then(|id| id.parse::<NodeId>().ok()));
             if key.starts_with(LIVE) {

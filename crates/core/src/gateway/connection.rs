@@ -1,7 +1,6 @@
 //! One client connection: its frames in, and its actors' news out.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use decant_wire::{Address, Channel, ClientFrame, Code, DoorFrame, Failure, Message};
 use serde::{Deserialize, Serialize};
@@ -15,17 +14,11 @@ use crate::context::Context;
 use crate::ids::{ActorId, ConnectionId, SessionId};
 use crate::mail::resend;
 use crate::mail::{Epoch, News, Receipt, SessionMail, delivery_weight, message_weight};
-use crate::time::Instant;
+use crate::time::{Instant, WallTime};
 
 /// A connection isn't read while it has more messages, or more bytes, unacknowledged than this.
 pub(super) const WINDOW: usize = 4096;
 const WINDOW_BYTES: usize = (2 << 20) + WINDOW * 128;
-const PLAYER_CHANNELS: usize = 64;
-const BACKEND_CHANNELS: usize = 16_384;
-/// An actor remembers a closed session for a while, so a player that joined and left at full speed
-/// would fill it up. It may join this many times at once, and then once in each gap.
-const JOINS_AT_ONCE: u32 = 4 * PLAYER_CHANNELS as u32;
-const JOIN_GAP: Duration = Duration::from_millis(50);
 
 type Watched = Vec<(ConnectionId, Channel)>;
 
@@ -36,7 +29,7 @@ pub(crate) struct Connection {
     pub(super) epoch: Epoch,
     /// Whether the client can't resume, so that the gateway acknowledges deliveries for it.
     pub(super) plain: bool,
-    grant: Grant,
+    pub(super) grant: Grant,
     pub(super) channels: BTreeMap<Channel, Box<ChannelState>>,
     /// The count and the weight of its unacknowledged messages.
     unacked: (usize, usize),
@@ -49,9 +42,9 @@ pub(crate) struct Connection {
     pub(super) asked: u32,
     #[serde(skip)]
     pub(super) ask_again_at: Instant,
-    /// When its joins so far would be over, if each took a gap.
+    /// When it is next told that its token expires.
     #[serde(skip)]
-    joined_until: Instant,
+    pub(super) remind_at: WallTime,
 }
 
 impl Connection {
@@ -69,7 +62,7 @@ impl Connection {
             congested: false,
             asked: 0,
             ask_again_at: Instant::default(),
-            joined_until: Instant::default(),
+            remind_at: WallTime::default(),
         }
     }
 
@@ -83,8 +76,9 @@ impl Connection {
     ) -> Result<(), Failure> {
         match frame {
             ClientFrame::Join { channel, actor, subscribe: subscribed } => {
-                let Grant { subject, backend, .. } = self.grant.clone();
-                let joining = Box::new((actor.clone(), Client { subject, backend, subscribed }));
+                let Grant { subject, backend, claims, .. } = self.grant.clone();
+                let client = Client { subject, backend, subscribed, claims };
+                let joining = Box::new((actor.clone(), client));
                 self.add(cx, id, indexes, (channel, &actor), (Stage::Joining(joining), 0, 0))?;
             }
             ClientFrame::Resume { channel, actor, binding, ack, received } => {
@@ -114,7 +108,9 @@ impl Connection {
                     self.watch(id, channel, &mut indexes.watched);
                 }
             }
-            ClientFrame::Hello { .. } => return Err(malformed("hello was said already")),
+            ClientFrame::Hello { .. } | ClientFrame::Renew { .. } => {
+                return Err(malformed("a token must be checked before it reaches the gateway"));
+            }
             // A driver may spare the protocol this, once the `Welcome` has gone.
             ClientFrame::Ping => send(cx, id, DoorFrame::Pong),
         }
@@ -132,42 +128,11 @@ impl Connection {
         if self.channels.contains_key(&channel) {
             return Err(malformed(format!("channel {} is open already", channel.0)));
         }
-        if let Err(mut why) = self.admit(cx, address, &stage) {
-            if matches!(stage, Stage::Bound(_)) {
-                // Messages after `ack` may have run over the old connection, and only this code
-                // says so.
-                why.code = Code::Expired;
-            }
-            send(cx, id, DoorFrame::Closed { channel, ack, why });
-            return Ok(());
-        }
         let (session, actor) = (self.session.with_channel(channel), ActorId::of(address));
         self.channels
             .insert(channel, Box::new(ChannelState::new(session, actor, stage, ack, received)));
         indexes.by_actor.insert((actor, id, channel));
         self.resend(cx, id, channel, &mut indexes.watched);
-        Ok(())
-    }
-
-    fn admit(&mut self, cx: &Context, address: &Address, stage: &Stage) -> Result<(), Failure> {
-        if !self.grant.covers(address) {
-            return Err(Failure::new(Code::Denied, format!("the token doesn't cover {address}")));
-        }
-        let most = if self.grant.backend { BACKEND_CHANNELS } else { PLAYER_CHANNELS };
-        if self.channels.len() >= most {
-            return Err(Failure::new(
-                Code::TooLarge,
-                format!("at most {most} channels may be open"),
-            ));
-        }
-        if matches!(stage, Stage::Joining(_)) && !self.grant.backend {
-            let until = self.joined_until.max(cx.now.instant) + JOIN_GAP;
-            if until > cx.after(JOIN_GAP * JOINS_AT_ONCE) {
-                let reason = format!("too many joins; leave {JOIN_GAP:?} between them");
-                return Err(Failure::new(Code::TooLarge, reason));
-            }
-            self.joined_until = until;
-        }
         Ok(())
     }
 

@@ -3,8 +3,11 @@
 //! It resends and drops repeats on its clients' behalf, so a move of an actor is invisible even to
 //! a plain WebSocket. All that it knows of a connection is plain data, which moves with the socket.
 
+mod admission;
 mod channel;
 mod connection;
+mod renewal;
+mod subjects;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,12 +18,15 @@ use rustc_hash::FxHashMap;
 
 pub(crate) use self::connection::Connection;
 use self::connection::WINDOW;
+use self::subjects::Subjects;
 use crate::api::Action;
+use crate::api::access::{Buckets, SubjectId};
 use crate::api::client::{ClientAction, ClientEvent, Grant};
 use crate::context::{Context, TICK};
 use crate::ids::{ActorId, ConnectionId, Range, SessionId};
 use crate::log::encode_into;
 use crate::mail::Dispatch;
+use crate::time::WallTime;
 
 /// An idle session is attached again this often within its timeout, which keeps it alive.
 const REFRESHES_PER_TIMEOUT: u32 = 3;
@@ -34,6 +40,11 @@ pub(crate) struct Gateway {
     connections: FxHashMap<ConnectionId, Box<Connection>>,
     by_session: FxHashMap<SessionId, ConnectionId>,
     indexes: Indexes,
+    subjects: Subjects,
+    /// How many joins each player has left.
+    joins: Buckets,
+    /// When each connection is next told that its token expires.
+    reminders: BTreeSet<(WallTime, ConnectionId)>,
     /// Where the refresh goes on. It walks by actor id, so that each tick concerns few owners.
     refreshed_upto: u128,
 }
@@ -55,8 +66,12 @@ impl Gateway {
         if let ClientEvent::Opened { grant, session, epoch } = event {
             return self.open(cx, id, grant, session, epoch);
         }
+        if matches!(&event, ClientEvent::Frame(frame) if !self.lets_through(cx, id, frame)) {
+            return;
+        }
         let Some(connection) = self.connections.get_mut(&id) else { return };
         match event {
+            ClientEvent::Renewal(checked) => self.renew(cx, id, checked),
             ClientEvent::Frame(frame) => {
                 if let Err(why) = connection.handle_frame(cx, id, &mut self.indexes, frame) {
                     self.fail(cx, id, why);
@@ -64,7 +79,7 @@ impl Gateway {
             }
             ClientEvent::Congested => connection.congested = true,
             ClientEvent::Writable => connection.catch_up(cx, id, &mut self.indexes),
-            ClientEvent::Closed => self.remove(id).into_iter().for_each(|it| it.hang_up(cx)),
+            ClientEvent::Closed => self.hang_up(cx, id),
             ClientEvent::Opened { .. } => {}
         }
     }
@@ -78,7 +93,9 @@ impl Gateway {
         epoch: u32,
     ) {
         let connection = Connection::new(cx, grant, name, epoch);
-        if self.insert(cx, id, connection) {
+        if let Err(why) = self.admit(cx, &connection) {
+            refuse(cx, id, why);
+        } else if self.insert(cx, id, connection) {
             let (node, doors) = (cx.me.name.clone(), other_doors(cx));
             send(cx, id, DoorFrame::Welcome { node, doors, window: WINDOW as u32 });
         }
@@ -94,21 +111,33 @@ impl Gateway {
             self.fail(cx, other, superseded());
         }
         self.by_session.insert(connection.session, id);
+        self.subjects.add(SubjectId::of(&connection.grant.subject), id);
         self.connections.insert(id, Box::new(connection));
+        self.plan_reminder(cx, id);
         true
     }
 
     fn remove(&mut self, id: ConnectionId) -> Option<Box<Connection>> {
         let connection = self.connections.remove(&id)?;
         self.by_session.remove(&connection.session);
+        self.subjects.remove(SubjectId::of(&connection.grant.subject), id);
+        self.reminders.remove(&(connection.remind_at, id));
         for (&channel, state) in &connection.channels {
             self.indexes.by_actor.remove(&(state.actor, id, channel));
         }
         Some(connection)
     }
 
+    fn hang_up(&mut self, cx: &mut Context, id: ConnectionId) {
+        let Some(connection) = self.remove(id) else { return };
+        connection.hang_up(cx);
+        if !connection.plain {
+            self.subjects.drop_sessions(&connection, cx.after(cx.config.session_timeout));
+        }
+    }
+
     fn fail(&mut self, cx: &mut Context, id: ConnectionId, why: Failure) {
-        self.remove(id).into_iter().for_each(|connection| connection.hang_up(cx));
+        self.hang_up(cx, id);
         refuse(cx, id, why);
     }
 
@@ -135,6 +164,8 @@ impl Gateway {
     }
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {
+        self.subjects.expire(cx.now.instant);
+        self.send_reminders(cx);
         self.indexes.watched.retain(|&(id, channel)| {
             self.connections.get_mut(&id).is_some_and(|connection| connection.tick(cx, channel))
         });
@@ -169,7 +200,12 @@ impl Gateway {
         {
             let node = cx.me.name.clone();
             send(cx, id, DoorFrame::Moved { node });
+            let Grant { subject: name, backend, .. } = connection.grant.clone();
+            let subject = SubjectId::of(&name);
+            cx.act(Action::Client(id, ClientAction::Meter { subject, backend }));
             connection.settle_in(cx, id, &mut self.indexes);
+            // The ban may have come while the connection was on its way.
+            self.enforce_ban(cx, &name);
         }
     }
 

@@ -1,6 +1,7 @@
 //! The shards that this node owns, and the turns of their actors.
 
 mod checkpoints;
+mod new_actors;
 mod shard;
 mod turns;
 mod upkeep;
@@ -9,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 use std::sync::Arc;
 
 use self::checkpoints::Checkpoints;
+use self::new_actors::NewActors;
 pub(crate) use self::shard::{Gate, Queue, Shard};
 pub(crate) use self::upkeep::Census;
 use self::upkeep::Sweep;
@@ -28,6 +30,7 @@ pub(crate) struct Host {
     shards: Shards,
     /// The actors in them that are only a ledger: they have ended, or no handler has run yet.
     remnants: BTreeSet<ActorId>,
+    new_actors: NewActors,
     agenda: Agenda,
     checkpoints: Checkpoints,
     sweep: Sweep,
@@ -59,6 +62,7 @@ impl Host {
             name: name.into(),
             shards: Shards::default(),
             remnants: BTreeSet::new(),
+            new_actors: NewActors::default(),
             agenda: Agenda::default(),
             checkpoints: Checkpoints::default(),
             sweep: Sweep::default(),
@@ -128,7 +132,9 @@ impl Host {
                 return None;
             }
         }
-        if let Some(refusal) = Actor::refusal(shard.actors.get(&id).map(Box::as_ref), &envelope) {
+        let known = shard.actors.get(&id).map(Box::as_ref);
+        let over_limit = || known.is_none().then(|| self.new_actors.refusal(cx, &envelope))?;
+        if let Some(refusal) = Actor::refusal(known, &envelope).or_else(over_limit) {
             // A deposed node doesn't know of newer sessions, and must not call them expired.
             let proof = log.next_batch();
             log.hold(cx, proof, &mut vec![refusal]);

@@ -320,6 +320,7 @@ impl Node {
         if changes.members || !changes.doors.is_empty() {
             self.doors.learn(cx, &mut self.gateway, &changes.doors);
         }
+        changes.bans.iter().for_each(|subject| self.gateway.enforce_ban(cx, subject));
         changes.shards.into_iter().for_each(|shard| cx.routes.learn(shard.into()));
         for node in changes.joined.into_iter().filter(|node| *node != cx.me.id) {
             let address = cx.view.member(node).map(|member| member.identity().peer_address.clone());

@@ -84,7 +84,10 @@ impl World {
     /// Opens a subscribed session for the client whose token names `subject`.
     #[track_caller]
     pub fn join<A>(&mut self, actor: &Ref<A>, subject: &str) -> Result<Session<A>, Failure> {
-        self.join_as(actor, Client { subject: subject.into(), backend: false, subscribed: true })
+        self.join_as(
+            actor,
+            Client { subject: subject.into(), subscribed: true, ..Client::default() },
+        )
     }
 
     /// Opens a session for any client, such as a backend.

@@ -12,8 +12,9 @@ use decant_core::{
         door::{DoorAction, Ownership},
     },
     ids::ConnectionId,
+    time::WallTime,
 };
-use decant_credentials::Verifier;
+use decant_credentials::{Claims, Verifier};
 use decant_edge::{Edge, EdgeEvent, Kind};
 use decant_wire::{ClientFrame, Code, DoorFrame, Failure, MAX_FRAMES_PER_MESSAGE, binary, json};
 
@@ -77,6 +78,7 @@ impl Translator {
             }
             ClientAction::PauseReading => self.edge.pause(connection),
             ClientAction::ResumeReading => self.edge.resume(connection),
+            ClientAction::Meter { .. } => {}
             ClientAction::Close => self.edge.close(connection),
         }
     }
@@ -144,6 +146,7 @@ impl Translator {
             }
             ClientFrame::Hello { .. } => Err(malformed("a connection says hello only once")),
             _ if stranger => Err(Failure::new(Code::Denied, "say hello, with a token, first")),
+            ClientFrame::Renew { token } => Ok(Some(ClientEvent::Renewal(self.grant(&token)))),
             ClientFrame::Ping if self.welcomed(connection) => {
                 self.act(connection, ClientAction::Send(DoorFrame::Pong));
                 Ok(None)
@@ -159,7 +162,9 @@ impl Translator {
         }
         let claims = self.verifier.verify(token);
         let claims = claims.map_err(|why| Failure::new(Code::Denied, why.to_string()))?;
-        Ok(Grant { subject: claims.subject, actors: claims.actors, backend: claims.backend })
+        let Claims { subject, actors, backend, expires } = claims;
+        let expires = WallTime(expires.saturating_mul(1_000_000));
+        Ok(Grant { subject, actors, backend, expires, claims: String::new() })
     }
 
     fn refuse(&mut self, connection: ConnectionId, kind: Kind, why: Failure) {

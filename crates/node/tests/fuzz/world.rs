@@ -109,7 +109,7 @@ impl World {
     }
 
     fn log_in(&mut self) {
-        let grant = Grant { subject: "player".into(), actors: vec!["*".into()], backend: false };
+        let grant = Grant::unrestricted("player".into());
         self.client(ClientEvent::Opened { grant, session: None, epoch: 0 });
         for key in 0..ACTORS {
             let (channel, actor) = (Channel(key + 1), format!("counter/{key}").parse().unwrap());

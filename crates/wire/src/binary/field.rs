@@ -5,7 +5,7 @@ use bytes::{Buf, Bytes};
 use crate::{Address, Binding, Channel, Code, DecodeError, Failure, Message};
 
 /// A code's number is its place here, so new ones go at the end.
-const CODES: [Code; 12] = [
+const CODES: [Code; 13] = [
     Code::Malformed,
     Code::TooLarge,
     Code::Unknown,
@@ -18,6 +18,7 @@ const CODES: [Code; 12] = [
     Code::Expired,
     Code::Superseded,
     Code::Unavailable,
+    Code::Limited,
 ];
 
 /// Appends fields.

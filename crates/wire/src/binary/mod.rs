@@ -30,6 +30,7 @@ const ASK: u8 = 0x05;
 const CLIENT_ACK: u8 = 0x06;
 const LEAVE: u8 = 0x07;
 const PING: u8 = 0x08;
+const RENEW: u8 = 0x09;
 
 const WELCOME: u8 = 0x81;
 const JOINED: u8 = 0x82;
@@ -42,6 +43,9 @@ const MOVED: u8 = 0x88;
 const HANDOVER: u8 = 0x89;
 const PONG: u8 = 0x8a;
 const ERROR: u8 = 0x8b;
+const RENEWED: u8 = 0x8c;
+const RENEW_FAILED: u8 = 0x8d;
+const EXPIRING: u8 = 0x8e;
 
 /// Appends a client's frame.
 pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
@@ -66,6 +70,7 @@ pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
         }
         ClientFrame::Leave { channel } => out.byte(LEAVE).number(channel.0),
         ClientFrame::Ping => out.byte(PING),
+        ClientFrame::Renew { token } => out.byte(RENEW).text(token),
     };
 }
 
@@ -102,6 +107,7 @@ pub fn decode_client(input: &mut Bytes) -> Result<ClientFrame, DecodeError> {
         }
         LEAVE => ClientFrame::Leave { channel: input.channel()? },
         PING => ClientFrame::Ping,
+        RENEW => ClientFrame::Renew { token: input.text("token")? },
         tag => return Err(DecodeError::UnknownTag(tag)),
     })
 }
@@ -132,6 +138,9 @@ pub fn encode_door(frame: &DoorFrame, out: &mut Vec<u8>) {
         DoorFrame::Handover { doors } => out.byte(HANDOVER).texts(doors),
         DoorFrame::Pong => out.byte(PONG),
         DoorFrame::Error { why } => out.byte(ERROR).failure(why),
+        DoorFrame::Renewed => out.byte(RENEWED),
+        DoorFrame::RenewFailed { why } => out.byte(RENEW_FAILED).failure(why),
+        DoorFrame::Expiring { seconds } => out.byte(EXPIRING).number(*seconds),
     };
 }
 
@@ -165,6 +174,9 @@ pub fn decode_door(input: &mut Bytes) -> Result<DoorFrame, DecodeError> {
         HANDOVER => DoorFrame::Handover { doors: input.texts("doors")? },
         PONG => DoorFrame::Pong,
         ERROR => DoorFrame::Error { why: input.failure()? },
+        RENEWED => DoorFrame::Renewed,
+        RENEW_FAILED => DoorFrame::RenewFailed { why: input.failure()? },
+        EXPIRING => DoorFrame::Expiring { seconds: input.small_number("seconds")? },
         tag => return Err(DecodeError::UnknownTag(tag)),
     })
 }

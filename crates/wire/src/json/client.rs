@@ -45,6 +45,9 @@ pub(super) enum Object {
         channel: u32,
     },
     Ping {},
+    Renew {
+        token: String,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -100,6 +103,7 @@ impl TryFrom<Object> for ClientFrame {
             Object::Ack { channel, received } => Self::Ack { channel: Channel(channel), received },
             Object::Leave { channel } => Self::Leave { channel: Channel(channel) },
             Object::Ping {} => Self::Ping,
+            Object::Renew { token } => Self::Renew { token },
         })
     }
 }
@@ -122,6 +126,7 @@ impl From<ClientFrame> for Object {
             ClientFrame::Ack { channel, received } => Self::Ack { channel: channel.0, received },
             ClientFrame::Leave { channel } => Self::Leave { channel: channel.0 },
             ClientFrame::Ping => Self::Ping {},
+            ClientFrame::Renew { token } => Self::Renew { token },
         }
     }
 }

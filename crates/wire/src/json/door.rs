@@ -20,6 +20,9 @@ pub(super) enum Object {
     Handover { doors: Vec<String> },
     Pong,
     Error { code: Code, reason: String },
+    Renewed,
+    RenewFailed { code: Code, reason: String },
+    Expiring { seconds: u32 },
 }
 
 impl From<DoorFrame> for Object {
@@ -46,6 +49,11 @@ impl From<DoorFrame> for Object {
             DoorFrame::Handover { doors } => Self::Handover { doors },
             DoorFrame::Pong => Self::Pong,
             DoorFrame::Error { why: Failure { code, reason } } => Self::Error { code, reason },
+            DoorFrame::Renewed => Self::Renewed,
+            DoorFrame::RenewFailed { why: Failure { code, reason } } => {
+                Self::RenewFailed { code, reason }
+            }
+            DoorFrame::Expiring { seconds } => Self::Expiring { seconds },
         }
     }
 }
@@ -77,6 +85,11 @@ impl TryFrom<Object> for DoorFrame {
             Object::Handover { doors } => Self::Handover { doors },
             Object::Pong => Self::Pong,
             Object::Error { code, reason } => Self::Error { why: Failure { code, reason } },
+            Object::Renewed => Self::Renewed,
+            Object::RenewFailed { code, reason } => {
+                Self::RenewFailed { why: Failure { code, reason } }
+            }
+            Object::Expiring { seconds } => Self::Expiring { seconds },
         })
     }
 }

@@ -59,7 +59,8 @@ fn seeded<const IS_ROOM: bool>(
     population: &Population,
     world: &mut World,
 ) -> Session<TestActor<IS_ROOM>> {
-    let client = Client { subject: "c".into(), backend: true, subscribed: true };
+    let client =
+        Client { subject: "c".into(), backend: true, subscribed: true, ..Client::default() };
     let session = world.join_as(&actor.actor(), client).unwrap();
     for seed in game::seeds(&population.state(actor), population.traits(actor)) {
         world.ask(&session, seed).unwrap();

@@ -174,6 +174,7 @@ impl Client {
                     self.held_by(self.session.link(), &node, book);
                 }
                 Event::Joined { .. } => {}
+                Event::Expiring { .. } | Event::Renewed | Event::RenewFailed(_) => {}
                 Event::Acked { channel, ack } => player.acknowledged(channel, ack),
                 Event::Delivered { channel, delivery, .. } => {
                     player.delivered(channel, &delivery, session, book)

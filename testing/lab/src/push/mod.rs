@@ -116,7 +116,8 @@ async fn open(options: &Options) -> Result<(Vec<Client>, Vec<Sender>)> {
         fs::read_to_string(&path).with_context(|| path.display().to_string())
     };
     let (ca, minter) = (read(file::CA)?, Minter::new(read(file::TOKEN_KEY)?.trim())?);
-    let token = minter.mint(&Claims::new("push", ALL_ACTORS, Duration::from_secs(24 * 3600)));
+    let token =
+        minter.mint(&Claims::new("push", ALL_ACTORS, Duration::from_secs(24 * 3600)).backend());
     // Fresh names, so that several loads can share a cluster.
     let (life, first_door) = (fastrand::u32(..), fastrand::usize(..options.doors.len()));
     let open_one = async |connection: u32| {

@@ -196,6 +196,7 @@ impl World {
             }
             Event::Failed(why) => ensure!(false, Undisturbed, "p{number}'s session failed: {why}"),
             Event::Connected { .. } | Event::Moved { .. } | Event::Joined { .. } => {}
+            Event::Expiring { .. } | Event::Renewed | Event::RenewFailed(_) => {}
         }
         Ok(())
     }

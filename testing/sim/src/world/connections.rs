@@ -189,7 +189,7 @@ impl World {
                 Some(_) if paused => continue,
                 Some(ClientFrame::Hello { token, session, epoch }) => {
                     self.flows[flow].greeted = true;
-                    let grant = Grant { subject: token, actors: vec!["*".into()], backend: false };
+                    let grant = Grant::unrestricted(token);
                     ClientEvent::Opened { grant, session, epoch }
                 }
                 Some(frame) => ClientEvent::Frame(frame),
@@ -243,6 +243,7 @@ impl World {
             }
             ClientAction::PauseReading => self.socket(id).paused = true,
             ClientAction::ResumeReading => self.socket(id).paused = false,
+            ClientAction::Meter { .. } => {}
             ClientAction::Close => {
                 self.socket(id).stage = Stage::Gone;
                 self.send_down(flow, None);

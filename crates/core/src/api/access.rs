@@ -1,0 +1,194 @@
+//! What one subject may use of a node, and the reasons for which clients are refused.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::time::{Instant, WallTime};
+
+/// The limits for each of the two kinds of token. Every node applies them by itself.
+#[derive(Debug, Clone, Copy)]
+pub struct AccessLimits {
+    /// For each player.
+    pub player: SubjectLimits,
+    /// For each of the game's own servers.
+    pub backend: SubjectLimits,
+}
+
+/// What one subject may use of one node.
+#[derive(Debug, Clone, Copy)]
+pub struct SubjectLimits {
+    /// Open connections.
+    pub connections: usize,
+    /// Sessions with actors: its open channels, and those that it dropped and may still resume.
+    pub sessions: usize,
+    /// What it may send. A faster client is slowed down, and loses nothing.
+    pub bytes_per_second: u64,
+    /// Actors that its joins may create on the node. The whole number may be used at once.
+    pub new_actors_per_hour: u64,
+}
+
+impl Default for AccessLimits {
+    fn default() -> Self {
+        Self {
+            player: SubjectLimits {
+                connections: 16,
+                sessions: 128,
+                bytes_per_second: 1 << 20,
+                new_actors_per_hour: 1000,
+            },
+            backend: SubjectLimits {
+                connections: 4096,
+                sessions: 1_000_000,
+                bytes_per_second: 256 << 20,
+                new_actors_per_hour: 10_000_000,
+            },
+        }
+    }
+}
+
+impl AccessLimits {
+    /// The limits of a backend, or else of a player.
+    pub fn of(&self, backend: bool) -> &SubjectLimits {
+        if backend { &self.backend } else { &self.player }
+    }
+}
+
+/// Why a client was turned away or slowed down. Each is a label of the metric of refusals.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Refused {
+    /// The node has all the connections that it can hold.
+    NodeFull,
+    /// A connection that had not said hello made room for a newer one.
+    Evicted,
+    /// It did not say hello in time.
+    HelloLate,
+    /// It sent too much before its hello.
+    HelloTooLarge,
+    /// A frame can't be read, or is over a limit.
+    BadFrame,
+    /// The token is forged, or is meant for someone else.
+    BadToken,
+    /// The token has expired.
+    ExpiredToken,
+    /// The token doesn't cover the actor.
+    NotCovered,
+    /// An operator has banned the subject.
+    Banned,
+    /// The subject has too many connections.
+    Connections,
+    /// The subject has too many sessions, or the connection too many channels.
+    Sessions,
+    /// The subject joins too fast.
+    Joins,
+    /// The subject sends too fast.
+    Bytes,
+    /// The subject has created too many actors.
+    NewActors,
+}
+
+/// The value of a key under [`BAN`](super::directory::BAN).
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ban {
+    /// When it was ordered.
+    pub since: WallTime,
+    /// When it ends by itself, if it does.
+    pub until: Option<WallTime>,
+    /// What the subject is told.
+    pub reason: String,
+}
+
+impl Ban {
+    /// Whether it has yet to end.
+    pub fn holds_at(&self, now: WallTime) -> bool {
+        self.until.is_none_or(|until| now < until)
+    }
+}
+
+/// A hash that stands for a token's subject in tables.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct SubjectId(u64);
+
+impl SubjectId {
+    /// The same on every node.
+    pub fn of(subject: &str) -> Self {
+        let hash = blake3::hash(subject.as_bytes());
+        Self(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
+    }
+}
+
+/// So much of something in each period. A subject that has used none may use all of it at once.
+#[derive(Debug, Clone, Copy)]
+pub struct Rate {
+    /// Above zero.
+    pub amount: u64,
+    /// The period.
+    pub per: Duration,
+}
+
+/// A token bucket for each subject. A subject whose bucket is full takes no memory.
+#[derive(Debug, Default)]
+pub struct Buckets {
+    /// When each bucket will be full again, on the node's monotonic clock.
+    full_at: FxHashMap<SubjectId, Duration>,
+    /// The size at which the full ones are next removed.
+    tidy_at: usize,
+}
+
+impl Buckets {
+    /// Takes `amount` if the subject's bucket has that much, and says whether it had.
+    pub fn try_take(&mut self, subject: SubjectId, amount: u64, rate: Rate, now: Instant) -> bool {
+        let has_enough = self.time_to_refill(subject, amount, rate, now) <= rate.per;
+        if has_enough {
+            self.take(subject, amount, rate, now);
+        }
+        has_enough
+    }
+
+    /// Takes `amount` in any case, and returns how long the bucket will be overdrawn.
+    pub fn take(&mut self, subject: SubjectId, amount: u64, rate: Rate, now: Instant) -> Duration {
+        let refill = self.time_to_refill(subject, amount, rate, now);
+        let now = now.since(Instant::default());
+        if self.full_at.len() >= self.tidy_at {
+            self.full_at.retain(|_, full_at| *full_at > now);
+            self.tidy_at = 2 * self.full_at.len() + 1024;
+        }
+        self.full_at.insert(subject, now + refill);
+        refill.saturating_sub(rate.per)
+    }
+
+    /// How long the bucket would take to fill if `amount` were taken now.
+    fn time_to_refill(
+        &self,
+        subject: SubjectId,
+        amount: u64,
+        rate: Rate,
+        now: Instant,
+    ) -> Duration {
+        let full_at = self.full_at.get(&subject).copied().unwrap_or_default();
+        let nanos = rate.per.as_nanos() * u128::from(amount) / u128::from(rate.amount);
+        full_at.saturating_sub(now.since(Instant::default())) + Duration::from_nanos(nanos as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bucket_gives_its_amount_at_once_and_then_refills_evenly() {
+        let (ada, eve) = (SubjectId::of("ada"), SubjectId::of("eve"));
+        let rate = Rate { amount: 10, per: Duration::from_secs(10) };
+        let (mut buckets, start) = (Buckets::default(), Instant(5));
+        let mut taken =
+            |subject, now| (0..20).filter(|_| buckets.try_take(subject, 1, rate, now)).count();
+        assert_eq!(taken(eve, start), 10);
+        assert_eq!(taken(ada, start), 10);
+        assert_eq!(taken(eve, start + Duration::from_secs(3)), 3);
+        let much_later = start + Duration::from_secs(1000);
+        assert_eq!(taken(eve, much_later), 10);
+        assert_eq!(buckets.take(eve, 4, rate, much_later), Duration::from_secs(4));
+    }
+}

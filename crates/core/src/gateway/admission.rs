@@ -1,0 +1,147 @@
+//! Who may open a connection or a channel: the token, the bans and the subject's limits.
+//!
+//! Only what is new is refused. A socket that moves here and a channel that is resumed are taken
+//! whatever the limits say, so that no limit can hold up a drain or cost a message.
+
+use std::time::Duration;
+
+use decant_wire::{Address, ClientFrame, Code, DoorFrame, Failure};
+
+use super::{Connection, Gateway, refuse, send};
+use crate::api::access::{Ban, Rate, Refused, SubjectId};
+use crate::api::directory::BAN;
+use crate::api::operator::Notice;
+use crate::context::Context;
+use crate::ids::{ActorId, ConnectionId};
+use crate::mail::SessionMail;
+
+/// How many channels one connection may have open.
+const PLAYER_CHANNELS: usize = 64;
+const BACKEND_CHANNELS: usize = 16_384;
+/// An actor remembers a closed session for a while, so a player that joined and left at full speed
+/// would fill it up. This is 20 a second.
+const PLAYER_JOINS: Rate = Rate { amount: 256, per: Duration::from_millis(12_800) };
+
+impl Gateway {
+    /// Decides on a hello.
+    pub(super) fn admit(&self, cx: &mut Context, new: &Connection) -> Result<(), Failure> {
+        check_ban(cx, &new.grant.subject)?;
+        // A session's later connections resume its channels, which outlive the token.
+        let resumes = !new.plain && new.epoch.connection > 1;
+        if new.grant.has_expired(cx.now.wall) && !resumes {
+            return Err(expired(cx));
+        }
+        let most = cx.config.access.of(new.grant.backend).connections;
+        let open = self.subjects.connections(SubjectId::of(&new.grant.subject)).len();
+        if open >= most && !self.by_session.contains_key(&new.session) {
+            let reason = format!("a subject may have {most} connections to one node");
+            return Err(refusal(cx, Refused::Connections, Code::Limited, reason));
+        }
+        Ok(())
+    }
+
+    /// Whether the frame goes on to its connection. A refused join or resume is answered here.
+    pub(super) fn lets_through(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        frame: &ClientFrame,
+    ) -> bool {
+        let (channel, actor, binding, ack) = match frame {
+            ClientFrame::Join { channel, actor, .. } => (*channel, actor, None, 0),
+            ClientFrame::Resume { channel, actor, binding, ack, .. } => {
+                (*channel, actor, Some(*binding), *ack)
+            }
+            _ => return true,
+        };
+        let connection = self.connections.get(&id);
+        let Some(connection) = connection.filter(|it| !it.channels.contains_key(&channel)) else {
+            return true;
+        };
+        let key = (connection.session.with_channel(channel), ActorId::of(actor));
+        let verdict = check_channel(cx, connection, actor).and_then(|()| match binding {
+            None => self.check_join(cx, id),
+            Some(_) => Ok(()),
+        });
+        let Err(mut why) = verdict else {
+            self.subjects.take_up(key, binding);
+            return true;
+        };
+        if binding.is_some() {
+            // Messages after `ack` may have run over the old connection. Only this code says so.
+            why.code = Code::Expired;
+        }
+        send(cx, id, DoorFrame::Closed { channel, ack, why });
+        false
+    }
+
+    fn check_join(&mut self, cx: &mut Context, id: ConnectionId) -> Result<(), Failure> {
+        let grant = &self.connections[&id].grant;
+        if grant.has_expired(cx.now.wall) {
+            return Err(expired(cx));
+        }
+        let (subject, most) =
+            (SubjectId::of(&grant.subject), cx.config.access.of(grant.backend).sessions);
+        let connections = self.subjects.connections(subject).iter();
+        let open: usize = connections.map(|id| self.connections[id].channels.len()).sum();
+        if open + self.subjects.dropped_sessions(subject) >= most {
+            let reason = format!(
+                "a subject may have {most} sessions on one node; \
+                 those that it dropped without leaving count until they expire"
+            );
+            return Err(refusal(cx, Refused::Sessions, Code::Limited, reason));
+        }
+        if !grant.backend && !self.joins.try_take(subject, 1, PLAYER_JOINS, cx.now.instant) {
+            let reason = "too many joins; a player may make 20 a second";
+            return Err(refusal(cx, Refused::Joins, Code::Limited, reason));
+        }
+        Ok(())
+    }
+
+    /// Ends the subject's connections and their sessions, if it is banned.
+    pub(crate) fn enforce_ban(&mut self, cx: &mut Context, subject: &str) {
+        for id in self.subjects.connections(SubjectId::of(subject)).to_vec() {
+            let Err(why) = check_ban(cx, subject) else { return };
+            let Some(connection) = self.remove(id) else { continue };
+            connection.channels.values().for_each(|state| state.post(cx, SessionMail::Leave));
+            refuse(cx, id, why);
+        }
+    }
+}
+
+fn check_channel(cx: &mut Context, of: &Connection, actor: &Address) -> Result<(), Failure> {
+    if !of.grant.covers(actor) {
+        let reason = format!("the token doesn't cover {actor}");
+        return Err(refusal(cx, Refused::NotCovered, Code::Denied, reason));
+    }
+    let most = if of.grant.backend { BACKEND_CHANNELS } else { PLAYER_CHANNELS };
+    if of.channels.len() >= most {
+        let reason = format!("at most {most} channels may be open");
+        return Err(refusal(cx, Refused::Sessions, Code::TooLarge, reason));
+    }
+    Ok(())
+}
+
+fn check_ban(cx: &mut Context, subject: &str) -> Result<(), Failure> {
+    match cx.view.value::<Ban>(&format!("{BAN}{subject}")) {
+        Some(ban) if ban.holds_at(cx.now.wall) => {
+            Err(refusal(cx, Refused::Banned, Code::Denied, format!("banned: {}", ban.reason)))
+        }
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn expired(cx: &mut Context) -> Failure {
+    refusal(cx, Refused::ExpiredToken, Code::Denied, "the token has expired; get a new one")
+}
+
+/// Counts a refusal, and words it for the client.
+pub(super) fn refusal(
+    cx: &mut Context,
+    what: Refused,
+    code: Code,
+    reason: impl Into<String>,
+) -> Failure {
+    cx.notice(Notice::Refused(what));
+    Failure::new(code, reason)
+}

@@ -1,0 +1,78 @@
+//! Replacing the token of an open connection, and reminding clients to.
+//!
+//! The gateway says when it is time, so that a client needs neither a right clock nor a JWT parser.
+
+use std::time::Duration;
+
+use decant_wire::{Code, DoorFrame, Failure};
+
+use super::admission::{expired, refusal};
+use super::{Gateway, send};
+use crate::api::access::Refused;
+use crate::api::client::Grant;
+use crate::context::Context;
+use crate::ids::ConnectionId;
+use crate::time::WallTime;
+
+/// How long before its token expires a client is first reminded, unless that is over half its life.
+const NOTICE: Duration = Duration::from_secs(60);
+/// The pauses between later reminders. They grow with the time since the expiry, within these.
+const PAUSES: (Duration, Duration) = (Duration::from_secs(20), Duration::from_secs(600));
+/// Tokens that were issued together expire together, and their reminders must not fill a pass.
+const REMINDERS_PER_TICK: usize = 500;
+
+impl Gateway {
+    pub(super) fn renew(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        checked: Result<Grant, Failure>,
+    ) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        match checked.and_then(|new| check_successor(cx, &connection.grant, new)) {
+            Ok(grant) => {
+                // A login service that hands the same token out again is not asked in a loop.
+                let lasts_longer = grant.expires > connection.grant.expires;
+                connection.grant = grant;
+                send(cx, id, DoorFrame::Renewed);
+                if lasts_longer {
+                    self.plan_reminder(cx, id);
+                }
+            }
+            Err(why) => send(cx, id, DoorFrame::RenewFailed { why }),
+        }
+    }
+
+    /// Sets the first reminder for the connection's present token.
+    pub(super) fn plan_reminder(&mut self, cx: &Context, id: ConnectionId) {
+        let Some(connection) = self.connections.get(&id) else { return };
+        let life = connection.grant.expires.since(cx.now.wall);
+        self.remind_at(id, cx.now.wall + (life - NOTICE.min(life / 2)));
+    }
+
+    pub(super) fn send_reminders(&mut self, cx: &mut Context) {
+        let now = cx.now.wall;
+        for _ in 0..REMINDERS_PER_TICK {
+            let Some(&(_, id)) = self.reminders.first().filter(|(due, _)| *due <= now) else {
+                return;
+            };
+            let expires = self.connections[&id].grant.expires;
+            send(cx, id, DoorFrame::Expiring { seconds: expires.since(now).as_secs() as u32 });
+            self.remind_at(id, now + now.since(expires).clamp(PAUSES.0, PAUSES.1));
+        }
+    }
+
+    fn remind_at(&mut self, id: ConnectionId, due: WallTime) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        self.reminders.remove(&(std::mem::replace(&mut connection.remind_at, due), id));
+        self.reminders.insert((due, id));
+    }
+}
+
+fn check_successor(cx: &mut Context, old: &Grant, new: Grant) -> Result<Grant, Failure> {
+    if (&new.subject, new.backend) != (&old.subject, old.backend) {
+        let reason = "a new token must have the same `sub` and `backend` as the one before";
+        return Err(refusal(cx, Refused::BadToken, Code::Denied, reason));
+    }
+    if new.has_expired(cx.now.wall) { Err(expired(cx)) } else { Ok(new) }
+}

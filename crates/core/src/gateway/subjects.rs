@@ -1,0 +1,99 @@
+//! What each subject has on this node: its connections, and the sessions that it dropped.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+
+use decant_wire::Binding;
+use rustc_hash::FxHashMap;
+
+use super::Connection;
+use super::channel::Stage;
+use crate::api::access::SubjectId;
+use crate::ids::{ActorId, ConnectionId, SessionId};
+use crate::time::Instant;
+
+type SessionKey = (SessionId, ActorId);
+
+#[derive(Default)]
+pub(super) struct Subjects {
+    usage: FxHashMap<SubjectId, Usage>,
+    /// Sessions whose connection is gone, and which their actors keep for a resume.
+    dropped: FxHashMap<SessionKey, Dropped>,
+    /// The same, oldest first. An entry is stale if its session was taken up since.
+    expiries: VecDeque<(Instant, SessionKey)>,
+}
+
+#[derive(Default)]
+struct Usage {
+    connections: Vec<ConnectionId>,
+    dropped_sessions: usize,
+}
+
+struct Dropped {
+    subject: SubjectId,
+    binding: Option<Binding>,
+    until: Instant,
+}
+
+impl Subjects {
+    pub(super) fn connections(&self, subject: SubjectId) -> &[ConnectionId] {
+        self.usage.get(&subject).map_or(&[], |usage| &usage.connections)
+    }
+
+    pub(super) fn dropped_sessions(&self, subject: SubjectId) -> usize {
+        self.usage.get(&subject).map_or(0, |usage| usage.dropped_sessions)
+    }
+
+    pub(super) fn add(&mut self, subject: SubjectId, id: ConnectionId) {
+        self.change(subject, |usage| usage.connections.push(id));
+    }
+
+    pub(super) fn remove(&mut self, subject: SubjectId, id: ConnectionId) {
+        self.change(subject, |usage| usage.connections.retain(|other| *other != id));
+    }
+
+    /// Goes on counting the channels of a connection that has ended, until their actors forget them.
+    pub(super) fn drop_sessions(&mut self, connection: &Connection, until: Instant) {
+        let subject = SubjectId::of(&connection.grant.subject);
+        for state in connection.channels.values() {
+            let binding = match state.stage {
+                Stage::Bound(binding) => Some(binding),
+                Stage::Joining(_) => None,
+            };
+            let key = (state.session, state.actor);
+            if self.dropped.insert(key, Dropped { subject, binding, until }).is_none() {
+                self.change(subject, |usage| usage.dropped_sessions += 1);
+            }
+            self.expiries.push_back((until, key));
+        }
+    }
+
+    /// Notes that a session has a channel again. A resume with a wrong binding doesn't free it.
+    pub(super) fn take_up(&mut self, key: SessionKey, binding: Option<Binding>) {
+        self.forget_if(key, |dropped| binding.is_none() || binding == dropped.binding);
+    }
+
+    pub(super) fn expire(&mut self, now: Instant) {
+        while let Some(&(_, key)) = self.expiries.front().filter(|(until, _)| *until <= now) {
+            self.expiries.pop_front();
+            self.forget_if(key, |dropped| dropped.until <= now);
+        }
+    }
+
+    fn forget_if(&mut self, key: SessionKey, is_over: impl FnOnce(&Dropped) -> bool) {
+        if let Entry::Occupied(entry) = self.dropped.entry(key)
+            && is_over(entry.get())
+        {
+            let subject = entry.remove().subject;
+            self.change(subject, |usage| usage.dropped_sessions -= 1);
+        }
+    }
+
+    fn change(&mut self, subject: SubjectId, change: impl FnOnce(&mut Usage)) {
+        let usage = self.usage.entry(subject).or_default();
+        change(usage);
+        if usage.connections.is_empty() && usage.dropped_sessions == 0 {
+            self.usage.remove(&subject);
+        }
+    }
+}
