@@ -9,6 +9,9 @@ RUN cargo build --release --locked -p "$GAME" -p decant-cli \
  && install -D -s target/release/decant /out/decant
 
 FROM debian:bookworm-slim
+# The authorities are for an object store that is reached over HTTPS.
+RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates \
+ && rm -rf /var/lib/apt/lists/*
 RUN useradd --system --uid 10001 decant && install -d -o decant /var/lib/decant
 COPY --from=build /out/ /usr/local/bin/
 USER 10001

@@ -5,6 +5,10 @@
 #   mv keys/ca.key SOMEWHERE_SAFE
 #   kubectl create secret generic decant --from-file=keys
 #
+# It also needs a bucket: set SNAPSHOTS below. Unless the pods have a role that may use it, add:
+#   kubectl create secret generic decant-snapshots --from-literal=AWS_REGION=... \
+#     --from-literal=AWS_ACCESS_KEY_ID=... --from-literal=AWS_SECRET_ACCESS_KEY=...
+#
 # A pod's address can't move, so there are no doors here: in a drain the client libraries hand over
 # to another node. For that they must reach each node directly, which is what hostPort is for.
 apiVersion: v1
@@ -23,6 +27,7 @@ data:
     clients.listen = "$POD_IP:7443"
     clients.url = "$CLIENT_URL"
     directory.etcd = [$ETCD]
+    snapshots.url = "$SNAPSHOTS"
     log.format = "json"
     END
     exec game --config "$RUN/node.toml"
@@ -84,6 +89,8 @@ spec:
         - name: game
           image: arcade
           command: [sh, /etc/decant/start/start.sh]
+          envFrom:
+            - secretRef: { name: decant-snapshots, optional: true }
           env:
             - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
@@ -91,6 +98,7 @@ spec:
             # Players must be able to reach this name, and door.pem must be valid for it.
             - { name: CLIENT_URL, value: "wss://$(MACHINE).play.example.com:7443/" }
             - { name: ETCD, value: '"http://etcd-0.etcd:2379", "http://etcd-1.etcd:2379", "http://etcd-2.etcd:2379"' }
+            - { name: SNAPSHOTS, value: "s3://my-bucket/decant" }
             - { name: DATA, value: /var/lib/decant/node }
             - { name: RUN, value: /run/decant }
             # These two make `kubectl exec decant-0 -- decant status` work.

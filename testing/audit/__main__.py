@@ -53,7 +53,8 @@ def node(options):
     data, file = options.data.resolve(), Path(tempfile.mkdtemp(prefix="audit-")) / "node.toml"
     address, members = addresses(options.host)[0], addresses(options.etcd)
     name = options.name or options.host
-    file.write_text(machine.node_configuration(name, address, members, data, options.credentials.resolve(), options.set))
+    credentials = options.credentials.resolve()
+    file.write_text(machine.node_configuration(name, address, members, data, credentials, options.snapshots, options.set))
     os.execv(options.program, [options.program, "--config", file])
 
 
@@ -110,6 +111,7 @@ def parser():
     add("--name", help="the node's name, if not the host's")
     add("--etcd", **members)
     add("--credentials", **credentials)
+    add("--snapshots", required=True, metavar="URL", help="the object store: s3://BUCKET/PREFIX or file:///SHARED")
     add("--data", type=Path, required=True)
     add("--program", default="target/release/audit-game", help="the game")
     add("--set", **setting)

@@ -7,6 +7,7 @@ mod client;
 mod error;
 mod messages;
 mod metrics;
+mod object_metrics;
 mod problem;
 mod server;
 mod tls;

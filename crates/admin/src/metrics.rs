@@ -6,6 +6,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use decant_core::api::objects::ObjectError;
 use decant_core::api::operator::{ClusterStatus, NodeStatus, Notice, Standing};
 use prometheus_client::{
     encoding::text,
@@ -13,7 +14,7 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::Delay;
+use crate::{Delay, object_metrics::ObjectMetrics};
 
 /// In seconds. One bound is a frame at 60 Hz.
 const BUCKETS: [f64; 14] =
@@ -26,12 +27,13 @@ pub struct Metrics {
     pause: Histogram,
     commit: Histogram,
     history: Arc<Mutex<VecDeque<Delay>>>,
+    objects: ObjectMetrics,
 }
 
 impl Default for Metrics {
     fn default() -> Self {
         let (pause, commit) = (Histogram::new(BUCKETS), Histogram::new(BUCKETS));
-        Self { pause, commit, history: Arc::default() }
+        Self { pause, commit, history: Arc::default(), objects: ObjectMetrics::default() }
     }
 }
 
@@ -63,6 +65,17 @@ impl Metrics {
         }
     }
 
+    /// Counts a request to the object store that has ended. `kind` is its verb.
+    pub fn observe_object_request(
+        &self,
+        kind: &'static str,
+        error: Option<&ObjectError>,
+        bytes: u64,
+        took: Duration,
+    ) {
+        self.objects.observe(kind, error, bytes, took);
+    }
+
     pub(crate) fn recent(&self, seconds: u64) -> Vec<Delay> {
         let after = this_second().saturating_sub(seconds);
         self.history().iter().filter(|delay| delay.second > after).cloned().collect()
@@ -73,6 +86,7 @@ impl Metrics {
         let mut registry = Registry::with_prefix("decant");
         registry.register("pause_seconds", "How long a move fenced a shard", self.pause.clone());
         registry.register("commit_seconds", "How long a batch took to commit", self.commit.clone());
+        self.objects.register(&mut registry);
         let stuck = ConstGauge::new(i64::from(state.is_none()));
         registry.register("stuck", "1 while the event loop doesn't answer", stuck);
         if let Some((node, cluster)) = state {

@@ -9,7 +9,7 @@ use std::{
 use crate::Error;
 
 /// Replaces a file so that a crash leaves either the old contents or the new.
-pub(crate) fn replace(path: &Path, contents: &[u8]) -> Result<(), Error> {
+pub fn replace(path: &Path, contents: &[u8]) -> Result<(), Error> {
     let draft = path.with_extension(format!("{:08x}.draft", fastrand::u32(..)));
     let write = || -> io::Result<()> {
         let mut file = File::create(&draft)?;

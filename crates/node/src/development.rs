@@ -10,7 +10,7 @@ use std::{
 use decant_core::api::config::Identity;
 use decant_credentials::{Claims, Credentials};
 
-use crate::{App, Config, Error, Mode, in_process, start::Started};
+use crate::{App, Config, ConfigError, Error, Mode, config::Snapshots, in_process, start::Started};
 
 /// Hands the folder on when the process restarts itself, so that tokens and actors survive that.
 const FOLDER_VARIABLE: &str = "DECANT_DEVELOPMENT_FOLDER";
@@ -23,26 +23,30 @@ pub(crate) fn inheritance() -> Option<(&'static str, &'static PathBuf)> {
     FOLDER.get().map(|folder| (FOLDER_VARIABLE, folder))
 }
 
-/// Each run begins empty, because an edited handler can't replay the log of the one before.
-pub(crate) fn run(port: u16, app: App) -> Result<(), Error> {
-    let folder = match env::var_os(FOLDER_VARIABLE) {
-        Some(inherited) => inherited.into(),
-        None => {
-            let folder = tempfile::Builder::new().prefix("decant-").tempdir()?.keep();
-            Credentials::generate(&[])?.write(&folder.join("credentials"))?;
-            folder
-        }
+/// With no folder to keep, the run begins empty and leaves nothing behind.
+pub(crate) fn run(port: u16, kept: Option<PathBuf>, app: App) -> Result<(), Error> {
+    let is_kept = kept.is_some();
+    let folder = match kept.or_else(|| env::var_os(FOLDER_VARIABLE).map(PathBuf::from)) {
+        Some(folder) => folder,
+        None => tempfile::Builder::new().prefix("decant-").tempdir()?.keep(),
     };
+    let unusable = |why| ConfigError::key("--data", format!("{}: {why}", folder.display()));
+    fs::create_dir_all(folder.join("snapshots")).map_err(unusable)?;
+    let folder = folder.canonicalize().map_err(unusable)?;
     let folder = FOLDER.get_or_init(|| folder);
+    if !folder.join("credentials").exists() {
+        Credentials::generate(&[])?.write(&folder.join("credentials"))?;
+    }
     let credentials = Credentials::read(&folder.join("credentials"))?;
-    let config = Config::parse(&settings(port), folder)?;
+    let mut config = Config::parse(&settings(port), folder)?;
+    config.snapshots = Snapshots::in_folder(&folder.join("snapshots"));
     let result = in_process(&config, || {
         let node = Started::new(&config, Mode::Development, app)?;
-        let greeting = greeting(&node.identity, &credentials, folder);
+        let greeting = greeting(&node.identity, &credentials, folder, is_kept);
         node.when_ready(move || println!("{greeting}"));
         node.run()
     });
-    result.and(fs::remove_dir_all(folder).map_err(Error::from))
+    if is_kept { result } else { result.and(fs::remove_dir_all(folder).map_err(Error::from)) }
 }
 
 /// TLS is off, so that a browser's console can connect without trusting a certificate.
@@ -62,10 +66,19 @@ fn settings(port: u16) -> String {
     )
 }
 
-fn greeting(identity: &Identity, credentials: &Credentials, folder: &Path) -> String {
+fn greeting(
+    identity: &Identity,
+    credentials: &Credentials,
+    folder: &Path,
+    is_kept: bool,
+) -> String {
+    let kept = match is_kept {
+        true => format!("all kept in {}", folder.display()),
+        false => "nothing kept after Ctrl-C (see --data)".into(),
+    };
     let token = credentials.mint(&Claims::new("dev", ["*"], TOKEN_LIFE));
     [
-        "Development mode: one node, one copy of its log, and nothing kept after Ctrl-C.".into(),
+        format!("Development mode: one node, one copy of its log, and {kept}."),
         format!("  url:          {}", identity.client_url),
         format!("  token:        {token}"),
         format!(

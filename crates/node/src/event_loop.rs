@@ -15,6 +15,7 @@ use decant_core::{
     ids::NodeId,
 };
 use decant_directory::Directory;
+use decant_objects::Objects;
 use decant_store::Store;
 use rustc_hash::FxHashMap;
 
@@ -50,6 +51,7 @@ pub(crate) struct EventLoop {
     pub(crate) peers: Peers<PeerMessage>,
     pub(crate) clients: Clients,
     pub(crate) store: Store,
+    pub(crate) objects: Objects,
     pub(crate) directory: Directory,
     pub(crate) effects: Effects,
     pub(crate) metrics: Metrics,
@@ -160,6 +162,7 @@ impl EventLoop {
                 Action::Directory(id, txn) => self.directory.submit(id, txn),
                 Action::ReloadDirectory => self.directory.reload(),
                 Action::Disk(request) => self.pending.disk.push(request),
+                Action::Object(id, request) => self.objects.submit(id, request),
                 Action::Client(connection, action) => {
                     self.clients.order(Order::Client(connection, action))
                 }

@@ -6,11 +6,13 @@
 //! | `clients` | Clients' sockets, with their TLS, frames and tokens. |
 //! | `services` | The directory, the admin API, signals and the watchdog. |
 //! | the store's | Writes, syncs and reads of the log. |
+//! | `objects` | Requests to the object store. |
 //! | `effects` | The game's outside work, once it has any. |
 //! | `logs` | Writes to standard error. |
 //!
 //! The others reach the loop through its inbox, and the loop never waits for them.
 
+mod admission;
 #[cfg(all(feature = "jemalloc", target_os = "linux"))]
 mod allocator;
 mod budget;
@@ -60,6 +62,9 @@ pub enum Error {
     /// The directory's settings or files can't be used. One that is merely down is waited for.
     #[error("directory: {0}")]
     Directory(#[from] decant_directory::Error),
+    /// The object store doesn't answer, and this node has never read the cluster's marker there.
+    #[error("can't use the object store {0}; check [snapshots], and that the store is up")]
+    Snapshots(String),
     /// Development mode can't make its keys.
     #[error(transparent)]
     Credentials(#[from] decant_credentials::CredentialsError),
@@ -87,12 +92,15 @@ struct Arguments {
     /// The node's configuration
     #[arg(long, value_name = "FILE", group = "mode")]
     config: Option<PathBuf>,
-    /// Run alone on this machine, with fresh keys and one copy of the log
+    /// Run alone on this machine, with keys of its own and one copy of the log
     #[arg(long, group = "mode")]
     dev: bool,
     /// The port for clients in development mode; 0 picks a free one
     #[arg(long, default_value_t = 7443, conflicts_with = "config")]
     port: u16,
+    /// Keep the keys and the actors of development mode in this folder, for the next run
+    #[arg(long, value_name = "DIR", conflicts_with = "config")]
+    data: Option<PathBuf>,
 }
 
 /// Runs a node as the command line says. The exit code is 2 if the configuration is at fault.
@@ -100,7 +108,7 @@ pub fn main(app: App) -> ExitCode {
     let arguments = Arguments::parse();
     let result = match arguments.config {
         Some(path) => Config::load(&path).map_err(Error::from).and_then(|config| run(config, app)),
-        None => development::run(arguments.port, app),
+        None => development::run(arguments.port, arguments.data, app),
     };
     let Err(error) = result else { return ExitCode::SUCCESS };
     eprintln!("error: {error}");

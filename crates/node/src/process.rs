@@ -1,9 +1,19 @@
 //! The process itself: its limits, and starting it anew.
 
+use std::env;
+
 use crate::logging;
 
 /// What a process may usually open, if the system won't say.
 const USUAL_FILE_LIMIT: u64 = 1024;
+
+/// Tells the next run in this process why the last one ended.
+const REASON_VARIABLE: &str = "DECANT_RESTARTED_BECAUSE";
+
+/// Why the node restarted itself, unless somebody else started this run.
+pub(crate) fn last_restart() -> Option<String> {
+    env::var(REASON_VARIABLE).ok()
+}
 
 /// Raises the limit on open files as far as is allowed, and returns it.
 pub(crate) fn raise_file_limit() -> u64 {
@@ -14,7 +24,7 @@ pub(crate) fn raise_file_limit() -> u64 {
 /// a crash, which needs no tidying up.
 #[cfg(unix)]
 pub(crate) fn restart(reason: &str) -> ! {
-    use std::{env, os::unix::process::CommandExt, process::Command};
+    use std::{os::unix::process::CommandExt, process::Command};
 
     tracing::warn!("restarting, because {reason}");
     logging::finish();
@@ -23,6 +33,8 @@ pub(crate) fn restart(reason: &str) -> ! {
     let mut command = Command::new(program.unwrap_or_else(|| "/proc/self/exe".into()));
     let mut arguments = env::args_os();
     command.arg0(arguments.next().unwrap_or_default()).args(arguments);
+    // A reason may quote a client, and a variable can't hold every text.
+    command.env(REASON_VARIABLE, reason.replace('\0', "").chars().take(500).collect::<String>());
     let why = command.envs(crate::development::inheritance()).exec();
     eprintln!("error: can't restart: {why}");
     std::process::exit(1)

@@ -14,11 +14,11 @@ use std::{
 
 use decant_admin::{AdminToken, Metrics, NodeHandle};
 use decant_core::api::{
-    Event,
     directory::{DirectoryEvent, Outcome},
     operator::{Command, Refusal, Reply},
 };
 use decant_directory::{Backend, Directory, EtcdOptions, EtcdTls, embedded};
+use decant_objects::Objects;
 use tokio::{
     runtime::{Builder, Handle},
     sync::{mpsc, oneshot},
@@ -26,6 +26,7 @@ use tokio::{
 
 use crate::{
     Config, ConfigError, Error, Mode,
+    admission::{Gate, SnapshotStore},
     config::Secrets,
     inbox::{Inbox, Input},
     logging, process,
@@ -36,6 +37,7 @@ use crate::{
 /// Dropping this ends the thread.
 pub(crate) struct Services {
     pub(crate) directory: Directory,
+    pub(crate) objects: Objects,
     pub(crate) metrics: Metrics,
     pub(crate) admin_address: SocketAddr,
     pub(crate) slate: Slate,
@@ -75,15 +77,18 @@ impl Services {
         let (runtime, stop) = spawn_runtime()?;
         runtime.block_on(async {
             let slate = Slate::default();
-            let (directory, outcomes) =
-                start_directory(config, mode, inbox.clone(), slate.clone()).await?;
             let (metrics, report) = (Metrics::default(), Report::default());
+            let store = SnapshotStore::open(config, inbox.clone(), metrics.clone()).await?;
+            let (objects, gate) = (store.objects.clone(), Gate::closed(inbox.clone()));
+            let (directory, outcomes) =
+                start_directory(config, mode, gate.clone(), slate.clone()).await?;
             let handle = Admin {
                 inbox: inbox.clone(),
                 report: report.clone(),
                 directory: directory.clone(),
             };
             let admin_address = start_admin(config, secrets, handle, metrics.clone()).await?;
+            tokio::spawn(gate.open_when_fit(directory.clone(), store));
 
             let leave = Leave::default();
             let watchdog = Watchdog {
@@ -98,7 +103,16 @@ impl Services {
             tokio::spawn(async move { after_watchdog.or_restart(&watchdog.run().await) });
             tokio::spawn(obey_signals(Signals::new()?, mode, inbox.clone(), leave.clone()));
             let runtime = Handle::current();
-            Ok(Self { directory, metrics, admin_address, slate, leave, runtime, _stop: stop })
+            Ok(Self {
+                directory,
+                objects,
+                metrics,
+                admin_address,
+                slate,
+                leave,
+                runtime,
+                _stop: stop,
+            })
         })
     }
 }
@@ -114,7 +128,7 @@ fn spawn_runtime() -> io::Result<(Handle, oneshot::Sender<()>)> {
 async fn start_directory(
     config: &Config,
     mode: Mode,
-    inbox: Inbox,
+    gate: Gate,
     slate: Slate,
 ) -> Result<(Directory, mpsc::UnboundedReceiver<Outcome>), Error> {
     let settings = config.directory.clone();
@@ -140,7 +154,7 @@ async fn start_directory(
         DirectoryEvent::Outcome(watchdog::TXN, outcome) => drop(for_watchdog.send(outcome)),
         event => {
             slate.follow(&event);
-            inbox.post(Input::Event(Event::Directory(event)));
+            gate.pass(event);
         }
     })?;
     Ok((directory, outcomes))

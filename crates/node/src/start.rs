@@ -76,6 +76,7 @@ impl Started {
             clients: client_loop.spawn(edge, secrets.verifier, inbox)?,
             peers,
             store,
+            objects: services.objects.clone(),
             directory: services.directory.clone(),
             metrics: services.metrics.clone(),
             pending: Pending::default(),
@@ -96,7 +97,8 @@ impl Started {
     }
 
     pub(crate) fn run(mut self) -> Result<(), Error> {
-        match self.event_loop.run()? {
+        // Another thread may have ended the loop with an error of this crate's own.
+        match self.event_loop.run().map_err(|why| why.downcast().unwrap_or_else(Error::System))? {
             Ending::Exit => Ok(()),
             Ending::Restart { reason } => {
                 // Clients learn at once that they must resume elsewhere.
@@ -107,7 +109,7 @@ impl Started {
     }
 }
 
-fn random() -> io::Result<u64> {
+pub(crate) fn random() -> io::Result<u64> {
     Ok(getrandom::u64()?)
 }
 

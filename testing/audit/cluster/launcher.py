@@ -71,8 +71,10 @@ class Cluster:
             else:
                 host, addresses = name, [self.addresses[name]]
                 file = self.folder / f"{name}.toml"
+                store = self.folder.resolve() / "snapshots"
+                store.mkdir(exist_ok=True)
                 text = machine.node_configuration(
-                    name, self.addresses[name], members, self.disk(name), self.credentials, self.settings
+                    name, self.addresses[name], members, self.disk(name), self.credentials, store.as_uri(), self.settings
                 )
                 file.write_text(text)
                 command = [self.programs / "audit-game", "--config", file]

@@ -10,8 +10,8 @@ def etcd_urls(addresses):
     return [f"http://{address}:{ETCD_CLIENT_PORT}" for address in addresses]
 
 
-def node_configuration(name, address, etcd_addresses, data_dir, credentials, settings=()):
-    """The text of a node's file. Each of `settings` is a line of TOML."""
+def node_configuration(name, address, etcd_addresses, data_dir, credentials, snapshots, settings=()):
+    """The text of a node's file. `snapshots` is the object store's URL. Each of `settings` is a line of TOML."""
     keys = {
         "name": name,
         "data_dir": str(data_dir),
@@ -20,6 +20,7 @@ def node_configuration(name, address, etcd_addresses, data_dir, credentials, set
         "clients.listen": f"{address}:{CLIENT_PORT}",
         "admin.listen": f"{address}:{ADMIN_PORT}",
         "directory.etcd": etcd_urls(etcd_addresses),
+        "snapshots.url": snapshots,
     }
     return "\n".join([*(f"{key} = {json.dumps(value)}" for key, value in keys.items()), *settings, ""])
 

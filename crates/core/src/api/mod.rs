@@ -16,6 +16,7 @@ pub mod directory;
 pub mod disk;
 pub mod door;
 pub mod game;
+pub mod objects;
 pub mod operator;
 
 use decant_wire::{Address, Message};
@@ -35,6 +36,8 @@ pub enum Event {
     Directory(directory::DirectoryEvent),
     /// The disk finished something.
     Disk(disk::DiskEvent),
+    /// The object store answered.
+    Object(objects::RequestId, Result<objects::ObjectReply, objects::ObjectError>),
     /// A client connection did something.
     Client(ConnectionId, client::ClientEvent),
     /// A door reports.
@@ -61,6 +64,8 @@ pub enum Action {
     ReloadDirectory,
     /// Use the disk.
     Disk(disk::DiskRequest),
+    /// Use the object store. Exactly one [`Event::Object`] will carry the same id.
+    Object(objects::RequestId, objects::ObjectRequest),
     /// Use a client connection.
     Client(ConnectionId, client::ClientAction),
     /// Use a door.

@@ -113,6 +113,7 @@ impl Node {
             }
             Event::Directory(event) => self.handle_directory(event),
             Event::Disk(event) => self.handle_disk(event),
+            Event::Object(..) => {}
             Event::Client(id, event) => self.handle_client(id, event),
             Event::Door(ownership, event) => {
                 self.doors.handle(cx, &mut self.gateway, ownership, event)

@@ -90,6 +90,12 @@ impl Directory {
         found.map(|(key, value)| (key.clone(), value.clone())).collect()
     }
 
+    /// The cluster's identity, while the directory is reachable. A recovery keeps it.
+    pub fn cluster(&self) -> Option<u64> {
+        let memory = self.shared.memory();
+        memory.mark.as_ref().filter(|_| memory.reachable).map(|mark| mark.lineage.cluster)
+    }
+
     /// Asks for a fresh snapshot, which follows as soon as the directory answers.
     pub fn reload(&self) {
         self.shared.reload.notify_one();

@@ -5,6 +5,7 @@ mod check;
 mod doors;
 mod protocol;
 mod secrets;
+mod snapshots;
 
 use std::{
     fs,
@@ -14,6 +15,7 @@ use std::{
 
 pub(crate) use secrets::{Certificates, Secrets};
 use serde::Deserialize;
+pub(crate) use snapshots::Snapshots;
 
 /// The configuration can't be used.
 #[derive(Debug, thiserror::Error)]
@@ -54,6 +56,8 @@ pub struct Config {
     pub(crate) balancer: Option<balancer::Balancer>,
     pub(crate) admin: Endpoint,
     pub(crate) directory: Directory,
+    #[serde(default)]
+    pub(crate) snapshots: Snapshots,
     pub(crate) credentials: secrets::Files,
     #[serde(default)]
     pub(crate) limits: Limits,
@@ -175,7 +179,9 @@ impl Config {
 
     fn anchor_paths(&mut self, folder: &Path) {
         let Directory { ca, certificate, key, .. } = &mut self.directory;
-        let optional = [ca, certificate, key].into_iter().chain(self.credentials.paths_mut());
+        let secret = &mut self.snapshots.secret_access_key_file;
+        let optional =
+            [ca, certificate, key, secret].into_iter().chain(self.credentials.paths_mut());
         for path in optional.flatten().chain([&mut self.data_dir]) {
             *path = folder.join(&path);
         }

@@ -17,6 +17,7 @@ peers.listen = "127.0.0.1:0"
 clients.listen = "127.0.0.1:0"
 admin.listen = "127.0.0.1:0"
 directory.embedded = "127.0.0.1:1"
+snapshots.url = "file:///tmp"
 "#;
 
 /// What a node says as it refuses to start. `timeout` ends one that starts after all.
@@ -58,6 +59,10 @@ fn a_bad_configuration_names_the_key() {
         "balancer.lisen=1",
         "directory.etcd=['http://127.0.0.1:1']",
         "directory.ca=absent",
+        "snapshots.url=ftp://example.com/decant",
+        "snapshots.url=file://relative/folder",
+        "snapshots.url=file:///no/such/folder",
+        "snapshots.endpoint=http://127.0.0.1:1",
         "credentials.dir=absent",
         "credentials.token_key=short",
         "credentials.admin_token=short",
@@ -77,6 +82,7 @@ fn a_bad_configuration_names_the_key() {
     let others = [
         (with("peers.listen=0.0.0.0:0"), " peers.advertise: "),
         (GOOD.replace("name = \"one\"", ""), " name: this key is required"),
+        (GOOD.replace("snapshots.url", "#"), " snapshots.url: this key is required"),
         (GOOD.replace("admin.listen", "admin.advertise"), " admin.listen: this key is required"),
         (GOOD.replace("\"data\"", "\"data"), "line 3 "),
     ];

@@ -62,3 +62,30 @@ fn development_mode_works_alone_stays_on_the_loopback_and_leaves_nothing_behind(
     assert!(eventually("it exits", || node.0.try_wait().unwrap()).success());
     assert!(!Path::new(&credentials).parent().unwrap().exists());
 }
+
+/// Starts development mode in this folder, and returns its URL and token too.
+fn start_in(folder: &Path) -> (Process, String, String) {
+    let mut command = tethered(GAME);
+    command.args(["--dev", "--port=0", "--data", "kept here"]).current_dir(folder);
+    let mut node = Process(command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap());
+    let mut lines = BufReader::new(node.0.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.next().unwrap().contains("all kept in"));
+    let [url, token] =
+        [(); 2].map(|()| lines.next().unwrap().split_whitespace().nth(1).unwrap().to_owned());
+    (node, url, token)
+}
+
+#[test]
+fn development_mode_with_a_data_folder_comes_back_with_its_actors_and_keys() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut first_token = None;
+    for (count, signal) in (1..).zip([Signal::INT, Signal::KILL, Signal::INT]) {
+        let (mut node, url, token) = start_in(folder.path());
+        let mut player = RawClient::at(&url, Connector::Plain);
+        player.hello(first_token.get_or_insert(token), None).unwrap();
+        player.join("counter/1").unwrap();
+        assert_eq!(player.ask("add"), Ok(count));
+        kill_process(Pid::from_child(&node.0), signal).unwrap();
+        eventually("it exits", || node.0.try_wait().unwrap());
+    }
+}

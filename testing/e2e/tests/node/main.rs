@@ -7,11 +7,14 @@ mod development;
 mod doors;
 mod extremes;
 mod links;
+mod snapshots;
 mod stopping;
 mod stuck_turns;
 
+use std::{fs, path::PathBuf};
+
 use anyhow::Context;
-use decant_harness::cluster::{Cluster, DirectoryKind, NetworkKind, Plan};
+use decant_harness::cluster::{Cluster, DirectoryKind, NetworkKind, Plan, Process, set, tethered};
 
 const GAME: &str = env!("CARGO_BIN_EXE_scenario-node");
 
@@ -22,6 +25,40 @@ fn start(nodes: usize, settings: &[&str]) -> Cluster {
 fn start_on(network: NetworkKind, nodes: usize, settings: &[&str]) -> Cluster {
     let directory = DirectoryKind::Embedded;
     Cluster::start(Plan { nodes, directory, network, ..Plan::new(GAME) }.with(settings)).unwrap()
+}
+
+/// Runs a machine of its own with the configuration of `node`, changed by `settings`.
+fn start_changed(cluster: &Cluster, node: &str, settings: &[&str]) -> Changed {
+    let folder = cluster.data_dir(node).with_file_name("");
+    let text = fs::read_to_string(folder.join(format!("{node}.toml"))).unwrap();
+    let mut table = text.parse().unwrap();
+    let file = folder.join(format!("changed-{:x}", fastrand::u64(..)));
+    let own = ["peers", "clients", "admin"].map(|port| format!("{port}.listen=127.0.0.1:0"));
+    let own = own.into_iter().chain([format!("data_dir={}", file.display())]);
+    for setting in own.chain(settings.iter().map(ToString::to_string)) {
+        set(&mut table, &setting).unwrap();
+    }
+    let (configuration, log) = (file.with_extension("toml"), file.with_extension("log"));
+    fs::write(&configuration, table.to_string()).unwrap();
+    let mut command = tethered(GAME);
+    command.arg("--config").arg(configuration).stderr(fs::File::create(&log).unwrap());
+    Changed { process: cluster.spawn(command).unwrap(), log }
+}
+
+struct Changed {
+    process: Process,
+    log: PathBuf,
+}
+
+impl Changed {
+    /// Waits for it to exit with this code, and returns its last words.
+    #[track_caller]
+    fn refusal(mut self, code: i32) -> String {
+        let status = eventually("it refuses to start", || self.process.0.try_wait().unwrap());
+        let log = fs::read_to_string(&self.log).unwrap();
+        assert_eq!(status.code(), Some(code), "{log}");
+        log.lines().last().unwrap_or_default().into()
+    }
 }
 
 #[track_caller]

@@ -166,6 +166,7 @@ impl Cluster {
         let names: Vec<_> = hosts.chain(doors.clone()).map(|ip| ip.to_string()).collect();
         let credentials = Credentials::generate(&names)?;
         credentials.write(&site.scratch.path.join("credentials"))?;
+        std::fs::create_dir(site.scratch.path.join("snapshots"))?;
         let admin = decant_admin::Client::new(
             &format!("{}:{ADMIN_PORT}", network.node(1)),
             decant_admin::AdminToken::new(credentials.admin_token.clone())?,
@@ -259,6 +260,11 @@ impl Cluster {
     /// The folder that holds them.
     pub fn credentials_dir(&self) -> PathBuf {
         self.site.scratch.path.join("credentials")
+    }
+
+    /// The folder that is the cluster's object store, unless its settings name another.
+    pub fn snapshots_dir(&self) -> PathBuf {
+        self.site.scratch.path.join("snapshots")
     }
 
     /// A client's token, good for a week.

@@ -45,6 +45,7 @@ impl Cluster {
             data_dir = (name.as_str())
             tls = (self.plan.tls)
             credentials.dir = "credentials"
+            snapshots.url = (format!("file://{}", self.snapshots_dir().display()))
             peers.listen = (format!("{host}:{PEER_PORT}"))
             clients.listen = (format!("{host}:{CLIENT_PORT}"))
             admin.listen = (format!("{host}:{ADMIN_PORT}"))

@@ -213,6 +213,7 @@ impl World {
                     self.spin_disk(host, id);
                 }
             }
+            Action::Object(..) => unreachable!("the protocol doesn't use the object store yet"),
             Action::Client(connection, action) => self.serve(connection, action)?,
             Action::Door(ownership, action) => {
                 let moves_sockets = matches!(action, Freeze | Restore(_) | Release | Wake | Yield);

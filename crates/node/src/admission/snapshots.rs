@@ -1,0 +1,176 @@
+//! Whether `snapshots.url` leads to this cluster's object store.
+//!
+//! A node that has read the cluster's marker notes that on its disk, and needs no answer from the
+//! store when it starts again. Otherwise an outage of the store would keep crashed nodes down.
+
+use std::{fs, path::PathBuf, time::Duration};
+
+use decant_admin::Metrics;
+use decant_core::api::{
+    Event,
+    directory::{Outcome, Txn},
+};
+use decant_directory::Directory;
+use decant_objects::{Error as StoreError, Finished, Marker, Objects};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::value;
+use crate::{
+    Config, ConfigError, Error,
+    inbox::{Inbox, Input},
+    process,
+    start::random,
+};
+
+/// The directory's key that names the cluster's marker. It is written once.
+const MARKER_KEY: &str = "snapshots";
+const NOTE_FILE: &str = "snapshots-marker.json";
+/// How long a new node keeps trying a store that fails, which may be starting too.
+const NEW_NODE_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a node that knows the store waits to hear whether its access key is still good.
+const OLD_NODE_PATIENCE: Duration = Duration::from_millis(500);
+const RETRY: Duration = Duration::from_millis(250);
+
+/// Where a node last read the marker.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Note {
+    address: String,
+    marker: String,
+}
+
+pub(crate) struct SnapshotStore {
+    pub(crate) objects: Objects,
+    note_path: PathBuf,
+    /// Only if it is about the store that is configured now.
+    note: Option<Note>,
+}
+
+impl SnapshotStore {
+    /// Fails if the address or the access key is wrong, which needs no directory to find out.
+    pub(crate) async fn open(
+        config: &Config,
+        inbox: Inbox,
+        metrics: Metrics,
+    ) -> Result<Self, Error> {
+        let report = move |Finished { id, result, kind, bytes, took }| {
+            metrics.observe_object_request(kind, result.as_ref().err(), bytes, took);
+            inbox.post(Input::Event(Event::Object(id, result)));
+        };
+        let objects = Objects::open(config.snapshots.options()?, report)
+            .map_err(|why| ConfigError::key("snapshots.url", why))?;
+        let note_path = config.data_dir.join(NOTE_FILE);
+        let note = fs::read(&note_path).ok().and_then(|text| serde_json::from_slice(&text).ok());
+        let note = note.filter(|note: &Note| note.address == objects.address());
+        let store = Self { objects, note_path, note };
+        store.check_access().await.map_err(|why| store.explain(why))?;
+        Ok(store)
+    }
+
+    async fn check_access(&self) -> Result<(), StoreError> {
+        if self.note.is_none() {
+            return patiently(|| self.objects.check_access()).await;
+        }
+        // Nobody is there to read an error, and the cluster needs this node's disk.
+        if process::last_restart().is_some() {
+            return Ok(());
+        }
+        let address = self.objects.address();
+        match timeout(OLD_NODE_PATIENCE, self.objects.check_access()).await {
+            Ok(Ok(())) => {}
+            Ok(Err(denied @ StoreError::Denied(_))) => return Err(denied),
+            Ok(Err(why)) => tracing::warn!(address, %why, "starting without the object store"),
+            Err(_) => tracing::warn!(address, "starting before the object store has answered"),
+        }
+        Ok(())
+    }
+
+    /// Reads the marker that the directory names. The cluster's first node writes it.
+    pub(super) async fn recognise(&self, directory: &Directory, cluster: u64) -> Result<(), Error> {
+        let named = match value(directory, MARKER_KEY) {
+            Some(named) => named,
+            None => self.propose(directory, cluster).await?,
+        };
+        let marker = serde_json::from_str(&named).ok().and_then(|it: String| it.parse().ok());
+        let marker: Marker = marker.ok_or_else(|| {
+            ConfigError::key("directory", format!("its key {MARKER_KEY} holds {named}"))
+        })?;
+        let note = Note { address: self.objects.address().into(), marker: marker.to_string() };
+        if self.note.as_ref() != Some(&note) {
+            let trial = random()?;
+            let verified = patiently(|| self.objects.verify(marker, trial)).await;
+            verified.map_err(|why| self.explain(why))?;
+            if let Err(why) = decant_directory::replace_file(&self.note_path, &encode(&note)) {
+                tracing::warn!(%why, "this node will need the object store for its next start");
+            }
+        }
+        self.objects.serve(marker);
+        Ok(())
+    }
+
+    /// Returns the directory's value, which another node may have written first.
+    async fn propose(&self, directory: &Directory, cluster: u64) -> Result<String, Error> {
+        let marker = Marker { cluster, proposal: random()? };
+        patiently(|| self.objects.propose(marker)).await.map_err(|why| self.explain(why))?;
+        let mine = format!("\"{marker}\"");
+        let expect = vec![(MARKER_KEY.into(), None)];
+        let txn = Txn { expect, write: vec![(MARKER_KEY.into(), Some(mine.clone()))] };
+        let named = loop {
+            let found = match directory.transact(txn.clone()).await {
+                Outcome::Won => Some(mine.clone()),
+                Outcome::Lost(found) => found.into_iter().find_map(|(_, value)| value),
+                Outcome::Unknown => None,
+            };
+            match found {
+                Some(named) => break named,
+                None => sleep(RETRY).await,
+            }
+        };
+        if named != mine {
+            // One that stays behind does no harm.
+            let _ = self.objects.withdraw(marker).await;
+        }
+        Ok(named)
+    }
+
+    fn explain(&self, why: StoreError) -> Error {
+        let problem = format!("{}: {why}", self.objects.address());
+        let (key, advice) = match why {
+            StoreError::Unreachable(_) | StoreError::Missing => return Error::Snapshots(problem),
+            StoreError::Denied(_) => (
+                "snapshots.access_key_id",
+                "check it, its secret and snapshots.region; it must get, put, list and delete",
+            ),
+            StoreError::Options(_) | StoreError::Absent(_) => {
+                ("snapshots.url", "correct the address, or make or mount what it names")
+            }
+            StoreError::Unmarked => (
+                "snapshots.url",
+                "it must lead to the same store as on the other nodes, so a folder must be shared \
+                 by all machines and mounted here",
+            ),
+            StoreError::Foreign => (
+                "snapshots.url",
+                "give each cluster a prefix or folder of its own; a new or emptied directory makes \
+                 a new cluster",
+            ),
+        };
+        ConfigError::key(key, format!("{problem}; {advice}")).into()
+    }
+}
+
+fn encode(note: &Note) -> Vec<u8> {
+    serde_json::to_vec(note).expect("a note is plain data")
+}
+
+async fn patiently<F: Future<Output = Result<(), StoreError>>>(
+    call: impl Fn() -> F,
+) -> Result<(), StoreError> {
+    let until = Instant::now() + NEW_NODE_PATIENCE;
+    loop {
+        match call().await {
+            Err(StoreError::Unreachable(_)) if Instant::now() < until => sleep(RETRY).await,
+            result => return result,
+        }
+    }
+}

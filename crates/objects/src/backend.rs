@@ -1,0 +1,118 @@
+//! Single calls to the library, under the cluster's prefix.
+
+use std::{ops::Range, path::PathBuf};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use object_store::{
+    GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, aws::AmazonS3,
+    local::LocalFileSystem, path::Path,
+};
+
+use crate::{Error, Options, bucket, folder, lanes::promptly};
+
+/// What one request to S3 can delete.
+const KEYS_IN_A_DELETE: usize = 1000;
+
+pub(crate) struct Backend {
+    pub(crate) address: String,
+    kind: Kind,
+    /// Empty, or ends with a slash.
+    prefix: String,
+}
+
+enum Kind {
+    Bucket(AmazonS3),
+    Folder(LocalFileSystem, PathBuf),
+}
+
+impl Backend {
+    pub(crate) fn new(options: Options) -> Result<Self, Error> {
+        let (address, kind, mut prefix) = match options {
+            Options::Bucket(options) => {
+                let (address, store) = bucket::open(&options)?;
+                (address, Kind::Bucket(store), options.prefix)
+            }
+            Options::Folder(root) => {
+                let (prefix, store) = folder::open(&root)?;
+                (format!("file://{}", root.display()), Kind::Folder(store, root), prefix)
+            }
+        };
+        if !prefix.is_empty() {
+            prefix.push('/');
+        }
+        Ok(Self { address, kind, prefix })
+    }
+
+    /// The folder, if the store is one.
+    pub(crate) fn folder(&self) -> Option<&PathBuf> {
+        match &self.kind {
+            Kind::Folder(_, root) => Some(root),
+            Kind::Bucket(_) => None,
+        }
+    }
+
+    /// One request, however large, so that a crash leaves no unfinished upload in a bucket.
+    pub(crate) async fn put(&self, key: &str, parts: Vec<Bytes>) -> Result<(), Error> {
+        self.store().put(&self.path(key)?, parts.into_iter().collect()).await?;
+        match self.folder() {
+            Some(root) => folder::sync_way_to(root, key).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Returns once the object's size is known, before its bytes are read.
+    pub(crate) async fn open(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<GetResult, Error> {
+        let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
+        promptly(self.store().get_opts(&self.path(key)?, options)).await
+    }
+
+    pub(crate) async fn size(&self, key: &str) -> Result<u64, Error> {
+        Ok(promptly(self.store().head(&self.path(key)?)).await?.size)
+    }
+
+    /// The keys that start with `prefix`, in order, and their objects' sizes.
+    pub(crate) async fn list(&self, prefix: &str) -> Result<Vec<(String, u64)>, Error> {
+        let whole = format!("{}{prefix}", self.prefix);
+        let found = match &self.kind {
+            Kind::Bucket(store) => bucket::list(store, &whole).await?,
+            Kind::Folder(store, _) => folder::list(store, &whole).await?,
+        };
+        let entry = |object: ObjectMeta| {
+            let key = object.location.as_ref().strip_prefix(&self.prefix)?;
+            key.starts_with(prefix).then(|| (key.to_owned(), object.size))
+        };
+        let mut entries: Vec<_> = found.into_iter().filter_map(entry).collect();
+        entries.sort_unstable();
+        Ok(entries)
+    }
+
+    pub(crate) async fn delete(&self, keys: &[String]) -> Result<(), Error> {
+        for some in keys.chunks(KEYS_IN_A_DELETE) {
+            let paths: Vec<_> = some.iter().map(|key| self.path(key)).collect::<Result<_, _>>()?;
+            let mut results = self.store().delete_stream(stream::iter(paths).map(Ok).boxed());
+            while let Some(result) = results.next().await {
+                match result.map_err(Error::from) {
+                    Ok(_) | Err(Error::Missing) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn store(&self) -> &dyn ObjectStore {
+        match &self.kind {
+            Kind::Bucket(store) => store,
+            Kind::Folder(store, _) => store,
+        }
+    }
+
+    fn path(&self, key: &str) -> Result<Path, Error> {
+        Path::parse(format!("{}{key}", self.prefix)).map_err(|why| Error::Options(why.to_string()))
+    }
+}

@@ -1,0 +1,130 @@
+//! The object by which nodes recognise their cluster's store.
+//!
+//! Several nodes may start a cluster at once, and each then proposes a marker under a name of its
+//! own. The directory says which one counts. So the store needs no conditional write, and a node
+//! whose folder is not the winner's can't mistake its own proposal for the cluster's marker.
+
+use std::{fmt, str::FromStr};
+
+use crate::{Error, Objects, backend::Backend, folder, lanes::promptly};
+
+const MARKERS: &str = "_cluster/";
+const TEXT: &str = "A Decant cluster keeps its actors here. Don't delete or change anything.\n";
+
+/// Names a marker.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Marker {
+    /// The cluster's identity in its directory.
+    pub cluster: u64,
+    /// Drawn by the node that proposed it.
+    pub proposal: u64,
+}
+
+impl fmt::Display for Marker {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}-{:016x}", self.cluster, self.proposal)
+    }
+}
+
+impl FromStr for Marker {
+    type Err = ();
+
+    fn from_str(text: &str) -> Result<Self, ()> {
+        let (cluster, proposal) = text.split_once('-').ok_or(())?;
+        let number = |digits| u64::from_str_radix(digits, 16).map_err(drop);
+        Ok(Self { cluster: number(cluster)?, proposal: number(proposal)? })
+    }
+}
+
+impl Marker {
+    fn key(self) -> String {
+        format!("{MARKERS}{self}")
+    }
+
+    pub(crate) async fn find(self, backend: &Backend) -> Result<(), Error> {
+        match backend.size(&self.key()).await {
+            Err(Error::Missing) => Err(Error::Unmarked),
+            other => other.map(drop),
+        }
+    }
+
+    async fn write(self, backend: &Backend) -> Result<(), Error> {
+        promptly(backend.put(&self.key(), vec![TEXT.into()])).await
+    }
+
+    async fn remove(self, backend: &Backend) -> Result<(), Error> {
+        promptly(backend.delete(&[self.key()])).await
+    }
+
+    async fn require_no_rival(self, backend: &Backend) -> Result<(), Error> {
+        let markers = backend.list(MARKERS).await?;
+        let mut found = markers.iter().filter_map(|(key, _)| key[MARKERS.len()..].parse().ok());
+        let rival = found.any(|other: Self| other.cluster != self.cluster);
+        if rival { Err(Error::Foreign) } else { Ok(()) }
+    }
+}
+
+impl Objects {
+    /// Checks that the bucket or folder exists, and that it takes this node's credentials.
+    pub async fn check_access(&self) -> Result<(), Error> {
+        self.run(|service| async move {
+            let backend = &service.backend;
+            if let Some(root) = backend.folder() {
+                folder::require(root).await?;
+            }
+            // The library tells a denial from an outage for a get, and not for a list.
+            match backend.open(&format!("{MARKERS}none"), None).await {
+                Ok(_) | Err(Error::Missing) => backend.list(MARKERS).await.map(drop),
+                Err(error) => Err(error),
+            }
+        })
+        .await
+    }
+
+    /// Writes a marker, unless the store is another cluster's.
+    pub async fn propose(&self, marker: Marker) -> Result<(), Error> {
+        self.run(move |service| async move {
+            let backend = &service.backend;
+            marker.require_no_rival(backend).await?;
+            marker.write(backend).await?;
+            // Of two clusters that get this far at once, at least one now sees the other.
+            let alone = marker.require_no_rival(backend).await;
+            if alone == Err(Error::Foreign) {
+                marker.remove(backend).await?;
+            }
+            alone
+        })
+        .await
+    }
+
+    /// Deletes a proposal that the directory will never name.
+    pub async fn withdraw(&self, marker: Marker) -> Result<(), Error> {
+        self.run(move |service| async move { marker.remove(&service.backend).await }).await
+    }
+
+    /// Checks that the store has the cluster's marker, and that this node may write and delete
+    /// there. `trial` is a number that no other node uses.
+    pub async fn verify(&self, marker: Marker, trial: u64) -> Result<(), Error> {
+        self.run(move |service| async move {
+            let backend = &service.backend;
+            let found = marker.find(backend).await;
+            if found == Err(Error::Unmarked) {
+                marker.require_no_rival(backend).await?;
+            }
+            found?;
+            let trial = Marker { proposal: trial, ..marker };
+            trial.write(backend).await?;
+            trial.remove(backend).await
+        })
+        .await
+    }
+
+    /// From now on requests are served, for as long as this marker is in the store.
+    pub fn serve(&self, marker: Marker) {
+        if self.service.marker.set(marker).is_ok()
+            && let Some(root) = self.service.backend.folder().cloned()
+        {
+            self.threads.handle.spawn_blocking(move || folder::remove_abandoned_drafts(&root));
+        }
+    }
+}
