@@ -73,7 +73,16 @@ pub struct DoorConfig {
     /// Where the doors' packets come in.
     pub interface: String,
     /// The command that points an address at this node. `None` uses ARP.
-    pub hook: Option<Vec<String>>,
+    pub hook: Option<Hook>,
+}
+
+/// The operator's command that moves an address on a routed network.
+#[derive(Debug, Clone)]
+pub struct Hook {
+    /// The program and its first arguments.
+    pub command: Vec<String>,
+    /// How long one call may run before it is killed.
+    pub timeout: Duration,
 }
 
 /// Why this node can't hold doors.

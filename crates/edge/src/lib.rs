@@ -19,7 +19,7 @@ mod origin;
 mod tls;
 mod websocket;
 
-pub use config::{DoorConfig, DoorsUnavailable, EdgeConfig, Limits, StartError, TlsIdentity};
+pub use config::{DoorConfig, DoorsUnavailable, EdgeConfig, Hook, Limits, StartError, TlsIdentity};
 pub use edge::{Edge, EdgeEvent};
 pub use origin::{ADDRESS_HEADER, Forwarding, Proxies};
 pub use websocket::Kind;

@@ -21,7 +21,7 @@ const BACKOFF: Duration = Duration::from_millis(100);
 /// How long a client's machine may be silent, or may refuse all output, before it is dropped.
 const DEAD_CLIENT_TIMEOUT: Duration = Duration::from_secs(90);
 /// These two bound what the kernel holds for a connection, and so what a move must carry.
-const RECEIVE_BUFFER_BYTES: usize = 128 << 10;
+pub(crate) const RECEIVE_BUFFER_BYTES: usize = 128 << 10;
 const UNSENT_BYTES: u32 = 64 << 10;
 
 /// Sets the options of a client's socket. Accepted sockets inherit them from their listener.

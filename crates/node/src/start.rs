@@ -159,8 +159,9 @@ fn enable_doors(config: &Config, edge: &mut Edge) -> bool {
         tracing::info!("no doors are configured, so a drain asks clients to hand over");
         return false;
     };
-    let by = if doors.hook.is_some() { "the hook" } else { "ARP" };
-    match edge.enable_doors(DoorConfig { interface: doors.interface, hook: doors.hook }) {
+    let hook = doors.hook();
+    let by = if hook.is_some() { "the hook" } else { "ARP" };
+    match edge.enable_doors(DoorConfig { interface: doors.interface, hook }) {
         Ok(()) => tracing::info!("a drain moves the sockets of doors, and their addresses by {by}"),
         Err(why) => {
             tracing::warn!("{why}; a drain asks its clients to hand over");

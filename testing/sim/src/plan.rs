@@ -114,7 +114,10 @@ fn config(rng: &mut Rng) -> Config {
         log_trim_bytes: pick(rng, &[4 << 10, 32 << 10, 64 << 20]),
         rebalance: rng.u8(..4) > 0,
         hold_points: true,
-        doors: DoorPool { doors: (0..pick(rng, &[0, 0, 3, 8])).map(door).collect(), tls: false },
+        doors: DoorPool {
+            doors: (0..pick(rng, &[0, 0, 3, 8])).map(door).collect(),
+            ..DoorPool::default()
+        },
         ..Config::default()
     }
 }

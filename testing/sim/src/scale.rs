@@ -28,7 +28,10 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
         seed: 0,
         nodes,
         zones: 3,
-        config: Config { doors: DoorPool { doors, tls: true }, ..Config::default() },
+        config: Config {
+            doors: DoorPool { doors, tls: true, ..DoorPool::default() },
+            ..Config::default()
+        },
         players: 200,
         actors: nodes as u32 * ACTORS_PER_NODE,
         think: 500 * MILLISECOND,

@@ -5,12 +5,12 @@
 //! every frame that was sent to it before `Freeze` is in its image.
 //!
 //! ```text
-//! source: Divert ─▶ Pick ─▶ Freeze ─┬─▶ Release ─▶ (Pick ...) ─▶ Yield ─▶ Close
+//! source: Divert ─▶ Pick ─▶ Freeze ─┬─▶ Release ─▶ (Pick ...) ─▶ Yield ─▶ Probe ─▶ Close
 //!                                   └─▶ Thaw ─▶ (Pick ..., or Open)
 //! target: Open ─▶ Restore ─▶ Wake ─▶ (Restore ...) ─▶ Announce
 //! ```
 
-use std::{fmt, net::SocketAddrV4, time::Duration};
+use std::{collections::BTreeMap, fmt, net::SocketAddrV4, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -44,12 +44,15 @@ pub struct DoorPool {
     pub doors: Vec<DoorId>,
     /// Whether their URLs begin with `wss`.
     pub tls: bool,
+    /// The `HOST:PORT` by which clients know a door, if that is not its address.
+    pub public_names: BTreeMap<DoorId, String>,
 }
 
 impl DoorPool {
     /// What clients dial to reach this door.
     pub fn url(&self, door: DoorId) -> String {
-        format!("{}://{door}/", if self.tls { "wss" } else { "ws" })
+        let host = self.public_names.get(&door).cloned().unwrap_or_else(|| door.to_string());
+        format!("{}://{host}/", if self.tls { "wss" } else { "ws" })
     }
 }
 
@@ -59,10 +62,10 @@ pub enum DoorAction {
     /// Listen, and serve all packets that come. Ends a diversion, and drops a restored batch
     /// without a sound. Reports `Opened`.
     Open,
-    /// Make the network send the door's packets here. Reports `Announced`, perhaps after seconds.
+    /// Make the network send the door's packets here. Reports `Announced`, perhaps after minutes.
     Announce,
-    /// Answer those who look for the address, for this long. So it expires with a dead process.
-    Answer(Duration),
+    /// Answer ARP requests for the address, for this long. So it expires with a dead process.
+    AnswerArp(Duration),
     /// Begin to look at every packet, so that any flow can be held. Reports `Diverted`.
     Divert,
     /// Choose a batch of at most this many, stop reading it and hold its packets. Reports `Picked`.
@@ -76,6 +79,9 @@ pub enum DoorAction {
     Release,
     /// Stop answering for the address, and report every packet that still comes.
     Yield,
+    /// Connect to the door through the network, as a client does. Reports `Probed`. If the network
+    /// sends that connection here, `Packets` are reported first.
+    Probe,
     /// Make silent sockets of these images, in place of any earlier batch. Reports `Restored`.
     Restore(Vec<Bytes>),
     /// Let the restored batch speak. Its connections are neither paused nor congested.
@@ -96,7 +102,8 @@ pub enum DoorEvent {
     Announced,
     /// No packet reaches its `connections` unseen any more.
     Diverted { connections: usize },
-    /// The batch, which may be empty. `left` more are here, ready or not.
+    /// The batch, which may be empty. `left` more are here, ready or not. The driver counts
+    /// unfinished handshakes among them, for a bounded time.
     Picked { connections: Vec<ConnectionId>, left: usize },
     /// An image for each picked connection, or `None` if it has ended.
     Frozen(Vec<Option<Bytes>>),
@@ -104,6 +111,8 @@ pub enum DoorEvent {
     Restored(Vec<ConnectionId>),
     /// IP packets for the target.
     Packets(Vec<Bytes>),
+    /// The connection was accepted, or else why not.
+    Probed(Result<(), String>),
     /// `Open`, `Announce`, `Divert` or `Restore` failed, for this reason.
     Failed(String),
 }

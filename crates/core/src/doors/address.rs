@@ -12,8 +12,9 @@ use crate::time::Instant;
 const ANSWER_FOR: Duration = Duration::from_millis(900);
 const RENEW_AFTER: Duration = Duration::from_millis(300);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// The least time between an announcement and another that the source asks for.
-const REPEAT_AFTER: Duration = Duration::from_secs(2);
+/// While the source still waits for the network, the announcement is repeated after the first of
+/// these times, and then ever more rarely: a provider may start its slow work over at each call.
+const REPEAT_AFTER: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(120));
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Step {
@@ -32,6 +33,7 @@ pub(super) struct DoorAddress {
     wanted: bool,
     /// When the network was told so.
     announced: Option<Instant>,
+    repeat_after: Duration,
     renew_at: Instant,
     /// How many more connections the node had room for when the door opened.
     room: usize,
@@ -41,8 +43,15 @@ pub(super) struct DoorAddress {
 
 impl DoorAddress {
     pub(super) fn new() -> Self {
-        let (step, renew_at) = (Step::Closed(Instant(0)), Instant(0));
-        Self { step, wanted: false, announced: None, renew_at, room: 0, failure: None }
+        Self {
+            step: Step::Closed(Instant(0)),
+            wanted: false,
+            announced: None,
+            repeat_after: REPEAT_AFTER.0,
+            renew_at: Instant(0),
+            room: 0,
+            failure: None,
+        }
     }
 
     /// Has the driver serve every packet itself, from now on and under this ownership.
@@ -71,11 +80,14 @@ impl DoorAddress {
     /// Takes the address, or announces it again if the last time was long ago.
     pub(super) fn announce_again(&mut self, cx: &Context) {
         self.wanted = true;
-        self.announced = self.announced.filter(|&at| !cx.is_past(at + REPEAT_AFTER));
+        if self.announced.take_if(|at| cx.is_past(*at + self.repeat_after)).is_some() {
+            self.repeat_after = (self.repeat_after * 4).min(REPEAT_AFTER.1);
+        }
     }
 
     pub(super) fn give_up(&mut self) {
         (self.wanted, self.announced, self.renew_at) = (false, None, Instant(0));
+        self.repeat_after = REPEAT_AFTER.0;
     }
 
     pub(super) fn opened(&mut self, room: usize) {
@@ -112,7 +124,7 @@ impl DoorAddress {
         }
         if cx.is_past(self.renew_at) {
             self.renew_at = cx.after(RENEW_AFTER);
-            cx.act(Action::Door(ownership, DoorAction::Answer(ANSWER_FOR)));
+            cx.act(Action::Door(ownership, DoorAction::AnswerArp(ANSWER_FOR)));
         }
         if self.announced.is_none() && matches!(self.step, Step::Open(at) if cx.is_past(at)) {
             self.step = Step::Announcing;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::address::DoorAddress;
+use super::confirmation::Confirmation;
 use super::message::{Answer, BatchNumber, DoorMessage, FrozenConnection, Request};
 use super::move_id;
 use super::pace::Pace;
@@ -23,15 +24,10 @@ use crate::time::Instant;
 
 /// The rest between two batches when no connection was ready.
 const EMPTY_PICK_INTERVAL: Duration = Duration::from_millis(5);
-/// A move that has released nothing is undone after this many give-backs, or this long a silence.
+/// A move that has released nothing is undone after this many retries, or this long a silence.
 const MAX_RETRIES: u32 = 3;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const DIVERT_TIMEOUT: Duration = Duration::from_secs(10);
-/// A connection is invisible during its TCP handshake. Those that began here get this long to
-/// appear.
-const HALF_OPEN_TIME: Duration = Duration::from_millis(300);
-/// The network has learned of the flip once no packet has come here for this long.
-const QUIET_TIME: Duration = Duration::from_millis(250);
 /// Where many nodes drain, batches go evenly for this part of the spread. The rest is for
 /// addresses.
 const SHARE_OF_SPREAD: f64 = 0.8;
@@ -53,10 +49,8 @@ enum Stage {
     },
     /// The address is the target's to take.
     Announcing,
-    /// It has, and packets that still come here are passed on.
-    Forwarding {
-        quiet_at: Instant,
-    },
+    /// It has announced it. Packets that still come here are passed on.
+    Confirming(Confirmation),
     Finished,
     Failed,
 }
@@ -83,7 +77,6 @@ pub(super) struct Departure {
     batch: Vec<(ConnectionId, Option<Bytes>)>,
     number: BatchNumber,
     released: BatchNumber,
-    first_release: Option<Instant>,
     /// Since the last release.
     retries: u32,
     /// Whether the last pick found nothing to move.
@@ -106,7 +99,6 @@ impl Departure {
             batch: Vec::new(),
             number: BatchNumber(0),
             released: BatchNumber(0),
-            first_release: None,
             retries: 0,
             idle: false,
             remind_at: cx.now.instant,
@@ -118,6 +110,15 @@ impl Departure {
     /// Whether it is moving sockets at full pace, so that another door should wait.
     pub(super) fn is_busy(&self) -> bool {
         !self.idle && self.stage != Stage::Waiting && self.ending().is_none()
+    }
+
+    /// Whether it only waits: for handshakes to finish, or for the network.
+    pub(super) fn is_idle(&self) -> bool {
+        self.idle && self.has_released()
+    }
+
+    fn has_released(&self) -> bool {
+        self.released != BatchNumber(0)
     }
 
     pub(super) fn ending(&self) -> Option<Ending> {
@@ -132,7 +133,7 @@ impl Departure {
         match self.stage {
             Stage::Waiting => "waiting",
             Stage::Announcing => "announcing",
-            Stage::Forwarding { .. } => "confirming",
+            Stage::Confirming(_) => "confirming",
             Stage::Finished => "settling",
             Stage::Failed => "undoing",
             _ => "sockets",
@@ -151,11 +152,21 @@ impl Departure {
                 format!("{target} has part of door {door}, and is silent")
             }
             Stage::Announcing if slow => format!("{target} has not taken the address {door} yet"),
-            Stage::Forwarding { .. } if slow => {
-                format!("the network still sends {door} here, not to {target}")
-            }
+            Stage::Confirming(ref confirmation) if slow => match confirmation.failure() {
+                Some(why) => format!(
+                    "door {door} has gone to {target}, but this node can't connect to it there \
+                     ({why}); see to the firewalls and the routes, as docs/doors.md describes"
+                ),
+                None => format!("the network still sends {door} here, not to {target}"),
+            },
             _ => return None,
         })
+    }
+
+    /// The same if players may be suffering, whether or not this node is being drained.
+    pub(super) fn problem(&self, cx: &Context) -> Option<String> {
+        let is_unreachable = matches!(&self.stage, Stage::Confirming(it) if it.failure().is_some());
+        self.obstacle(cx).filter(|_| is_unreachable)
     }
 
     fn enter(&mut self, cx: &Context, stage: Stage) {
@@ -175,7 +186,7 @@ impl Departure {
     pub(super) fn advance(&mut self, cx: &mut Context, gateway: &mut Gateway, may_start: bool) {
         if cx.is_past(self.remind_at) && self.ending().is_none() {
             self.remind_at = cx.after(TICK);
-            let has_yielded = matches!(self.stage, Stage::Announcing | Stage::Forwarding { .. });
+            let has_yielded = matches!(self.stage, Stage::Announcing | Stage::Confirming(_));
             self.send(cx, if has_yielded { Request::TakeAddress } else { Request::Ping });
         }
         match self.stage {
@@ -192,15 +203,20 @@ impl Departure {
             }
             Stage::Resting(until) => cx.wake_at(until),
             Stage::Sent { restored } => self.watch_batch(cx, gateway, restored),
-            Stage::Forwarding { quiet_at } if cx.is_past(quiet_at) => {
-                cx.notice(Notice::Info(format!(
-                    "door {} has left, with {}",
-                    self.ownership.door, self.pace
-                )));
-                self.enter(cx, Stage::Finished);
-                self.act(cx, DoorAction::Close);
-            }
+            Stage::Confirming(_) => self.confirm(cx),
             _ => {}
+        }
+    }
+
+    fn confirm(&mut self, cx: &mut Context) {
+        let Stage::Confirming(confirmation) = &mut self.stage else { return };
+        if confirmation.start_probe(cx.now.instant) {
+            self.act(cx, DoorAction::Probe);
+        } else if confirmation.is_complete() {
+            let door = self.ownership.door;
+            cx.notice(Notice::Info(format!("door {door} has left, with {}", self.pace)));
+            self.enter(cx, Stage::Finished);
+            self.act(cx, DoorAction::Close);
         }
     }
 
@@ -212,8 +228,7 @@ impl Departure {
         } else if is_fresh && may_start {
             self.enter(cx, Stage::Diverting);
             self.act(cx, DoorAction::Divert);
-        } else if self.first_release.is_none()
-            && cx.is_past(heard.unwrap_or(self.since) + SILENCE_TIMEOUT)
+        } else if !self.has_released() && cx.is_past(heard.unwrap_or(self.since) + SILENCE_TIMEOUT)
         {
             self.fail(cx, gateway, "the target doesn't answer");
         }
@@ -256,7 +271,6 @@ impl Departure {
         let sockets = mem::take(&mut self.batch).len();
         cx.counters.sockets_moved += sockets as u64;
         self.pace.add(sockets, self.picked_at, cx.now.instant);
-        self.first_release.get_or_insert(cx.now.instant);
         (self.released, self.retries) = (self.number, 0);
         self.send(cx, Request::Inject(Vec::new()));
         self.act(cx, DoorAction::Release);
@@ -266,7 +280,7 @@ impl Departure {
     /// Gives the batch back, and freezes no other until the target has been heard again.
     fn retry(&mut self, cx: &mut Context, gateway: &mut Gateway, reason: &str) {
         self.retries += 1;
-        if self.first_release.is_none() && self.retries >= MAX_RETRIES {
+        if !self.has_released() && self.retries >= MAX_RETRIES {
             return self.fail(cx, gateway, reason);
         }
         cx.notice(Notice::Info(format!(
@@ -313,7 +327,7 @@ impl Departure {
                 self.retry(cx, gateway, &reason);
             }
             (Answer::Announced, Stage::Announcing) => {
-                self.enter(cx, Stage::Forwarding { quiet_at: cx.after(QUIET_TIME) });
+                self.enter(cx, Stage::Confirming(Confirmation::new(cx.now.instant)));
             }
             _ => {}
         }
@@ -339,9 +353,12 @@ impl Departure {
                 self.picked(cx, gateway, address, connections, left);
             }
             (DoorEvent::Frozen(images), Stage::Freezing) => self.frozen(cx, images),
+            (DoorEvent::Probed(result), Stage::Confirming(confirmation)) => {
+                confirmation.probed(result, cx.now.instant);
+            }
             (DoorEvent::Packets(packets), stage) if *stage != Stage::Failed => {
-                if let Stage::Forwarding { quiet_at } = stage {
-                    *quiet_at = cx.after(QUIET_TIME);
+                if let Stage::Confirming(confirmation) = stage {
+                    confirmation.packets_came(cx.now.instant);
                 }
                 self.send(cx, Request::Inject(packets));
             }
@@ -358,22 +375,18 @@ impl Departure {
         left: usize,
     ) {
         (self.idle, self.picked_at) = (connections.is_empty(), cx.now.instant);
-        match self.first_release.filter(|_| self.idle) {
-            // Even an empty batch goes if it is the first: its release sends new connections on.
-            None => {
-                self.batch = connections.into_iter().map(|id| (id, gateway.export(id))).collect();
-                self.enter(cx, Stage::Freezing);
-                self.act(cx, DoorAction::Freeze);
-            }
-            Some(first) if left > 0 || !cx.is_past(first + HALF_OPEN_TIME) => {
-                self.rest(cx, EMPTY_PICK_INTERVAL)
-            }
-            Some(_) => {
-                address.give_up();
-                self.act(cx, DoorAction::Yield);
-                self.send(cx, Request::TakeAddress);
-                self.enter(cx, Stage::Announcing);
-            }
+        // Even an empty batch goes if it is the first: its release sends new connections on.
+        if !self.is_idle() {
+            self.batch = connections.into_iter().map(|id| (id, gateway.export(id))).collect();
+            self.enter(cx, Stage::Freezing);
+            self.act(cx, DoorAction::Freeze);
+        } else if left > 0 {
+            self.rest(cx, EMPTY_PICK_INTERVAL);
+        } else {
+            address.give_up();
+            self.act(cx, DoorAction::Yield);
+            self.send(cx, Request::TakeAddress);
+            self.enter(cx, Stage::Announcing);
         }
     }
 

@@ -7,6 +7,7 @@
 
 mod address;
 mod arrival;
+mod confirmation;
 mod departure;
 mod message;
 mod pace;
@@ -36,7 +37,8 @@ use crate::gateway::Gateway;
 use crate::ids::{MoveId, NodeId};
 use crate::time::Instant;
 
-/// The most doors that one node has on their way out. Only one of them moves sockets at a time.
+/// The most doors of one node that have sockets to move; only one does so at a time. Doors that
+/// only wait don't count, or a drain would last as long as several slow hooks in a row.
 const MAX_DEPARTURES: usize = 8;
 /// Where many nodes drain, each would write all its doors' records in the same moment.
 const DEPARTURES_BESIDE_OTHER_DRAINS: usize = 2;
@@ -84,17 +86,21 @@ impl Doors {
     }
 
     pub(crate) fn obstacle(&self, cx: &Context) -> Option<String> {
-        self.here
-            .values()
-            .find_map(|door| match &door.role {
-                Role::Leaving(departure) => departure.obstacle(cx),
-                Role::Serving | Role::Arriving(_) => None,
-            })
+        self.departures()
+            .find_map(|departure| departure.obstacle(cx))
             .or_else(|| self.planner.obstacle(cx).filter(|_| !self.here.is_empty()))
     }
 
-    pub(crate) fn problems(&self) -> impl Iterator<Item = String> {
-        self.here.values().filter_map(|door| door.address.failure.clone())
+    pub(crate) fn problems(&self, cx: &Context) -> impl Iterator<Item = String> {
+        let unserved = self.here.values().filter_map(|door| door.address.failure.clone());
+        unserved.chain(self.departures().filter_map(|departure| departure.problem(cx)))
+    }
+
+    fn departures(&self) -> impl Iterator<Item = &Departure> {
+        self.here.values().filter_map(|door| match &door.role {
+            Role::Leaving(departure) => Some(departure),
+            Role::Serving | Role::Arriving(_) => None,
+        })
     }
 
     pub(crate) fn moves(&self, cx: &Context) -> impl Iterator<Item = MoveStatus> {
@@ -224,8 +230,8 @@ impl Doors {
         if !cx.me.takes_doors || !cx.view.reachable || !cx.view.is_founded() {
             return;
         }
-        let leaving = self.here.values().filter(|door| matches!(door.role, Role::Leaving(_)));
-        let mut departures = leaving.count() + self.writing.len();
+        let mut departures =
+            self.departures().filter(|it| !it.is_idle()).count() + self.writing.len();
         let most =
             if cx.exodus.size() > 1 { DEPARTURES_BESIDE_OTHER_DRAINS } else { MAX_DEPARTURES };
         for (last, next) in self.planner.own_writes(cx) {

@@ -66,6 +66,18 @@ impl Source {
         self.batches += 1;
         BatchNumber(self.batches)
     }
+
+    /// Its one connection has moved, and the target has announced the address.
+    fn confirming() -> Self {
+        let mut source = Self::diverted();
+        let batch = source.send_batch();
+        source.hear(Answer::Restored(batch));
+        assert!(matches!(source.after_ms(10)[..], [DoorAction::Release, DoorAction::Pick(_)]));
+        source.handle(DoorEvent::Picked { connections: Vec::new(), left: 0 });
+        assert_eq!(source.after_ms(60_000), [DoorAction::Yield]);
+        source.hear(Answer::Announced);
+        source
+    }
 }
 
 #[test]
@@ -78,7 +90,7 @@ fn a_source_that_was_itself_late_releases_a_restored_batch() {
 }
 
 #[test]
-fn a_target_that_is_always_slow_costs_one_give_back() {
+fn a_target_that_is_always_slow_costs_one_retry() {
     let mut source = Source::diverted();
     source.send_batch();
     assert_eq!(source.after_ms(150), [DoorAction::Thaw]);
@@ -116,4 +128,29 @@ fn retries_undo_a_move_only_until_its_first_release() {
         source.after_ms(60_000);
         assert_eq!(source.departure.ending(), ending);
     }
+}
+
+#[test]
+fn a_quiet_door_has_left_only_once_a_probe_reaches_the_target_without_coming_here() {
+    let mut source = Source::confirming();
+    assert_eq!(source.after_ms(250), [DoorAction::Probe]);
+    // The network still sends it here, and the target answers because it is passed on.
+    source.handle(DoorEvent::Packets(vec![Bytes::new()]));
+    assert_eq!(source.after_ms(1000), [], "one probe at a time");
+    source.handle(DoorEvent::Probed(Ok(())));
+    assert_eq!(source.after_ms(250), [DoorAction::Probe]);
+    source.handle(DoorEvent::Probed(Ok(())));
+    assert_eq!(source.after_ms(0), [DoorAction::Close]);
+    assert_eq!(source.departure.ending(), Some(Ending::Finished));
+}
+
+#[test]
+fn a_door_that_nobody_can_reach_has_not_left_and_is_a_problem() {
+    let mut source = Source::confirming();
+    for _ in 0..20 {
+        assert_eq!(source.after_ms(250), [DoorAction::Probe]);
+        source.handle(DoorEvent::Probed(Err("timed out".into())));
+    }
+    assert_eq!(source.departure.ending(), None);
+    assert!(source.departure.problem(&source.cx).unwrap().contains("timed out"));
 }

@@ -58,7 +58,7 @@ impl Node {
             self.host.census.halted.iter().take(ACTORS_NAMED).map(|it| format!("halted {it}"));
         let mut problems: Vec<_> = self.recovery.problems().chain(halted).collect();
         problems.extend(self.quarantined().take(ACTORS_NAMED));
-        problems.extend(self.disk_failure.clone().into_iter().chain(self.doors.problems()));
+        problems.extend(self.disk_failure.clone().into_iter().chain(self.doors.problems(&self.cx)));
         if self.membership.is_joined() && self.log.is_open() && self.log.is_stuck(&self.cx) {
             problems.push(
                 "its log doesn't commit, so no turn runs; look at its replicas and its network"

@@ -1,4 +1,4 @@
-//! A door that is leaving: all its packets come through here, and each flow goes its own way.
+//! A door that is leaving: its packets come through here, and its connections are picked in batches.
 
 use std::{
     collections::VecDeque,
@@ -9,48 +9,37 @@ use std::{
 
 use bytes::Bytes;
 use decant_core::ids::ConnectionId;
-use rustc_hash::FxHashMap;
 
-use super::packet::Packet;
+use super::{
+    handshakes::Handshakes,
+    steering::{Accepted, Forwarding, Kernel, Steering},
+};
 use crate::{
     connection::{Movability, Table},
-    kernel::tap::{Injector, Tap},
+    kernel::tap::Tap,
 };
 
 const BATCH_BYTES: usize = 256 << 10;
 const LOOKS_PER_CONNECTION: usize = 5;
+/// How many of the connections that can't move yet are looked at again in each pick.
+const UNMOVABLE_LOOKS: usize = 256;
 const PACKETS_PER_PASS: usize = 256;
-/// A flow is frozen only after this long without a packet. By then the kernel has long handled the
-/// last one, and the answer to it has most likely been written, so the player waits for nothing.
+/// A connection is frozen only after this long without a packet. By then the kernel has long
+/// handled the last one, and the answer has most likely been written, so the player waits for
+/// nothing.
 const QUIET: Duration = Duration::from_millis(5);
-/// A flow that is never quiet by itself is made so, after this long, by holding its packets.
+/// A connection that is never quiet by itself is made so, after this long, by holding its packets.
 const PATIENCE: Duration = Duration::from_millis(200);
-/// Bounds on memory under attack. A client's window is far smaller than the first.
-const MAX_HELD_BYTES: usize = 1 << 20;
-const MAX_FLOWS: usize = 1 << 20;
-
-/// Where the packets of one flow go.
-enum Course {
-    /// Its packets go to this kernel, and the last one did at this time.
-    Here(Instant),
-    /// Its packets wait, since this time.
-    Held { since: Instant, packets: Vec<Bytes>, bytes: usize },
-    /// Its packets go to the target.
-    Gone,
-}
-
-/// What the target gets, apart from the flows that are gone.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Passing {
-    Nothing,
-    NewConnections,
-    Everything,
-}
 
 struct Candidate {
-    id: ConnectionId,
-    client: SocketAddrV4,
-    first_passed_over: Option<Instant>,
+    connection: Accepted,
+    first_looked_at: Option<Instant>,
+}
+
+impl Candidate {
+    fn waited(&mut self, now: Instant) -> Duration {
+        now - *self.first_looked_at.get_or_insert(now)
+    }
 }
 
 pub(super) struct Diversion {
@@ -60,13 +49,16 @@ pub(super) struct Diversion {
     /// A pick waits for the next poll, so that its connections aren't held until they can be
     /// frozen.
     pub(super) pick_wanted: Option<usize>,
-    flows: FxHashMap<SocketAddrV4, Course>,
-    passing: Passing,
+    pub(super) steering: Steering,
+    /// Set by the first release.
+    pub(super) handshakes: Option<Handshakes>,
     waiting: VecDeque<Candidate>,
+    /// Those that are in a TLS handshake, or about to end. They have a queue of their own, so that
+    /// thousands of strangers don't thin out the players' batches.
+    unmovable: VecDeque<Candidate>,
     batch: Vec<Candidate>,
     /// The images of the batch, once it is frozen.
     images: Option<Vec<Option<Bytes>>>,
-    pub(super) for_target: Vec<Bytes>,
 }
 
 impl Diversion {
@@ -76,51 +68,36 @@ impl Diversion {
             tap,
             readable: true,
             pick_wanted: None,
-            flows: FxHashMap::default(),
-            passing: Passing::Nothing,
+            steering: Steering::new(door),
+            handshakes: None,
             waiting: VecDeque::new(),
+            unmovable: VecDeque::new(),
             batch: Vec::new(),
             images: None,
-            for_target: Vec::new(),
         };
-        table.at_door(door).for_each(|(id, client)| diversion.add(id, client));
+        let now = Instant::now();
+        table.at_door(door).for_each(|(id, client)| diversion.add(id, client, now));
         diversion
     }
 
-    pub(super) fn add(&mut self, id: ConnectionId, client: SocketAddrV4) {
-        self.waiting.push_back(Candidate { id, client, first_passed_over: None });
+    pub(super) fn add(&mut self, id: ConnectionId, client: SocketAddrV4, now: Instant) {
+        let connection = Accepted { id, client };
+        self.steering.add(connection, now);
+        self.waiting.push_back(Candidate { connection, first_looked_at: None });
     }
 
-    /// How many connections have yet to be picked, with some that have closed.
-    pub(super) fn left(&self) -> usize {
-        self.waiting.len()
+    /// How many connections have yet to be picked, with some that have closed. All the TCP
+    /// handshakes that may be under way count as one.
+    pub(super) fn left(&self, now: Instant) -> usize {
+        let half_open = self.handshakes.as_ref().is_some_and(|it| it.may_produce_more(now));
+        self.waiting.len() + self.unmovable.len() + usize::from(half_open)
     }
 
-    pub(super) fn steer_packets(&mut self, injector: &Injector, buffer: &mut [u8]) {
+    pub(super) fn steer_packets(&mut self, kernel: &Kernel, buffer: &mut [u8]) {
         let now = Instant::now();
         for _ in 0..PACKETS_PER_PASS {
-            let Some(bytes) = self.tap.read(buffer) else { return self.readable = false };
-            let Some(packet) = Packet::parse(bytes) else { continue };
-            if self.flows.len() >= MAX_FLOWS && !self.flows.contains_key(&packet.client) {
-                continue;
-            }
-            let flow = self.flows.entry(packet.client).or_insert(Course::Here(now));
-            let from = if packet.opens { Passing::NewConnections } else { Passing::Everything };
-            if matches!(flow, Course::Here(_)) && self.passing >= from {
-                *flow = Course::Gone;
-            }
-            match flow {
-                Course::Here(last) => {
-                    *last = now;
-                    injector.inject(self.door, packet.bytes);
-                }
-                Course::Held { bytes, .. } if *bytes > MAX_HELD_BYTES => {}
-                Course::Held { packets, bytes, .. } => {
-                    *bytes += packet.bytes.len();
-                    packets.push(Bytes::copy_from_slice(packet.bytes));
-                }
-                Course::Gone => self.for_target.push(Bytes::copy_from_slice(packet.bytes)),
-            }
+            let Some(packet) = self.tap.read(buffer) else { return self.readable = false };
+            self.steering.steer(packet, kernel, now);
         }
     }
 
@@ -128,122 +105,105 @@ impl Diversion {
         &mut self,
         most: usize,
         table: &mut Table,
-        injector: &Injector,
+        kernel: &Kernel,
     ) -> Vec<ConnectionId> {
         assert!(self.batch.is_empty(), "one batch at a time");
-        let (now, mut batch_bytes, mut restless) = (Instant::now(), 0, Vec::new());
+        let (now, mut batch_bytes, mut never_quiet) = (Instant::now(), 0, Vec::new());
+        self.review_unmovable(table, now);
         for _ in 0..self.waiting.len().min(most * LOOKS_PER_CONNECTION) {
             if self.batch.len() == most || batch_bytes >= BATCH_BYTES {
                 break;
             }
             let Some(mut candidate) = self.waiting.pop_front() else { break };
-            let waited = now - *candidate.first_passed_over.get_or_insert(now);
-            let quiet = match self.flows.get(&candidate.client) {
-                Some(Course::Here(since) | Course::Held { since, .. }) => now - *since >= QUIET,
-                None => true,
-                // The client has opened another connection from the same port.
-                Some(Course::Gone) => {
-                    table.abandon(candidate.id);
-                    continue;
-                }
-            };
-            match table.movability(candidate.id, waited) {
-                Movability::Ready { bytes } if quiet => {
+            let (connection, waited) = (candidate.connection, candidate.waited(now));
+            let is_quiet = self.steering.last_packet(connection).is_none_or(|at| now - at >= QUIET);
+            match table.movability(connection.id, waited) {
+                Movability::Ready { bytes } if is_quiet => {
                     batch_bytes += bytes;
-                    table.still(candidate.id);
-                    self.hold(candidate.client, now);
+                    table.still(connection.id);
+                    self.steering.hold(connection);
                     self.batch.push(candidate);
                 }
-                Movability::Ready { .. } if waited > PATIENCE && restless.len() < most => {
-                    restless.push(candidate)
+                Movability::Ready { .. } if waited > PATIENCE && never_quiet.len() < most => {
+                    never_quiet.push(candidate)
                 }
                 Movability::Ready { .. } => self.waiting.push_back(candidate),
                 Movability::Later => {
-                    self.let_through(candidate.client, injector);
-                    self.waiting.push_back(candidate);
+                    self.steering.stop_holding(connection, kernel);
+                    self.unmovable.push_back(candidate);
                 }
-                Movability::Ended => self.let_through(candidate.client, injector),
+                Movability::Ended => self.steering.stop_holding(connection, kernel),
             }
         }
-        // The next pick is soon only if this one is empty, so no flow is held for it otherwise.
-        for candidate in restless {
+        // The next pick is soon only if this one is empty, so nothing is held for it otherwise.
+        for candidate in never_quiet {
             if self.batch.is_empty() {
-                self.hold(candidate.client, now);
+                self.steering.hold(candidate.connection);
                 self.waiting.push_front(candidate);
             } else {
                 self.waiting.push_back(candidate);
             }
         }
-        self.batch.iter().map(|candidate| candidate.id).collect()
+        self.batch.iter().map(|candidate| candidate.connection.id).collect()
     }
 
-    fn hold(&mut self, client: SocketAddrV4, now: Instant) {
-        let flow = self.flows.entry(client).or_insert(Course::Here(now));
-        if let Course::Here(since) = *flow {
-            *flow = Course::Held { since, packets: Vec::new(), bytes: 0 };
+    /// Queues those that can move by now, and ends the handshakes that have had their time.
+    fn review_unmovable(&mut self, table: &mut Table, now: Instant) {
+        let is_overdue = self.handshakes.as_ref().is_some_and(|it| it.are_overdue(now));
+        if is_overdue {
+            self.steering.forward(Forwarding::Unaccepted);
         }
-    }
-
-    fn let_through(&mut self, client: SocketAddrV4, injector: &Injector) {
-        if let Some(flow) = self.flows.get_mut(&client)
-            && let Course::Held { packets, .. } = flow
-        {
-            packets.iter().for_each(|packet| injector.inject(self.door, packet));
-            *flow = Course::Here(Instant::now());
+        for _ in 0..self.unmovable.len().min(UNMOVABLE_LOOKS) {
+            let Some(mut candidate) = self.unmovable.pop_front() else { break };
+            let id = candidate.connection.id;
+            match table.movability(id, candidate.waited(now)) {
+                Movability::Ready { .. } => self.waiting.push_back(candidate),
+                Movability::Later if is_overdue && table.tag(id) == Some(0) => table.abandon(id),
+                Movability::Later => self.unmovable.push_back(candidate),
+                Movability::Ended => {}
+            }
         }
     }
 
     /// An image for each connection of the batch that has not ended.
     pub(super) fn freeze(&mut self, table: &mut Table) -> Vec<Option<Bytes>> {
-        let images = self.batch.iter().map(|candidate| table.freeze(candidate.id));
+        let images = self.batch.iter().map(|candidate| table.freeze(candidate.connection.id));
         self.images.insert(images.collect()).clone()
     }
 
-    pub(super) fn thaw(&mut self, table: &mut Table, injector: &Injector) {
+    pub(super) fn thaw(&mut self, table: &mut Table, kernel: &Kernel) {
         self.pick_wanted = None;
         let mut images = self.images.take().unwrap_or_default().into_iter();
         for candidate in self.batch.drain(..) {
-            table.thaw(candidate.id, images.next().flatten());
+            table.thaw(candidate.connection.id, images.next().flatten());
             self.waiting.push_back(candidate);
         }
-        // The next pick may be long in coming, so no flow stays held for it.
-        let held = self.flows.iter().filter(|(_, flow)| matches!(flow, Course::Held { .. }));
-        for client in held.map(|(client, _)| *client).collect::<Vec<_>>() {
-            self.let_through(client, injector);
-        }
+        // The next pick may be long in coming, so nothing stays held for it.
+        self.steering.stop_holding_all(kernel);
     }
 
-    pub(super) fn release(&mut self, table: &mut Table, injector: &Injector) {
-        self.passing = self.passing.max(Passing::NewConnections);
+    pub(super) fn release(&mut self, table: &mut Table, kernel: &Kernel) {
+        self.steering.forward(Forwarding::NewConnections);
+        self.handshakes.get_or_insert_with(|| Handshakes::new(Instant::now()));
         let images = self.images.take().unwrap_or_default();
         for (candidate, image) in mem::take(&mut self.batch).into_iter().zip(images) {
-            if image.is_none() {
-                self.let_through(candidate.client, injector);
-                continue;
-            }
-            table.free_reserved(candidate.id);
-            if let Some(Course::Held { packets, .. }) =
-                self.flows.insert(candidate.client, Course::Gone)
-            {
-                self.for_target.extend(packets);
+            if image.is_some() {
+                table.free_reserved(candidate.connection.id);
+                self.steering.moved(candidate.connection);
+            } else {
+                self.steering.stop_holding(candidate.connection, kernel);
             }
         }
     }
 
-    pub(super) fn pass_everything(&mut self) {
-        self.passing = Passing::Everything;
-    }
-
-    /// Serves every flow here again, with a batch given back if there is one.
-    pub(super) fn undo(&mut self, table: &mut Table, injector: &Injector) {
-        self.thaw(table, injector);
-        self.passing = Passing::Nothing;
-        self.flows.clear();
-        self.for_target.clear();
+    /// Serves every packet here again, and thaws the batch if there is one.
+    pub(super) fn undo(&mut self, table: &mut Table, kernel: &Kernel) {
+        self.thaw(table, kernel);
+        (self.steering, self.handshakes) = (Steering::new(self.door), None);
     }
 
     /// Ends the batch without bringing it back.
     pub(super) fn abandon(&mut self, table: &mut Table) {
-        self.batch.drain(..).for_each(|candidate| table.abandon(candidate.id));
+        self.batch.drain(..).for_each(|candidate| table.abandon(candidate.connection.id));
     }
 }

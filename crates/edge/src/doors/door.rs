@@ -11,12 +11,13 @@ use mio::Token;
 
 use super::{
     diversion::Diversion,
+    handshakes::Handshakes,
+    steering::Kernel,
     worker::{Job, Worker},
 };
 use crate::{
     EdgeEvent,
     connection::{Dormant, Flow, Table},
-    kernel::tap::Injector,
     listener::Listener,
 };
 
@@ -37,28 +38,41 @@ impl Door {
             let SocketAddr::V4(client) = client else { unreachable!("doors are IPv4") };
             let id =
                 table.accept(socket, (*client.ip()).into(), Some(Flow { door, client }), now)?;
-            self.diversion.iter_mut().for_each(|diversion| diversion.add(id, client));
+            self.diversion.iter_mut().for_each(|diversion| diversion.add(id, client, now));
             Ok(())
         });
     }
 
     /// Steers the packets that have come, and then picks a batch if one is wanted.
-    pub(super) fn poll(&mut self, table: &mut Table, injector: &Injector, buffer: &mut [u8]) {
+    pub(super) fn poll(&mut self, table: &mut Table, kernel: &Kernel, buffer: &mut [u8]) {
         let Some(diversion) = &mut self.diversion else { return };
         if diversion.readable {
-            diversion.steer_packets(injector, buffer);
+            diversion.steer_packets(kernel, buffer);
         }
         let wanted = diversion.pick_wanted.take();
         self.pass_on(table);
-        wanted.into_iter().for_each(|most| self.pick(most, table, injector));
+        wanted.into_iter().for_each(|most| self.pick(most, table, kernel));
     }
 
-    fn pick(&mut self, most: usize, table: &mut Table, injector: &Injector) {
+    /// Has the worker find out whether TCP handshakes are still under way here, if that is due.
+    pub(super) fn check_handshakes(&mut self, worker: &Worker) {
+        if self.handshakes().is_some_and(|it| it.start_check(Instant::now())) {
+            worker.submit(self.ownership, Job::FindHalfOpen);
+        }
+    }
+
+    pub(super) fn handshakes(&mut self) -> Option<&mut Handshakes> {
+        self.diversion.as_mut()?.handshakes.as_mut()
+    }
+
+    fn pick(&mut self, most: usize, table: &mut Table, kernel: &Kernel) {
         // Those who wait to be accepted count as left, so find out whether any do.
-        self.accept(table, Instant::now());
+        self.listener.note();
+        let now = Instant::now();
+        self.accept(table, now);
         let Some(diversion) = &mut self.diversion else { return };
-        let connections = diversion.pick(most, table, injector);
-        let left = diversion.left() + usize::from(self.listener.due.is_some());
+        let connections = diversion.pick(most, table, kernel);
+        let left = diversion.left(now) + usize::from(self.listener.due.is_some());
         table
             .events
             .push_back(EdgeEvent::Door(self.ownership, DoorEvent::Picked { connections, left }));
@@ -72,13 +86,13 @@ impl Door {
         table.events.insert(position, EdgeEvent::Door(self.ownership, event));
     }
 
-    pub(super) fn release(&mut self, table: &mut Table, injector: &Injector) {
-        self.diversion.iter_mut().for_each(|diversion| diversion.release(table, injector));
+    pub(super) fn release(&mut self, table: &mut Table, kernel: &Kernel) {
+        self.diversion.iter_mut().for_each(|diversion| diversion.release(table, kernel));
         self.pass_on(table);
     }
 
     fn pass_on(&mut self, table: &mut Table) {
-        let packets = self.diversion.as_mut().map(|diversion| mem::take(&mut diversion.for_target));
+        let packets = self.diversion.as_mut().map(|it| mem::take(&mut it.steering.for_target));
         if let Some(packets) = packets.filter(|packets| !packets.is_empty()) {
             table.events.push_back(EdgeEvent::Door(self.ownership, DoorEvent::Packets(packets)));
         }
@@ -106,13 +120,13 @@ impl Door {
     pub(super) fn end_diversion(
         &mut self,
         table: &mut Table,
-        injector: &Injector,
+        kernel: &Kernel,
         buffer: &mut [u8],
         worker: &Worker,
     ) {
         if let Some(mut diversion) = self.diversion.take() {
-            diversion.undo(table, injector);
-            diversion.steer_packets(injector, buffer);
+            diversion.undo(table, kernel);
+            diversion.steer_packets(kernel, buffer);
             worker.submit(self.ownership, Job::CloseTap(diversion.tap));
         }
     }

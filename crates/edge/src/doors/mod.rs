@@ -4,8 +4,10 @@
 
 mod diversion;
 mod door;
+mod handshakes;
 mod hook;
 mod packet;
+mod steering;
 mod worker;
 
 use std::{collections::BTreeMap, io, mem, ops::Range, time::Instant};
@@ -16,6 +18,7 @@ use mio::{Interest, Token, unix::SourceFd};
 use self::{
     diversion::Diversion,
     door::Door,
+    steering::{Forwarding, Kernel},
     worker::{Announcer, Job, Report, Worker},
 };
 use crate::{
@@ -24,6 +27,7 @@ use crate::{
     kernel::{
         arp::Arp,
         netlink, repair,
+        sockets::SocketFinder,
         tap::{Injector, Tap},
     },
     listener::{self, Listener},
@@ -36,7 +40,7 @@ pub(crate) struct Doors {
     /// The first is the worker's.
     tokens: Range<usize>,
     announcer: Announcer,
-    injector: Injector,
+    kernel: Kernel,
     worker: Worker,
     has_reports: bool,
     /// Whether the taps have been read in this pass.
@@ -57,8 +61,9 @@ impl Doors {
         Tap::open(&interface, [0; 4].into()).map_err(cannot("read packets from the interface"))?;
         netlink::add_rules(&interface).map_err(cannot("add routing rules"))?;
         let injector = Injector::open().map_err(cannot("send raw packets over loopback"))?;
+        let finder = SocketFinder::open().map_err(cannot("look up sockets"))?;
         let announcer = match hook {
-            Some(command) => Announcer::Hook(command),
+            Some(hook) => Announcer::Hook(hook),
             None => Announcer::Arp(Arp::start(&interface).map_err(cannot("answer ARP"))?),
         };
         let worker =
@@ -67,7 +72,7 @@ impl Doors {
             open: BTreeMap::new(),
             tokens,
             announcer,
-            injector,
+            kernel: Kernel { injector, finder },
             worker: worker.map_err(cannot("start a thread"))?,
             has_reports: false,
             steered: false,
@@ -94,7 +99,8 @@ impl Doors {
             return;
         }
         for door in self.open.values_mut() {
-            door.poll(table, &self.injector, &mut self.buffer);
+            door.poll(table, &self.kernel, &mut self.buffer);
+            door.check_handshakes(&self.worker);
         }
     }
 
@@ -118,7 +124,7 @@ impl Doors {
             (Report::Tapped(tap), Some(door)) => {
                 let source = &mut SourceFd(&tap.descriptor());
                 let registered = table.registry.register(source, door.token, Interest::READABLE);
-                door.end_diversion(table, &self.injector, &mut self.buffer, &self.worker);
+                door.end_diversion(table, &self.kernel, &mut self.buffer, &self.worker);
                 door.diversion = Some(Diversion::new(ownership.door.0, tap, table));
                 let Err(error) = registered else { return };
                 DoorEvent::Failed(format!("can't wait for its packets: {error}"))
@@ -127,12 +133,19 @@ impl Doors {
                 return self.worker.submit(ownership, Job::CloseTap(tap));
             }
             (Report::Delivering, Some(door)) => {
-                door.end_diversion(table, &self.injector, &mut self.buffer, &self.worker);
+                door.end_diversion(table, &self.kernel, &mut self.buffer, &self.worker);
                 DoorEvent::Opened { room: table.room() }
             }
             (Report::Diverted, Some(Door { diversion: Some(diversion), .. })) => {
-                DoorEvent::Diverted { connections: diversion.left() }
+                DoorEvent::Diverted { connections: diversion.left(Instant::now()) }
             }
+            (Report::HalfOpen(found_some), door) => {
+                let handshakes = door.and_then(Door::handshakes);
+                return handshakes
+                    .into_iter()
+                    .for_each(|it| it.checked(found_some, Instant::now()));
+            }
+            (Report::Probed(result), _) => DoorEvent::Probed(result.map_err(|it| it.to_string())),
             (Report::Announced, _) => DoorEvent::Announced,
             (Report::Failed(error), _) => DoorEvent::Failed(error.to_string()),
             (Report::Delivering | Report::Diverted, _) => return,
@@ -153,13 +166,11 @@ impl Doors {
         match action {
             DoorAction::Open => {
                 door.drop_restored(table);
-                door.diversion
-                    .iter_mut()
-                    .for_each(|diversion| diversion.undo(table, &self.injector));
+                door.diversion.iter_mut().for_each(|diversion| diversion.undo(table, &self.kernel));
                 self.worker.submit(ownership, Job::Deliver);
             }
             DoorAction::Announce => self.worker.submit(ownership, Job::Announce),
-            DoorAction::Answer(span) => {
+            DoorAction::AnswerArp(span) => {
                 if let Announcer::Arp(arp) = &self.announcer {
                     arp.hold(*address.ip(), Instant::now() + span);
                 }
@@ -170,17 +181,20 @@ impl Doors {
             }
             DoorAction::Freeze => door.freeze(table),
             DoorAction::Thaw => {
-                door.diversion.iter_mut().for_each(|it| it.thaw(table, &self.injector))
+                door.diversion.iter_mut().for_each(|it| it.thaw(table, &self.kernel))
             }
-            DoorAction::Release => door.release(table, &self.injector),
+            DoorAction::Release => door.release(table, &self.kernel),
             DoorAction::Yield => {
-                door.diversion.iter_mut().for_each(Diversion::pass_everything);
+                door.diversion
+                    .iter_mut()
+                    .for_each(|it| it.steering.forward(Forwarding::Everything));
                 self.stop_answering(ownership.door);
             }
+            DoorAction::Probe => self.worker.submit(ownership, Job::Probe),
             DoorAction::Restore(images) => door.restore(&images, table),
             DoorAction::Wake => door.restored.drain(..).for_each(|(id, one)| table.wake(id, one)),
             DoorAction::Inject(packets) => {
-                packets.iter().for_each(|packet| self.injector.inject(address, packet));
+                packets.iter().for_each(|packet| self.kernel.injector.inject(address, packet));
             }
             DoorAction::Close => self.close(ownership.door, table),
         }

@@ -1,40 +1,73 @@
-//! The little of IPv4 and TCP that steering needs.
+//! The little of IPv4, TCP and ICMP that steering needs.
 
 use std::net::SocketAddrV4;
 
+const IP_HEADER_BYTES: usize = 20;
 const TCP_HEADER_BYTES: usize = 20;
+const ICMP_HEADER_BYTES: usize = 8;
+const TCP: u8 = libc::IPPROTO_TCP as u8;
+const ICMP: u8 = libc::IPPROTO_ICMP as u8;
 const SYN: u8 = 0x02;
 const ACK: u8 = 0x10;
+/// The type of ICMP message by which a router says, among other things, that a packet was too big.
+const UNREACHABLE: u8 = 3;
 
 pub(super) struct Packet<'a> {
     pub(super) bytes: &'a [u8],
+    /// The far end of the connection that it concerns.
     pub(super) client: SocketAddrV4,
     /// Whether it asks for a new connection.
-    pub(super) opens: bool,
+    pub(super) is_syn: bool,
 }
 
 impl<'a> Packet<'a> {
-    /// Reads a packet as a tap saw it, and makes it fit to be handed to any kernel.
-    pub(super) fn parse(bytes: &'a mut [u8]) -> Option<Self> {
-        let header = *bytes.first_chunk::<20>()?;
-        let word = |at: usize| u16::from_be_bytes([header[at], header[at + 1]]);
-        let is_fragment = word(6) & 0x3fff != 0;
+    /// Reads a packet as a tap saw it, and makes it fit to be handed to any kernel. Returns `None`
+    /// unless it concerns a TCP connection at this port.
+    pub(super) fn parse(bytes: &'a mut [u8], door_port: u16) -> Option<Self> {
+        let header = *bytes.first_chunk::<IP_HEADER_BYTES>()?;
+        let is_fragment = word(&header, 6) & 0x3fff != 0;
         // Ethernet pads short frames.
-        let bytes = bytes.get_mut(..word(2).into()).filter(|_| !is_fragment)?;
-        let segment = bytes.get_mut(usize::from(header[0] & 0xf) * 4..)?;
-        let tcp = *segment.first_chunk::<TCP_HEADER_BYTES>()?;
+        let bytes = bytes.get_mut(..word(&header, 2).into()).filter(|_| !is_fragment)?;
+        let payload = bytes.get_mut(header_length(&header)..)?;
+        let (client, port, is_syn) = match header[9] {
+            TCP => {
+                let tcp = *payload.first_chunk::<TCP_HEADER_BYTES>()?;
+                complete_checksum(&header, payload);
+                (endpoint(&header[12..], &tcp), word(&tcp, 2), tcp[13] & (SYN | ACK) == SYN)
+            }
+            // It quotes the start of a packet that the door has sent.
+            ICMP if payload.first() == Some(&UNREACHABLE) => {
+                let quoted = payload.get(ICMP_HEADER_BYTES..)?;
+                let ip = quoted.first_chunk::<IP_HEADER_BYTES>().filter(|ip| ip[9] == TCP)?;
+                let ports = quoted.get(header_length(ip)..)?.first_chunk::<4>()?;
+                (endpoint(&ip[16..], &ports[2..]), word(ports, 0), false)
+            }
+            _ => return None,
+        };
+        (port == door_port).then_some(Self { bytes, client, is_syn })
+    }
+}
 
-        // A packet that never crossed a wire, or that the kernel merged from several, has only the
-        // pseudo-header's sum in its checksum field.
-        let pseudo_header = sum(&header[12..]) + libc::IPPROTO_TCP as u64 + segment.len() as u64;
-        if tcp[16..18] == fold(pseudo_header).to_be_bytes() {
-            segment[16..18].fill(0);
-            let checksum = !fold(pseudo_header + sum(segment));
-            segment[16..18].copy_from_slice(&checksum.to_be_bytes());
-        }
-        let address = [header[12], header[13], header[14], header[15]];
-        let client = SocketAddrV4::new(address.into(), u16::from_be_bytes([tcp[0], tcp[1]]));
-        Some(Self { bytes, client, opens: tcp[13] & (SYN | ACK) == SYN })
+fn header_length(header: &[u8; IP_HEADER_BYTES]) -> usize {
+    usize::from(header[0] & 0xf) * 4
+}
+
+fn word(bytes: &[u8], at: usize) -> u16 {
+    u16::from_be_bytes([bytes[at], bytes[at + 1]])
+}
+
+fn endpoint(address: &[u8], port: &[u8]) -> SocketAddrV4 {
+    SocketAddrV4::new([address[0], address[1], address[2], address[3]].into(), word(port, 0))
+}
+
+/// A segment that never crossed a wire, or that the kernel merged from several, has only the
+/// pseudo-header's sum in its checksum field.
+fn complete_checksum(header: &[u8; IP_HEADER_BYTES], segment: &mut [u8]) {
+    let pseudo_header = sum(&header[12..]) + u64::from(TCP) + segment.len() as u64;
+    if word(segment, 16) == fold(pseudo_header) {
+        segment[16..18].fill(0);
+        let checksum = !fold(pseudo_header + sum(segment));
+        segment[16..18].copy_from_slice(&checksum.to_be_bytes());
     }
 }
 
@@ -58,11 +91,16 @@ mod tests {
     #[test]
     fn random_packets_never_panic() {
         let mut rng = fastrand::Rng::with_seed(1);
-        let parsed = (0..100_000).filter(|_| {
-            let mut bytes: Vec<u8> = (0..rng.usize(8..90)).map(|_| rng.u8(..)).collect();
+        let mut parsed = [0, 0];
+        for _ in 0..200_000 {
+            let mut byte = || [0, 0, 0, UNREACHABLE, TCP, 0x45, rng.u8(..)][rng.usize(..7)];
+            let mut bytes: Vec<u8> = (0..90).map(|_| byte()).collect();
+            let protocol = rng.usize(..2);
             (bytes[2], bytes[3], bytes[6], bytes[7]) = (0, rng.u8(..90), 0x40, 0);
-            Packet::parse(&mut bytes).is_some()
-        });
-        assert!(parsed.count() > 0);
+            bytes[9] = [TCP, ICMP][protocol];
+            let length = rng.usize(8..=90);
+            parsed[protocol] += usize::from(Packet::parse(&mut bytes[..length], 0).is_some());
+        }
+        assert!(parsed.iter().all(|&count| count > 0), "{parsed:?}");
     }
 }

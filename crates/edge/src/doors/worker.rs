@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     io::{self, Read, Write},
+    net::{SocketAddrV4, TcpStream},
     sync::{Arc, mpsc},
     thread::{self, JoinHandle},
     time::Duration,
@@ -10,28 +11,34 @@ use std::{
 
 use decant_core::api::door::{DoorId, Ownership};
 use mio::{Interest, Registry, Token, unix::pipe};
+use socket2::SockRef;
 
-use super::hook;
+use crate::Hook;
 use crate::kernel::{
     self,
     arp::Arp,
     netlink::{self, Route},
+    sockets,
     tap::Tap,
 };
 
 /// An announcement can be lost, or be overtaken by the last answer of the old owner.
 const REPEATS_AFTER: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(950)];
+/// A probe that is lost is repeated by the protocol, so it need not wait for TCP to repeat it.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(900);
 
 #[derive(Clone)]
 pub(super) enum Announcer {
     Arp(Arc<Arp>),
-    Hook(Vec<String>),
+    Hook(Hook),
 }
 
 pub(super) enum Job {
     Deliver,
     Divert,
+    FindHalfOpen,
     Announce,
+    Probe,
     /// The door is closed. It is withdrawn if it was announced.
     Close,
     CloseTap(Tap),
@@ -43,7 +50,10 @@ pub(super) enum Report {
     /// forgives.
     Tapped(Tap),
     Diverted,
+    /// Whether some client may still be in its TCP handshake with this host.
+    HalfOpen(bool),
     Announced,
+    Probed(io::Result<()>),
     Failed(io::Error),
 }
 
@@ -80,7 +90,7 @@ impl Worker {
         let ((jobs, inbox), (outbox, reports)) = (mpsc::channel(), mpsc::channel());
         let reporter = Reporter { reports: outbox, bell: Arc::new(ring) };
         let mut state = State { interface, announcer, reporter, hooks: BTreeMap::new() };
-        let thread = thread::Builder::new().name("decant-doors".into()).spawn(move || {
+        let thread = spawn("decant-doors", move || {
             for (ownership, job) in inbox {
                 if let Err(error) = state.run(ownership, job) {
                     state.reporter.report(ownership, Err(error));
@@ -114,6 +124,17 @@ fn cannot(what: &'static str) -> impl Fn(io::Error) -> io::Error {
     move |error| io::Error::other(format!("can't {what}: {error}"))
 }
 
+fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+    thread::Builder::new().name(name.into()).spawn(work)
+}
+
+/// Connects to the door through the network, as a client does, and hangs up.
+fn probe(door: SocketAddrV4) -> io::Result<()> {
+    let socket = TcpStream::connect_timeout(&door.into(), PROBE_TIMEOUT)?;
+    // A reset leaves nothing behind on either host.
+    SockRef::from(&socket).set_linger(Some(Duration::ZERO))
+}
+
 struct State {
     interface: String,
     announcer: Announcer,
@@ -139,18 +160,33 @@ impl State {
                 kernel::wait_for_packets_in_flight();
                 self.reporter.report(ownership, Ok(Report::Diverted));
             }
+            Job::FindHalfOpen => {
+                // If the kernel won't say, the door waits as if there were some.
+                let found_some = sockets::has_half_open(ownership.door.0).unwrap_or(true);
+                self.reporter.report(ownership, Ok(Report::HalfOpen(found_some)));
+            }
+            Job::Probe => {
+                let reporter = self.reporter.clone();
+                let report = move |result| reporter.report(ownership, Ok(Report::Probed(result)));
+                let report_later = report.clone();
+                if let Err(error) =
+                    spawn("decant-probe", move || report_later(probe(ownership.door.0)))
+                {
+                    report(Err(error));
+                }
+            }
             Job::Announce => match self.announcer.clone() {
                 Announcer::Arp(arp) => {
                     self.announce_by_arp(arp, ownership).map_err(cannot("announce it by ARP"))?
                 }
-                Announcer::Hook(command) => self.run_hook(command, ownership, true)?,
+                Announcer::Hook(hook) => self.run_hook(hook, ownership, true)?,
             },
             Job::Close => {
                 route(Route::Discard)?;
                 let announced =
                     self.hooks.get(&ownership.door).is_some_and(|(_, announced)| *announced);
-                if let (Announcer::Hook(command), true) = (self.announcer.clone(), announced) {
-                    self.run_hook(command, ownership, false)?;
+                if let (Announcer::Hook(hook), true) = (self.announcer.clone(), announced) {
+                    self.run_hook(hook, ownership, false)?;
                 }
             }
             Job::CloseTap(tap) => drop(tap),
@@ -162,30 +198,26 @@ impl State {
         let address = *ownership.door.0.ip();
         arp.refresh_filter()?;
         arp.announce(address)?;
-        self.reporter.report(ownership, Ok(Report::Announced));
-        let repeat = move || {
+        let reporter = self.reporter.clone();
+        let confirm_and_repeat = move || {
+            reporter.report(ownership, arp.confirm(address).map(|()| Report::Announced));
             for pause in REPEATS_AFTER {
                 thread::sleep(pause);
                 let _ = arp.announce(address);
             }
         };
-        thread::Builder::new().name("decant-arp".into()).spawn(repeat).map(drop)
+        spawn("decant-arp", confirm_and_repeat).map(drop)
     }
 
     /// Hooks of different doors run side by side, and those of one door in order.
-    fn run_hook(
-        &mut self,
-        command: Vec<String>,
-        ownership: Ownership,
-        announce: bool,
-    ) -> io::Result<()> {
+    fn run_hook(&mut self, hook: Hook, ownership: Ownership, announce: bool) -> io::Result<()> {
         let (previous, reporter) = (self.hooks.remove(&ownership.door), self.reporter.clone());
-        let thread = thread::Builder::new().name("decant-hook".into()).spawn(move || {
+        let thread = spawn("decant-hook", move || {
             let _ = previous.map(|(thread, _)| thread.join());
             if announce {
-                let result = hook::run(&command, "announce", ownership);
+                let result = hook.run("announce", ownership);
                 reporter.report(ownership, result.map(|()| Report::Announced));
-            } else if let Err(error) = hook::run(&command, "withdraw", ownership) {
+            } else if let Err(error) = hook.run("withdraw", ownership) {
                 tracing::warn!(door = %ownership.door, "{error}");
             }
         })?;

@@ -8,6 +8,7 @@
 pub(crate) mod arp;
 pub(crate) mod netlink;
 pub(crate) mod repair;
+pub(crate) mod sockets;
 mod syscalls;
 pub(crate) mod tap;
 

@@ -1,9 +1,10 @@
-//! Routes and rules. Changing them takes a lock that all namespaces share, so never do it on the
-//! event loop.
+//! Routes and rules, and the netlink messages that carry them. Changing a route takes a lock that
+//! all namespaces share, so never do it on the event loop.
 
 use std::{
     io::{self, ErrorKind, Read},
-    net::{Ipv4Addr, SocketAddrV4},
+    iter,
+    net::Ipv4Addr,
 };
 
 use socket2::{Domain, Socket, Type};
@@ -23,9 +24,8 @@ const FRA_FWMARK: u16 = 10;
 const FRA_TABLE: u16 = 15;
 const FRA_IP_PROTO: u16 = 22;
 const FR_ACT_TO_TBL: u8 = 1;
-const SOCK_DESTROY: u16 = 21;
 const INET: u8 = libc::AF_INET as u8;
-const HEADER_BYTES: usize = 16;
+pub(super) const HEADER_BYTES: usize = 16;
 
 type Attribute<'a> = (u16, &'a [u8]);
 
@@ -78,25 +78,8 @@ fn replace_route(table: u32, to: Ipv4Addr, prefix: u8, route: Route) -> io::Resu
     request(libc::NETLINK_ROUTE, libc::RTM_NEWROUTE, flags, &header, &attributes)
 }
 
-/// Removes the kernel's TCP socket for this pair of addresses. It takes no shared lock.
-pub(super) fn destroy_socket(door: SocketAddrV4, client: SocketAddrV4) -> io::Result<()> {
-    let (any_state, no_cookie) = ([0xff; 4], [0xff; 8]);
-    let inet_diag_req_v2: [&[u8]; 10] = [
-        &[INET, libc::IPPROTO_TCP as u8, 0, 0],
-        &any_state,
-        &door.port().to_be_bytes(),
-        &client.port().to_be_bytes(),
-        &door.ip().octets(),
-        &[0; 12],
-        &client.ip().octets(),
-        &[0; 12],
-        &[0; 4],
-        &no_cookie,
-    ];
-    request(libc::NETLINK_SOCK_DIAG, SOCK_DESTROY, 0, &inet_diag_req_v2.concat(), &[])
-}
-
-fn request(
+/// Sends one request, and waits until the kernel has carried it out.
+pub(super) fn request(
     family: i32,
     kind: u16,
     flags: i32,
@@ -109,16 +92,42 @@ fn request(
         body.extend(*value);
         body.resize(body.len().next_multiple_of(4), 0);
     }
-    let length = ((HEADER_BYTES + body.len()) as u32).to_ne_bytes();
-    let flags = ((flags | libc::NLM_F_REQUEST | libc::NLM_F_ACK) as u16).to_ne_bytes();
-    let message = [&length[..], &kind.to_ne_bytes(), &flags, &[0; 8], &body].concat();
-
-    let mut socket = Socket::new(Domain::from(libc::AF_NETLINK), Type::RAW, Some(family.into()))?;
-    socket.send(&message)?;
+    let mut socket = open(family)?;
+    socket.send(&message(kind, flags | libc::NLM_F_ACK, &body))?;
     let mut answer = [0; HEADER_BYTES + 4];
     socket.read_exact(&mut answer)?;
-    match i32::from_ne_bytes(*answer.last_chunk().expect("the answer ends in an error number")) {
-        0 => Ok(()),
-        error => Err(io::Error::from_raw_os_error(-error)),
+    check(&answer)
+}
+
+pub(super) fn open(family: i32) -> io::Result<Socket> {
+    Socket::new(Domain::from(libc::AF_NETLINK), Type::RAW, Some(family.into()))
+}
+
+pub(super) fn message(kind: u16, flags: i32, body: &[u8]) -> Vec<u8> {
+    let length = ((HEADER_BYTES + body.len()) as u32).to_ne_bytes();
+    let flags = ((flags | libc::NLM_F_REQUEST) as u16).to_ne_bytes();
+    [&length[..], &kind.to_ne_bytes(), &flags, &[0; 8], body].concat()
+}
+
+/// The messages in one datagram from the kernel.
+pub(super) fn split(mut datagram: &[u8]) -> impl Iterator<Item = &[u8]> {
+    iter::from_fn(move || {
+        let length = u32::from_ne_bytes(*datagram.first_chunk()?) as usize;
+        let message = datagram.get(..length.max(HEADER_BYTES))?;
+        datagram = datagram.get(message.len().next_multiple_of(4)..).unwrap_or_default();
+        Some(message)
+    })
+}
+
+pub(super) fn kind(message: &[u8]) -> i32 {
+    u16::from_ne_bytes([message[4], message[5]]).into()
+}
+
+/// The error that a message from the kernel reports, if it does.
+pub(super) fn check(message: &[u8]) -> io::Result<()> {
+    let has_status = [libc::NLMSG_ERROR, libc::NLMSG_DONE].contains(&kind(message));
+    match message[HEADER_BYTES..].first_chunk().map(|bytes| i32::from_ne_bytes(*bytes)) {
+        Some(status @ ..0) if has_status => Err(io::Error::from_raw_os_error(-status)),
+        _ => Ok(()),
     }
 }

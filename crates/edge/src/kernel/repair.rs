@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use socket2::Socket;
 
 use super::{
-    netlink,
+    sockets,
     syscalls::{Queued, get, queued_bytes, set},
 };
 use crate::listener;
@@ -26,6 +26,10 @@ const RECEIVE_QUEUE: u32 = 1;
 const SEND_QUEUE: u32 = 2;
 const ESTABLISHED: u8 = 1;
 const MAX_SEGMENT_BYTES: usize = 64 << 10;
+/// The IPv4 and TCP headers, which count towards an MTU but not towards a segment's size.
+const HEADER_BYTES: u32 = 40;
+/// What the kernel accepts for `TCP_MAXSEG`.
+const SEGMENT_LIMITS: (u32, u32) = (88, 32_767);
 const SO_BUF_LOCK: i32 = 72;
 const RECEIVE_BUFFER_LOCKED: u32 = 2;
 
@@ -99,16 +103,23 @@ pub(crate) fn freeze(socket: TcpStream) -> io::Result<(TcpImage, BytesMut)> {
 }
 
 fn agreed_options(socket: &TcpStream) -> io::Result<Vec<[u32; 2]>> {
-    let [_, _, _, _, _, agreed, scales, _] = info(socket)?;
-    let [max_segment] = get(socket, SOL_TCP, libc::TCP_MAXSEG)?;
-    let (send_scale, receive_scale) = (u32::from(scales & 0xf), u32::from(scales >> 4));
-    let flagged = [
-        (1, [option::TIMESTAMPS, 0]),
-        (2, [option::SACK, 0]),
-        (4, [option::WINDOW_SCALE, send_scale | receive_scale << 16]),
+    let [_, _, _, _, _, flags, scales, _] = info(socket)?;
+    let [has_timestamps, has_sack, has_scaling] = [1, 2, 4].map(|flag| flags & flag != 0);
+    let scales =
+        if has_scaling { u32::from(scales & 0xf) | u32::from(scales >> 4) << 16 } else { 0 };
+    // A kernel can't be told a path's MTU, so the connection keeps it as a limit on its segments.
+    // Otherwise the target would lose a whole window of them before a router told it.
+    let [agreed_segment] = get(socket, SOL_TCP, libc::TCP_MAXSEG)?;
+    let [path_mtu] = get(socket, libc::SOL_IP, libc::IP_MTU).unwrap_or([u32::MAX]);
+    let max_segment = agreed_segment.min(path_mtu.saturating_sub(HEADER_BYTES));
+    let options = [
+        has_timestamps.then_some([option::TIMESTAMPS, 0]),
+        has_sack.then_some([option::SACK, 0]),
+        // Even a scale of 0 must be set, since the new socket picks one of its own.
+        Some([option::WINDOW_SCALE, scales]),
+        Some([option::MAX_SEGMENT, max_segment]),
     ];
-    let flagged = flagged.into_iter().filter(|(flag, _)| agreed & flag != 0);
-    Ok(flagged.map(|(_, option)| option).chain([[option::MAX_SEGMENT, max_segment]]).collect())
+    Ok(options.into_iter().flatten().collect())
 }
 
 /// The selected queue, and the sequence number of its first byte.
@@ -143,7 +154,7 @@ impl SilentSocket {
             if error.kind() != ErrorKind::AddrNotAvailable {
                 return Err(error);
             }
-            netlink::destroy_socket(door, client)?;
+            sockets::destroy(door, client)?;
             connect(&image, door, client)
         })?;
         set(&socket, SOL_TCP, libc::TCP_REPAIR_OPTIONS, image.options.as_flattened())?;
@@ -176,6 +187,13 @@ fn connect(image: &TcpImage, door: SocketAddrV4, client: SocketAddrV4) -> io::Re
     set(&socket, SOL_TCP, libc::TCP_QUEUE_SEQ, &[image.receive_sequence])?;
     set(&socket, SOL_TCP, libc::TCP_REPAIR_QUEUE, &[SEND_QUEUE])?;
     set(&socket, SOL_TCP, libc::TCP_QUEUE_SEQ, &[image.send_sequence])?;
+    // Connecting works out the size of segments and the largest window, and setting the agreed
+    // options afterwards changes neither.
+    if let Some(&[_, bytes]) = image.options.iter().find(|[kind, _]| *kind == option::MAX_SEGMENT) {
+        let (least, most) = SEGMENT_LIMITS;
+        set(&socket, SOL_TCP, libc::TCP_MAXSEG, &[bytes.clamp(least, most)])?;
+    }
+    socket.set_recv_buffer_size(listener::RECEIVE_BUFFER_BYTES)?;
     socket.bind(&door.into())?;
     socket.connect(&client.into())?;
     Ok(socket)

@@ -6,7 +6,7 @@ use std::{
     os::fd::{AsRawFd, RawFd},
 };
 
-use libc::{BPF_ABS, BPF_B, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W};
+use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W};
 use socket2::{Domain, SockFilter, Socket, Type};
 
 use super::{netlink::INJECTED_MARK, syscalls};
@@ -23,10 +23,6 @@ pub(super) mod filter {
 
     pub(crate) fn load_word(offset: i32) -> SockFilter {
         SockFilter::new((BPF_LD | BPF_W | BPF_ABS) as u16, 0, 0, offset as u32)
-    }
-
-    pub(crate) fn load_byte(offset: i32) -> SockFilter {
-        SockFilter::new((BPF_LD | BPF_B | BPF_ABS) as u16, 0, 0, offset as u32)
     }
 
     pub(crate) fn skip_unless(value: u32, instructions: u8) -> SockFilter {
@@ -50,18 +46,16 @@ pub(super) fn packet_socket(
     Ok(socket)
 }
 
-/// Gets a copy of every TCP packet for one address. Closing it takes milliseconds.
+/// Gets a copy of every IP packet for one address. Closing it takes milliseconds.
 #[derive(Debug)]
 pub(crate) struct Tap(Socket);
 
 impl Tap {
     pub(crate) fn open(interface: &str, door: Ipv4Addr) -> io::Result<Self> {
-        let (protocol_offset, destination_offset) = (9, 16);
+        let destination_offset = 16;
         let program = [
             filter::load_word(destination_offset),
-            filter::skip_unless(door.to_bits(), 5),
-            filter::load_byte(protocol_offset),
-            filter::skip_unless(libc::IPPROTO_TCP as u32, 3),
+            filter::skip_unless(door.to_bits(), 3),
             filter::load_word(libc::SKF_AD_OFF + libc::SKF_AD_PKTTYPE),
             filter::skip_unless(libc::PACKET_HOST.into(), 1),
             filter::KEEP,

@@ -2,7 +2,9 @@
 
 mod clients;
 mod connections;
+mod handshakes;
 mod moves;
 mod network;
+mod paths;
 mod proxies;
 mod server;

@@ -200,7 +200,7 @@ fn a_source_that_dies_after_a_release_resets_nothing() {
 fn an_address_expires_by_itself_and_can_be_taken_over() {
     let Some([a, b]) = two_hosts(None) else { return };
     let mut client = clients::connect(DOOR);
-    a.act(DoorAction::Answer(Duration::ZERO));
+    a.act(DoorAction::AnswerArp(Duration::ZERO));
     shell("ip neighbour flush dev br0");
     assert!(TcpStream::connect_timeout(&DOOR, SILENCE).is_err());
     b.open();

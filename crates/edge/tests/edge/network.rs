@@ -14,7 +14,7 @@ use decant_core::{
     api::door::{DoorAction, DoorEvent, DoorId, Ownership},
     ids::Generation,
 };
-use decant_edge::{DoorConfig, EdgeEvent, Limits};
+use decant_edge::{DoorConfig, EdgeEvent, Hook, Limits};
 use nix::{
     sched::{CloneFlags, unshare},
     unistd::gettid,
@@ -70,6 +70,7 @@ impl Host {
                  ip address add 10.0.0.{number}/24 dev eth0"
             ));
             let server = Server::start(config(Limits::default()));
+            let hook = hook.map(|command| Hook { command, timeout: PATIENCE });
             let doors = DoorConfig { interface: "eth0".into(), hook };
             server.with(|edge| edge.enable_doors(doors)).unwrap();
             server
@@ -99,7 +100,7 @@ impl Host {
     }
 
     pub(crate) fn announce(&self) {
-        self.act(DoorAction::Answer(PATIENCE * 10));
+        self.act(DoorAction::AnswerArp(PATIENCE * 10));
         assert_eq!(self.ask(DoorAction::Announce), DoorEvent::Announced);
     }
 

@@ -1,12 +1,14 @@
 //! The `[doors]` table.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     net::{Ipv4Addr, SocketAddr, SocketAddrV4},
-    num::NonZeroU16,
+    num::{NonZeroU16, NonZeroU32},
+    time::Duration,
 };
 
 use decant_core::api::door::{DoorId, DoorPool};
+use decant_edge::Hook;
 use serde::Deserialize;
 
 use super::ConfigError;
@@ -17,7 +19,23 @@ pub(crate) struct Doors {
     pub(crate) interface: String,
     port: NonZeroU16,
     addresses: BTreeSet<Ipv4Addr>,
-    pub(crate) hook: Option<Vec<String>>,
+    /// `HOST` or `HOST:PORT`, for the addresses that clients know by another.
+    #[serde(default)]
+    public_names: BTreeMap<Ipv4Addr, String>,
+    hook: Option<Vec<String>>,
+    hook_timeout_s: Option<NonZeroU32>,
+}
+
+/// Some providers take two minutes to move an address.
+const HOOK_TIMEOUT: Duration = Duration::from_secs(180);
+
+/// Whether this is a host's name or IPv4 address, with or without a port.
+fn is_public_name(name: &str) -> bool {
+    let (host, port) = name.split_once(':').unwrap_or((name, "1"));
+    let is_label = |label: &str| {
+        !label.is_empty() && label.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'-')
+    };
+    host.split('.').all(is_label) && port.parse::<NonZeroU16>().is_ok()
 }
 
 impl Doors {
@@ -38,11 +56,33 @@ impl Doors {
         if self.hook.as_ref().is_some_and(Vec::is_empty) {
             return Err(ConfigError::key("doors.hook", "name a program, or leave the key out"));
         }
+        for (address, name) in &self.public_names {
+            let problem = if !self.addresses.contains(address) {
+                format!("{address} is not one of doors.addresses")
+            } else if !is_public_name(name) {
+                format!("write HOST or HOST:PORT, such as door-1.example.com, and not {name:?}")
+            } else {
+                continue;
+            };
+            return Err(ConfigError::key("doors.public_names", problem));
+        }
         Ok(())
+    }
+
+    pub(crate) fn hook(&self) -> Option<Hook> {
+        let timeout =
+            self.hook_timeout_s.map_or(HOOK_TIMEOUT, |it| Duration::from_secs(it.get().into()));
+        Some(Hook { command: self.hook.clone()?, timeout })
     }
 
     pub(super) fn pool(&self, tls: bool) -> DoorPool {
         let door = |&address| DoorId(SocketAddrV4::new(address, self.port.get()));
-        DoorPool { doors: self.addresses.iter().map(door).collect(), tls }
+        let with_port = |(address, name): (_, &String)| {
+            let name =
+                if name.contains(':') { name.clone() } else { format!("{name}:{}", self.port) };
+            (door(address), name)
+        };
+        let public_names = self.public_names.iter().map(with_port).collect();
+        DoorPool { doors: self.addresses.iter().map(door).collect(), tls, public_names }
     }
 }

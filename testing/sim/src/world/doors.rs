@@ -40,19 +40,23 @@ fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> T {
 }
 
 impl World {
-    /// A flow's packets go to whoever the network thinks has the door.
-    pub(super) fn knock(&mut self, id: DoorId, flow: FlowId) -> Verdict {
+    /// Whoever the network thinks has the door, or else whoever answers for it.
+    fn route_to(&mut self, id: DoorId) -> Option<(NodeId, Host)> {
         let serves =
             |node| self.host_of(node).filter(|_| self.doors.open.contains_key(&(id, node)));
         let learned = self.doors.learned.get(&id).and_then(|&node| Some((node, serves(node)?)));
         let mut answers = self.doors.answering_until.iter();
-        let found = learned.or_else(|| {
+        let (node, host) = learned.or_else(|| {
             answers.find_map(|(&(door, node), &until)| {
                 (door == id && until > self.now()).then_some((node, serves(node)?))
             })
-        });
-        let Some((node, host)) = found else { return Ok(()) };
+        })?;
         self.doors.learned.insert(id, node);
+        Some((node, host))
+    }
+
+    pub(super) fn knock(&mut self, id: DoorId, flow: FlowId) -> Verdict {
+        let Some((node, host)) = self.route_to(id) else { return Ok(()) };
         let door = &self.doors.open[&(id, node)];
         if door.passing && self.sockets_of(flow).all(|(_, socket)| socket.host != host) {
             self.post(host, Event::Door(door.ownership, DoorEvent::Packets(vec![pack(&flow)])));
@@ -93,9 +97,16 @@ impl World {
                 self.agenda.after(delay, Happening::Announced(node, ownership));
                 None
             }
-            Answer(span) => {
+            AnswerArp(span) => {
                 self.doors.answering_until.insert(key, self.now() + span.as_micros() as Micros);
                 None
+            }
+            Probe => {
+                let reached = self.route_to(ownership.door).map(|(node, _)| node);
+                if reached == Some(node) {
+                    self.post(host, Event::Door(ownership, DoorEvent::Packets(Vec::new())));
+                }
+                Some(DoorEvent::Probed(reached.map(drop).ok_or("no answer".into())))
             }
             Close => {
                 self.doors.open.remove(&key);
