@@ -1,7 +1,7 @@
 # Tested: see ../README.md. It fits the API's schemas, and has not been applied to a cluster.
 #
 # It needs an etcd of your own (never the one behind Kubernetes), and the credentials:
-#   decant credentials keys --door play.example.com --door '*.play.example.com'
+#   decant credentials keys --door play.example.com
 #   mv keys/ca.key SOMEWHERE_SAFE
 #   kubectl create secret generic decant --from-file=keys
 #
@@ -10,7 +10,8 @@
 #     --from-literal=AWS_ACCESS_KEY_ID=... --from-literal=AWS_SECRET_ACCESS_KEY=...
 #
 # A pod's address can't move, so there are no doors here: in a drain the client libraries hand over
-# to another node. For that they must reach each node directly, which is what hostPort is for.
+# to another node, through the load balancer's one URL. TLS passes through it to the nodes.
+# docs/networks.md says what to change if it ends TLS or hides the client's address.
 apiVersion: v1
 kind: ConfigMap
 metadata:
@@ -25,7 +26,11 @@ data:
     peers.listen = "$POD_IP:7400"
     admin.listen = "$POD_IP:7480"
     clients.listen = "$POD_IP:7443"
-    clients.url = "$CLIENT_URL"
+    # A client that can't hand over is closed in time, or the pod would be killed.
+    clients.cut_after_ms = 80000
+    balancer.url = "$PUBLIC_URL"
+    # The cloud's load balancer must notice within this time that a machine's pod is leaving.
+    balancer.notice_ms = 25000
     directory.etcd = [$ETCD]
     snapshots.url = "$SNAPSHOTS"
     log.format = "json"
@@ -42,7 +47,7 @@ spec:
   ports:
     - { name: admin, port: 7480 }
 ---
-# Where clients connect first.
+# Where clients connect, and hand over.
 apiVersion: v1
 kind: Service
 metadata:
@@ -50,6 +55,7 @@ metadata:
 spec:
   type: LoadBalancer
   # Otherwise a connection passes through another machine, and breaks when that one is drained.
+  # It also keeps the client's address.
   externalTrafficPolicy: Local
   selector: { app: decant }
   ports:
@@ -85,6 +91,11 @@ spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext: { runAsNonRoot: true, runAsUser: 10001, fsGroup: 10001 }
+      # This keeps two nodes, and so two copies of a log, off one machine.
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - { topologyKey: kubernetes.io/hostname, labelSelector: { matchLabels: { app: decant } } }
       containers:
         - name: game
           image: arcade
@@ -94,9 +105,8 @@ spec:
           env:
             - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
-            - { name: MACHINE, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
-            # Players must be able to reach this name, and door.pem must be valid for it.
-            - { name: CLIENT_URL, value: "wss://$(MACHINE).play.example.com:7443/" }
+            # This name must lead to the Service decant-clients, and door.pem must be valid for it.
+            - { name: PUBLIC_URL, value: "wss://play.example.com/" }
             - { name: ETCD, value: '"http://etcd-0.etcd:2379", "http://etcd-1.etcd:2379", "http://etcd-2.etcd:2379"' }
             - { name: SNAPSHOTS, value: "s3://my-bucket/decant" }
             - { name: DATA, value: /var/lib/decant/node }
@@ -106,12 +116,14 @@ spec:
             - { name: DECANT_CREDENTIALS, value: /etc/decant/credentials }
           ports:
             - { name: peers, containerPort: 7400 }
-            # This also keeps two nodes, and so two copies of a log, off one machine.
-            - { name: clients, containerPort: 7443, hostPort: 7443 }
+            - { name: clients, containerPort: 7443 }
             - { name: admin, containerPort: 7480 }
+          # The load balancer is told of a terminating pod at once. What it still sends is delivered
+          # only while this probe passes, so the probe must take longer to fail than notice_ms.
           readinessProbe:
             httpGet: { path: /readyz, port: admin, scheme: HTTPS }
             periodSeconds: 2
+            failureThreshold: 15
           # The node's own watchdog acts first, and knows which actor is to blame.
           livenessProbe:
             httpGet: { path: /healthz, port: admin, scheme: HTTPS }

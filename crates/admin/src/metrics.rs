@@ -149,6 +149,7 @@ fn counters(node: &NodeStatus) -> Vec<Figure<u64>> {
         ("turns", "Turns run", all.turns),
         ("actors_moved", "Actors handed to other nodes", all.actors_moved),
         ("sockets_moved", "Sockets handed to other nodes", all.sockets_moved),
+        ("connections_cut", "Connections that drains have closed", all.connections_cut),
         ("moves_aborted", "Moves that were undone", all.moves_aborted),
         ("moves_refused", "Moves refused for want of the directory", all.moves_refused),
         ("claims_in_doubt", "Claims whose outcome stayed unknown", all.claims_in_doubt),

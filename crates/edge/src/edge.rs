@@ -19,6 +19,7 @@ use crate::{
     doors::Doors,
     listener::{self, Listener},
     tls::Acceptor,
+    websocket::{NORMAL_CLOSURE, SERVICE_RESTART},
 };
 
 /// Tokens at the start of the range that are not for connections.
@@ -170,7 +171,16 @@ impl Edge {
 
     /// Writes what is queued, and closes. No more events come for this connection.
     pub fn close(&mut self, connection: ConnectionId) {
-        self.table.close(connection);
+        self.close_with(connection, NORMAL_CLOSURE);
+    }
+
+    /// The same with WebSocket's code 1012, which tells the client to connect again.
+    pub fn cut(&mut self, connection: ConnectionId) {
+        self.close_with(connection, SERVICE_RESTART);
+    }
+
+    fn close_with(&mut self, connection: ConnectionId, code: u16) {
+        self.table.close(connection, code);
         self.table.events.retain(|event| match *event {
             EdgeEvent::Message { connection: other, .. }
             | EdgeEvent::Congested(other)

@@ -161,8 +161,12 @@ pub(crate) fn progress(drain: &DrainStatus) -> String {
     if drain.safe {
         let (actors, connections) =
             (count(drain.actors_at_start), count(drain.connections_at_start));
+        let cut = match drain.connections_cut {
+            0 => String::new(),
+            cut => format!(", cut: {}", count(cut)),
+        };
         return format!(
-            "safe to switch off after {seconds:.1} s (actors: {actors}, connections: {connections})"
+            "safe to switch off after {seconds:.1} s (actors: {actors}, connections: {connections}{cut})"
         );
     }
     let (actors, connections) = (count(drain.actors_left), count(drain.connections_left));
@@ -172,6 +176,10 @@ pub(crate) fn progress(drain: &DrainStatus) -> String {
     );
     match &drain.blocked {
         Some(why) => format!("blocked: {why} ({left})"),
+        None if drain.notice_left_ms > 0 => {
+            let notice = drain.notice_left_ms.div_ceil(1000);
+            format!("{left}; the load balancer has {notice} s more to notice")
+        }
         None => left,
     }
 }

@@ -78,4 +78,6 @@ pub enum ClientAction {
     Meter { subject: SubjectId, backend: bool },
     /// Flush and close. No `Closed` event is needed afterwards.
     Close,
+    /// The same with WebSocket's code 1012, which tells a client to connect again.
+    Cut,
 }

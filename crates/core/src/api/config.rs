@@ -80,6 +80,19 @@ pub struct Config {
     pub doors: DoorPool,
     /// What one subject may use of this node.
     pub access: AccessLimits,
+    /// The load balancer that clients come through, if there is one.
+    pub balancer: Option<Balancer>,
+    /// How far into a drain the clients that are still connected are cut. Without this it waits.
+    pub cut_clients_after: Option<Duration>,
+}
+
+/// A load balancer in front of all nodes.
+#[derive(Debug, Clone)]
+pub struct Balancer {
+    /// What clients dial, and hand over through.
+    pub url: String,
+    /// How long after a drain has begun it may still send clients to that node.
+    pub notice: Duration,
 }
 
 impl Default for Config {
@@ -98,6 +111,8 @@ impl Default for Config {
             hold_points: false,
             doors: DoorPool::default(),
             access: AccessLimits::default(),
+            balancer: None,
+            cut_clients_after: None,
         }
     }
 }

@@ -214,6 +214,10 @@ pub struct DrainStatus {
     pub connections_at_start: u64,
     /// Connections still here.
     pub connections_left: u64,
+    /// Connections that were closed because they could neither move nor hand over in time.
+    pub connections_cut: u64,
+    /// What is left of the time that the load balancer gets to notice. Handovers begin after it.
+    pub notice_left_ms: u64,
     /// Segments of logs that still count on this node's disk.
     pub copies_left: u64,
     /// Why it can't go on just now.
@@ -259,6 +263,8 @@ pub struct Counters {
     pub claims_in_doubt: u64,
     /// Connections handed to other nodes with their sockets.
     pub sockets_moved: u64,
+    /// Connections that drains have closed. Each of their clients had to reconnect.
+    pub connections_cut: u64,
     /// Redirects received.
     pub redirects: u64,
     /// The most redirects that one message got while its sender knew of no newer move.

@@ -6,11 +6,11 @@
 mod admission;
 mod channel;
 mod connection;
+mod handover;
 mod renewal;
 mod subjects;
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use bytes::Bytes;
 use decant_wire::{Channel, Code, DoorFrame, Failure};
@@ -32,8 +32,6 @@ use crate::time::WallTime;
 const REFRESHES_PER_TIMEOUT: u32 = 3;
 /// How many other nodes a client is told of.
 const DOORS_NAMED: usize = 4;
-/// A client that was asked to hand over, and is still here, is asked again.
-const ASK_AGAIN_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Gateway {
@@ -45,6 +43,7 @@ pub(crate) struct Gateway {
     joins: Buckets,
     /// When each connection is next told that its token expires.
     reminders: BTreeSet<(WallTime, ConnectionId)>,
+    replaced: handover::Replaced,
     /// Where the refresh goes on. It walks by actor id, so that each tick concerns few owners.
     refreshed_upto: u128,
 }
@@ -102,13 +101,13 @@ impl Gateway {
     }
 
     /// Adds a connection, unless this node has a newer one of the same session.
-    fn insert(&mut self, cx: &mut Context, id: ConnectionId, connection: Connection) -> bool {
+    fn insert(&mut self, cx: &mut Context, id: ConnectionId, mut connection: Connection) -> bool {
         if let Some(&other) = self.by_session.get(&connection.session) {
             if self.connections[&other].epoch.connection > connection.epoch.connection {
                 refuse(cx, id, superseded());
                 return false;
             }
-            self.fail(cx, other, superseded());
+            self.replace(cx, other, &mut connection);
         }
         self.by_session.insert(connection.session, id);
         self.subjects.add(SubjectId::of(&connection.grant.subject), id);
@@ -166,6 +165,7 @@ impl Gateway {
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         self.subjects.expire(cx.now.instant);
         self.send_reminders(cx);
+        self.close_replaced(cx);
         self.indexes.watched.retain(|&(id, channel)| {
             self.connections.get_mut(&id).is_some_and(|connection| connection.tick(cx, channel))
         });
@@ -213,40 +213,14 @@ impl Gateway {
     pub(crate) fn discard(cx: &mut Context, exported: &[u8]) {
         postcard::from_bytes::<Connection>(exported).iter().for_each(|it| it.hang_up(cx));
     }
-
-    /// Asks up to `count` clients that can resume to do so elsewhere, unless they were just asked.
-    pub(crate) fn hand_over(&mut self, cx: &mut Context, count: usize) {
-        let now = cx.now.instant;
-        let able =
-            self.connections.iter_mut().filter(|(_, it)| !it.plain && it.ask_again_at <= now);
-        for (&id, connection) in able.take(count) {
-            (connection.asked, connection.ask_again_at) =
-                (connection.asked + 1, cx.after(ASK_AGAIN_AFTER));
-            let doors = other_doors(cx);
-            send(cx, id, DoorFrame::Handover { doors });
-        }
-    }
-
-    /// Why clients that are to hand over are still here.
-    pub(crate) fn obstacle(&self) -> Option<String> {
-        let count =
-            |is: fn(&Connection) -> bool| self.connections.values().filter(|it| is(it)).count();
-        match (count(|it| it.plain), count(|it| it.asked > 1)) {
-            (0, 0) => None,
-            (0, slow) => Some(format!(
-                "{slow} clients were asked to hand over and haven't; \
-                 see that they can reach the other nodes, and that the certificate names those"
-            )),
-            (plain, _) => Some(format!(
-                "{plain} clients can't hand over and their sockets can't move, \
-                 so switching off would cut them"
-            )),
-        }
-    }
 }
 
-/// A few places to connect to, picked at random: other nodes' doors, or else the nodes themselves.
+/// Where else to connect: the load balancer, or else a few of the other nodes' doors picked at
+/// random, or else those nodes themselves.
 fn other_doors(cx: &mut Context) -> Vec<String> {
+    if let Some(balancer) = &cx.config.balancer {
+        return vec![balancer.url.clone()];
+    }
     let doors = crate::doors::some_urls(cx, DOORS_NAMED);
     if !doors.is_empty() {
         return doors;

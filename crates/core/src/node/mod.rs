@@ -60,6 +60,8 @@ pub struct Node {
     /// How many passes in a row have left no time for bulk work.
     full_passes: u32,
     disk_failure: Option<String>,
+    /// When it last took a client.
+    last_login: Instant,
 }
 
 impl Node {
@@ -91,6 +93,7 @@ impl Node {
             planned: (0, now.instant),
             full_passes: 0,
             disk_failure: None,
+            last_login: Instant::default(),
             cx,
         }
     }
@@ -375,7 +378,7 @@ impl Node {
         Remains {
             actors: self.host.actor_count(),
             connections: self.gateway.connection_count(),
-            working: self.has_work() || !self.chain.is_closed(),
+            working: self.has_work() || !self.chain.is_closed() || self.expects_clients(),
         }
     }
 }

@@ -20,14 +20,19 @@ impl Node {
         NodeStatus {
             name: cx.me.name.clone(),
             id: cx.me.id,
-            ready: self.membership.is_joined() && self.log.is_open(),
+            ready: self.membership.is_joined() && self.log.is_open() && !self.is_stranded(),
             ranges: host.shards().map(|shard| shard.record.range).collect(),
             actors,
             remnants,
             state_bytes: host.census.state_bytes,
             connections: self.gateway.connection_count(),
             backlog: host.backlog(),
-            drain: self.placement.drain.status(cx, self.remains(), self.drain_obstacle()),
+            drain: self.placement.drain.status(
+                cx,
+                self.remains(),
+                self.notice_left(),
+                self.drain_obstacle(),
+            ),
             moves,
             parked: parked.map(|(_, parked)| parked.clone()),
             hottest: host.census.hottest.clone(),
@@ -38,8 +43,7 @@ impl Node {
 
     fn drain_obstacle(&self) -> Option<String> {
         let objection = self.placement.last_objection.as_ref().map(ToString::to_string);
-        let of_clients = || self.drains_by_handover().then(|| self.gateway.obstacle()).flatten();
-        objection.or_else(|| self.doors.obstacle(&self.cx)).or_else(of_clients)
+        objection.or_else(|| self.doors.obstacle(&self.cx)).or_else(|| self.obstacle_of_clients())
     }
 
     /// Each node tells of its own actors, or all would have the problem.

@@ -23,7 +23,7 @@ const WRITERS_LAG: Duration = Duration::from_secs(1);
 pub(crate) struct Remains {
     pub(crate) actors: u64,
     pub(crate) connections: u64,
-    /// Whether it still has a shard, a move, a door or a log of its own.
+    /// Whether it still has a shard, a move, a door or a log of its own, or expects clients.
     pub(crate) working: bool,
 }
 
@@ -33,6 +33,7 @@ struct Run {
     /// Of having no actor and no connection.
     unloaded: Spell,
     empty: bool,
+    connections_cut: u64,
     safe_at: Option<Instant>,
 }
 
@@ -52,6 +53,7 @@ impl Drain {
                 at_start,
                 unloaded: Spell::default(),
                 empty: false,
+                connections_cut: 0,
                 safe_at: None,
             });
             cx.cordoned = true;
@@ -61,6 +63,24 @@ impl Drain {
 
     pub(crate) fn cancel(&mut self, cx: &mut Context) {
         (self.run, cx.cordoned) = (None, false);
+    }
+
+    /// How long ago it was ordered.
+    pub(crate) fn age(&self, cx: &Context) -> Option<Duration> {
+        self.run.as_ref().map(|run| cx.now.instant.since(run.began))
+    }
+
+    /// Whether the node was found empty, so that nothing new may come to it.
+    pub(crate) fn is_over(&self) -> bool {
+        self.run.as_ref().is_some_and(|run| run.empty || run.safe_at.is_some())
+    }
+
+    pub(crate) fn connections_at_start(&self) -> u64 {
+        self.run.as_ref().map_or(0, |run| run.at_start.connections)
+    }
+
+    pub(crate) fn note_cut(&mut self, connections: u64) {
+        self.run.iter_mut().for_each(|run| run.connections_cut += connections);
     }
 
     /// Brings the directory in line with this node's standing. Returns whether that just changed.
@@ -113,6 +133,7 @@ impl Drain {
         &self,
         cx: &Context,
         remains: Remains,
+        notice_left: Duration,
         blocked: Option<String>,
     ) -> Option<DrainStatus> {
         let run = self.run.as_ref()?;
@@ -125,6 +146,8 @@ impl Drain {
             actors_left: remains.actors,
             connections_at_start: run.at_start.connections,
             connections_left: remains.connections,
+            connections_cut: run.connections_cut,
+            notice_left_ms: notice_left.as_millis() as u64,
             copies_left: copies_kept(cx),
             blocked: blocked.or_else(|| late_writers(cx, run)).filter(|_| run.safe_at.is_none()),
         })

@@ -58,8 +58,8 @@ impl Stream {
     }
 
     /// Adds the goodbyes of both layers to the output.
-    pub(super) fn end(&mut self) {
-        self.websocket.close();
+    pub(super) fn end(&mut self, code: u16) {
+        self.websocket.close(code);
         if let (Ok(()), Some(tls)) = (self.seal(), &mut self.tls) {
             tls.end(&mut self.output);
         }

@@ -59,7 +59,8 @@ pub(crate) struct WebSocket {
     unfinished: Option<(Kind, BytesMut)>,
 }
 
-const NORMAL_CLOSURE: u16 = 1000;
+pub(crate) const NORMAL_CLOSURE: u16 = 1000;
+pub(crate) const SERVICE_RESTART: u16 = 1012;
 
 impl WebSocket {
     /// Handles the request, or one frame. `greet` sees the request's headers, and returns lines to
@@ -99,8 +100,8 @@ impl WebSocket {
         self.input.len() + self.unfinished.as_ref().map_or(0, |(_, bytes)| bytes.len())
     }
 
-    pub(crate) fn close(&mut self) {
-        self.end(NORMAL_CLOSURE, "");
+    pub(crate) fn close(&mut self, code: u16) {
+        self.end(code, "");
     }
 
     fn end(&mut self, code: u16, reason: &str) {

@@ -80,6 +80,7 @@ impl Translator {
             ClientAction::ResumeReading => self.edge.resume(connection),
             ClientAction::Meter { .. } => {}
             ClientAction::Close => self.edge.close(connection),
+            ClientAction::Cut => self.edge.cut(connection),
         }
     }
 

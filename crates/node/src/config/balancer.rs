@@ -1,21 +1,35 @@
 //! The `[balancer]` table.
 
-use std::net::IpAddr;
+use std::{net::IpAddr, time::Duration};
 
+use decant_core::api::config;
 use decant_edge::{Forwarding, Proxies};
 use ipnet::IpNet;
 use serde::Deserialize;
 
-use super::{ConfigError, check::require};
+use super::{
+    ConfigError,
+    check::{check_url, require},
+};
+
+/// A longer notice would leave too little of a drain's 90 s for the handovers.
+const LONGEST_NOTICE_MS: u64 = 60_000;
 
 #[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Balancer {
+    url: String,
+    #[serde(default = "default_notice_ms")]
+    pub(super) notice_ms: u64,
     #[serde(default)]
     trusted: Vec<Network>,
     #[serde(default)]
     proxy_protocol: bool,
     header: Option<String>,
+}
+
+fn default_notice_ms() -> u64 {
+    15_000
 }
 
 #[derive(Debug, Clone, Deserialize)]
@@ -33,6 +47,12 @@ impl TryFrom<String> for Network {
 
 impl Balancer {
     pub(super) fn check(&self) -> Result<(), ConfigError> {
+        check_url("balancer.url", &self.url)?;
+        require(
+            self.notice_ms <= LONGEST_NOTICE_MS,
+            "balancer.notice_ms",
+            "a drain can allow a minute at most; have the balancer check health more often",
+        )?;
         let both = self.proxy_protocol && self.header.is_some();
         require(!both, "balancer.header", "set either this or balancer.proxy_protocol")?;
         let forwards = self.proxy_protocol || self.header.is_some();
@@ -50,6 +70,10 @@ impl Balancer {
             "balancer.header",
             "write the name of a header, such as X-Forwarded-For",
         )
+    }
+
+    pub(super) fn settings(&self) -> config::Balancer {
+        config::Balancer { url: self.url.clone(), notice: Duration::from_millis(self.notice_ms) }
     }
 
     pub(crate) fn proxies(&self) -> Proxies {

@@ -8,6 +8,11 @@ pub(super) fn require(holds: bool, key: &str, problem: &str) -> Result<(), Confi
     if holds { Ok(()) } else { Err(ConfigError::key(key, problem)) }
 }
 
+pub(super) fn check_url(key: &str, url: &str) -> Result<(), ConfigError> {
+    let websocket = url.starts_with("wss://") || url.starts_with("ws://");
+    require(websocket, key, "it must start with wss:// or ws://")
+}
+
 impl Config {
     pub(super) fn check(&self) -> Result<(), ConfigError> {
         // Both end up in keys of the directory and in URLs.
@@ -20,6 +25,12 @@ impl Config {
         let alone = self.balancer.is_none() || self.doors.is_none();
         require(alone, "balancer", "sockets can't move behind a balancer, so leave [doors] out")?;
         self.balancer.iter().try_for_each(|balancer| balancer.check())?;
+        let notice_ms = self.balancer.as_ref().map_or(0, |balancer| balancer.notice_ms);
+        require(
+            self.clients.cut_after_ms.is_none_or(|limit| limit > notice_ms),
+            "clients.cut_after_ms",
+            "it must be above 0 and above balancer.notice_ms, or no client could hand over first",
+        )?;
         self.check_directory()?;
         self.check_numbers()
     }
@@ -32,11 +43,9 @@ impl Config {
             require(!address.ip().is_unspecified(), key, wildcard)?;
         }
         match &self.clients.url {
+            None if self.balancer.is_some() => Ok(()),
             None => require(!self.clients.listen.ip().is_unspecified(), "clients.url", wildcard),
-            Some(url) => {
-                let websocket = url.starts_with("wss://") || url.starts_with("ws://");
-                require(websocket, "clients.url", "it must start with wss:// or ws://")
-            }
+            Some(url) => check_url("clients.url", url),
         }
     }
 

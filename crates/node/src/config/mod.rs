@@ -11,6 +11,7 @@ use std::{
     fs,
     net::SocketAddr,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 pub(crate) use secrets::{Certificates, Secrets};
@@ -92,6 +93,7 @@ pub(crate) struct Clients {
     pub(crate) listen: SocketAddr,
     pub(crate) url: Option<String>,
     tls: Option<bool>,
+    cut_after_ms: Option<u64>,
 }
 
 #[derive(Debug, Clone, Deserialize)]
@@ -174,7 +176,12 @@ impl Config {
     pub(crate) fn settings(&self) -> decant_core::api::config::Config {
         let doors =
             self.doors.as_ref().map(|doors| doors.pool(self.clients_use_tls())).unwrap_or_default();
-        decant_core::api::config::Config { doors, ..self.protocol.settings() }
+        decant_core::api::config::Config {
+            doors,
+            balancer: self.balancer.as_ref().map(balancer::Balancer::settings),
+            cut_clients_after: self.clients.cut_after_ms.map(Duration::from_millis),
+            ..self.protocol.settings()
+        }
     }
 
     fn anchor_paths(&mut self, folder: &Path) {

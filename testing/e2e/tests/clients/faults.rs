@@ -1,6 +1,9 @@
 //! Clients talk on while the nodes under them are drained, killed and frozen.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
+use decant_core::api::operator::Command;
 use decant_harness::{
     cluster::{Cluster, Disk, NetworkKind, Plan},
     say_skipped,
@@ -35,6 +38,28 @@ fn both_libraries_hand_over_when_sockets_cannot_move() -> Result<()> {
         cluster.restart(&node)?;
         cluster.wait_settled()?;
     }
+    for report in talk.finish()? {
+        assert!(report.handovers >= 1, "{} never handed over", report.name);
+        assert_eq!(report.resumes, 0, "{}'s connection broke", report.name);
+    }
+    Ok(())
+}
+
+#[test]
+fn both_libraries_hand_over_through_a_load_balancer_that_is_slow_to_notice() -> Result<()> {
+    let plan = Plan { nodes: 6, network: NetworkKind::Haproxy, ..plan() };
+    let cluster = Cluster::start(plan.with(&["balancer.notice_ms=1000"]))?;
+    let mut talk = both_libraries(&cluster)?;
+    let holders = talk.0.iter_mut().map(|talker| talker.node());
+    let holders: BTreeSet<_> = holders.collect::<Result<_>>()?;
+    for node in &holders {
+        cluster.command(node, Command::Drain)??;
+    }
+    for node in &holders {
+        cluster.drain(node)?;
+        cluster.switch_off(node, Disk::Empty)?;
+    }
+    talk.wait_for_progress()?;
     for report in talk.finish()? {
         assert!(report.handovers >= 1, "{} never handed over", report.name);
         assert_eq!(report.resumes, 0, "{}'s connection broke", report.name);

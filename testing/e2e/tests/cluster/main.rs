@@ -10,5 +10,6 @@ mod balancing;
 mod copies;
 mod drains;
 mod lifetimes;
+mod load_balancers;
 mod support;
 mod upgrades;

@@ -55,7 +55,8 @@ fn a_bad_configuration_names_the_key() {
         "peers.lisen=127.0.0.1:1",
         "peers.listen=nowhere",
         "clients.url=http://example.com",
-        "balancer.trusted=['10.0.0.0/8']",
+        "balancer.url=play.example.com",
+        "clients.cut_after_ms=0",
         "balancer.lisen=1",
         "directory.etcd=['http://127.0.0.1:1']",
         "directory.ca=absent",
@@ -79,7 +80,12 @@ fn a_bad_configuration_names_the_key() {
         assert!(said.contains(&format!(" {key}: ")), "{setting} gave: {said}");
     }
 
+    let balancer = |more| with(&format!("balancer={{ url = 'wss://example.com/', {more} }}"));
     let others = [
+        (balancer("trusted = ['10.0.0.0/8']"), " balancer.trusted: "),
+        (balancer("proxy_protocol = true"), " balancer.trusted: "),
+        (balancer("proxy_protocol = true, trusted = ['anybody']"), " balancer.trusted[0]: "),
+        (balancer("notice_ms = 90000"), " balancer.notice_ms: "),
         (with("peers.listen=0.0.0.0:0"), " peers.advertise: "),
         (GOOD.replace("name = \"one\"", ""), " name: this key is required"),
         (GOOD.replace("snapshots.url", "#"), " snapshots.url: this key is required"),

@@ -27,6 +27,11 @@ pub fn go_before_the_nodes() {
     let _ = process::setpriority_process(None, -10);
 }
 
+/// The same for the main thread of another process.
+pub(super) fn put_before_the_nodes(pid: u32) {
+    let _ = process::setpriority_process(process::Pid::from_raw(pid as i32), -10);
+}
+
 /// Keeps a thread, and the children that it starts, off the core that takes the interrupts of the
 /// disk under `folder`, if there are cores to spare. All nodes' syncs end there, and a busy event
 /// loop that lands on it runs at half speed until it next sleeps.

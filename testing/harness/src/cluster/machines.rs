@@ -63,6 +63,9 @@ impl Cluster {
         // All cables first, so that the nodes start together.
         names.iter().try_for_each(|node| self.plug(node).map(drop))?;
         names.iter().try_for_each(|node| self.restart(node))?;
+        if let Some(balancer) = &self.balancer {
+            names.iter().try_for_each(|node| balancer.enrol(node))?;
+        }
         Ok(names)
     }
 

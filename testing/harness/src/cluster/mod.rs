@@ -12,6 +12,7 @@
 //! Any number of clusters can run at once. Each leaves nothing behind, even if its process is
 //! killed.
 
+mod balancer;
 mod cores;
 mod directory;
 mod disk;
@@ -35,6 +36,12 @@ use anyhow::{Context, Result};
 use decant_credentials::{Claims, Credentials};
 use parking_lot::Mutex;
 
+use self::{
+    balancer::Balancer,
+    machines::Machine,
+    network::{ADMIN_PORT, CLIENT_PORT, DOOR_PORT},
+    site::Site,
+};
 pub use self::{
     cores::go_before_the_nodes,
     directory::Directory,
@@ -44,11 +51,6 @@ pub use self::{
     process::{Process, Usage, tethered},
     settings::set,
     site::retry,
-};
-use self::{
-    machines::Machine,
-    network::{ADMIN_PORT, CLIENT_PORT, DOOR_PORT},
-    site::Site,
 };
 
 const DOORS_PER_NODE: usize = 4;
@@ -68,6 +70,8 @@ pub struct Plan {
     pub directory: DirectoryKind,
     /// What joins them.
     pub network: NetworkKind,
+    /// About how many clients will connect, so that a load balancer can be made large enough.
+    pub streams: usize,
     /// Whether clients and peers use TLS.
     pub tls: bool,
     /// How many failure zones the nodes are dealt into, in turn. With 0 they name none.
@@ -91,12 +95,17 @@ pub enum DirectoryKind {
 }
 
 /// What joins a cluster's nodes.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
 pub enum NetworkKind {
     /// Namespaces on a bridge, so that sockets move. Without the privileges for that, loopback.
     Best,
     /// The same without doors, as where addresses can't move. Clients get handovers.
     NoDoors,
+    /// One URL, at which HAProxy ends TLS. Clients get handovers through it.
+    Haproxy,
+    /// The same with TLS passed through to the nodes.
+    HaproxyPassthrough,
     /// The host's loopback. Clients get handovers, and nothing can be cut.
     Loopback,
 }
@@ -115,6 +124,7 @@ impl Plan {
             nodes: 4,
             directory: DirectoryKind::Etcd,
             network: NetworkKind::Best,
+            streams: 0,
             tls: true,
             zones: 0,
             settings: toml::Table::new(),
@@ -140,6 +150,7 @@ impl Plan {
 pub struct Cluster {
     machines: Mutex<Vec<Arc<Mutex<Machine>>>>,
     directory: Directory,
+    balancer: Option<Balancer>,
     plan: Plan,
     doors: Vec<Ipv4Addr>,
     credentials: Credentials,
@@ -163,7 +174,11 @@ impl Cluster {
         let doors = if has_doors { DOORS_PER_NODE * plan.nodes } else { 0 };
         let doors: Vec<_> = (0..doors).map(|door| network.door(door)).collect();
         let hosts = (1..=plan.nodes + SPARE_NAMES).map(|node| network.node(node));
-        let names: Vec<_> = hosts.chain(doors.clone()).map(|ip| ip.to_string()).collect();
+        let names: Vec<_> = hosts
+            .chain(doors.clone())
+            .chain([network.balancer()])
+            .map(|ip| ip.to_string())
+            .collect();
         let credentials = Credentials::generate(&names)?;
         credentials.write(&site.scratch.path.join("credentials"))?;
         std::fs::create_dir(site.scratch.path.join("snapshots"))?;
@@ -173,8 +188,17 @@ impl Cluster {
             plan.tls.then_some(credentials.ca.as_bytes()),
         )?;
         let directory = Directory::start(site.clone(), plan.directory)?;
-        let cluster =
-            Self { machines: Mutex::default(), directory, plan, doors, credentials, admin, site };
+        let balancer = Balancer::start(&site, &plan, &credentials)?;
+        let cluster = Self {
+            machines: Mutex::default(),
+            directory,
+            balancer,
+            plan,
+            doors,
+            credentials,
+            admin,
+            site,
+        };
         cluster.add(cluster.plan.nodes)?;
         cluster.enter()?;
         Ok(cluster)
@@ -226,8 +250,11 @@ impl Cluster {
         self.site.scratch.is_memory()
     }
 
-    /// Where clients should connect: the doors, or without any the running nodes.
+    /// Where clients should connect: the load balancer or the doors, or else the running nodes.
     pub fn door_addresses(&self) -> Vec<SocketAddr> {
+        if let Some(balancer) = &self.balancer {
+            return vec![balancer.address()];
+        }
         if self.moves_sockets() {
             return self.doors.iter().map(|door| (*door, DOOR_PORT).into()).collect();
         }
@@ -245,6 +272,11 @@ impl Cluster {
     /// If `node` is not a node's name. So does [`Cluster::admin_address`].
     pub fn client_url(&self, node: &str) -> String {
         self.url(self.address(node, CLIENT_PORT))
+    }
+
+    /// Behind a load balancer, one of a few dozen addresses that clients can connect from.
+    pub fn client_address(&self, number: usize) -> Option<Ipv4Addr> {
+        self.balancer.as_ref().map(|_| self.site.network.client(number))
     }
 
     /// Where the node's admin API listens.

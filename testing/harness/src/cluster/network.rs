@@ -1,6 +1,6 @@
 //! The cluster's network: one bridge with a namespace for each node, or else the host's loopback.
 //!
-//! Clients and the directory share one more namespace, the *outside*. Nothing has a route out.
+//! Clients, the load balancer and the directory share one more namespace, the *outside*. Nothing has a route out.
 
 use std::{
     fmt::Write,
@@ -21,6 +21,10 @@ const RESERVATION_PORT: u16 = 7399;
 
 /// How many members etcd has.
 pub(super) const MEMBERS: usize = 3;
+
+/// How many addresses clients can connect from. One has too few ports for many connections to the
+/// load balancer's one address.
+const CLIENT_ADDRESSES: usize = 32;
 
 /// The bridge's port for the outside. A node's port has the node's name.
 const OUTSIDE: &str = "outside";
@@ -62,7 +66,10 @@ impl Network {
         let base = Ipv4Addr::new(10, 77, 0, 0);
         let network = Self { base, switch: Some(switch), outside, _reservation: None };
         let addresses: String = (0..MEMBERS)
-            .map(|member| format!("addr add {}/16 dev eth0\n", network.directory(member)))
+            .map(|member| network.directory(member))
+            .chain([network.balancer(), network.balancer_source()])
+            .chain((0..CLIENT_ADDRESSES).map(|number| network.client(number)))
+            .map(|address| format!("addr add {address}/16 dev eth0\n"))
             .collect();
         network.outside.run("ip", &format!("{addresses}link set lo up\nlink set eth0 up\n"))?;
         Ok(network)
@@ -89,6 +96,20 @@ impl Network {
         self.address(1 + member)
     }
 
+    /// Where the load balancer listens.
+    pub(super) fn balancer(&self) -> Ipv4Addr {
+        self.address(0x10)
+    }
+
+    /// Where its connections to the nodes come from.
+    pub(super) fn balancer_source(&self) -> Ipv4Addr {
+        self.address(0x11)
+    }
+
+    pub(super) fn client(&self, number: usize) -> Ipv4Addr {
+        self.address(0x20 + number % CLIENT_ADDRESSES)
+    }
+
     pub(super) fn node(&self, number: usize) -> Ipv4Addr {
         self.address(0x100 + number)
     }
@@ -111,6 +132,7 @@ impl Network {
         for member in 0..MEMBERS {
             script += &neighbour(self.directory(member), OUTSIDE_MAC);
         }
+        script += &neighbour(self.balancer_source(), OUTSIDE_MAC);
         for other in (1..=neighbours).filter(|other| *other != number) {
             script += &neighbour(self.node(other), &mac(other));
         }

@@ -102,7 +102,9 @@ impl Cluster {
             let node = &member.identity.name;
             ensure!(running.contains(node), "{node} is gone, and still listed");
         }
-        Ok(())
+        let ready = statuses.iter().filter(|status| status.ready && status.drain.is_none());
+        let ready: Vec<_> = ready.map(|status| status.name.as_str()).collect();
+        self.balancer.iter().try_for_each(|balancer| balancer.check_uses(&ready))
     }
 
     /// Has every node park the next move that reaches this phase.

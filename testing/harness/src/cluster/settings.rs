@@ -71,6 +71,9 @@ impl Cluster {
             };
             merge(&mut settings, doors);
         }
+        if let Some(balancer) = &self.balancer {
+            merge(&mut settings, balancer.settings(self.url(balancer.address())));
+        }
         merge(&mut settings, self.plan.settings.clone());
         std::fs::write(&path, settings.to_string())?;
         Ok(path)

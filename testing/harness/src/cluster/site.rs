@@ -41,7 +41,7 @@ impl Site {
         raise_file_limit();
         let network = match plan.network {
             NetworkKind::Loopback => Network::loopback()?,
-            NetworkKind::Best | NetworkKind::NoDoors => Network::bridged().or_else(|why| {
+            _ => Network::bridged().or_else(|why| {
                 eprintln!("No network namespaces here ({why:#}).");
                 eprintln!("Running on loopback: clients get handovers, and sockets don't move.");
                 Network::loopback()

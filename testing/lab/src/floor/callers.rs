@@ -63,7 +63,13 @@ impl Streams {
         while echoed < count {
             for stream in this.sockets.len()..count.min(echoed + CONNECTING_AT_ONCE) {
                 let (url, token) = (&servers[stream % servers.len()], Token(stream + 1));
-                this.sockets.push(Socket::dial(url, tls.as_ref(), this.poll.registry(), token)?);
+                this.sockets.push(Socket::dial(
+                    url,
+                    None,
+                    tls.as_ref(),
+                    this.poll.registry(),
+                    token,
+                )?);
             }
             for (stream, arrival) in this.wait(give_up)? {
                 match arrival {

@@ -72,7 +72,7 @@ pub fn measure(workload: Workload, plan: &Plan, span: Duration) -> Result<Floor>
     );
     let network = match plan.network {
         NetworkKind::Loopback => NetworkKind::Loopback,
-        NetworkKind::Best | NetworkKind::NoDoors => NetworkKind::NoDoors,
+        _ => NetworkKind::NoDoors,
     };
     let cluster = Cluster::launch(Plan {
         arguments: vec![SERVER_FLAG.into()],

@@ -1,7 +1,7 @@
 //! One client's sockets, joined to its session. Breaks are counted here, and frames are checked as
 //! they come off the wire, before the session can drop a repeat.
 
-use std::{sync::Arc, time::Instant};
+use std::{net::Ipv4Addr, sync::Arc, time::Instant};
 
 use decant_client::session::{Cause, Event, Link, Session};
 use decant_wire::{Channel, DoorFrame, binary};
@@ -26,6 +26,7 @@ const LINK_BITS: u32 = 32;
 /// What all sockets of a generator use.
 pub(super) struct Io {
     pub(super) registry: Registry,
+    pub(super) source: Option<Ipv4Addr>,
     pub(super) tls: Option<Arc<ClientConfig>>,
     pub(super) buffer: Vec<u8>,
 }
@@ -191,7 +192,7 @@ impl Client {
 
     fn dial(&mut self, link: Link, door: Arc<str>, io: &Io, book: &mut Book) {
         let token = Token(self.index << LINK_BITS | link.0 as usize);
-        match Socket::dial(&door, io.tls.as_ref(), &io.registry, token) {
+        match Socket::dial(&door, io.source, io.tls.as_ref(), &io.registry, token) {
             Ok(socket) => {
                 let (deliveries, holders, last_heard) = (Vec::new(), Vec::new(), clock::now());
                 self.connections.reserve_exact(1);

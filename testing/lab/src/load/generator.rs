@@ -143,6 +143,7 @@ impl Generator {
         let workload = &population.workload;
         let paces = workload.clients.iter().map(|block| Pace::of(workload, &block.name)).collect();
         let io = Io {
+            source: brief.source,
             registry: poll.registry().try_clone()?,
             tls: brief.ca.as_deref().map(tls_config).transpose()?,
             buffer: vec![0; 64 << 10],

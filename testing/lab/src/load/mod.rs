@@ -71,6 +71,7 @@ impl Generators {
             generators: generators_needed(population)?,
             with_events,
             doors: cluster.doors(),
+            source: None,
             ca: cluster.ca(),
             token_key: cluster.credentials().token_key.clone(),
             idle_ping,
@@ -78,8 +79,8 @@ impl Generators {
         let ((sender, news), vacancies) = (mpsc::channel(), Arc::<Vacancies>::default());
         let mut processes = Vec::new();
         for index in 0..brief.generators {
-            let (process, input, output) =
-                orders::start(cluster, GENERATOR_FLAG, &Brief { index, ..brief.clone() })?;
+            let brief = Brief { index, source: cluster.client_address(index), ..brief.clone() };
+            let (process, input, output) = orders::start(cluster, GENERATOR_FLAG, &brief)?;
             let (sender, vacancies) = (sender.clone(), vacancies.clone());
             std::thread::spawn(move || relay(output, &sender, &vacancies));
             processes.push((process, Mutex::new(input)));

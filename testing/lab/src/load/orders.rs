@@ -28,6 +28,8 @@ pub(super) struct Brief {
     /// In the control, nobody surges or drops.
     pub(super) with_events: bool,
     pub(super) doors: Vec<String>,
+    /// The address to connect from, if it matters.
+    pub(super) source: Option<std::net::Ipv4Addr>,
     /// The authority of the doors' certificate, if they use TLS.
     pub(super) ca: Option<String>,
     pub(super) token_key: String,

@@ -2,13 +2,20 @@
 
 use std::{
     io::{self, Cursor, ErrorKind, Read, Write},
-    net::SocketAddr,
+    net::{Ipv4Addr, SocketAddr, SocketAddrV4},
+    os::fd::AsRawFd,
     sync::Arc,
 };
 
 use bytes::{Buf, Bytes};
 use mio::{Interest, Registry, Token, net::TcpStream};
-use nix::sys::socket::{setsockopt, sockopt::Linger};
+use nix::{
+    errno::Errno,
+    sys::socket::{
+        self, AddressFamily, SockFlag, SockType, SockaddrStorage, setsockopt,
+        sockopt::{IpBindAddressNoPort, Linger},
+    },
+};
 use rustls::{ClientConfig, ClientConnection};
 use tungstenite::{
     handshake::client::generate_key,
@@ -40,13 +47,15 @@ pub(crate) enum Arrival {
 impl Socket {
     pub(crate) fn dial(
         url: &str,
+        source: Option<Ipv4Addr>,
         tls: Option<&Arc<ClientConfig>>,
         registry: &Registry,
         token: Token,
     ) -> io::Result<Self> {
         let host = url.split('/').nth(2).unwrap_or_default();
         let address: SocketAddr = host.parse().map_err(io::Error::other)?;
-        let mut tcp = TcpStream::connect(address)?;
+        let mut tcp =
+            source.map_or_else(|| TcpStream::connect(address), |it| connect_from(it, address))?;
         tcp.set_nodelay(true)?;
         registry.register(&mut tcp, token, Interest::READABLE | Interest::WRITABLE)?;
         let tls = tls.map(|config| ClientConnection::new(config.clone(), address.ip().into()));
@@ -185,5 +194,16 @@ impl Socket {
             self.unparsed = rest.into();
         }
         Ok(())
+    }
+}
+
+fn connect_from(source: Ipv4Addr, address: SocketAddr) -> io::Result<TcpStream> {
+    let flags = SockFlag::SOCK_NONBLOCK | SockFlag::SOCK_CLOEXEC;
+    let tcp = socket::socket(AddressFamily::Inet, SockType::Stream, flags, None)?;
+    setsockopt(&tcp, IpBindAddressNoPort, &true)?;
+    socket::bind(tcp.as_raw_fd(), &SockaddrStorage::from(SocketAddrV4::new(source, 0)))?;
+    match socket::connect(tcp.as_raw_fd(), &SockaddrStorage::from(address)) {
+        Ok(()) | Err(Errno::EINPROGRESS) => Ok(tcp.into()),
+        Err(error) => Err(error.into()),
     }
 }

@@ -51,6 +51,7 @@ pub struct ClusterReport {
     pub cores: usize,
     pub tls: bool,
     pub stream_move: &'static str,
+    pub network: crate::cluster::NetworkKind,
     pub pinned: bool,
     pub settings: toml::Table,
 }

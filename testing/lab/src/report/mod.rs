@@ -98,6 +98,7 @@ fn cluster_report(
         cores: population.workload.cluster.cores(cluster.plan().nodes),
         tls: cluster.plan().tls,
         stream_move: if cluster.moves_sockets() { "socket" } else { "handover" },
+        network: cluster.plan().network,
         pinned: cluster.plan().pin,
         settings: cluster.plan().settings.clone(),
     }

@@ -112,6 +112,7 @@ pub fn start_cluster(workload: &Workload, options: &Options) -> Result<Cluster> 
 fn plan_for(workload: &Workload, options: &Options) -> Result<Plan> {
     let mut plan =
         Plan { nodes: workload.cluster.nodes, tls: workload.cluster.tls, ..options.plan.clone() };
+    plan.streams = workload.clients.iter().map(|block| block.count as usize).sum();
     if workload.events.iter().any(|event| event.action.hold_point().is_some()) {
         cluster::set(&mut plan.settings, "protocol.hold_points=true")?;
     }

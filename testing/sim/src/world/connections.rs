@@ -244,7 +244,7 @@ impl World {
             ClientAction::PauseReading => self.socket(id).paused = true,
             ClientAction::ResumeReading => self.socket(id).paused = false,
             ClientAction::Meter { .. } => {}
-            ClientAction::Close => {
+            ClientAction::Close | ClientAction::Cut => {
                 self.socket(id).stage = Stage::Gone;
                 self.send_down(flow, None);
             }

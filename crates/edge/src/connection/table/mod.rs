@@ -14,7 +14,9 @@ use decant_core::ids::ConnectionId;
 use mio::{Interest, Registry, Token, net::TcpStream};
 
 use super::{Connection, End, Flow, Reader, Stage, Unread, stream::Stream};
-use crate::{EdgeEvent, Kind, Limits, Proxies, origin::Origin, tls::Acceptor};
+use crate::{
+    EdgeEvent, Kind, Limits, Proxies, origin::Origin, tls::Acceptor, websocket::NORMAL_CLOSURE,
+};
 
 /// The most connections that are read in one pass of the event loop.
 const TURNS_PER_PASS: usize = 256;
@@ -247,15 +249,15 @@ impl Table {
             self.events.push_back(EdgeEvent::Closed(id));
         }
         match end {
-            End::Goodbye => self.close(id),
+            End::Goodbye => self.close(id, NORMAL_CLOSURE),
             _ => self.remove(id),
         }
     }
 
-    pub(crate) fn close(&mut self, id: ConnectionId) {
+    pub(crate) fn close(&mut self, id: ConnectionId, code: u16) {
         let Some(connection) = find(&mut self.slots, id) else { return };
         if mem::replace(&mut connection.stage, Stage::Closing) != Stage::Closing {
-            connection.stream.end();
+            connection.stream.end(code);
             self.closing_deadlines.push_back((Instant::now() + CLOSING_TIMEOUT, id));
             self.want_write(id);
             self.want_turn(id);

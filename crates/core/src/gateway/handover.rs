@@ -1,0 +1,92 @@
+//! Sending clients elsewhere, when their sockets can't move.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use decant_wire::{Code, DoorFrame, Failure};
+
+use super::{Connection, Gateway, other_doors, refuse, send, superseded};
+use crate::api::Action;
+use crate::api::client::ClientAction;
+use crate::context::Context;
+use crate::ids::ConnectionId;
+use crate::time::Instant;
+
+/// A client that was asked to hand over, and is still here, is asked again.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(3);
+/// How long a client that has handed over to this very node has to close its old connection.
+const TIME_TO_CLOSE: Duration = Duration::from_secs(5);
+
+/// Old connections that their clients are about to close, each with its deadline.
+pub(super) type Replaced = VecDeque<(Instant, ConnectionId)>;
+
+impl Gateway {
+    /// Asks up to `count` clients that can resume to do so elsewhere, unless they were just asked.
+    pub(crate) fn hand_over(&mut self, cx: &mut Context, count: usize) {
+        let now = cx.now.instant;
+        let able =
+            self.connections.iter_mut().filter(|(_, it)| !it.plain && it.ask_again_at <= now);
+        for (&id, connection) in able.take(count) {
+            (connection.asked, connection.ask_again_at) =
+                (connection.asked + 1, cx.after(ASK_AGAIN_AFTER));
+            let doors = other_doors(cx);
+            send(cx, id, DoorFrame::Handover { doors });
+        }
+    }
+
+    /// Ends a session's old connection in favour of `new`.
+    ///
+    /// A load balancer can bring a handover back to the node that asked for it. If the old
+    /// connection were closed then, that news could reach the client before its welcome, and it
+    /// would take the handover for a break. So it is left to the client to close.
+    pub(super) fn replace(&mut self, cx: &mut Context, old: ConnectionId, new: &mut Connection) {
+        if self.connections[&old].asked == 0 {
+            return self.fail(cx, old, superseded());
+        }
+        self.remove(old);
+        self.replaced.push_back((cx.after(TIME_TO_CLOSE), old));
+        new.ask_again_at = cx.after(ASK_AGAIN_AFTER);
+    }
+
+    pub(super) fn close_replaced(&mut self, cx: &mut Context) {
+        while let Some(&(due, id)) = self.replaced.front()
+            && due <= cx.now.instant
+        {
+            self.replaced.pop_front();
+            refuse(cx, id, superseded());
+        }
+    }
+
+    /// Closes up to `most` connections because the node must go, and returns how many.
+    pub(crate) fn cut(&mut self, cx: &mut Context, most: usize) -> u64 {
+        let ids: Vec<_> = self.connections.keys().copied().take(most).collect();
+        for &id in &ids {
+            self.remove(id).into_iter().for_each(|connection| connection.hang_up(cx));
+            let why = Failure::new(Code::Unavailable, "this node is switched off; connect again");
+            send(cx, id, DoorFrame::Error { why });
+            cx.act(Action::Client(id, ClientAction::Cut));
+        }
+        ids.len() as u64
+    }
+
+    /// Why clients that are to hand over are still here.
+    pub(crate) fn obstacle(&self, cx: &Context) -> Option<String> {
+        let count =
+            |is: fn(&Connection) -> bool| self.connections.values().filter(|it| is(it)).count();
+        let why = match (count(|it| it.plain), count(|it| it.asked > 1)) {
+            (0, 0) => return None,
+            (0, slow) => format!(
+                "{slow} clients were asked to hand over and haven't; \
+                 `decant doctor` shows whether they can connect elsewhere"
+            ),
+            (plain, _) => format!(
+                "{plain} clients can't hand over and their sockets can't move, \
+                 so switching off would cut them"
+            ),
+        };
+        Some(match cx.config.cut_clients_after {
+            Some(limit) => format!("{why}; they are cut {limit:?} into the drain"),
+            None => format!("{why}; clients.cut_after_ms would end the wait"),
+        })
+    }
+}

@@ -1,0 +1,137 @@
+//! Behind a real HAProxy, which takes up to 6 s to notice a drain. Meanwhile it sends nearly every
+//! new connection to the draining node, since that has the fewest.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use decant_core::api::operator::Command;
+use decant_harness::{
+    cluster::{Cluster, Cut, Disk, NetworkKind, Plan},
+    crowd::Crowd,
+    eventually,
+    raw::{self, RawClient},
+    say_skipped,
+    stage::Stage,
+};
+use decant_wire::Code;
+use tungstenite::{Connector, client::IntoClientRequest, protocol::frame::coding::CloseCode};
+
+use crate::support::plan;
+
+/// Does `work` while plain clients log in and out all the time. They never try twice, so a single
+/// login that fails is an error.
+fn while_players_log_in(cluster: &Cluster, work: impl FnOnce() -> Result<()>) -> Result<()> {
+    let is_done = AtomicBool::new(false);
+    let log_in = |number| {
+        let mut client = RawClient::stranger_at(cluster, &cluster.doors()[0]);
+        client.hello(&cluster.token(&format!("visitor-{number}"), &["*"], false), None)?;
+        client.join("ledger/lobby").map(drop)
+    };
+    thread::scope(|scope| {
+        let logins = scope.spawn(|| {
+            (0..).take_while(|_| !is_done.load(Relaxed)).try_for_each(|number| {
+                thread::sleep(Duration::from_millis(30));
+                log_in(number)
+            })
+        });
+        let outcome = work();
+        // A balancer that still counted on the node would show in the logins that follow.
+        thread::sleep(Duration::from_secs(1));
+        is_done.store(true, Relaxed);
+        logins.join().ok().context("a login found no node")?.context("a login was refused")?;
+        outcome
+    })
+}
+
+/// The address that the node takes for that of a client who claims another.
+fn address_seen(cluster: &Cluster) -> Result<(String, String)> {
+    let url = &cluster.doors()[0];
+    let mut request = url.into_client_request()?;
+    request.headers_mut().insert("x-forwarded-for", "203.0.113.9".parse()?);
+    let (socket, tls) = (raw::dial(url), raw::trusting(cluster).with_no_client_auth());
+    let own = socket.local_addr()?.ip();
+    let tls = Some(Connector::Rustls(Arc::new(tls)));
+    let (_, answer) = tungstenite::client_tls_with_config(request, socket, None, tls)?;
+    let seen = answer.headers().get("decant-client-address").context("no address")?;
+    Ok((seen.to_str()?.into(), format!("{own}; from=proxy")))
+}
+
+#[test]
+fn with_tls_passed_through_sigterm_hands_every_client_over_and_fails_no_login() -> Result<()> {
+    let stage = Stage::start(Plan { network: NetworkKind::HaproxyPassthrough, ..plan(4, &[]) })?;
+    let (seen, own) = address_seen(&stage)?;
+    assert_eq!(seen, own);
+    let crowd = Crowd::start(&stage)?;
+    ensure!(stage.status("n2")?.connections > 0, "the balancer sent n2 nobody");
+    while_players_log_in(&stage, || {
+        ensure!(stage.terminate("n2")?.success(), "n2 didn't exit in good order");
+        stage.switch_off("n2", Disk::Empty)
+    })?;
+    crowd.finish_undisturbed()
+}
+
+/// Handovers begin at once here, so for seconds they come back to the node that they should leave.
+#[test]
+fn health_checks_that_are_slower_than_the_nodes_were_told_cost_only_time() -> Result<()> {
+    let plan = plan(4, &["balancer.notice_ms=0"]);
+    let stage = Stage::start(Plan { network: NetworkKind::Haproxy, ..plan })?;
+    let (seen, own) = address_seen(&stage)?;
+    assert_eq!(seen, own);
+    let crowd = Crowd::start(&stage)?;
+    while_players_log_in(&stage, || {
+        stage.command("n2", Command::Drain)??;
+        eventually(|| {
+            let why = stage.status("n2")?.drain.and_then(|drain| drain.blocked);
+            check!(why.as_ref().is_some_and(|it| it.contains("still sends")), "it says {why:?}")
+        })?;
+        let drain = stage.drain("n2")?;
+        ensure!(drain.connections_at_start > 0 && drain.connections_cut == 0, "{drain:?}");
+        stage.switch_off("n2", Disk::Empty)
+    })?;
+    crowd.finish_undisturbed()
+}
+
+#[test]
+fn clients_find_their_way_past_a_node_that_is_cut_off_or_dies_while_it_drains() -> Result<()> {
+    let stage = Stage::start(Plan { network: NetworkKind::Haproxy, ..plan(5, &[]) })?;
+    let crowd = Crowd::start(&stage)?;
+    stage.command("n1", Command::Drain)??;
+    stage.switch_off("n1", Disk::Kept)?;
+    stage.restart("n1")?;
+    stage.wait_settled()?;
+    if stage.cut("n3", Cut::Peers, false).is_ok() {
+        // The balancer still reaches it, so the node itself has to fail its health check.
+        eventually(|| check!(!stage.status("n3").is_ok_and(|it| it.ready), "n3 is still ready"))?;
+        eventually(|| check!(stage.status("n3")?.connections == 0, "n3 still has clients"))?;
+    } else {
+        say_skipped("only root can cut a node off");
+    }
+    crowd.finish().map(drop)
+}
+
+#[test]
+fn clients_that_will_not_leave_are_cut_with_1012_and_counted() -> Result<()> {
+    let plan = plan(4, &["clients.cut_after_ms=8000"]);
+    let stage = Stage::start(Plan { network: NetworkKind::NoDoors, ..plan })?;
+    let crowd = Crowd::start(&stage)?;
+    let plain = RawClient::joined(&stage, "n1", "ledger/lobby");
+    let mut deaf = RawClient::stranger(&stage, "n1");
+    deaf.hello(&stage.token("deaf", &["*"], false), Some("it could resume, and never does"))?;
+
+    let drain = stage.drain("n1")?;
+    assert_eq!(drain.connections_cut, 2, "{drain:?}");
+    assert!(drain.elapsed_ms >= 8000, "{drain:?}");
+    assert_eq!(stage.status("n1")?.counters.connections_cut, 2);
+    for mut client in [plain, deaf] {
+        assert_eq!(client.failure().code, Code::Unavailable);
+        assert_eq!(client.read_close(), CloseCode::Restart);
+    }
+    crowd.finish_undisturbed()
+}

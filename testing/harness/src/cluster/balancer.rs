@@ -1,0 +1,150 @@
+//! A real HAProxy in front of the nodes, with one of the configurations in `deploy/haproxy`.
+
+use std::{
+    fmt::Write as _,
+    fs,
+    io::{Read, Write},
+    net::SocketAddr,
+    os::unix::net::UnixStream,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use decant_credentials::{Credentials, file};
+use toml::{Table, toml};
+
+use super::{
+    NetworkKind, Plan, SPARE_NAMES, cores, name,
+    network::{CLIENT_PORT, DOOR_PORT},
+    process::{Process, log_to, tethered},
+    retry,
+    site::Site,
+};
+
+const END_TLS: &str = include_str!("../../../../deploy/haproxy/end-tls.cfg");
+const PASS_TLS: &str = include_str!("../../../../deploy/haproxy/pass-tls.cfg");
+/// What both configurations tell the nodes to allow for their health checks.
+const NOTICE_MS: i64 = 7000;
+
+/// Each connection takes two files, and some systems allow a process only 20,000. So several
+/// processes share the port, as the machines of a cloud's balancer share an address.
+const MOST_PER_PROCESS: usize = 9000;
+const PLANNED_PER_PROCESS: usize = 6000;
+
+pub(super) struct Balancer {
+    site: Arc<Site>,
+    ends_tls: bool,
+    /// Each with its control socket.
+    processes: Vec<(Process, PathBuf)>,
+}
+
+impl Balancer {
+    /// Starts one if the plan asks for it. It knows no node until [`Balancer::enrol`].
+    pub(super) fn start(
+        site: &Arc<Site>,
+        plan: &Plan,
+        credentials: &Credentials,
+    ) -> Result<Option<Self>> {
+        let ends_tls = match plan.network {
+            NetworkKind::Haproxy => true,
+            NetworkKind::HaproxyPassthrough => false,
+            NetworkKind::Best | NetworkKind::NoDoors | NetworkKind::Loopback => return Ok(None),
+        };
+        let mut balancer = Self { site: site.clone(), ends_tls, processes: Vec::new() };
+        let identity = format!("{}{}", credentials.door_certificate, credentials.door_key);
+        fs::write(site.scratch.path.join("haproxy.pem"), identity)?;
+        for index in 0..plan.streams.div_ceil(PLANNED_PER_PROCESS).max(1) {
+            let process = balancer.start_process(plan, &format!("haproxy{index}"))?;
+            balancer.processes.push(process);
+        }
+        Ok(Some(balancer))
+    }
+
+    fn start_process(&self, plan: &Plan, title: &str) -> Result<(Process, PathBuf)> {
+        let (path, log) = (self.site.scratch.path.join(title), self.site.log_path(title));
+        let (file, control) = (path.with_extension("cfg"), path.with_extension("sock"));
+        let own = format!("global\nnbthread 1\nstats socket {} level admin\n", control.display());
+        fs::write(&file, own + &self.configuration(plan)?)?;
+        let mut command = tethered("haproxy");
+        let search = std::env::var("PATH").unwrap_or_default() + ":/usr/sbin";
+        command.env("PATH", search).args(["-db", "-f"]).arg(file);
+        log_to(&mut command, &log)?;
+        let process = self.site.launcher.start(command, &self.site.network.outside)?;
+        cores::put_before_the_nodes(process.0.id());
+        retry(Duration::from_secs(10), || ask(&control, "show info")).with_context(|| {
+            let log = fs::read_to_string(&log).unwrap_or_default();
+            format!("HAProxy, which `make build` installs, didn't start; its log:\n{log}")
+        })?;
+        Ok((process, control))
+    }
+
+    /// The published configuration, with this cluster's addresses and files.
+    fn configuration(&self, plan: &Plan) -> Result<String> {
+        let (folder, network) = (&self.site.scratch.path, &self.site.network);
+        let published = if self.ends_tls { END_TLS } else { PASS_TLS };
+        let is_kept = |line: &&str| {
+            !line.trim_start().starts_with("server ") && (plan.tls || !line.contains("check-ssl"))
+        };
+        let certificate = format!(" ssl crt {}", folder.join("haproxy.pem").display());
+        let ca = folder.join("credentials").join(file::CA);
+        let mut text = (published.lines().filter(is_kept).collect::<Vec<_>>().join("\n"))
+            .replace("maxconn 100000", &format!("maxconn {MOST_PER_PROCESS}"))
+            .replace("bind :443", &format!("bind {}", self.address()))
+            .replace(" ssl crt /etc/haproxy/play.pem", if plan.tls { &certificate } else { "" })
+            .replace("/etc/decant/credentials/ca.pem", &ca.to_string_lossy());
+        write!(text, "\nsource {}\n", network.balancer_source())?;
+        for node in 1..=plan.nodes + SPARE_NAMES {
+            writeln!(text, "server {} {}:{CLIENT_PORT} disabled", name(node), network.node(node))?;
+        }
+        Ok(text)
+    }
+
+    /// Where clients connect.
+    pub(super) fn address(&self) -> SocketAddr {
+        (self.site.network.balancer(), DOOR_PORT).into()
+    }
+
+    /// What the nodes must be told.
+    pub(super) fn settings(&self, url: String) -> Table {
+        let trusted = vec![self.site.network.balancer_source().to_string()];
+        if self.ends_tls {
+            toml! {
+                clients.tls = false
+                balancer = { url = url, trusted = trusted, notice_ms = NOTICE_MS, header = "X-Forwarded-For" }
+            }
+        } else {
+            toml! {
+                balancer = { url = url, trusted = trusted, notice_ms = NOTICE_MS, proxy_protocol = true }
+            }
+        }
+    }
+
+    /// Has it check a new node's health. It sends no client there until the checks pass.
+    pub(super) fn enrol(&self, node: &str) -> Result<()> {
+        let order = format!("enable server nodes/{node}; set server nodes/{node} health down");
+        self.processes.iter().try_for_each(|(_, control)| ask(control, &order).map(drop))
+    }
+
+    /// Fails unless every process sends clients to all of these nodes.
+    pub(super) fn check_uses(&self, nodes: &[&str]) -> Result<()> {
+        const STATUS_COLUMN: usize = 17;
+        for (_, control) in &self.processes {
+            let table = ask(control, "show stat")?;
+            for node in nodes {
+                let row = table.lines().find(|row| row.starts_with(&format!("nodes,{node},")));
+                let status = row.and_then(|row| row.split(',').nth(STATUS_COLUMN));
+                ensure!(status == Some("UP"), "to HAProxy, {node} is {status:?}");
+            }
+        }
+        Ok(())
+    }
+}
+
+fn ask(control: &Path, command: &str) -> Result<String> {
+    let (mut socket, mut answer) = (UnixStream::connect(control)?, String::new());
+    socket.write_all(format!("{command}\n").as_bytes())?;
+    socket.read_to_string(&mut answer)?;
+    Ok(answer)
+}
