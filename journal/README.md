@@ -41,6 +41,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [Two hundred nodes](two-hundred-nodes.md): what gave out on one machine.
 - [A thousand nodes](thousand-nodes.md): what grows with the cluster, simulated.
 - [The lab](lab.md): how real clusters are checked and cleaned up.
+- [One harness](one-harness.md): why all tests of real clusters share a launcher, a raw client and a checker.
 - [The audit](audit.md): a judge that shares no code with the rest.
 - [Separate machines](separate-machines.md): power loss, skewed clocks, growth and a roll, on real networks.
 - [Bugs](bugs.md): what the fault tests found, each with its regression test.
