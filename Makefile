@@ -1,9 +1,9 @@
 # Each target installs what it lacks on a Debian machine. See scripts/install-tools.
 export PATH := $(CURDIR)/target/node/node_modules/.bin:$(HOME)/.cargo/bin:$(PATH):/usr/sbin:/sbin
 
-.PHONY: build test packages simulate mutants audit lint demo build-tools test-tools
+.PHONY: build test packages simulate mutants audit lint demo build-tools lab-tools test-tools
 
-build: build-tools
+build: lab-tools
 	cargo build --release --locked
 
 test: lint
@@ -37,6 +37,9 @@ lint: test-tools
 
 build-tools:
 	@scripts/install-tools build
+
+lab-tools:
+	@scripts/install-tools lab
 
 test-tools:
 	@scripts/install-tools test

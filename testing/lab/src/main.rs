@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
-use decant_harness::cluster::{self, DirectoryKind, NetworkKind, Plan};
+use decant_harness::cluster::{self, DirectoryKind, NetworkKind, Plan, StoreKind};
 use decant_lab::{
     floor::{self, Comparison},
     push,
@@ -90,6 +90,9 @@ struct Common {
     /// Which directory they use.
     #[arg(long, value_enum, default_value = "etcd")]
     directory: DirectoryKind,
+    /// Which object store they use.
+    #[arg(long, value_enum, default_value = "s3")]
+    snapshots: StoreKind,
     /// The silence after which a client that waits for nothing pings. By default 2 s, and longer
     /// beyond 50,000 streams.
     #[arg(long, value_name = "MS")]
@@ -174,8 +177,14 @@ impl Common {
 
     fn options(&self) -> Result<Options> {
         let (network, directory, keep_logs) = (self.network, self.directory, self.logs.clone());
-        let mut plan =
-            Plan { network, directory, keep_logs, pin: self.pin, ..Plan::of_this_program() };
+        let mut plan = Plan {
+            network,
+            directory,
+            keep_logs,
+            store: self.snapshots,
+            pin: self.pin,
+            ..Plan::of_this_program()
+        };
         self.set.iter().try_for_each(|setting| cluster::set(&mut plan.settings, setting))?;
         Ok(Options {
             idle_ping: self.idle_ping_ms.map(Duration::from_millis),

@@ -92,6 +92,7 @@ pub fn run(workload: Workload, options: Options) -> Result<Report> {
         level("all nodes' memory", |used| used.nodes_rss_mb),
         level("the first node's memory", |used| used.first_node_rss_mb),
         level("all nodes' disks", |used| used.disk_mb),
+        level("all objects", |used| used.objects_mb),
     ];
     report.passed &= report.levels.iter().all(|level| level.is_level);
     Ok(report)

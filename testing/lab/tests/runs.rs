@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::ensure;
-use decant_harness::cluster::{Cluster, Disk, NetworkKind, Plan, retry};
+use decant_harness::cluster::{Cluster, Disk, NetworkKind, Plan, StoreKind, retry};
 use decant_lab::{
     floor,
     report::{Check, Report},
@@ -173,12 +173,6 @@ at_s = 0.5
 do = "drain"
 pick = "hosting:world"
 then = "upgrade"
-
-[[events]]
-at_s = 2.5
-do = "snapshots"
-fault = "pause"
-for_s = 0.3
 "#;
 
 #[test]
@@ -195,6 +189,25 @@ fn players_return_to_their_actors_while_a_node_is_upgraded() {
     let upgraded = members.iter().filter(|member| member.identity.game_version == 2);
     let upgraded: Vec<_> = upgraded.map(|member| Some(member.identity.name.clone())).collect();
     assert_eq!(upgraded, [report.drains.windows[0].node.clone()]);
+}
+
+#[test]
+fn drains_go_on_while_a_distant_s3_server_is_paused_and_while_it_is_down() {
+    let events = "[[events]]\nat_s = 0.5\ndo = 'snapshots'\nfault = 'pause'\nfor_s = 1
+        [[events]]\nat_s = 2\ndo = 'snapshots'\nfault = 'down'\nfor_s = 1
+        [[events]]\nat_s = 0.7\ndo = 'drain'\nthen = 'restart'";
+    let text = format!("cluster.snapshot_delay_ms = 30{SMALL}{events}");
+    let (workload, mut options) = (Workload::parse(&text).unwrap(), options(NetworkKind::Best));
+    options.plan.store = StoreKind::S3;
+    let cluster = run::start_cluster(&workload, &options).unwrap();
+    let report = run::run_on(&cluster, workload, &options).unwrap();
+    assert!(report.passed, "{report}");
+    assert_eq!((report.faults.count, report.drains.count), (2, 1));
+    assert!(report.cost.cores.store > 0.0, "{report}");
+
+    assert!(cluster.store().stored_bytes().unwrap() > 0, "the restart lost the objects");
+    cluster.store().kill().unwrap();
+    assert!(cluster.store().stored_bytes().is_err());
 }
 
 #[test]

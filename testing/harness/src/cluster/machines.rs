@@ -225,9 +225,7 @@ impl Cluster {
         for (node, machine) in self.all_machines() {
             let status = machine.lock().runs.current.as_mut().and_then(|run| run.exit_status());
             if let Some(status) = status {
-                let log = self.log(&node);
-                let lines: Vec<_> = log.lines().collect();
-                let last = lines[lines.len().saturating_sub(20)..].join("\n");
+                let last = self.site.last_words(&node);
                 bail!("{node} exited by itself ({status}); its log ends:\n{last}");
             }
         }

@@ -1,4 +1,5 @@
-//! A real cluster on one machine: a process and a network namespace for each node, and a directory.
+//! A real cluster on one machine: a process and a network namespace for each node, a directory
+//! and an object store.
 //!
 //! ```no_run
 //! use decant_harness::cluster::{Cluster, Disk, Plan};
@@ -14,6 +15,7 @@
 
 mod balancer;
 mod cores;
+mod delay;
 mod directory;
 mod disk;
 mod machines;
@@ -23,6 +25,7 @@ mod operator;
 mod process;
 mod settings;
 mod site;
+mod store;
 
 use std::{
     net::{Ipv4Addr, SocketAddr},
@@ -32,7 +35,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use decant_credentials::{Claims, Credentials};
 use parking_lot::Mutex;
 
@@ -51,6 +54,7 @@ pub use self::{
     process::{Process, Usage, tethered},
     settings::set,
     site::retry,
+    store::{Store, StoreKind, s3_settings},
 };
 
 const DOORS_PER_NODE: usize = 4;
@@ -68,6 +72,10 @@ pub struct Plan {
     pub nodes: usize,
     /// Which directory they use.
     pub directory: DirectoryKind,
+    /// Which object store they use.
+    pub store: StoreKind,
+    /// What is added to each request to an S3 server.
+    pub store_delay: Duration,
     /// What joins them.
     pub network: NetworkKind,
     /// About how many clients will connect, so that a load balancer can be made large enough.
@@ -116,13 +124,16 @@ impl Plan {
         Self::new(format!("/proc/{}/exe", std::process::id()))
     }
 
-    /// Four nodes of this game, the fewest of which one can be drained, with etcd and TLS.
+    /// Four nodes of this game, the fewest of which one can be drained, with etcd, TLS and a
+    /// shared folder for an object store.
     pub fn new(program: impl Into<PathBuf>) -> Self {
         Self {
             program: program.into(),
             arguments: Vec::new(),
             nodes: 4,
             directory: DirectoryKind::Etcd,
+            store: StoreKind::Folder,
+            store_delay: Duration::ZERO,
             network: NetworkKind::Best,
             streams: 0,
             tls: true,
@@ -151,6 +162,7 @@ pub struct Cluster {
     machines: Mutex<Vec<Arc<Mutex<Machine>>>>,
     directory: Directory,
     balancer: Option<Balancer>,
+    store: Store,
     plan: Plan,
     doors: Vec<Ipv4Addr>,
     credentials: Credentials,
@@ -181,18 +193,29 @@ impl Cluster {
             .collect();
         let credentials = Credentials::generate(&names)?;
         credentials.write(&site.scratch.path.join("credentials"))?;
-        std::fs::create_dir(site.scratch.path.join("snapshots"))?;
         let admin = decant_admin::Client::new(
             &format!("{}:{ADMIN_PORT}", network.node(1)),
             decant_admin::AdminToken::new(credentials.admin_token.clone())?,
             plan.tls.then_some(credentials.ca.as_bytes()),
         )?;
+        let store = match plan.store {
+            StoreKind::Folder => {
+                ensure!(plan.store_delay.is_zero(), "only requests to an S3 server can be delayed");
+                Store::in_folder(site.clone())?
+            }
+            StoreKind::S3 => {
+                let (host, secret) = (network.store().into(), &credentials.admin_token);
+                Store::on_server(site.clone(), host, secret, plan.store_delay)?
+            }
+        };
         let directory = Directory::start(site.clone(), plan.directory)?;
+        store.wait_until_ready()?;
         let balancer = Balancer::start(&site, &plan, &credentials)?;
         let cluster = Self {
             machines: Mutex::default(),
             directory,
             balancer,
+            store,
             plan,
             doors,
             credentials,
@@ -228,6 +251,11 @@ impl Cluster {
     /// The directory, for its faults.
     pub fn directory(&self) -> &Directory {
         &self.directory
+    }
+
+    /// The object store, for its faults and its size.
+    pub fn store(&self) -> &Store {
+        &self.store
     }
 
     /// Whether drains move sockets. If not, clients get handovers.
@@ -294,9 +322,9 @@ impl Cluster {
         self.site.scratch.path.join("credentials")
     }
 
-    /// The folder that is the cluster's object store, unless its settings name another.
+    /// The folder that is the cluster's object store, or in which its S3 server keeps its data.
     pub fn snapshots_dir(&self) -> PathBuf {
-        self.site.scratch.path.join("snapshots")
+        self.store.folder.clone()
     }
 
     /// A client's token, good for a week.

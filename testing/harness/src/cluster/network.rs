@@ -1,6 +1,7 @@
 //! The cluster's network: one bridge with a namespace for each node, or else the host's loopback.
 //!
-//! Clients, the load balancer and the directory share one more namespace, the *outside*. Nothing has a route out.
+//! Clients, the load balancer, the directory and the object store share one more namespace, the
+//! *outside*. Nothing has a route out.
 
 use std::{
     fmt::Write,
@@ -65,8 +66,8 @@ impl Network {
         switch.run("ip", &format!("{bridge}\n{}", cable(OUTSIDE, OUTSIDE_MAC, &outside)))?;
         let base = Ipv4Addr::new(10, 77, 0, 0);
         let network = Self { base, switch: Some(switch), outside, _reservation: None };
-        let addresses: String = (0..MEMBERS)
-            .map(|member| network.directory(member))
+        let addresses: String = network
+            .services()
             .chain([network.balancer(), network.balancer_source()])
             .chain((0..CLIENT_ADDRESSES).map(|number| network.client(number)))
             .map(|address| format!("addr add {address}/16 dev eth0\n"))
@@ -110,6 +111,15 @@ impl Network {
         self.address(0x20 + number % CLIENT_ADDRESSES)
     }
 
+    pub(super) fn store(&self) -> Ipv4Addr {
+        self.address(0x12)
+    }
+
+    /// The addresses of the directory and the object store.
+    fn services(&self) -> impl Iterator<Item = Ipv4Addr> {
+        (0..MEMBERS).map(|member| self.directory(member)).chain([self.store()])
+    }
+
     pub(super) fn node(&self, number: usize) -> Ipv4Addr {
         self.address(0x100 + number)
     }
@@ -129,8 +139,8 @@ impl Network {
         let (port, namespace) = (super::name(number), Namespace::create(1 << 15)?);
         let mut script = format!("addr add {}/16 dev eth0\n", self.node(number));
         script += "link set lo up\nlink set eth0 up\n";
-        for member in 0..MEMBERS {
-            script += &neighbour(self.directory(member), OUTSIDE_MAC);
+        for address in self.services() {
+            script += &neighbour(address, OUTSIDE_MAC);
         }
         script += &neighbour(self.balancer_source(), OUTSIDE_MAC);
         for other in (1..=neighbours).filter(|other| *other != number) {

@@ -45,7 +45,6 @@ impl Cluster {
             data_dir = (name.as_str())
             tls = (self.plan.tls)
             credentials.dir = "credentials"
-            snapshots.url = (format!("file://{}", self.snapshots_dir().display()))
             peers.listen = (format!("{host}:{PEER_PORT}"))
             clients.listen = (format!("{host}:{CLIENT_PORT}"))
             admin.listen = (format!("{host}:{ADMIN_PORT}"))
@@ -59,6 +58,7 @@ impl Cluster {
             }
         };
         merge(&mut settings, directory);
+        merge(&mut settings, self.store.settings(&self.credentials_dir()));
         if let Some(zone) = number.checked_rem(self.plan.zones) {
             settings.insert("zone".into(), format!("z{zone}").into());
         }

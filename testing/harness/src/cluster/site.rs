@@ -1,4 +1,4 @@
-//! What a cluster's nodes and its directory have in common: network, folders and launcher.
+//! What a cluster's nodes, its directory and its store have in common: network, folders and launcher.
 
 use std::{
     fs,
@@ -77,6 +77,14 @@ impl Site {
 
     pub(super) fn log_path(&self, process: &str) -> PathBuf {
         self.logs.join(format!("{process}.log"))
+    }
+
+    /// The last lines of a process's log.
+    pub(super) fn last_words(&self, process: &str) -> String {
+        let log = fs::read(self.log_path(process)).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(20)..].join("\n")
     }
 
     /// Relays a new port of the host's loopback to an address in the cluster.

@@ -21,7 +21,7 @@ use self::callers::{Brief, Timings};
 pub(crate) use self::{callers::call, server::serve};
 use crate::{
     clock::{self, seconds},
-    cluster::{Cluster, DirectoryKind, NetworkKind, Plan, Usage, retry},
+    cluster::{Cluster, DirectoryKind, NetworkKind, Plan, StoreKind, Usage, retry},
     game::Key,
     load::{self, orders},
     report::{Report, quantile_ms},
@@ -79,6 +79,7 @@ pub fn measure(workload: Workload, plan: &Plan, span: Duration) -> Result<Floor>
         nodes: workload.cluster.nodes,
         tls: workload.cluster.tls,
         directory: DirectoryKind::Embedded,
+        store: StoreKind::Folder,
         network,
         ..plan.clone()
     })?;

@@ -5,7 +5,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{check::Check, cluster::DirectoryKind, run::history::MarkKind};
+use crate::{
+    check::Check,
+    cluster::{DirectoryKind, StoreKind},
+    run::history::MarkKind,
+};
 
 /// What a run showed.
 #[derive(Debug, Serialize)]
@@ -46,7 +50,7 @@ pub struct ClusterReport {
     pub streams: u64,
     pub directory: DirectoryKind,
     pub storage: &'static str,
-    pub snapshots: &'static str,
+    pub snapshots: StoreKind,
     pub state_mb: f64,
     pub cores: usize,
     pub tls: bool,
@@ -174,6 +178,7 @@ pub struct Level {
 pub struct Cores {
     pub nodes: f64,
     pub directory: f64,
+    pub store: f64,
     pub generators: f64,
 }
 
@@ -218,4 +223,5 @@ pub struct Use {
     pub first_node_rss_mb: f64,
     pub directory_rss_mb: f64,
     pub disk_mb: f64,
+    pub objects_mb: f64,
 }

@@ -8,6 +8,7 @@ use super::{
 const GREY: &str = "#a3abb8";
 const ORANGE: &str = "#e07b00";
 const BLUE: &str = "#1f4e9e";
+const PURPLE: &str = "#7a3fa0";
 const GREEN: &str = "#1a7f4b";
 
 impl Report {
@@ -53,6 +54,7 @@ impl Report {
         let lines = vec![
             self.use_line("nodes", BLUE, |used| used.cores.nodes),
             self.use_line("directory", GREEN, |used| used.cores.directory),
+            self.use_line("object store", ORANGE, |used| used.cores.store),
             self.use_line("generators", GREY, |used| used.cores.generators),
         ];
         Chart { report: self, height: 220.0, scale: Scale::Linear, lines }
@@ -64,6 +66,7 @@ impl Report {
             self.use_line("the largest node's", ORANGE, |used| used.largest_rss_mb),
             self.use_line("the directory's", GREEN, |used| used.directory_rss_mb),
             self.use_line("all nodes' disks", GREY, |used| used.disk_mb),
+            self.use_line("all objects", PURPLE, |used| used.objects_mb),
         ];
         Chart { report: self, height: 220.0, scale: Scale::Linear, lines }
     }

@@ -7,7 +7,7 @@ mod fields;
 mod html;
 mod summary;
 
-use std::time::Duration;
+use std::{slice::from_ref, time::Duration};
 
 use decant_core::api::operator::Counters;
 use rayon::slice::ParallelSliceMut;
@@ -93,7 +93,7 @@ fn cluster_report(
         streams: census.streams,
         directory: cluster.plan().directory,
         storage: if cluster.stores_in_memory() { "memory" } else { "disk" },
-        snapshots: "none",
+        snapshots: cluster.plan().store,
         state_mb: population.state_bytes() as f64 / MB,
         cores: population.workload.cluster.cores(cluster.plan().nodes),
         tls: cluster.plan().tls,
@@ -193,14 +193,15 @@ fn cost(Outcome { records, watch, timed: (zero, end), .. }: &Outcome) -> Cost {
     let first = watch.readings.iter().find(|reading| reading.at >= *zero);
     let last = watch.readings.last();
     let cores = first.zip(last).map(|(a, b)| cores_between(a, b)).unwrap_or_default();
-    let written =
-        |reading: &Reading| reading.nodes.iter().map(|usage| usage.written_bytes).sum::<u64>();
+    let written = |reading: &Reading| {
+        reading.nodes.iter().chain([&reading.store]).map(|usage| usage.written_bytes).sum::<u64>()
+    };
     let messages_per_s = records.answered as f64 / end.since(*zero).as_secs_f64().max(1e-3);
     let largest = |bytes: fn(&Usage) -> u64| {
         last.into_iter().flat_map(|reading| &reading.nodes).map(bytes).max().unwrap_or(0) as f64
             / MB
     };
-    let cpu_us = (cores.nodes + cores.directory) * 1e6;
+    let cpu_us = (cores.nodes + cores.directory + cores.store) * 1e6;
     Cost {
         messages_per_s,
         cpu_us_per_message: if records.answered == 0 { 0.0 } else { cpu_us / messages_per_s },
@@ -208,7 +209,7 @@ fn cost(Outcome { records, watch, timed: (zero, end), .. }: &Outcome) -> Cost {
         disk_mb_written: first.zip(last).map_or(0, |(a, b)| written(b).saturating_sub(written(a)))
             as f64
             / MB,
-        stored_mb: last.map_or(0, |reading| reading.disk_bytes) as f64 / MB,
+        stored_mb: last.map_or(0, |reading| reading.disk_bytes + reading.object_bytes) as f64 / MB,
         rss_mb_at_end: largest(|usage| usage.rss_bytes),
         generator_lag_p99_ms: quantile_ms(records.lags_us.iter().copied(), 0.99),
         generator_lag_max_ms: quantile_ms(records.lags_us.iter().copied(), 1.0),
@@ -233,6 +234,7 @@ fn use_over_time(Outcome { watch, timed, .. }: &Outcome) -> Vec<Use> {
         first_node_rss_mb: rss(&now.nodes)[0],
         directory_rss_mb: rss(&now.directory).into_iter().sum(),
         disk_mb: now.disk_bytes as f64 / MB,
+        objects_mb: now.object_bytes as f64 / MB,
     };
     pairs.map(describe).collect()
 }
@@ -244,6 +246,7 @@ fn cores_between(before: &Reading, after: &Reading) -> Cores {
     Cores {
         nodes: cores(&before.nodes, &after.nodes),
         directory: cores(&before.directory, &after.directory),
+        store: cores(from_ref(&before.store), from_ref(&after.store)),
         generators: cores(&before.generators, &after.generators),
     }
 }

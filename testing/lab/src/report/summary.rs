@@ -37,7 +37,8 @@ impl Report {
 
     fn setting_lines(&self) -> Vec<(&'static str, String)> {
         let ClusterReport { nodes, actors, streams, storage, tls, stream_move, .. } = self.cluster;
-        let kind = format!("{:?}", self.cluster.directory).to_lowercase();
+        let kind =
+            format!("{:?}, {:?}", self.cluster.directory, self.cluster.snapshots).to_lowercase();
         let size = format!("{nodes} nodes, {actors} actors, {streams} streams");
         let Streams { moved, handovers, resumes, .. } = self.streams;
         let mut lines = vec![
@@ -60,9 +61,10 @@ impl Report {
 
     fn speed_lines(&self) -> [(&'static str, String); 6] {
         let Self { cost, quiet, drains, .. } = self;
-        let Cores { nodes, directory, generators } = cost.cores;
-        let cores =
-            format!("nodes {nodes:.2}, directory {directory:.2}, generators {generators:.2}");
+        let Cores { nodes, directory, store, generators } = cost.cores;
+        let cores = format!(
+            "nodes {nodes:.2}, directory {directory:.2}, object store {store:.2}, generators {generators:.2}"
+        );
         let state = format!(
             "{:.0} MB; {:.0} MB stored, {:.0} MB written; {:.0} MB in the largest node at the end",
             self.cluster.state_mb, cost.stored_mb, cost.disk_mb_written, cost.rss_mb_at_end

@@ -14,7 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
@@ -22,11 +22,11 @@ use self::{backend::Backend, events::Director, history::History, limits::Limits,
 use crate::{
     check::{self, Check},
     clock::{self, Time, seconds},
-    cluster::{self, Cluster, Plan},
+    cluster::{self, Cluster, Plan, StoreKind},
     game::Key,
     load::{Generators, Order, Records},
     report::{Report, WindowReport},
-    workload::{Population, Workload},
+    workload::{Action, Event, Population, Workload},
 };
 
 /// How to run a workload.
@@ -110,8 +110,14 @@ pub fn start_cluster(workload: &Workload, options: &Options) -> Result<Cluster> 
 }
 
 fn plan_for(workload: &Workload, options: &Options) -> Result<Plan> {
-    let mut plan =
-        Plan { nodes: workload.cluster.nodes, tls: workload.cluster.tls, ..options.plan.clone() };
+    let (nodes, tls) = (workload.cluster.nodes, workload.cluster.tls);
+    let store_delay = Duration::from_millis(workload.cluster.snapshot_delay_ms);
+    let mut plan = Plan { nodes, tls, store_delay, ..options.plan.clone() };
+    let hits_store = |event: &Event| matches!(event.action, Action::Snapshots { .. });
+    ensure!(
+        plan.store == StoreKind::S3 || !workload.events.iter().any(hits_store),
+        "a `snapshots` event needs the S3 server, so leave out --snapshots folder"
+    );
     plan.streams = workload.clients.iter().map(|block| block.count as usize).sum();
     if workload.events.iter().any(|event| event.action.hold_point().is_some()) {
         cluster::set(&mut plan.settings, "protocol.hold_points=true")?;
@@ -298,7 +304,7 @@ impl Run<'_> {
             let is_last =
                 stop.recv_timeout(at.since(clock::now())) != Err(mpsc::RecvTimeoutError::Timeout);
             self.cluster.weigh(&mut thread_times);
-            watch::look(director.watch, self.cluster, generators);
+            watch::look(director.watch, self.cluster, generators, is_last);
             if let Err(error) = self.cluster.check_processes() {
                 director.fail(format!("{error:#}"));
             }

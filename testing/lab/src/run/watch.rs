@@ -18,6 +18,8 @@ use crate::{
 };
 
 const READS_PER_SECOND: u32 = 200;
+/// A listing costs the store CPU that counts against the messages, so few readings make one.
+const LIST_OBJECTS_EVERY: usize = 20;
 
 #[derive(Default)]
 pub(crate) struct Watch {
@@ -37,8 +39,12 @@ pub(crate) struct Reading {
     pub(crate) at: Time,
     pub(crate) nodes: Vec<Usage>,
     pub(crate) directory: Vec<Usage>,
+    pub(crate) store: Usage,
     pub(crate) generators: Vec<Usage>,
+    /// The nodes' folders.
     pub(crate) disk_bytes: u64,
+    /// All objects, when they were last listed.
+    pub(crate) object_bytes: u64,
 }
 
 /// An outside client's linearizable read of the directory.
@@ -50,14 +56,25 @@ pub(crate) struct Read {
 }
 
 /// Takes a reading. The lock is not held while the nodes answer.
-pub(super) fn look(watch: &Mutex<Watch>, cluster: &Cluster, generators: &Generators) {
-    let reading = Reading {
+pub(super) fn look(
+    watch: &Mutex<Watch>,
+    cluster: &Cluster,
+    generators: &Generators,
+    is_last: bool,
+) {
+    let object_bytes = watch.lock().readings.last().map_or(0, |reading| reading.object_bytes);
+    let mut reading = Reading {
         at: clock::now(),
         nodes: cluster.usage(),
         directory: cluster.directory().usage(),
+        store: cluster.store().usage(),
         generators: generators.usage(),
+        object_bytes,
         disk_bytes: cluster.running().iter().map(|node| cluster.disk_bytes(node)).sum(),
     };
+    if is_last || watch.lock().readings.len().is_multiple_of(LIST_OBJECTS_EVERY) {
+        reading.object_bytes = cluster.store().stored_bytes().unwrap_or(object_bytes);
+    }
     watch.lock().readings.push(reading);
     let (asked, statuses, doors) = (clock::now(), cluster.statuses(), cluster.doors());
     let mut watch = watch.lock();

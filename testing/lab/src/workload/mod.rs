@@ -52,7 +52,6 @@ pub(crate) struct ClusterBlock {
     pub(crate) tls: bool,
     cores: Option<usize>,
     #[serde(default)]
-    #[expect(dead_code, reason = "the nodes have no object store to delay as yet")]
     pub(crate) snapshot_delay_ms: u64,
 }
 

@@ -185,11 +185,21 @@ impl Director<'_> {
         })
     }
 
-    /// The nodes keep their snapshots in their logs as yet, so there is no store for this to hit.
+    /// The outage lasts until the store serves again, which after a restart takes some seconds.
     fn break_store(&self, fault: SnapshotsFault, for_s: f64) -> Result<()> {
-        let from = clock::now();
-        self.wait_out(format!("no object store to hit with {fault:?}"), for_s)?;
+        let (store, from) = (self.cluster.store(), clock::now());
+        let label = match fault {
+            SnapshotsFault::Down => store.kill().map(|()| "object store down"),
+            SnapshotsFault::Pause => store.pause().map(|()| "pause object store"),
+        }?;
+        self.count_fault(label, from);
+        clock::sleep_until(from + seconds(for_s));
+        match fault {
+            SnapshotsFault::Down => store.restart(),
+            SnapshotsFault::Pause => store.resume(),
+        }?;
         self.history.lock().store_outages.push((from, clock::now()));
+        self.mark(MarkKind::Fault, label.into(), from);
         Ok(())
     }
 
