@@ -49,6 +49,7 @@ pub use self::{
     cores::go_before_the_nodes,
     directory::Directory,
     disk::{Disk, DiskImage},
+    namespace::Namespace,
     network::Cut,
     operator::DRAIN_LIMIT,
     process::{Process, Usage, tethered},

@@ -15,11 +15,11 @@ use nix::sched::{CloneFlags, setns, unshare};
 
 /// A network namespace.
 #[derive(Clone)]
-pub(super) struct Namespace(Arc<File>);
+pub struct Namespace(Arc<File>);
 
 impl Namespace {
     /// The one that this process started in. No thread leaves it before this is first called.
-    pub(super) fn host() -> Self {
+    pub fn host() -> Self {
         static HOST: LazyLock<Namespace> =
             LazyLock::new(|| Namespace::current().expect("/proc is mounted"));
         HOST.clone()
@@ -27,7 +27,7 @@ impl Namespace {
 
     /// A new one, with a table of its own for about this many sockets, as a machine has. IPv6 is
     /// off in it, because its multicasts would reach every node.
-    pub(super) fn create(sockets: usize) -> Result<Self> {
+    pub fn create(sockets: usize) -> Result<Self> {
         Self::host();
         on_another_thread(|| {
             // The table's size is the parent's setting, and the host's is not ours to change.
@@ -39,12 +39,13 @@ impl Namespace {
         })
     }
 
-    fn current() -> Result<Self> {
+    /// The one that the calling thread is in.
+    pub fn current() -> Result<Self> {
         Ok(Self(Arc::new(File::open("/proc/thread-self/ns/net")?)))
     }
 
     /// Moves the calling thread in.
-    pub(super) fn enter(&self) -> Result<()> {
+    pub fn enter(&self) -> Result<()> {
         // Entering takes privileges even for a thread that is inside already.
         if fs::read_link(self.path())? != fs::read_link("/proc/thread-self/ns/net")? {
             setns(&*self.0, CloneFlags::CLONE_NEWNET).context("entering a network namespace")?;
@@ -53,17 +54,17 @@ impl Namespace {
     }
 
     /// A path by which another process can open it.
-    pub(super) fn path(&self) -> String {
+    pub fn path(&self) -> String {
         format!("/proc/{}/fd/{}", std::process::id(), self.0.as_raw_fd())
     }
 
     /// Does `work` inside, and leaves the calling thread where it is.
-    pub(super) fn inside<T: Send>(&self, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+    pub fn inside<T: Send>(&self, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
         on_another_thread(|| self.enter().and_then(|()| work()))
     }
 
     /// Sets a key under `/proc/sys/net`, if this kernel has it.
-    pub(super) fn tune(&self, key: &str, value: &str) -> Result<()> {
+    pub fn tune(&self, key: &str, value: &str) -> Result<()> {
         self.inside(|| {
             tune(key, value);
             Ok(())
@@ -71,7 +72,7 @@ impl Namespace {
     }
 
     /// Has `ip`, `bridge` or `nft` run a script inside.
-    pub(super) fn run(&self, tool: &str, script: &str) -> Result<()> {
+    pub fn run(&self, tool: &str, script: &str) -> Result<()> {
         self.inside(|| {
             let path = std::env::var("PATH").unwrap_or_default();
             let mut child = Command::new(tool)
