@@ -1,7 +1,7 @@
 # Each target installs what it lacks on a Debian machine. See scripts/install-tools.
 export PATH := $(CURDIR)/target/node/node_modules/.bin:$(HOME)/.cargo/bin:$(PATH):/usr/sbin:/sbin
 
-.PHONY: build test packages simulate mutants audit lint demo build-tools lab-tools test-tools
+.PHONY: build test networks packages simulate mutants audit lint demo build-tools lab-tools test-tools
 
 build: lab-tools
 	cargo build --release --locked
@@ -14,6 +14,9 @@ test: lint
 
 packages: test-tools
 	scripts/check-packages
+
+networks: test-tools
+	cargo test --locked -p decant-e2e --test networks -- --include-ignored --nocapture
 
 demo: build-tools
 	cargo run --release --locked --package arcade --example demo

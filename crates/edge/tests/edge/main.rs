@@ -1,5 +1,6 @@
 //! The edge, as stock clients see it.
 
+mod autobahn;
 mod clients;
 mod connections;
 mod handshakes;

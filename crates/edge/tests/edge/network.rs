@@ -35,6 +35,10 @@ pub(crate) fn shell(script: &str) {
 
 /// Puts this thread in a new network, with two hosts of which the first has the door.
 pub(crate) fn two_hosts(hook: Option<Vec<String>>) -> Option<[Host; 2]> {
+    two_hosts_with(Limits::default(), hook)
+}
+
+pub(crate) fn two_hosts_with(limits: Limits, hook: Option<Vec<String>>) -> Option<[Host; 2]> {
     if let Err(error) = unshare(CloneFlags::CLONE_NEWNET) {
         // The test runner would hide an `eprintln!`.
         let line =
@@ -43,7 +47,7 @@ pub(crate) fn two_hosts(hook: Option<Vec<String>>) -> Option<[Host; 2]> {
         return None;
     }
     shell("ip link add br0 up type bridge; ip address add 10.0.0.1/24 dev br0");
-    let hosts = [2, 3].map(|number| Host::start(number, hook.clone()));
+    let hosts = [2, 3].map(|number| Host::start(number, limits.clone(), hook.clone()));
     hosts[0].open();
     hosts[0].announce();
     Some(hosts)
@@ -61,7 +65,7 @@ pub(crate) fn client_counter(name: &str) -> u64 {
 pub(crate) struct Host(pub(crate) Server);
 
 impl Host {
-    fn start(number: u8, hook: Option<Vec<String>>) -> Self {
+    fn start(number: u8, limits: Limits, hook: Option<Vec<String>>) -> Self {
         let bridge = gettid();
         let start = move || {
             unshare(CloneFlags::CLONE_NEWNET).unwrap();
@@ -69,7 +73,7 @@ impl Host {
                 "ip link set lo up; ip link add eth0 up type veth peer port{number} netns {bridge}
                  ip address add 10.0.0.{number}/24 dev eth0"
             ));
-            let server = Server::start(config(Limits::default()));
+            let server = Server::start(config(limits));
             let hook = hook.map(|command| Hook { command, timeout: PATIENCE });
             let doors = DoorConfig { interface: "eth0".into(), hook };
             server.with(|edge| edge.enable_doors(doors)).unwrap();
