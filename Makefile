@@ -10,6 +10,7 @@ test: lint
 	cargo test --workspace --locked --no-fail-fast
 	scripts/check-laptop
 	cd clients/typescript && npm test
+	clients/csharp/build && mono target/csharp/Decant.Tests.exe
 	target/debug/decant-lab run workloads/smoke.toml --report target/smoke.json
 
 packages: test-tools

@@ -26,6 +26,8 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [The node](node.md): the event loop, the links and the watchdog.
 - [Reconnects](client-reconnects.md): how a client notices a dead door, and finds another.
 - [The typed API](typed-api.md): the shape of the library that a game links.
+- [The C# client](csharp.md): one thread, no packages, and what Mono gets wrong.
+- [Laptops](laptops.md): building a game without Linux or `protoc`.
 - [The dashboard](dashboard.md): what 200 real nodes showed.
 
 **What it costs**

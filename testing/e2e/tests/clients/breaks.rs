@@ -75,7 +75,17 @@ fn both_libraries_resume_from_any_byte() -> Result<()> {
     for number in 0..4 {
         talkers.push(Box::new(RustTalker::start(&cluster, &doors, &format!("rust-{number}"))?));
     }
-    let mut talk = Talk::start(talkers)?;
+    break_again_and_again(&proxy, Talk::start(talkers)?)
+}
+
+#[test]
+fn the_csharp_client_resumes_from_any_byte() -> Result<()> {
+    let cluster = one_node()?;
+    let proxy = Proxy::start(&cluster)?;
+    break_again_and_again(&proxy, crate::csharp::talk(&cluster, std::slice::from_ref(&proxy.url))?)
+}
+
+fn break_again_and_again(proxy: &Proxy, mut talk: Talk) -> Result<()> {
     for round in 1..=6 {
         proxy.break_within.send_replace(3000);
         for talker in &mut talk.0 {

@@ -23,7 +23,7 @@ fn both_libraries(cluster: &Cluster) -> Result<Talk> {
     Talk::start(vec![Box::new(rust), Box::new(node), Box::new(browser)])
 }
 
-fn lobby_host(cluster: &Cluster) -> Result<String> {
+pub(crate) fn lobby_host(cluster: &Cluster) -> Result<String> {
     Ok(cluster.locate(&[LOBBY.parse()?])?.remove(0).node)
 }
 

@@ -1,7 +1,8 @@
-//! The Rust client, the TypeScript client and a real browser, against real clusters of the arcade.
+//! The Rust, TypeScript and C# clients and a real browser, against real clusters of the arcade.
 
 mod breaks;
 mod calls;
+mod csharp;
 mod faults;
 mod program;
 mod rust_talker;

@@ -43,11 +43,12 @@ pub(crate) struct Program {
 
 impl Program {
     pub(crate) fn start(cluster: &Cluster, doors: &[String], name: &str) -> Result<Self> {
-        let mut child = command(cluster, doors, name)
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .stderr(Stdio::piped())
-            .spawn()?;
+        Self::spawn(command(cluster, doors, name))
+    }
+
+    pub(crate) fn spawn(mut command: Command) -> Result<Self> {
+        let mut child =
+            command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
         // Node makes a pipe that it inherits non-blocking, which would fail later tests' output.
         let mut errors = child.stderr.take().context("no error output")?;
         thread::spawn(move || io::copy(&mut errors, &mut io::stderr()));
@@ -65,7 +66,7 @@ impl Talker for Program {
         let mut line = String::new();
         self.reports.read_line(&mut line)?;
         // A panic, since waiting longer won't bring the program back.
-        assert!(!line.is_empty(), "the Node program failed; its error is above");
+        assert!(!line.is_empty(), "the program failed; its error is above");
         Ok(serde_json::from_str(&line)?)
     }
 }

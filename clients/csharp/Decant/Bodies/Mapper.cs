@@ -1,0 +1,103 @@
+using System;
+using System.Collections;
+using System.Collections.Generic;
+using System.Globalization;
+using System.Linq;
+using System.Runtime.Serialization;
+
+namespace Decant.Bodies
+{
+    /// <summary>Turns what the <see cref="Unpacker"/> read into a type of the game's.</summary>
+    internal static class Mapper
+    {
+        public static object Map(object value, Type type)
+        {
+            if (type == typeof(Body)) return Body.From(value);
+            var inner = Nullable.GetUnderlyingType(type);
+            if (value == null) return inner != null || !type.IsValueType ? (object)null : throw Misfit(null, type);
+            type = inner ?? type;
+            if (type.IsInstanceOfType(value)) return value;
+            if (value is string text) return FromText(text, type);
+            if (value is object[] items) return FromItems(items, type);
+            if (value is Dictionary<object, object> map) return FromMap(map, type);
+            return FromNumber(value, type);
+        }
+
+        static object FromText(string text, Type type)
+        {
+            if (type == typeof(Guid)) return new Guid(text);
+            if (type == typeof(char)) return char.Parse(text);
+            var variant = type.IsEnum ? Member.Of(type).FirstOrDefault(it => it.Name == text) : null;
+            return variant?.Get(null) ?? throw new FormatException($"\"{text}\" can't be read as a {type}");
+        }
+
+        static object FromNumber(object value, Type type)
+        {
+            var takesFractions = type == typeof(float) || type == typeof(double);
+            var isNumber = value is long || value is ulong || (value is double && takesFractions);
+            if (!isNumber || !type.IsPrimitive || type == typeof(bool)) throw Misfit(value, type);
+            try
+            {
+                return Convert.ChangeType(value, type, CultureInfo.InvariantCulture);
+            }
+            catch (OverflowException)
+            {
+                throw new FormatException($"{value} doesn't fit into a {type}");
+            }
+        }
+
+        static object FromItems(object[] items, Type type)
+        {
+            var element = type.IsArray ? type.GetElementType() : type.GetGenericArguments().FirstOrDefault();
+            if (element == null || !typeof(IEnumerable).IsAssignableFrom(type)) throw Misfit(items, type);
+            var array = Array.CreateInstance(element, items.Length);
+            for (var index = 0; index < items.Length; index++) array.SetValue(Map(items[index], element), index);
+            if (type.IsInstanceOfType(array)) return array;
+            // Lists, sets and queues can all be made from an array.
+            var constructor = type.GetConstructor(new[] { array.GetType() }) ?? throw Misfit(items, type);
+            return constructor.Invoke(new object[] { array });
+        }
+
+        static object FromMap(Dictionary<object, object> map, Type type)
+        {
+            var arguments = type.GetGenericArguments();
+            if (typeof(IEnumerable).IsAssignableFrom(type) && arguments.Length == 2)
+            {
+                var concrete = type.IsInterface ? typeof(Dictionary<,>).MakeGenericType(arguments) : type;
+                var result = Create(concrete) as IDictionary ?? throw Misfit(map, type);
+                foreach (var entry in map) result[Map(entry.Key, arguments[0])] = Map(entry.Value, arguments[1]);
+                return result;
+            }
+            if (type.IsPrimitive || type.IsEnum || type.IsAbstract || typeof(IEnumerable).IsAssignableFrom(type))
+                throw Misfit(map, type);
+            var record = Create(type);
+            foreach (var member in Member.Of(type))
+            {
+                if (map.TryGetValue(member.Name, out var value)) member.Set(record, MapMember(value, member));
+            }
+            return record;
+        }
+
+        static object MapMember(object value, Member member)
+        {
+            try
+            {
+                return Map(value, member.Type);
+            }
+            catch (FormatException error)
+            {
+                throw new FormatException($"{member.Name}: {error.Message}");
+            }
+        }
+
+        /// <summary>A struct or a positional record has no constructor without arguments.</summary>
+        static object Create(Type type) =>
+            type.GetConstructor(Type.EmptyTypes)?.Invoke(null) ?? FormatterServices.GetUninitializedObject(type);
+
+        static FormatException Misfit(object value, Type type)
+        {
+            var found = value is IDictionary ? "a map" : value is Array ? "an array" : value?.ToString() ?? "nil";
+            return new FormatException($"{found} can't be read as a {type}");
+        }
+    }
+}

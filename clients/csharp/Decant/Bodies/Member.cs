@@ -1,0 +1,57 @@
+using System;
+using System.Collections.Concurrent;
+using System.Collections.Generic;
+using System.Linq;
+using System.Reflection;
+using System.Runtime.CompilerServices;
+using System.Text.RegularExpressions;
+
+namespace Decant.Bodies
+{
+    /// <summary>A field or a property that goes into a body, or one of an enum's values.</summary>
+    internal sealed class Member
+    {
+        const BindingFlags Public = BindingFlags.Public | BindingFlags.Instance;
+
+        static readonly ConcurrentDictionary<Type, Member[]> Known = new ConcurrentDictionary<Type, Member[]>();
+
+        public readonly string Name;
+        public readonly Type Type;
+        public readonly Func<object, object> Get;
+        public readonly Action<object, object> Set;
+
+        Member(FieldInfo field)
+        {
+            // Rust spells a variant as C# does, and a field in snake case.
+            Name = GivenName(field) ?? (field.IsLiteral ? field.Name : SnakeCase(field.Name));
+            Type = field.FieldType;
+            Get = field.GetValue;
+            Set = field.SetValue;
+        }
+
+        Member(PropertyInfo property)
+        {
+            Name = GivenName(property) ?? SnakeCase(property.Name);
+            Type = property.PropertyType;
+            Get = property.GetValue;
+            Set = property.SetValue;
+        }
+
+        public static Member[] Of(Type type) => Known.GetOrAdd(type, _ => Find(type).ToArray());
+
+        public static string SnakeCase(string name) =>
+            Regex.Replace(name, "(?<=[a-z0-9])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z])", "_").ToLowerInvariant();
+
+        static IEnumerable<Member> Find(Type type)
+        {
+            var fields = type.GetFields(type.IsEnum ? BindingFlags.Public | BindingFlags.Static : Public);
+            // A property without a setter is computed, like a vector's length, except in an anonymous type.
+            var isAnonymous = type.IsDefined(typeof(CompilerGeneratedAttribute), false);
+            var properties = type.GetProperties(Public)
+                .Where(it => it.CanRead && (it.CanWrite || isAnonymous) && it.GetIndexParameters().Length == 0);
+            return fields.Select(it => new Member(it)).Concat(properties.Select(it => new Member(it)));
+        }
+
+        static string GivenName(MemberInfo member) => member.GetCustomAttribute<WireNameAttribute>()?.Name;
+    }
+}

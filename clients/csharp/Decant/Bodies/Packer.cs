@@ -1,0 +1,134 @@
+using System;
+using System.Collections;
+using System.IO;
+using System.Linq;
+using System.Text;
+
+namespace Decant.Bodies
+{
+    /// <summary>Writes a value as MessagePack.</summary>
+    internal sealed class Packer
+    {
+        /// <summary>The deepest nesting that a node reads.</summary>
+        public const int MaxDepth = 64;
+
+        readonly MemoryStream output = new MemoryStream();
+
+        public static byte[] Pack(object value)
+        {
+            var packer = new Packer();
+            packer.Value(value, 0);
+            return packer.output.ToArray();
+        }
+
+        void Value(object value, int depth)
+        {
+            if (depth > MaxDepth) throw new ArgumentException($"a body may nest {MaxDepth} levels deep at most");
+            if (value == null) Tagged(0xc0, 0, 0);
+            else if (value is bool flag) Tagged(flag ? 0xc3 : 0xc2, 0, 0);
+            else if (value is string || value is char || value is Guid) Text(value.ToString());
+            else if (value is Enum) Text(VariantName(value));
+            else if (value is float single) Tagged(0xca, BitConverter.ToUInt32(BitConverter.GetBytes(single), 0), 4);
+            else if (value is double real) Tagged(0xcb, (ulong)BitConverter.DoubleToInt64Bits(real), 8);
+            else if (value is ulong large) Unsigned(large);
+            else if (value.GetType().IsPrimitive) Integer(Convert.ToInt64(value));
+            else if (value is Body body) Raw(body.Bytes);
+            else if (value is byte[] bytes) Binary(bytes);
+            else if (value is IDictionary map) Map(map, depth);
+            else if (value is IEnumerable items) List(items.Cast<object>().ToArray(), depth);
+            else Record(value, depth);
+        }
+
+        static string VariantName(object value) =>
+            Member.Of(value.GetType()).FirstOrDefault(variant => value.Equals(variant.Get(null)))?.Name
+            ?? throw new ArgumentException($"{value} is not one of the values of {value.GetType()}");
+
+        void Integer(long value)
+        {
+            if (value >= 0) Unsigned((ulong)value);
+            else if (value >= -32) Tagged((int)value, 0, 0);
+            else if (value >= sbyte.MinValue) Tagged(0xd0, (ulong)value, 1);
+            else if (value >= short.MinValue) Tagged(0xd1, (ulong)value, 2);
+            else if (value >= int.MinValue) Tagged(0xd2, (ulong)value, 4);
+            else Tagged(0xd3, (ulong)value, 8);
+        }
+
+        void Unsigned(ulong value)
+        {
+            if (value < 0x80) Tagged((int)value, 0, 0);
+            else if (value <= byte.MaxValue) Tagged(0xcc, value, 1);
+            else if (value <= uint.MaxValue) TwoOrFourBytes(0xcd, value);
+            else Tagged(0xcf, value, 8);
+        }
+
+        void Text(string text)
+        {
+            var bytes = Encoding.UTF8.GetBytes(text);
+            if (bytes.Length < 32) Tagged(0xa0 | bytes.Length, 0, 0);
+            else if (bytes.Length <= byte.MaxValue) Tagged(0xd9, (ulong)bytes.Length, 1);
+            else TwoOrFourBytes(0xda, (ulong)bytes.Length);
+            Raw(bytes);
+        }
+
+        void Binary(byte[] bytes)
+        {
+            if (bytes.Length <= byte.MaxValue) Tagged(0xc4, (ulong)bytes.Length, 1);
+            else TwoOrFourBytes(0xc5, (ulong)bytes.Length);
+            Raw(bytes);
+        }
+
+        void List(object[] items, int depth)
+        {
+            if (items.Length < 16) Tagged(0x90 | items.Length, 0, 0);
+            else TwoOrFourBytes(0xdc, (ulong)items.Length);
+            foreach (var item in items) Value(item, depth + 1);
+        }
+
+        void Map(IDictionary map, int depth)
+        {
+            StartMap(map.Count);
+            foreach (DictionaryEntry entry in map)
+            {
+                Value(entry.Key, depth + 1);
+                Value(entry.Value, depth + 1);
+            }
+        }
+
+        void Record(object value, int depth)
+        {
+            var type = value.GetType();
+            // Such a type, like DateTime or decimal, keeps its value private, so it would arrive empty.
+            if (type.Namespace == "System" && !type.IsGenericType && type != typeof(object))
+                throw new ArgumentException($"a body can't hold a {type}; send a number or a text for it");
+            var members = Member.Of(type);
+            StartMap(members.Length);
+            foreach (var member in members)
+            {
+                Text(member.Name);
+                Value(member.Get(value), depth + 1);
+            }
+        }
+
+        void StartMap(int count)
+        {
+            if (count < 16) Tagged(0x80 | count, 0, 0);
+            else TwoOrFourBytes(0xde, (ulong)count);
+        }
+
+        /// <summary>The tag of the form with four bytes always follows that of the form with two.</summary>
+        void TwoOrFourBytes(int tag, ulong value)
+        {
+            if (value <= ushort.MaxValue) Tagged(tag, value, 2);
+            else Tagged(tag + 1, value, 4);
+        }
+
+        /// <summary>Writes a tag, and then the lowest bytes of a value, the highest of them first.</summary>
+        void Tagged(int tag, ulong value, int bytes)
+        {
+            output.WriteByte((byte)tag);
+            while (bytes-- > 0) output.WriteByte((byte)(value >> (8 * bytes)));
+        }
+
+        void Raw(byte[] bytes) => output.Write(bytes, 0, bytes.Length);
+    }
+}

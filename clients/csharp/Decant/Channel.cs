@@ -1,0 +1,190 @@
+using System;
+using System.Collections.Generic;
+using System.Linq;
+using System.Threading.Tasks;
+using Decant.Protocol;
+using Decant.Wire;
+
+namespace Decant
+{
+    /// <summary>
+    /// A line to one actor. Its events fire, and its tasks complete, inside <see cref="Client.Poll"/>, so listeners
+    /// that are added straight after the join miss nothing. A task fails with a <see cref="DecantException"/>.
+    /// </summary>
+    public sealed class Channel
+    {
+        /// <summary>IsBacklogged is true from this many unacknowledged bytes on, and sending fails from MostHeld.</summary>
+        const long Room = 1 << 20, MostHeld = 64 * Room;
+        /// <summary>The least room that a message takes, which bounds their number.</summary>
+        const int LeastCost = 1 << 10;
+
+        sealed class Waiter
+        {
+            public Func<bool> IsDone;
+            public readonly TaskCompletionSource<bool> Result = new TaskCompletionSource<bool>();
+        }
+
+        readonly Driver driver;
+        readonly long number;
+        readonly Dictionary<long, TaskCompletionSource<Body>> asks = new Dictionary<long, TaskCompletionSource<Body>>();
+        readonly List<Waiter> waiters = new List<Waiter>();
+        /// <summary>The cost of each unacknowledged message.</summary>
+        readonly Queue<int> costs = new Queue<int>();
+        long held, ack;
+        bool isJoined;
+
+        internal Channel(Driver driver, long number, string actor)
+        {
+            this.driver = driver;
+            this.number = number;
+            Actor = actor;
+        }
+
+        /// <summary>Gets the name and the body of each push and broadcast, once and in order.</summary>
+        public event Action<string, Body> Pushed;
+
+        /// <summary>Hears that the tell with this number failed. Without a listener, Poll throws the error.</summary>
+        public event Action<long, DecantException> TellFailed;
+
+        /// <summary>Hears that the channel is over, or was refused, and why.</summary>
+        public event Action<DecantException> Closed;
+
+        /// <summary>The actor's name, such as room/7.</summary>
+        public string Actor { get; }
+
+        /// <summary>Why the channel is over, once it is.</summary>
+        public DecantException Ended { get; private set; }
+
+        /// <summary>Whether 1 MiB or 1,024 messages are unacknowledged. A fast sender should then hold back.</summary>
+        public bool IsBacklogged => held >= Room;
+
+        /// <summary>Waits until the actor has admitted the channel. Messages may be sent before that.</summary>
+        public Task WhenJoined() => Until(() => isJoined);
+
+        /// <summary>Sends a message that needs no answer, and returns its number. Without a body it has {}.</summary>
+        /// <exception cref="DecantException">The message is too large, or the channel is over.</exception>
+        public long Tell(string name, object body = null) => Send(new ClientFrame.Tell(), name, body);
+
+        /// <summary>Sends a message and waits for its answer, however long a move or a recovery takes.</summary>
+        public Task<Body> Ask(string name, object body = null)
+        {
+            var answer = new TaskCompletionSource<Body>();
+            try
+            {
+                asks.Add(Send(new ClientFrame.Ask(), name, body), answer);
+            }
+            catch (DecantException error)
+            {
+                answer.SetException(error);
+            }
+            return answer.Task;
+        }
+
+        /// <summary>The same, and decodes the answer.</summary>
+        public Task<T> Ask<T>(string name, object body = null) => Decode<T>(Ask(name, body));
+
+        /// <summary>Waits until the turns of all messages sent so far are committed.</summary>
+        public Task Flush()
+        {
+            var last = ack + costs.Count;
+            return Until(() => ack >= last);
+        }
+
+        /// <summary>Closes the channel, and waits until all that was sent on it has run.</summary>
+        public Task Leave()
+        {
+            StartLeaving();
+            return Until(() => Ended != null && costs.Count == 0);
+        }
+
+        internal void StartLeaving()
+        {
+            driver.CheckThread();
+            driver.Session.Leave(number);
+            driver.Flush();
+        }
+
+        internal void Handle(SessionEvent.OfChannel news)
+        {
+            if (news is SessionEvent.Delivered delivered)
+            {
+                Deliver(delivered.Delivery);
+                return;
+            }
+            if (news is SessionEvent.Joined) isJoined = true;
+            if (news is SessionEvent.Acked acked)
+            {
+                for (; ack < acked.Ack; ack++) held -= costs.Dequeue();
+            }
+            Wake();
+        }
+
+        internal void End(DecantException why)
+        {
+            Ended = why;
+            var unanswered = asks.OrderBy(ask => ask.Key).ToList();
+            asks.Clear();
+            foreach (var ask in unanswered) ask.Value.SetException(why);
+            Wake();
+            Closed?.Invoke(why);
+        }
+
+        static async Task<T> Decode<T>(Task<Body> answer) => (await answer).As<T>();
+
+        long Send(ClientFrame.Message message, string name, object body)
+        {
+            driver.CheckThread();
+            if (Ended != null) throw Ended;
+            if (held >= MostHeld)
+                throw new DecantException(Scope.Message, Code.TooLarge, "too much is unacknowledged; heed IsBacklogged");
+            message.Name = name ?? throw new ArgumentNullException(nameof(name));
+            message.Body = Body.From(body ?? new object());
+            var seq = driver.Session.Send(number, message);
+            var cost = Math.Max(message.Body.Bytes.Length, LeastCost);
+            costs.Enqueue(cost);
+            held += cost;
+            driver.Flush();
+            return seq;
+        }
+
+        void Deliver(DoorFrame.Delivery delivery)
+        {
+            if (delivery is DoorFrame.Push push)
+            {
+                Pushed?.Invoke(push.Name, push.Body);
+                return;
+            }
+            var to = ((DoorFrame.Outcome)delivery).To;
+            if (asks.TryGetValue(to, out var ask)) asks.Remove(to);
+            if (delivery is DoorFrame.Answer answer) ask?.SetResult(answer.Body);
+            if (!(delivery is DoorFrame.Failed failed)) return;
+            var error = new DecantException(Scope.Message, failed.Code, failed.Reason);
+            if (ask != null) ask.SetException(error);
+            else if (TellFailed != null) TellFailed(to, error);
+            else throw error;
+        }
+
+        Task Until(Func<bool> isDone)
+        {
+            driver.CheckThread();
+            if (isDone()) return Task.CompletedTask;
+            if (Ended != null) return Task.FromException(Ended);
+            var waiter = new Waiter { IsDone = isDone };
+            waiters.Add(waiter);
+            return waiter.Result.Task;
+        }
+
+        void Wake()
+        {
+            if (waiters.Count == 0) return;
+            // The game's code runs inside SetResult, and may add waiters or end the channel.
+            foreach (var waiter in waiters.ToArray())
+            {
+                var isDone = waiter.IsDone();
+                if ((!isDone && Ended == null) || !waiters.Remove(waiter)) continue;
+                if (isDone) waiter.Result.SetResult(true);
+                else waiter.Result.SetException(Ended);
+            }
+        }
+    }
+}

@@ -1,0 +1,241 @@
+using System;
+using System.Collections.Generic;
+using System.Linq;
+using System.Text;
+using System.Text.RegularExpressions;
+using System.Threading.Tasks;
+using Decant.Protocol;
+using Decant.Sockets;
+using Decant.Wire;
+
+namespace Decant
+{
+    /// <summary>
+    /// A session with a cluster. Each message runs once and in order, through drains and crashes. Use it on the
+    /// thread that made it, and call <see cref="Poll"/> there in every frame.
+    /// </summary>
+    public sealed class Client : IDisposable
+    {
+        /// <summary>How long a closing client goes on trying. The actors forget its session after the same time.</summary>
+        const double LingerMs = 120000;
+
+        static readonly Regex ActorName = new Regex(@"\A(?!.*[\p{Cc}\u2028\u2029])[^/]+/.+\z", RegexOptions.Singleline);
+
+        readonly Driver driver;
+        readonly Func<Task<string>> renewToken;
+        readonly Dictionary<long, Channel> channels = new Dictionary<long, Channel>();
+        readonly TaskCompletionSource<bool> connected = new TaskCompletionSource<bool>();
+        readonly TaskCompletionSource<bool> ended = new TaskCompletionSource<bool>();
+        /// <summary>The game's callbacks that are due. If one throws, the rest wait for the next poll.</summary>
+        readonly Queue<Action> callbacks = new Queue<Action>();
+        Task<string> renewal;
+        double connectBy, closeBy = Session.Never;
+        bool isPolling;
+
+        /// <summary>Starts to connect. Channels may be joined, and messages sent, at once.</summary>
+        public Client(Config config)
+        {
+            if (config.Doors == null || config.Doors.Count == 0 || !config.Doors.All(IsWebSocketUrl))
+                throw new ArgumentException("Doors must be one or more wss:// or ws:// URLs");
+            if (config.Token == null) throw new ArgumentException("Token is missing");
+            var trust = config.PinnedCertificates == null ? null : Pins.From(config.PinnedCertificates);
+            driver = new Driver(config, config.OpenSocket ?? (url => new NetSocket(url, trust)));
+            renewToken = config.RenewToken;
+            connectBy = config.ConnectTimeout.TotalMilliseconds;
+        }
+
+        /// <summary>Fires when one of this client's properties has changed.</summary>
+        public event Action StatusChanged;
+
+        /// <summary>The node that holds the connection, or null while there is none.</summary>
+        public string Node { get; private set; }
+
+        /// <summary>Planned changes of connection so far.</summary>
+        public int Handovers { get; private set; }
+
+        /// <summary>Connections made because the last one was lost.</summary>
+        public int Resumes { get; private set; }
+
+        /// <summary>New tokens that a door has accepted on an open connection.</summary>
+        public int Renewals { get; private set; }
+
+        /// <summary>Why the last new token was refused, or couldn't be fetched.</summary>
+        public Exception RenewalFailure { get; private set; }
+
+        /// <summary>Why the session is over, once it is.</summary>
+        public DecantException Ended { get; private set; }
+
+        /// <summary>Waits until a door has accepted the token.</summary>
+        public Task WhenConnected() => connected.Task;
+
+        /// <summary>Opens a channel to an actor such as room/7.</summary>
+        public Channel Join(string actor) => Open(actor, subscribe: false);
+
+        /// <summary>Like <see cref="Join"/>, and also gets the actor's broadcasts.</summary>
+        public Channel Subscribe(string actor) => Open(actor, subscribe: true);
+
+        /// <summary>Replaces the token, on the open connection and for later ones.</summary>
+        public void SetToken(string token)
+        {
+            driver.CheckThread();
+            driver.Session.SetToken(token ?? throw new ArgumentNullException(nameof(token)));
+            driver.Flush();
+        }
+
+        /// <summary>
+        /// Handles what has arrived and what is due, without blocking. Every event fires in here, and every task
+        /// completes in here. If a listener throws, so does this call, and the next one goes on behind it.
+        /// </summary>
+        public void Poll()
+        {
+            driver.CheckThread();
+            if (isPolling) return;
+            isPolling = true;
+            try
+            {
+                driver.Poll();
+                RunCallbacks();
+                if (renewal != null && renewal.IsCompleted) FinishRenewal();
+                GiveUpIfDue();
+                RunCallbacks();
+            }
+            finally
+            {
+                isPolling = false;
+            }
+        }
+
+        /// <summary>
+        /// Leaves every channel, and disconnects once all that was sent has run. Go on polling until then. If the
+        /// cluster can't be reached it gives up after two minutes, and what is open ends as Expired.
+        /// </summary>
+        public Task Close()
+        {
+            driver.CheckThread();
+            closeBy = Math.Min(closeBy, driver.Now + LingerMs);
+            foreach (var channel in channels.Values) channel.StartLeaving();
+            return ended.Task;
+        }
+
+        /// <summary>Disconnects at once, and fails the tasks that still wait. Unacknowledged messages may be lost.</summary>
+        public void Dispose()
+        {
+            driver.CheckThread();
+            Fail(Code.Left, "the client was disposed");
+            Poll();
+        }
+
+        static bool IsWebSocketUrl(string door) =>
+            Uri.TryCreate(door, UriKind.Absolute, out var url) && (url.Scheme == "ws" || url.Scheme == "wss");
+
+        Channel Open(string actor, bool subscribe)
+        {
+            driver.CheckThread();
+            // The door would close the whole connection over a bad name.
+            if (!ActorName.IsMatch(actor) || Encoding.UTF8.GetByteCount(actor) > 255)
+            {
+                throw new ArgumentException(
+                    "an actor is named KIND/KEY, such as room/7, in at most 255 bytes and with no control character");
+            }
+            if (Ended != null) throw Ended;
+            if (closeBy != Session.Never) throw new DecantException(Scope.Session, Code.Left, "the client is closing");
+            var number = driver.Session.Join(actor, subscribe);
+            driver.Flush();
+            return channels[number] = new Channel(driver, number, actor);
+        }
+
+        void Fail(Code code, string reason)
+        {
+            driver.Session.Fail(code, reason);
+            driver.Flush();
+        }
+
+        void GiveUpIfDue()
+        {
+            if (Ended != null) return;
+            if (closeBy != Session.Never && channels.Count == 0) Fail(Code.Left, "the client was closed");
+            else if (closeBy <= driver.Now) Fail(Code.Expired, "no door confirmed the close");
+            else if (connectBy <= driver.Now)
+                Fail(Code.Unavailable, $"no door could be reached ({driver.LastProblem ?? "none answered"})");
+        }
+
+        void RunCallbacks()
+        {
+            while (callbacks.Count > 0 || driver.News.Count > 0)
+            {
+                if (callbacks.Count > 0) callbacks.Dequeue()();
+                else Handle(driver.News.Dequeue());
+            }
+        }
+
+        void Handle(SessionEvent news)
+        {
+            if (news is SessionEvent.OfChannel ofChannel)
+            {
+                var channel = channels[ofChannel.Channel];
+                if (news is SessionEvent.Closed closed)
+                {
+                    channels.Remove(closed.Channel);
+                    channel.End(new DecantException(Scope.Channel, closed.Code, closed.Reason));
+                }
+                else channel.Handle(ofChannel);
+                return;
+            }
+            if (news is SessionEvent.Connected made) HandleConnected(made);
+            else if (news is SessionEvent.Disconnected) Node = null;
+            else if (news is SessionEvent.Noticed noticed) HandleNotice(noticed.Notice);
+            else if (news is SessionEvent.Failed failed) End(new DecantException(Scope.Session, failed.Code, failed.Reason));
+            callbacks.Enqueue(() => StatusChanged?.Invoke());
+        }
+
+        void HandleConnected(SessionEvent.Connected made)
+        {
+            Node = made.Node;
+            connectBy = Session.Never;
+            if (made.Cause == Cause.Handover) Handovers++;
+            if (made.Cause == Cause.Resume) Resumes++;
+            connected.TrySetResult(true);
+        }
+
+        void HandleNotice(DoorFrame.Notice notice)
+        {
+            if (notice is DoorFrame.Moved moved) Node = moved.Node;
+            else if (notice is DoorFrame.Expiring && renewToken != null) renewal = renewal ?? FetchToken();
+            else if (notice is DoorFrame.RenewFailed refusal)
+                RenewalFailure = new DecantException(Scope.Message, refusal.Code, refusal.Reason);
+            else if (notice is DoorFrame.Renewed)
+            {
+                Renewals++;
+                RenewalFailure = null;
+            }
+        }
+
+        /// <summary>Being async, this puts an exception that the game throws at once into the task too.</summary>
+        async Task<string> FetchToken() => await renewToken().ConfigureAwait(false);
+
+        void FinishRenewal()
+        {
+            var finished = renewal;
+            renewal = null;
+            try
+            {
+                SetToken(finished.GetAwaiter().GetResult());
+            }
+            catch (Exception error)
+            {
+                RenewalFailure = error;
+                StatusChanged?.Invoke();
+            }
+        }
+
+        void End(DecantException why)
+        {
+            Ended = why;
+            Node = null;
+            foreach (var channel in channels.Values) callbacks.Enqueue(() => channel.End(why));
+            channels.Clear();
+            callbacks.Enqueue(() => connected.TrySetException(why));
+            callbacks.Enqueue(() => ended.SetResult(true));
+        }
+    }
+}

@@ -1,0 +1,150 @@
+using System;
+using System.Collections.Generic;
+using System.Text;
+using Decant.Wire;
+
+namespace Decant.Protocol
+{
+    /// <summary>An amount of messages.</summary>
+    internal struct Amount
+    {
+        public readonly long Messages, Bytes;
+
+        public Amount(long messages, long bytes)
+        {
+            Messages = messages;
+            Bytes = bytes;
+        }
+
+        public static Amount Of(ClientFrame.Message message) =>
+            new Amount(1, Encoding.UTF8.GetByteCount(message.Name) + message.Body.Bytes.Length);
+
+        public Amount Plus(Amount other, int times = 1) =>
+            new Amount(Messages + times * other.Messages, Bytes + times * other.Bytes);
+
+        /// <summary>One message always fits an empty window, so that nothing waits for ever.</summary>
+        public bool HasRoom(Amount more, Amount limit) =>
+            Messages == 0 || (Messages + more.Messages <= limit.Messages && Bytes + more.Bytes <= limit.Bytes);
+    }
+
+    /// <summary>One channel's counters and unacknowledged messages.</summary>
+    internal sealed class ChannelState
+    {
+        /// <summary>Deliveries are acknowledged at once after this many, or this many bytes.</summary>
+        const int AckDeliveries = 64, AckBytes = 256 << 10;
+
+        enum Leaving { No, Wanted, Sent }
+
+        public readonly long Channel;
+        readonly string actor;
+        readonly bool subscribe;
+        /// <summary>By their numbers, which run from the one after Ack to LastSeq.</summary>
+        readonly Dictionary<long, ClientFrame.Message> unacknowledged = new Dictionary<long, ClientFrame.Message>();
+        Leaving leaving;
+        long lastAsk, lastAnswered, reported, unreportedBytes;
+
+        public ChannelState(long channel, string actor, bool subscribe)
+        {
+            Channel = channel;
+            this.actor = actor;
+            this.subscribe = subscribe;
+        }
+
+        /// <summary>Null until the actor has admitted the channel.</summary>
+        public long? Binding { get; set; }
+        public long Ack { get; private set; }
+        public long Received { get; private set; }
+        /// <summary>The first of the unacknowledged messages, which went out on the present connection.</summary>
+        public Amount InFlight { get; private set; }
+        public long LastSeq => Ack + unacknowledged.Count;
+        public bool HasUnreported => Received > reported;
+
+        /// <summary>Whether the door owes this channel a frame.</summary>
+        public bool IsExpecting =>
+            Binding == null || leaving != Leaving.No || unacknowledged.Count > 0 || lastAnswered < lastAsk;
+
+        /// <summary>Whether the acknowledgement shouldn't wait for a message to carry it.</summary>
+        public bool IsAckUrgent => Received - reported >= AckDeliveries || unreportedBytes >= AckBytes;
+
+        /// <summary>The first frame on a new connection. All that is unacknowledged goes out again after it.</summary>
+        public ClientFrame Open()
+        {
+            InFlight = new Amount();
+            if (leaving == Leaving.Sent) leaving = Leaving.Wanted;
+            if (Binding == null) return new ClientFrame.Join { Channel = Channel, Actor = actor, Subscribe = subscribe };
+            return new ClientFrame.Resume
+            {
+                Channel = Channel, Actor = actor, Binding = Binding.Value, Ack = Ack, Received = Report(),
+            };
+        }
+
+        /// <summary>Numbers a message and keeps it, unless the channel is being left.</summary>
+        public bool Push(ClientFrame.Message message)
+        {
+            if (leaving != Leaving.No) return false;
+            message.Channel = Channel;
+            message.Seq = LastSeq + 1;
+            unacknowledged.Add(message.Seq, message);
+            if (message is ClientFrame.Ask) lastAsk = message.Seq;
+            return true;
+        }
+
+        public void Leave()
+        {
+            if (leaving == Leaving.No) leaving = Leaving.Wanted;
+        }
+
+        /// <summary>What the next frame would take of the window, if there is one to send.</summary>
+        public Amount? NextAmount()
+        {
+            if (Binding == null) return null;
+            if (NextMessage != null) return Amount.Of(NextMessage);
+            // The actor drops what a client that leaves hasn't read, answers included.
+            return leaving == Leaving.Wanted && lastAnswered >= lastAsk ? new Amount() : (Amount?)null;
+        }
+
+        /// <summary>The frame that <see cref="NextAmount"/> announced.</summary>
+        public ClientFrame NextFrame()
+        {
+            var message = NextMessage;
+            if (message == null)
+            {
+                leaving = Leaving.Sent;
+                return new ClientFrame.Leave { Channel = Channel };
+            }
+            InFlight = InFlight.Plus(Amount.Of(message));
+            message.Received = Report();
+            return message;
+        }
+
+        /// <summary>After a resume, this may cover messages that haven't been sent again yet.</summary>
+        public void Acknowledge(long ack)
+        {
+            while (Ack < ack)
+            {
+                Ack++;
+                if (InFlight.Messages > 0) InFlight = InFlight.Plus(Amount.Of(unacknowledged[Ack]), -1);
+                unacknowledged.Remove(Ack);
+            }
+        }
+
+        /// <summary>Counts the next delivery.</summary>
+        public void Receive(DoorFrame.Delivery delivery)
+        {
+            Received++;
+            unreportedBytes += delivery.Bytes;
+            if (delivery is DoorFrame.Outcome outcome) lastAnswered = Math.Max(lastAnswered, outcome.To);
+        }
+
+        public ClientFrame AckFrame() => new ClientFrame.BareAck { Channel = Channel, Received = Report() };
+
+        ClientFrame.Message NextMessage =>
+            unacknowledged.TryGetValue(Ack + InFlight.Messages + 1, out var message) ? message : null;
+
+        long Report()
+        {
+            unreportedBytes = 0;
+            return reported = Received;
+        }
+    }
+}

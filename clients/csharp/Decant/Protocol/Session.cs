@@ -1,0 +1,200 @@
+using System;
+using System.Collections.Generic;
+using Decant.Wire;
+
+namespace Decant.Protocol
+{
+    /// <summary>A frame, and the link to write it to.</summary>
+    internal struct Addressed
+    {
+        public long Link;
+        public ClientFrame Frame;
+    }
+
+    /// <summary>
+    /// One client's channels, kept whole across any number of connections. It has no IO or clock of its own, and
+    /// times are in milliseconds. It mirrors crates/client/src/session, and passes the same conformance scripts.
+    /// </summary>
+    internal sealed partial class Session
+    {
+        public const double Never = double.PositiveInfinity;
+        /// <summary>The most bytes that a message's name and body may have together.</summary>
+        public const int MaxSendBytes = ClientFrame.MaxMessageBytes - 64;
+
+        /// <summary>A connection that lasts less than this counts as a failed dial, so that retries back off.</summary>
+        const double StableMs = 1000;
+        const int MaxSilences = 5;
+
+        sealed class Connection
+        {
+            public long Link;
+            public double OpenedAt;
+            public Heartbeat Heartbeat;
+        }
+
+        public readonly Queue<SessionEvent> Events = new Queue<SessionEvent>();
+
+        readonly string name;
+        readonly Timing timing;
+        readonly Dialer dialer;
+        readonly Channels channels = new Channels();
+        /// <summary>Frames that don't count against the window.</summary>
+        readonly List<Addressed> frames = new List<Addressed>();
+        Connection current;
+        string token;
+        /// <summary>Whether the token was replaced after the last hello.</summary>
+        bool tokenIsNew;
+        bool wasConnected, failed;
+        /// <summary>
+        /// Connections given up as silent since the last progress. A slow network can take long over one large
+        /// message, so each doubles the patience.
+        /// </summary>
+        int silences;
+        double ackAt = Never;
+
+        /// <summary>No other session of the token's subject may have this name.</summary>
+        public Session(double now, string name, Config config, Random random)
+        {
+            this.name = name;
+            token = config.Token;
+            timing = config.Timing;
+            dialer = new Dialer(config.Doors, random);
+            dialer.Start(now);
+            Dial(now);
+        }
+
+        /// <summary>When to call <see cref="HandleTimeout"/>.</summary>
+        public double Deadline =>
+            Math.Min(dialer.Deadline, current == null ? Never : Math.Min(current.Heartbeat.Deadline, ackAt));
+
+        /// <summary>What a connection that is made now would be for.</summary>
+        Cause NextCause => current != null ? Cause.Handover : wasConnected ? Cause.Resume : Cause.First;
+
+        /// <summary>Opens a channel. Messages may be sent on it at once.</summary>
+        public long Join(string actor, bool subscribe)
+        {
+            var state = channels.Add(actor, subscribe);
+            Write(channels.Update(state, state.Open));
+            return state.Channel;
+        }
+
+        /// <summary>Queues a message, and returns its number.</summary>
+        /// <exception cref="DecantException">It is too large, or its channel is closed.</exception>
+        public long Send(long channel, ClientFrame.Message message)
+        {
+            if (Amount.Of(message).Bytes > MaxSendBytes)
+                throw new DecantException(Scope.Message, Code.TooLarge, $"a message may have {MaxSendBytes} bytes");
+            var state = channels.Find(channel);
+            if (failed || state == null || !channels.Update(state, () => state.Push(message)))
+                throw new DecantException(Scope.Message, Code.Left, "the channel is being closed");
+            return message.Seq;
+        }
+
+        /// <summary>Closes a channel once all that was sent on it has run.</summary>
+        public void Leave(long channel)
+        {
+            var state = channels.Find(channel);
+            if (state != null) channels.Change(state, state.Leave);
+        }
+
+        /// <summary>Replaces the token, on the open connection and for later ones.</summary>
+        public void SetToken(string newToken)
+        {
+            token = newToken;
+            tokenIsNew = true;
+            Write(new ClientFrame.Renew { Token = token });
+        }
+
+        /// <summary>Ends the session at once.</summary>
+        public void Fail(Code code, string reason)
+        {
+            if (failed) return;
+            HangUpAll();
+            failed = true;
+            Events.Enqueue(new SessionEvent.Failed { Code = code, Reason = reason });
+        }
+
+        /// <summary>Only the first dial to open says hello: a node that hears two closes the older connection.</summary>
+        public void HandleOpened(double now, long link)
+        {
+            if (!dialer.IsDialling(link)) return;
+            foreach (var rival in dialer.Choose(link, now + timing.Dial.TotalMilliseconds))
+            {
+                frames.RemoveAll(frame => frame.Link == rival);
+                Events.Enqueue(new SessionEvent.Hangup { Link = rival });
+            }
+            var hello = new ClientFrame.Hello { Token = token, Session = name, Epoch = link };
+            frames.Add(new Addressed { Link = link, Frame = hello });
+            tokenIsNew = false;
+        }
+
+        /// <summary>A dial failed, or a socket broke or was closed.</summary>
+        public void HandleBroken(double now, long link) => Lose(now, link, silent: false);
+
+        /// <summary>Does what is due: acknowledges, pings, gives a connection up, or dials.</summary>
+        public void HandleTimeout(double now)
+        {
+            if (current != null)
+            {
+                if (ackAt <= now) channels.AcknowledgeAll().ForEach(Write);
+                var verdict = current.Heartbeat.Check(now, timing.Patience.TotalMilliseconds * (1 << silences));
+                if (verdict == Verdict.Ping) Write(new ClientFrame.Ping());
+                if (verdict == Verdict.Dead) HangUp(now, current.Link, silent: true);
+            }
+            foreach (var link in dialer.Overdue(now)) HangUp(now, link);
+            Dial(now);
+        }
+
+        /// <summary>Moves the frames to write now into <paramref name="output"/>.</summary>
+        public void TakeFrames(double now, List<Addressed> output)
+        {
+            if (current != null)
+            {
+                for (var next = channels.NextFrame(); next != null; next = channels.NextFrame()) Write(next);
+                current.Heartbeat.Expect(now, channels.IsExpecting);
+            }
+            if (!channels.HasUnreported) ackAt = Never;
+            output.AddRange(frames);
+            frames.Clear();
+        }
+
+        /// <summary>Without a connection nothing is kept, since the next starts every channel afresh.</summary>
+        void Write(ClientFrame frame)
+        {
+            if (current != null) frames.Add(new Addressed { Link = current.Link, Frame = frame });
+        }
+
+        void Dial(double now)
+        {
+            var dial = dialer.Dial(now, timing.Dial.TotalMilliseconds, NextCause);
+            if (dial != null) Events.Enqueue(dial);
+        }
+
+        void HangUp(double now, long link, bool silent = false)
+        {
+            Events.Enqueue(new SessionEvent.Hangup { Link = link });
+            Lose(now, link, silent);
+        }
+
+        void HangUpAll()
+        {
+            if (current != null) Events.Enqueue(new SessionEvent.Hangup { Link = current.Link });
+            foreach (var link in dialer.Stop()) Events.Enqueue(new SessionEvent.Hangup { Link = link });
+            current = null;
+            frames.Clear();
+        }
+
+        void Lose(double now, long link, bool silent)
+        {
+            frames.RemoveAll(frame => frame.Link == link);
+            if (dialer.IsDialling(link)) dialer.Fail(now, link);
+            if (current?.Link != link) return;
+            if (now < current.OpenedAt + StableMs) dialer.Retry(now);
+            else dialer.Start(now);
+            current = null;
+            if (silent) silences = Math.Min(silences + 1, MaxSilences);
+            Events.Enqueue(new SessionEvent.Disconnected { Link = link, Silent = silent });
+            Dial(now);
+        }
+    }
+}

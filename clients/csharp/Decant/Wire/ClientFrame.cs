@@ -1,0 +1,85 @@
+namespace Decant.Wire
+{
+    /// <summary>A frame that a client sends, as docs/client-protocol.md lists them.</summary>
+    internal abstract class ClientFrame
+    {
+        /// <summary>The largest WebSocket message that a client may send, and its most frames.</summary>
+        public const int MaxMessageBytes = 1 << 20, MaxFramesPerMessage = 16384;
+
+        public abstract void WriteTo(FrameWriter output);
+
+        public sealed class Hello : ClientFrame
+        {
+            public string Token, Session = "";
+            public long Epoch;
+
+            public override void WriteTo(FrameWriter output) =>
+                output.Byte(0x01).Text(Token).Text(Session).Number(Epoch);
+        }
+
+        public sealed class Join : ClientFrame
+        {
+            public long Channel;
+            public string Actor;
+            public bool Subscribe;
+
+            public override void WriteTo(FrameWriter output) =>
+                output.Byte(0x02).Number(Channel).Text(Actor).Byte(Subscribe ? 1 : 0);
+        }
+
+        public sealed class Resume : ClientFrame
+        {
+            public long Channel, Binding, Ack, Received;
+            public string Actor;
+
+            public override void WriteTo(FrameWriter output) =>
+                output.Byte(0x03).Number(Channel).Text(Actor).Number(Binding).Number(Ack).Number(Received);
+        }
+
+        public abstract class Message : ClientFrame
+        {
+            public long Channel, Seq, Received;
+            public string Name;
+            public Body Body;
+
+            protected void WriteFields(FrameWriter output) =>
+                output.Number(Channel).Number(Seq).Number(Received).Text(Name).Bytes(Body.Bytes);
+        }
+
+        public sealed class Tell : Message
+        {
+            public override void WriteTo(FrameWriter output) => WriteFields(output.Byte(0x04));
+        }
+
+        public sealed class Ask : Message
+        {
+            public override void WriteTo(FrameWriter output) => WriteFields(output.Byte(0x05));
+        }
+
+        public sealed class BareAck : ClientFrame
+        {
+            public long Channel, Received;
+
+            public override void WriteTo(FrameWriter output) => output.Byte(0x06).Number(Channel).Number(Received);
+        }
+
+        public sealed class Leave : ClientFrame
+        {
+            public long Channel;
+
+            public override void WriteTo(FrameWriter output) => output.Byte(0x07).Number(Channel);
+        }
+
+        public sealed class Ping : ClientFrame
+        {
+            public override void WriteTo(FrameWriter output) => output.Byte(0x08);
+        }
+
+        public sealed class Renew : ClientFrame
+        {
+            public string Token;
+
+            public override void WriteTo(FrameWriter output) => output.Byte(0x09).Text(Token);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+namespace Decant.Wire
+{
+    /// <summary>A frame that a door sends, as docs/client-protocol.md lists them.</summary>
+    internal abstract class DoorFrame
+    {
+        public sealed class Welcome : DoorFrame
+        {
+            public string Node;
+            public string[] Doors;
+            public long Window;
+        }
+
+        public abstract class OfChannel : DoorFrame
+        {
+            public long Channel;
+        }
+
+        public sealed class Joined : OfChannel
+        {
+            public long Binding;
+        }
+
+        /// <summary>A frame that says how far the client's messages are committed.</summary>
+        public abstract class Acknowledging : OfChannel
+        {
+            public long Ack;
+        }
+
+        public sealed class BareAck : Acknowledging { }
+
+        public abstract class Delivery : Acknowledging
+        {
+            public long Seq;
+
+            public abstract int Bytes { get; }
+        }
+
+        /// <summary>A delivery about the client's message with the number <see cref="To"/>.</summary>
+        public abstract class Outcome : Delivery
+        {
+            public long To;
+        }
+
+        public sealed class Answer : Outcome
+        {
+            public Body Body;
+
+            public override int Bytes => Body.Bytes.Length;
+        }
+
+        public sealed class Failed : Outcome
+        {
+            public Code Code;
+            public string Reason;
+
+            public override int Bytes => Reason.Length;
+        }
+
+        public sealed class Push : Delivery
+        {
+            public string Name;
+            public Body Body;
+
+            public override int Bytes => Body.Bytes.Length;
+        }
+
+        public sealed class Closed : Acknowledging
+        {
+            public Code Code;
+            public string Reason;
+        }
+
+        public sealed class Handover : DoorFrame
+        {
+            public string[] Doors;
+        }
+
+        public sealed class Pong : DoorFrame { }
+
+        public sealed class Error : DoorFrame
+        {
+            public Code Code;
+            public string Reason;
+        }
+
+        /// <summary>A frame that a session only passes on to the application.</summary>
+        public abstract class Notice : DoorFrame { }
+
+        public sealed class Moved : Notice
+        {
+            public string Node;
+        }
+
+        public sealed class Renewed : Notice { }
+
+        public sealed class RenewFailed : Notice
+        {
+            public Code Code;
+            public string Reason;
+        }
+
+        public sealed class Expiring : Notice
+        {
+            public long Seconds;
+        }
+    }
+}

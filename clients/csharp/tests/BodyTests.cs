@@ -1,0 +1,112 @@
+using System;
+using System.Collections.Generic;
+using System.Linq;
+
+namespace Decant.Tests
+{
+    static class BodyTests
+    {
+        enum Direction { Up, [WireName("down")] Down }
+
+        struct Point
+        {
+            public float X, Y;
+
+            public Point Mirrored => new Point { X = Y, Y = X };
+        }
+
+        sealed class Profile
+        {
+            public string PlayerName;
+            [WireName("type")] public Direction? Kind;
+
+            public ulong BestHTTPScore { get; set; }
+            public List<Point> Path { get; set; }
+            public HashSet<Direction> Seen { get; set; }
+            public IDictionary<int, byte[]> Items { get; set; }
+        }
+
+        static string Times(int count, string hex) => string.Concat(Enumerable.Repeat(hex, count));
+
+        static Dictionary<int, bool> Map(int count) => Enumerable.Range(0, count).ToDictionary(key => key, key => true);
+
+        static void Encodes<T>(T value, string hex)
+        {
+            Check.Same(Body.From(value).Bytes, Cases.FromHex(hex));
+            Check.Same(new Body(Cases.FromHex(hex)).As<T>(), value);
+        }
+
+        /// <summary>The bytes are from the MessagePack specification.</summary>
+        public static void NumbersTakeTheirShortestForm()
+        {
+            Encodes(127, "7f");
+            Encodes(128, "cc 80");
+            Encodes(256, "cd 0100");
+            Encodes(65536, "ce 00010000");
+            Encodes(1L << 32, "cf 0000000100000000");
+            Encodes(ulong.MaxValue, "cf ffffffffffffffff");
+            Encodes(-32, "e0");
+            Encodes(-33, "d0 df");
+            Encodes(-129, "d1 ff7f");
+            Encodes(-32769, "d2 ffff7fff");
+            Encodes(long.MinValue, "d3 8000000000000000");
+            Encodes(-1.5f, "ca bfc00000");
+            Encodes(1.5, "cb 3ff8000000000000");
+        }
+
+        public static void EachLengthHasItsForm()
+        {
+            Encodes("é", "a2 c3a9");
+            Encodes(new string('a', 32), "d9 20" + Times(32, "61"));
+            Encodes(new string('a', 256), "da 0100" + Times(256, "61"));
+            Encodes(new string('a', 65536), "db 00010000" + Times(65536, "61"));
+            Encodes(new byte[1], "c4 01 00");
+            Encodes(new byte[256], "c5 0100" + Times(256, "00"));
+            Encodes(new byte[65536], "c6 00010000" + Times(65536, "00"));
+            Encodes(new int[15], "9f" + Times(15, "00"));
+            Encodes(new int[16], "dc 0010" + Times(16, "00"));
+            Encodes(new int[65536], "dd 00010000" + Times(65536, "00"));
+            Encodes(Map(16), "de 0010" + string.Concat(Map(16).Keys.Select(key => $"{key:x2}c3")));
+            Check.Same(Body.From(Map(65536)).As<Dictionary<int, bool>>().Count, 65536);
+        }
+
+        public static void AnObjectHasRustsNamesAndComesBackTheSame()
+        {
+            var body = Body.From(new Profile
+            {
+                PlayerName = "ann", Kind = Direction.Down, BestHTTPScore = 7,
+                Path = new List<Point> { new Point { X = 1, Y = 2 } }, Seen = new HashSet<Direction> { Direction.Up },
+                Items = new Dictionary<int, byte[]> { [3] = new byte[] { 4 } },
+            });
+            Check.Same(
+                Check.Show(body.As<object>()),
+                "{best_http_score: 7, items: {3: [4]}, path: [{x: 1, y: 2}], player_name: \"ann\", " +
+                "seen: [\"Up\"], type: \"down\"}");
+            Check.Same(Body.From(body.As<Profile>()).Bytes, body.Bytes);
+            Check.Same(Body.From(new { player_name = "bob", extra = 1 }).As<Profile>().PlayerName, "bob");
+        }
+
+        public static void AValueThatDoesNotFitIsAnErrorThatNamesItsMember()
+        {
+            var misfit = Body.From(new { path = new[] { new { x = "far" } } });
+            var error = Check.Throws<FormatException>(() => misfit.As<Profile>());
+            Check.That(error.Message.StartsWith("path: x: "), error.Message);
+            Check.Throws<FormatException>(() => Body.From(256).As<byte>());
+            Check.Throws<FormatException>(() => Body.From(1.5).As<int>());
+            Check.Throws<FormatException>(() => Body.From(null).As<int>());
+            Check.Throws<FormatException>(() => Body.From("Left").As<Direction>());
+            Check.Throws<ArgumentException>(() => Body.From(DateTime.Now));
+            var cycle = new List<object>();
+            cycle.Add(cycle);
+            Check.Throws<ArgumentException>(() => Body.From(cycle));
+        }
+
+        public static void BrokenBytesAreRefused()
+        {
+            var tooDeep = Times(100000, "91") + "00";
+            var broken = new[] { "", "c1", "a2 61", "a1 ff", "dd ffffffff", "df 7fffffff", "c6 ffffffff", "00 00", tooDeep };
+            foreach (var hex in broken)
+                Check.Throws<FormatException>(() => new Body(Cases.FromHex(hex)).As<object>());
+        }
+    }
+}

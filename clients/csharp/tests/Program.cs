@@ -1,0 +1,67 @@
+using System;
+using System.Collections.Generic;
+using System.Linq;
+using System.Reflection;
+
+namespace Decant.Tests
+{
+    /// <summary>Runs the tests that need no cluster, or one of the programs that testing/e2e starts.</summary>
+    static class Program
+    {
+        static int Main(string[] arguments)
+        {
+            switch (arguments.FirstOrDefault())
+            {
+                case "calls":
+                    return RunInGame(typeof(Calls));
+                case "renewal":
+                    return RunInGame(typeof(Renewal));
+                case "trust":
+                    return RunInGame(typeof(Trust));
+                case "talker":
+                    new Talker().Obey();
+                    return 0;
+                default:
+                    var plain = MethodsOf(typeof(Frames), typeof(BodyTests), typeof(Platform));
+                    return Run(plain.Concat(ScriptPlayer.AllCases()));
+            }
+        }
+
+        static int RunInGame(Type suite)
+        {
+            GameLoop.Install();
+            return Run(MethodsOf(suite));
+        }
+
+        /// <summary>Each public static method is a test. An async one is polled until it ends.</summary>
+        static IEnumerable<Test> MethodsOf(params Type[] suites) =>
+            suites.SelectMany(suite => suite.GetMethods(BindingFlags.Public | BindingFlags.Static))
+                .Select(method => new Test { Name = method.Name, Run = () => GameLoop.Finish(method.Invoke(null, null)) });
+
+        static int Run(IEnumerable<Test> tests)
+        {
+            int passed = 0, failed = 0;
+            foreach (var test in tests)
+            {
+                try
+                {
+                    test.Run();
+                    passed++;
+                }
+                catch (Exception error)
+                {
+                    Console.WriteLine($"FAILED: {test.Name}\n{error.GetBaseException()}\n");
+                    failed++;
+                }
+            }
+            Console.WriteLine($"csharp: {passed} passed, {failed} failed");
+            return failed == 0 && passed > 0 ? 0 : 1;
+        }
+    }
+
+    sealed class Test
+    {
+        public string Name;
+        public Action Run;
+    }
+}
