@@ -12,6 +12,7 @@ mod problem;
 mod server;
 mod tls;
 mod token;
+mod warnings;
 
 pub use client::Client;
 pub use error::{ClientError, Error};

@@ -18,6 +18,8 @@ pub struct Fleet {
     pub nodes: Vec<Report>,
     /// All that needs an operator.
     pub problems: Vec<Problem>,
+    /// Risks in how the cluster is set up. They stop nothing now.
+    pub warnings: Vec<String>,
     /// The delays of all nodes together, oldest first.
     pub delays: Vec<Delay>,
 }

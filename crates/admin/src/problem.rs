@@ -13,7 +13,7 @@ const MOST_NAMES: usize = 5;
 /// One thing that needs an operator.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Problem {
-    /// The names of the nodes that have it.
+    /// The names of the nodes that have it, or none if it is the whole cluster's.
     pub nodes: Vec<String>,
     /// What it is.
     pub text: String,
@@ -39,12 +39,30 @@ impl Problem {
         for names in by_text.values_mut() {
             names.sort_by_key(|name| (name.len(), name.clone()));
         }
-        by_text.into_iter().map(|(text, nodes)| Self { nodes, text }).collect()
+        let of_nodes = by_text.into_iter().map(|(text, nodes)| Self { nodes, text });
+        let of_all = nobody_serves(cluster, reports).map(|text| Self { nodes: Vec::new(), text });
+        of_nodes.chain(of_all).collect()
+    }
+}
+
+fn nobody_serves(cluster: &ClusterStatus, reports: &[Report]) -> Option<String> {
+    let nodes = cluster.members.iter().zip(reports);
+    let active: Vec<_> = nodes.filter(|(member, _)| member.standing == Standing::Active).collect();
+    let is_waiting = |report: &Report| report.status.as_ref().is_some_and(|status| !status.ready);
+    if active.is_empty() {
+        Some("no node is active; start some, or uncordon those that are drained".into())
+    } else if active.iter().all(|(_, report)| is_waiting(report)) {
+        Some(format!("no node is ready; it takes {} active nodes to begin", cluster.copies))
+    } else {
+        None
     }
 }
 
 impl fmt::Display for Problem {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.nodes.is_empty() {
+            return f.write_str(&self.text);
+        }
         let (named, others) = self.nodes.split_at(self.nodes.len().min(MOST_NAMES));
         f.write_str(&named.join(", "))?;
         if !others.is_empty() {

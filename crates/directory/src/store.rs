@@ -17,8 +17,14 @@ pub(crate) const LINEAGE_KEY: &str = "_lineage";
 pub(crate) trait Store: Send + Sync + 'static {
     type Watch: Watch;
 
-    /// A cheap read that succeeds only while the store could commit. It ends within a second.
+    /// A cheap read that succeeds only while the store has a quorum. It ends within a second.
     fn head(&self) -> impl Future<Output = Result<Head, Error>> + Send;
+
+    /// Why the store refuses every write though it answers reads, if it says so. It ends within a
+    /// second.
+    fn alarm(&self) -> impl Future<Output = Option<String>> + Send {
+        async { None }
+    }
 
     /// All keys as of one moment.
     fn snapshot(&self) -> impl Future<Output = Result<Snapshot, Error>> + Send;

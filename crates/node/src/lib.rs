@@ -22,6 +22,7 @@ mod config;
 mod development;
 mod effects;
 mod event_loop;
+mod health;
 mod inbox;
 mod logging;
 mod peers;

@@ -26,8 +26,9 @@ use tokio::{
 
 use crate::{
     Config, ConfigError, Error, Mode,
-    admission::{Gate, SnapshotStore},
+    admission::{Admission, Gate, SnapshotStore},
     config::Secrets,
+    health::Health,
     inbox::{Inbox, Input},
     logging, process,
     shutdown::{self, Signals},
@@ -73,7 +74,8 @@ impl Services {
         mode: Mode,
         secrets: &Secrets,
         inbox: &Inbox,
-    ) -> Result<Self, Error> {
+        health: &Health,
+    ) -> Result<(Self, Admission), Error> {
         let (runtime, stop) = spawn_runtime()?;
         runtime.block_on(async {
             let slate = Slate::default();
@@ -85,10 +87,12 @@ impl Services {
             let handle = Admin {
                 inbox: inbox.clone(),
                 report: report.clone(),
+                health: health.clone(),
                 directory: directory.clone(),
             };
             let admin_address = start_admin(config, secrets, handle, metrics.clone()).await?;
-            tokio::spawn(gate.open_when_fit(directory.clone(), store));
+            let admission =
+                Admission { gate, directory: directory.clone(), store, health: health.clone() };
 
             let leave = Leave::default();
             let watchdog = Watchdog {
@@ -103,7 +107,7 @@ impl Services {
             tokio::spawn(async move { after_watchdog.or_restart(&watchdog.run().await) });
             tokio::spawn(obey_signals(Signals::new()?, mode, inbox.clone(), leave.clone()));
             let runtime = Handle::current();
-            Ok(Self {
+            let services = Self {
                 directory,
                 objects,
                 metrics,
@@ -112,7 +116,8 @@ impl Services {
                 leave,
                 runtime,
                 _stop: stop,
-            })
+            };
+            Ok((services, admission))
         })
     }
 }
@@ -205,6 +210,7 @@ async fn obey_signals(mut signals: Signals, mode: Mode, inbox: Inbox, leave: Lea
 struct Admin {
     inbox: Inbox,
     report: Report,
+    health: Health,
     directory: Directory,
 }
 
@@ -215,6 +221,10 @@ impl NodeHandle for Admin {
 
     fn stuck(&self) -> Option<String> {
         self.report.get()
+    }
+
+    fn problems(&self) -> Vec<String> {
+        self.health.problems()
     }
 
     fn directory(&self) -> Option<Directory> {

@@ -18,8 +18,9 @@ use crate::{
     config::Secrets,
     effects::Effects,
     event_loop::{Ending, EventLoop, Pending},
+    health::Health,
     inbox::Input,
-    peers::{Greeter, PeerTls, Peers},
+    peers::{Greeter, Patience, PeerTls, Peers},
     process,
     services::Services,
     sleeper::Sleeper,
@@ -31,6 +32,7 @@ const RESERVED_FILES: u64 = 1500;
 /// A node that listens, and is about to join its cluster.
 pub(crate) struct Started {
     pub(crate) identity: Identity,
+    health: Health,
     services: Services,
     event_loop: EventLoop,
 }
@@ -50,7 +52,9 @@ impl Started {
         let client_loop = ClientLoop::new(config)?;
         let mut edge = listen_for_clients(config, &secrets, client_loop.registry())?;
         let takes_doors = enable_doors(config, &mut edge);
-        let services = Services::start(config, mode, &secrets, &inbox)?;
+        let health = Health::begin(&config.data_dir, id, store.wait());
+        let (services, admission) = Services::start(config, mode, &secrets, &inbox, &health)
+            .inspect_err(|_| health.finish())?;
 
         let identity = Identity {
             id,
@@ -63,6 +67,7 @@ impl Started {
             max_actors: config.max_actors,
             game_version: app.version,
             takes_doors,
+            terms: (&config.settings()).into(),
         };
         let (clock, game) = (Clock::new(), services.slate.watch(app.game));
         let (settings, now) = (config.settings(), clock.read(Instant::now()));
@@ -82,7 +87,8 @@ impl Started {
             pending: Pending::default(),
         };
         announce(config, &identity);
-        Ok(Self { identity, services, event_loop })
+        services.runtime.spawn(admission.run(identity.clone()));
+        Ok(Self { identity, health, services, event_loop })
     }
 
     /// Calls `then` on another thread, once the node takes clients.
@@ -98,7 +104,12 @@ impl Started {
 
     pub(crate) fn run(mut self) -> Result<(), Error> {
         // Another thread may have ended the loop with an error of this crate's own.
-        match self.event_loop.run().map_err(|why| why.downcast().unwrap_or_else(Error::System))? {
+        let ending =
+            self.event_loop.run().map_err(|why| why.downcast().unwrap_or_else(Error::System));
+        if !matches!(ending, Ok(Ending::Restart { .. }) | Err(Error::System(_))) {
+            self.health.finish();
+        }
+        match ending? {
             Ending::Exit => Ok(()),
             Ending::Restart { reason } => {
                 // Clients learn at once that they must resume elsewhere.
@@ -121,7 +132,8 @@ fn listen_for_peers(
 ) -> Result<Peers<PeerMessage>, ConfigError> {
     let tls = secrets.certificates.as_ref().map(PeerTls::new).transpose()?;
     let (address, greeter) = (config.peers.listen, Greeter::new(config.cluster.clone(), id));
-    Peers::bind(address, greeter, tls, registry).map_err(|why| {
+    let patience = Patience::within(config.settings().session_timeout);
+    Peers::bind(address, greeter, tls, patience, registry).map_err(|why| {
         ConfigError::key("peers.listen", format!("can't listen on {address}: {why}"))
     })
 }

@@ -8,6 +8,8 @@ use std::{
     sync::Arc,
 };
 
+use decant_core::ids::{NodeId, SegmentId};
+
 use crate::{OpenError, disk};
 
 /// Every write covers whole blocks, and no block is written again while it is needed. So a torn
@@ -82,6 +84,30 @@ impl Folder {
         fs::remove_file(self.path.join(id.to_string()))
     }
 
+    /// Records that a copy is gone, in the name of an empty file, for which a full disk has room.
+    pub(crate) fn note_forgotten(&self, segment: SegmentId) -> io::Result<()> {
+        File::create(self.path.join(note_name(segment)))?.sync_all()?;
+        disk::sync_folder(&self.path)
+    }
+
+    /// The copies that have such a note.
+    pub(crate) fn forgotten(&self) -> Result<Vec<SegmentId>, OpenError> {
+        let refused = |source| OpenError::Io { path: self.path.clone(), source };
+        let mut segments = Vec::new();
+        for entry in fs::read_dir(&self.path).map_err(refused)? {
+            segments.extend(entry.map_err(refused)?.file_name().to_str().and_then(parse_note));
+        }
+        Ok(segments)
+    }
+
+    pub(crate) fn delete_notes(&self, segments: &[SegmentId]) -> io::Result<()> {
+        if segments.is_empty() {
+            return Ok(());
+        }
+        segments.iter().try_for_each(|&it| fs::remove_file(self.path.join(note_name(it))))?;
+        disk::sync_folder(&self.path)
+    }
+
     fn open(&self, id: FileId, create: bool) -> io::Result<Arc<LogFile>> {
         let path = self.path.join(id.to_string());
         let handle = disk::open(&path, create)?;
@@ -94,6 +120,16 @@ impl Drop for Folder {
     fn drop(&mut self) {
         let _ = self.lock.unlock();
     }
+}
+
+fn note_name(SegmentId { writer, number }: SegmentId) -> String {
+    format!("forgotten-{:016x}-{number}", writer.0)
+}
+
+fn parse_note(name: &str) -> Option<SegmentId> {
+    let (writer, number) = name.strip_prefix("forgotten-")?.split_once('-')?;
+    let writer = NodeId(u64::from_str_radix(writer, 16).ok()?);
+    Some(SegmentId { writer, number: number.parse().ok()? }).filter(|&it| note_name(it) == name)
 }
 
 fn make_durably(folder: &Path) -> io::Result<()> {

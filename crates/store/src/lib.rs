@@ -26,6 +26,7 @@ mod recovery;
 mod space;
 #[cfg(test)]
 mod tests;
+mod wait;
 mod writer;
 
 use std::{
@@ -44,6 +45,7 @@ use decant_core::{
     ids::DiskId,
 };
 
+pub use crate::wait::Wait;
 use crate::{
     folder::Folder,
     space::{Limits, Space},
@@ -83,6 +85,7 @@ struct Shared {
     folder: Folder,
     on_event: Box<dyn Fn(DiskEvent) + Send + Sync>,
     closing: AtomicBool,
+    wait: Wait,
 }
 
 /// An open data folder. Dropping it finishes the submitted work, and unlocks the folder.
@@ -111,9 +114,14 @@ impl Store {
     ) -> Result<(Self, DiskId, Inventory), OpenError> {
         let folder = Folder::lock(path)?;
         let files = folder.open_all()?;
-        let found = recovery::recover(&files)?;
+        let found = recovery::recover(&files, folder.forgotten()?)?;
         let (disk, inventory) = (found.disk, found.inventory());
-        let shared = Arc::new(Shared { folder, on_event, closing: AtomicBool::default() });
+        let shared = Arc::new(Shared {
+            folder,
+            on_event,
+            closing: AtomicBool::default(),
+            wait: Wait::default(),
+        });
         let (to_writer, inputs) = mpsc::channel();
         let (to_reader, reads) = mpsc::channel();
         let (to_janitor, chores) = mpsc::channel();
@@ -145,7 +153,13 @@ impl Store {
     /// # Panics
     /// If the store's own thread has panicked.
     pub fn submit(&self, requests: Vec<DiskRequest>) {
+        self.shared.wait.begin();
         self.writer.send(Input::Requests(requests)).expect("the store's writer has panicked");
+    }
+
+    /// A way to see whether the disk has stalled.
+    pub fn wait(&self) -> Wait {
+        self.shared.wait.clone()
     }
 }
 

@@ -24,6 +24,8 @@ pub(crate) struct Found {
     pub(crate) next_frame: u64,
     /// The file with the newest list of copies. It must stay until there is a newer one.
     pub(crate) newest: Option<FileId>,
+    /// The copies that were forgotten while the disk took no writes.
+    pub(crate) forgotten: Vec<SegmentId>,
     frames_lost: bool,
 }
 
@@ -53,7 +55,10 @@ struct Scan {
     refused: bool,
 }
 
-pub(crate) fn recover(files: &[(Arc<LogFile>, usize)]) -> Result<Found, OpenError> {
+pub(crate) fn recover(
+    files: &[(Arc<LogFile>, usize)],
+    forgotten: Vec<SegmentId>,
+) -> Result<Found, OpenError> {
     let mut scan = Scan::default();
     let mut buffer = Buffer::default();
     for (file, size) in files {
@@ -76,14 +81,21 @@ pub(crate) fn recover(files: &[(Arc<LogFile>, usize)]) -> Result<Found, OpenErro
 
     let places = places(&frames);
     let mut catalog = Catalog::default();
-    for (segment, held) in holdings(recent) {
+    for (segment, held) in holdings(recent).into_iter().filter(|it| !forgotten.contains(&it.0)) {
         let indexes = (0..held.count).map_while(|at| held.first.0.checked_add(at));
         let run = indexes.map_while(|index| places.get(&(segment, Index(index))).copied());
         let held = Holding { damaged: held.damaged || frames_lost, ..held };
         catalog.restore(segment, held, run.collect());
     }
     let next_frame = frames.last().map_or(0, |frame| frame.header.number.saturating_add(1));
-    Ok(Found { disk, catalog, next_frame, newest: opening.map(|at| frames[at].file), frames_lost })
+    Ok(Found {
+        disk,
+        catalog,
+        next_frame,
+        newest: opening.map(|at| frames[at].file),
+        forgotten,
+        frames_lost,
+    })
 }
 
 fn new_disk() -> DiskId {

@@ -90,7 +90,7 @@ impl Writer {
         space: Space,
         reader: Sender<Read>,
     ) -> Self {
-        let Found { disk, next_frame, newest, catalog, .. } = found;
+        let Found { disk, next_frame, newest, catalog, forgotten, .. } = found;
         let mut writer = Self {
             shared,
             reader,
@@ -105,6 +105,12 @@ impl Writer {
         };
         writer.space.reclaim(&writer.catalog, newest);
         writer.write(&[]);
+        // The list of copies that was just written says the same as the notes.
+        if !writer.failed && writer.shared.folder.delete_notes(&forgotten).is_err() {
+            let folder = writer.shared.folder.path().display();
+            writer
+                .fail(format!("can't delete files in {folder}; mend that, then restart the node"));
+        }
         writer.tidy();
         writer
     }
@@ -128,6 +134,7 @@ impl Writer {
             let places = if bytes > 0 && !self.failed { self.write(&group) } else { Vec::new() };
             self.finish(group.drain(..), places);
             self.tidy();
+            self.shared.wait.end();
         }
     }
 
@@ -214,9 +221,12 @@ impl Writer {
                     self.reader.send(read).expect("the store's reader has panicked");
                 }
                 // Also after a failure: a disk that the store has filled must get some room back.
-                (Task::Request(DiskRequest::Forget(segment)), _) => {
-                    self.catalog.forget(segment);
-                    self.untidy = true;
+                // But files that go without any record would count as damage at the next start.
+                (Task::Request(DiskRequest::Forget(segment)), place) => {
+                    if place.is_some() || self.shared.folder.note_forgotten(segment).is_ok() {
+                        self.catalog.forget(segment);
+                        self.untidy = true;
+                    }
                 }
                 (Task::Rewrite(segment, index, _), Some(place)) => {
                     self.catalog.rewrite(segment, index, place);

@@ -44,6 +44,11 @@ pub trait NodeHandle: Send + Sync + 'static {
     /// What the loop is stuck in, if it is.
     fn stuck(&self) -> Option<String>;
 
+    /// What needs an operator, beyond what the protocol and the directory report.
+    fn problems(&self) -> Vec<String> {
+        Vec::new()
+    }
+
     /// The directory that the node uses now.
     fn directory(&self) -> Option<Directory>;
 }

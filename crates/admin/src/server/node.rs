@@ -17,6 +17,7 @@ use super::{NodeHandle, move_time};
 use crate::{
     Client, ClientError, Delay, Fleet, Metrics, Problem, Report,
     messages::{CommandRequest, MoveRequest, OwnReport},
+    warnings::warnings,
 };
 
 const COMMAND_TIME: Duration = Duration::from_secs(3);
@@ -71,6 +72,7 @@ impl Node {
     fn complete(&self, mut reply: Reply) -> Reply {
         if let Reply::Status(status) = &mut reply {
             status.problems.extend(self.handle.directory().and_then(|d| d.problem()));
+            status.problems.extend(self.handle.problems());
         }
         reply
     }
@@ -152,8 +154,14 @@ impl Node {
             status: report.ok().map(|report| report.status),
         });
         let nodes: Vec<_> = nodes.collect();
-        let problems = Problem::gather(&cluster, &nodes);
-        Ok(Fleet { cluster, nodes, problems, delays: delays.into_values().collect() })
+        let mut problems = Problem::gather(&cluster, &nodes);
+        // A node that has yet to join is in nobody's list, and may know why.
+        if cluster.members.iter().all(|member| member.identity.name != me) {
+            let own = self.status().await?.problems.into_iter();
+            problems.extend(own.map(|text| Problem { nodes: vec![me.into()], text }));
+        }
+        let warnings = warnings(&cluster);
+        Ok(Fleet { cluster, nodes, problems, warnings, delays: delays.into_values().collect() })
     }
 
     async fn report_of(

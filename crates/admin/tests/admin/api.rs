@@ -190,3 +190,22 @@ async fn a_quarantine_is_listed_and_lifted() {
     fleet.client.lift_quarantine(&"room/7".parse().unwrap()).await.unwrap();
     tokio::time::timeout(patience, listed(0)).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_large_cluster_with_too_few_zones_is_warned_of_and_so_are_unequal_settings() {
+    let fleet = Scripted::start(20, false).await;
+    for (zones, warned) in [(0, true), (2, true), (3, false)] {
+        for (index, member) in fleet.world().cluster.members.iter_mut().enumerate() {
+            member.identity.zone = index.checked_rem(zones).map(|zone| format!("zone-{zone}"));
+        }
+        let found = fleet.client.fleet().await.unwrap();
+        assert_eq!(found.warnings.concat().contains("fewer than three zones"), warned);
+        assert_eq!(found.problems, []);
+    }
+    fleet.world().cluster.members[4].identity.terms.lease_ms = 900;
+    let warnings = fleet.client.fleet().await.unwrap().warnings;
+    assert!(warnings.len() == 1 && warnings[0].contains("900 on node-5"), "{warnings:?}");
+
+    let small = Scripted::start(5, false).await;
+    assert!(small.client.fleet().await.unwrap().warnings.is_empty());
+}

@@ -26,6 +26,7 @@ struct Summary {
     directory_reachable: bool,
     settled: bool,
     problems: Vec<Problem>,
+    warnings: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -58,6 +59,7 @@ pub(crate) async fn summary(cluster: &Cluster, output: Output) -> Result<(), Fai
         directory_reachable: fleet.cluster.directory_reachable,
         settled: fleet.cluster.settled,
         problems: fleet.problems.clone(),
+        warnings: fleet.warnings.clone(),
     };
     output.result(&summary, || describe(&summary, &fleet));
     if summary.problems.is_empty() {
@@ -101,6 +103,7 @@ fn describe(summary: &Summary, fleet: &Fleet) -> String {
             node.drain.as_ref().map(|it| format!("drain\t{}: {}", node.name, progress(it))),
         );
     }
+    lines.extend(summary.warnings.iter().map(|warning| format!("warning\t{warning}")));
     if summary.problems.is_empty() {
         lines.push("problems\tnone".into());
     }

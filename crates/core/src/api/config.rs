@@ -8,6 +8,9 @@ use super::access::AccessLimits;
 use super::door::DoorPool;
 use crate::ids::{DiskId, NodeId};
 
+/// How often a node is pinged by those that watch it.
+pub const PING_INTERVAL: Duration = Duration::from_millis(300);
+
 /// What the other nodes know about this one.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
@@ -31,6 +34,28 @@ pub struct Identity {
     pub game_version: u32,
     /// Whether it can hold doors, and move their sockets.
     pub takes_doors: bool,
+    /// Those of its settings that concern the others.
+    #[serde(default)]
+    pub terms: Terms,
+}
+
+/// The settings on which the nodes of a cluster should agree. During a roll they may differ.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// [`Config::copies`].
+    pub copies: usize,
+    /// [`Config::lease`], in milliseconds.
+    pub lease_ms: u64,
+    /// [`Config::session_timeout`], in milliseconds.
+    pub session_timeout_ms: u64,
+}
+
+impl From<&Config> for Terms {
+    fn from(config: &Config) -> Self {
+        let ms = |time: Duration| u64::try_from(time.as_millis()).unwrap_or(u64::MAX);
+        let (lease_ms, session_timeout_ms) = (ms(config.lease), ms(config.session_timeout));
+        Self { copies: config.copies, lease_ms, session_timeout_ms }
+    }
 }
 
 #[cfg(test)]
@@ -47,6 +72,7 @@ impl Identity {
             max_actors: 0,
             game_version: 1,
             takes_doors: false,
+            terms: Terms::default(),
         }
     }
 }

@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 
 /// `live/NAME` holds the id of the one run of that node that may write to the directory.
 pub const LIVE: &str = "live/";
+/// `member/ID` holds a run of a node: its `identity`, and the segments of its log.
+pub const MEMBER: &str = "member/";
 /// `quarantine/ADDRESS` holds the name of a message on which that actor once hung a node.
 pub const QUARANTINE: &str = "quarantine/";
 /// `ban/SUBJECT` holds a [`Ban`](super::access::Ban), which keeps that subject off every node.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::records;
 use super::view::Member;
 use super::writes::Write;
+use crate::api::config::PING_INTERVAL;
 use crate::api::directory::Txn;
 use crate::api::operator::Notice;
 use crate::context::{Context, TICK};
@@ -20,7 +21,7 @@ use crate::peer::Traffic;
 use crate::time::Instant;
 
 const WATCHERS: usize = 3;
-const TICKS_BETWEEN_PINGS: u32 = 3;
+const TICKS_BETWEEN_PINGS: u32 = (PING_INTERVAL.as_millis() / TICK.as_millis()) as u32;
 /// How long another watcher's suspicion counts.
 const SUSPICION_LASTS: Duration = Duration::from_millis(300);
 /// How many timeouts pass before one watcher acts alone, if no other speaks: they may be dead too.

@@ -1,4 +1,4 @@
-//! The keys and values of the directory, but for the two that others use too, in `api::directory`.
+//! The keys and values of the directory, but for those that others use too, in `api::directory`.
 //!
 //! No value ever comes back once it is replaced, so a transaction that lands late can only lose.
 
@@ -6,14 +6,13 @@ use serde::{Deserialize, Serialize};
 
 use super::view::View;
 use crate::api::config::Identity;
+pub(crate) use crate::api::directory::MEMBER;
 use crate::api::directory::{Entry, LIVE, Txn};
 use crate::api::operator::Standing;
 use crate::ids::{DiskId, Generation, Index, NodeId, Range};
 
 /// Present once the first shard was made.
 pub(crate) const FOUNDED: &str = "founded";
-/// `member/ID` holds a [`MemberRecord`].
-pub(crate) const MEMBER: &str = "member/";
 /// `standing/ID` holds a [`StandingRecord`]. A node without one is active.
 pub(crate) const STANDING: &str = "standing/";
 /// `shard/FIRST` holds a [`ShardRecord`].

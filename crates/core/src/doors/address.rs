@@ -8,9 +8,10 @@ use crate::api::operator::Notice;
 use crate::context::Context;
 use crate::time::Instant;
 
-/// A frozen node stops answering for its doors within this time, before they can be taken over.
+/// A node that is frozen or cut off stops answering for its doors within this time, and by the end
+/// of its lease. So it is silent before they can be taken over.
 const ANSWER_FOR: Duration = Duration::from_millis(900);
-const RENEW_AFTER: Duration = Duration::from_millis(300);
+const RENEWALS: u32 = 3;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// While the source still waits for the network, the announcement is repeated after the first of
 /// these times, and then ever more rarely: a provider may start its slow work over at each call.
@@ -115,16 +116,17 @@ impl DoorAddress {
     }
 
     /// Without its lease a node may have been given up, so it then says nothing about an address.
-    pub(super) fn advance(&mut self, cx: &mut Context, ownership: Ownership, has_lease: bool) {
+    pub(super) fn advance(&mut self, cx: &mut Context, ownership: Ownership, lease_until: Instant) {
         if matches!(self.step, Step::Closed(at) if cx.is_past(at)) {
             self.open(cx, ownership);
         }
-        if !self.wanted || !has_lease {
+        if !self.wanted || cx.is_past(lease_until) {
             return;
         }
         if cx.is_past(self.renew_at) {
-            self.renew_at = cx.after(RENEW_AFTER);
-            cx.act(Action::Door(ownership, DoorAction::AnswerArp(ANSWER_FOR)));
+            let span = ANSWER_FOR.min(lease_until.since(cx.now.instant));
+            self.renew_at = cx.after(span / RENEWALS);
+            cx.act(Action::Door(ownership, DoorAction::AnswerArp(span)));
         }
         if self.announced.is_none() && matches!(self.step, Step::Open(at) if cx.is_past(at)) {
             self.step = Step::Announcing;

@@ -260,13 +260,18 @@ impl Doors {
         self.writing.insert(next.door, (cx.submit(txn), next));
     }
 
-    pub(crate) fn advance(&mut self, cx: &mut Context, gateway: &mut Gateway, has_lease: bool) {
+    pub(crate) fn advance(
+        &mut self,
+        cx: &mut Context,
+        gateway: &mut Gateway,
+        lease_until: Instant,
+    ) {
         self.take_verdicts(cx, gateway);
         let is_busy = |door: &Door| matches!(&door.role, Role::Leaving(it) if it.is_busy());
         let mut may_start = !self.here.values().any(is_busy);
         let mut endings = Vec::new();
         for door in self.here.values_mut() {
-            door.address.advance(cx, door.record.ownership(), has_lease);
+            door.address.advance(cx, door.record.ownership(), lease_until);
             endings.extend(door.advance(cx, gateway, may_start).map(|owner| (door.record, owner)));
             may_start &= !is_busy(door);
         }

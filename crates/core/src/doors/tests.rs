@@ -154,3 +154,23 @@ fn a_door_that_nobody_can_reach_has_not_left_and_is_a_problem() {
     assert_eq!(source.departure.ending(), None);
     assert!(source.departure.problem(&source.cx).unwrap().contains("timed out"));
 }
+
+#[test]
+fn a_node_answers_for_a_door_no_longer_than_its_lease() {
+    let cx = &mut Source::diverted().cx;
+    let ownership =
+        Ownership { door: DoorId("10.0.0.1:443".parse().unwrap()), generation: Generation(2) };
+    let (mut address, lease_until) = (DoorAddress::new(), cx.after(cx.config.lease));
+    address.take();
+    let mut silent_from = cx.now.instant;
+    for _ in 0..30 {
+        address.advance(cx, ownership, lease_until);
+        for action in cx.actions.drain(..) {
+            if let Action::Door(_, DoorAction::AnswerArp(span)) = action {
+                silent_from = cx.now.instant + span;
+            }
+        }
+        cx.now.instant = cx.after(Duration::from_millis(100));
+    }
+    assert_eq!(silent_from, lease_until);
+}

@@ -4,6 +4,7 @@
 //! the disk may be an old one, so its copies acknowledge nothing and are only evidence.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -126,7 +127,7 @@ impl Replica {
             lease_from = lease_from.max(copy.grew_at);
         }
         // The coordinator asks again. By then the writer has stopped starting turns.
-        if cx.is_past(lease_from + cx.config.lease) {
+        if cx.is_past(lease_from + lease_of(cx, writer)) {
             let testimony = Testimony { disk: cx.me.disk, damaged: self.damaged, ends };
             cx.send(coordinator, Traffic::ToCoordinator(Evidence::Testimony(writer, testimony)));
         }
@@ -178,10 +179,41 @@ impl Copy {
     }
 }
 
+/// While a roll changes the setting, a writer's lease may be longer than this node's own.
+fn lease_of(cx: &Context, writer: NodeId) -> Duration {
+    let lease_ms = cx.view.member(writer).map_or(0, |member| member.identity().terms.lease_ms);
+    cx.config.lease.max(Duration::from_millis(lease_ms))
+}
+
 /// Whether the view shows that the segment was listed once and no longer is.
 fn is_dropped(cx: &Context, segment: SegmentId) -> bool {
     match cx.view.member(segment.writer).map(|member| &member.record) {
         Some(it) => segment.number < it.segments.first().map_or(it.next_segment, |it| it.number),
         None => cx.view.is_dead(segment.writer),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::config::{Config, Identity, Terms};
+    use crate::cluster::membership::first_record;
+    use crate::time::{Now, WallTime};
+
+    #[test]
+    fn a_seal_waits_for_the_lease_that_the_writer_was_given() {
+        let (me, writer) = (NodeId(1), NodeId(2));
+        let now = Now { instant: Instant(0), wall: WallTime(0) };
+        let terms = Terms { lease_ms: 5000, ..Terms::default() };
+        let identity = Identity { terms, ..Identity::for_test(writer) };
+        let record = first_record(&Context::new(Config::default(), identity, 0, now));
+        let cx = &mut Context::new(Config::default(), Identity::for_test(me), 0, now);
+        cx.view.apply([record.entry()]);
+        let mut replica = Replica::new(Inventory::default(), now.instant);
+        for (ms, answers) in [(4900, 0), (5100, 1)] {
+            cx.now.instant = now.instant + Duration::from_millis(ms);
+            replica.handle(cx, me, ToReplica::Seal(writer));
+            assert_eq!(cx.loopback.len(), answers);
+        }
     }
 }

@@ -77,6 +77,10 @@ impl Log {
         !cx.is_past(self.lease_until)
     }
 
+    pub(crate) fn lease_until(&self) -> Instant {
+        self.lease_until
+    }
+
     /// Whether a batch has waited for a whole lease. A new log has no lease yet, and isn't stuck.
     pub(crate) fn is_stuck(&self, cx: &Context) -> bool {
         self.in_flight.front().is_some_and(|oldest| cx.is_past(oldest.sent + cx.config.lease))

@@ -147,8 +147,7 @@ impl Node {
         }
         self.cx.wake_at(self.next_tick);
         self.deliver_locally();
-        let has_lease = self.log.has_lease(&self.cx);
-        self.doors.advance(&mut self.cx, &mut self.gateway, has_lease);
+        self.doors.advance(&mut self.cx, &mut self.gateway, self.log.lease_until());
         // Players' turns come first. While they take all the time, bulk work does now and then.
         if self.full_passes == FULL_PASSES_IN_A_ROW {
             self.full_passes = 0;

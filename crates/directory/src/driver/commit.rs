@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use decant_core::api::directory::{DirectoryEvent, Outcome, Txn};
 use tokio::time::{Instant, sleep_until};
 
-use super::{Asker, Shared};
+use super::{Asker, Shared, lock};
 use crate::{
     Error,
     memory::Glimpse,
@@ -16,12 +16,51 @@ const DEADLINE: Duration = Duration::from_millis(700);
 /// A failure is reported no sooner than this, so that whoever tries again at once doesn't spin.
 const LEAST_FAILURE: Duration = Duration::from_millis(50);
 
+/// Transactions that fail for this long, with none that works, are a problem for an operator.
+const FAILING: Duration = Duration::from_secs(3);
+
+/// The transactions that have failed since one last worked, while the store answered reads.
+#[derive(Default)]
+pub(super) struct Failures(Option<Streak>);
+
+struct Streak {
+    first: Instant,
+    last: Instant,
+    error: String,
+}
+
+impl Failures {
+    fn note(&mut self, error: &Error) {
+        let last = Instant::now();
+        let first = self.recent().map_or(last, |streak| streak.first);
+        self.0 = Some(Streak { first, last, error: error.to_string() });
+    }
+
+    /// The protocol repeats a write that it still wants, so old failures say nothing.
+    fn recent(&self) -> Option<&Streak> {
+        self.0.as_ref().filter(|streak| streak.last.elapsed() < FAILING)
+    }
+
+    pub(super) fn are_recent(&self) -> bool {
+        self.recent().is_some()
+    }
+
+    pub(super) fn problem(&self) -> Option<String> {
+        let streak = self.recent().filter(|streak| streak.last - streak.first >= FAILING)?;
+        Some(format!("the directory answers reads, but its writes fail ({})", streak.error))
+    }
+}
+
 pub(super) async fn run<S: Store>(store: Arc<S>, shared: Arc<Shared>, txn: Txn, asker: Asker) {
     let started = Instant::now();
     let outcome = match within(DEADLINE, commit(&*store, &shared, txn)).await {
-        Ok(outcome) => outcome,
+        Ok(outcome) => {
+            *lock(&shared.failures) = Failures::default();
+            outcome
+        }
         Err(error) => {
             if shared.memory().reachable {
+                lock(&shared.failures).note(&error);
                 tracing::warn!(%error, "a directory transaction has no known outcome");
                 shared.probe_now.notify_one();
             }

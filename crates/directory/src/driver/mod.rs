@@ -55,6 +55,7 @@ impl Directory {
             on_event: Mutex::new(Box::new(on_event)),
             trusted: watch::Sender::new(None),
             problem: Mutex::new(Some("the directory has not answered yet".into())),
+            failures: Mutex::default(),
             answering: watch::Sender::new(false),
             probe_now: Notify::new(),
             reload: Notify::new(),
@@ -103,7 +104,8 @@ impl Directory {
 
     /// Why the directory can't be used just now, as a sentence for an operator.
     pub fn problem(&self) -> Option<String> {
-        lock(&self.shared.problem).clone()
+        let unusable = lock(&self.shared.problem).clone();
+        unusable.or_else(|| lock(&self.shared.failures).problem())
     }
 
     /// What this node knows, for [`recover`](crate::recover).
@@ -124,6 +126,7 @@ struct Shared {
     /// The mark, unless the store has not been judged yet, or was found unsound.
     trusted: watch::Sender<Option<Mark>>,
     problem: Mutex<Option<String>>,
+    failures: Mutex<commit::Failures>,
     /// Whether the last probe got an answer. While none does, only the probe knocks.
     answering: watch::Sender<bool>,
     probe_now: Notify,

@@ -3,7 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use decant_core::api::directory::DirectoryEvent;
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 use super::{Shared, about, lock};
 use crate::{
@@ -15,6 +18,7 @@ use crate::{
 /// With 1,000 nodes this is 2,500 small reads a second, which etcd serves in batches.
 const INTERVAL: Duration = Duration::from_millis(400);
 const LEAST_INTERVAL: Duration = Duration::from_millis(20);
+const ALARM_INTERVAL: Duration = Duration::from_secs(2);
 const WRITE_DEADLINE: Duration = Duration::from_secs(1);
 
 pub(super) async fn run<S: Store>(
@@ -22,6 +26,7 @@ pub(super) async fn run<S: Store>(
     shared: Arc<Shared>,
     first_snapshot: watch::Receiver<bool>,
 ) {
+    let mut alarm = Alarm::default();
     loop {
         let verdict = probe(&*store, &shared).await;
         shared.answering.send_replace(verdict.is_ok());
@@ -30,7 +35,9 @@ pub(super) async fn run<S: Store>(
                 shared.trusted.send_replace(None);
                 report(&shared, Some(format!("the directory can't be trusted: {distrust}")));
             }
-            Ok(None) if *first_snapshot.borrow() => report(&shared, None),
+            Ok(None) if *first_snapshot.borrow() => {
+                report(&shared, alarm.check(&*store, &shared).await)
+            }
             Ok(None) => {}
             Err(error) => {
                 report(&shared, Some(error.to_string()));
@@ -43,6 +50,23 @@ pub(super) async fn run<S: Store>(
             () = sleep(INTERVAL - LEAST_INTERVAL) => {}
             () = shared.probe_now.notified() => {}
         }
+    }
+}
+
+/// A store that takes no writes counts as unreachable, so that moves are refused rather than hang.
+#[derive(Default)]
+struct Alarm {
+    raised: Option<String>,
+    checked: Option<Instant>,
+}
+
+impl Alarm {
+    async fn check<S: Store>(&mut self, store: &S, shared: &Shared) -> Option<String> {
+        let suspect = self.raised.is_some() || lock(&shared.failures).are_recent();
+        if suspect || self.checked.is_none_or(|at| at.elapsed() >= ALARM_INTERVAL) {
+            (self.raised, self.checked) = (store.alarm().await, Some(Instant::now()));
+        }
+        self.raised.clone()
     }
 }
 

@@ -199,7 +199,7 @@ impl Event {
     }
 }
 
-#[derive(Clone, Copy, Message)]
+#[derive(Clone, Message)]
 pub(super) struct Status {
     #[prost(message, required, tag = "1")]
     pub(super) header: Header,
@@ -207,4 +207,7 @@ pub(super) struct Status {
     pub(super) leader: u64,
     #[prost(uint64, tag = "6")]
     pub(super) raft_term: u64,
+    /// The cluster's alarms are among these.
+    #[prost(string, repeated, tag = "8")]
+    pub(super) errors: Vec<String>,
 }

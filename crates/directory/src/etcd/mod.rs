@@ -8,7 +8,7 @@ mod members;
 mod messages;
 mod watch;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use self::{
     members::Members,
@@ -16,9 +16,11 @@ use self::{
 };
 use crate::{
     Error, EtcdOptions,
-    store::{Committed, Head, LINEAGE_KEY, Snapshot, Store, Write},
+    store::{Committed, Head, LINEAGE_KEY, Snapshot, Store, Write, within},
 };
 
+const FULL: &str = "etcd is full, and refuses every write; see \"etcd is full\" in the runbook";
+const STATUS_DEADLINE: Duration = Duration::from_millis(300);
 const COUNT_KEY: &str = "_count";
 /// etcd allows 128 operations in a branch, and a nested branch only what its parent leaves.
 const MOST_FLAT_READS: usize = 128;
@@ -107,6 +109,12 @@ impl Store for Etcd {
         let both = Range { key: self.prefix.key(COUNT_KEY), end: past_lineage };
         let read = self.members.read_anywhere(both).await?;
         Ok(self.prefix.snapshot(read.header, &read.pairs).head)
+    }
+
+    async fn alarm(&self) -> Option<String> {
+        let status = within(STATUS_DEADLINE, self.members.preferred().status()).await.ok()?;
+        let raised = |alarm| status.errors.iter().any(|error| error.contains(alarm));
+        raised("NOSPACE").then(|| FULL.into())
     }
 
     async fn snapshot(&self) -> Result<Snapshot, Error> {

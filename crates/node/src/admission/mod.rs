@@ -3,6 +3,7 @@
 //! The protocol joins as soon as it has seen the directory, so it is shown nothing until then. The
 //! admin API answers meanwhile, which the recovery of a lost directory needs.
 
+mod members;
 mod snapshots;
 
 use std::{
@@ -11,13 +12,14 @@ use std::{
     time::Duration,
 };
 
-use decant_core::api::{Event, directory::DirectoryEvent};
+use decant_core::api::{Event, config::Identity, directory::DirectoryEvent};
 use decant_directory::Directory;
-use tokio::time::sleep;
+use tokio::{sync::Notify, time::sleep};
 
 pub(crate) use self::snapshots::SnapshotStore;
 use crate::{
     Error,
+    health::Health,
     inbox::{Inbox, Input},
 };
 
@@ -29,30 +31,31 @@ pub(crate) struct Gate {
     inbox: Inbox,
     /// `None` once it is open.
     held: Arc<Mutex<Option<Vec<DirectoryEvent>>>>,
+    roll_call: Arc<Notify>,
 }
 
 impl Gate {
     pub(crate) fn closed(inbox: Inbox) -> Self {
-        Self { inbox, held: Arc::new(Mutex::new(Some(Vec::new()))) }
+        Self { inbox, held: Arc::new(Mutex::new(Some(Vec::new()))), roll_call: Arc::default() }
     }
 
     pub(crate) fn pass(&self, event: DirectoryEvent) {
+        let is_call = |(key, _): &(String, _)| key.starts_with(members::ROLL_CALL);
+        match &event {
+            DirectoryEvent::Changed(entries) if !entries.iter().any(is_call) => {}
+            DirectoryEvent::Outcome(..) => {}
+            _ => self.roll_call.notify_one(),
+        }
         match &mut *self.held() {
             Some(held) => held.push(event),
             None => self.inbox.post(Input::Event(Event::Directory(event))),
         }
     }
 
-    /// Opens, or ends the node with the reason why it must not join.
-    pub(crate) async fn open_when_fit(self, directory: Directory, store: SnapshotStore) {
-        match check(&directory, &store).await {
-            Ok(()) => {
-                let mut held = self.held();
-                let events = held.take().into_iter().flatten();
-                self.inbox.post_all(events.map(|event| Input::Event(Event::Directory(event))));
-            }
-            Err(error) => self.inbox.post(Input::Failed(io::Error::other(error))),
-        }
+    fn open(&self) {
+        let mut held = self.held();
+        let events = held.take().into_iter().flatten();
+        self.inbox.post_all(events.map(|event| Input::Event(Event::Directory(event))));
     }
 
     fn held(&self) -> MutexGuard<'_, Option<Vec<DirectoryEvent>>> {
@@ -60,14 +63,37 @@ impl Gate {
     }
 }
 
-async fn check(directory: &Directory, store: &SnapshotStore) -> Result<(), Error> {
-    let cluster = loop {
-        match directory.cluster() {
-            Some(cluster) => break cluster,
-            None => sleep(LOOK_GAP).await,
+/// The checks that stand between a node and its cluster.
+pub(crate) struct Admission {
+    pub(crate) gate: Gate,
+    pub(crate) directory: Directory,
+    pub(crate) store: SnapshotStore,
+    pub(crate) health: Health,
+}
+
+impl Admission {
+    /// Opens the gate and then defends the node's name, or ends the node with the reason why not.
+    pub(crate) async fn run(self, me: Identity) {
+        let Self { gate, directory, health, .. } = &self;
+        if let Err(error) = self.check(&me).await {
+            return gate.inbox.post(Input::Failed(io::Error::other(error)));
         }
-    };
-    store.recognise(directory, cluster).await
+        gate.open();
+        members::answer_calls(directory, &me, &gate.roll_call, health).await;
+    }
+
+    async fn check(&self, me: &Identity) -> Result<(), Error> {
+        let Self { directory, store, health, .. } = self;
+        let cluster = loop {
+            match directory.cluster() {
+                Some(cluster) => break cluster,
+                None => sleep(LOOK_GAP).await,
+            }
+        };
+        members::require_enough_copies(directory, me)?;
+        store.recognise(directory, cluster).await?;
+        Ok(members::require_free_name(directory, me, health.last_run).await?)
+    }
 }
 
 /// The value of a key, as of the directory's last event.

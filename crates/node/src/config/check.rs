@@ -76,7 +76,6 @@ impl Config {
             ("limits.connections", self.limits.connections > 0),
             ("limits.hello_ms", self.limits.hello_ms > 0),
             ("limits.stuck_turn_ms", self.limits.stuck_turn_ms > 0),
-            ("protocol.session_timeout_ms", !protocol.session_timeout.is_zero()),
             ("protocol.session_backlog_bytes", protocol.session_backlog_bytes > 0),
             ("protocol.bulk_bytes_per_second", protocol.bulk_bytes_per_second > 0),
             ("protocol.log_trim_bytes", protocol.log_trim_bytes > 0),
@@ -86,15 +85,6 @@ impl Config {
         }
         let copies = matches!(protocol.copies, 1 | 3);
         require(copies, "protocol.copies", "use 3, or 1 for development")?;
-        require(
-            protocol.lease > protocol.commit_interval,
-            "protocol.lease_ms",
-            "it must be longer than protocol.commit_interval_us, since commits renew the lease",
-        )?;
-        require(
-            protocol.failure_timeout > protocol.lease,
-            "protocol.failure_timeout_ms",
-            "it must be longer than protocol.lease_ms, or two nodes could run one actor",
-        )
+        self.check_relations()
     }
 }

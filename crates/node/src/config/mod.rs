@@ -4,6 +4,7 @@ mod balancer;
 mod check;
 mod doors;
 mod protocol;
+mod relations;
 mod secrets;
 mod snapshots;
 

@@ -5,6 +5,8 @@ use std::{fmt, time::Duration};
 use decant_core::api::config::Config;
 use serde::Deserialize;
 
+use super::relations::LONGEST_ACK_DELAY;
+
 #[derive(Clone, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Protocol {
@@ -30,7 +32,7 @@ impl Protocol {
     }
 
     pub(crate) fn ack_delay(&self) -> Duration {
-        let usual = (self.settings().commit_interval * 5 / 2).min(Duration::from_millis(200));
+        let usual = (self.settings().commit_interval * 5 / 2).min(LONGEST_ACK_DELAY);
         self.ack_delay_us.map_or(usual, Duration::from_micros)
     }
 

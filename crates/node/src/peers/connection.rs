@@ -11,7 +11,7 @@ use mio::{event::Event, net::TcpStream};
 use serde::Serialize;
 
 use super::{
-    Lane,
+    Lane, Patience,
     frames::{Frames, invalid},
 };
 
@@ -19,17 +19,11 @@ use super::{
 const WRITE_BYTES_PER_PASS: usize = 256 << 10;
 /// Once this much waits to be written, here and again in the kernel, mail waits behind all else.
 const SHORT_QUEUE_BYTES: usize = 128 << 10;
-/// Actors forget a stream some time after its end, so mail must not be on its way for ever. The
-/// link breaks unless what is in the slow lane at one look has left it by the next.
-const BETWEEN_LOOKS: Duration = Duration::from_secs(30);
 
 #[cfg(linux)]
-fn tune(socket: &TcpStream) -> io::Result<()> {
-    /// After a cut, TCP's own retries soon lie many seconds apart. A new connection is quicker.
-    const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(2);
-
+fn tune(socket: &TcpStream, patience: Patience) -> io::Result<()> {
     let socket = socket2::SockRef::from(socket);
-    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_LIMIT))?;
+    socket.set_tcp_user_timeout(Some(patience.unacknowledged))?;
     socket.set_tcp_notsent_lowat(SHORT_QUEUE_BYTES as u32)?;
     // BBR, where it is the default, paces by what a link has lately carried, and so delays the
     // first burst of a drain. A system that insists on its own only costs that.
@@ -60,6 +54,7 @@ pub(super) struct Connection {
     slow_lane: Frames,
     /// What is left of the mail that was there at the last look, and when that was.
     old_mail: (usize, Instant),
+    between_looks: Duration,
     tls: Option<Box<rustls::Connection>>,
     connected: bool,
     readable: bool,
@@ -73,11 +68,12 @@ impl Connection {
         (socket, remote): (TcpStream, SocketAddr),
         tls: Option<rustls::Connection>,
         stage: Stage,
+        patience: Patience,
         now: Instant,
     ) -> io::Result<Self> {
         socket.set_nodelay(true)?;
         #[cfg(linux)]
-        tune(&socket)?;
+        tune(&socket, patience)?;
         Ok(Self {
             socket,
             remote,
@@ -87,6 +83,7 @@ impl Connection {
             output: Frames::default(),
             slow_lane: Frames::default(),
             old_mail: (0, now),
+            between_looks: patience.between_looks,
             tls: tls.map(Box::new),
             connected: false,
             readable: false,
@@ -170,7 +167,7 @@ impl Connection {
 
     pub(super) fn write(&mut self, now: Instant) -> io::Result<()> {
         match self.old_mail {
-            (_, looked) if now < looked + BETWEEN_LOOKS => {}
+            (_, looked) if now < looked + self.between_looks => {}
             (0, _) => self.old_mail = (self.slow_lane.bytes().len(), now),
             _ => return Err(invalid("its mail has waited for too long")),
         }

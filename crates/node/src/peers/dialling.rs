@@ -95,7 +95,8 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
     fn dial(&mut self, node: NodeId, address: SocketAddr, now: Instant) -> io::Result<()> {
         let tls = self.tls.as_ref().map(|tls| tls.dial()).transpose()?;
         let socket = (TcpStream::connect(address)?, address);
-        let token = self.watch(Connection::new(socket, tls, Stage::Dialling(node), now)?, now)?;
+        let token = self
+            .watch(Connection::new(socket, tls, Stage::Dialling(node), self.patience, now)?, now)?;
         self.links.entry(node).and_modify(|link| link.connection = Some(token));
         Ok(())
     }
@@ -104,7 +105,7 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
         for _ in 0..ACCEPTS_PER_PASS {
             let accepted = self.listener.accept().and_then(|socket| {
                 let tls = self.tls.as_ref().map(|tls| tls.accept()).transpose()?;
-                self.watch(Connection::new(socket, tls, Stage::Accepted, now)?, now)
+                self.watch(Connection::new(socket, tls, Stage::Accepted, self.patience, now)?, now)
             });
             if let Err(why) = accepted {
                 self.acceptable = false;

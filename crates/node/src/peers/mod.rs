@@ -9,6 +9,7 @@ mod dialling;
 mod frames;
 mod hello;
 mod link;
+mod patience;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -28,6 +29,7 @@ pub(crate) use hello::Greeter;
 use hello::MAX_HELLO_BYTES;
 use link::Link;
 use mio::{Interest, Registry, Token, event::Event, net::TcpListener};
+pub(crate) use patience::Patience;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Serialize, de::DeserializeOwned};
 pub(crate) use tls::PeerTls;
@@ -66,6 +68,7 @@ pub(crate) enum PeerEvent<M> {
 pub(crate) struct Peers<M> {
     greeter: Greeter,
     tls: Option<PeerTls>,
+    patience: Patience,
     registry: Registry,
     listener: TcpListener,
     acceptable: bool,
@@ -93,6 +96,7 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
         address: SocketAddr,
         greeter: Greeter,
         tls: Option<PeerTls>,
+        patience: Patience,
         registry: &Registry,
     ) -> io::Result<Self> {
         let mut listener = TcpListener::bind(address)?;
@@ -103,6 +107,7 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
         Ok(Self {
             greeter,
             tls,
+            patience,
             registry: registry.try_clone()?,
             listener,
             acceptable: false,

@@ -32,7 +32,10 @@ impl End {
         let (id, poll) = (NodeId(id), Poll::new().unwrap());
         let tls = certificates.map(|files| PeerTls::new(files).unwrap());
         let greeter = Greeter::new(cluster.into(), id);
-        let peers = Peers::bind(([127, 0, 0, 1], 0).into(), greeter, tls, poll.registry()).unwrap();
+        let patience = Patience::within(Duration::from_secs(120));
+        let peers =
+            Peers::bind(([127, 0, 0, 1], 0).into(), greeter, tls, patience, poll.registry())
+                .unwrap();
         Self { id, poll, peers, heard: Vec::new() }
     }
 
@@ -184,6 +187,30 @@ fn a_frame_that_claims_to_be_huge_is_refused_before_it_arrives() {
     let start = Instant::now();
     run(&mut a, &mut b, |_, _| matches!(stranger.read(&mut [0]), Ok(0)));
     assert!(start.elapsed() < Duration::from_secs(5), "only the handshake's deadline ended it");
+}
+
+#[test]
+fn mail_is_not_held_until_its_receiver_could_have_forgotten_it() {
+    let session_timeout = Duration::from_secs(16);
+    let [mut a, mut b] = pair(false);
+    a.peers.patience = Patience::within(session_timeout);
+    a.link(&b);
+    a.send(b.id, "hi");
+    run(&mut a, &mut b, |_, b| b.heard.len() == 2);
+    // The receiver stops reading, so this much mail can't all leave.
+    let began = Instant::now();
+    (0..200).for_each(|_| a.peers.send(b.id, Lane::Slow, &"x".repeat(100_000), began));
+    assert_eq!(a.peers.connections.len(), 1);
+    // The log may have held a letter for the other half.
+    for passed in (0..(session_timeout / 2).as_millis() as u64).step_by(100) {
+        let now = began + Duration::from_millis(passed);
+        a.peers.send(b.id, Lane::Slow, &String::new(), now);
+        a.peers.flush(now);
+        if a.peers.connections.is_empty() {
+            return;
+        }
+    }
+    panic!("the link still holds its mail");
 }
 
 #[test]

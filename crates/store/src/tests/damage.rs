@@ -136,6 +136,32 @@ fn a_failure_is_reported_once_and_only_reads_go_on() {
     write_until_failure(&mut disk, "replace the disk", || fs::rename(&away, &path).unwrap());
 }
 
+#[test]
+fn a_copy_that_is_forgotten_after_a_failure_frees_its_files_and_is_no_damage() {
+    let folder = tempdir().unwrap();
+    let (path, away) = (folder.path().join("data"), folder.path().join("away"));
+    let mut disk = Disk::open(&path);
+    // Batches of this size get files of their own, which are deleted rather than kept as spares.
+    assert!((FIRST..FIRST + 4).all(|index| disk.write(9, index, 200_000)));
+    assert!(disk.write(1, FIRST - 1, SIZE));
+    fs::rename(&path, &away).unwrap();
+    let refused = write_until_failure(&mut disk, "replace the disk", || {
+        fs::rename(&away, &path).unwrap();
+    });
+    disk.store.submit(vec![DiskRequest::Forget(segment(9))]);
+    let is_large = |file: &PathBuf| fs::metadata(file).is_ok_and(|it| it.len() >= 200_000);
+    let began = std::time::Instant::now();
+    while files(&path).iter().any(is_large) {
+        assert!(began.elapsed() < PATIENCE, "the forgotten copy's files stay");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    drop(disk);
+    for _ in 0..2 {
+        assert_eq!(Disk::open(&path).inventory, holding(refused - 1, false));
+    }
+    assert!(files(&path).iter().all(|file| !file.to_string_lossy().contains("forgotten")));
+}
+
 /// A file system of 1 MB.
 struct Tiny(TempDir);
 

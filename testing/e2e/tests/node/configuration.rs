@@ -99,6 +99,34 @@ fn a_bad_configuration_names_the_key() {
 }
 
 #[test]
+fn times_under_which_a_promise_cannot_hold_are_refused() {
+    let cases: [(&[&str], &str); 9] = [
+        (&["protocol.session_timeout_ms=1000"], "session_timeout_ms: it must be at least 2000"),
+        (&["protocol.failure_timeout_ms=200000"], "session_timeout_ms: it must be at least 200000"),
+        (&["protocol.failure_timeout_ms=1300"], "failure_timeout_ms: it must be at least 1500"),
+        (
+            &[
+                "protocol.lease_ms=200",
+                "protocol.failure_timeout_ms=500",
+                "limits.stuck_turn_ms=100",
+            ],
+            "failure_timeout_ms: it must be at least 900",
+        ),
+        (&["limits.stuck_turn_ms=5000"], "failure_timeout_ms: it must be at least 5300"),
+        (&["protocol.commit_interval_us=400000"], "lease_ms: it must be at least 1350"),
+        (&["protocol.commit_interval_us=900000"], "commit_interval_us: it must be at most 500000"),
+        (&["protocol.step_us=2000000"], "step_us: it must be at most 100000"),
+        (&["protocol.ack_delay_us=9000000"], "ack_delay_us: it must be at most 200000"),
+    ];
+    for (settings, expected) in cases {
+        let mut table = GOOD.parse().unwrap();
+        settings.iter().for_each(|setting| set(&mut table, setting).unwrap());
+        let said = Config::parse(&table.to_string(), Path::new("/")).unwrap_err().to_string();
+        assert!(said.contains(expected), "{settings:?} gave: {said}");
+    }
+}
+
+#[test]
 fn a_secret_written_in_place_of_its_path_is_not_repeated() {
     let folder = tempfile::tempdir().unwrap();
     for line in ["credentials.token_key = \"sesame\"", "credentials.token_key = sesame!"] {

@@ -7,6 +7,7 @@ mod development;
 mod doors;
 mod extremes;
 mod links;
+mod membership;
 mod snapshots;
 mod stopping;
 mod stuck_turns;

@@ -4,6 +4,7 @@ mod command;
 mod daily;
 mod recovery;
 mod roll;
+mod status;
 
 use decant_harness::cluster::Plan;
 

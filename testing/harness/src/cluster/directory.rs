@@ -1,6 +1,11 @@
 //! The cluster's directory: three etcd members, or the embedded one, and its faults.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    io::Write,
+    net::{SocketAddr, TcpStream},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal;
@@ -105,6 +110,21 @@ impl Directory {
     /// Wakes them.
     pub fn resume_all(&self) -> Result<()> {
         self.signal_all(Signal::SIGCONT)
+    }
+
+    /// Makes etcd refuse writes and answer reads, as it does once it has reached its quota.
+    pub fn raise_no_space_alarm(&self) -> Result<()> {
+        // Only etcd's own gateway for JSON lets a client raise an alarm.
+        let body = r#"{"action":"ACTIVATE","memberID":"1","alarm":"NOSPACE"}"#;
+        let length = body.len();
+        let answer = self.site.network.outside.inside(|| {
+            let mut stream = TcpStream::connect(self.address(0))?;
+            let head = "POST /v3/maintenance/alarm HTTP/1.1\r\nHost: etcd\r\nConnection: close";
+            write!(stream, "{head}\r\nContent-Length: {length}\r\n\r\n{body}")?;
+            Ok(std::io::read_to_string(stream)?)
+        })?;
+        ensure!(answer.contains("NOSPACE"), "etcd answered: {answer}");
+        Ok(())
     }
 
     /// What each member of etcd has used.

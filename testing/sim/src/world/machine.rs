@@ -99,6 +99,7 @@ impl World {
             max_actors: 1_000_000,
             game_version: 1 + u32::from(upgraded),
             takes_doors: !self.plan.config.doors.doors.is_empty(),
+            terms: (&self.plan.config).into(),
         };
         let game = Arc::new(Witness { node: id, history: self.history.clone() });
         let uptime = pick(&mut self.rng, &[0, 1000 * SECOND]);

@@ -1,0 +1,46 @@
+//! Risks in how a cluster is set up.
+
+use std::collections::BTreeSet;
+
+use decant_core::api::{
+    config::{Identity, Terms},
+    operator::{ClusterStatus, Standing},
+};
+
+/// From about a rack's worth of nodes on, some are likely to share a fault and a log.
+const LARGE_CLUSTER: usize = 20;
+
+pub(crate) fn warnings(cluster: &ClusterStatus) -> Vec<String> {
+    let active = cluster.members.iter().filter(|member| member.standing == Standing::Active);
+    let active: Vec<_> = active.map(|member| &member.identity).collect();
+    let found = [
+        too_few_zones(&active),
+        disagreement(&active, "copies", |terms| terms.copies as u64),
+        disagreement(&active, "lease_ms", |terms| terms.lease_ms),
+        disagreement(&active, "session_timeout_ms", |terms| terms.session_timeout_ms),
+    ];
+    found.into_iter().flatten().collect()
+}
+
+fn too_few_zones(nodes: &[&Identity]) -> Option<String> {
+    let zones: BTreeSet<_> = nodes.iter().filter_map(|node| node.zone.as_ref()).collect();
+    (nodes.len() >= LARGE_CLUSTER && zones.len() < 3).then(|| {
+        format!(
+            "{} nodes name fewer than three zones, so one rack or site can hold two copies of a \
+             log, and losing it stops actors; set `zone` to three or more",
+            nodes.len()
+        )
+    })
+}
+
+fn disagreement(nodes: &[&Identity], key: &str, value: fn(&Terms) -> u64) -> Option<String> {
+    let setting = |node: &&&Identity| value(&node.terms);
+    let (least, most) = (nodes.iter().min_by_key(setting)?, nodes.iter().max_by_key(setting)?);
+    let (low, high) = (value(&least.terms), value(&most.terms));
+    (low != high).then(|| {
+        let (one, other) = (&least.name, &most.name);
+        format!(
+            "protocol.{key} is {low} on {one} and {high} on {other}; use one value on all nodes"
+        )
+    })
+}

@@ -1,0 +1,137 @@
+//! Whether this node fits among the cluster's members.
+//!
+//! A node that joins ends the last run under its name. If that run is alive on another machine, it
+//! would restart and end this one in turn, for ever. So a node that doesn't know the last run to be
+//! its own asks first. It asks through the directory, the one thing that both are sure to reach.
+
+use std::time::Duration;
+
+use decant_core::{
+    api::{
+        config::Identity,
+        directory::{LIVE, MEMBER, Txn},
+    },
+    ids::NodeId,
+};
+use decant_directory::Directory;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
+
+use super::{LOOK_GAP, value};
+use crate::{ConfigError, health::Health, process};
+
+/// `roll-call/NAME/ASKER` holds a [`Call`] for a second at most.
+pub(super) const ROLL_CALL: &str = "roll-call/";
+/// If an answer is later than this, the newcomer takes the name, and the other then asks in turn.
+const ANSWER_TIME: Duration = Duration::from_secs(1);
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Call {
+    /// The run that has the name.
+    to: NodeId,
+    /// The asker's address for peers.
+    from: String,
+    answered: bool,
+}
+
+impl Call {
+    fn encode(&self) -> Option<String> {
+        Some(serde_json::to_string(self).expect("a call is plain data"))
+    }
+
+    fn answer(&self) -> Option<String> {
+        Self { answered: true, ..self.clone() }.encode()
+    }
+}
+
+/// Whoever has each name, as far as the directory knows.
+fn live_members(directory: &Directory) -> impl Iterator<Item = Identity> {
+    #[derive(Deserialize)]
+    struct Record {
+        identity: Identity,
+    }
+    directory.entries(LIVE).into_iter().filter_map(|(_, id)| {
+        let id: NodeId = serde_json::from_str(&id).ok()?;
+        let record = value(directory, &format!("{MEMBER}{id}"))?;
+        serde_json::from_str(&record).ok().map(|record: Record| record.identity)
+    })
+}
+
+/// The cluster's status would go on saying three copies, while this node's actors had one.
+pub(super) fn require_enough_copies(
+    directory: &Directory,
+    me: &Identity,
+) -> Result<(), ConfigError> {
+    let keeps_more =
+        |other: &Identity| other.name != me.name && other.terms.copies > me.terms.copies;
+    let Some(Identity { name, terms, .. }) = live_members(directory).find(keeps_more) else {
+        return Ok(());
+    };
+    let problem = format!("{name} keeps {} copies of its log, so this node must too", terms.copies);
+    Err(ConfigError::key("protocol.copies", problem))
+}
+
+/// `last_run` is the run that used this node's data folder before.
+pub(super) async fn require_free_name(
+    directory: &Directory,
+    me: &Identity,
+    last_run: Option<NodeId>,
+) -> Result<(), ConfigError> {
+    let Some(holder) = live_members(directory).find(|other| other.name == me.name) else {
+        return Ok(());
+    };
+    // A machine that was cloned from an image has the same data folder, at another address.
+    let same_machine = holder.peer_address == me.peer_address || process::last_restart().is_some();
+    if (last_run == Some(holder.id) && same_machine) || !answers(directory, me, holder.id).await {
+        return Ok(());
+    }
+    let Identity { name, peer_address, .. } = holder;
+    let problem = format!(
+        "a node named {name} is running already, with the address {peer_address}; give this one a \
+         name and an empty data folder of its own, or stop the other"
+    );
+    Err(ConfigError::key("name", problem))
+}
+
+async fn answers(directory: &Directory, me: &Identity, holder: NodeId) -> bool {
+    let key = format!("{ROLL_CALL}{}/{}", me.name, me.id);
+    let call = Call { to: holder, from: me.peer_address.clone(), answered: false };
+    let write = |value| Txn { expect: Vec::new(), write: vec![(key.clone(), value)] };
+    let live = format!("{LIVE}{}", me.name);
+    let (held, answer) = (value(directory, &live), call.answer());
+
+    directory.transact(write(call.encode())).await;
+    let until = Instant::now() + ANSWER_TIME;
+    while value(directory, &key) != answer
+        && value(directory, &live) == held
+        && Instant::now() < until
+    {
+        sleep(LOOK_GAP).await;
+    }
+    let answered = value(directory, &key) == answer;
+    directory.transact(write(None)).await;
+    answered
+}
+
+/// Tells those who ask that this run is alive. `called` says that there may be a new call.
+pub(super) async fn answer_calls(
+    directory: &Directory,
+    me: &Identity,
+    called: &Notify,
+    health: &Health,
+) {
+    loop {
+        for (key, text) in directory.entries(&format!("{ROLL_CALL}{}/", me.name)) {
+            let call = serde_json::from_str(&text).ok();
+            if let Some(call) = call.filter(|call: &Call| call.to == me.id && !call.answered) {
+                health.note_namesake(&call.from);
+                let (expect, write) = (vec![(key.clone(), Some(text))], vec![(key, call.answer())]);
+                directory.transact(Txn { expect, write }).await;
+            }
+        }
+        called.notified().await;
+    }
+}

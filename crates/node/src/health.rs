@@ -1,0 +1,108 @@
+//! The problems that the protocol can't see: those of earlier runs, of a disk that says nothing,
+//! and of other machines that want this node's name.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::{Duration, Instant, SystemTime},
+};
+
+use decant_core::ids::NodeId;
+use decant_store::Wait;
+use serde::{Deserialize, Serialize};
+
+use crate::process;
+
+const RUNS_FILE: &str = "runs.json";
+/// This many runs that end badly within [`LOOP_TIME`] are a loop.
+const LOOP_RUNS: usize = 3;
+const LOOP_TIME: Duration = Duration::from_secs(300);
+const NAMESAKE_SHOWN: Duration = Duration::from_secs(60);
+/// As long as the other nodes wait for a replica before they replace it.
+const STALLED_DISK: Duration = Duration::from_secs(3);
+
+/// What a node's data folder remembers of its runs.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Runs {
+    last: Option<NodeId>,
+    /// Whether that run has not come to a planned end.
+    unfinished: bool,
+    /// When runs began after one that had ended badly.
+    restarts: Vec<SystemTime>,
+}
+
+impl Runs {
+    fn recent_restarts(&self) -> impl Iterator<Item = SystemTime> {
+        self.restarts.iter().copied().filter(|at| at.elapsed().is_ok_and(|age| age < LOOP_TIME))
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Health {
+    /// The run that used the data folder before this one.
+    pub(crate) last_run: Option<NodeId>,
+    runs: Runs,
+    runs_path: PathBuf,
+    disk: Wait,
+    namesake: Arc<Mutex<Option<(String, Instant)>>>,
+}
+
+impl Health {
+    /// Notes on the disk that this run has begun.
+    pub(crate) fn begin(data_dir: &Path, me: NodeId, disk: Wait) -> Self {
+        let runs_path = data_dir.join(RUNS_FILE);
+        let before = fs::read(&runs_path).ok().and_then(|text| serde_json::from_slice(&text).ok());
+        let before: Runs = before.unwrap_or_default();
+        let restarts = before.recent_restarts().chain(before.unfinished.then(SystemTime::now));
+        let runs = Runs { last: Some(me), unfinished: true, restarts: restarts.collect() };
+        let health =
+            Self { last_run: before.last, runs, runs_path, disk, namesake: Arc::default() };
+        health.save(&health.runs);
+        health
+    }
+
+    /// Notes that this run ends as it was told to, or refuses to start.
+    pub(crate) fn finish(&self) {
+        self.save(&Runs { unfinished: false, ..self.runs.clone() });
+    }
+
+    /// Another machine, at this address, has tried to start under this node's name.
+    pub(crate) fn note_namesake(&self, address: &str) {
+        tracing::warn!(address, "another machine tried to start under this node's name");
+        *self.namesake() = Some((address.into(), Instant::now()));
+    }
+
+    pub(crate) fn problems(&self) -> Vec<String> {
+        let mut problems = Vec::new();
+        if self.runs.recent_restarts().count() >= LOOP_RUNS {
+            let why = process::last_restart().unwrap_or("it crashed or was killed".into());
+            let minutes = LOOP_TIME.as_secs() / 60;
+            problems.push(format!(
+                "it keeps restarting: {LOOP_RUNS} times or more in {minutes} minutes, last because {why}"
+            ));
+        }
+        if self.disk.elapsed() > STALLED_DISK {
+            problems
+                .push("its disk doesn't finish a write; drain the node, and check the disk".into());
+        }
+        if let Some((address, _)) =
+            self.namesake().as_ref().filter(|it| it.1.elapsed() < NAMESAKE_SHOWN)
+        {
+            problems.push(format!(
+                "another machine, with the address {address}, tried to start under this name"
+            ));
+        }
+        problems
+    }
+
+    /// No sync is needed, since losing this costs only a warning, or a second at the next start. A
+    /// disk that refuses it is reported by the log's own writes.
+    fn save(&self, runs: &Runs) {
+        let _ = serde_json::to_vec(runs).map(|text| fs::write(&self.runs_path, text));
+    }
+
+    fn namesake(&self) -> MutexGuard<'_, Option<(String, Instant)>> {
+        self.namesake.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

@@ -1,0 +1,32 @@
+//! How long a link may hold mail.
+//!
+//! An actor forgets a finished stream of letters after the session timeout, and a copy that came
+//! later would run again. The log may hold a letter for half of that time, and the actor's count of
+//! the time may be out by an eighth. The links get the remaining three eighths.
+
+use std::time::Duration;
+
+/// After a cut, TCP's own retries soon lie many seconds apart. A new connection is quicker.
+const LONGEST_UNACKNOWLEDGED: Duration = Duration::from_secs(2);
+const LONGEST_BETWEEN_LOOKS: Duration = Duration::from_secs(30);
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Patience {
+    /// The link breaks unless what is in its slow lane at one look has left it by the next.
+    pub(super) between_looks: Duration,
+    /// It also breaks if the kernel can't deliver anything for this long.
+    #[cfg_attr(not(linux), allow(dead_code))]
+    pub(super) unacknowledged: Duration,
+}
+
+impl Patience {
+    /// With less, a link would have to break before TCP has sent a lost packet again even once.
+    pub(crate) const SHORTEST_SESSION_TIMEOUT: Duration = Duration::from_secs(2);
+
+    pub(crate) fn within(session_timeout: Duration) -> Self {
+        let eighth = session_timeout / 8;
+        let unacknowledged = eighth.min(LONGEST_UNACKNOWLEDGED);
+        let between_looks = ((eighth * 3 - unacknowledged) / 2).min(LONGEST_BETWEEN_LOOKS);
+        Self { between_looks, unacknowledged }
+    }
+}

@@ -1,0 +1,58 @@
+//! A node that doesn't fit among the members is refused, and harms none of them.
+
+use decant_harness::{cluster::Disk, raw::RawClient};
+
+use crate::{actor_on, eventually, start, start_changed};
+
+#[test]
+fn a_second_machine_with_a_name_in_use_is_refused_and_the_first_runs_on() {
+    let cluster = start(4, &[]);
+    let mut player = RawClient::joined(&cluster, "n1", &actor_on(&cluster, "n1"));
+    let run = cluster.status("n1").unwrap().id;
+    // A machine that was cloned from an image even has the same data folder.
+    cluster.set_disk("clone", Disk::Old(cluster.copy_disk("n1"))).unwrap();
+    let cloned = format!("data_dir={}", cluster.data_dir("clone").display());
+    for (count, settings) in (1..).zip([&[][..], &[cloned.as_str()]]) {
+        let said = start_changed(&cluster, "n1", settings).refusal(2);
+        assert!(said.contains("a node named n1 is running already"), "{said}");
+        assert_eq!(player.ask("add"), Ok(count));
+    }
+    let status = cluster.status("n1").unwrap();
+    assert_eq!(status.id, run);
+    assert!(status.problems.concat().contains("tried to start under this name"));
+}
+
+#[test]
+fn a_node_whose_name_was_taken_while_it_was_frozen_exits_when_it_wakes() {
+    let cluster = start(4, &[]);
+    let mut player = RawClient::joined(&cluster, "n1", &actor_on(&cluster, "n2"));
+    assert_eq!(player.ask("add"), Ok(1));
+    let holder = || {
+        let members = cluster.overview().ok()?.members.into_iter();
+        members
+            .map(|it| it.identity)
+            .filter(|it| it.name == "n2")
+            .map(|it| it.id)
+            .collect::<Vec<_>>()
+            .into()
+    };
+    let frozen: Option<Vec<_>> = holder();
+    cluster.pause("n2").unwrap();
+    let _successor = start_changed(&cluster, "n2", &[]);
+    let successor = eventually("the name has changed hands", || {
+        holder().filter(|runs| runs.len() == 1 && Some(runs) != frozen.as_ref())
+    });
+    cluster.resume("n2").unwrap();
+    let exit = eventually("the old one exits", || cluster.check_processes().err());
+    assert!(exit.to_string().contains("a node named n2 is running already"), "{exit}");
+    cluster.kill("n2").unwrap();
+    assert_eq!(holder(), Some(successor));
+    assert_eq!(player.ask("add"), Ok(2));
+}
+
+#[test]
+fn a_node_that_would_keep_fewer_copies_than_the_others_is_refused() {
+    let cluster = start(3, &[]);
+    let said = start_changed(&cluster, "n1", &["name=new", "protocol.copies=1"]).refusal(2);
+    assert!(said.contains("protocol.copies") && said.contains("keeps 3 copies"), "{said}");
+}
