@@ -31,7 +31,13 @@ pub(crate) fn open(options: &BucketOptions) -> Result<(String, AmazonS3), Error>
     let inherited = [Key::S3Endpoint, Key::Endpoint].map(|key| builder.get_config_value(&key));
     if let Some(endpoint) = endpoint.into_iter().chain(inherited.into_iter().flatten()).next() {
         address = format!("{address} at {endpoint}");
-        builder = builder.with_allow_http(endpoint.starts_with("http://"));
+        let is_plain = endpoint.starts_with("http://");
+        // The client refuses to start on a system with no authorities, even if it needs none.
+        let needs_no_tls = is_plain && builder.get_config_value(&Key::RoleArn).is_none();
+        builder = builder.with_allow_http(is_plain).with_config(
+            Key::Client(ClientConfigKey::NoSystemCertificates),
+            needs_no_tls.to_string(),
+        );
         builder = builder.with_config(Key::S3Endpoint, endpoint);
     }
     if let Some(region) = region {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use decant_admin::{AdminToken, Client, ClientError};
+use decant_core::api::objects::ObjectError;
 use decant_core::api::{
     directory::{Outcome, Txn},
     operator::{Notice, Refusal},
@@ -142,6 +143,9 @@ async fn metrics_count_notices_and_outlive_a_stuck_loop() {
     let token = bearer(&fleet.credentials.admin_token);
     fleet.metrics[0].observe(&Notice::Pause(Duration::from_millis(10)));
     fleet.metrics[0].observe(&Notice::Commit(Duration::from_millis(3)));
+    let took = Duration::from_millis(10);
+    fleet.metrics[0].observe_object_request("put", None, 500, took);
+    fleet.metrics[0].observe_object_request("get", Some(&ObjectError::Missing), 0, took);
     fleet.world().nodes[0].counters.redirects = 42;
     fleet.world().cluster.members[0].copies_short = 1;
     let text = raw(&fleet.addresses[0], "GET /metrics", &token, "").await;
@@ -150,6 +154,11 @@ async fn metrics_count_notices_and_outlive_a_stuck_loop() {
         "decant_pause_seconds_bucket{le=\"0.016\"} 1",
         "decant_commit_seconds_count 1",
         "decant_redirects_total 42",
+        r#"decant_object_requests_total{request="get"} 1"#,
+        r#"decant_object_bytes_total{request="put"} 500"#,
+        r#"decant_object_errors_total{request="get",error="missing"} 1"#,
+        r#"decant_object_errors_total{request="put",error="unavailable"} 0"#,
+        r#"decant_object_request_seconds_sum{request="put"} 0.01"#,
         "decant_copies_short 1.0",
         "decant_stuck 0",
     ] {
