@@ -116,24 +116,25 @@ fn no_distant_login_fails_in_forty_drains() -> Result<()> {
 #[test]
 #[ignore = "compares times; `make networks` runs it"]
 fn large_messages_are_as_quick_after_a_move_as_before() -> Result<()> {
-    const BYTES: usize = 500_000;
-    let Some(cluster) = start(plan(""))? else { return Ok(()) };
+    const BYTES: usize = 100_000;
+    // A moved connection begins with a small congestion window. Reno does so after any pause, which
+    // makes the two comparable.
+    let reno = "echo reno > /proc/sys/net/ipv4/tcp_congestion_control";
+    let Some(cluster) = start(plan(reno))? else { return Ok(()) };
     let link = Link::new(&cluster, Quality { loss: 0.0, ..Quality::ORDINARY })?;
     let door = &cluster.doors()[0];
+    // A window that still grows would make the node work its segments' size out afresh.
+    link.player.tune("ipv4/tcp_rmem", "4096 200000 200000")?;
     let (mut sender, mut receiver) = link.player.inside(|| {
         let mut receiver = RawClient::stranger_at(&cluster, door);
         receiver.hello(&cluster.token("receiver", &["puppet/*"], false), None)?;
         receiver.subscribe(&"puppet/loud".parse()?)?;
         Ok((log_in(&cluster, door, "sender")?, receiver))
     })?;
-    // Each starts after a pause, and so with a small congestion window, as a moved connection does.
     let time = |transfer: &mut dyn FnMut() -> Result<()>| {
-        let times = (0..3).map(|_| {
-            thread::sleep(Duration::from_secs(2));
-            let began = Instant::now();
-            transfer().map(|()| began.elapsed())
-        });
-        Ok::<_, anyhow::Error>(times.collect::<Result<Vec<_>>>()?.into_iter().min().expect("three"))
+        thread::sleep(Duration::from_secs(3));
+        let began = Instant::now();
+        transfer().map(|()| began.elapsed())
     };
     let mut measure = || -> Result<[Duration; 2]> {
         let up = time(&mut || {
@@ -142,6 +143,8 @@ fn large_messages_are_as_quick_after_a_move_as_before() -> Result<()> {
         })?;
         Ok([up, time(&mut || Ok(receiver.call(&Order::Shout(BYTES)).map(drop)?))?])
     };
+    // The first transfers find the path's MTU.
+    measure()?;
     let before = measure()?;
     cluster.drain(&owner_of(&cluster, door)?)?;
     let after = measure()?;
