@@ -28,16 +28,15 @@ const EMPTY_PICK_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_RETRIES: u32 = 3;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const DIVERT_TIMEOUT: Duration = Duration::from_secs(10);
-/// Where many nodes drain, batches go evenly for this part of the spread. The rest is for
-/// addresses.
+/// Nodes that drain at once spread their work over time. Batches take this part of that time, and
+/// leave the rest for moving the addresses.
 const SHARE_OF_SPREAD: f64 = 0.8;
 /// A step that takes longer than this is worth telling an operator of.
 const SLOW: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 enum Stage {
-    /// For the target to say that it is ready, and for the node's other doors to get out of the
-    /// way.
+    /// It waits for the target to say that it is ready, and for its turn among the node's doors.
     Waiting,
     Diverting,
     Resting(Instant),
@@ -47,9 +46,9 @@ enum Stage {
     Sent {
         restored: bool,
     },
-    /// The address is the target's to take.
+    /// All connections have moved, and the target is asked to announce the address.
     Announcing,
-    /// It has announced it. Packets that still come here are passed on.
+    /// The target has done so. Packets that still come here are passed on.
     Confirming(Confirmation),
     Finished,
     Failed,
@@ -71,19 +70,21 @@ pub(super) struct Departure {
     /// The target's last `Ready` in this wait: when it came, and the room that it named.
     ready: Option<(Instant, usize)>,
     diverted: bool,
-    /// How many the door had then.
+    /// How many connections the door had when it was diverted.
     connections: usize,
-    /// The connections that are neither here nor there, with what the gateway knew of each.
+    /// The batch that is on its way, with what the gateway knew of each.
     batch: Vec<(ConnectionId, Option<Bytes>)>,
     number: BatchNumber,
     released: BatchNumber,
-    /// Since the last release.
+    /// How many batches were taken back since the last release.
     retries: u32,
     /// Whether the last pick found nothing to move.
     idle: bool,
     remind_at: Instant,
     picked_at: Instant,
     pace: Pace,
+    /// Over how much time the node spreads the moves of all its doors.
+    pub(super) spread: Duration,
 }
 
 impl Departure {
@@ -104,6 +105,7 @@ impl Departure {
             remind_at: cx.now.instant,
             picked_at: cx.now.instant,
             pace: Pace::default(),
+            spread: Duration::ZERO,
         }
     }
 
@@ -234,11 +236,11 @@ impl Departure {
         }
     }
 
-    /// Leaves both nodes mostly to their players, and all of them if many drain.
+    /// Pauses, so that both nodes have most of their time for players. Longer if many nodes drain.
     fn rest_after_batch(&mut self, cx: &mut Context, sockets: usize) {
         let doors = cx.config.doors.doors.len() / cx.view.members().count().max(1);
         let part = sockets as f64 / (self.connections.max(sockets) * doors.max(1)).max(1) as f64;
-        let share = cx.exodus.spread(&cx.config).mul_f64(part * SHARE_OF_SPREAD);
+        let share = self.spread.mul_f64(part * SHARE_OF_SPREAD);
         self.rest(cx, self.pace.rest(sockets, share, cx.config.commit_interval));
     }
 

@@ -32,9 +32,9 @@ pub(crate) enum Request {
 /// One connection on its way.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct FrozenConnection {
-    /// The driver's image.
+    /// Its TCP, TLS and WebSocket state.
     pub(super) socket: Bytes,
-    /// The gateway's, unless the client has yet to say `Hello`.
+    /// What the gateway knows of it, unless the client has yet to say `Hello`.
     pub(super) session: Option<Bytes>,
 }
 

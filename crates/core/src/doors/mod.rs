@@ -2,8 +2,8 @@
 //!
 //! A door's record gives every node its role. The source of a move writes `(target, source)`, moves
 //! the sockets in batches and then the address, and writes `(target)`. If one of the two dies, the
-//! other writes itself alone; if all whom a record names are dead, any node may. Between its two
-//! writes a move needs no directory. `docs/doors.md` has the whole story.
+//! other writes itself as the only owner. If every node in a record is dead, any node may claim the
+//! door. Between its two writes a move needs no directory. See `docs/doors.md`.
 
 mod address;
 mod arrival;
@@ -18,6 +18,7 @@ mod record;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use self::address::DoorAddress;
 use self::arrival::Arrival;
@@ -42,6 +43,19 @@ use crate::time::Instant;
 const MAX_DEPARTURES: usize = 8;
 /// Where many nodes drain, each would write all its doors' records in the same moment.
 const DEPARTURES_BESIDE_OTHER_DRAINS: usize = 2;
+
+/// What the doors need to know about drains, this node's and those of others.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Drains {
+    /// This node is to be drained, but must move nothing yet.
+    pub(crate) own_is_waiting: bool,
+    /// How many nodes drain at once.
+    pub(crate) count: usize,
+    /// Over how much time each of them spreads its work.
+    pub(crate) spread: Duration,
+    /// Whether one is under way or likely to follow, so that evening out doors would be in vain.
+    pub(crate) may_go_on: bool,
+}
 
 #[derive(Debug)]
 enum Role {
@@ -68,6 +82,8 @@ pub(crate) struct Doors {
     /// Doors whose last write lost. They wait for a tick, by which the view may say why.
     lost: BTreeSet<DoorId>,
     planner: Planner,
+    /// [`Drains::spread`], as of the last tick.
+    spread: Duration,
 }
 
 /// The id of a move in statuses and hold points.
@@ -119,7 +135,7 @@ impl Doors {
         })
     }
 
-    /// Takes in what the watch brought.
+    /// Follows changes in the directory: of its members, or of these doors' records.
     pub(crate) fn learn(&mut self, cx: &mut Context, gateway: &mut Gateway, doors: &[DoorId]) {
         self.planner.invalidate();
         doors.iter().for_each(|&door| self.follow_record(cx, gateway, door));
@@ -225,22 +241,22 @@ impl Doors {
     }
 
     /// Starts this node's part of the plan: claims, and moves of its own doors.
-    pub(crate) fn tick(&mut self, cx: &mut Context) {
+    pub(crate) fn tick(&mut self, cx: &mut Context, drains: Drains) {
         self.lost.clear();
+        self.spread = drains.spread;
         if !cx.me.takes_doors || !cx.view.reachable || !cx.view.is_founded() {
             return;
         }
         let mut departures =
             self.departures().filter(|it| !it.is_idle()).count() + self.writing.len();
-        let most =
-            if cx.exodus.size() > 1 { DEPARTURES_BESIDE_OTHER_DRAINS } else { MAX_DEPARTURES };
-        for (last, next) in self.planner.own_writes(cx) {
+        let most = if drains.count > 1 { DEPARTURES_BESIDE_OTHER_DRAINS } else { MAX_DEPARTURES };
+        for (last, next) in self.planner.own_writes(cx, drains.may_go_on) {
             // The plan was made from the view, which may lack this node's last write.
             if self.record(cx, next.door) != last {
                 continue;
             }
             let may_leave = self.here.get(&next.door).is_some_and(|door| door.address.is_idle())
-                && cx.emptying == cx.cordoned;
+                && !drains.own_is_waiting;
             if next.source.is_none() || (may_leave && departures < most) {
                 departures += 1;
                 self.write(cx, last, next);
@@ -271,6 +287,9 @@ impl Doors {
         let mut may_start = !self.here.values().any(is_busy);
         let mut endings = Vec::new();
         for door in self.here.values_mut() {
+            if let Role::Leaving(departure) = &mut door.role {
+                departure.spread = self.spread;
+            }
             door.address.advance(cx, door.record.ownership(), lease_until);
             endings.extend(door.advance(cx, gateway, may_start).map(|owner| (door.record, owner)));
             may_start &= !is_busy(door);

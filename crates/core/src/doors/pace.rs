@@ -47,8 +47,8 @@ impl Pace {
         holds.min().unwrap_or_default()
     }
 
-    /// The rest after the last batch, which fills up its `share` of a drain's spread at least. If
-    /// the batch was slower than it can be, it met a queue, which gets as long again to drain.
+    /// How long to pause after the last batch. The two together last at least `share`. A batch that
+    /// was much slower than the quickest met a queue, which gets as long again to empty.
     pub(super) fn rest(
         &self,
         sockets: usize,

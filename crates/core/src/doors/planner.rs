@@ -98,7 +98,11 @@ impl Planner {
     }
 
     /// The records that this node should replace, each with its replacement.
-    pub(super) fn own_writes(&mut self, cx: &Context) -> Vec<(Option<DoorRecord>, DoorRecord)> {
+    pub(super) fn own_writes(
+        &mut self,
+        cx: &Context,
+        drains_may_go_on: bool,
+    ) -> Vec<(Option<DoorRecord>, DoorRecord)> {
         self.avoided.retain(|_, until| !cx.is_past(*until));
         if self.is_done {
             return Vec::new();
@@ -108,7 +112,7 @@ impl Planner {
         }
         let (is_stable, mut places) = (cx.is_past(self.stable_at), places(cx));
         places.retain(|&(door, _)| is_stable || cx.view.door(door).is_some());
-        let is_final = is_stable && !cx.exodus.may_go_on(cx.now.instant);
+        let is_final = is_stable && !drains_may_go_on;
         let mut plan = plan::plan(&places, &self.eligible, is_final && cx.config.rebalance);
         self.is_done = is_final && plan.is_empty();
         // Each source paces only its own sockets, so a new node is given one door at a time.

@@ -16,7 +16,7 @@ use crate::cluster::liveness::Liveness;
 use crate::cluster::membership::Membership;
 use crate::cluster::view::Changes;
 use crate::context::{Budget, Context, TICK};
-use crate::doors::Doors;
+use crate::doors::{Doors, Drains};
 use crate::gateway::Gateway;
 use crate::handoff::{Handoffs, Parts};
 use crate::host::Host;
@@ -191,7 +191,13 @@ impl Node {
         self.gateway.tick(cx);
         self.handoffs.tick(cx);
         self.recovery.tick(cx);
-        self.doors.tick(cx);
+        let drains = Drains {
+            own_is_waiting: cx.cordoned && !cx.emptying,
+            count: cx.exodus.size(),
+            spread: cx.exodus.spread(&cx.config),
+            may_go_on: cx.exodus.may_go_on(cx.now.instant),
+        };
+        self.doors.tick(cx, drains);
         self.send_clients_away();
     }
 
