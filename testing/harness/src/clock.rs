@@ -3,7 +3,7 @@
 use std::{
     env,
     process::Command,
-    sync::LazyLock,
+    sync::{LazyLock, OnceLock},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -14,26 +14,36 @@ const BOOT_VARIABLE: &str = "DECANT_LAB_BOOT_US";
 
 /// When the monotonic clock began. Only the lab's first process asks the wall clock, and only once,
 /// so that a later step in it neither shows as a delay nor sets the lab's processes apart.
-static BOOT: LazyLock<Time> = LazyLock::new(|| {
-    let inherited = env::var(BOOT_VARIABLE).ok().and_then(|text| text.parse().ok());
-    inherited.map_or_else(|| of_wall(SystemTime::now() - monotonic()), Time)
-});
+static BOOT: OnceLock<Time> = OnceLock::new();
 
 static ORIGIN: LazyLock<(Instant, Time)> = LazyLock::new(|| {
-    let boot = *BOOT;
+    let boot = boot();
     (Instant::now(), boot + monotonic())
 });
 
 /// A time that never comes.
 pub const NEVER: Time = Time(u64::MAX);
 
-fn monotonic() -> Duration {
+fn boot() -> Time {
+    *BOOT.get_or_init(|| {
+        let inherited = env::var(BOOT_VARIABLE).ok().and_then(|text| text.parse().ok());
+        inherited.map_or_else(|| of_wall(SystemTime::now() - monotonic()), Time)
+    })
+}
+
+/// Makes this another machine's clock, which read `boot` when this one's [`monotonic`] clock began.
+pub fn set_boot(boot: Time) -> anyhow::Result<()> {
+    BOOT.set(boot).map_err(|_| anyhow::anyhow!("the clock can't be set once it has been read"))
+}
+
+/// The time since this machine started.
+pub fn monotonic() -> Duration {
     clock_gettime(ClockId::CLOCK_MONOTONIC).expect("Linux has this clock").into()
 }
 
 /// Gives a child this process's clock.
 pub(crate) fn share_with(child: &mut Command) {
-    child.env(BOOT_VARIABLE, BOOT.0.to_string());
+    child.env(BOOT_VARIABLE, boot().0.to_string());
 }
 
 /// The time now.
@@ -68,6 +78,6 @@ mod tests {
     #[test]
     fn every_child_is_given_this_clock() {
         let child = crate::cluster::tethered("printenv").arg(BOOT_VARIABLE).output().unwrap();
-        assert_eq!(String::from_utf8_lossy(&child.stdout).trim(), BOOT.0.to_string());
+        assert_eq!(String::from_utf8_lossy(&child.stdout).trim(), boot().0.to_string());
     }
 }

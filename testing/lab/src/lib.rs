@@ -4,9 +4,11 @@
 //! The harness starts and breaks the clusters. [`run`] plays a [`workload`] on one: the
 //! clients of `load` talk to the actors of `game`, `check` judges what they saw, and [`report`]
 //! sums it up. [`floor`] times the same traffic without Decant.
-//! [`push`] loads a cluster on other machines.
+//! [`distributed`] plays a workload across separate machines, and [`push`] loads a cluster that
+//! something else has started.
 
 mod check;
+pub mod distributed;
 pub mod floor;
 mod game;
 mod load;

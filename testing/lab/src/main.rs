@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Parser};
 use decant_harness::cluster::{self, DirectoryKind, NetworkKind, Plan, StoreKind};
 use decant_lab::{
+    distributed::{self, Layout, OutsideFault, Part, Setup},
     floor::{self, Comparison},
     push,
     report::{Report, WindowReport},
@@ -20,7 +21,7 @@ use decant_lab::{
 };
 use serde::Serialize;
 
-/// Runs real Decant clusters on this machine, loads them, breaks them and checks them.
+/// Runs real Decant clusters on this machine or across many, loads them, breaks them and checks them.
 ///
 /// Exits with 0 if the run passed, 1 if it failed, and 2 if it couldn't be carried out.
 #[derive(Parser)]
@@ -30,14 +31,48 @@ enum Command {
     Run {
         /// See workloads/README.md.
         file: PathBuf,
-        /// Runs the control: nothing happens, but the same windows and players are timed.
-        #[arg(long)]
-        no_events: bool,
-        /// Has the control take its windows from this report. Otherwise its drains take no time.
-        #[arg(long, value_name = "REPORT.json", requires = "no_events")]
-        windows_of: Option<PathBuf>,
+        #[command(flatten)]
+        control: Control,
         #[command(flatten)]
         common: Common,
+        #[command(flatten)]
+        local: Local,
+    },
+    /// Plays one part of a run across machines. Start every part with the same files and flags.
+    Part {
+        /// director, store, etcd1 and so on, n1 and so on, or load1 and so on.
+        part: Part,
+        /// The workload.
+        file: PathBuf,
+        /// Says which part has which address. See docs/lab.md.
+        #[arg(long, value_name = "MACHINES.toml")]
+        machines: PathBuf,
+        /// When the warm-up starts at the earliest, in seconds since 1970.
+        #[arg(long, value_name = "TIME")]
+        start_at: u64,
+        /// Where this part writes its record. The director gathers all records in its own.
+        #[arg(long, value_name = "FOLDER")]
+        records: PathBuf,
+        #[command(flatten)]
+        control: Control,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Makes the keys for a run across machines, in the folder that the machines' file names.
+    Credentials {
+        /// The machines' file.
+        machines: PathBuf,
+    },
+    /// Checks the records of a run across machines again, and makes its report.
+    Merge {
+        /// The folder with the records of all parts.
+        records: PathBuf,
+        /// A fault that the lab didn't inflict, with its times in seconds since 1970. It excuses
+        /// that part's broken connections, and its missing record.
+        #[arg(long, value_name = "PART@FROM..UNTIL")]
+        fault: Vec<OutsideFault>,
+        #[command(flatten)]
+        output: Output,
     },
     /// Times a bare echo and a bare replicated sync, then the workload without its events, and
     /// compares.
@@ -49,6 +84,8 @@ enum Command {
         seconds: u64,
         #[command(flatten)]
         common: Common,
+        #[command(flatten)]
+        local: Local,
     },
     /// Runs random faults and drains for a long time, and checks that memory and disk use level
     /// off.
@@ -61,16 +98,34 @@ enum Command {
         print: bool,
         #[command(flatten)]
         common: Common,
+        #[command(flatten)]
+        local: Local,
     },
     /// Loads a cluster that runs elsewhere, checks every answer, and prints the result as JSON.
     Push(push::Options),
 }
 
 #[derive(Args)]
-struct Common {
+struct Output {
     /// Writes the report there, and as a page beside it, with .html for its extension.
     #[arg(long, value_name = "OUT.json")]
     report: Option<PathBuf>,
+}
+
+#[derive(Args)]
+struct Control {
+    /// Runs the control: nothing happens, but the same windows and players are timed.
+    #[arg(long)]
+    no_events: bool,
+    /// Has the control take its windows from this report. Otherwise its drains take no time.
+    #[arg(long, value_name = "REPORT.json", requires = "no_events")]
+    windows_of: Option<PathBuf>,
+}
+
+#[derive(Args)]
+struct Common {
+    #[command(flatten)]
+    output: Output,
     /// Replaces the workload's seed.
     #[arg(long)]
     seed: Option<u64>,
@@ -80,6 +135,15 @@ struct Common {
     /// Adds a key to every node's configuration, such as protocol.lease_ms=900.
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
+    /// The silence after which a client that waits for nothing pings. By default 2 s, and longer
+    /// beyond 50,000 streams.
+    #[arg(long, value_name = "MS")]
+    idle_ping_ms: Option<u64>,
+}
+
+/// What only a run on one machine can choose.
+#[derive(Args)]
+struct Local {
     /// Gives each node's event loop, its other threads and each generator a core, as far as they
     /// go.
     #[arg(long)]
@@ -93,27 +157,13 @@ struct Common {
     /// Which object store they use.
     #[arg(long, value_enum, default_value = "s3")]
     snapshots: StoreKind,
-    /// The silence after which a client that waits for nothing pings. By default 2 s, and longer
-    /// beyond 50,000 streams.
-    #[arg(long, value_name = "MS")]
-    idle_ping_ms: Option<u64>,
 }
 
 fn main() -> ExitCode {
     if let Some(code) = decant_lab::play_part(decant::Game::new) {
         return code;
     }
-    let passed = match Command::parse() {
-        Command::Run { file, no_events, windows_of, common } => {
-            run(&file, no_events, windows_of.as_deref(), &common)
-        }
-        Command::Floor { file, seconds, common } => {
-            compare(&file, Duration::from_secs(seconds), &common)
-        }
-        Command::Soak { minutes, print, common } => soak(minutes, print, &common),
-        Command::Push(options) => push(&options),
-    };
-    match passed {
+    match carry_out(Command::parse()) {
         Ok(passed) => ExitCode::from(u8::from(!passed)),
         Err(error) => {
             eprintln!("error: {error:#}");
@@ -122,31 +172,51 @@ fn main() -> ExitCode {
     }
 }
 
-fn push(options: &push::Options) -> Result<bool> {
-    let outcome = push::run(options)?;
-    println!("{}", serde_json::to_string_pretty(&outcome)?);
-    Ok(outcome.errors == 0)
+/// Returns whether the run passed.
+fn carry_out(command: Command) -> Result<bool> {
+    match command {
+        Command::Run { file, control, common, local } => {
+            let options = control.apply(local.apply(common.options()?))?;
+            common.output.publish(&run::run(common.load(&file)?, &options)?, &title(&file))
+        }
+        Command::Part { part, file, machines, start_at, records, control, common } => {
+            let options = control.apply(common.options()?)?;
+            let setup =
+                Setup::new(common.load(&file)?, Layout::load(&machines)?, start_at, options)?;
+            let report = setup.play(part, &records)?;
+            report.map_or(Ok(true), |report| common.output.publish(&report, &title(&file)))
+        }
+        Command::Credentials { machines } => {
+            println!(
+                "Copy {} to every machine.",
+                Layout::load(&machines)?.write_credentials()?.display()
+            );
+            Ok(true)
+        }
+        Command::Merge { records, fault, output } => {
+            output.publish(&distributed::merge(&records, &fault)?, &title(&records))
+        }
+        Command::Floor { file, seconds, common, local } => {
+            compare(&file, Duration::from_secs(seconds), &common, &local)
+        }
+        Command::Soak { minutes, print, common, local } => soak(minutes, print, &common, &local),
+        Command::Push(options) => {
+            let outcome = push::run(&options)?;
+            println!("{}", serde_json::to_string_pretty(&outcome)?);
+            Ok(outcome.errors == 0)
+        }
+    }
 }
 
-fn soak(minutes: f64, print: bool, common: &Common) -> Result<bool> {
+fn soak(minutes: f64, print: bool, common: &Common, local: &Local) -> Result<bool> {
     let text = soak::workload(common.seed.unwrap_or(1), minutes * 60.0);
     if print {
         println!("{text}");
         return Ok(true);
     }
-    common.publish(&soak::run(Workload::parse(&text)?, common.options()?)?, "soak")
-}
-
-fn run(file: &Path, is_control: bool, windows_of: Option<&Path>, common: &Common) -> Result<bool> {
-    let workload = common.load(file)?;
-    let mut options = Options { is_control, ..common.options()? };
-    if let Some(path) = windows_of {
-        options.windows = read_windows(path).with_context(|| {
-            format!("reading {}; --windows-of takes what `run --report` wrote", path.display())
-        })?;
-    }
-    let report = run::run(workload, &options)?;
-    common.publish(&report, &title(file))
+    common
+        .output
+        .publish(&soak::run(Workload::parse(&text)?, local.apply(common.options()?))?, "soak")
 }
 
 fn read_windows(report: &Path) -> Result<Vec<WindowReport>> {
@@ -159,39 +229,52 @@ fn title(file: &Path) -> String {
     file.file_name().unwrap_or_default().to_string_lossy().into()
 }
 
-fn compare(file: &Path, span: Duration, common: &Common) -> Result<bool> {
-    let options = Options { is_control: true, ..common.options()? };
+fn compare(file: &Path, span: Duration, common: &Common, local: &Local) -> Result<bool> {
+    let options = Options { is_control: true, ..local.apply(common.options()?) };
     let floor = floor::measure(common.load(file)?, &options.plan, span)?;
     let comparison = Comparison { floor, run: run::run(common.load(file)?, &options)? };
     println!("{comparison}");
-    common.write(&comparison, &comparison.run, &title(file))?;
+    common.output.write(&comparison, &comparison.run, &title(file))?;
     Ok(comparison.run.passed)
 }
 
 impl Common {
     fn load(&self, file: &Path) -> Result<Workload> {
-        let mut workload = Workload::load(file)?;
-        workload.seed = self.seed.unwrap_or(workload.seed);
-        Ok(workload)
+        let workload = Workload::load(file)?;
+        let seed = self.seed.unwrap_or(workload.seed);
+        Ok(workload.with_seed(seed))
     }
 
     fn options(&self) -> Result<Options> {
-        let (network, directory, keep_logs) = (self.network, self.directory, self.logs.clone());
-        let mut plan = Plan {
-            network,
-            directory,
-            keep_logs,
-            store: self.snapshots,
-            pin: self.pin,
-            ..Plan::of_this_program()
-        };
+        let mut plan = Plan { keep_logs: self.logs.clone(), ..Plan::of_this_program() };
         self.set.iter().try_for_each(|setting| cluster::set(&mut plan.settings, setting))?;
         Ok(Options {
             idle_ping: self.idle_ping_ms.map(Duration::from_millis),
             ..Options::new(plan)
         })
     }
+}
 
+impl Local {
+    fn apply(&self, options: Options) -> Options {
+        let &Self { pin, network, directory, snapshots: store } = self;
+        Options { plan: Plan { pin, network, directory, store, ..options.plan }, ..options }
+    }
+}
+
+impl Control {
+    fn apply(&self, mut options: Options) -> Result<Options> {
+        options.is_control = self.no_events;
+        if let Some(path) = &self.windows_of {
+            options.windows = read_windows(path).with_context(|| {
+                format!("reading {}; --windows-of takes what `run --report` wrote", path.display())
+            })?;
+        }
+        Ok(options)
+    }
+}
+
+impl Output {
     fn publish(&self, report: &Report, title: &str) -> Result<bool> {
         println!("{report}");
         self.write(report, report, title)?;

@@ -2,7 +2,9 @@
 
 use std::{
     io::Write,
-    net::{SocketAddr, TcpStream},
+    net::{IpAddr, SocketAddr, TcpStream},
+    path::Path,
+    process::Command,
     sync::Arc,
     time::Duration,
 };
@@ -54,8 +56,7 @@ impl Directory {
 
     /// The URLs of etcd's members. The embedded directory has none.
     pub fn endpoints(&self) -> Vec<String> {
-        let members = if self.kind == DirectoryKind::Etcd { MEMBERS } else { 0 };
-        (0..members).map(|member| format!("http://{}", self.address(member))).collect()
+        if self.kind == DirectoryKind::Etcd { etcd_endpoints(&self.hosts()) } else { Vec::new() }
     }
 
     pub(super) fn address(&self, member: usize) -> SocketAddr {
@@ -153,27 +154,15 @@ impl Directory {
         retry(Duration::from_secs(30), find)
     }
 
-    fn etcd(&self, member: usize) -> Result<std::process::Command> {
-        let peer = |m| format!("http://{}:{DIRECTORY_PEER_PORT}", self.site.network.directory(m));
-        let all: Vec<_> = (0..MEMBERS).map(|m| format!("etcd{m}={}", peer(m))).collect();
-        let (name, url) = (format!("etcd{member}"), &self.endpoints()[member]);
-        // On machines of its own it wouldn't queue for the nodes' cores. Unprivileged, this only
-        // warns.
-        let mut command = tethered("nice");
-        command
-            .args(["-n", "-10", "etcd"])
-            .args(["--name", &name, "--initial-cluster", &all.join(",")])
-            .args(["--listen-client-urls", url, "--advertise-client-urls", url])
-            .args(["--listen-peer-urls", &peer(member)])
-            .args(["--initial-advertise-peer-urls", &peer(member)])
-            .args(TUNING)
-            .arg("--data-dir")
-            .arg(self.site.scratch.path.join(&name))
-            // Proxy settings would send its members' traffic astray.
-            .env_clear()
-            // With a thread for each core, it spends most of its time waking them.
-            .env("GOMAXPROCS", "4")
-            .envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+    fn hosts(&self) -> Vec<IpAddr> {
+        (0..MEMBERS).map(|member| self.site.network.directory(member).into()).collect()
+    }
+
+    fn etcd(&self, member: usize) -> Result<Command> {
+        let name = format!("etcd{member}");
+        let mut command = etcd_command(member, &self.hosts(), &self.site.scratch.path.join(&name));
+        // With a thread for each core, it spends most of its time waking them.
+        command.env("GOMAXPROCS", "4");
         log_to(&mut command, &self.site.log_path(&name))?;
         Ok(command)
     }
@@ -192,4 +181,31 @@ impl Directory {
         }
         Ok(())
     }
+}
+
+/// The URLs of the etcd whose members have these addresses.
+pub fn etcd_endpoints(hosts: &[IpAddr]) -> Vec<String> {
+    hosts.iter().map(|host| format!("http://{}", SocketAddr::new(*host, DIRECTORY_PORT))).collect()
+}
+
+/// What starts one member of that etcd, counted from 0.
+pub fn etcd_command(member: usize, hosts: &[IpAddr], data: &Path) -> Command {
+    let peer = |m: usize| format!("http://{}", SocketAddr::new(hosts[m], DIRECTORY_PEER_PORT));
+    let all: Vec<_> = (0..hosts.len()).map(|m| format!("etcd{m}={}", peer(m))).collect();
+    let (name, url) = (format!("etcd{member}"), &etcd_endpoints(hosts)[member]);
+    // On machines of its own it wouldn't queue for the nodes' cores. Unprivileged, this only warns.
+    let mut command = tethered("nice");
+    command
+        .args(["-n", "-10", "etcd"])
+        .args(["--name", &name, "--initial-cluster", &all.join(",")])
+        .args(["--listen-client-urls", url, "--advertise-client-urls", url])
+        .args(["--listen-peer-urls", &peer(member)])
+        .args(["--initial-advertise-peer-urls", &peer(member)])
+        .args(TUNING)
+        .arg("--data-dir")
+        .arg(data)
+        // Proxy settings would send its members' traffic astray.
+        .env_clear()
+        .envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+    command
 }

@@ -42,7 +42,7 @@ impl DiskImage {
 }
 
 /// The room that a folder's files take.
-pub(super) fn used_bytes(folder: &Path) -> u64 {
+pub fn used_bytes(folder: &Path) -> u64 {
     files(folder).iter().flat_map(fs::metadata).map(|file| file.blocks() * 512).sum()
 }
 
@@ -50,6 +50,18 @@ pub(super) fn used_bytes(folder: &Path) -> u64 {
 fn files(folder: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
     entries.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+/// Where clusters keep their files: `$DECANT_LAB_DIR`, or `/var/tmp`, since `/tmp` is often memory.
+pub fn data_root() -> Result<PathBuf> {
+    Ok(std::path::absolute(
+        std::env::var_os("DECANT_LAB_DIR").unwrap_or_else(|| "/var/tmp".into()),
+    )?)
+}
+
+/// Whether a folder is in memory rather than on a disk.
+pub fn is_memory(folder: &Path) -> bool {
+    statfs(folder).is_ok_and(|found| found.filesystem_type() == TMPFS_MAGIC)
 }
 
 /// A fresh folder that is deleted when the lab ends, however it ends.
@@ -60,12 +72,9 @@ pub(super) struct Scratch {
 }
 
 impl Scratch {
-    /// It goes under `$DECANT_LAB_DIR`, or `/var/tmp`, since `/tmp` is often memory.
     /// The process `group` that uses the folder is killed before it is deleted.
     pub(super) fn new(group: u32) -> Result<Self> {
-        let parent = std::env::var_os("DECANT_LAB_DIR").unwrap_or_else(|| "/var/tmp".into());
-        let path =
-            std::path::absolute(parent)?.join(format!("decant-lab-{:08x}", fastrand::u32(..)));
+        let path = data_root()?.join(format!("decant-lab-{:08x}", fastrand::u32(..)));
         fs::create_dir(&path)
             .with_context(|| format!("making {}; set DECANT_LAB_DIR", path.display()))?;
         // A node that is still dying can make a file, and so defeat the first try.
@@ -81,10 +90,6 @@ impl Scratch {
     pub(super) fn also_delete(&self, file: &Path) -> Result<()> {
         let mut janitor = self.janitor.stdin.as_ref().context("the janitor is gone")?;
         Ok(writeln!(janitor, "{}", file.display())?)
-    }
-
-    pub(super) fn is_memory(&self) -> bool {
-        statfs(&self.path).is_ok_and(|found| found.filesystem_type() == TMPFS_MAGIC)
     }
 
     /// Renames a folder away. Deleting it now would hold up the syncs of the nodes that remain.

@@ -18,6 +18,7 @@ mod cores;
 mod delay;
 mod directory;
 mod disk;
+mod host;
 mod machines;
 mod namespace;
 mod network;
@@ -47,13 +48,14 @@ use self::{
 };
 pub use self::{
     cores::go_before_the_nodes,
-    directory::Directory,
-    disk::{Disk, DiskImage},
+    directory::{Directory, etcd_command, etcd_endpoints},
+    disk::{Disk, DiskImage, data_root, is_memory, used_bytes},
+    host::{Daemon, Host, Machines},
     namespace::Namespace,
     network::Cut,
     operator::DRAIN_LIMIT,
     process::{Process, Usage, tethered},
-    settings::set,
+    settings::{merge, set},
     site::retry,
     store::{Store, StoreKind, s3_settings},
 };
@@ -199,14 +201,15 @@ impl Cluster {
             decant_admin::AdminToken::new(credentials.admin_token.clone())?,
             plan.tls.then_some(credentials.ca.as_bytes()),
         )?;
+        let folder = site.scratch.path.join("snapshots");
         let store = match plan.store {
             StoreKind::Folder => {
                 ensure!(plan.store_delay.is_zero(), "only requests to an S3 server can be delayed");
-                Store::in_folder(site.clone())?
+                Store::in_folder(site.clone(), folder)?
             }
             StoreKind::S3 => {
                 let (host, secret) = (network.store().into(), &credentials.admin_token);
-                Store::on_server(site.clone(), host, secret, plan.store_delay)?
+                Store::on_server(site.clone(), folder, host, secret, plan.store_delay)?
             }
         };
         let directory = Directory::start(site.clone(), plan.directory)?;
@@ -276,7 +279,7 @@ impl Cluster {
 
     /// Whether the nodes' folders are in memory rather than on a disk.
     pub fn stores_in_memory(&self) -> bool {
-        self.site.scratch.is_memory()
+        is_memory(&self.site.scratch.path)
     }
 
     /// Where clients should connect: the load balancer or the doors, or else the running nodes.

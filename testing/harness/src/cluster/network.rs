@@ -32,7 +32,7 @@ const OUTSIDE: &str = "outside";
 const OUTSIDE_MAC: &str = "02:00:00:01:00:00";
 
 /// Whom a node is cut off from.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cut {
     /// Everyone. Only its admin port stays in reach, as over a management network.

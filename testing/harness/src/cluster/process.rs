@@ -74,7 +74,7 @@ pub(super) fn log_to(command: &mut Command, path: &Path) -> Result<()> {
 pub struct Process(pub Child);
 
 /// What a process has used.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
 pub struct Usage {
     /// User and kernel time, that of its finished children included.
     pub cpu: Duration,

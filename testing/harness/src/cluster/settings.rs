@@ -18,7 +18,8 @@ pub fn set(settings: &mut Table, assignment: &str) -> Result<()> {
     Ok(())
 }
 
-fn merge(base: &mut Table, over: Table) {
+/// Adds the keys of `over` to `base`, table by table.
+pub fn merge(base: &mut Table, over: Table) {
     for (key, value) in over {
         match (base.get_mut(&key), value) {
             (Some(Value::Table(inner)), Value::Table(over)) => merge(inner, over),

@@ -80,15 +80,15 @@ pub fn s3_settings(host: IpAddr, credentials: &Path) -> Table {
 }
 
 impl Store {
-    pub(super) fn in_folder(site: Arc<Site>) -> Result<Self> {
-        let folder = site.scratch.path.join("snapshots");
-        fs::create_dir(&folder)?;
+    pub(super) fn in_folder(site: Arc<Site>, folder: PathBuf) -> Result<Self> {
+        fs::create_dir_all(&folder)?;
         Ok(Self { site, folder, server: None })
     }
 
     /// Starts a server, without waiting for it. `delay` is added to each request of the nodes.
     pub(super) fn on_server(
         site: Arc<Site>,
+        folder: PathBuf,
         host: IpAddr,
         secret: &str,
         delay: Duration,
@@ -113,7 +113,7 @@ impl Store {
             runs: Mutex::default(),
             _proxy: proxy.transpose()?,
         };
-        let store = Self { server: Some(server), ..Self::in_folder(site)? };
+        let store = Self { server: Some(server), ..Self::in_folder(site, folder)? };
         store.launch()?;
         Ok(store)
     }

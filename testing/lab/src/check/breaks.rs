@@ -30,7 +30,7 @@ pub(crate) struct Break {
 }
 
 /// A kill, a pause or a cut.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Excuse {
     pub(crate) from: Time,
     pub(crate) until: Time,
@@ -63,7 +63,7 @@ impl Excuse {
 }
 
 /// The lab itself kept a batch of a door's sockets frozen, at a hold point.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Hold {
     pub(crate) from: Time,
     pub(crate) until: Time,

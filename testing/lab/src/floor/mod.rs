@@ -25,7 +25,7 @@ use crate::{
     game::Key,
     load::{self, orders},
     report::{Report, quantile_ms},
-    workload::{Population, Workload},
+    workload::{Population, Share, Workload},
 };
 
 pub(crate) const SERVER_FLAG: &str = "--bare-server";
@@ -92,7 +92,7 @@ pub fn measure(workload: Workload, plan: &Plan, span: Duration) -> Result<Floor>
 }
 
 fn time_echoes(cluster: &Cluster, population: &Population, span: Duration) -> Result<Step> {
-    let processes = load::generators_needed(population)?;
+    let processes = load::generators_needed(population, Share::ALL)?;
     let (mut callers, mut random) =
         (Vec::new(), fastrand::Rng::with_seed(population.workload.seed));
     for index in 0..processes {
@@ -108,7 +108,9 @@ fn time_echoes(cluster: &Cluster, population: &Population, span: Duration) -> Re
             ca: cluster.ca(),
             span,
         };
-        callers.push(orders::start(cluster, CALLERS_FLAG, &brief)?);
+        callers.push(orders::start(&cluster.plan().program, CALLERS_FLAG, &brief, |command| {
+            cluster.spawn(command)
+        })?);
     }
     for (_, _, output) in &mut callers {
         orders::read::<()>(output).context("the callers couldn't connect")?;

@@ -70,12 +70,13 @@ impl<const IS_ROOM: bool> TestActor<IS_ROOM> {
         &mut self,
         payload: ByteBuf,
         due: Option<Time>,
+        by_timer: bool,
         stamp: Stamp,
         cx: &mut Context<Self>,
     ) {
         self.broadcasts += 1;
         let checksum = checksum(&payload);
-        cx.broadcast(&Shout { number: self.broadcasts, due, payload, checksum, stamp });
+        cx.broadcast(&Shout { number: self.broadcasts, due, by_timer, payload, checksum, stamp });
     }
 
     fn count(&mut self, runs: u64, cx: &Context<Self>) -> Count {
@@ -118,7 +119,7 @@ impl<const IS_ROOM: bool> Handle<Play> for TestActor<IS_ROOM> {
     fn handle(&mut self, play: Play, cx: &mut Context<Self>) -> Played {
         let stamp = self.work(Mark::of_play(play.from, play.number, &play.payload), cx);
         if let Some(due) = play.shout {
-            self.shout(play.payload, due.at, stamp, cx);
+            self.shout(play.payload, due.at, false, stamp, cx);
         }
         let member = self.members.entry(play.from).or_default();
         member.runs += 1;

@@ -110,6 +110,9 @@ pub(crate) struct Shout {
     /// From 1, for each actor.
     pub(crate) number: u64,
     pub(crate) due: Option<Time>,
+    /// Whether a firing made it, so that `due` is by the wall clock of the actor's node.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) by_timer: bool,
     pub(crate) payload: ByteBuf,
     pub(crate) checksum: u32,
     pub(crate) stamp: Stamp,

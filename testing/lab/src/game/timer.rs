@@ -86,7 +86,7 @@ impl<const IS_ROOM: bool> Handle<Tick> for TestActor<IS_ROOM> {
         if traits.broadcast != Size::Fixed(0) {
             let mut payload = vec![0; traits.broadcast.draw(cx.random())];
             cx.random().fill(&mut payload);
-            self.shout(payload.into(), due, stamp, cx);
+            self.shout(payload.into(), due, true, stamp, cx);
         }
     }
 }

@@ -5,13 +5,15 @@ use std::collections::HashMap;
 use super::{Delay, Records, records::micros};
 use crate::{
     clock::{self, NEVER, Time},
-    game::Key,
+    game::{Key, Shout},
     workload::Population,
 };
 
 pub(super) struct Book {
     pub(super) population: Population,
     pub(super) records: Records,
+    /// How far each node's wall clock is behind this process's clock. On one machine it is empty.
+    clock_lags_us: Vec<i64>,
     /// The end of the warm-up.
     pub(super) timed_from: Time,
     /// When the clients stopped sending.
@@ -25,13 +27,29 @@ pub(super) struct Book {
 }
 
 impl Book {
-    pub(super) fn new(population: Population) -> Self {
+    pub(super) fn new(population: Population, clock_lags_us: Vec<i64>) -> Self {
         let (records, lives, members, vacated) = Default::default();
-        Self { population, records, timed_from: NEVER, timed_until: NEVER, lives, members, vacated }
+        Self {
+            population,
+            records,
+            clock_lags_us,
+            timed_from: NEVER,
+            timed_until: NEVER,
+            lives,
+            members,
+            vacated,
+        }
     }
 
     pub(super) fn is_timed(&self, due: Time) -> bool {
         (self.timed_from..self.timed_until).contains(&due)
+    }
+
+    /// When a broadcast was due, by this process's clock.
+    pub(super) fn due_of(&self, shout: &Shout) -> Option<Time> {
+        let node = (shout.stamp.node as usize).wrapping_sub(1);
+        let lag_us = self.clock_lags_us.get(node).filter(|_| shout.by_timer).copied().unwrap_or(0);
+        shout.due.map(|due| Time(due.0.saturating_add_signed(lag_us)))
     }
 
     /// Something that was due then has arrived just now.

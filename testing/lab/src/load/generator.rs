@@ -133,8 +133,7 @@ fn tell(news: &News) -> Result<()> {
 
 impl Generator {
     fn new(brief: Brief, poll: &Poll) -> Result<Self> {
-        let mut workload = Workload::parse(&brief.workload)?;
-        workload.seed = brief.seed;
+        let workload = Workload::parse(&brief.workload)?.with_seed(brief.seed);
         // The control times the same players, so it draws them with the events in place.
         let mut population = Population::new(workload);
         if !brief.with_events {
@@ -149,8 +148,8 @@ impl Generator {
             buffer: vec![0; 64 << 10],
         };
         let crowd = Crowd {
-            away: Away::of_each_block(&population, |slot| brief.runs(slot)),
-            book: Book::new(population),
+            away: Away::of_each_block(&population, |slot| brief.share.has(slot)),
+            book: Book::new(population, brief.clock_lags_us.clone()),
             io,
             minter: Minter::new(&brief.token_key)?,
             timing: Timing { idle: brief.idle_ping, ..Timing::default() },
@@ -169,7 +168,7 @@ impl Generator {
     /// This generator's first clients, and the `start_s` of each.
     fn clients(&self) -> impl Iterator<Item = (Key, f64)> {
         let population = &self.crowd.book.population;
-        let slots = population.client_slots().filter(|slot| self.brief.runs(*slot));
+        let slots = population.client_slots().filter(|slot| self.brief.share.has(*slot));
         slots.map(|slot| (Key::client(slot), population.client_block(slot).start_s))
     }
 
@@ -215,7 +214,7 @@ impl Generator {
         for (index, event) in population.workload.events.iter().enumerate() {
             let Action::Drop { for_s, .. } = event.action else { continue };
             for slot in
-                population.dropped_by(index).into_iter().filter(|slot| self.brief.runs(*slot))
+                population.dropped_by(index).into_iter().filter(|slot| self.brief.share.has(*slot))
             {
                 let from = zero + seconds(event.at_s);
                 cues.push((from, Cue::Vanish(slot, from + seconds(for_s))));

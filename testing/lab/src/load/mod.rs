@@ -15,7 +15,9 @@ mod socket;
 use std::{
     collections::HashMap,
     io::Read,
-    process::ChildStdin,
+    net::Ipv4Addr,
+    path::Path,
+    process::{ChildStdin, Command},
     sync::{Arc, mpsc},
     time::{Duration, Instant},
 };
@@ -25,18 +27,18 @@ use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use self::orders::{Brief, News};
+use self::orders::News;
 pub(crate) use self::{
     alarm::Alarm,
     generator::{generate, tls_config},
-    orders::Order,
+    orders::{Brief, Order},
     records::{Career, Delay, Records, Support, Tie, micros},
     socket::{Arrival, Socket},
 };
 use crate::{
-    cluster::{Cluster, Process, Usage},
+    cluster::{Process, Usage},
     game::Key,
-    workload::{Pace, Population},
+    workload::{Pace, Population, Share},
 };
 
 pub(crate) const GENERATOR_FLAG: &str = "--generator";
@@ -57,30 +59,22 @@ pub(crate) struct Generators {
 }
 
 impl Generators {
-    /// Starts them, and their clients begin to log in.
+    /// Has `spawn` start as many as the brief's share of the clients needs, and those begin to log in.
+    /// `source` is the address that each generator connects from, if that matters.
     pub(crate) fn start(
-        cluster: &Cluster,
         population: &Population,
-        with_events: bool,
-        idle_ping: Duration,
+        brief: &Brief,
+        program: &Path,
+        source: impl Fn(usize) -> Option<Ipv4Addr>,
+        spawn: impl Fn(Command) -> Result<Process>,
     ) -> Result<Self> {
-        let brief = Brief {
-            workload: population.workload.text.clone(),
-            seed: population.workload.seed,
-            index: 0,
-            generators: generators_needed(population)?,
-            with_events,
-            doors: cluster.doors(),
-            source: None,
-            ca: cluster.ca(),
-            token_key: cluster.credentials().token_key.clone(),
-            idle_ping,
-        };
+        let generators = generators_needed(population, brief.share)?;
         let ((sender, news), vacancies) = (mpsc::channel(), Arc::<Vacancies>::default());
         let mut processes = Vec::new();
-        for index in 0..brief.generators {
-            let brief = Brief { index, source: cluster.client_address(index), ..brief.clone() };
-            let (process, input, output) = orders::start(cluster, GENERATOR_FLAG, &brief)?;
+        for index in 0..generators {
+            let share = brief.share.part(index, generators);
+            let brief = Brief { share, generators, source: source(index), ..brief.clone() };
+            let (process, input, output) = orders::start(program, GENERATOR_FLAG, &brief, &spawn)?;
             let (sender, vacancies) = (sender.clone(), vacancies.clone());
             std::thread::spawn(move || relay(output, &sender, &vacancies));
             processes.push((process, Mutex::new(input)));
@@ -162,8 +156,8 @@ fn relay(mut output: impl Read, sender: &mpsc::Sender<News>, vacancies: &Vacanci
     }
 }
 
-/// Enough for the open files, and for the traffic as far as there are cores.
-pub(crate) fn generators_needed(population: &Population) -> Result<usize> {
+/// How many a machine with this share of the clients runs: enough for the open files, and for the traffic as far as there are cores.
+pub(crate) fn generators_needed(population: &Population, share: Share) -> Result<usize> {
     let seats: Vec<_> =
         population.client_slots().map(|slot| population.seat(Key::client(slot))).collect();
     let mut members = HashMap::<u32, f64>::new();
@@ -185,8 +179,9 @@ pub(crate) fn generators_needed(population: &Population) -> Result<usize> {
             + ticks
     });
     let cores = std::thread::available_parallelism()?.get();
-    let for_traffic = (events.sum::<f64>() / EVENTS_PER_GENERATOR).ceil() as usize;
+    let for_traffic =
+        (events.sum::<f64>() / share.of as f64 / EVENTS_PER_GENERATOR).ceil() as usize;
     // Clients that resume or hand over have several sockets for a moment.
     let files = getrlimit(Resource::RLIMIT_NOFILE)?.0.min(20_000) as usize * 3 / 4;
-    Ok(for_traffic.clamp(1, cores.div_ceil(2)).max(seats.len().div_ceil(files)))
+    Ok(for_traffic.clamp(1, cores.div_ceil(2)).max(seats.len().div_ceil(share.of * files)))
 }

@@ -3,44 +3,68 @@
 
 use std::{
     io::{BufReader, Read, Write},
-    process::{ChildStdin, ChildStdout, Stdio},
+    path::Path,
+    process::{ChildStdin, ChildStdout, Command, Stdio},
     time::Duration,
 };
 
 use anyhow::{Context, Result};
+use decant_credentials::Credentials;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::Records;
 use crate::{
     clock::Time,
-    cluster::{Cluster, Process, tethered},
+    cluster::{Process, tethered},
     game::Key,
+    run::Options,
+    workload::{Population, Share},
 };
 
 /// The first thing that a generator reads.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Brief {
-    pub(super) workload: String,
-    pub(super) seed: u64,
-    /// It runs every `generators`th client, from this one.
-    pub(super) index: usize,
-    pub(super) generators: usize,
+pub(crate) struct Brief {
+    pub(crate) workload: String,
+    pub(crate) seed: u64,
+    /// The clients that it runs.
+    pub(crate) share: Share,
+    /// How many generators its machine runs.
+    pub(crate) generators: usize,
     /// In the control, nobody surges or drops.
-    pub(super) with_events: bool,
-    pub(super) doors: Vec<String>,
+    pub(crate) with_events: bool,
+    pub(crate) doors: Vec<String>,
     /// The address to connect from, if it matters.
-    pub(super) source: Option<std::net::Ipv4Addr>,
+    pub(crate) source: Option<std::net::Ipv4Addr>,
     /// The authority of the doors' certificate, if they use TLS.
-    pub(super) ca: Option<String>,
-    pub(super) token_key: String,
+    pub(crate) ca: Option<String>,
+    pub(crate) token_key: String,
     /// The silence after which a client that waits for nothing pings.
-    pub(super) idle_ping: Duration,
+    pub(crate) idle_ping: Duration,
+    /// How far each node's wall clock is behind the lab's clock, if the nodes run on other machines.
+    pub(crate) clock_lags_us: Vec<i64>,
 }
 
 impl Brief {
-    /// Whether this generator runs the clients in a slot.
-    pub(super) fn runs(&self, slot: u32) -> bool {
-        slot as usize % self.generators == self.index
+    /// For all clients, on the machine of the nodes.
+    pub(crate) fn new(
+        population: &Population,
+        options: &Options,
+        credentials: &Credentials,
+        doors: Vec<String>,
+    ) -> Self {
+        Self {
+            workload: population.workload.text.clone(),
+            seed: population.workload.seed,
+            share: Share::ALL,
+            generators: 1,
+            with_events: !options.is_control,
+            doors,
+            source: None,
+            ca: population.workload.cluster.tls.then(|| credentials.ca.clone()),
+            token_key: credentials.token_key.clone(),
+            idle_ping: options.idle_ping_for(population),
+            clock_lags_us: Vec::new(),
+        }
     }
 }
 
@@ -73,15 +97,16 @@ pub(super) enum News {
     Failed(String),
 }
 
-/// Starts the cluster's program in the clients' network, to play the part that `flag` names.
+/// Has `spawn` start the lab's program, to play the part that `flag` names.
 pub(crate) fn start(
-    cluster: &Cluster,
+    program: &Path,
     flag: &str,
     brief: &impl Serialize,
+    spawn: impl FnOnce(Command) -> Result<Process>,
 ) -> Result<(Process, ChildStdin, BufReader<ChildStdout>)> {
-    let mut command = tethered(&cluster.plan().program);
+    let mut command = tethered(program);
     command.arg(flag).stdin(Stdio::piped()).stdout(Stdio::piped());
-    let mut process = cluster.spawn(command)?;
+    let mut process = spawn(command)?;
     let (mut input, output) =
         process.0.stdin.take().zip(process.0.stdout.take()).context("no pipes")?;
     write(&mut input, brief)?;

@@ -285,7 +285,7 @@ impl Player {
                 let shout: Shout = typed::decode(&message.body).ok()?;
                 book.records.owners.see(shout.stamp);
                 stay.ledger.hear(&shout, &mut book.records.findings);
-                if let Some(due) = shout.due.filter(|_| self.seat.timed) {
+                if let Some(due) = book.due_of(&shout).filter(|_| self.seat.timed) {
                     book.time(self.career, due, true);
                 }
                 return Some(());

@@ -53,6 +53,8 @@ pub struct ClusterReport {
     pub snapshots: StoreKind,
     pub state_mb: f64,
     pub cores: usize,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub clock_error_ms: Option<f64>,
     pub tls: bool,
     pub stream_move: &'static str,
     pub network: crate::cluster::NetworkKind,

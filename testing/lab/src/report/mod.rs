@@ -18,10 +18,10 @@ pub use self::fields::*;
 pub use crate::{check::Check, run::history::MarkKind};
 use crate::{
     clock::Time,
-    cluster::{self, Cluster, DRAIN_LIMIT, Usage},
+    cluster::{self, DRAIN_LIMIT, Plan, Usage},
     load::micros,
     run::{
-        Options, Outcome,
+        Outcome,
         history::{Subject, Window},
         watch::{Read, Reading},
     },
@@ -29,8 +29,20 @@ use crate::{
 
 const MB: f64 = 1e6;
 
+/// What a run was carried out on.
+pub(crate) struct Setting<'a> {
+    pub(crate) plan: &'a Plan,
+    /// What each node was told that it may use.
+    pub(crate) cores: usize,
+    pub(crate) stores_in_memory: bool,
+    pub(crate) moves_sockets: bool,
+    pub(crate) is_control: bool,
+    /// Across machines: how far any part's clock may have been from the director's.
+    pub(crate) clock_error: Option<Duration>,
+}
+
 impl Report {
-    pub(crate) fn new(mut outcome: Outcome, cluster: &Cluster, options: &Options) -> Self {
+    pub(crate) fn new(mut outcome: Outcome, setting: &Setting) -> Self {
         outcome.records.delays.par_sort_unstable_by_key(|delay| delay.due);
         let Outcome { records, history, watch, timed: (zero, end), .. } = &outcome;
         let (delays, findings) = (Delays::new(&outcome), &records.findings);
@@ -54,16 +66,16 @@ impl Report {
             cut_short: history.is_cut_short,
             status: history.status.clone(),
             seed: outcome.population.workload.seed,
-            control: options.is_control,
+            control: setting.is_control,
             timed_s: seconds_from(*zero, *end),
-            cluster: cluster_report(&outcome, cluster),
+            cluster: cluster_report(&outcome, setting),
             checks: Checks {
                 acknowledged: findings.acknowledged,
                 actors_checked: outcome.actors_checked,
                 errors: findings.errors.clone(),
             },
             streams: streams(&outcome),
-            drains: drains(&outcome, delays.events(), options.is_control),
+            drains: drains(&outcome, delays.events(), setting.is_control),
             quiet: delays.quiet(),
             directory: directory(&outcome, delays.quiet_until()),
             faults: Faults {
@@ -85,22 +97,23 @@ impl Report {
 
 fn cluster_report(
     Outcome { census, population, .. }: &Outcome,
-    cluster: &Cluster,
+    setting: &Setting,
 ) -> ClusterReport {
     ClusterReport {
         nodes: census.nodes,
         actors: census.actors,
         streams: census.streams,
-        directory: cluster.plan().directory,
-        storage: if cluster.stores_in_memory() { "memory" } else { "disk" },
-        snapshots: cluster.plan().store,
+        directory: setting.plan.directory,
+        storage: if setting.stores_in_memory { "memory" } else { "disk" },
+        snapshots: setting.plan.store,
         state_mb: population.state_bytes() as f64 / MB,
-        cores: population.workload.cluster.cores(cluster.plan().nodes),
-        tls: cluster.plan().tls,
-        stream_move: if cluster.moves_sockets() { "socket" } else { "handover" },
-        network: cluster.plan().network,
-        pinned: cluster.plan().pin,
-        settings: cluster.plan().settings.clone(),
+        cores: setting.cores,
+        clock_error_ms: setting.clock_error.map(|error| error.as_secs_f64() * 1e3),
+        tls: setting.plan.tls,
+        stream_move: if setting.moves_sockets { "socket" } else { "handover" },
+        network: setting.plan.network,
+        pinned: setting.plan.pin,
+        settings: setting.plan.settings.clone(),
     }
 }
 

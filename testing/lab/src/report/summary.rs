@@ -45,6 +45,12 @@ impl Report {
             ("cluster", format!("{size}; {kind}, {storage}, tls {tls}, by {stream_move}")),
             ("streams", format!("{moved} moved, {handovers} handovers, {resumes} resumes")),
         ];
+        if let Some(error_ms) = self.cluster.clock_error_ms {
+            lines.push((
+                "machines",
+                format!("separate; their clocks were set within {error_ms:.2} ms"),
+            ));
+        }
         // The lab reads only from etcd, so it has no figures of the embedded directory.
         if self.cluster.directory == DirectoryKind::Etcd {
             let DirectoryReport { writes, claims_in_doubt, moves_refused, .. } = self.directory;

@@ -12,16 +12,16 @@ use std::{
 
 use anyhow::{Context, Result};
 use decant_client::{Actor, Client, Config, Message};
+use decant_credentials::{Claims, Credentials};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, watch};
 
 use crate::{
     clock::{self, Time, seconds},
-    cluster::Cluster,
     game::{self, Inspect, Key, ReportTo, Stop, Summary},
     load::{Generators, Records},
-    workload::{Population, Purpose, exponential},
+    workload::{Population, Purpose, Share, exponential},
 };
 
 /// How often a timer may be found behind before its missing firings count as skipped. It counts
@@ -29,13 +29,15 @@ use crate::{
 const CHANCES_TO_CATCH_UP: u32 = 300;
 const ERRANDS_PER_CONNECTION: usize = 128;
 
-pub(super) struct Backend {
+pub(crate) struct Backend {
     population: Arc<Population>,
+    /// The actors that it seeds and checks.
+    share: Share,
     /// How long one errand may take.
     patience: Duration,
     connections: Mutex<Vec<Client>>,
     slots: Vec<Slot>,
-    pub(super) records: Mutex<Records>,
+    pub(crate) records: Mutex<Records>,
 }
 
 #[derive(Default)]
@@ -47,10 +49,11 @@ struct Slot {
 }
 
 impl Backend {
-    pub(super) fn new(population: Arc<Population>, patience: Duration) -> Arc<Self> {
+    pub(crate) fn new(population: Arc<Population>, share: Share, patience: Duration) -> Arc<Self> {
         let slots = population.actor_slots().map(|_| Slot::default()).collect();
         Arc::new(Self {
             population,
+            share,
             patience,
             connections: Mutex::default(),
             slots,
@@ -59,59 +62,82 @@ impl Backend {
     }
 
     /// The actor that is in this slot now.
-    pub(super) fn current(&self, slot: u32) -> Key {
+    pub(crate) fn current(&self, slot: u32) -> Key {
         self.population.actor(slot, self.slots[slot as usize].life.load(SeqCst))
     }
 
-    pub(super) fn has_mortals(&self) -> bool {
+    pub(crate) fn has_mortals(&self) -> bool {
         self.population.workload.actors.iter().any(|block| block.lifetime_s > 0.0)
     }
 
-    pub(super) fn connections(&self) -> usize {
+    pub(crate) fn connections(&self) -> usize {
         self.connections.lock().len()
     }
 
-    /// Opens about one connection for each node, unless that is done.
-    pub(super) async fn connect(&self, cluster: &Cluster) -> Result<()> {
+    /// Opens about this many connections, spread over the doors, unless that is done.
+    pub(crate) async fn connect(
+        &self,
+        doors: &[String],
+        credentials: &Credentials,
+        count: usize,
+    ) -> Result<()> {
         if self.connections() > 0 {
             return Ok(());
         }
-        let (doors, token) = (cluster.doors(), cluster.token("backend", &["*"], true));
+        let token = credentials
+            .mint(&Claims::new("backend", ["*"], Duration::from_secs(7 * 86_400)).backend());
         let connect = async |first: usize| {
             let doors = doors.iter().cycle().skip(first).take(doors.len());
             let config = Config { connect_timeout: self.patience, ..Config::new(doors, &token) };
-            Client::connect(config.trust(&cluster.credentials().ca)?).await
+            Client::connect(config.trust(&credentials.ca)?).await
         };
-        let count = cluster.running().len().clamp(1, 64);
-        let firsts = (0..count).map(|nth| nth * doors.len() / count);
+        let count = count.clamp(1, 64);
+        let firsts = (0..count).map(|nth| nth * doors.len() / count + self.share.index);
         *self.connections.lock() = try_join_all(firsts.map(connect)).await?;
         Ok(())
     }
 
-    pub(super) async fn disconnect(&self) {
+    pub(crate) async fn disconnect(&self) {
         let connections = std::mem::take(&mut *self.connections.lock());
         futures_util::future::join_all(connections.iter().map(Client::close)).await;
     }
 
-    pub(super) async fn seed_all(self: &Arc<Self>) -> Result<()> {
-        let (population, slots) = (&self.population, self.population.actor_slots());
-        self.for_each(slots.clone(), |this, actor| async move { this.seed(actor).await }).await?;
-        // Only now, or a report could reach an actor that has half of its state.
-        let reporters = slots.filter(|slot| population.reports_to(*slot).is_some());
+    fn own_slots(&self) -> impl Iterator<Item = u32> {
+        self.population.actor_slots().filter(|slot| self.share.has(*slot))
+    }
+
+    pub(crate) async fn seed_all(self: &Arc<Self>) -> Result<()> {
+        self.for_each(self.own_slots(), |this, actor| async move { this.seed(actor).await }).await
+    }
+
+    /// Only once all are seeded, or a report could reach an actor that has half of its state.
+    pub(crate) async fn point_all_reports(self: &Arc<Self>) -> Result<()> {
+        let reporters = self.own_slots().filter(|slot| self.population.reports_to(*slot).is_some());
         self.for_each(reporters, |this, actor| async move { this.point_reports(actor).await }).await
     }
 
-    /// Stops all timers first, so that no report is on its way while summaries are taken.
-    pub(super) async fn inspect_all(self: &Arc<Self>, had_a_client: &HashSet<u32>) -> Result<()> {
-        let (population, slots) =
-            (&self.population, self.population.slots_to_check(had_a_client).into_iter());
-        let timed = slots.clone().filter(|slot| population.actor_block(*slot).timer_ms > 0);
-        self.for_each(timed, |this, actor| async move { this.stop(actor).await }).await?;
-        self.for_each(slots, |this, actor| async move { this.inspect(actor, false).await }).await
+    /// The slots whose actors this backend checks, given what the clients did.
+    pub(crate) fn slots_to_check(&self, clients: &Records) -> Vec<u32> {
+        let joined = clients.plays.iter().map(|plays| plays.to);
+        let own = clients.careers.iter().map(|career| career.player);
+        let had_a_client: HashSet<_> = joined.chain(own).map(Key::slot).collect();
+        self.population.slots_to_check(self.share, &had_a_client)
+    }
+
+    pub(crate) async fn stop_timers(self: &Arc<Self>, slots: &[u32]) -> Result<()> {
+        let timed =
+            slots.iter().copied().filter(|slot| self.population.actor_block(*slot).timer_ms > 0);
+        self.for_each(timed, |this, actor| async move { this.stop(actor).await }).await
+    }
+
+    /// Only once all timers are stopped, so that no report is on its way while summaries are taken.
+    pub(crate) async fn inspect_all(self: &Arc<Self>, slots: &[u32]) -> Result<()> {
+        let inspect = |this: Arc<Self>, actor| async move { this.inspect(actor, false).await };
+        self.for_each(slots.iter().copied(), inspect).await
     }
 
     /// Replaces each mortal actor when its time is up, until `is_over`.
-    pub(super) async fn replace_mortals(
+    pub(crate) async fn replace_mortals(
         self: Arc<Self>,
         generators: Arc<Generators>,
         from: Time,

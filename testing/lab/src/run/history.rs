@@ -3,14 +3,14 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use decant_core::ids::Range;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     check::{Excuse, Harm, Hold},
-    clock::Time,
+    clock::{NEVER, Time},
 };
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct History {
     pub(crate) windows: Vec<Window>,
     pub(crate) marks: Vec<Mark>,
@@ -34,6 +34,7 @@ pub(crate) struct History {
 }
 
 /// The time around one node's drain, or around a `move` event.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Window {
     /// The event's place in the workload, and the node's within the event.
     pub(crate) event: usize,
@@ -48,6 +49,7 @@ pub(crate) struct Window {
     pub(crate) actors_moved: u64,
 }
 
+#[derive(Serialize, Deserialize)]
 pub(crate) enum Subject {
     /// A node, and every shard that it had during its drain.
     Node(u32, Vec<Range>),
@@ -56,6 +58,7 @@ pub(crate) enum Subject {
 }
 
 /// Something to show on the timeline.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Mark {
     pub(crate) kind: MarkKind,
     pub(crate) label: String,
@@ -64,7 +67,7 @@ pub(crate) struct Mark {
 }
 
 /// What a mark on the timeline stands for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum MarkKind {
     /// A drain or a move.
@@ -76,6 +79,16 @@ pub enum MarkKind {
 }
 
 impl History {
+    pub(crate) fn cut_short(&mut self, why: &anyhow::Error) {
+        self.is_cut_short = true;
+        self.failures.push(format!("{why:#}"));
+    }
+
+    pub(crate) fn count_fault(&mut self, from: Time) {
+        self.faults += 1;
+        self.first_fault = Some(self.first_fault.unwrap_or(NEVER).min(from));
+    }
+
     /// All that the lab did to nodes which may have been their death.
     pub(crate) fn harms(&self) -> Vec<Harm> {
         let faults = self.excuses.iter().flat_map(|&Excuse { from, until, ref nodes, .. }| {

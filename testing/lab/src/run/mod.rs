@@ -1,14 +1,14 @@
 //! Runs a workload from start to finish.
 
-mod backend;
-mod events;
+pub(crate) mod backend;
+pub(crate) mod events;
 pub(crate) mod history;
-mod limits;
-mod status;
+pub(crate) mod limits;
+pub(crate) mod operator;
+pub(crate) mod status;
 pub(crate) mod watch;
 
 use std::{
-    collections::HashSet,
     sync::{Arc, mpsc},
     thread,
     time::{Duration, Instant},
@@ -16,17 +16,20 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 
-use self::{backend::Backend, events::Director, history::History, limits::Limits, watch::Watch};
+use self::{
+    backend::Backend, events::Director, history::History, limits::Limits, operator::Operator,
+    watch::Watch,
+};
 use crate::{
     check::{self, Check},
     clock::{self, Time, seconds},
     cluster::{self, Cluster, Plan, StoreKind},
-    game::Key,
-    load::{Generators, Order, Records},
-    report::{Report, WindowReport},
-    workload::{Action, Event, Population, Workload},
+    load::{Brief, Generators, Order, Records},
+    report::{Report, Setting, WindowReport},
+    workload::{Action, Event, Population, Share, Workload},
 };
 
 /// How to run a workload.
@@ -65,6 +68,14 @@ impl Options {
             sweeps_disks: false,
         }
     }
+
+    /// A client that only listens notices a dead door no sooner than it pings. Every 2 s meets the
+    /// promise of recovery within 5 s, but one machine can afford only so many pings in all.
+    pub(crate) fn idle_ping_for(&self, population: &Population) -> Duration {
+        let is_small = population.client_slots().len() <= 50_000;
+        let default = decant_client::session::Timing::default().idle;
+        self.idle_ping.unwrap_or(if is_small { seconds(2.0) } else { default })
+    }
 }
 
 /// All that was seen in a run.
@@ -82,17 +93,30 @@ pub(crate) struct Outcome {
 }
 
 /// What the running cluster held.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Census {
     pub(crate) nodes: u64,
     pub(crate) actors: u64,
     pub(crate) streams: u64,
 }
 
-/// A client that only listens notices a dead door no sooner than it pings. Every 2 s meets the
-/// promise of recovery within 5 s, but one machine can afford only so many pings in all.
-fn default_idle_ping(streams: usize) -> Duration {
-    if streams <= 50_000 { seconds(2.0) } else { decant_client::session::Timing::default().idle }
+impl Census {
+    /// `backends` is how many of the connections are not clients'.
+    pub(crate) fn of(cluster: &dyn Operator, backends: usize) -> Self {
+        let statuses = cluster.statuses();
+        let connections: u64 = statuses.iter().map(|status| status.connections).sum();
+        Self {
+            nodes: statuses.iter().filter(|status| status.ready).count() as u64,
+            actors: statuses.iter().map(|status| status.actors).sum(),
+            streams: connections.saturating_sub(backends as u64),
+        }
+    }
+
+    /// Takes in a later count, since some clients and their players come after the start.
+    pub(crate) fn include(&mut self, later: Self) {
+        self.actors = self.actors.max(later.actors);
+        self.streams = self.streams.max(later.streams);
+    }
 }
 
 /// Starts a cluster, and runs the workload on it.
@@ -129,23 +153,29 @@ fn plan_for(workload: &Workload, options: &Options) -> Result<Plan> {
 pub fn run_on(cluster: &Cluster, workload: Workload, options: &Options) -> Result<Report> {
     cluster.enter()?;
     let population = Arc::new(Population::new(workload));
-    let streams = population.client_slots().len();
     let run = Run {
         cluster,
         options,
         limits: Limits::new(&population, options.patience),
-        idle_ping: options.idle_ping.unwrap_or(default_idle_ping(streams)),
         runtime: Runtime::new()?,
-        backend: Backend::new(population.clone(), options.patience),
+        backend: Backend::new(population.clone(), Share::ALL, options.patience),
         population,
         history: Mutex::default(),
         watch: Mutex::default(),
     };
-    Ok(Report::new(run.carry_out(), cluster, options))
+    let setting = Setting {
+        plan: cluster.plan(),
+        cores: run.population.workload.cluster.cores(cluster.plan().nodes),
+        stores_in_memory: cluster.stores_in_memory(),
+        moves_sockets: cluster.moves_sockets(),
+        is_control: options.is_control,
+        clock_error: None,
+    };
+    Ok(Report::new(run.carry_out(), &setting))
 }
 
 /// Does one stage of a run, and says how long it took or that it failed.
-fn stage<T>(name: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
+pub(crate) fn stage<T>(name: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
     let begun = Instant::now();
     let done = work().with_context(|| format!("the run was cut short while {name}"))?;
     eprintln!("{name} took {:.1?}", begun.elapsed());
@@ -156,7 +186,6 @@ struct Run<'a> {
     cluster: &'a Cluster,
     options: &'a Options,
     limits: Limits,
-    idle_ping: Duration,
     runtime: Runtime,
     backend: Arc<Backend>,
     population: Arc<Population>,
@@ -165,24 +194,29 @@ struct Run<'a> {
 }
 
 /// What the traffic leaves for the report, however far it came.
-struct Traffic {
-    census: Census,
-    timed: (Time, Time),
+pub(crate) struct Traffic {
+    pub(crate) census: Census,
+    pub(crate) timed: (Time, Time),
+}
+
+impl Default for Traffic {
+    fn default() -> Self {
+        Self { census: Census::default(), timed: (clock::now(), clock::now()) }
+    }
 }
 
 impl Run<'_> {
     fn carry_out(self) -> Outcome {
-        let mut traffic =
-            Traffic { census: Census::default(), timed: (clock::now(), clock::now()) };
-        let mut records = Records::default();
+        let (mut traffic, mut records) = (Traffic::default(), Records::default());
         if let Some(generators) = self.attempt(|| self.prepare()) {
             self.attempt(|| self.serve_clients(&generators, &mut traffic));
             records = generators.end();
         }
         // What an actor's state should be is known only once all its clients have logged out.
-        let is_inspected = self.attempt(|| self.inspect(&records)).is_some();
+        self.attempt(|| self.inspect(&records));
         records.merge(std::mem::take(&mut *self.backend.records.lock()));
-        let Self { population, history, watch, runtime, idle_ping, .. } = self;
+        let Self { population, history, watch, runtime, options, .. } = self;
+        let idle_ping = options.idle_ping_for(&population);
         runtime.shutdown_background();
         let (history, watch) = (history.into_inner(), watch.into_inner());
         let Traffic { census, timed } = traffic;
@@ -196,7 +230,7 @@ impl Run<'_> {
             timed,
             idle_ping,
         };
-        outcome.judge(is_inspected);
+        outcome.judge();
         outcome
     }
 
@@ -207,13 +241,12 @@ impl Run<'_> {
         }
         let cut_short = |error| {
             let mut history = self.history.lock();
-            history.is_cut_short = true;
-            history.failures.push(format!("{error:#}"));
+            history.cut_short(&error);
             let died = self.cluster.check_processes().err().map(|died| format!("{died:#}"));
             let news = died.filter(|died| !history.failures.iter().any(|it| it.contains(died)));
             history.failures.extend(news);
             drop(history);
-            status::note(&self.history, self.cluster);
+            status::note(&self.history, self.cluster, self.cluster.plan());
         };
         work().map_err(cut_short).ok()
     }
@@ -228,8 +261,9 @@ impl Run<'_> {
         let Self { cluster, options, backend, population, .. } = self;
         stage(&format!("starting {} nodes", cluster.plan().nodes), || cluster.wait_settled())?;
         let seed = async {
-            backend.connect(cluster).await?;
+            self.connect_backend().await?;
             backend.seed_all().await?;
+            backend.point_all_reports().await?;
             if !backend.has_mortals() {
                 backend.disconnect().await;
             }
@@ -237,8 +271,10 @@ impl Run<'_> {
         };
         let name = format!("seeding {} actors", population.actor_slots().len());
         stage(&name, || self.within(self.limits.for_all_actors, seed))?;
+        let brief = Brief::new(population, options, cluster.credentials(), cluster.doors());
+        let (source, spawn) = (|nth| cluster.client_address(nth), |command| cluster.spawn(command));
         let generators =
-            Generators::start(cluster, population, !options.is_control, self.idle_ping)?;
+            Generators::start(population, &brief, &cluster.plan().program, source, spawn)?;
         if cluster.plan().pin {
             cluster.pin(generators.pids())?;
         }
@@ -250,7 +286,7 @@ impl Run<'_> {
         let name = format!("logging in from {} generators", generators.pids().count());
         stage(&name, || generators.wait(self.limits.for_all_clients))?;
         stage("settling", || self.cluster.wait_settled())?;
-        traffic.census = self.census();
+        traffic.census = Census::of(self.cluster, self.backend.connections());
         let start = clock::now() + Duration::from_millis(200);
         let (end_lives, is_over) = tokio::sync::watch::channel(false);
         let lives = self.backend.clone().replace_mortals(generators.clone(), start, is_over);
@@ -261,9 +297,7 @@ impl Run<'_> {
             generators.wait(self.options.patience)?;
             self.within(self.options.patience, async { lives.await? })
         })?;
-        let (at_first, at_last) = (&mut traffic.census, self.census());
-        at_first.actors = at_first.actors.max(at_last.actors);
-        at_first.streams = at_first.streams.max(at_last.streams);
+        traffic.census.include(Census::of(self.cluster, self.backend.connections()));
         generators.order(&Order::Finish);
         stage("logging out", || generators.wait(self.limits.for_all_clients))
     }
@@ -276,8 +310,16 @@ impl Run<'_> {
         let _reader =
             watch::read_directory(cluster.directory().endpoints(), watch.lock().reads.clone())?;
         let stage = Default::default();
-        let director =
-            Director { cluster, population, backend, watch, options, zero, history, stage };
+        let director = Director {
+            cluster: *cluster,
+            population,
+            backend,
+            watch,
+            options,
+            zero,
+            history,
+            stage,
+        };
         let (keep_watching, stop) = mpsc::channel::<()>();
         let end = thread::scope(|scope| {
             scope.spawn(|| self.keep_watch(&director, generators, start, stop));
@@ -286,7 +328,7 @@ impl Run<'_> {
             drop(keep_watching);
             clock::now()
         });
-        watch::look_for_the_given_up(watch, cluster);
+        watch::look_for_the_given_up(watch, *cluster);
         Ok((zero, end))
     }
 
@@ -323,27 +365,24 @@ impl Run<'_> {
         }
     }
 
-    fn census(&self) -> Census {
-        let statuses = self.cluster.statuses();
-        let connections: u64 = statuses.iter().map(|status| status.connections).sum();
-        Census {
-            nodes: statuses.iter().filter(|status| status.ready).count() as u64,
-            actors: statuses.iter().map(|status| status.actors).sum(),
-            streams: connections.saturating_sub(self.backend.connections() as u64),
-        }
+    async fn connect_backend(&self) -> Result<()> {
+        let (doors, nodes) = (self.cluster.doors(), self.cluster.running().len());
+        self.backend
+            .connect(&doors, self.cluster.credentials(), nodes)
+            .await
+            .context("the backend can't connect")
     }
 
     /// Has the backend ask the actors for their summaries.
     fn inspect(&self, records: &Records) -> Result<()> {
-        let joined = records.plays.iter().map(|plays| plays.to);
-        let own = records.careers.iter().map(|career| career.player);
-        let had_a_client: HashSet<_> = joined.chain(own).map(Key::slot).collect();
+        let slots = self.backend.slots_to_check(records);
         let inspect = async {
-            self.backend.connect(self.cluster).await.context("the backend can't connect")?;
-            self.backend.inspect_all(&had_a_client).await
+            self.connect_backend().await?;
+            self.backend.stop_timers(&slots).await?;
+            self.backend.inspect_all(&slots).await
         };
         if records.findings.errors[&Check::Unanswered] > 0 {
-            status::note(&self.history, self.cluster);
+            status::note(&self.history, self.cluster, self.cluster.plan());
         }
         stage("checking the actors", || self.within(self.limits.for_all_actors, inspect))
     }
@@ -352,10 +391,10 @@ impl Run<'_> {
 impl Outcome {
     /// Makes the checks that need all records. States are judged only if they were all collected,
     /// since what one actor should hold depends on what the others say that they sent.
-    fn judge(&mut self, is_inspected: bool) {
+    pub(crate) fn judge(&mut self) {
         let Self { records, history, population, timed, .. } = self;
         let findings = &mut records.findings;
-        if is_inspected {
+        if !history.is_cut_short {
             findings.merge(check::judge_summaries(population, &records.plays, &records.summaries));
             self.actors_checked = records.summaries.len();
         }

@@ -8,8 +8,10 @@ use decant_core::{
     ids::NodeId,
 };
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 
+use super::operator::Operator;
 use crate::{
     check::Incarnations,
     clock::{self, Time},
@@ -19,9 +21,9 @@ use crate::{
 
 const READS_PER_SECOND: u32 = 200;
 /// A listing costs the store CPU that counts against the messages, so few readings make one.
-const LIST_OBJECTS_EVERY: usize = 20;
+pub(crate) const LIST_OBJECTS_EVERY: usize = 20;
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Watch {
     /// The last that was seen of each run of each node.
     pub(crate) counters: HashMap<NodeId, Counters>,
@@ -35,6 +37,7 @@ pub(crate) struct Watch {
 }
 
 /// What the processes have used so far.
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Reading {
     pub(crate) at: Time,
     pub(crate) nodes: Vec<Usage>,
@@ -48,6 +51,7 @@ pub(crate) struct Reading {
 }
 
 /// An outside client's linearizable read of the directory.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Read {
     pub(crate) due: Time,
     pub(crate) took: Duration,
@@ -55,7 +59,7 @@ pub(crate) struct Read {
     pub(crate) revision: Option<i64>,
 }
 
-/// Takes a reading. The lock is not held while the nodes answer.
+/// Takes a reading.
 pub(super) fn look(
     watch: &Mutex<Watch>,
     cluster: &Cluster,
@@ -76,7 +80,17 @@ pub(super) fn look(
         reading.object_bytes = cluster.store().stored_bytes().unwrap_or(object_bytes);
     }
     watch.lock().readings.push(reading);
-    let (asked, statuses, doors) = (clock::now(), cluster.statuses(), cluster.doors());
+    ask_the_nodes(watch, cluster);
+    let (doors, mut watch) = (cluster.doors(), watch.lock());
+    if !doors.is_empty() && doors != watch.doors {
+        watch.doors.clone_from(&doors);
+        generators.order(&Order::Doors(doors));
+    }
+}
+
+/// Notes every node's status. The lock is not held while they answer.
+pub(crate) fn ask_the_nodes(watch: &Mutex<Watch>, cluster: &dyn Operator) {
+    let (asked, statuses) = (clock::now(), cluster.statuses());
     let mut watch = watch.lock();
     for status in &statuses {
         let before = watch.counters.get(&status.id).map_or(0, |counters| counters.turns);
@@ -85,14 +99,10 @@ pub(super) fn look(
             .insert(status.name.clone(), status.counters.turns.saturating_sub(before));
         watch.note(status, asked);
     }
-    if !doors.is_empty() && doors != watch.doors {
-        watch.doors.clone_from(&doors);
-        generators.order(&Order::Doors(doors));
-    }
 }
 
 /// A node that is stuck never learns that it was given up, so the others are asked about it.
-pub(super) fn look_for_the_given_up(watch: &Mutex<Watch>, cluster: &Cluster) {
+pub(crate) fn look_for_the_given_up(watch: &Mutex<Watch>, cluster: &dyn Operator) {
     let Some(overview) =
         cluster.overview().ok().filter(|all| all.directory_reachable && !all.members.is_empty())
     else {
@@ -133,7 +143,7 @@ impl Watch {
 }
 
 /// Reads from etcd's members in turn, open loop, until the result is dropped.
-pub(super) fn read_directory(
+pub(crate) fn read_directory(
     endpoints: Vec<String>,
     reads: Arc<Mutex<Vec<Read>>>,
 ) -> Result<Runtime> {

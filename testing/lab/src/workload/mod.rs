@@ -14,7 +14,7 @@ pub(crate) use self::{
     draws::{Draws, Purpose, exponential},
     event::{Action, DirectoryFault, DiskFate, Event, Pick, SnapshotsFault, Then},
     pace::Pace,
-    population::{Population, Seat},
+    population::{Population, Seat, Share},
 };
 use crate::game::{Kind, Shape};
 
@@ -186,6 +186,21 @@ impl Workload {
         let workload = Self { text: text.into(), ..toml::from_str(text)? };
         workload.check()?;
         Ok(workload)
+    }
+
+    /// The same with another seed.
+    #[must_use]
+    pub fn with_seed(self, seed: u64) -> Self {
+        Self { seed, ..self }
+    }
+
+    /// When the event comes that adds the node with this number, unless it is up from the start.
+    pub(crate) fn added_at_s(&self, node: usize) -> Option<f64> {
+        let times = self.events.iter().flat_map(|event| match event.action {
+            Action::Add { nodes } => vec![event.at_s; nodes],
+            _ => Vec::new(),
+        });
+        { times }.nth(node.checked_sub(self.cluster.nodes + 1)?)
     }
 
     pub(crate) fn actor_block(&self, name: &str) -> Result<usize> {

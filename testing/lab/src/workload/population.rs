@@ -51,6 +51,26 @@ pub(crate) struct Seat {
     pub(crate) returns_from: Option<usize>,
 }
 
+/// Every `of`th slot, from `index` on.
+#[derive(Debug, Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub(crate) struct Share {
+    pub(crate) index: usize,
+    pub(crate) of: usize,
+}
+
+impl Share {
+    pub(crate) const ALL: Self = Self { index: 0, of: 1 };
+
+    pub(crate) fn has(self, slot: u32) -> bool {
+        slot as usize % self.of == self.index
+    }
+
+    /// One of `count` equal parts of this share.
+    pub(crate) fn part(self, nth: usize, count: usize) -> Self {
+        Self { index: self.index + nth * self.of, of: self.of * count }
+    }
+}
+
 impl Population {
     pub(crate) fn new(workload: Workload) -> Self {
         let draws = Draws(workload.seed);
@@ -133,20 +153,23 @@ impl Population {
     }
 
     /// The slots whose actors are checked at the end. Of a very large block those are the ones that
-    /// `had_a_client` and a sample of the rest.
-    pub(crate) fn slots_to_check(&self, had_a_client: &HashSet<u32>) -> Vec<u32> {
+    /// `had_a_client` and a sample of the rest. Only the former are taken from outside the `share`.
+    pub(crate) fn slots_to_check(&self, share: Share, had_a_client: &HashSet<u32>) -> Vec<u32> {
         let mut checked = Vec::new();
         for slots in &self.actor_slots {
             // Only its own summary says how many reports an actor sent, which its target's needs.
             if slots.len() <= MOST_CHECKED_IN_FULL || self.reports_to(slots.start).is_some() {
-                checked.extend(slots.clone());
+                checked.extend(slots.clone().filter(|slot| share.has(*slot)));
                 continue;
             }
             let (visited, rest): (Vec<_>, Vec<_>) =
                 slots.clone().partition(|slot| had_a_client.contains(slot));
             checked.extend(visited);
+            let rest = rest.into_iter().filter(|slot| share.has(*slot));
             checked.extend(
-                self.draws.of(Purpose::Sample, [slots.start.into()]).choose_multiple(rest, SAMPLE),
+                self.draws
+                    .of(Purpose::Sample, [slots.start.into()])
+                    .choose_multiple(rest, SAMPLE.div_ceil(share.of)),
             );
         }
         checked

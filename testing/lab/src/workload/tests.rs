@@ -140,8 +140,8 @@ fn groups_of_returning_clients_share_no_player_and_each_has_enough() {
 #[test]
 fn of_a_very_large_block_those_that_had_a_client_are_checked_and_a_sample_of_the_rest() {
     let visited = (10..1010).collect();
-    assert_eq!(with_away(500_000).slots_to_check(&visited).len(), 500_010);
+    assert_eq!(with_away(500_000).slots_to_check(Share::ALL, &visited).len(), 500_010);
     let checked: std::collections::HashSet<_> =
-        with_away(500_001).slots_to_check(&visited).into_iter().collect();
+        with_away(500_001).slots_to_check(Share::ALL, &visited).into_iter().collect();
     assert!(checked.len() == 10 + 1000 + 50_000 && checked.is_superset(&visited));
 }

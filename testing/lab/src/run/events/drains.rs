@@ -2,19 +2,22 @@
 
 use std::{collections::BTreeSet, thread, time::Duration};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use decant_core::{
     api::operator::{Command, NodeStatus},
     ids::{NodeId, Range},
 };
 use parking_lot::Mutex;
 
-use super::{Director, in_parallel};
+use super::{Director, OTHER_MACHINE, in_parallel};
 use crate::{
     check::Harm,
     clock::{self, Time},
-    cluster::{self, DRAIN_LIMIT, Disk},
-    run::history::{MarkKind, Subject, Window},
+    cluster::{self, DRAIN_LIMIT, Disk, retry},
+    run::{
+        history::{MarkKind, Subject, Window},
+        operator::Control,
+    },
     workload::Then,
 };
 
@@ -94,25 +97,51 @@ impl Director<'_> {
         at_once: usize,
         then: Then,
     ) -> Result<()> {
+        if let Control::Elsewhere(machines) = self.cluster.control() {
+            machines.note_drain(node, event);
+        }
+        let switch_offs_before = self.switch_offs(node);
         let (from, mut progress) = (clock::now(), Progress::default());
         let poll_every = Duration::from_millis(20) * at_once.div_ceil(10) as u32;
         let end = self.follow_drain(node, from, poll_every, &mut progress);
         let took = self.since(from);
         if let Ok(End::Safe) = end {
-            let (number, now) = (cluster::number(node)? as u32, clock::now());
-            self.history.lock().switch_offs.push(Harm { node: number, from: now, until: now });
-            self.cluster
-                .switch_off(node, if then == Then::Off { Disk::Empty } else { Disk::Kept })?;
+            self.switch_off(node, then, switch_offs_before)?;
         }
         let moved = progress.moved.iter().map(|(_, first, last)| last - first).sum();
         let subject = Subject::Node(cluster::number(node)? as u32, progress.ranges);
         self.close_window(event, nth, subject, from, took, moved);
         self.mark(MarkKind::Drain, format!("drain {node}"), from);
         if matches!(end?, End::Safe) && then != Then::Off {
-            if then == Then::Upgrade { self.upgrade(node) } else { self.revive(node) }?;
+            match self.cluster.control() {
+                Control::Here(_) if then == Then::Upgrade => self.upgrade(node),
+                Control::Here(_) => self.revive(node),
+                Control::Elsewhere(_) => self.wait_until_started(node),
+            }?;
             self.wait_until_ready(node)?;
         }
         Ok(())
+    }
+
+    /// Switches a drained node off, or waits until its own machine has.
+    fn switch_off(&self, node: &str, then: Then, switch_offs_before: u64) -> Result<()> {
+        let Control::Here(cluster) = self.cluster.control() else {
+            return retry(OTHER_MACHINE, || {
+                ensure!(self.switch_offs(node) > switch_offs_before, "{node} wasn't switched off");
+                Ok(())
+            });
+        };
+        let (number, now) = (cluster::number(node)? as u32, clock::now());
+        self.history.lock().switch_offs.push(Harm { node: number, from: now, until: now });
+        cluster.switch_off(node, if then == Then::Off { Disk::Empty } else { Disk::Kept })
+    }
+
+    /// How often a node's own machine has switched it off.
+    fn switch_offs(&self, node: &str) -> u64 {
+        match self.cluster.control() {
+            Control::Here(_) => 0,
+            Control::Elsewhere(machines) => machines.switch_offs(node),
+        }
     }
 
     /// Gives the order, and gives it again whenever the node has refused or forgotten it.
@@ -123,11 +152,19 @@ impl Director<'_> {
         poll_every: Duration,
         progress: &mut Progress,
     ) -> Result<End> {
-        let kills = || self.stage.kills.lock().get(node).copied();
-        let (kills_before, mut refusal) = (kills(), None);
+        let kills = || match self.cluster.control() {
+            Control::Here(_) => self.stage.kills.lock().get(node).copied().unwrap_or(0),
+            Control::Elsewhere(machines) => machines.kills(node),
+        };
+        let (kills_before, switch_offs_before, mut refusal) =
+            (kills(), self.switch_offs(node), None);
+        // Another machine stops its node as soon as that is safe, which may be between two polls.
+        let is_off = || self.switch_offs(node) > switch_offs_before;
         while self.since(from) < DRAIN_LIMIT {
             let asked = clock::now();
-            if kills() != kills_before {
+            if is_off() {
+                return Ok(End::Safe);
+            } else if kills() != kills_before {
                 let is_listed = |id| progress.moved.iter().any(|(run, ..)| *run == id);
                 let overview = self.cluster.overview();
                 if overview.is_ok_and(|all| !all.members.iter().any(|m| is_listed(m.identity.id))) {
@@ -135,6 +172,9 @@ impl Director<'_> {
                 }
             } else if let Ok(status) = self.cluster.status(node) {
                 self.watch.lock().note(&status, asked);
+                if is_off() {
+                    return Ok(End::Safe);
+                }
                 let is_safe = status.drain.as_ref().map(|drain| drain.safe);
                 progress.see(status);
                 match is_safe {

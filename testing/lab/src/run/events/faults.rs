@@ -8,9 +8,9 @@ use decant_core::api::operator::Command;
 use super::{Director, joined};
 use crate::{
     check::Excuse,
-    clock::{self, NEVER, Time, seconds},
+    clock::{self, Time, seconds},
     cluster::{self, Disk, DiskImage},
-    run::history::MarkKind,
+    run::{history::MarkKind, operator::Control},
     workload::{Action, DirectoryFault, DiskFate, Event, SnapshotsFault},
 };
 
@@ -22,12 +22,33 @@ impl Director<'_> {
             thread::sleep(seconds(event.action.lasts_s().unwrap_or(0.0)));
             return Ok(());
         }
+        if let Control::Elsewhere(_) = self.cluster.control() {
+            return self.look_on(event);
+        }
         match event.action {
             Action::Directory { fault, for_s, .. } => self.break_directory(event, fault, for_s),
             Action::Snapshots { fault, for_s } => self.break_store(fault, for_s),
             Action::RestartAll { for_s } => self.restart_all(for_s),
             _ => self.harm_nodes(index, event),
         }
+    }
+
+    /// Other machines inflict a fault on themselves, and fail the run if they can't. It is only noted here.
+    fn look_on(&self, event: &Event) -> Result<()> {
+        let from = self.time(event.at_s);
+        let until = from + seconds(event.action.lasts_s().unwrap_or(0.0));
+        let label = match &event.action {
+            Action::Directory { .. } => {
+                self.history.lock().outages.push((from, until));
+                "directory out"
+            }
+            Action::Snapshots { .. } => "object store out",
+            action => verb(action),
+        };
+        self.count_fault(label, from);
+        clock::sleep_until(until);
+        self.mark(MarkKind::Fault, label.into(), from);
+        Ok(())
     }
 
     fn harm_nodes(&self, index: usize, event: &Event) -> Result<()> {
@@ -45,10 +66,10 @@ impl Director<'_> {
             Action::Kill { disk: DiskFate::Old, .. } => victims.clone(),
             _ => Vec::new(),
         };
+        let cluster = self.here()?;
         thread::scope(|scope| {
             // On the side, because a large disk mustn't make the fault late.
-            let copies =
-                copied.iter().map(|node| (node, scope.spawn(|| self.cluster.copy_disk(node))));
+            let copies = copied.iter().map(|node| (node, scope.spawn(|| cluster.copy_disk(node))));
             let mut copies: HashMap<_, _> = copies.collect();
             let mut recoveries = Vec::new();
             let mut relent_later = |victims: Vec<String>, from| {
@@ -80,15 +101,15 @@ impl Director<'_> {
         let doors = self.doors_of(victims);
         let from = clock::now();
         match action {
-            Action::Pause { .. } => victims.iter().try_for_each(|node| self.cluster.pause(node))?,
+            Action::Pause { .. } => victims.iter().try_for_each(|node| self.here()?.pause(node))?,
             Action::Cut { from, one_way, .. } => {
-                victims.iter().try_for_each(|node| self.cluster.cut(node, *from, *one_way))?;
+                victims.iter().try_for_each(|node| self.here()?.cut(node, *from, *one_way))?;
             }
             _ => {
                 for node in victims {
                     *self.stage.kills.lock().entry(node.clone()).or_default() += 1;
                 }
-                self.cluster.kill_together(victims)?;
+                self.here()?.kill_together(victims)?;
             }
         }
         let until = match action {
@@ -132,15 +153,15 @@ impl Director<'_> {
                         // A node that started after the copies were made had no disk then.
                         _ => images.remove(node).map_or(Disk::Empty, Disk::Old),
                     };
-                    self.cluster.set_disk(node, disk)?;
+                    self.here()?.set_disk(node, disk)?;
                     self.revive(node)?;
                 }
                 Action::Pause { .. } => {
-                    self.cluster.resume(node)?;
+                    self.here()?.resume(node)?;
                     // It slept through the end of the hold. If it is gone by now, so is that.
                     let _ = self.cluster.command(node, Command::Unpark);
                 }
-                _ => self.cluster.heal(node)?,
+                _ => self.here()?.heal(node)?,
             }
         }
         self.mark(MarkKind::Fault, label, from);
@@ -148,7 +169,7 @@ impl Director<'_> {
     }
 
     fn break_directory(&self, event: &Event, fault: DirectoryFault, for_s: f64) -> Result<()> {
-        let directory = self.cluster.directory();
+        let directory = self.here()?.directory();
         let label = match fault {
             DirectoryFault::Down => "directory down",
             DirectoryFault::Pause => "pause directory",
@@ -187,7 +208,7 @@ impl Director<'_> {
 
     /// The outage lasts until the store serves again, which after a restart takes some seconds.
     fn break_store(&self, fault: SnapshotsFault, for_s: f64) -> Result<()> {
-        let (store, from) = (self.cluster.store(), clock::now());
+        let (store, from) = (self.here()?.store(), clock::now());
         let label = match fault {
             SnapshotsFault::Down => store.kill().map(|()| "object store down"),
             SnapshotsFault::Pause => store.pause().map(|()| "pause object store"),
@@ -206,12 +227,12 @@ impl Director<'_> {
     fn restart_all(&self, for_s: f64) -> Result<()> {
         let (nodes, action) = (self.cluster.running(), Action::RestartAll { for_s });
         let from = thread::scope(|scope| {
-            scope.spawn(|| self.cluster.directory().kill_all());
+            scope.spawn(|| self.here()?.directory().kill_all());
             self.strike(&action, &nodes)
         })?;
         self.history.lock().outages.push((from, from + seconds(for_s)));
         clock::sleep_until(from + seconds(for_s));
-        self.cluster.directory().start_all()?;
+        self.here()?.directory().start_all()?;
         nodes.iter().try_for_each(|node| self.revive(node))?;
         self.mark(MarkKind::Fault, "restart all".into(), from);
         Ok(())
@@ -219,9 +240,7 @@ impl Director<'_> {
 
     fn count_fault(&self, label: &str, from: Time) {
         self.say(label);
-        let mut history = self.history.lock();
-        history.faults += 1;
-        history.first_fault = Some(history.first_fault.unwrap_or(NEVER).min(from));
+        self.history.lock().count_fault(from);
     }
 
     /// The URLs of the doors that are on their way to or from these nodes.

@@ -11,19 +11,20 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
 
 use super::{
     Options,
     backend::Backend,
     history::{History, Mark, MarkKind},
+    operator::{Control, Operator},
     status,
     watch::Watch,
 };
 use crate::{
     clock::{self, Time, seconds},
-    cluster::{Cluster, retry},
+    cluster::{self, Cluster, retry},
     workload::{Action, DiskFate, Event, Population},
 };
 
@@ -32,22 +33,24 @@ use crate::{
 const ARM_AHEAD: Duration = Duration::from_millis(200);
 /// How long before its kill an `old` disk is copied.
 const DISK_AGE: Duration = Duration::from_secs(5);
+/// How long another machine may take to start or stop its node, and to say so.
+const OTHER_MACHINE: Duration = Duration::from_secs(30);
 
-pub(super) struct Director<'a> {
-    pub(super) cluster: &'a Cluster,
-    pub(super) population: &'a Population,
-    pub(super) backend: &'a Backend,
-    pub(super) watch: &'a Mutex<Watch>,
-    pub(super) options: &'a Options,
+pub(crate) struct Director<'a> {
+    pub(crate) cluster: &'a dyn Operator,
+    pub(crate) population: &'a Population,
+    pub(crate) backend: &'a Backend,
+    pub(crate) watch: &'a Mutex<Watch>,
+    pub(crate) options: &'a Options,
     /// The end of the warm-up.
-    pub(super) zero: Time,
-    pub(super) history: &'a Mutex<History>,
-    pub(super) stage: Stage,
+    pub(crate) zero: Time,
+    pub(crate) history: &'a Mutex<History>,
+    pub(crate) stage: Stage,
 }
 
 /// What events must know of each other.
 #[derive(Default)]
-pub(super) struct Stage {
+pub(crate) struct Stage {
     /// In the control, also those that would be gone.
     draining: Mutex<BTreeSet<String>>,
     kills: Mutex<HashMap<String, u64>>,
@@ -59,7 +62,7 @@ pub(super) struct Stage {
 
 impl Director<'_> {
     /// Returns when every event and every window is over, and the duration too.
-    pub(super) fn direct(&self) {
+    pub(crate) fn direct(&self) {
         let workload = &self.population.workload;
         thread::scope(|scope| {
             let mut events: Vec<_> = workload.events.iter().enumerate().collect();
@@ -81,7 +84,7 @@ impl Director<'_> {
         if !self.history.lock().failures.contains(&why) {
             self.say(&why);
             self.history.lock().failures.push(why);
-            status::note(self.history, self.cluster);
+            status::note(self.history, self.cluster, &self.options.plan);
         }
     }
 
@@ -103,7 +106,7 @@ impl Director<'_> {
                 self.move_actors(index, actors, *count, rounds, Duration::from_millis(*hold_ms))
             }
             Action::Add { .. } if self.options.is_control => Ok(()),
-            Action::Add { nodes } => self.add(*nodes),
+            Action::Add { nodes } => self.add(event, *nodes),
             // The generators see to these two.
             Action::Surge { clients, factor, for_s } => {
                 self.wait_out(format!("surge of {clients} x{factor}"), *for_s)
@@ -115,20 +118,47 @@ impl Director<'_> {
         }
     }
 
-    fn add(&self, count: usize) -> Result<()> {
+    fn add(&self, event: &Event, count: usize) -> Result<()> {
         let from = clock::now();
         let newest = self.stage.versions.lock().values().copied().max();
-        let nodes = match newest {
-            Some(version) => {
-                let nodes = self.cluster.add_with(count, &crate::version_arguments(version))?;
+        let nodes = match (self.cluster.control(), newest) {
+            (Control::Here(cluster), None) => cluster.add(count)?,
+            (Control::Here(cluster), Some(version)) => {
+                let nodes = cluster.add_with(count, &crate::version_arguments(version))?;
                 self.stage.versions.lock().extend(nodes.iter().map(|node| (node.clone(), version)));
                 nodes
             }
-            None => self.cluster.add(count)?,
+            (Control::Elsewhere(_), _) => {
+                let workload = &self.population.workload;
+                let times = (workload.cluster.nodes + 1..)
+                    .map_while(|node| Some((node, workload.added_at_s(node)?)));
+                let nodes: Vec<_> = times
+                    .filter(|(_, at_s)| *at_s == event.at_s)
+                    .map(|(node, _)| cluster::name(node))
+                    .collect();
+                nodes.iter().try_for_each(|node| self.wait_until_started(node))?;
+                nodes
+            }
         };
         nodes.iter().try_for_each(|node| self.wait_until_ready(node))?;
         self.mark(MarkKind::Other, format!("add {}", nodes.join(", ")), from);
         Ok(())
+    }
+
+    /// The cluster, for what can be done only to processes on this machine.
+    fn here(&self) -> Result<&Cluster> {
+        match self.cluster.control() {
+            Control::Here(cluster) => Ok(cluster),
+            Control::Elsewhere(_) => bail!("only a run on one machine can do that"),
+        }
+    }
+
+    /// Waits until another machine says that it has started its node.
+    fn wait_until_started(&self, node: &str) -> Result<()> {
+        retry(OTHER_MACHINE, || {
+            ensure!(self.cluster.running().iter().any(|it| it == node), "{node} wasn't started");
+            Ok(())
+        })
     }
 
     fn wait_out(&self, label: String, for_s: f64) -> Result<()> {
@@ -156,7 +186,7 @@ impl Director<'_> {
     /// Starts a node, unless another event has.
     fn revive(&self, node: &str) -> Result<()> {
         let is_running = || self.cluster.running().iter().any(|running| running == node);
-        self.cluster.restart(node).or_else(|error| if is_running() { Ok(()) } else { Err(error) })
+        self.here()?.restart(node).or_else(|error| if is_running() { Ok(()) } else { Err(error) })
     }
 
     /// Starts a node that was switched off as the next version of the game.
@@ -165,9 +195,9 @@ impl Director<'_> {
         let version = versions.entry(node.into()).or_insert(crate::FIRST_VERSION);
         *version += 1;
         let arguments = crate::version_arguments(*version);
-        self.cluster.restart_with(
+        self.here()?.restart_with(
             node,
-            &self.cluster.plan().program,
+            &self.options.plan.program,
             &arguments.each_ref().map(String::as_str),
         )
     }

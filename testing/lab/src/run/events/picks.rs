@@ -10,6 +10,7 @@ use crate::{
     check::Hold,
     clock,
     cluster::retry,
+    run::operator::Control,
     workload::{Event, Pick, Purpose},
 };
 
@@ -29,6 +30,11 @@ impl Director<'_> {
             let mut random = self.population.draws.of(Purpose::Event, [event as u64, nth as u64]);
             let mut nodes = self.cluster.unharmed();
             nodes.retain(|node| suits(node) && Some(node) != self.options.spared.as_ref());
+            if let (Control::Elsewhere(machines), Pick::Random) = (self.cluster.control(), pick)
+                && !nodes.iter().all(|node| machines.awaits_a_fault(node))
+            {
+                nodes.retain(|node| !machines.awaits_a_fault(node));
+            }
             let picked = match pick {
                 // The control has no moves to pick from.
                 Pick::Random | Pick::MoveSource | Pick::MoveTarget => random.choice(nodes),
@@ -61,10 +67,10 @@ impl Director<'_> {
         let _turn = self.stage.aiming.lock();
         let (armed, mut unparked_at, mut frozen) = (clock::now(), HashMap::new(), None);
         let outcome = (|| {
-            self.cluster.arm(phase)?;
+            self.here()?.arm(phase)?;
             clock::sleep_until(at);
             let rest = self.time(self.population.workload.duration_s).since(clock::now());
-            let parked = self.cluster.park_noting(phase, rest.max(PATIENCE), &mut unparked_at)?;
+            let parked = self.here()?.park_noting(phase, rest.max(PATIENCE), &mut unparked_at)?;
             let holder = match phase {
                 Phase::Prepared | Phase::Fenced | Phase::Sockets => &parked.source,
                 Phase::Transferred | Phase::Claiming | Phase::Claimed => &parked.target,
@@ -79,7 +85,7 @@ impl Director<'_> {
             frozen = self.parked_door(&still).map(|door| (door, from));
             land(&parked)
         })();
-        self.cluster.unpark()?;
+        self.here()?.unpark()?;
         if let Some((door, from)) = frozen {
             let until = clock::now();
             self.say(&format!("{door} was parked for at most {:.2?}", until.since(from)));
@@ -91,12 +97,13 @@ impl Director<'_> {
     /// The URL of the door whose batch a node has parked, if its status leaves no doubt which.
     fn parked_door(&self, status: &NodeStatus) -> Option<String> {
         let parked = status.parked.as_ref().filter(|parked| parked.phase == Phase::Sockets)?;
-        let mut doors = self.cluster.door_addresses();
+        let cluster = self.here().ok()?;
+        let mut doors = cluster.door_addresses();
         doors.retain(|door| {
             let step = format!("door {door} sockets");
             status.moves.iter().any(|it| it.step == step && it.peer == parked.target)
         });
-        if let [door] = doors[..] { Some(self.cluster.url(door)) } else { None }
+        if let [door] = doors[..] { Some(cluster.url(door)) } else { None }
     }
 
     /// The end of a parked move that a pick means, or the other if that one is spared.

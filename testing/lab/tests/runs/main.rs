@@ -1,6 +1,8 @@
 //! The lab itself, on real clusters: its keys and events, its report, its teeth and its cleaning
 //! up.
 
+mod machines;
+
 use std::{
     fs,
     io::{BufRead, BufReader},
@@ -313,7 +315,7 @@ fn the_control_moves_nothing_and_reports_every_field_of_the_definition() {
     assert!(report["drains"]["worst_delay_p99_ms"].as_f64().unwrap() > 0.0);
     assert!(fs::read_to_string(out.with_extension("html")).unwrap().contains("<svg"));
 
-    let definition = include_str!("../../../workloads/README.md");
+    let definition = include_str!("../../../../workloads/README.md");
     let (_, table) = definition.split_once("| field | meaning |").unwrap();
     let (mut section, mut fields) = ("", 0);
     for cell in table.lines().filter_map(|line| line.split('|').nth(1)) {

@@ -1,0 +1,126 @@
+//! The machines' file: which part of a run has which address.
+
+use std::{
+    collections::BTreeSet,
+    fmt, fs,
+    net::{IpAddr, SocketAddr},
+    path::{Path, PathBuf},
+    str::FromStr,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use decant_credentials::Credentials;
+use serde::{Deserialize, Serialize};
+
+pub(super) const PEER_PORT: u16 = 7400;
+pub(super) const CLIENT_PORT: u16 = 7442;
+pub(super) const ADMIN_PORT: u16 = 7480;
+pub(super) const DIRECTOR_PORT: u16 = 7390;
+
+/// Where the parts of a run are. Parts of different kinds may share a machine.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Layout {
+    /// The folder with the cluster's keys. A relative path starts at the file's folder.
+    pub(super) credentials: PathBuf,
+    pub(super) director: IpAddr,
+    pub(super) store: IpAddr,
+    /// The members of etcd.
+    pub(super) directory: Vec<IpAddr>,
+    /// Those that the workload adds come last.
+    pub(super) nodes: Vec<IpAddr>,
+    /// How many machines run clients. They need no address, since nothing connects to them.
+    pub(super) loads: usize,
+    /// How many failure zones the nodes are dealt into, in turn. With 0 they name none.
+    #[serde(default)]
+    pub(super) zones: usize,
+}
+
+/// What one process of a run does. Numbers start at 1.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Part {
+    /// Keeps the others in step, orders drains and moves, and makes the report.
+    Director,
+    /// Runs the S3 server.
+    Store,
+    /// Runs a member of etcd.
+    Directory(usize),
+    /// Runs a node.
+    Node(usize),
+    /// Seeds and checks a share of the actors, and runs a share of the clients.
+    Load(usize),
+}
+
+impl Layout {
+    /// Reads a machines' file.
+    pub fn load(path: &Path) -> Result<Self> {
+        let read = || {
+            let mut layout: Self = toml::from_str(&fs::read_to_string(path)?)?;
+            layout.credentials = std::path::absolute(path.with_file_name(&layout.credentials))?;
+            ensure!(layout.loads > 0, "loads must be at least 1");
+            for (key, addresses) in [("directory", &layout.directory), ("nodes", &layout.nodes)] {
+                let distinct = BTreeSet::from_iter(addresses).len();
+                ensure!(
+                    distinct > 0 && distinct == addresses.len(),
+                    "{key} needs one address or more, all different"
+                );
+            }
+            Ok(layout)
+        };
+        read().with_context(|| path.display().to_string())
+    }
+
+    /// Makes the folder of credentials, with a certificate that names every node.
+    pub fn write_credentials(&self) -> Result<&Path> {
+        let names: Vec<_> = self.nodes.iter().map(ToString::to_string).collect();
+        Credentials::generate(&names)?.write(&self.credentials)?;
+        Ok(&self.credentials)
+    }
+
+    /// All but the director.
+    pub(super) fn others(&self) -> impl Iterator<Item = Part> {
+        let members = (1..=self.directory.len()).map(Part::Directory);
+        let nodes = (1..=self.nodes.len()).map(Part::Node);
+        [Part::Store]
+            .into_iter()
+            .chain(members)
+            .chain(nodes)
+            .chain((1..=self.loads).map(Part::Load))
+    }
+
+    pub(super) fn parts(&self) -> impl Iterator<Item = Part> {
+        self.others().chain([Part::Director])
+    }
+
+    pub(super) fn node_address(&self, number: usize, port: u16) -> SocketAddr {
+        (self.nodes[number - 1], port).into()
+    }
+}
+
+impl fmt::Display for Part {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Director => write!(f, "director"),
+            Self::Store => write!(f, "store"),
+            Self::Directory(number) => write!(f, "etcd{number}"),
+            Self::Node(number) => write!(f, "n{number}"),
+            Self::Load(number) => write!(f, "load{number}"),
+        }
+    }
+}
+
+impl FromStr for Part {
+    type Err = anyhow::Error;
+
+    fn from_str(name: &str) -> Result<Self> {
+        let kind = name.trim_end_matches(|letter: char| letter.is_ascii_digit());
+        Ok(match (kind, name[kind.len()..].parse()) {
+            ("director", Err(_)) => Self::Director,
+            ("store", Err(_)) => Self::Store,
+            ("etcd", Ok(number)) => Self::Directory(number),
+            ("n", Ok(number)) => Self::Node(number),
+            ("load", Ok(number)) => Self::Load(number),
+            _ => bail!("a part is director, store, or a name such as etcd1, n1 or load1"),
+        })
+    }
+}

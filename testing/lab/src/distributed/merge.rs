@@ -1,0 +1,178 @@
+//! Merges the parts' records into one outcome, checks it, and makes the report.
+
+use std::{collections::HashSet, path::Path, str::FromStr, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+
+use super::{
+    Part,
+    record::{Direction, Record, sample_times},
+};
+use crate::{
+    check::{Excuse, Harm},
+    clock::{Time, seconds},
+    cluster::{NetworkKind, Plan, StoreKind},
+    load::Records,
+    report::{Report, Setting},
+    run::{
+        Outcome,
+        history::{History, Mark, MarkKind},
+        watch::Reading,
+    },
+    workload::{Population, Workload},
+};
+
+/// A fault that something other than the lab inflicted, such as a machine's loss of power.
+#[derive(Debug, Clone, Copy)]
+pub struct OutsideFault {
+    victim: Part,
+    from: Time,
+    until: Time,
+}
+
+impl FromStr for OutsideFault {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        const FORM: &str = "write it as PART@FROM..UNTIL, with both times in seconds since 1970";
+        let (victim, times) = text.split_once('@').context(FORM)?;
+        let (from, until) = times.split_once("..").context(FORM)?;
+        let time = |text: &str| text.parse().map(|it| Time(0) + seconds(it)).context(FORM);
+        let fault = Self { victim: victim.parse()?, from: time(from)?, until: time(until)? };
+        ensure!(fault.from <= fault.until, "the fault ends before it begins");
+        ensure!(
+            !matches!(fault.victim, Part::Load(_) | Part::Director),
+            "a run can't be checked without its loads and its director"
+        );
+        Ok(fault)
+    }
+}
+
+/// Makes the report from the records in a folder. A missing record fails the run, unless its part
+/// was the victim of one of the `outside` faults.
+pub fn merge(folder: &Path, outside: &[OutsideFault]) -> Result<Report> {
+    let Record { fingerprint, direction, .. } = Record::read(folder, Part::Director)?;
+    let Direction {
+        workload,
+        seed,
+        layout,
+        is_control,
+        settings,
+        idle_ping,
+        mut history,
+        mut watch,
+        census,
+        timed,
+    } = direction.context("the director's record is not a director's")?;
+    let population = Arc::new(Population::new(Workload::parse(&workload)?.with_seed(seed)));
+    let mut parts = Vec::new();
+    for part in layout.others() {
+        match Record::read(folder, part).ok().filter(|record| record.fingerprint == fingerprint) {
+            Some(record) => parts.push(record),
+            None if outside.iter().any(|fault| fault.victim == part) => {}
+            None => {
+                history.is_cut_short |= matches!(part, Part::Load(_));
+                history.failures.push(format!("there is no record of {part} from this run"));
+            }
+        }
+    }
+    let clock_error = parts.iter().map(|record| record.clock_error).max().unwrap_or_default();
+    parts.iter().for_each(|record| add_history(record, clock_error, &mut history));
+    outside.iter().for_each(|fault| add_outside_fault(fault, &mut history));
+    watch.readings = readings(&parts, &population.workload, timed);
+    let nodes = || parts.iter().filter(|record| matches!(record.part, Part::Node(_)));
+    let setting = Setting {
+        plan: &Plan {
+            tls: population.workload.cluster.tls,
+            store: StoreKind::S3,
+            network: NetworkKind::NoDoors,
+            settings: settings.parse()?,
+            ..Plan::new("")
+        },
+        cores: nodes().map(|record| record.cores).min().unwrap_or(0),
+        stores_in_memory: nodes().any(|record| record.stores_in_memory),
+        moves_sockets: false,
+        is_control,
+        clock_error: Some(clock_error),
+    };
+    let mut records = Records::default();
+    parts.into_iter().for_each(|record| records.merge(record.clients));
+    // In a very large block, several loads may have asked the same actor.
+    let mut asked = HashSet::new();
+    records.summaries.retain(|(actor, _)| asked.insert(*actor));
+    let mut outcome = Outcome {
+        population,
+        records,
+        history,
+        watch,
+        census,
+        actors_checked: 0,
+        timed,
+        idle_ping,
+    };
+    outcome.judge();
+    Ok(Report::new(outcome, &setting))
+}
+
+fn add_history(record: &Record, clock_error: Duration, history: &mut History) {
+    let is_news =
+        |failure: &&String| !history.failures.iter().any(|known| known.contains(*failure));
+    history.failures.extend(record.failure.as_ref().filter(is_news).cloned());
+    // A client whose clock is behind may have noted a break before the fault that caused it.
+    let early = |time: Time| Time(time.0 - 2 * clock_error.as_micros() as u64);
+    for (from, until) in &record.faults {
+        excuse(record.part, early(*from), *until, history);
+    }
+    if let Part::Node(node) = record.part {
+        let harm = |at: &Time| Harm { node: node as u32, from: early(*at), until: *at };
+        history.switch_offs.extend(record.switch_offs.iter().map(harm));
+    }
+}
+
+fn add_outside_fault(&OutsideFault { victim, from, until }: &OutsideFault, history: &mut History) {
+    excuse(victim, from, until, history);
+    history.count_fault(from);
+    history.marks.push(Mark {
+        kind: MarkKind::Fault,
+        label: format!("outside fault on {victim}"),
+        from,
+        until,
+    });
+}
+
+fn excuse(victim: Part, from: Time, until: Time, history: &mut History) {
+    match victim {
+        Part::Node(node) => history.excuses.push(Excuse {
+            from,
+            until,
+            nodes: vec![node as u32],
+            doors: Vec::new(),
+            cut: None,
+        }),
+        Part::Store => history.store_outages.push((from, until)),
+        _ => {}
+    }
+}
+
+/// One reading of the whole cluster for each second, up to the first after the traffic ended.
+fn readings(parts: &[Record], workload: &Workload, (zero, end): (Time, Time)) -> Vec<Reading> {
+    let read = |at: Time| {
+        let mut reading = Reading { at, ..Reading::default() };
+        for record in parts {
+            let taken = record.samples.partition_point(|sample| sample.at <= at);
+            let Some(sample) = record.samples[..taken].last() else { continue };
+            match record.part {
+                Part::Node(_) => {
+                    reading.nodes.extend(&sample.usage);
+                    reading.disk_bytes += sample.stored_bytes;
+                }
+                Part::Directory(_) => reading.directory.extend(&sample.usage),
+                Part::Load(_) => reading.generators.extend(&sample.usage),
+                _ => (reading.store, reading.object_bytes) = (sample.usage[0], sample.stored_bytes),
+            }
+        }
+        reading
+    };
+    let times = sample_times(workload, zero).take_while(|at| *at <= end + Duration::from_secs(1));
+    times.map(read).filter(|reading| !reading.nodes.is_empty()).collect()
+}
