@@ -17,7 +17,7 @@ use hyper_util::{
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    AdminToken, ClientError, Error, Fleet, Quarantined,
+    AdminToken, Checkup, ClientError, Error, Fleet, Quarantined,
     messages::{CommandRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, WhereRequest},
     server::{IDLE_TIMEOUT, move_time},
     tls,
@@ -95,6 +95,16 @@ impl Client {
     /// Whether this node takes clients.
     pub async fn ready(&self) -> Answer<bool> {
         Ok(self.exchange(Method::GET, "/readyz", Bytes::new()).await?.0.is_success())
+    }
+
+    /// Has this node try etcd and the object store, which can take seconds.
+    pub async fn checkup(&self) -> Answer<Checkup> {
+        self.get("/v1/checkup").await
+    }
+
+    /// The time since 1970 on this node's clock.
+    pub async fn clock(&self) -> Answer<Duration> {
+        self.get("/v1/clock").await.map(Duration::from_micros)
     }
 
     /// Where each actor is, in the same order. There may be any number.

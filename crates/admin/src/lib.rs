@@ -16,7 +16,7 @@ mod warnings;
 
 pub use client::Client;
 pub use error::{ClientError, Error};
-pub use messages::{Delay, Fleet, Quarantined, Report};
+pub use messages::{BalancerSettings, Checkup, Delay, Fleet, Quarantined, Report};
 pub use metrics::Metrics;
 pub use problem::Problem;
 pub use server::{NodeHandle, Options, Server};

@@ -68,6 +68,34 @@ pub struct Quarantined {
     pub message: String,
 }
 
+/// What a node tells `decant doctor`: some of its settings, and how its trials went just now.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkup {
+    /// Its load balancer, if it has one.
+    pub balancer: Option<BalancerSettings>,
+    /// How long ago a health check asked `/readyz`, or else how long it has run.
+    pub unprobed_ms: u64,
+    /// Its certificates in DER, each with the key of the configuration that names it.
+    pub certificates: Vec<(String, Vec<u8>)>,
+    /// The connections that its configuration allows.
+    pub wanted_connections: u64,
+    /// Those that its limit on open files allows too.
+    pub max_connections: u64,
+    /// The URL of each member of etcd, and why that doesn't serve this node.
+    pub etcd: Vec<(String, Option<String>)>,
+    /// Why it could not read, write and delete in the object store.
+    pub store_failure: Option<String>,
+}
+
+/// The keys of the same names in a node's `[balancer]` table.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "docs/configuration.md describes them")]
+pub struct BalancerSettings {
+    pub url: String,
+    pub notice_ms: u64,
+    pub header: Option<String>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct OwnReport {
     pub(crate) status: NodeStatus,

@@ -11,7 +11,7 @@ use clap::{Parser, Subcommand};
 
 use crate::{
     cluster::Access,
-    commands::{actors, credentials, directory, drain, roll, status},
+    commands::{actors, credentials, directory, doctor, drain, roll, status},
     failure::{EXIT_CODES, Failure},
     output::Output,
 };
@@ -33,6 +33,8 @@ struct Arguments {
 enum Command {
     /// Sum up the cluster, and list whatever needs an operator
     Status,
+    /// Connect as a client does, check what the nodes depend on, and say what to change
+    Doctor(doctor::Doctor),
     /// List the nodes and their load
     Nodes,
     /// Show which node runs an actor
@@ -70,6 +72,7 @@ pub async fn main() -> ExitCode {
 async fn run(command: Command, access: &Access, output: Output) -> Result<(), Failure> {
     match command {
         Command::Status => status::summary(&access.connect().await?, output).await,
+        Command::Doctor(it) => it.run(access, output).await,
         Command::Nodes => status::nodes(&access.connect().await?, output).await,
         Command::Where(it) => it.run(&access.connect().await?, output).await,
         Command::Move(it) => it.run(&access.connect().await?, output).await,

@@ -20,6 +20,7 @@ use std::{net::SocketAddr, path::PathBuf};
 
 pub use driver::Directory;
 pub use error::Error;
+pub use etcd::check_members;
 pub use files::replace as replace_file;
 pub use memory::Memory;
 pub use recovery::{Recovered, recover};

@@ -21,5 +21,5 @@ mod websocket;
 
 pub use config::{DoorConfig, DoorsUnavailable, EdgeConfig, Hook, Limits, StartError, TlsIdentity};
 pub use edge::{Edge, EdgeEvent};
-pub use origin::{ADDRESS_HEADER, Forwarding, Proxies};
+pub use origin::{Forwarding, Proxies};
 pub use websocket::Kind;

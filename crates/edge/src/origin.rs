@@ -5,13 +5,10 @@
 use std::net::{IpAddr, SocketAddr};
 
 use bytes::{Buf, BytesMut};
+use decant_wire::ADDRESS_HEADER;
 use httparse::Header;
 use ipnet::IpNet;
 use proxy_header::{ParseConfig, ProxyHeader};
-
-/// The header of the answer to an upgrade that tells a client which address the node took for
-/// its own, such as `192.0.2.7; from=proxy` or `192.0.2.7; from=socket`.
-pub const ADDRESS_HEADER: &str = "Decant-Client-Address";
 
 /// The proxies whose word on a client's address is taken. By default there is none.
 #[derive(Debug, Clone, Default)]

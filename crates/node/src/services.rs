@@ -4,6 +4,7 @@
 use std::{
     io,
     net::SocketAddr,
+    pin::Pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -12,12 +13,12 @@ use std::{
     time::Duration,
 };
 
-use decant_admin::{AdminToken, Metrics, NodeHandle};
+use decant_admin::{AdminToken, Checkup, Metrics, NodeHandle};
 use decant_core::api::{
     directory::{DirectoryEvent, Outcome},
     operator::{Command, Refusal, Reply},
 };
-use decant_directory::{Backend, Directory, EtcdOptions, EtcdTls, embedded};
+use decant_directory::{Backend, Directory, embedded};
 use decant_objects::Objects;
 use tokio::{
     runtime::{Builder, Handle},
@@ -27,6 +28,7 @@ use tokio::{
 use crate::{
     Config, ConfigError, Error, Mode,
     admission::{Admission, Gate, SnapshotStore},
+    checkup::Examiner,
     config::Secrets,
     health::Health,
     inbox::{Inbox, Input},
@@ -88,6 +90,7 @@ impl Services {
                 inbox: inbox.clone(),
                 report: report.clone(),
                 health: health.clone(),
+                examiner: Examiner::new(config, secrets, objects.clone()),
                 directory: directory.clone(),
             };
             let admin_address = start_admin(config, secrets, handle, metrics.clone()).await?;
@@ -136,8 +139,7 @@ async fn start_directory(
     gate: Gate,
     slate: Slate,
 ) -> Result<(Directory, mpsc::UnboundedReceiver<Outcome>), Error> {
-    let settings = config.directory.clone();
-    let backend = match settings.embedded {
+    let backend = match config.directory.embedded {
         Some(address) if mode == Mode::Development => {
             let folder = config.data_dir.with_file_name("directory");
             let server = embedded::Server::bind(address, &folder).await?;
@@ -146,12 +148,7 @@ async fn start_directory(
             Backend::Embedded(address)
         }
         Some(address) => Backend::Embedded(address),
-        None => Backend::Etcd(EtcdOptions {
-            endpoints: settings.etcd,
-            prefix: config.cluster.clone(),
-            tls: (settings.ca.zip(settings.certificate).zip(settings.key))
-                .map(|((ca, certificate), key)| EtcdTls { ca, certificate, key }),
-        }),
+        None => Backend::Etcd(config.etcd().expect("the configuration names one directory")),
     };
     let options = decant_directory::Options { backend, data_folder: Some(config.data_dir.clone()) };
     let (for_watchdog, outcomes) = mpsc::unbounded_channel();
@@ -211,6 +208,7 @@ struct Admin {
     inbox: Inbox,
     report: Report,
     health: Health,
+    examiner: Examiner,
     directory: Directory,
 }
 
@@ -225,6 +223,10 @@ impl NodeHandle for Admin {
 
     fn problems(&self) -> Vec<String> {
         self.health.problems()
+    }
+
+    fn checkup(&self) -> Pin<Box<dyn Future<Output = Checkup> + Send>> {
+        Box::pin(self.examiner.clone().run())
     }
 
     fn directory(&self) -> Option<Directory> {

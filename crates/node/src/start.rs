@@ -138,22 +138,28 @@ fn listen_for_peers(
     })
 }
 
+/// As many as are configured, and as the limit on open files has room for.
+pub(crate) fn max_connections(config: &Config) -> usize {
+    let files = process::raise_file_limit();
+    let room = usize::try_from(files - RESERVED_FILES.min(files / 2)).unwrap_or(usize::MAX);
+    config.limits.connections.min(room)
+}
+
 fn listen_for_clients(
     config: &Config,
     secrets: &Secrets,
     registry: &Registry,
 ) -> Result<Edge, Error> {
-    let files = process::raise_file_limit();
-    let room = usize::try_from(files - RESERVED_FILES.min(files / 2)).unwrap_or(usize::MAX);
-    if room < config.limits.connections {
-        tracing::info!(files, connections = room, "the limit on open files caps the connections");
+    let connections = max_connections(config);
+    if connections < config.limits.connections {
+        tracing::info!(connections, "the limit on open files caps the connections");
     }
     let edge = EdgeConfig {
         listen: config.clients.listen,
         tls: secrets.door.clone(),
         proxies: config.balancer.as_ref().map(|it| it.proxies()).unwrap_or_default(),
         limits: decant_edge::Limits {
-            max_connections: config.limits.connections.min(room),
+            max_connections: connections,
             max_message_bytes: decant_wire::MAX_MESSAGE_BYTES,
             handshake_timeout: Duration::from_millis(config.limits.hello_ms),
         },

@@ -119,6 +119,14 @@ impl Objects {
         .await
     }
 
+    /// [Verifies](Self::verify) the store that is served, or else checks the access to it.
+    pub async fn try_out(&self, trial: u64) -> Result<(), Error> {
+        match self.service.marker.get() {
+            Some(&marker) => self.verify(marker, trial).await,
+            None => self.check_access().await,
+        }
+    }
+
     /// From now on requests are served, for as long as this marker is in the store.
     pub fn serve(&self, marker: Marker) {
         if self.service.marker.set(marker).is_ok()

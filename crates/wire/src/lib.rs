@@ -19,3 +19,7 @@ pub const MAX_FRAMES_PER_MESSAGE: usize = 16_384;
 
 /// How many levels of arrays and objects a body may have. Each takes stack to read.
 pub const MAX_DEPTH: usize = 64;
+
+/// The header of the answer to an upgrade that tells a client which address the node took for
+/// its own, such as `192.0.2.7; from=proxy` or `192.0.2.7; from=socket`.
+pub const ADDRESS_HEADER: &str = "Decant-Client-Address";

@@ -4,7 +4,7 @@ mod dashboard;
 mod node;
 mod routes;
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{net::SocketAddr, pin::Pin, sync::Arc, time::Duration};
 
 use axum::Router;
 use decant_core::api::operator::{Command, Refusal, Reply};
@@ -24,7 +24,7 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 
 use self::node::Node;
-use crate::{AdminToken, Client, Error, Metrics, Tls, tls};
+use crate::{AdminToken, Checkup, Client, Error, Metrics, Tls, tls};
 
 /// How long a connection may go without a whole request.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -47,6 +47,11 @@ pub trait NodeHandle: Send + Sync + 'static {
     /// What needs an operator, beyond what the protocol and the directory report.
     fn problems(&self) -> Vec<String> {
         Vec::new()
+    }
+
+    /// Runs the node's trials for `decant doctor`.
+    fn checkup(&self) -> Pin<Box<dyn Future<Output = Checkup> + Send>> {
+        Box::pin(async { Checkup::default() })
     }
 
     /// The directory that the node uses now.

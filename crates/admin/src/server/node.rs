@@ -1,6 +1,10 @@
 //! Carries commands to this node's event loop, or to the node that they concern.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
 
 use decant_core::api::operator::{
     ClusterStatus, Command, Location, MemberStatus, NodeStatus, Refusal, Reply, Standing,
@@ -15,7 +19,7 @@ use tokio::{
 
 use super::{NodeHandle, move_time};
 use crate::{
-    Client, ClientError, Delay, Fleet, Metrics, Problem, Report,
+    Checkup, Client, ClientError, Delay, Fleet, Metrics, Problem, Report,
     messages::{CommandRequest, MoveRequest, OwnReport},
     warnings::warnings,
 };
@@ -36,11 +40,34 @@ pub(super) struct Node {
     pub(super) metrics: Metrics,
     peers: Client,
     name: OnceCell<String>,
+    started: Instant,
+    /// When a health check last asked `/readyz`, counted from `started`.
+    probed_ms: AtomicU64,
 }
 
 impl Node {
     pub(super) fn new(handle: Box<dyn NodeHandle>, metrics: Metrics, peers: Client) -> Self {
-        Self { handle, metrics, peers: peers.with_timeout(COMMAND_TIME * 2), name: OnceCell::new() }
+        Self {
+            handle,
+            metrics,
+            peers: peers.with_timeout(COMMAND_TIME * 2),
+            name: OnceCell::new(),
+            started: Instant::now(),
+            probed_ms: AtomicU64::new(0),
+        }
+    }
+
+    pub(super) fn note_probe(&self) {
+        self.probed_ms.store(self.age_ms(), Relaxed);
+    }
+
+    fn age_ms(&self) -> u64 {
+        self.started.elapsed().as_millis() as u64
+    }
+
+    pub(super) async fn checkup(&self) -> Checkup {
+        let unprobed_ms = self.age_ms().saturating_sub(self.probed_ms.load(Relaxed));
+        Checkup { unprobed_ms, ..self.handle.checkup().await }
     }
 
     pub(super) fn check_loop(&self) -> Answer<()> {

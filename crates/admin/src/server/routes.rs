@@ -1,11 +1,11 @@
 //! The paths of the API, as `docs/admin-api.md` lists them.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::SystemTime};
 
 use axum::{
     Json, Router,
     extract::{FromRequest, Path, Query, Request, State},
-    http::{StatusCode, header},
+    http::{HeaderMap, StatusCode, header},
     middleware::{self, Next},
     response::{IntoResponse, Response},
     routing::{get, post},
@@ -22,7 +22,7 @@ use super::{
     node::{Answer, Node, as_status},
 };
 use crate::{
-    AdminToken, ClientError, Fleet, Quarantined,
+    AdminToken, Checkup, ClientError, Fleet, Quarantined,
     messages::{
         CommandRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, WhereRequest,
     },
@@ -37,6 +37,8 @@ pub(super) fn router(node: Node, token: AdminToken) -> Router {
         .route("/v1/fleet", get(fleet))
         .route("/v1/status", get(status))
         .route("/v1/report", get(report))
+        .route("/v1/checkup", get(checkup))
+        .route("/v1/clock", get(clock))
         .route("/v1/where", post(locate))
         .route("/v1/move", post(move_actor))
         .route("/v1/command", post(command))
@@ -69,7 +71,11 @@ async fn health(State(node): Here) -> (StatusCode, &'static str) {
     }
 }
 
-async fn readiness(State(node): Here) -> (StatusCode, &'static str) {
+async fn readiness(State(node): Here, headers: HeaderMap) -> (StatusCode, &'static str) {
+    // The `decant` command asks too, and is known by its token.
+    if !headers.contains_key(header::AUTHORIZATION) {
+        node.note_probe();
+    }
     let why_not = match node.status().await {
         Ok(NodeStatus { drain: Some(_), .. }) => "cordoned\n",
         Ok(NodeStatus { ready: true, .. }) => return (StatusCode::OK, "ready\n"),
@@ -105,6 +111,14 @@ async fn status(State(node): Here) -> Answer<Json<NodeStatus>> {
 
 async fn report(State(node): Here, Query(history): Query<History>) -> Answer<Json<OwnReport>> {
     node.own_report(history.seconds).await.map(Json)
+}
+
+async fn checkup(State(node): Here) -> Json<Checkup> {
+    Json(node.checkup().await)
+}
+
+async fn clock() -> Json<u64> {
+    Json(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64)
 }
 
 async fn locate(State(node): Here, Body(body): Body<WhereRequest>) -> Answer<Json<Vec<Location>>> {

@@ -3,6 +3,7 @@
 pub(crate) mod actors;
 pub(crate) mod credentials;
 pub(crate) mod directory;
+pub(crate) mod doctor;
 pub(crate) mod drain;
 pub(crate) mod roll;
 pub(crate) mod status;

@@ -28,6 +28,7 @@ const HEAD_START: Duration = Duration::from_millis(200);
 const READ_DEADLINE: Duration = Duration::from_millis(700);
 /// A silent connection is replaced this often: after a cut, TCP's back-off outlasts the cut.
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(2);
+const CHECK_DEADLINE: Duration = Duration::from_secs(3);
 const SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) struct Members {
@@ -156,6 +157,22 @@ impl Members {
             });
         }
     }
+}
+
+/// Connects anew to each member of etcd. Returns their URLs, each with why it can't be used.
+pub async fn check_members(options: &EtcdOptions) -> Vec<(String, Option<String>)> {
+    let check = async |url: &str| {
+        let tls = options.tls.as_ref().map(tls_config).transpose()?;
+        let client = Client::new(endpoint(url, tls)?.connect_lazy());
+        // A member answers a linearizable read only while it is part of a majority.
+        let any_key = Range { key: format!("{}/", options.prefix), end: String::new() };
+        within(CHECK_DEADLINE, client.range(any_key)).await
+    };
+    let each = options
+        .endpoints
+        .iter()
+        .map(|url| async move { (url.clone(), check(url).await.err().map(|why| why.to_string())) });
+    futures_util::future::join_all(each).await
 }
 
 fn endpoint(url: &str, tls: Option<ClientTlsConfig>) -> Result<Endpoint, Error> {

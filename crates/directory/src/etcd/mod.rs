@@ -10,6 +10,7 @@ mod watch;
 
 use std::{collections::BTreeMap, time::Duration};
 
+pub use self::members::check_members;
 use self::{
     members::Members,
     messages::{Answer, Compare, Header, KeyValue, Operation, Range, Txn},

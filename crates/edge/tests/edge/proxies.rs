@@ -7,7 +7,8 @@ use std::{
     time::Duration,
 };
 
-use decant_edge::{ADDRESS_HEADER, EdgeConfig, EdgeEvent, Forwarding, Limits, Proxies};
+use decant_edge::{EdgeConfig, EdgeEvent, Forwarding, Limits, Proxies};
+use decant_wire::ADDRESS_HEADER;
 use rustls::{StreamOwned, version::TLS13};
 use tungstenite::client::IntoClientRequest;
 

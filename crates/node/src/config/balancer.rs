@@ -2,6 +2,7 @@
 
 use std::{net::IpAddr, time::Duration};
 
+use decant_admin::BalancerSettings;
 use decant_core::api::config;
 use decant_edge::{Forwarding, Proxies};
 use ipnet::IpNet;
@@ -74,6 +75,11 @@ impl Balancer {
 
     pub(super) fn settings(&self) -> config::Balancer {
         config::Balancer { url: self.url.clone(), notice: Duration::from_millis(self.notice_ms) }
+    }
+
+    pub(crate) fn describe(&self) -> BalancerSettings {
+        let Self { url, notice_ms, header, .. } = self.clone();
+        BalancerSettings { url, notice_ms, header }
     }
 
     pub(crate) fn proxies(&self) -> Proxies {

@@ -15,6 +15,7 @@ use std::{
     time::Duration,
 };
 
+use decant_directory::{EtcdOptions, EtcdTls};
 pub(crate) use secrets::{Certificates, Secrets};
 use serde::Deserialize;
 pub(crate) use snapshots::Snapshots;
@@ -168,6 +169,18 @@ impl Config {
         config.check()?;
         config.doors.iter().try_for_each(|doors| doors.check(config.clients.listen))?;
         Ok(config)
+    }
+
+    /// `None` with the embedded directory.
+    pub(crate) fn etcd(&self) -> Option<EtcdOptions> {
+        let Directory { etcd, ca, certificate, key, embedded } = self.directory.clone();
+        let tls = ca.zip(certificate).zip(key);
+        let tls = tls.map(|((ca, certificate), key)| EtcdTls { ca, certificate, key });
+        embedded.is_none().then(|| EtcdOptions {
+            endpoints: etcd,
+            prefix: self.cluster.clone(),
+            tls,
+        })
     }
 
     pub(crate) fn clients_use_tls(&self) -> bool {

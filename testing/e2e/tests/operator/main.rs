@@ -2,6 +2,7 @@
 
 mod command;
 mod daily;
+mod doctor;
 mod recovery;
 mod roll;
 mod status;

@@ -1,0 +1,67 @@
+//! What a node tells `decant doctor`, and the trials that it runs for it.
+
+use std::{fs, time::Duration};
+
+use decant_admin::Checkup;
+use decant_directory::EtcdOptions;
+use decant_objects::Objects;
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use tokio::time::timeout;
+
+use crate::{Config, config::Secrets, start};
+
+const STORE_TIME: Duration = Duration::from_secs(8);
+
+#[derive(Clone)]
+pub(crate) struct Examiner {
+    /// All that stays the same while the node runs.
+    settings: Checkup,
+    etcd: Option<EtcdOptions>,
+    objects: Objects,
+}
+
+impl Examiner {
+    pub(crate) fn new(config: &Config, secrets: &Secrets, objects: Objects) -> Self {
+        let settings = Checkup {
+            balancer: config.balancer.as_ref().map(|balancer| balancer.describe()),
+            certificates: certificates(config, secrets),
+            wanted_connections: config.limits.connections as u64,
+            max_connections: start::max_connections(config) as u64,
+            ..Checkup::default()
+        };
+        Self { settings, etcd: config.etcd(), objects }
+    }
+
+    pub(crate) async fn run(self) -> Checkup {
+        let etcd = async {
+            match &self.etcd {
+                Some(options) => decant_directory::check_members(options).await,
+                None => Vec::new(),
+            }
+        };
+        let (etcd, store) =
+            tokio::join!(etcd, timeout(STORE_TIME, self.objects.try_out(fastrand::u64(..))));
+        let failure = match store {
+            Ok(outcome) => outcome.err().map(|why| why.to_string()),
+            Err(_) => Some(format!("no answer in {STORE_TIME:?}")),
+        };
+        let store_failure = failure.map(|why| format!("{}: {why}", self.objects.address()));
+        Checkup { etcd, store_failure, ..self.settings }
+    }
+}
+
+/// Each under the key that names its file. A file may hold a private key too, which stays here.
+fn certificates(config: &Config, secrets: &Secrets) -> Vec<(String, Vec<u8>)> {
+    let peers = secrets.certificates.as_ref();
+    let for_etcd = config.directory.certificate.as_ref().and_then(|path| fs::read(path).ok());
+    let files = [
+        ("credentials.ca", peers.map(|files| &files.ca)),
+        ("credentials.peer_certificate", peers.map(|files| &files.peer_certificate)),
+        ("credentials.door_certificate", secrets.door.as_ref().map(|it| &it.certificate_pem)),
+        ("directory.certificate", for_etcd.as_ref()),
+    ];
+    let first = |(key, pem): (&str, Option<&Vec<u8>>)| {
+        Some((key.to_owned(), CertificateDer::from_pem_slice(pem?).ok()?.to_vec()))
+    };
+    files.into_iter().filter_map(first).collect()
+}
