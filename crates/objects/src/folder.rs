@@ -22,7 +22,9 @@ const ABANDONED: Duration = Duration::from_secs(3600);
 pub(crate) fn open(root: &Path) -> Result<(String, LocalFileSystem), Error> {
     let prefix = ObjectPath::from_absolute_path(root);
     let prefix = prefix.map_err(|why| Error::Options(why.to_string()))?;
-    Ok((prefix.into(), LocalFileSystem::new().with_fsync(true).with_automatic_cleanup(true)))
+    // To remove empty folders the library needs the root of all paths, and Windows has none.
+    let store = LocalFileSystem::new().with_fsync(true).with_automatic_cleanup(cfg!(unix));
+    Ok((prefix.into(), store))
 }
 
 pub(crate) async fn require(root: &Path) -> Result<(), Error> {

@@ -1,5 +1,4 @@
-//! Files on any system, for development mode. It begins empty at every run, so what is written
-//! has to survive a restart of the process, but no loss of power.
+//! Files on any system, for development mode.
 
 use std::{
     fs::File,
@@ -16,18 +15,22 @@ pub(crate) fn open_lock(folder: &Path) -> io::Result<File> {
     open(&folder.join("lock"), true)
 }
 
-pub(crate) fn sync_folder(_: &Path) -> io::Result<()> {
-    Ok(())
+/// Windows can't open a folder as a file.
+pub(crate) fn sync_folder(folder: &Path) -> io::Result<()> {
+    if cfg!(unix) { File::open(folder)?.sync_all() } else { Ok(()) }
 }
 
 pub(crate) fn open(path: &Path, create: bool) -> io::Result<File> {
     File::options().read(true).write(true).create(create).open(path)
 }
 
+/// Returns once the blocks are durable.
 pub(crate) fn write_at(mut file: &File, blocks: &[u8], offset: u64) -> io::Result<()> {
-    let _held = POSITIONS.lock().unwrap_or_else(PoisonError::into_inner);
+    let held = POSITIONS.lock().unwrap_or_else(PoisonError::into_inner);
     file.seek(SeekFrom::Start(offset))?;
-    file.write_all(blocks)
+    file.write_all(blocks)?;
+    drop(held);
+    file.sync_data()
 }
 
 pub(crate) fn read_at(mut file: &File, blocks: &mut [u8], offset: u64) -> io::Result<()> {
