@@ -38,3 +38,6 @@ CC_aarch64_apple_darwin=true AR_aarch64_apple_darwin=true cargo check -Zbuild-st
 
 Wine 8 lacks `bcryptprimitives.dll`, from which Rust takes random numbers. A DLL with one function, `ProcessPrng`, that calls
 `SystemFunction036` was put beside the test programs.
+
+Running under Wine found what no check on Linux could: the folder store failed at its first deletion, because its library looks for the root of
+all paths, and Windows has none. So run these commands again when a node gains code that touches files or sockets.
