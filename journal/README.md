@@ -21,6 +21,9 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 **Around it**
 
 - [The store](store.md): what a sync costs, and how the disk is laid out.
+- [The object store](objects.md): one try for each request, and a marker that tells a missing object from a missing store.
+- [SlateDB](slatedb.md): why state rests in a thin format of our own.
+- [Refusals](refusals.md): times that break a promise, two machines with one name, and "problems none".
 - [The directory](directory.md): trusting etcd as little as possible.
 - [Doors](doors.md): moving TCP, TLS and WebSocket without dropping a packet.
 - [Doors on real networks](doors-on-real-networks.md): handshakes, strangers, path MTUs, and knowing that an address has moved.

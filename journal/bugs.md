@@ -43,3 +43,4 @@
 - **A login at a node without the directory could wait 8 s.** Its old routes named machines that were off, and it asked those same machines for new ones: it picked a peer by the gaps between ids, among all that it had ever been linked to. Now it asks one that has just pinged it. Found by the audit, seed 1302645676. Test: `make audit AUDIT="--only writer_cut:stale_routes"`.
 - **A handler that overflowed its stack killed every node in turn.** Now it is quarantined like one that hangs. Found by reading. Test: `a_turn_that_overflows_its_stack_is_quarantined`.
 - **A node that was cut from its peers and the directory kept its clients,** where there are no doors for others to take: it answered their pings, and nothing else, for as long as the cut lasted. Now it asks them to hand over once it has heard no peer for `failure_timeout`. Found by the audit with `--no-doors`, seed 2276626478. Test: `a_node_that_only_its_clients_can_reach_hands_them_over`.
+- **A sound disk could count as damaged.** After a failed write, the files of a forgotten copy were freed with no record of it, so the next start missed them. Now the record is the name of an empty file, for which a full disk has room; if even that fails, the files stay. Found by reading. Test: `a_copy_that_is_forgotten_after_a_failure_frees_its_files_and_is_no_damage`.
