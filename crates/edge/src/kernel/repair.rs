@@ -85,6 +85,7 @@ pub(crate) fn freeze(socket: TcpStream) -> io::Result<(TcpImage, BytesMut)> {
 
     set(&socket, SOL_TCP, libc::TCP_REPAIR_QUEUE, &[RECEIVE_QUEUE])?;
     let (receive_sequence, unread) = read_queue(&socket, Queued::Unread)?;
+    let window = restorable(window, receive_sequence.wrapping_add(unread.len() as u32));
 
     // With this queue selected the kernel sends nothing new, but may count it as sent. So ask
     // first.
@@ -100,6 +101,16 @@ pub(crate) fn freeze(socket: TcpStream) -> io::Result<(TcpImage, BytesMut)> {
     let image =
         TcpImage { receive_sequence, unread, send_sequence, in_flight, options, window, timestamp };
     Ok((image, unsent))
+}
+
+/// A kernel refuses to restore some windows that a client can bring about, and one refusal fails a
+/// whole batch. `expected` is the sequence number of the next byte from the client.
+fn restorable(window: [u32; 5], expected: u32) -> [u32; 5] {
+    let [updated_at, send_window, largest_send_window, receive_window, offered_at] = window;
+    // The client's last update of its window may have come in a segment far ahead, which is lost.
+    let is_ahead = updated_at.wrapping_sub(expected) as i32 > 0;
+    let updated_at = if is_ahead { expected } else { updated_at };
+    [updated_at, send_window, largest_send_window.max(send_window), receive_window, offered_at]
 }
 
 fn agreed_options(socket: &TcpStream) -> io::Result<Vec<[u32; 2]>> {
@@ -211,4 +222,35 @@ fn fill_queue(socket: &Socket, queue: u32, size_option: i32, mut bytes: &[u8]) -
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_window_update_from_beyond_a_closed_window_can_be_restored() {
+        let restore = |window| {
+            let (in_flight, unread, options) =
+                (Bytes::new(), Bytes::new(), vec![[option::SACK, 0]]);
+            let (receive_sequence, send_sequence, timestamp) = (1000, 1, 0);
+            let image = TcpImage {
+                receive_sequence,
+                unread,
+                send_sequence,
+                in_flight,
+                options,
+                window,
+                timestamp,
+            };
+            let [door, client] = ["127.0.77.2:443", "127.0.77.3:999"].map(|it| it.parse().unwrap());
+            SilentSocket::restore(image, door, client).map(drop)
+        };
+        if check_permission().is_err() {
+            return eprintln!("SKIPPED: restoring a socket needs root");
+        }
+        let window = [60_000, 500, 500, 0, 1000];
+        assert_eq!(restore(window).unwrap_err().kind(), ErrorKind::InvalidInput);
+        restore(restorable(window, 1000)).unwrap();
+    }
 }
