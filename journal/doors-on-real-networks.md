@@ -1,7 +1,7 @@
 # Doors on real networks
 
 [Socket moves](doors.md) were first tested only on a perfect bridge, with friendly clients. On a player's link, and under attack, they
-had four kinds of fault. Each became a test that was seen to fail on the old code: `handshakes.rs` and `paths.rs` in
+had the faults below. Each became a test that was seen to fail on the old code: `handshakes.rs` and `paths.rs` in
 `crates/edge/tests/edge`, and `testing/e2e/tests/networks`.
 
 The times below are from a machine that was busy with other work. Most are set by an emulated round trip or by a timer, not by its cores.
@@ -60,6 +60,13 @@ there the first large answer is slower. The best of three answers of 500 kB took
 
 Two wrong guesses: the first tests of segment size and of throughput both passed on the old code. The kernel works the size out again
 whenever the client's window grows, and a young connection's window grows all the time. The tests now fix the client's buffer.
+
+## Starting a hook could reset a player
+
+One old test failed once, with a reset, after the new tests began to start many programs beside it. A child holds a copy of every file
+until it runs its program, so a frozen socket outlived its `close`. A batch that was taken back in that moment found the old socket in
+its way and destroyed it, which sends a reset. A hook is such a child. A socket in repair mode is now disconnected before it is
+closed. The failure didn't come again in 360 runs of that test alone, so the new test holds the copies itself.
 
 ## Silence was taken for proof that an address had moved
 

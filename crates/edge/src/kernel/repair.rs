@@ -14,7 +14,7 @@ use socket2::Socket;
 
 use super::{
     sockets,
-    syscalls::{Queued, get, queued_bytes, set},
+    syscalls::{Queued, disconnect, get, queued_bytes, set},
 };
 use crate::listener;
 
@@ -96,11 +96,22 @@ pub(crate) fn freeze(socket: TcpStream) -> io::Result<(TcpImage, BytesMut)> {
 
     // The clock must not go back. Its lowest bit is a flag, so the kernel has rounded it down.
     let [timestamp] = get(&socket, SOL_TCP, libc::TCP_TIMESTAMP)?;
+    end_in_silence(&socket);
     let (unread, in_flight) = (unread.freeze(), in_flight.freeze());
     let timestamp = timestamp.wrapping_add(2);
     let image =
         TcpImage { receive_sequence, unread, send_sequence, in_flight, options, window, timestamp };
     Ok((image, unsent))
+}
+
+/// Ends the connection of a socket that is in repair mode, now and without telling the client.
+///
+/// Closing is not enough: a child that is being started, such as a hook, holds every file until it
+/// runs its program. A connection that was restored here meanwhile would find its old socket in the
+/// way, and removing that sends the client a reset.
+fn end_in_silence(socket: &impl AsRawFd) {
+    // If this fails, closing the socket still ends it soon.
+    let _ = disconnect(socket);
 }
 
 /// A kernel refuses to restore some windows that a client can bring about, and one refusal fails a
@@ -150,8 +161,15 @@ fn read_queue(socket: &TcpStream, queue: Queued) -> io::Result<(u32, BytesMut)> 
 /// A restored connection that can't send: it has nothing to retransmit, no timer runs, and it
 /// closes without a sound. No packet may reach it.
 pub(crate) struct SilentSocket {
-    socket: Socket,
+    /// Waking takes it.
+    socket: Option<Socket>,
     image: TcpImage,
+}
+
+impl Drop for SilentSocket {
+    fn drop(&mut self) {
+        self.socket.iter().for_each(end_in_silence);
+    }
 }
 
 impl SilentSocket {
@@ -168,14 +186,18 @@ impl SilentSocket {
             sockets::destroy(door, client)?;
             connect(&image, door, client)
         })?;
-        set(&socket, SOL_TCP, libc::TCP_REPAIR_OPTIONS, image.options.as_flattened())?;
-        fill_queue(&socket, RECEIVE_QUEUE, libc::SO_RCVBUFFORCE, &image.unread)?;
-        set(&socket, SOL_TCP, libc::TCP_REPAIR_WINDOW, &image.window)?;
-        Ok(Self { socket, image })
+        let restored =
+            set(&socket, SOL_TCP, libc::TCP_REPAIR_OPTIONS, image.options.as_flattened())
+                .and_then(|()| {
+                    fill_queue(&socket, RECEIVE_QUEUE, libc::SO_RCVBUFFORCE, &image.unread)
+                })
+                .and_then(|()| set(&socket, SOL_TCP, libc::TCP_REPAIR_WINDOW, &image.window));
+        let silent = Self { socket: Some(socket), image };
+        restored.map(|()| silent)
     }
 
-    pub(crate) fn wake(self) -> io::Result<Socket> {
-        let Self { socket, image } = self;
+    pub(crate) fn wake(mut self) -> io::Result<Socket> {
+        let (socket, image) = (self.socket.take().expect("it is woken once"), &self.image);
         set(&socket, SOL_TCP, libc::TCP_TIMESTAMP, &[image.timestamp])?;
         let mut leave = REPAIR_OFF_WITHOUT_PROBE;
         if !image.in_flight.is_empty() {
@@ -226,7 +248,36 @@ fn fill_queue(socket: &Socket, queue: u32, size_option: i32, mut bytes: &[u8]) -
 
 #[cfg(test)]
 mod tests {
+    use std::io::{Read, Write};
+
     use super::*;
+
+    fn may_repair() -> bool {
+        check_permission()
+            .inspect_err(|_| eprintln!("SKIPPED: repairing a socket needs root"))
+            .is_ok()
+    }
+
+    /// As when a hook is being started, and has a copy of every file until it runs its program.
+    #[test]
+    fn a_connection_survives_though_a_child_still_holds_the_files_of_its_earlier_sockets() {
+        if !may_repair() {
+            return;
+        }
+        let listener = std::net::TcpListener::bind("127.0.77.4:0").unwrap();
+        let mut player = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (socket, _) = listener.accept().unwrap();
+        let [door, client] = [socket.local_addr(), socket.peer_addr()]
+            .map(|it| it.unwrap().to_string().parse().unwrap());
+
+        let _frozen = socket.try_clone().unwrap();
+        let image = postcard::to_stdvec(&freeze(TcpStream::from_std(socket)).unwrap().0).unwrap();
+        let restore =
+            || SilentSocket::restore(postcard::from_bytes(&image).unwrap(), door, client).unwrap();
+        let _dropped = restore().socket.as_ref().unwrap().try_clone().unwrap();
+        restore().wake().unwrap().write_all(b"!").unwrap();
+        player.read_exact(&mut [0]).unwrap();
+    }
 
     #[test]
     fn a_window_update_from_beyond_a_closed_window_can_be_restored() {
@@ -246,8 +297,8 @@ mod tests {
             let [door, client] = ["127.0.77.2:443", "127.0.77.3:999"].map(|it| it.parse().unwrap());
             SilentSocket::restore(image, door, client).map(drop)
         };
-        if check_permission().is_err() {
-            return eprintln!("SKIPPED: restoring a socket needs root");
+        if !may_repair() {
+            return;
         }
         let window = [60_000, 500, 500, 0, 1000];
         assert_eq!(restore(window).unwrap_err().kind(), ErrorKind::InvalidInput);

@@ -62,6 +62,14 @@ pub(super) fn queued_bytes(socket: &impl AsRawFd, which: Queued) -> io::Result<u
     Ok(bytes as usize)
 }
 
+/// Takes a TCP socket's connection away, whoever else holds its file.
+pub(super) fn disconnect(socket: &impl AsRawFd) -> io::Result<()> {
+    let nowhere = libc::sockaddr { sa_family: libc::AF_UNSPEC as _, sa_data: [0; 14] };
+    let length = size_of_val(&nowhere) as libc::socklen_t;
+    // SAFETY: the kernel reads `length` bytes, which is the size of `nowhere`.
+    check(unsafe { libc::connect(socket.as_raw_fd(), &nowhere, length) })
+}
+
 pub(super) fn interface_index(name: &str) -> io::Result<u32> {
     let name = CString::new(name)?;
     // SAFETY: `name` is a C string.
