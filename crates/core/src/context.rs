@@ -8,7 +8,10 @@ use decant_wire::Address;
 use crate::api::Action;
 use crate::api::config::{Config, Identity};
 use crate::api::directory::{Entry, Txn, TxnId};
+use crate::api::game::catching;
+use crate::api::objects::{ObjectRequest, RequestId};
 use crate::api::operator::{Counters, Location, Notice, Parked, Phase, Reply, Standing};
+use crate::api::work::{Job, JobId, Lane, Worker};
 use crate::cluster::exodus::Exodus;
 use crate::cluster::liveness::Vitals;
 use crate::cluster::records;
@@ -20,6 +23,7 @@ use crate::ids::{ActorId, MoveId, NodeId};
 use crate::mail::resend::Ration;
 use crate::mail::{Envelope, Mail, Outgoing};
 use crate::peer::{PeerMessage, Traffic};
+use crate::requests::Requests;
 use crate::time::{Instant, Now};
 
 /// How often deadlines are looked at, and whatever is stuck is sent again.
@@ -40,6 +44,7 @@ pub(crate) struct Context {
     pub(crate) view: View,
     pub(crate) routes: Routes,
     pub(crate) writes: Writes,
+    pub(crate) store: Requests,
     /// The nodes that a link was made to.
     pub(crate) linked: BTreeSet<NodeId>,
     /// This node's load, as of its last sweep.
@@ -68,6 +73,7 @@ pub(crate) struct Context {
     pub(crate) strain: Strain,
     pub(crate) ration: Ration,
     lookups_left: u32,
+    jobs: u64,
 }
 
 impl Context {
@@ -80,6 +86,8 @@ impl Context {
             view: View::default(),
             routes: Routes::default(),
             writes: Writes::default(),
+            store: Requests::default(),
+            jobs: 0,
             linked: BTreeSet::new(),
             turns_per_second: 0,
             neighbours: BTreeMap::new(),
@@ -111,6 +119,42 @@ impl Context {
         for (id, txn) in self.writes.repeats() {
             self.run_txn(id, txn);
         }
+        for (id, request) in self.store.repeats(self.now.instant) {
+            self.act(Action::Object(id, request));
+        }
+    }
+
+    /// Asks the object store, for as long as it takes. The reply comes to [`store`](Self::store).
+    pub(crate) fn request(&mut self, request: ObjectRequest) -> RequestId {
+        let id = self.store.add(request.clone(), self.now.instant);
+        self.act(Action::Object(id, request));
+        id
+    }
+
+    /// Has a worker do something. What it returns comes back in an `Event::Done`.
+    pub(crate) fn spawn<T: Send + 'static>(
+        &mut self,
+        lane: Lane,
+        run: impl FnOnce(&mut dyn Worker) -> T + Send + 'static,
+    ) -> JobId {
+        self.spawn_expecting(lane, Duration::from_millis(1), run)
+    }
+
+    /// The same, for a job whose cost is about known.
+    pub(crate) fn spawn_expecting<T: Send + 'static>(
+        &mut self,
+        lane: Lane,
+        cost: Duration,
+        run: impl FnOnce(&mut dyn Worker) -> T + Send + 'static,
+    ) -> JobId {
+        self.jobs += 1;
+        self.act(Action::Work(Job::new(JobId(self.jobs), (lane, cost), run)));
+        JobId(self.jobs)
+    }
+
+    /// Frees something on a worker.
+    pub(crate) fn discard(&mut self, garbage: impl Send + 'static) {
+        self.spawn_expecting(Lane::Bulk, Duration::ZERO, move |_| _ = catching(|| drop(garbage)));
     }
 
     pub(crate) fn act(&mut self, action: Action) {
@@ -166,7 +210,12 @@ impl Context {
             Outgoing::ToGateway(node, dispatch) => self.send(node, Traffic::ToGateway(dispatch)),
             Outgoing::ToActor(actor, mail) => self.post(actor, mail),
             Outgoing::Effect { address, effect, work } => {
-                self.act(Action::RunEffect { actor: ActorId::of(&address), address, effect, work });
+                self.act(Action::RunEffect {
+                    actor: self.view.id_of(&address),
+                    address,
+                    effect,
+                    work,
+                });
             }
         }
     }
@@ -194,7 +243,7 @@ impl Context {
     /// Where these actors run, by the best routes known.
     pub(crate) fn locate(&self, actors: Vec<Address>) -> Reply {
         let locate = |actor: Address| {
-            let Route { owner, generation, .. } = self.routes.get(ActorId::of(&actor))?;
+            let Route { owner, generation, .. } = self.routes.get(self.view.id_of(&actor))?;
             Some(Location { actor, node: self.view.name(owner), generation })
         };
         Reply::Locations(actors.into_iter().filter_map(locate).collect())

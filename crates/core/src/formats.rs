@@ -11,7 +11,7 @@ use serde::de::value::{Error, U32Deserializer};
 use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, SeqAccess, Visitor};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::actor::{Ledger, TurnRecord};
+use crate::actor::{Entry, Ledger};
 use crate::api::disk::LOG_FORMAT;
 use crate::api::{PEER_VERSIONS, PeerMessage};
 use crate::gateway::Connection;
@@ -22,9 +22,9 @@ const WALKS: u64 = 20_000;
 
 #[test]
 fn the_log_changes_only_with_its_format() {
-    let layout = [layout::<Record>(), layout::<TurnRecord>(), layout::<Ledger>()];
+    let layout = [layout::<Record>(), layout::<Entry>(), layout::<Ledger>()];
     let advice = "raise LOG_FORMAT and PEER_VERSIONS, and go on reading the old records";
-    let pinned = (1, [0xf67e2976d821e1e8, 0x3a534a7f0010c625, 0x420127004eedf521]);
+    let pinned = (2, [0x2d4ae7e39c3bc028, 0xbef8e176d222add4, 0x3a071021ed9b127c]);
     assert_eq!((LOG_FORMAT, layout), pinned, "{advice}; it is {layout:#x?}");
 }
 
@@ -32,7 +32,7 @@ fn the_log_changes_only_with_its_format() {
 fn what_peers_say_changes_only_with_their_version() {
     let layout = [layout::<PeerMessage>(), layout::<Connection>()];
     let advice = "raise PEER_VERSIONS, and go on speaking the last release's";
-    let pinned = (2, [0x8f828a93a48bd964, 0xe06154ee7f4af6e4]);
+    let pinned = (3, [0xe4b8fb567881c63c, 0xe06154ee7f4af6e4]);
     assert_eq!((PEER_VERSIONS.1, layout), pinned, "{advice}; it is {layout:#x?}");
 }
 

@@ -1,7 +1,6 @@
 //! The names of things, each with a type of its own.
 
-use std::collections::BTreeMap;
-use std::ops::{Bound, RangeInclusive};
+use std::ops::RangeInclusive;
 use std::{fmt, str::FromStr};
 
 use decant_wire::{Address, Channel};
@@ -89,8 +88,14 @@ opaque_id! {
     EffectId(u128)
 }
 
-fn hash(parts: &[&str]) -> u128 {
+opaque_id! {
+    /// A cluster's secret for hashing addresses, so that no client can aim actors at one node.
+    AddressKey(u128)
+}
+
+fn hash(key: u128, parts: &[&str]) -> u128 {
     let mut hasher = blake3::Hasher::new();
+    hasher.update(&key.to_le_bytes());
     for part in parts {
         hasher.update(&(part.len() as u64).to_le_bytes()).update(part.as_bytes());
     }
@@ -99,10 +104,10 @@ fn hash(parts: &[&str]) -> u128 {
     u128::from_le_bytes(head)
 }
 
-impl ActorId {
+impl AddressKey {
     /// The id of the actor at `address`. The hash is cryptographic because clients pick keys.
-    pub fn of(address: &Address) -> Self {
-        Self(hash(&[address.as_str()]))
+    pub fn id_of(self, address: &Address) -> ActorId {
+        ActorId(hash(self.0, &[address.as_str()]))
     }
 }
 
@@ -110,7 +115,7 @@ impl SessionId {
     /// The id shared by all channels of a session, with channel 0. It depends on the token's
     /// subject, so nobody can name, and so resume, the session of another.
     pub fn of(subject: &str, session_name: &str) -> Self {
-        Self(hash(&[subject, session_name])).with_channel(Channel(0))
+        Self(hash(0, &[subject, session_name])).with_channel(Channel(0))
     }
 
     /// The id of another channel of the same client.
@@ -266,12 +271,8 @@ impl Range {
     }
 }
 
-/// The entry after `cursor`, or the first if there is no cursor: a step of a walk that others may
-/// change the map in the middle of.
-pub(crate) fn after<V>(
-    map: &mut BTreeMap<ActorId, V>,
-    cursor: Option<ActorId>,
-) -> Option<(ActorId, &mut V)> {
-    let from = cursor.map_or(Bound::Unbounded, Bound::Excluded);
-    map.range_mut((from, Bound::Unbounded)).next().map(|(id, value)| (*id, value))
+/// The ids of `range` that come after `cursor`: what is left of a walk through it.
+pub(crate) fn after(range: Range, cursor: Option<ActorId>) -> Option<Range> {
+    let first = cursor.map_or(Some(range.first.0), |cursor| cursor.0.checked_add(1))?;
+    (first <= range.last.0).then_some(Range { first: ActorId(first), ..range })
 }

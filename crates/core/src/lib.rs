@@ -13,6 +13,7 @@ mod actor;
 mod cluster;
 mod context;
 mod doors;
+mod encoding;
 #[cfg(test)]
 mod formats;
 mod gateway;
@@ -25,5 +26,7 @@ mod peer;
 mod placement;
 mod range_map;
 mod recovery;
+mod requests;
+mod snapshots;
 
 pub use node::Node;

@@ -7,14 +7,15 @@ use crate::cluster::liveness::LivenessMessage;
 use crate::cluster::routes::Route;
 use crate::doors::DoorMessage;
 use crate::handoff::{ToSource, ToTarget};
-use crate::ids::{ActorId, MoveId, SegmentId};
+use crate::ids::{ActorId, MoveId, NodeId, SegmentId};
 use crate::log::replication::ToLeader;
-use crate::log::{Evidence, ProxyMessage, ToReplica};
+use crate::log::{Page, ProxyMessage, SealResponse, ToReplica};
 use crate::mail::{Dispatch, Envelope, Mail, SessionMail};
+use crate::snapshots::GarbageMessage;
 
 /// The oldest and the newest version of the peer protocol that this build speaks. A release that
 /// changes it must speak the last release's as well, so that a cluster can be rolled.
-pub const PEER_VERSIONS: (u16, u16) = (2, 2);
+pub const PEER_VERSIONS: (u16, u16) = (3, 3);
 
 /// A message between nodes. The driver only encodes it, with serde.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -44,7 +45,10 @@ pub(crate) enum Traffic {
     WhereIs(ActorId),
     ToReplica(ToReplica),
     ToWriter(SegmentId, ToLeader),
-    ToCoordinator(Evidence),
+    /// A replica's answer to a seal of this writer's log.
+    Sealed(NodeId, SealResponse),
+    Page(Page),
+    Garbage(GarbageMessage),
     ToSource(MoveId, ToSource),
     ToTarget(MoveId, ToTarget),
     Liveness(LivenessMessage),

@@ -14,7 +14,7 @@ use crate::{Address, Client, Context, Failure, Inbox, Message, Ref, Saved, Sessi
     note = "derive `Default`, `Serialize` and `Deserialize` for it, and implement `decant::Actor`"
 )]
 #[allow(unused_variables, reason = "the defaults name their parameters for the documentation")]
-pub trait Actor: Default + Serialize + DeserializeOwned + 'static {
+pub trait Actor: Default + Serialize + DeserializeOwned + Send + 'static {
     /// The first part of its addresses: `room` in `room/7`.
     const KIND: &'static str;
 
@@ -23,6 +23,17 @@ pub trait Actor: Default + Serialize + DeserializeOwned + 'static {
     /// Older states go through [`migrate`](Self::migrate). A newer one is never loaded, because the
     /// fields that this version doesn't know would be lost.
     const VERSION: u32 = 1;
+
+    /// Whether it is recovered and moved by running its turns again.
+    ///
+    /// By default its state is saved after each turn, and the bytes that changed are logged. No
+    /// handler ever runs on a turn that was acknowledged, so any Rust is safe in one.
+    ///
+    /// Choose replay for a state that is too large or too busy to be saved that often. Its handlers
+    /// must then be deterministic: take time and randomness only from the [`Context`], and use
+    /// `BTreeMap` rather than `HashMap`. Only the [version](crate::Game::new) of the game that ran a
+    /// turn replays it.
+    const REPLAY: bool = false;
 
     /// Lists the messages that it handles, and who may send each.
     fn register(inbox: &mut Inbox<Self>);
@@ -83,6 +94,13 @@ pub trait Actor: Default + Serialize + DeserializeOwned + 'static {
 
     /// A client was admitted.
     fn on_join(&mut self, session: SessionId, client: &Client, cx: &mut Context<Self>) {}
+
+    /// A client has dropped out without leaving. Its session stays open for `session_timeout`, and
+    /// keeps what is sent to it.
+    fn on_away(&mut self, session: SessionId, client: &Client, cx: &mut Context<Self>) {}
+
+    /// A client that was [away](Self::on_away) has resumed its session.
+    fn on_back(&mut self, session: SessionId, client: &Client, cx: &mut Context<Self>) {}
 
     /// A client left, stayed away too long or read too slowly; `why` says which.
     ///

@@ -27,10 +27,28 @@ pub struct Context<'a, A: Actor> {
     node: &'a str,
     generation: u64,
     sender: Sender<'a>,
+    backlogged: &'a [Address],
     random: &'a mut Rng,
     outputs: &'a mut Vec<Output>,
     inbox: &'a Inbox<A>,
 }
+
+/// A message was not sent, because its receiver has left too much of this actor's mail waiting:
+/// `letter_backlog_bytes`, which is 16 MiB by default.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Backlogged {
+    /// The receiver.
+    pub to: Address,
+}
+
+impl std::fmt::Display for Backlogged {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} is halted or far behind, and takes no more mail from this actor", self.to)
+    }
+}
+
+impl std::error::Error for Backlogged {}
 
 /// What a turn knows. A replay of the turn sees the same values.
 impl<'a, A: Actor> Context<'a, A> {
@@ -41,6 +59,7 @@ impl<'a, A: Actor> Context<'a, A> {
             node: turn.node,
             generation: turn.generation.0,
             sender,
+            backlogged: turn.backlogged,
             random: &mut turn.random,
             outputs: &mut turn.outputs,
             inbox,
@@ -103,9 +122,19 @@ impl<'a, A: Actor> Context<'a, A> {
 impl<A: Actor> Context<'_, A> {
     /// Sends a message to an actor, starting it if need be. It runs there exactly once, after all
     /// that this actor sent there before. If it fails, [`Actor::on_undelivered`] is called.
+    ///
+    /// # Errors
+    ///
+    /// If the receiver is halted or far behind, so that too much that this actor sent it is still
+    /// waiting. The message is then not sent.
     #[track_caller]
-    pub fn tell<B: Handle<M>, M: Message>(&mut self, to: &Ref<B>, message: M) {
-        self.outputs.push(Output::Tell { to: to.address().clone(), message: pack(&message) });
+    pub fn tell<B: Handle<M>, M: Message>(
+        &mut self,
+        to: &Ref<B>,
+        message: M,
+    ) -> Result<(), Backlogged> {
+        self.outputs.push(Output::Tell { to: self.receiver(to)?, message: pack(&message) });
+        Ok(())
     }
 
     /// Like [`tell`](Self::tell), and the answer comes back in a later turn, along with `then`.
@@ -134,7 +163,9 @@ impl<A: Actor> Context<'_, A> {
     ///
     /// impl Handle<Buy> for Hero {
     ///     fn handle(&mut self, buy: Buy, cx: &mut Context<Self>) {
-    ///         cx.ask(&Bank::at(cx.key()), Pay { coins: 10 }, buy.item);
+    ///         if let Err(why) = cx.ask(&Bank::at(cx.key()), Pay { coins: 10 }, buy.item) {
+    ///             eprintln!("nothing was bought: {why}");
+    ///         }
     ///     }
     /// }
     ///
@@ -149,7 +180,12 @@ impl<A: Actor> Context<'_, A> {
     /// }
     /// ```
     #[track_caller]
-    pub fn ask<B: Handle<M>, M: Message>(&mut self, to: &Ref<B>, message: M, then: A::Then)
+    pub fn ask<B: Handle<M>, M: Message>(
+        &mut self,
+        to: &Ref<B>,
+        message: M,
+        then: A::Then,
+    ) -> Result<(), Backlogged>
     where
         A: HandleAnswer<M>,
     {
@@ -160,7 +196,8 @@ impl<A: Actor> Context<'_, A> {
             M::NAME
         );
         let (message, then) = (pack(&message), named(M::NAME, &then));
-        self.outputs.push(Output::Ask { to: to.address().clone(), message, then });
+        self.outputs.push(Output::Ask { to: self.receiver(to)?, message, then });
+        Ok(())
     }
 
     /// Sends a message to one session, if it is still open.
@@ -227,8 +264,9 @@ impl<A: Actor> Context<'_, A> {
         id
     }
 
-    /// Ends this actor after the turn. Its state, timers and effects are dropped, and its sessions
-    /// closed. What it sent is still delivered, and a later message starts it anew.
+    /// Ends this actor after the turn. Its state and timers are dropped, and its sessions closed.
+    /// What it sent is still delivered, and its effects still run, though their results are dropped.
+    /// A later message starts it anew.
     pub fn end(&mut self) {
         self.outputs.push(Output::End);
     }
@@ -244,6 +282,11 @@ impl<A: Actor> Context<'_, A> {
         let id = TimerId(self.random.u64(..));
         self.outputs.push(Output::SetTimer { id, after, every, message: pack(message) });
         id
+    }
+
+    fn receiver<B>(&self, to: &Ref<B>) -> Result<Address, Backlogged> {
+        let to = to.address().clone();
+        if self.backlogged.contains(&to) { Err(Backlogged { to }) } else { Ok(to) }
     }
 
     /// Fails now, at the line to blame, what would otherwise fail in a turn that nobody waits for.

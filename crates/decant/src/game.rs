@@ -117,6 +117,10 @@ impl Kinds {
 }
 
 impl protocol::Game for Kinds {
+    fn replays(&self, address: &Address) -> bool {
+        self.0.get(address.kind()).is_some_and(|kind| kind.replays())
+    }
+
     fn create(&self, address: &Address) -> Result<Box<dyn Instance>, Failure> {
         Ok(self.of(address).map_err(|reason| Failure::new(Code::Unknown, reason))?.create())
     }

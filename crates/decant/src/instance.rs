@@ -12,9 +12,15 @@ use crate::{Actor, Code, Context, Failure, Inbox, Sender};
 pub(crate) trait Kind: Send + Sync {
     fn create(self: Arc<Self>) -> Box<dyn Instance>;
     fn load(self: Arc<Self>, state: &[u8]) -> Result<Box<dyn Instance>, String>;
+
+    fn replays(&self) -> bool;
 }
 
 impl<A: Actor> Kind for Inbox<A> {
+    fn replays(&self) -> bool {
+        A::REPLAY
+    }
+
     fn create(self: Arc<Self>) -> Box<dyn Instance> {
         Box::new(Typed { state: State::default(), inbox: self })
     }
@@ -45,6 +51,8 @@ impl<A: Actor> Instance for Typed<A> {
             // The rest follow from earlier turns. With none, they are for a life that has ended.
             _ if !state.started => {}
             Call::Leave { session, client, why } => state.actor.on_leave(session, client, why, cx),
+            Call::Away { session, client } => state.actor.on_away(session, client, cx),
+            Call::Back { session, client } => state.actor.on_back(session, client, cx),
             Call::Answer { then, answer, .. } => {
                 inbox.answer_handler(&then.name)?(&mut state.actor, answer, &then.body, cx)?;
             }
@@ -61,9 +69,10 @@ impl<A: Actor> Instance for Typed<A> {
 fn sender_of(call: Call<'_>) -> Sender<'_> {
     match call {
         Call::Message { from, .. } => from,
-        Call::Join { session, client } | Call::Leave { session, client, .. } => {
-            Sender::Session(session, client)
-        }
+        Call::Join { session, client }
+        | Call::Away { session, client }
+        | Call::Back { session, client }
+        | Call::Leave { session, client, .. } => Sender::Session(session, client),
         Call::Answer { from: actor, .. } | Call::Undelivered { to: actor, .. } => {
             Sender::Actor(actor)
         }

@@ -43,7 +43,7 @@ mod state;
 pub mod testing;
 
 pub use actor::{Actor, Handle, HandleAnswer};
-pub use context::Context;
+pub use context::{Backlogged, Context};
 pub use decant_core::api::game::{Client, Sender};
 pub use decant_core::ids::{EffectId, SessionId, TimerId};
 pub use decant_node::Error as NodeError;

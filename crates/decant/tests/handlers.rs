@@ -91,8 +91,10 @@ impl Handle<Do> for Diary {
             }
             Do::Repeat => self.timer = Some(cx.every(SECOND, note("tick"))),
             Do::Cancel => cx.cancel(self.timer.unwrap()),
-            Do::Relay(to, note) => cx.tell(&to, note),
-            Do::Consult(to, note) => cx.ask(&to, note, "answer".into()),
+            Do::Relay(to, note) => cx.tell(&to, note).expect("the receiver keeps up"),
+            Do::Consult(to, note) => {
+                cx.ask(&to, note, "answer".into()).expect("the receiver keeps up")
+            }
             Do::Fetch => _ = cx.effect(Fetch),
             Do::Shout => cx.broadcast(&note("hear ye")),
             Do::Ramble => {

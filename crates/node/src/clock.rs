@@ -4,6 +4,7 @@ use std::time::{Instant, SystemTime};
 
 use decant_core::time::{self, Now, WallTime};
 
+#[derive(Clone, Copy)]
 pub(crate) struct Clock {
     origin: Instant,
 }
@@ -16,10 +17,11 @@ impl Clock {
     /// The protocol's form of `now`, with the wall clock beside it.
     pub(crate) fn read(&self, now: Instant) -> Now {
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Now {
-            instant: time::Instant::default() + (now - self.origin),
-            wall: WallTime::default() + wall,
-        }
+        Now { instant: self.instant(now), wall: WallTime::default() + wall }
+    }
+
+    pub(crate) fn instant(&self, now: Instant) -> time::Instant {
+        time::Instant::default() + (now - self.origin)
     }
 
     pub(crate) fn instant_of(&self, deadline: time::Instant) -> Option<Instant> {

@@ -11,7 +11,7 @@ use std::{
 use decant_admin::Metrics;
 use decant_core::{
     Node,
-    api::{Action, Event, PeerMessage, disk::DiskRequest, operator::Ticket},
+    api::{Action, Event, PeerMessage, disk::DiskRequest, operator::Ticket, work::Done},
     ids::NodeId,
 };
 use decant_directory::Directory;
@@ -28,6 +28,7 @@ use crate::{
     logging,
     peers::{Lane, PeerEvent, Peers},
     sleeper::Sleeper,
+    workers::Workers,
 };
 
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
@@ -53,6 +54,7 @@ pub(crate) struct EventLoop {
     pub(crate) store: Store,
     pub(crate) objects: Objects,
     pub(crate) directory: Directory,
+    pub(crate) workers: Workers,
     pub(crate) effects: Effects,
     pub(crate) metrics: Metrics,
     pub(crate) pending: Pending,
@@ -63,6 +65,7 @@ pub(crate) struct EventLoop {
 pub(crate) struct Pending {
     inputs: Vec<Input>,
     disk: Vec<DiskRequest>,
+    results: Vec<Done>,
     repliers: FxHashMap<Ticket, Replier>,
     tickets: u64,
     beat: Option<Instant>,
@@ -75,7 +78,7 @@ impl EventLoop {
         loop {
             self.read(Instant::now())?;
             self.work(Instant::now())?;
-            self.write(Instant::now());
+            self.write(Instant::now())?;
             if let Some(ending) = self.pending.ending.take() {
                 return Ok(ending);
             }
@@ -85,7 +88,11 @@ impl EventLoop {
 
     fn wait(&mut self) -> io::Result<()> {
         let now = Instant::now();
-        let deadlines = [self.clock.instant_of(self.node.deadline()), self.peers.deadline(now)];
+        let deadlines = [
+            self.clock.instant_of(self.node.deadline()),
+            self.peers.deadline(now),
+            self.workers.deadline(now),
+        ];
         let deadline = deadlines.into_iter().flatten().fold(now + LONGEST_SLEEP, Instant::min);
         let rest = self.rest(now);
         if deadline > now {
@@ -118,11 +125,14 @@ impl EventLoop {
                     gathered.events.drain(..).for_each(|event| self.node.handle(time, event));
                     self.pending.beat = gathered.beat;
                 }
+                Input::Results => {}
                 Input::Failed(why) => return Err(why),
                 Input::Exit => self.pending.ending = Some(Ending::Exit),
             }
         }
 
+        self.workers.collect(&mut self.pending.results);
+        self.pending.results.drain(..).for_each(|done| self.node.handle(time, Event::Done(done)));
         self.peers.read(now);
         for event in iter::from_fn(|| self.peers.poll_event()) {
             let event = match event {
@@ -143,12 +153,14 @@ impl EventLoop {
     }
 
     /// The disk goes first, since its sync is the longest step of a commit.
-    fn write(&mut self, now: Instant) {
+    fn write(&mut self, now: Instant) -> io::Result<()> {
         if !self.pending.disk.is_empty() {
             self.store.submit(mem::take(&mut self.pending.disk));
         }
+        self.workers.flush(now)?;
         self.clients.flush();
         self.peers.flush(now);
+        Ok(())
     }
 
     fn act(&mut self, now: Instant) -> io::Result<()> {
@@ -163,6 +175,7 @@ impl EventLoop {
                 Action::ReloadDirectory => self.directory.reload(),
                 Action::Disk(request) => self.pending.disk.push(request),
                 Action::Object(id, request) => self.objects.submit(id, request),
+                Action::Work(job) => self.workers.submit(job),
                 Action::Client(connection, action) => {
                     self.clients.order(Order::Client(connection, action))
                 }

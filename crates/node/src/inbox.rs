@@ -21,6 +21,8 @@ pub(crate) enum Input {
     Event(Event),
     Command(Command, Replier),
     Clients(Gathered),
+    /// Workers have finished jobs.
+    Results,
     /// End the loop, and then the process.
     Exit,
     /// The same, because another thread can't go on.

@@ -2,7 +2,8 @@
 //!
 //! | thread | what it runs |
 //! | --- | --- |
-//! | the caller's | The event loop: the protocol with its turns, and the links to peers. |
+//! | the caller's | The event loop: the protocol, and the links to peers. |
+//! | `quick`, `slow`, `bulk` | The workers: the game's turns, saves and loads. |
 //! | `clients` | Clients' sockets, with their TLS, frames and tokens. |
 //! | `services` | The directory, the admin API, signals and the watchdog. |
 //! | the store's | Writes, syncs and reads of the log. |
@@ -32,7 +33,7 @@ mod services;
 mod shutdown;
 mod sleeper;
 mod start;
-mod watchdog;
+mod workers;
 
 use std::{panic, path::PathBuf, process::ExitCode, sync::Arc, thread};
 
@@ -134,11 +135,8 @@ fn in_process(
     run: impl FnOnce() -> Result<(), Error> + Send,
 ) -> Result<(), Error> {
     let _logs = logging::start(&config.log);
-    watchdog::quieten_panics_in_turns();
-    outside_tokio(|| {
-        watchdog::catch_aborts_in_turns()?;
-        run()
-    })
+    workers::quieten_panics_in_turns();
+    outside_tokio(run)
 }
 
 /// A thread that is inside a Tokio runtime, as under `#[tokio::main]`, may not wait for the node's

@@ -34,7 +34,10 @@ use crate::{
     inbox::{Inbox, Input},
     logging, process,
     shutdown::{self, Signals},
-    watchdog::{self, LoopThread, Report, Slate, Watchdog},
+    workers::{
+        Roster,
+        watchdog::{self, Report, Watchdog},
+    },
 };
 
 /// Dropping this ends the thread.
@@ -43,7 +46,7 @@ pub(crate) struct Services {
     pub(crate) objects: Objects,
     pub(crate) metrics: Metrics,
     pub(crate) admin_address: SocketAddr,
-    pub(crate) slate: Slate,
+    pub(crate) roster: Roster,
     pub(crate) leave: Leave,
     pub(crate) runtime: Handle,
     _stop: oneshot::Sender<()>,
@@ -70,7 +73,6 @@ fn abandon(reason: &str) -> ! {
 }
 
 impl Services {
-    /// Must be called on the thread that will run the loop.
     pub(crate) fn start(
         config: &Config,
         mode: Mode,
@@ -80,12 +82,11 @@ impl Services {
     ) -> Result<(Self, Admission), Error> {
         let (runtime, stop) = spawn_runtime()?;
         runtime.block_on(async {
-            let slate = Slate::default();
+            let roster = Roster::default();
             let (metrics, report) = (Metrics::default(), Report::default());
             let store = SnapshotStore::open(config, inbox.clone(), metrics.clone()).await?;
             let (objects, gate) = (store.objects.clone(), Gate::closed(inbox.clone()));
-            let (directory, outcomes) =
-                start_directory(config, mode, gate.clone(), slate.clone()).await?;
+            let (directory, outcomes) = start_directory(config, mode, gate.clone()).await?;
             let handle = Admin {
                 inbox: inbox.clone(),
                 report: report.clone(),
@@ -99,8 +100,8 @@ impl Services {
 
             let leave = Leave::default();
             let watchdog = Watchdog {
-                slate: slate.clone(),
-                thread: LoopThread::current(),
+                roster: roster.clone(),
+                inbox: inbox.clone(),
                 limit: Duration::from_millis(config.limits.stuck_turn_ms),
                 report,
                 directory: directory.clone(),
@@ -115,7 +116,7 @@ impl Services {
                 objects,
                 metrics,
                 admin_address,
-                slate,
+                roster,
                 leave,
                 runtime,
                 _stop: stop,
@@ -137,7 +138,6 @@ async fn start_directory(
     config: &Config,
     mode: Mode,
     gate: Gate,
-    slate: Slate,
 ) -> Result<(Directory, mpsc::UnboundedReceiver<Outcome>), Error> {
     let backend = match config.directory.embedded {
         Some(address) if mode == Mode::Development => {
@@ -154,10 +154,7 @@ async fn start_directory(
     let (for_watchdog, outcomes) = mpsc::unbounded_channel();
     let directory = Directory::start(options, move |event| match event {
         DirectoryEvent::Outcome(watchdog::TXN, outcome) => drop(for_watchdog.send(outcome)),
-        event => {
-            slate.follow(&event);
-            gate.pass(event);
-        }
+        event => gate.pass(event),
     })?;
     Ok((directory, outcomes))
 }
@@ -193,14 +190,18 @@ async fn obey_signals(mut signals: Signals, mode: Mode, inbox: Inbox, leave: Lea
         if mode == Mode::Cluster {
             tracing::info!("told to stop; draining first");
             shutdown::drain(&inbox).await;
+        } else {
+            shutdown::save_all(&inbox).await;
         }
         inbox.post(Input::Exit);
         std::future::pending().await
     };
     tokio::select! {
-        () = in_good_order => {}
-        () = signals.next() => abandon("a second signal came"),
+            () = in_good_order => {}
+            () = signals.next() => {}
     }
+    shutdown::save_all_and_linger(&inbox).await;
+    abandon("a second signal came")
 }
 
 /// The node, as the admin API sees it.

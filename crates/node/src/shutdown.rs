@@ -1,6 +1,9 @@
 //! SIGTERM: drain, and exit once that is safe.
 
-use std::{io, time::Duration};
+use std::{
+    io,
+    time::{Duration, Instant},
+};
 
 use decant_core::api::operator::{Command, Refusal};
 #[cfg(unix)]
@@ -12,6 +15,11 @@ use tokio::time::sleep;
 use crate::inbox::Inbox;
 
 const LOOK_GAP: Duration = Duration::from_millis(50);
+/// A node that has had nowhere to drain to for this long is probably stopping with all the others.
+const NO_ROOM_FOR: Duration = Duration::from_secs(2);
+const LONGEST_SAVE: Duration = Duration::from_secs(5);
+/// Other nodes that stop at the same moment need this one's disk to commit their states.
+const LINGER: Duration = Duration::from_millis(500);
 
 #[cfg(unix)]
 pub(crate) struct Signals {
@@ -50,7 +58,7 @@ impl Signals {
 /// Returns once the node can be switched off. A drain that is refused or cancelled is ordered
 /// again.
 pub(crate) async fn drain(inbox: &Inbox) {
-    let mut last_obstacle = None;
+    let (mut last_obstacle, mut unblocked_at) = (None, Instant::now());
     while let Some(status) = inbox.status().await {
         let obstacle = match status.drain {
             Some(drain) if drain.safe => return tracing::info!("drained; safe to switch off"),
@@ -61,10 +69,39 @@ pub(crate) async fn drain(inbox: &Inbox) {
                 Ok(Ok(_)) | Err(_) => None,
             },
         };
+        if !obstacle
+            .as_ref()
+            .is_some_and(|why| why.starts_with(&Refusal::NoRoom(String::new()).to_string()))
+        {
+            unblocked_at = Instant::now();
+        } else if unblocked_at.elapsed() > NO_ROOM_FOR {
+            drop(inbox.ask(Command::SaveAll));
+        }
         if obstacle.is_some() && obstacle != last_obstacle {
             tracing::warn!(why = obstacle, "the drain waits; a second signal exits without it");
             last_obstacle = obstacle;
         }
         sleep(LOOK_GAP).await;
     }
+}
+
+/// Returns once any version of the game could recover the node's actors, or that has taken too long.
+pub(crate) async fn save_all(inbox: &Inbox) {
+    let save = async {
+        drop(inbox.ask(Command::SaveAll));
+        while inbox.status().await.is_some_and(|status| status.ready && !status.all_saved) {
+            sleep(LOOK_GAP).await;
+        }
+    };
+    if tokio::time::timeout(LONGEST_SAVE, save).await.is_err() {
+        tracing::warn!(
+            "some actors weren't saved, so only this version of the game can recover them"
+        );
+    }
+}
+
+/// The same, for a node that others count on.
+pub(crate) async fn save_all_and_linger(inbox: &Inbox) {
+    save_all(inbox).await;
+    sleep(LINGER).await;
 }

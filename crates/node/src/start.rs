@@ -5,7 +5,7 @@ use std::{io, net::SocketAddr, time::Duration, time::Instant};
 use decant_core::{
     Node,
     api::{Event, PeerMessage, config::Identity},
-    ids::NodeId,
+    ids::{AddressKey, NodeId},
 };
 use decant_edge::{DoorConfig, Edge, EdgeConfig, StartError};
 use decant_store::Store;
@@ -24,6 +24,7 @@ use crate::{
     process,
     services::Services,
     sleeper::Sleeper,
+    workers::Workers,
 };
 
 /// Open files that clients may not use up, so that peers and the disk always have some.
@@ -69,11 +70,15 @@ impl Started {
             takes_doors,
             terms: (&config.settings()).into(),
         };
-        let (clock, game) = (Clock::new(), services.slate.watch(app.game));
-        let (settings, now) = (config.settings(), clock.read(Instant::now()));
+        let clock = Clock::new();
+        let (mut settings, now) = (config.settings(), clock.read(Instant::now()));
+        settings.fresh_address_key =
+            AddressKey(u128::from(random()?) << 64 | u128::from(random()?));
+        let workers = Workers::new(settings.workers, clock, &services.roster, &inbox);
         let event_loop = EventLoop {
-            node: Node::new(settings, identity.clone(), game, inventory, seed, now),
+            node: Node::new(settings, identity.clone(), app.game, inventory, seed, now),
             clock,
+            workers,
             sleeper,
             step: config.protocol.step(),
             ack_delay: config.protocol.ack_delay(),

@@ -83,7 +83,8 @@ impl Lobby {
         // Naming the room is enough: it starts when the first player joins it.
         let room = Room::at(format!("{:012x}", cx.random().u64(..1 << 48)));
         for player in self.waiting.drain(..) {
-            cx.tell(&player, Matched { room: room.clone() });
+            // A player whose actor is halted misses the match, which goes on without it.
+            _ = cx.tell(&player, Matched { room: room.clone() });
         }
         cx.broadcast(&Waiting { players: Vec::new() });
     }

@@ -118,6 +118,7 @@ message!(Second, "second");
 
 impl Actor for Room {
     const KIND: &str = "room";
+    const REPLAY: bool = true;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Step>().public::<Look>().public::<Say>().internal::<Second>();
@@ -217,7 +218,8 @@ impl Room {
             self.pieces.iter().map(|(player, piece)| (player.clone(), piece.score)).collect();
         let best = scores.values().copied().max();
         for (player, &coins) in &scores {
-            cx.tell(player, Award { coins, won: coins > 0 && Some(coins) == best });
+            let award = Award { coins, won: coins > 0 && Some(coins) == best };
+            cx.tell(player, award).expect("a room sends a player only this, so nothing else waits");
         }
         cx.broadcast(&Over { scores });
         cx.end();

@@ -125,15 +125,15 @@ impl Handle<Order> for Puppet {
                 return self.handle(Order::Mark, cx);
             }
             Order::Cancel => self.timer.take().into_iter().for_each(|timer| cx.cancel(timer)),
-            Order::Tell(other, order) => cx.tell(&other, *order),
-            Order::Ask(other, order) => cx.ask(&other, *order, ()),
+            Order::Tell(other, order) => cx.tell(&other, *order).expect("the receiver keeps up"),
+            Order::Ask(other, order) => cx.ask(&other, *order, ()).expect("the receiver keeps up"),
             Order::Start(chore) => self.chores_started.push(cx.effect(chore).to_string()),
             Order::Panic => {
                 self.handle(Order::Shout(1), cx);
                 panic!("as ordered");
             }
             Order::End(ledger, entry) => {
-                cx.tell(&ledger, entry);
+                cx.tell(&ledger, entry).expect("the receiver keeps up");
                 cx.end();
             }
             Order::Shout(bytes) => {
@@ -143,12 +143,14 @@ impl Handle<Order> for Puppet {
             Order::Flood { other, width, echoes } => {
                 let echo =
                     Order::Echo { other: Self::at(cx.key()), echoes, ballast: "x".repeat(200) };
-                (0..width).for_each(|_| cx.tell(&other, echo.clone()));
+                (0..width)
+                    .for_each(|_| cx.tell(&other, echo.clone()).expect("the receiver keeps up"));
             }
             Order::Echo { other, echoes, ballast } => {
                 self.count += 1;
                 if let Some(echoes) = echoes.checked_sub(1) {
-                    cx.tell(&other, Order::Echo { other: Self::at(cx.key()), echoes, ballast });
+                    cx.tell(&other, Order::Echo { other: Self::at(cx.key()), echoes, ballast })
+                        .expect("the receiver keeps up");
                 }
             }
             Order::Cheat => {

@@ -90,7 +90,7 @@ messages! {
     // A letter that no link can carry.
     Bloat "bloat" (()) |count, (), cx| {
         *count += 1000;
-        cx.tell(&Counter::at(cx.key()), padded_add(65 << 20));
+        cx.tell(&Counter::at(cx.key()), padded_add(65 << 20)).expect("the receiver keeps up");
     };
     // Takes 32 MB in timers, each just under the size limit of a message.
     Grow "grow" (()) |_, (), cx| for _ in 0..8 {
@@ -101,7 +101,7 @@ messages! {
         if pid != std::process::id() {
             thread::sleep(Duration::from_millis(10));
         }
-        cx.tell(&Counter::at(cx.key()), Toil((pid, padding)));
+        cx.tell(&Counter::at(cx.key()), Toil((pid, padding))).expect("the receiver keeps up");
     };
     // Half of them fire at once.
     ManyTimers "many_timers" (()) |_, (), cx| for _ in 0..100_000 {

@@ -99,6 +99,10 @@ pub(crate) struct Witness {
 }
 
 impl Game for Witness {
+    fn replays(&self, address: &Address) -> bool {
+        address.key().ends_with(['0', '2', '4', '6', '8'])
+    }
+
     fn create(&self, _: &Address) -> Result<Box<dyn Instance>, Failure> {
         Ok(Box::new(Actor { witness: self.clone(), state: State::default() }))
     }
@@ -172,6 +176,8 @@ fn read(call: Call<'_>) -> (Input, Deed) {
         }
         Call::Join { session, client } => Input::Join { session, subscribed: client.subscribed },
         Call::Leave { session, .. } => Input::Leave(session),
+        Call::Away { session, .. } => Input::Away(session),
+        Call::Back { session, .. } => Input::Back(session),
         Call::Answer { from, then, answer } => Input::Answer {
             from: from.clone(),
             to: Note::read(&then.body).stamp,

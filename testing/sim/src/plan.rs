@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use decant_core::api::config::Config;
 use decant_core::api::door::{DoorId, DoorPool};
+use decant_core::ids::AddressKey;
 use fastrand::Rng;
 
 use crate::agenda::{MILLISECOND, Micros, SECOND};
@@ -79,6 +80,7 @@ impl Plan {
             early: false,
         };
         plan.early = !plan.is_gentle() && rng.u8(..8) == 0;
+        plan.config = with_object_store(plan.config, &mut Rng::with_seed(seed ^ 0x7374_6f72));
         if !plan.is_ruinous() && rng.u8(..25) == 0 {
             (plan.config.copies, plan.nodes) = (1, plan.nodes - 2);
             plan.faults.retain(|fault| !matches!(fault, Fault::LoseDisk | Fault::Destroy));
@@ -119,6 +121,17 @@ fn config(rng: &mut Rng) -> Config {
             ..DoorPool::default()
         },
         ..Config::default()
+    }
+}
+
+fn with_object_store(config: Config, rng: &mut Rng) -> Config {
+    Config {
+        fresh_address_key: AddressKey(rng.u128(..)),
+        workers: pick(rng, &[1, 2, 8]),
+        sleep_after: Duration::from_millis(pick(rng, &[200, 1_000, 30_000])),
+        checkpoint_interval: Duration::from_millis(pick(rng, &[50, 500, 4_000])),
+        garbage_interval: Duration::from_millis(pick(rng, &[200, 2_000, 20_000])),
+        ..config
     }
 }
 

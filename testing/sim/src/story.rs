@@ -1,5 +1,7 @@
 //! The course of a run: founding, storm, healing, rest, and the verdict.
 
+use decant_core::api::operator::Command;
+
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, Violation, check_actors, check_channels, ensure};
 use crate::faults::Fault;
@@ -70,11 +72,19 @@ impl World {
         let since = self.now();
         while let Some(obstacle) = obstacle(self)? {
             self.replace_destroyed_machine();
+            self.accept_replays();
             let waited = self.now() - since;
             ensure!(waited < PATIENCE, Progress, "{complaint}: {obstacle}");
             self.run_for(100 * MILLISECOND + waited / 10)?;
         }
         Ok(())
+    }
+
+    /// No node of the old version is left after the storm, so its last turns would wait for ever.
+    fn accept_replays(&mut self) {
+        if self.operator.upgraded {
+            self.running().into_iter().for_each(|host| self.order(host, Command::AcceptReplay(1)));
+        }
     }
 
     pub(crate) fn players_left(&mut self) -> Result<Option<String>, Violation> {
@@ -87,6 +97,7 @@ impl World {
 
     /// Waits for timers, effects and letters, and for sessions that nobody will resume.
     fn actors_busy(&mut self) -> Result<Option<String>, Violation> {
+        self.accept_replays();
         let turns = self.history().len();
         let timeout = self.plan.config.session_timeout.as_micros() as Micros;
         let wait = if self.frees_sessions() { timeout + timeout / 2 } else { 0 };

@@ -1,7 +1,7 @@
 //! The runtime's part of an actor: counters, unacknowledged outputs, timers and effects.
 //!
-//! Turns change it, and replaying them gives the same changes. Between turns it only forgets what
-//! was acknowledged and notes who holds a session; no turn depends on that, so it needs no record.
+//! Logged entries change it, and applying them again gives the same changes. Between entries it
+//! only forgets what was acknowledged; no turn depends on that, so it needs no record.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,11 +10,12 @@ use bytes::Bytes;
 use decant_wire::{Address, Binding, Code, Delivery, Failure, Message};
 use serde::{Deserialize, Serialize};
 
-use super::letters::Letters;
-use super::session::{self, Session};
+use super::letters::{Letters, Post};
+use super::session::Session;
+use super::sessions::Sessions;
 use super::turn::{Input, TurnRecord, TurnResult};
 use crate::api::game::Output;
-use crate::ids::{EffectId, SessionId, TimerId};
+use crate::ids::{AddressKey, EffectId, TimerId};
 use crate::mail::{Content, Letter, News, Outgoing};
 use crate::time::WallTime;
 
@@ -30,19 +31,32 @@ pub(super) struct Timer {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Effect {
+    work: Message,
+    /// False once the actor has ended. The work still runs, and its result is dropped.
+    pub(super) is_awaited: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Ledger {
-    pub(crate) address: Address,
+    pub(super) address: Address,
     /// Whether the game's state exists: from the first handler that ran, until the actor ends.
-    pub(crate) started: bool,
-    pub(crate) time: WallTime,
-    pub(crate) sessions: BTreeMap<SessionId, Box<Session>>,
-    pub(crate) letters: Letters,
+    pub(super) started: bool,
+    pub(super) time: WallTime,
+    pub(super) sessions: Sessions,
+    pub(super) letters: Letters,
     pub(super) timers: BTreeMap<TimerId, Box<Timer>>,
     /// The timers, in the order of firing.
     schedule: BTreeSet<(WallTime, TimerId)>,
-    pub(super) effects: BTreeMap<EffectId, Message>,
-    #[serde(skip)]
-    pub(crate) changed_between_turns: bool,
+    pub(super) effects: BTreeMap<EffectId, Effect>,
+}
+
+/// Where a turn's outputs go.
+pub(super) struct Sink<'a> {
+    pub(super) key: AddressKey,
+    pub(super) out: &'a mut Vec<Outgoing>,
+    /// False while an actor is restored, when nobody will see the outputs.
+    pub(super) is_live: bool,
 }
 
 impl Ledger {
@@ -51,49 +65,46 @@ impl Ledger {
             address,
             started: false,
             time: WallTime::default(),
-            sessions: BTreeMap::new(),
+            sessions: Sessions::default(),
             letters: Letters::default(),
             timers: BTreeMap::new(),
             schedule: BTreeSet::new(),
             effects: BTreeMap::new(),
-            changed_between_turns: false,
         }
     }
 
-    pub(crate) fn next_timer(&self) -> Option<(WallTime, TimerId)> {
+    pub(super) fn next_timer(&self) -> Option<(WallTime, TimerId)> {
         self.schedule.first().copied()
     }
 
-    /// Whether the actor could vanish without anyone noticing.
-    pub(crate) fn is_blank(&self) -> bool {
-        !self.started && self.sessions.is_empty() && self.letters.is_empty()
+    /// The letters, with what they need to send.
+    pub(super) fn post<'a>(
+        &'a mut self,
+        key: AddressKey,
+        out: &'a mut Vec<Outgoing>,
+    ) -> (&'a mut Letters, Post<'a>) {
+        (&mut self.letters, Post { me: &self.address, key, out })
     }
 
     /// The outputs that a new owner must send again. Sessions aren't among them: their gateways
     /// ask.
-    pub(crate) fn resend(&mut self, out: &mut Vec<Outgoing>) {
-        self.letters.resend(&self.address, out, |_| true);
-        for (&effect, work) in &self.effects {
-            out.push(Outgoing::Effect {
-                address: self.address.clone(),
-                effect,
-                work: work.clone(),
-            });
+    pub(super) fn resend(&mut self, key: AddressKey, out: &mut Vec<Outgoing>) {
+        let (letters, mut post) = self.post(key, out);
+        letters.resend(&mut post, |_, _| true);
+        for (&effect, Effect { work, .. }) in &self.effects {
+            let (address, work) = (self.address.clone(), work.clone());
+            out.push(Outgoing::Effect { address, effect, work });
         }
     }
 
     /// Books a turn: first what it consumed, then what it did, then what its sender is owed.
-    pub(super) fn apply(
-        &mut self,
-        TurnRecord { moment, input, .. }: TurnRecord,
-        result: Result<TurnResult, Failure>,
-        out: &mut Vec<Outgoing>,
-    ) {
-        self.time = self.time.max(moment.time);
+    pub(super) fn apply(&mut self, turn: TurnRecord, sink: &mut Sink) {
+        let TurnRecord { time, seed, input, result, .. } = turn;
+        self.time = self.time.max(time);
         // Not the handler's sequence, so that the game can't give a binding away.
-        let mut random = fastrand::Rng::with_seed(!moment.seed);
-        self.consume(&input, &mut random, out);
-        let (answer, outputs) = match result {
+        let random = &mut fastrand::Rng::with_seed(!seed);
+        self.consume(&input, random, sink);
+        let (answer, mut outputs) = match result {
             Ok(TurnResult { handled, answer, outputs }) => {
                 self.started |= handled;
                 (Ok(answer.unwrap_or(NIL)), outputs)
@@ -101,75 +112,84 @@ impl Ledger {
             Err(why) => (Err(why), Vec::new()),
         };
         // The answer must go out before the session that it is for is closed.
-        let closing = |it: &Output| matches!(it, Output::Close { .. } | Output::End);
-        let (last, first): (Vec<_>, Vec<_>) = outputs.into_iter().partition(closing);
-        first.into_iter().for_each(|output| self.perform(output, &mut random, out));
-        self.reply(input, answer, &mut random, out);
-        last.into_iter().for_each(|output| self.perform(output, &mut random, out));
+        let closing = |it: &mut Output| matches!(it, Output::Close { .. } | Output::End);
+        let last: Vec<_> = outputs.extract_if(.., closing).collect();
+        outputs.into_iter().for_each(|output| self.perform(output, random, sink));
+        self.reply(input, answer, random, sink);
+        last.into_iter().for_each(|output| self.perform(output, random, sink));
     }
 
-    fn consume(&mut self, input: &Input, random: &mut fastrand::Rng, out: &mut Vec<Outgoing>) {
-        match input {
-            Input::Join { session: id, client, holder } => {
-                let session =
-                    Session::new(client.clone(), Binding(random.u64(1..1 << 53)), *holder);
-                session.tell(*id, session.attached(), out);
-                self.sessions.insert(*id, Box::new(session));
+    fn consume(&mut self, input: &Input, random: &mut fastrand::Rng, sink: &mut Sink) {
+        let (Self { sessions, .. }, out) = (&mut *self, &mut *sink.out);
+        match *input {
+            Input::Join { session: id, ref client, holder } => {
+                let binding = Binding(random.u64(1..1 << 53));
+                let mut session = Session::new(id, client.clone(), binding, holder, &sessions.feed);
+                session.heard_here = sink.is_live;
+                session.tell(&sessions.feed, session.attached(), out);
+                sessions.all.insert(id, Box::new(session));
             }
-            Input::Send { session, seq, .. } => {
-                self.sessions.get_mut(session).into_iter().for_each(|it| it.ran = *seq);
+            Input::Send { session, seq, .. } => sessions.with(session, |it, _| it.ran = seq),
+            Input::Leave { session, ref why } => {
+                sessions.with(session, |it, feed| it.abandon(feed, why.clone(), out));
             }
-            Input::Leave { session: id, why } => {
-                if let Some(session) = self.sessions.get_mut(id) {
-                    session.abandon(*id, why.clone(), out);
-                }
+            Input::Away(session, sweeps) => sessions.with(session, |it, _| it.away = Some(sweeps)),
+            Input::Back(session) => sessions.with(session, |it, feed| {
+                it.away = None;
+                // This shows the gateway whether it missed a broadcast since it attached.
+                it.tell(feed, News::Ack, out);
+            }),
+            Input::Letter(ref letter) => {
+                let (letters, mut post) = self.post(sink.key, out);
+                letters.ran(&mut post, letter);
             }
-            Input::Letter(letter) => self.letters.ran(&self.address, letter, out),
             Input::Timer(id) => {
-                if let Some(mut timer) = self.take_timer(*id)
+                if let Some(mut timer) = self.take_timer(id)
                     && let Some(every) = timer.every
                 {
                     // Counting from when it was due, so that a pause skips no firing.
                     timer.due = timer.due + every.max(SHORTEST_PERIOD);
-                    self.set_timer(*id, timer);
+                    self.set_timer(id, timer);
                 }
             }
-            Input::EffectDone { effect, .. } => _ = self.effects.remove(effect),
-            Input::CloseStream(to) => self.letters.close(&self.address, *to, out),
+            Input::EffectDone { effect, .. } => _ = self.effects.remove(&effect),
+            Input::CloseStream(to) => {
+                let (letters, mut post) = self.post(sink.key, out);
+                letters.close(&mut post, to);
+            }
+            Input::End => {}
         }
     }
 
-    fn perform(&mut self, output: Output, random: &mut fastrand::Rng, out: &mut Vec<Outgoing>) {
+    fn perform(&mut self, output: Output, random: &mut fastrand::Rng, sink: &mut Sink) {
         match output {
-            Output::Tell { to, message } => {
-                self.letters.write(&self.address, to, Content::Tell(message), random, out);
-            }
+            Output::Tell { to, message } => self.write(to, Content::Tell(message), random, sink),
             Output::Ask { to, message, then } => {
-                self.letters.write(&self.address, to, Content::Ask { message, then }, random, out);
+                self.write(to, Content::Ask { message, then }, random, sink);
             }
             Output::Push { session, message } => {
-                self.deliver(session, Delivery::Push(message), out)
+                self.sessions.deliver(session, Delivery::Push(message), sink.out);
             }
-            Output::Broadcast(message) => session::broadcast(&mut self.sessions, message, out),
-            Output::Close { session: id, reason } => {
-                if let Some(session) = self.sessions.get_mut(&id) {
-                    session.close(id, Failure::new(Code::Ended, reason), out);
-                }
+            Output::Broadcast(message) if sink.is_live => {
+                self.sessions.broadcast(message, sink.out)
             }
+            Output::Broadcast(message) => self.sessions.keep_broadcast(message),
+            Output::Close { session, reason } => self.sessions.with(session, |it, feed| {
+                it.close(feed, Failure::new(Code::Ended, reason), sink.out);
+            }),
             Output::SetTimer { id, after, every, message } => {
                 self.set_timer(id, Box::new(Timer { due: self.time + after, every, message }));
             }
             Output::CancelTimer(id) => _ = self.take_timer(id),
             Output::Effect { id: effect, work } => {
-                self.effects.insert(effect, work.clone());
-                out.push(Outgoing::Effect { address: self.address.clone(), effect, work });
+                self.effects.insert(effect, Effect { work: work.clone(), is_awaited: true });
+                sink.out.push(Outgoing::Effect { address: self.address.clone(), effect, work });
             }
             Output::End => {
                 self.started = false;
-                (self.timers, self.schedule, self.effects) = Default::default();
-                for (&id, session) in &mut self.sessions {
-                    session.close(id, Failure::new(Code::Ended, "the actor ended"), out);
-                }
+                (self.timers, self.schedule) = Default::default();
+                self.effects.values_mut().for_each(|effect| effect.is_awaited = false);
+                self.sessions.close_all(&Failure::new(Code::Ended, "the actor ended"), sink.out);
             }
         }
     }
@@ -179,15 +199,15 @@ impl Ledger {
         input: Input,
         answer: Result<Bytes, Failure>,
         random: &mut fastrand::Rng,
-        out: &mut Vec<Outgoing>,
+        sink: &mut Sink,
     ) {
         match input {
-            Input::Send { session: id, seq: to, ask, .. } => match answer {
-                Err(why) => self.deliver(id, Delivery::Failed { to, why }, out),
-                Ok(body) if ask => self.deliver(id, Delivery::Answer { to, body }, out),
-                Ok(_) => {
-                    self.sessions.get(&id).into_iter().for_each(|it| it.tell(id, News::Ack, out))
+            Input::Send { session, seq: to, ask, .. } => match answer {
+                Err(why) => self.sessions.deliver(session, Delivery::Failed { to, why }, sink.out),
+                Ok(body) if ask => {
+                    self.sessions.deliver(session, Delivery::Answer { to, body }, sink.out);
                 }
+                Ok(_) => self.sessions.with(session, |it, feed| it.tell(feed, News::Ack, sink.out)),
             },
             Input::Letter(Letter { from, content, .. }) => {
                 let reply = match (content, answer) {
@@ -197,17 +217,21 @@ impl Ledger {
                     }
                     _ => return,
                 };
-                self.letters.write(&self.address, from, reply, random, out);
+                self.write(from, reply, random, sink);
             }
             _ => {}
         }
     }
 
-    fn deliver(&mut self, id: SessionId, delivery: Delivery, out: &mut Vec<Outgoing>) {
-        if let Some(session) = self.sessions.get_mut(&id).filter(|it| it.is_open()) {
-            let receipt = session.keep(id, delivery.clone());
-            out.push(Outgoing::news(session.holder.node, receipt, News::Deliver(delivery)));
-        }
+    fn write(
+        &mut self,
+        to: Address,
+        content: Content,
+        random: &mut fastrand::Rng,
+        sink: &mut Sink,
+    ) {
+        let (letters, mut post) = self.post(sink.key, sink.out);
+        letters.write(&mut post, to, content, random);
     }
 
     fn set_timer(&mut self, id: TimerId, timer: Box<Timer>) {

@@ -8,18 +8,30 @@ use std::collections::{BTreeMap, VecDeque};
 use decant_wire::Address;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{ActorId, StreamId};
+use crate::ids::{ActorId, AddressKey, StreamId};
 use crate::mail::{Content, Letter, Mail, Outgoing};
 
 /// What one stream may have on its way, and so in its receiver's mailbox.
 const WINDOW_BYTES: usize = 256 << 10;
 
+type OutletId = (ActorId, StreamId);
+
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Letters {
+pub(super) struct Letters {
     inlets: BTreeMap<StreamId, Inlet>,
-    outlets: BTreeMap<(ActorId, StreamId), Box<Outlet>>,
+    outlets: BTreeMap<OutletId, Box<Outlet>>,
     /// The weight of all unacknowledged letters.
-    pub(crate) unacked_bytes: usize,
+    pub(super) unacked_bytes: usize,
+    /// Whether a stream has ended since the last snapshot, which would say its goodbye again.
+    #[serde(skip)]
+    pub(super) ended_a_stream: bool,
+}
+
+/// Who sends, and where its mail goes.
+pub(super) struct Post<'a> {
+    pub(super) me: &'a Address,
+    pub(super) key: AddressKey,
+    pub(super) out: &'a mut Vec<Outgoing>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -28,15 +40,16 @@ struct Inlet {
     ran: u64,
     #[serde(skip)]
     queued: u64,
-    /// Sweeps since the goodbye. Until they are many, a late copy of letter 1 may still come.
+    /// Sweeps since the goodbye. Until they are many, a late copy of a letter may still come.
     closed_sweeps: Option<u32>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Outlet {
+struct Outlet {
     to: Address,
     acked: u64,
     unacked: VecDeque<Content>,
+    unacked_bytes: usize,
     closed: bool,
     idle_sweeps: u32,
     /// How many of `unacked` are on their way, and their weight.
@@ -44,7 +57,7 @@ pub(crate) struct Outlet {
     in_flight: (usize, usize),
     /// Ticks since the receiver last acknowledged anything.
     #[serde(skip)]
-    pub(crate) stalled_ticks: u32,
+    stalled_ticks: u32,
 }
 
 impl Letters {
@@ -52,132 +65,144 @@ impl Letters {
         self.inlets.is_empty() && self.outlets.is_empty()
     }
 
-    /// Whether a letter is the next of its stream. One that ran already is acknowledged again.
-    pub(super) fn admit(&mut self, me: &Address, letter: &Letter, out: &mut Vec<Outgoing>) -> bool {
-        let Some(inlet) = self.inlets.get_mut(&letter.stream) else {
-            if letter.seq == 1 {
-                self.inlets.insert(letter.stream, Inlet { queued: 1, ..Inlet::default() });
-            } else if matches!(letter.content, Content::Goodbye) {
-                out.push(acknowledgement(me, letter, letter.seq));
-            }
-            return letter.seq == 1;
-        };
-        if letter.seq <= inlet.ran {
-            out.push(acknowledgement(me, letter, inlet.ran));
+    pub(super) fn has_outlets(&self) -> bool {
+        !self.outlets.is_empty()
+    }
+
+    /// The receivers that have left `limit` bytes or more unacknowledged.
+    pub(super) fn backlogged(&self, limit: usize) -> Vec<Address> {
+        if self.unacked_bytes < limit {
+            return Vec::new();
         }
-        let is_next = letter.seq == inlet.queued.max(inlet.ran) + 1;
+        let full = self.outlets.values().filter(|outlet| outlet.unacked_bytes >= limit);
+        full.map(|outlet| outlet.to.clone()).collect()
+    }
+
+    /// Whether a letter is the next of its stream. One that ran already is acknowledged again.
+    pub(super) fn admit(&mut self, post: &mut Post, letter: &Letter) -> bool {
+        if !self.inlets.contains_key(&letter.stream) {
+            if matches!(letter.content, Content::Goodbye) {
+                post.acknowledge(letter, letter.seq);
+                return false;
+            } else if letter.seq != letter.acked + 1 {
+                return false;
+            }
+        }
+        let inlet = self.inlets.entry(letter.stream).or_default();
+        if letter.seq <= inlet.ran {
+            post.acknowledge(letter, inlet.ran);
+        }
+        // The sender is only ever ahead of `ran` if an operator has given up this actor's turns.
+        let is_next = letter.seq == inlet.queued.max(inlet.ran).max(letter.acked) + 1;
         if is_next {
             inlet.queued = letter.seq;
         }
         is_next
     }
 
-    pub(super) fn ran(&mut self, me: &Address, letter: &Letter, out: &mut Vec<Outgoing>) {
+    pub(super) fn ran(&mut self, post: &mut Post, letter: &Letter) {
         let inlet = self.inlets.entry(letter.stream).or_default();
         inlet.ran = letter.seq;
         inlet.closed_sweeps = matches!(letter.content, Content::Goodbye).then_some(0);
-        out.push(acknowledgement(me, letter, letter.seq));
+        post.acknowledge(letter, letter.seq);
+    }
+
+    /// Forgets which letters were in the mailbox, so that their resends are let in.
+    pub(super) fn forget_queued(&mut self) {
+        self.inlets.retain(|_, inlet| inlet.ran > 0);
+        self.inlets.values_mut().for_each(|inlet| inlet.queued = 0);
     }
 
     pub(super) fn write(
         &mut self,
-        me: &Address,
+        post: &mut Post,
         to: Address,
         content: Content,
         random: &mut fastrand::Rng,
-        out: &mut Vec<Outgoing>,
     ) {
-        let receiver = ActorId::of(&to);
-        let key = self.open_stream(receiver).unwrap_or((receiver, StreamId(random.u64(..))));
-        let outlet = self.outlets.entry(key).or_insert_with(|| Box::new(Outlet::new(to)));
-        self.unacked_bytes += content.weight();
-        outlet.unacked.push_back(content);
+        let receiver = post.key.id_of(&to);
+        let id = self.open_stream(receiver).unwrap_or((receiver, StreamId(random.u64(..))));
+        let outlet = self.outlets.entry(id).or_insert_with(|| Box::new(Outlet::new(to)));
         outlet.idle_sweeps = 0;
-        outlet.send(me, key, out);
+        self.unacked_bytes += outlet.push(post, id, content);
     }
 
-    pub(super) fn close(&mut self, me: &Address, receiver: ActorId, out: &mut Vec<Outgoing>) {
-        let Some(key) = self.open_stream(receiver) else { return };
-        // All were acknowledged when this was logged, though a replay hasn't heard so.
-        self.acknowledge(me, key, u64::MAX, out);
-        if let Some(outlet) = self.outlets.get_mut(&key) {
-            self.unacked_bytes += Content::Goodbye.weight();
-            outlet.unacked.push_back(Content::Goodbye);
+    pub(super) fn close(&mut self, post: &mut Post, receiver: ActorId) {
+        let Some(id) = self.open_stream(receiver) else { return };
+        // All were acknowledged when this was logged, though a restored actor hasn't heard so.
+        self.acknowledge(post, id, u64::MAX);
+        if let Some(outlet) = self.outlets.get_mut(&id) {
             outlet.closed = true;
-            outlet.send(me, key, out);
+            self.unacked_bytes += outlet.push(post, id, Content::Goodbye);
         }
     }
 
-    pub(super) fn acknowledge(
-        &mut self,
-        me: &Address,
-        key: (ActorId, StreamId),
-        upto: u64,
-        out: &mut Vec<Outgoing>,
-    ) {
-        let Some(outlet) = self.outlets.get_mut(&key) else { return };
+    pub(super) fn acknowledge(&mut self, post: &mut Post, id: OutletId, upto: u64) {
+        let Some(outlet) = self.outlets.get_mut(&id) else { return };
         while outlet.acked < upto
             && let Some(content) = outlet.unacked.pop_front()
         {
-            let (count, bytes) = outlet.in_flight;
-            outlet.in_flight = (count.saturating_sub(1), bytes.saturating_sub(content.weight()));
+            let ((count, bytes), weight) = (outlet.in_flight, content.weight());
+            outlet.in_flight = (count.saturating_sub(1), bytes.saturating_sub(weight));
             (outlet.acked, outlet.stalled_ticks) = (outlet.acked + 1, 0);
-            self.unacked_bytes -= content.weight();
+            outlet.unacked_bytes -= weight;
+            self.unacked_bytes -= weight;
         }
-        outlet.send(me, key, out);
+        outlet.send(post, id);
         if outlet.closed && outlet.unacked.is_empty() {
-            self.outlets.remove(&key);
+            self.outlets.remove(&id);
+            self.ended_a_stream = true;
         }
     }
 
-    /// Sends again the unacknowledged letters of each stream that `wanted` picks.
-    pub(crate) fn resend(
+    /// Sends again the unacknowledged letters of each stream that `wanted` picks, given its
+    /// receiver and its count of silent ticks.
+    pub(super) fn resend(
         &mut self,
-        me: &Address,
-        out: &mut Vec<Outgoing>,
-        mut wanted: impl FnMut((ActorId, &mut Outlet)) -> bool,
+        post: &mut Post,
+        mut wanted: impl FnMut(ActorId, &mut u32) -> bool,
     ) {
-        for (&key, outlet) in self.outlets.iter_mut().filter(|(_, it)| !it.unacked.is_empty()) {
-            if wanted((key.0, outlet)) {
+        for (&id, outlet) in self.outlets.iter_mut().filter(|(_, it)| !it.unacked.is_empty()) {
+            if wanted(id.0, &mut outlet.stalled_ticks) {
                 outlet.in_flight = (0, 0);
-                outlet.send(me, key, out);
+                outlet.send(post, id);
             }
         }
     }
 
     /// Ages the streams by a sweep, and returns the receivers of those that have been idle for
-    /// `patience` sweeps. Closed streams are forgotten after as many.
-    pub(super) fn sweep(&mut self, patience: u32) -> Vec<ActorId> {
+    /// `idle_for` sweeps. Closed streams are forgotten after `patience`.
+    pub(super) fn sweep(&mut self, idle_for: u32, patience: u32) -> Vec<ActorId> {
         self.inlets.retain(|_, inlet| {
             inlet.closed_sweeps.iter_mut().for_each(|sweeps| *sweeps += 1);
             inlet.closed_sweeps.is_none_or(|sweeps| sweeps <= patience)
         });
         if self.is_empty() {
-            *self = Self::default();
+            (self.inlets, self.outlets) = Default::default();
         }
         self.outlets.values_mut().for_each(|outlet| outlet.idle_sweeps += 1);
-        let idle = self.outlets.iter().filter(|(_, it)| it.idle_sweeps > patience && !it.closed);
+        let idle = self.outlets.iter().filter(|(_, it)| it.idle_sweeps > idle_for && !it.closed);
         idle.map(|((receiver, _), _)| *receiver).collect()
     }
 
     /// Whether there is an open stream to `receiver`, and all on it is acknowledged.
     pub(super) fn can_close(&self, receiver: ActorId) -> bool {
-        self.open_stream(receiver).is_some_and(|key| self.outlets[&key].unacked.is_empty())
+        self.open_stream(receiver).is_some_and(|id| self.outlets[&id].unacked.is_empty())
     }
 
-    fn open_stream(&self, receiver: ActorId) -> Option<(ActorId, StreamId)> {
+    fn open_stream(&self, receiver: ActorId) -> Option<OutletId> {
         let mut streams = self.outlets.range((receiver, StreamId(0))..=(receiver, StreamId(!0)));
-        streams.find(|(_, outlet)| !outlet.closed).map(|(key, _)| *key)
+        streams.find(|(_, outlet)| !outlet.closed).map(|(id, _)| *id)
     }
 }
 
 impl Outlet {
     fn new(to: Address) -> Self {
-        let unacked = VecDeque::with_capacity(1);
         Self {
             to,
             acked: 0,
-            unacked,
+            unacked: VecDeque::with_capacity(1),
+            unacked_bytes: 0,
             closed: false,
             idle_sweeps: 0,
             in_flight: (0, 0),
@@ -185,25 +210,33 @@ impl Outlet {
         }
     }
 
+    /// Adds a letter, and returns its weight.
+    fn push(&mut self, post: &mut Post, id: OutletId, content: Content) -> usize {
+        let weight = content.weight();
+        self.unacked_bytes += weight;
+        self.unacked.push_back(content);
+        self.send(post, id);
+        weight
+    }
+
     /// Sends as many waiting letters as the window takes.
-    fn send(
-        &mut self,
-        me: &Address,
-        (receiver, stream): (ActorId, StreamId),
-        out: &mut Vec<Outgoing>,
-    ) {
+    fn send(&mut self, post: &mut Post, (receiver, stream): OutletId) {
         while self.in_flight.1 < WINDOW_BYTES
             && let Some(content) = self.unacked.get(self.in_flight.0)
         {
             self.in_flight = (self.in_flight.0 + 1, self.in_flight.1 + content.weight());
-            let seq = self.acked + self.in_flight.0 as u64;
-            let letter = Letter { from: me.clone(), stream, seq, content: content.clone() };
-            out.push(Outgoing::ToActor(receiver, Mail::Letter { to: self.to.clone(), letter }));
+            let (acked, seq) = (self.acked, self.acked + self.in_flight.0 as u64);
+            let (from, content) = (post.me.clone(), content.clone());
+            let letter = Letter { from, stream, seq, acked, content };
+            let mail = Mail::Letter { to: self.to.clone(), letter };
+            post.out.push(Outgoing::ToActor(receiver, mail));
         }
     }
 }
 
-fn acknowledgement(me: &Address, letter: &Letter, upto: u64) -> Outgoing {
-    let mail = Mail::LettersRan { by: ActorId::of(me), stream: letter.stream, upto };
-    Outgoing::ToActor(ActorId::of(&letter.from), mail)
+impl Post<'_> {
+    fn acknowledge(&mut self, letter: &Letter, upto: u64) {
+        let mail = Mail::LettersRan { by: self.key.id_of(self.me), stream: letter.stream, upto };
+        self.out.push(Outgoing::ToActor(self.key.id_of(&letter.from), mail));
+    }
 }

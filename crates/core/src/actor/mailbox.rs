@@ -7,193 +7,212 @@ use std::collections::VecDeque;
 
 use decant_wire::{Code, Failure};
 
-use super::session::{self, Holder};
-use super::{Actor, Input};
-use crate::ids::{ActorId, Generation, NodeId};
-use crate::mail::{Envelope, Mail, Outgoing, SessionMail};
+use super::session::Holder;
+use super::sessions::expired;
+use super::turn::{Entry, Input, TurnRecord};
+use super::{Actor, Halt, Report};
+use crate::encoding::encode_into;
+use crate::ids::{ActorId, AddressKey, Generation, NodeId, SessionId};
+use crate::mail::{Content, Envelope, Letter, Mail, SessionMail};
 use crate::time::WallTime;
 
-/// With this much unacknowledged by other actors, an actor stops taking messages from clients.
-const CONGESTED_BYTES: usize = 1 << 20;
-/// It takes letters and timers all the same, or two actors that flood each other would deadlock;
-/// but only as fast as its own letters leave, and this much more in a tick.
-const TRICKLE_BYTES: usize = 16 << 10;
-
 #[derive(Debug, Default)]
-pub(crate) struct Mailbox {
+pub(super) struct Mailbox {
     from_clients: VecDeque<Input>,
-    from_within: VecDeque<Input>,
-    /// How far above [`CONGESTED_BYTES`] the actor may go just now.
-    leeway: usize,
+    pub(super) from_within: VecDeque<Input>,
     /// Timers, clients and the rest take turns at going first.
     rotation: u8,
 }
 
-pub(crate) enum Next {
-    Run(Input),
-    /// Something waits, but the actor's own letters must leave first.
-    Congested,
-    Idle,
-}
-
 impl Mailbox {
-    pub(crate) fn len(&self) -> usize {
+    pub(super) fn len(&self) -> usize {
         self.from_clients.len() + self.from_within.len()
+    }
+
+    /// Puts an input back, to run before all others of its kind. A timer is still due anyway.
+    pub(super) fn put_back(&mut self, input: Input) {
+        match input {
+            Input::Timer(_) => {}
+            Input::Letter(_) | Input::EffectDone { .. } | Input::CloseStream(_) => {
+                self.from_within.push_front(input);
+            }
+            _ => self.from_clients.push_front(input),
+        }
+    }
+
+    /// Queues what happened to sessions, in order with their clients' messages.
+    pub(super) fn extend(&mut self, inputs: Vec<Input>) {
+        self.from_clients.extend(inputs);
     }
 }
 
 impl Actor {
-    pub(crate) fn receive(
-        &mut self,
-        Envelope { via, mail, .. }: Envelope,
-        out: &mut Vec<Outgoing>,
-    ) {
-        let Self { ledger, mailbox, .. } = self;
-        ledger.changed_between_turns = true;
+    pub(super) fn receive(&mut self, key: AddressKey, envelope: Envelope, report: &mut Report) {
+        if !self.takes(&envelope, report) {
+            return;
+        }
+        let Envelope { via, mail, .. } = envelope;
+        let (letters, mut post) = self.ledger.post(key, &mut report.outputs);
         match mail {
-            Mail::Join { session: id, epoch, client, .. } => {
+            Mail::Join { session, epoch, client, .. } => {
                 let holder = Holder { node: via, epoch };
-                mailbox.from_clients.push_back(Input::Join { session: id, client, holder });
+                self.mailbox.from_clients.push_back(Input::Join { session, client, holder });
             }
-            Mail::Session(id, _, mail) => {
-                let Some(session) = ledger.sessions.get_mut(&id) else { return };
-                match mail {
-                    SessionMail::Attach { epoch, delivered, received } => {
-                        session.hear(received);
-                        session.attach(id, Holder { node: via, epoch }, delivered, out);
-                    }
-                    SessionMail::Send { seq, received, ask, message } => {
-                        session.hear(received);
-                        if seq == session.taken() + 1 {
-                            session.queued = seq;
-                            let input = Input::Send { session: id, seq, ask, message };
-                            mailbox.from_clients.push_back(input);
-                        }
-                    }
-                    SessionMail::Received(received) => session.hear(received),
-                    SessionMail::Leave => {
-                        let why = Failure::new(Code::Left, "the client left");
-                        mailbox.from_clients.push_back(Input::Leave { session: id, why });
-                    }
-                }
-            }
+            Mail::Session(id, _, mail) => self.receive_from_gateway(id, via, mail, report),
             Mail::Letter { letter, .. } => {
-                if ledger.letters.admit(&ledger.address, &letter, out) {
-                    mailbox.from_within.push_back(Input::Letter(letter));
+                if letters.admit(&mut post, &letter) {
+                    self.mailbox.from_within.push_back(Input::Letter(letter));
                 }
             }
             Mail::LettersRan { by, stream, upto } => {
-                ledger.letters.acknowledge(&ledger.address, (by, stream), upto, out);
+                letters.acknowledge(&mut post, (by, stream), upto);
             }
             Mail::EffectDone { effect, result } => {
-                mailbox.from_within.push_back(Input::EffectDone { effect, result });
+                self.mailbox.from_within.push_back(Input::EffectDone { effect, result });
             }
         }
     }
 
-    /// What to tell the sender of mail that `actor` can't take, if there is such an actor at all.
-    pub(crate) fn refusal(actor: Option<&Self>, envelope: &Envelope) -> Option<Outgoing> {
-        let (id, binding) = match envelope.mail {
-            Mail::Join { session, .. } => (session, None),
-            Mail::Session(session, binding, _) => (session, Some(binding)),
-            _ => return None,
+    /// Whether the actor can take this mail. If not, a gateway is told why, unless waiting may help.
+    fn takes(&self, envelope: &Envelope, report: &mut Report) -> bool {
+        let Some((id, binding)) = envelope.session() else {
+            return self.halt().is_none() || matches!(envelope.mail, Mail::LettersRan { .. });
         };
-        let known = actor.and_then(|actor| actor.ledger.sessions.get(&id)).map(|it| it.binding);
-        let why = match actor.and_then(|actor| actor.halted.as_deref()) {
-            Some(reason) => Failure::new(Code::Halted, reason),
-            None if binding.is_none() || binding == known => return None,
-            None => expired(),
+        let known = self.ledger.sessions.get(id).filter(|it| Some(it.binding) == binding);
+        let why = match self.halt() {
+            Some(Halt::WaitsForVersion(_)) => return false,
+            Some(halt) => Failure::new(Code::Halted, format!("{}: {halt}", self.ledger.address)),
+            None if binding.is_some() && known.is_none() => expired(),
+            None => return true,
         };
-        Some(session::refusal(id, envelope.via, binding, why))
+        report.refusals.extend(envelope.refusal(known.map_or(0, |session| session.ran), why));
+        false
     }
 
-    pub(crate) fn next_input(&mut self, now: WallTime, out: &mut Vec<Outgoing>) -> Next {
+    fn receive_from_gateway(
+        &mut self,
+        id: SessionId,
+        via: NodeId,
+        mail: SessionMail,
+        report: &mut Report,
+    ) {
+        let queue = &mut self.mailbox.from_clients;
+        let sessions = &mut self.ledger.sessions;
+        match mail {
+            SessionMail::Attach { epoch, delivered, received } => {
+                sessions.with(id, |session, feed| session.hear(feed, received));
+                self.attach(id, Holder { node: via, epoch }, delivered, report);
+            }
+            SessionMail::Send { seq, received, ask, message } => {
+                sessions.with(id, |session, feed| {
+                    session.hear(feed, received);
+                    if seq == session.taken() + 1 {
+                        session.queued = seq;
+                        queue.push_back(Input::Send { session: id, seq, ask, message });
+                    }
+                });
+            }
+            SessionMail::Received(received) => {
+                sessions.with(id, |session, feed| session.hear(feed, received));
+            }
+            SessionMail::Away(epoch) => sessions.with(id, |session, _| {
+                if epoch >= session.holder.epoch {
+                    session.going_away = true;
+                    queue.push_back(Input::Away(id, 0));
+                }
+            }),
+            SessionMail::Leave => {
+                let why = Failure::new(Code::Left, "the client left");
+                queue.push_back(Input::Leave { session: id, why });
+            }
+        }
+    }
+
+    fn attach(&mut self, id: SessionId, by: Holder, delivered: u64, report: &mut Report) {
+        self.ledger.sessions.with(id, |session, feed| {
+            let before = session.holder;
+            if !session.attach(feed, by, delivered, &mut report.outputs) {
+                return;
+            }
+            if by != before && session.is_open() {
+                encode_into(&mut report.entries, &Entry::Holder(id, by));
+            }
+            if std::mem::take(&mut session.going_away) || session.away.is_some() {
+                self.mailbox.from_clients.push_back(Input::Back(id));
+            }
+        });
+    }
+
+    pub(super) fn next_input(&mut self, now: WallTime, report: &mut Report) -> Option<Input> {
         let timer = self.ledger.next_timer().filter(|(due, _)| *due <= now);
         loop {
-            let Self { ledger, mailbox, .. } = self;
-            if self.halted.is_some() || (mailbox.len() == 0 && timer.is_none()) {
-                return Next::Idle;
-            }
-            let excess = ledger.letters.unacked_bytes.checked_sub(CONGESTED_BYTES);
-            match excess {
-                None => mailbox.leeway = 0,
-                Some(excess) if excess >= mailbox.leeway => return Next::Congested,
-                Some(_) => {}
-            }
+            let mailbox = &mut self.mailbox;
             mailbox.rotation = (mailbox.rotation + 1) % 3;
             let input = (0..3).find_map(|step| match (mailbox.rotation + step) % 3 {
                 0 => timer.map(|(_, id)| Input::Timer(id)),
                 1 => mailbox.from_within.pop_front(),
-                _ if excess.is_none() => mailbox.from_clients.pop_front(),
-                _ => None,
-            });
-            match input {
-                None => return Next::Congested,
-                Some(input) if self.still_applies(&input, out) => return Next::Run(input),
-                Some(_) => {}
+                _ => mailbox.from_clients.pop_front(),
+            })?;
+            if self.still_applies(&input, report) {
+                return Some(input);
             }
         }
+    }
+
+    /// The next message, if it can run before the ledger has booked the turns in `group`.
+    pub(super) fn next_in_group(&mut self, group: &[TurnRecord]) -> Option<Input> {
+        let can_run = |input: &Input| match *input {
+            Input::Send { session: id, seq, .. } => {
+                let last_in_group = group.iter().rev().find_map(|turn| match turn.input {
+                    Input::Send { session, seq, .. } if session == id => Some(seq),
+                    _ => None,
+                });
+                let session = self.ledger.sessions.get(id).filter(|it| it.is_open());
+                session.is_some_and(|it| last_in_group.unwrap_or(it.ran) + 1 == seq)
+            }
+            Input::Letter(Letter { ref content, .. }) => {
+                matches!(content, Content::Tell(_) | Content::Ask { .. })
+            }
+            _ => false,
+        };
+        let Mailbox { from_clients, from_within, .. } = &mut self.mailbox;
+        let mut queues = [from_clients, from_within];
+        queues.rotate_left(group.len() % 2);
+        queues.into_iter().find(|queue| queue.front().is_some_and(can_run))?.pop_front()
     }
 
     /// Whether an input is still worth a turn, after those that ran since it was queued.
-    fn still_applies(&mut self, input: &Input, out: &mut Vec<Outgoing>) -> bool {
-        let ledger = &mut self.ledger;
-        match input {
+    fn still_applies(&mut self, input: &Input, report: &mut Report) -> bool {
+        let open = |id| self.ledger.sessions.get(id).filter(|it| it.is_open());
+        match *input {
             Input::Join { session: id, holder, .. } => {
-                let Some(session) = ledger.sessions.get_mut(id) else { return true };
-                session.hear(0);
-                session.attach(*id, *holder, 0, out);
+                if self.ledger.sessions.get(id).is_none() {
+                    return true;
+                }
+                self.ledger.sessions.with(id, |session, feed| session.hear(feed, 0));
+                self.attach(id, holder, 0, report);
                 false
             }
-            Input::Send { session, seq, .. } => {
-                ledger.sessions.get(session).is_some_and(|it| it.is_open() && it.ran + 1 == *seq)
+            Input::Send { session, seq, .. } => open(session).is_some_and(|it| it.ran + 1 == seq),
+            Input::Leave { session, ref why } if why.code == Code::TooSlow => {
+                // A closed session that hoards deliveries must give them up too.
+                let (feed, found) = (&self.ledger.sessions.feed, self.ledger.sessions.get(session));
+                found.is_some_and(|it| it.unread_bytes(feed) > 0)
             }
-            Input::Leave { session, .. } => {
-                ledger.sessions.get(session).is_some_and(|it| it.is_open())
-            }
-            Input::EffectDone { effect, .. } => ledger.effects.contains_key(effect),
-            Input::CloseStream(receiver) => ledger.letters.can_close(*receiver),
-            Input::Letter(_) | Input::Timer(_) => true,
+            Input::Leave { session, .. } => open(session).is_some(),
+            Input::Away(session, _) => open(session).is_some_and(|it| it.away.is_none()),
+            Input::Back(session) => open(session).is_some_and(|it| it.away.is_some()),
+            Input::EffectDone { effect, .. } => self.ledger.effects.contains_key(&effect),
+            Input::CloseStream(receiver) => self.ledger.letters.can_close(receiver),
+            Input::Letter(_) | Input::Timer(_) | Input::End => true,
         }
     }
 
-    /// Lets a congested actor get a little further behind.
-    pub(crate) fn trickle(&mut self) {
-        let excess = self.ledger.letters.unacked_bytes.saturating_sub(CONGESTED_BYTES);
-        self.mailbox.leeway = excess + TRICKLE_BYTES;
-    }
-
-    /// Ends, before anything else runs, the sessions whose clients have too much unread.
-    pub(crate) fn shed_slow_clients(&mut self, limit: usize) {
-        for (&session, _) in self.ledger.sessions.iter().filter(|(_, it)| it.is_too_slow(limit)) {
-            let why = Failure::new(Code::TooSlow, format!("over {limit} bytes were left unread"));
-            self.mailbox.from_within.push_front(Input::Leave { session, why });
-        }
-    }
-
-    /// Ages sessions and streams, and ends those that have been silent for `patience` sweeps.
-    pub(crate) fn expire(&mut self, patience: u32) {
-        let Self { ledger, mailbox, .. } = self;
-        ledger.changed_between_turns |= !ledger.sessions.is_empty() || !ledger.letters.is_empty();
-        ledger.sessions.retain(|&id, session| {
-            session.silent_sweeps += 1;
-            let silent = session.silent_sweeps > patience;
-            if silent && session.is_open() {
-                mailbox.from_within.push_back(Input::Leave { session: id, why: expired() });
-                session.silent_sweeps = 0;
-                return true;
-            }
-            !silent
-        });
-        if ledger.sessions.is_empty() {
-            ledger.sessions = Default::default();
-        }
-        mailbox
-            .from_within
-            .extend(ledger.letters.sweep(patience).into_iter().map(Input::CloseStream));
-        if mailbox.len() == 0 {
-            *mailbox = Mailbox::default();
-        }
+    /// Drops all that waits. Its senders still have it.
+    pub(super) fn empty_mailbox(&mut self) {
+        self.mailbox = Mailbox::default();
+        self.ledger.letters.forget_queued();
+        self.ledger.sessions.all.values_mut().for_each(|session| session.queued = 0);
     }
 
     /// What is queued, as mail for a new owner. What came from the actor itself will come again.
@@ -205,12 +224,12 @@ impl Actor {
     ) -> Vec<Envelope> {
         let as_mail = |input: &Input| {
             Some(match input.clone() {
-                Input::Join { session, client, holder: Holder { node, epoch } } => (
-                    node,
-                    Mail::Join { session, epoch, actor: self.ledger.address.clone(), client },
-                ),
+                Input::Join { session, client, holder: Holder { node, epoch } } => {
+                    let actor = self.ledger.address.clone();
+                    (node, Mail::Join { session, epoch, actor, client })
+                }
                 Input::Send { session: id, seq, ask, message } => {
-                    let session = self.ledger.sessions.get(&id)?;
+                    let session = self.ledger.sessions.get(id)?;
                     let send = SessionMail::Send { seq, received: 0, ask, message };
                     (session.holder.node, Mail::Session(id, session.binding, send))
                 }
@@ -218,17 +237,11 @@ impl Actor {
                     (me, Mail::Letter { to: self.ledger.address.clone(), letter })
                 }
                 Input::EffectDone { effect, result } => (me, Mail::EffectDone { effect, result }),
-                Input::Leave { .. } | Input::Timer(_) | Input::CloseStream(_) => return None,
+                _ => return None,
             })
         };
         let queued = self.mailbox.from_clients.iter().chain(&self.mailbox.from_within);
-        queued
-            .filter_map(as_mail)
-            .map(|(via, mail)| Envelope { to, via, generation, mail })
-            .collect()
+        let envelope = |(via, mail)| Envelope { to, via, generation, mail };
+        queued.filter_map(as_mail).map(envelope).collect()
     }
-}
-
-fn expired() -> Failure {
-    Failure::new(Code::Expired, "the session expired; join again")
 }

@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use decant_wire::{Failure, Message};
+use decant_wire::{Address, Failure, Message};
 use serde::{Deserialize, Serialize};
 
 use super::ledger::Ledger;
 use super::session::Holder;
-use crate::api::game::{Call, Client, Instance, Output, Sender, Turn};
+use crate::api::game::{Call, Client, Output, Sender};
 use crate::ids::{ActorId, EffectId, Generation, SessionId, TimerId};
-use crate::log::encode_into;
 use crate::mail::{Content, Letter};
 use crate::time::WallTime;
 
@@ -32,6 +31,9 @@ pub(crate) enum Input {
         session: SessionId,
         why: Failure,
     },
+    /// The client has dropped out, and has been silent for this many sweeps already.
+    Away(SessionId, u32),
+    Back(SessionId),
     Letter(Letter),
     Timer(TimerId),
     EffectDone {
@@ -40,28 +42,46 @@ pub(crate) enum Input {
     },
     /// The stream to this actor is idle and wholly acknowledged, so its counters can go.
     CloseStream(ActorId),
+    /// An operator ends the actor. No handler runs.
+    End,
 }
 
-/// All else that a turn can see.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Moment {
-    pub(crate) time: WallTime,
-    #[serde(with = "postcard::fixint::le")]
-    pub(crate) seed: u64,
-    pub(crate) node: Arc<str>,
-    pub(crate) generation: Generation,
+/// One change to an actor, as the log keeps it. An actor is its snapshot and the entries since.
+#[derive(Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "an entry lives only while it is written or read")]
+pub(crate) enum Entry<'a> {
+    Turn(TurnRecord),
+    /// The game's state after the turns so far, as a delta from the last one that was saved.
+    State(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// The session's connection is on another node now.
+    Holder(SessionId, Holder),
+    /// The sessions that are away have been so for one more sweep.
+    Aged,
 }
 
+/// A turn with all its outputs, so that the ledger can be rebuilt without the game.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct TurnRecord {
-    pub(super) moment: Moment,
+    pub(super) time: WallTime,
+    #[serde(with = "postcard::fixint::le")]
+    pub(super) seed: u64,
     pub(super) input: Input,
-    /// The digest of its result, or why it had none.
-    pub(super) outcome: Result<u32, Failure>,
+    pub(super) result: Result<TurnResult, Failure>,
+    /// Present if no [`Entry::State`] follows, so that only a replay gives the turn's state.
+    pub(super) replay: Option<Setting>,
+}
+
+/// What a handler could see besides its input, its time and its seed.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Setting {
+    pub(super) game_version: u32,
+    pub(super) node: Arc<str>,
+    pub(super) generation: Generation,
+    pub(super) backlogged: Vec<Address>,
 }
 
 /// What a handler did, apart from changing its state.
-#[derive(Debug, Default, Serialize)]
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct TurnResult {
     /// Whether a handler ran at all.
     pub(super) handled: bool,
@@ -69,49 +89,63 @@ pub(super) struct TurnResult {
     pub(super) outputs: Vec<Output>,
 }
 
-impl TurnResult {
-    pub(super) fn digest(&self) -> u32 {
-        let mut bytes = Vec::with_capacity(256);
-        encode_into(&mut bytes, self);
-        xxhash_rust::xxh3::xxh3_64(&bytes) as u32
+impl TurnRecord {
+    pub(super) fn ran_handler(&self) -> bool {
+        self.result.as_ref().is_ok_and(|result| result.handled)
+    }
+
+    pub(super) fn outputs(&self) -> &[Output] {
+        self.result.as_ref().map_or(&[], |result| &result.outputs)
+    }
+
+    pub(super) fn ends_actor(&self) -> bool {
+        self.outputs().contains(&Output::End)
     }
 }
 
-pub(super) fn call(
-    instance: &mut dyn Instance,
-    ledger: &Ledger,
-    moment: &Moment,
-    input: &Input,
-) -> Result<TurnResult, Failure> {
-    let Some(call) = ledger.call_for(input) else { return Ok(TurnResult::default()) };
-    let mut turn = Turn {
-        address: &ledger.address,
-        time: moment.time.max(ledger.time),
-        node: &moment.node,
-        generation: moment.generation,
-        random: fastrand::Rng::with_seed(moment.seed),
-        outputs: Vec::new(),
-    };
-    let answer = instance.turn(call, &mut turn)?;
-    Ok(TurnResult { handled: true, answer, outputs: turn.outputs })
+impl Input {
+    /// Drops what only a handler needs, for a turn that will never be replayed.
+    pub(super) fn strip(&mut self) {
+        match self {
+            Self::Send { message, .. } | Self::EffectDone { result: message, .. } => {
+                *message = empty();
+            }
+            Self::Letter(Letter { content, .. }) => match content {
+                Content::Tell(message) | Content::Ask { message, .. } => message.body.clear(),
+                Content::Goodbye => {}
+                _ => *content = Content::Answer { then: empty(), answer: Ok(Bytes::new()) },
+            },
+            _ => {}
+        }
+    }
+}
+
+fn empty() -> Message {
+    Message { name: String::new(), body: Bytes::new() }
 }
 
 impl Ledger {
     /// What the game sees of an input, if anything.
     pub(super) fn call_for<'a>(&'a self, input: &'a Input) -> Option<Call<'a>> {
         let tell = |from, message| Call::Message { from, message, ask: false };
-        Some(match input {
-            Input::Join { session, client, .. } => Call::Join { session: *session, client },
-            Input::Send { session, ask, message, .. } => {
-                let from = Sender::Session(*session, &self.sessions.get(session)?.client);
-                Call::Message { from, message, ask: *ask }
+        let client = |session| self.sessions.get(session).map(|it| &it.client);
+        Some(match *input {
+            Input::Join { session, ref client, .. } => Call::Join { session, client },
+            Input::Send { session, ask, ref message, .. } => {
+                Call::Message { from: Sender::Session(session, client(session)?), message, ask }
             }
-            Input::Leave { session, why } => {
-                Call::Leave { session: *session, client: &self.sessions.get(session)?.client, why }
+            Input::Leave { session, ref why } => {
+                let open = self.sessions.get(session).filter(|it| it.is_open())?;
+                Call::Leave { session, client: &open.client, why }
             }
-            Input::Timer(id) => tell(Sender::Timer(*id), &self.timers.get(id)?.message),
-            Input::EffectDone { effect, result } => tell(Sender::Effect(*effect), result),
-            Input::Letter(Letter { from, content, .. }) => match content {
+            Input::Away(session, _) => Call::Away { session, client: client(session)? },
+            Input::Back(session) => Call::Back { session, client: client(session)? },
+            Input::Timer(id) => tell(Sender::Timer(id), &self.timers.get(&id)?.message),
+            Input::EffectDone { effect, ref result } => {
+                self.effects.get(&effect).filter(|it| it.is_awaited)?;
+                tell(Sender::Effect(effect), result)
+            }
+            Input::Letter(Letter { ref from, ref content, .. }) => match content {
                 Content::Tell(message) => tell(Sender::Actor(from), message),
                 Content::Ask { message, .. } => {
                     Call::Message { from: Sender::Actor(from), message, ask: true }
@@ -126,11 +160,7 @@ impl Ledger {
                 Content::Undelivered { name, why } => Call::Undelivered { to: from, name, why },
                 Content::Goodbye => return None,
             },
-            Input::CloseStream(_) => return None,
+            Input::CloseStream(_) | Input::End => return None,
         })
-    }
-
-    pub(crate) fn handler_name<'a>(&'a self, input: &'a Input) -> &'a str {
-        self.call_for(input).map_or("", Call::name)
     }
 }

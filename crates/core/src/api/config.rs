@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::access::AccessLimits;
 use super::door::DoorPool;
-use crate::ids::{DiskId, NodeId};
+use crate::ids::{AddressKey, DiskId, NodeId};
 
 /// How often a node is pinged by those that watch it.
 pub const PING_INTERVAL: Duration = Duration::from_millis(300);
@@ -92,11 +92,27 @@ pub struct Config {
     pub session_timeout: Duration,
     /// The bytes that an actor keeps for a client that doesn't read, before it ends the session.
     pub session_backlog_bytes: usize,
-    /// The top pace of copying state ahead of a move, and of checkpoints.
+    /// The same for all of an actor's clients together. The one furthest behind goes first.
+    pub actor_backlog_bytes: usize,
+    /// The bytes that an actor keeps for one receiver of its letters, before it can send no more.
+    pub letter_backlog_bytes: usize,
+    /// A secret random number, which keys the hash of addresses if this node founds the cluster.
+    pub fresh_address_key: AddressKey,
+    /// How many cores the node may use for the game's code.
+    pub workers: usize,
+    /// How long an actor with no client may be idle before it leaves memory.
+    pub sleep_after: Duration,
+    /// How often a node uploads what has changed to the object store.
+    pub checkpoint_interval: Duration,
+    /// How often the cluster deletes the objects that nothing refers to.
+    pub garbage_interval: Duration,
+    /// The size of a log that can't be trimmed, at which its node stops running turns.
+    pub log_limit_bytes: u64,
+    /// The top pace of copying state ahead of a move.
     pub bulk_bytes_per_second: u64,
     /// The least time over which two drains at once spread their work. More drains take longer.
     pub drain_spread: Duration,
-    /// The least size at which a log is trimmed.
+    /// The size at which a log goes on in a new segment, so that the old one can be dropped.
     pub log_trim_bytes: u64,
     /// Whether nodes even out their shares, and move hot actors, by themselves.
     pub rebalance: bool,
@@ -130,9 +146,17 @@ impl Default for Config {
             failure_timeout: Duration::from_millis(1500),
             session_timeout: Duration::from_secs(120),
             session_backlog_bytes: 4 << 20,
-            bulk_bytes_per_second: 24 << 20,
+            actor_backlog_bytes: 64 << 20,
+            letter_backlog_bytes: 16 << 20,
+            fresh_address_key: AddressKey(0),
+            workers: 2,
+            sleep_after: Duration::from_secs(30),
+            checkpoint_interval: Duration::from_secs(4),
+            garbage_interval: Duration::from_secs(20),
+            log_limit_bytes: 2 << 30,
+            bulk_bytes_per_second: 96 << 20,
             drain_spread: Duration::from_millis(2000),
-            log_trim_bytes: 64 << 20,
+            log_trim_bytes: 32 << 20,
             rebalance: true,
             hold_points: false,
             doors: DoorPool::default(),

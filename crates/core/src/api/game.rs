@@ -14,6 +14,10 @@ use crate::time::WallTime;
 /// is undone, and fails with [`Code::TooLarge`].
 pub const MAX_BODY_BYTES: usize = 4 << 20;
 
+/// The largest state that an actor may have, as saved. A turn that makes a larger one is undone. A
+/// replayed actor isn't saved after each turn, so it halts instead, at its next snapshot.
+pub const MAX_STATE_BYTES: usize = 512 << 20;
+
 /// How much of a panic's message is kept. It is logged, and may quote a whole state.
 const PANIC_CHARS: usize = 1000;
 
@@ -24,10 +28,14 @@ pub trait Game {
 
     /// The actor whose state [`Instance::save`] wrote, in this or an older version of the game.
     fn load(&self, address: &Address, state: &[u8]) -> Result<Box<dyn Instance>, String>;
+
+    /// Whether the actor's kind is recovered by running its turns again. If not, its state is saved
+    /// after each turn, and no handler ever runs twice.
+    fn replays(&self, address: &Address) -> bool;
 }
 
 /// The state and the handlers of one actor.
-pub trait Instance {
+pub trait Instance: Send {
     /// Runs a turn, and returns the answer as MessagePack if the call asks for one.
     ///
     /// An `Err` promises that the state is untouched. After a panic the runtime rebuilds it. Either
@@ -84,6 +92,10 @@ pub enum Call<'a> {
     Join { session: SessionId, client: &'a Client },
     /// A session is over: it left, expired or was too slow. Not called for one that a turn closed.
     Leave { session: SessionId, client: &'a Client, why: &'a Failure },
+    /// A session's client has dropped out. It may yet come back.
+    Away { session: SessionId, client: &'a Client },
+    /// A client that was away has resumed.
+    Back { session: SessionId, client: &'a Client },
     /// The answer to an [`Output::Ask`], with the `then` given there.
     Answer { from: &'a Address, then: &'a Message, answer: Result<&'a Bytes, &'a Failure> },
     /// An [`Output::Tell`] of the message called `name` failed at its receiver.
@@ -97,6 +109,8 @@ impl<'a> Call<'a> {
             Self::Message { message, .. } | Self::Answer { then: message, .. } => &message.name,
             Self::Join { .. } => "on_join",
             Self::Leave { .. } => "on_leave",
+            Self::Away { .. } => "on_away",
+            Self::Back { .. } => "on_back",
             Self::Undelivered { .. } => "on_undelivered",
         }
     }
@@ -113,6 +127,8 @@ pub struct Turn<'a> {
     pub node: &'a str,
     /// The generation at which it first ran.
     pub generation: Generation,
+    /// The receivers that have left so much unacknowledged that no more may be sent to them.
+    pub backlogged: &'a [Address],
     /// The turn's only source of randomness, ids of timers and effects included.
     pub random: fastrand::Rng,
     /// What the turn does, in order, once it is committed.
@@ -120,7 +136,7 @@ pub struct Turn<'a> {
 }
 
 /// Something that a turn does.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum Output {
     /// A message to another actor, or to this one.
@@ -139,8 +155,8 @@ pub enum Output {
     CancelTimer(TimerId),
     /// Starts outside work.
     Effect { id: EffectId, work: Message },
-    /// Drops the state, the timers and the effects, and closes every session. What was sent is
-    /// still delivered, and a later message starts the actor anew.
+    /// Drops the state and the timers, and closes every session. What was sent is still delivered,
+    /// and effects still run. A later message starts the actor anew.
     End,
 }
 

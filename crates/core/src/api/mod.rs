@@ -18,6 +18,7 @@ pub mod door;
 pub mod game;
 pub mod objects;
 pub mod operator;
+pub mod work;
 
 use decant_wire::{Address, Message};
 
@@ -38,6 +39,10 @@ pub enum Event {
     Disk(disk::DiskEvent),
     /// The object store answered.
     Object(objects::RequestId, Result<objects::ObjectReply, objects::ObjectError>),
+    /// A worker has finished a job.
+    Done(work::Done),
+    /// A worker never will.
+    Hung(work::Hung),
     /// A client connection did something.
     Client(ConnectionId, client::ClientEvent),
     /// A door reports.
@@ -66,6 +71,8 @@ pub enum Action {
     Disk(disk::DiskRequest),
     /// Use the object store. Exactly one [`Event::Object`] will carry the same id.
     Object(objects::RequestId, objects::ObjectRequest),
+    /// Run a job on a worker.
+    Work(work::Job),
     /// Use a client connection.
     Client(ConnectionId, client::ClientAction),
     /// Use a door.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::access::Refused;
 use super::config::Identity;
 use super::door::DoorId;
-use crate::ids::{Generation, MoveId, NodeId, Range};
+use crate::ids::{AddressKey, Generation, MoveId, NodeId, Range};
 
 /// Matches a reply with its command.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -27,6 +27,12 @@ pub enum Command {
     Where(Vec<Address>),
     /// Starts to drain this node, and replies at once. Follow it with `Status`.
     Drain,
+    /// Saves every actor after each turn from now on, also those that chose replay, so that the
+    /// node can stop without a drain. See [`NodeStatus::all_saved`].
+    SaveAll,
+    /// Lets this node's version of the game replay the turns that its actors wait for this other
+    /// version to replay. Their states may come out otherwise than they were.
+    AcceptReplay(u32),
     /// Cancels or ends a drain, so that the node takes its share again.
     Uncordon,
     /// Moves one actor of this node to the node named `to`, and replies with its new [`Location`].
@@ -125,6 +131,7 @@ pub struct ClusterStatus {
     /// Whether every actor and door has a live owner, every log its copies, and every node its
     /// share.
     pub settled: bool,
+
     /// Every node.
     pub members: Vec<MemberStatus>,
     /// Every door.
@@ -174,17 +181,25 @@ pub struct NodeStatus {
     pub ready: bool,
     /// Its shards.
     pub ranges: Vec<Range>,
+    /// The key of the hash that gives an actor its place among the shards.
+    pub address_key: AddressKey,
     /// How many actors it has. One that moves counts here until its target runs it.
     pub actors: u64,
+    /// How many of those sleep in the object store.
+    #[serde(default)]
+    pub asleep: u64,
     /// How many more have ended, or never began, and keep their counters until no resend can come.
     #[serde(default)]
     pub remnants: u64,
-    /// The size of their last snapshots.
+    /// The size of the images of those that are awake.
     pub state_bytes: u64,
     /// How many client connections it holds.
     pub connections: u64,
     /// Messages that wait for a turn.
     pub backlog: u64,
+    /// Whether, after [`Command::SaveAll`], any version of the game could recover every actor.
+    #[serde(default)]
+    pub all_saved: bool,
     /// The drain, while the node is cordoned.
     pub drain: Option<DrainStatus>,
     /// Moves under way, in or out.

@@ -1,10 +1,10 @@
 //! Joining the cluster, and founding it if there is none.
 
-use super::records::{self, MemberRecord, ShardRecord};
+use super::records::{self, LogStart, MemberRecord, ShardRecord};
 use super::writes::{Verdict, Write};
 use crate::api::directory::Txn;
 use crate::context::Context;
-use crate::host::{Host, Shard};
+use crate::host::{Host, Queue};
 use crate::ids::{Generation, Index, Range};
 use crate::log::{Log, Record};
 
@@ -18,13 +18,19 @@ pub(crate) enum Membership {
     /// The log must hold the first shard before the directory may say so.
     Logging(Index),
     Founding(Write),
+    Founded,
     Joined,
 }
 
 /// A node's record before it has a log.
 pub(crate) fn first_record(cx: &Context) -> MemberRecord {
     let identity = cx.me.clone();
-    MemberRecord { identity, log_start: Index(1), segments: Vec::new(), next_segment: 0 }
+    MemberRecord {
+        identity,
+        log_start: LogStart::empty(Index(1)),
+        segments: Vec::new(),
+        next_segment: 0,
+    }
 }
 
 impl Membership {
@@ -60,18 +66,23 @@ impl Membership {
                 Self::Logging(log.append(&hold))
             }
             Self::Logging(index) if log.committed() >= index => {
-                let founded = records::entry(records::FOUNDED.into(), &cx.me.id);
+                let founded = records::entry(records::FOUNDED.into(), &cx.config.fresh_address_key);
                 let expect = vec![(records::FOUNDED.into(), None)];
                 Self::Founding(cx.submit(Txn { expect, write: vec![founded, first_shard.entry()] }))
             }
             Self::Founding(write) => {
                 match cx.writes.verdict(write) {
                     None => return,
-                    Some(Verdict::Won) => host.open(cx, log, Shard::new(cx, first_shard)),
+                    Some(Verdict::Won) => {
+                        host.change_setup(|setup| setup.key = cx.config.fresh_address_key);
+                        host.open(cx, log, (first_shard, log.committed()), Queue::default());
+                    }
                     Some(Verdict::Lost(_)) => _ = log.append(&Record::Clear(Range::ALL)),
                 }
-                Self::Joined
+                Self::Founded
             }
+            // Until its view has the key of the hash, it can't tell where an address belongs.
+            Self::Founded if cx.view.is_founded() => Self::Joined,
             _ => return,
         };
         cx.wake_now();

@@ -11,7 +11,7 @@ use crate::api::directory::{Entry, LIVE, Txn};
 use crate::api::operator::Standing;
 use crate::ids::{DiskId, Generation, Index, NodeId, Range};
 
-/// Present once the first shard was made.
+/// Holds the cluster's [`AddressKey`](crate::ids::AddressKey), once the first shard was made.
 pub(crate) const FOUNDED: &str = "founded";
 /// `standing/ID` holds a [`StandingRecord`]. A node without one is active.
 pub(crate) const STANDING: &str = "standing/";
@@ -46,12 +46,29 @@ pub(crate) fn live(name: &str, id: NodeId) -> Entry {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct MemberRecord {
     pub(crate) identity: Identity,
-    /// The first batch that recovery reads.
-    pub(crate) log_start: Index,
+    pub(crate) log_start: LogStart,
     /// Oldest first. A node without any can't run actors.
     pub(crate) segments: Vec<SegmentRecord>,
     /// The number of its next segment.
     pub(crate) next_segment: u32,
+}
+
+/// The first batch that a recovery reads. A later one is better.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LogStart {
+    pub(crate) batch: Index,
+    /// Whether it begins with a checkpoint. If not, the node had no actors before it.
+    pub(crate) is_checkpoint: bool,
+}
+
+impl LogStart {
+    pub(crate) fn empty(batch: Index) -> Self {
+        Self { batch, is_checkpoint: false }
+    }
+
+    pub(crate) fn checkpoint(batch: Index) -> Self {
+        Self { batch, is_checkpoint: true }
+    }
 }
 
 pub(crate) fn member_key(node: NodeId) -> String {

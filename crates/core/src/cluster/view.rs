@@ -15,7 +15,7 @@ use crate::api::directory::{BAN, Entry, LIVE, QUARANTINE};
 use crate::api::door::DoorId;
 use crate::api::operator::Standing;
 use crate::doors::DoorRecord;
-use crate::ids::{ActorId, NodeId};
+use crate::ids::{ActorId, AddressKey, NodeId};
 
 /// A node that the directory lists.
 #[derive(Debug)]
@@ -63,6 +63,7 @@ pub(crate) struct Changes {
     pub(crate) died: Vec<NodeId>,
     /// The subjects whose bans were written or lifted.
     pub(crate) bans: Vec<String>,
+    pub(crate) quarantines: bool,
     /// Whether any node joined, died, or changed its standing or its log.
     pub(crate) members: bool,
 }
@@ -80,6 +81,7 @@ pub(crate) struct View {
     holdings: BTreeMap<NodeId, Holding>,
     doors: BTreeMap<DoorId, DoorRecord>,
     quarantined: BTreeMap<Address, String>,
+    address_key: AddressKey,
     /// Every node ever seen dead. Nothing that one of them says counts.
     dead: BTreeSet<NodeId>,
 }
@@ -113,12 +115,16 @@ impl View {
                 continue;
             }
             if let Some(Ok(address)) = key.strip_prefix(QUARANTINE).map(str::parse) {
+                changes.quarantines = true;
                 match parse(value.as_deref()) {
                     Some(name) => self.quarantined.insert(address, name),
                     None => self.quarantined.remove(&address),
                 };
             }
             changes.bans.extend(key.strip_prefix(BAN).map(str::to_owned));
+            if key == records::FOUNDED {
+                self.address_key = parse(value.as_deref()).unwrap_or(self.address_key);
+            }
             let id = key.strip_prefix(records::MEMBER).or(key.strip_prefix(records::STANDING));
             touched.extend(id.and_then(|id| id.parse::<NodeId>().ok()));
             if key.starts_with(LIVE) {
@@ -185,6 +191,14 @@ impl View {
         self.values.contains_key(records::FOUNDED)
     }
 
+    pub(crate) fn address_key(&self) -> AddressKey {
+        self.address_key
+    }
+
+    pub(crate) fn id_of(&self, actor: &Address) -> ActorId {
+        self.address_key.id_of(actor)
+    }
+
     pub(crate) fn live_id(&self, name: &str) -> Option<NodeId> {
         self.value(&format!("{LIVE}{name}"))
     }
@@ -203,6 +217,10 @@ impl View {
 
     pub(crate) fn members(&self) -> impl Iterator<Item = &Member> {
         self.members.values()
+    }
+
+    pub(crate) fn member_count(&self) -> usize {
+        self.members.len()
     }
 
     /// The nodes that take actors.
@@ -247,6 +265,10 @@ impl View {
 
     pub(crate) fn door(&self, door: DoorId) -> Option<DoorRecord> {
         self.doors.get(&door).copied()
+    }
+
+    pub(crate) fn dead(&self) -> &BTreeSet<NodeId> {
+        &self.dead
     }
 
     pub(crate) fn quarantined(&self) -> &BTreeMap<Address, String> {

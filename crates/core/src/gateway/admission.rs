@@ -12,7 +12,7 @@ use crate::api::access::{Ban, Rate, Refused, SubjectId};
 use crate::api::directory::BAN;
 use crate::api::operator::Notice;
 use crate::context::Context;
-use crate::ids::{ActorId, ConnectionId};
+use crate::ids::ConnectionId;
 use crate::mail::SessionMail;
 
 /// How many channels one connection may have open.
@@ -58,7 +58,7 @@ impl Gateway {
         let Some(connection) = connection.filter(|it| !it.channels.contains_key(&channel)) else {
             return true;
         };
-        let key = (connection.session.with_channel(channel), ActorId::of(actor));
+        let key = (connection.session.with_channel(channel), cx.view.id_of(actor));
         let verdict = check_channel(cx, connection, actor).and_then(|()| match binding {
             None => self.check_join(cx, id),
             Some(_) => Ok(()),

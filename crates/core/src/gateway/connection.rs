@@ -11,7 +11,7 @@ use crate::api::Action;
 use crate::api::client::{ClientAction, Grant};
 use crate::api::game::Client;
 use crate::context::Context;
-use crate::ids::{ActorId, ConnectionId, SessionId};
+use crate::ids::{ConnectionId, SessionId};
 use crate::mail::resend;
 use crate::mail::{Epoch, News, Receipt, SessionMail, delivery_weight, message_weight};
 use crate::time::{Instant, WallTime};
@@ -128,7 +128,7 @@ impl Connection {
         if self.channels.contains_key(&channel) {
             return Err(malformed(format!("channel {} is open already", channel.0)));
         }
-        let (session, actor) = (self.session.with_channel(channel), ActorId::of(address));
+        let (session, actor) = (self.session.with_channel(channel), cx.view.id_of(address));
         self.channels
             .insert(channel, Box::new(ChannelState::new(session, actor, stage, ack, received)));
         indexes.by_actor.insert((actor, id, channel));
@@ -215,6 +215,10 @@ impl Connection {
                 if self.plain {
                     state.received = state.delivered;
                 }
+            }
+            News::Reattach => {
+                state.attach(cx, self.epoch);
+                state.probing = true;
             }
             News::Closed(why) if receipt.seq <= state.delivered => {
                 send(cx, id, DoorFrame::Closed { channel, ack, why: why.clone() });
@@ -314,11 +318,12 @@ impl Connection {
         self.regulate(cx, id);
     }
 
-    /// The connection is over. A plain client can't come back, so its actors are told; if that news
-    /// is lost, its sessions expire.
+    /// The connection is over, and its actors are told. If that news is lost, they notice the
+    /// silence. A client that was asked to hand over isn't away: it is on another node by now.
     pub(super) fn hang_up(&self, cx: &mut Context) {
-        if self.plain {
-            self.channels.values().for_each(|state| state.post(cx, SessionMail::Leave));
+        let news = if self.plain { SessionMail::Leave } else { SessionMail::Away(self.epoch) };
+        if self.plain || self.asked == 0 {
+            self.channels.values().for_each(|state| state.post(cx, news.clone()));
         }
     }
 }

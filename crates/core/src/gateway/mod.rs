@@ -23,8 +23,8 @@ use crate::api::Action;
 use crate::api::access::{Buckets, SubjectId};
 use crate::api::client::{ClientAction, ClientEvent, Grant};
 use crate::context::{Context, TICK};
+use crate::encoding::encode_into;
 use crate::ids::{ActorId, ConnectionId, Range, SessionId};
-use crate::log::encode_into;
 use crate::mail::Dispatch;
 use crate::time::WallTime;
 

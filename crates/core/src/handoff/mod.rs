@@ -3,7 +3,7 @@
 //! ```text
 //!  source (owner at g)                         target                      directory
 //!  1 prepare    Offer ───────────────────────▶ agrees
-//!               Chunk: images, new turns ────▶ logs and replays them
+//!               Chunk: images, new turns ────▶ logs and follows them
 //!  2 fence      stops dispatch
 //!  3 transfer   last Chunk, Fence, the mail ─▶ queues the mail
 //!  4 claim                                     logs Hold ────────────────▶ (target, g+2, source)
@@ -35,7 +35,7 @@ mod source;
 mod target;
 mod transfer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -49,7 +49,7 @@ use crate::api::operator::MoveStatus;
 use crate::cluster::records::ShardRecord;
 use crate::context::{Budget, Context};
 use crate::host::Host;
-use crate::ids::{ActorId, Index, MoveId, NodeId, Range};
+use crate::ids::{ActorId, MoveId, NodeId, Range};
 use crate::log::Log;
 use crate::mail::Envelope;
 use crate::peer::Traffic;
@@ -77,20 +77,32 @@ pub(crate) enum ToTarget {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum ToSource {
-    /// The offer is taken, and at least the chunks up to this one are replayed and committed.
-    Progress(u32),
+    /// The offer is taken.
+    Progress(Progress),
     Opened,
     /// The target never ran the shard in this move, and never will.
     Renounced(Objection),
+}
+
+/// How far the target has come, in chunks.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    /// Its log has committed these.
+    logged: u32,
+    /// And its actors have caught up with these.
+    followed: u32,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Offer {
     pub(crate) record: ShardRecord,
     pub(crate) purpose: Purpose,
+    /// How many are awake.
     pub(crate) actors: u64,
     /// Actors that can't run on the source either, and so are no reason to refuse.
-    pub(crate) halted: Vec<ActorId>,
+    pub(crate) halted: BTreeSet<ActorId>,
+    /// Whether the target replays no turn, and gets the states that they led to after the fence.
+    pub(crate) sends_states: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -158,9 +170,7 @@ impl Handoffs {
     /// Begins to move an idle shard of this node.
     pub(crate) fn depart(&mut self, cx: &mut Context, host: &mut Host, range: Range, plan: Plan) {
         let id = MoveId(cx.random.u64(..));
-        let departure =
-            host.shard_mut(range.first).map(|shard| Departure::new(cx, id, shard, plan));
-        self.departures.extend(departure.map(|departure| (id, departure)));
+        self.departures.insert(id, Departure::new(cx, id, host, range, plan));
     }
 
     pub(crate) fn handle_at_source(
@@ -191,7 +201,7 @@ impl Handoffs {
         } else if let ToTarget::Offer(offer) = message {
             match self.objection(cx, parts.host, ready, &offer) {
                 Some(why) => cx.send(from, Traffic::ToSource(id, ToSource::Renounced(why))),
-                None => _ = self.arrivals.insert(id, Arrival::new(cx, parts.log, id, from, *offer)),
+                None => _ = self.arrivals.insert(id, Arrival::new(parts, id, from, *offer)),
             }
         }
     }
@@ -213,7 +223,7 @@ impl Handoffs {
             .arrivals
             .values()
             .map(|it| it.offer().record.range)
-            .chain(host.shards().map(|it| it.record.range));
+            .chain(host.shards().map(|it| it.record().range));
         let share = cx.view.holding(cx.me.id).share
             + incoming().map(|it| it.offer().record.range.share()).sum::<f64>();
         if !ready
@@ -226,8 +236,9 @@ impl Handoffs {
         {
             return Some(Objection::Busy);
         }
-        let actors =
-            incoming().map(|it| it.offer().actors).fold(host.actor_count(), u64::saturating_add);
+        let actors = incoming()
+            .map(|it| it.offer().actors.saturating_sub(host.awake_in(it.offer().record.range)));
+        let actors = actors.fold(host.awake_count(), u64::saturating_add);
         let full = actors.saturating_add(offer.actors) > cx.me.max_actors;
         (full && offer.purpose != Purpose::Recovery).then_some(Objection::Full)
     }
@@ -287,11 +298,6 @@ impl Handoffs {
     /// The targets and ranges of the shards that are leaving and haven't been opened there yet.
     pub(crate) fn departing(&self) -> impl Iterator<Item = (NodeId, Range)> {
         self.departures.values().filter(|it| it.is_undecided()).map(|it| (it.target(), it.range()))
-    }
-
-    /// The first batch of the oldest shard that is on its way in.
-    pub(crate) fn arriving_since(&self) -> Option<Index> {
-        self.arrivals.values().filter_map(Arrival::first_batch).min()
     }
 
     pub(crate) fn status(&self, cx: &Context) -> impl Iterator<Item = MoveStatus> {

@@ -2,35 +2,32 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+
 use super::repair::Repair;
 use super::{Objection, Offer, Parts, Purpose, ToSource, ToTarget, Transfer};
 use crate::api::operator::{MoveStatus, Notice, Phase};
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::{Context, TICK};
-use crate::host::{Gate, Shard};
-use crate::ids::{self, MoveId, NodeId, Range};
-use crate::log::{Copier, Log, Urgency};
-use crate::peer::Traffic;
+use crate::host::{Host, Shard};
+use crate::ids::{ActorId, MoveId, NodeId, Range};
+use crate::log::{Copier, Urgency};
+
 use crate::time::Instant;
 
-/// What may be on its way to the target, and so in front of other messages on the link.
-const WINDOW_BYTES: usize = 256 << 10;
-/// The same when players wait for the images.
-const STOPPED_WINDOW_BYTES: usize = 4 << 20;
-/// The target replays what it lacks at the fence inside the pause, so the fence waits until that is
-/// this little beyond a commit; but no longer than this, for an actor that runs as fast as a
-/// replay.
+/// The images that may be on their way to the target, and so in front of other messages on the link.
+const WINDOW_BYTES: usize = 1 << 20;
+/// The target follows what it lacks at the fence inside the pause, so the fence waits until that is
+/// this little beyond a commit.
 const FENCE_LAG: Duration = Duration::from_millis(3);
-const CATCH_UP: Duration = Duration::from_secs(1);
-/// A target that is further behind would miss the deadline on its claim, so it catches up on a
-/// stopped shard before it is told of the fence.
-const LONGEST_LAG: Duration = Duration::from_millis(250);
-/// New turns that keep the window full for this long come faster than the target replays them. The
-/// images would never get through, so the shard is stopped first.
-const CROWDED_OUT: Duration = Duration::from_secs(2);
-/// Both are longer by this many beats, since the target reports only what it has committed.
-const GRACE_BEATS: u32 = 100;
+/// The longer the target takes to catch up, the more lag will do: one part in this many of that time.
+const LAG_PER_WAIT: u32 = 50;
+/// A target that is still behind after this long can't replay as fast as the actors run. The move
+/// begins again, and sends their states instead.
+const CATCH_UP: Duration = Duration::from_secs(4);
+/// A source that has nothing to send tells the target this often that the move goes on.
+const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
 /// How long the source waits for the outcome of the claim before it races it.
 const CLAIM_DEADLINE: Duration = Duration::from_secs(1);
 
@@ -50,15 +47,15 @@ pub(crate) struct Ended {
 }
 
 enum Step {
-    /// The actors run, unless the shard has to be stopped first, while their images go out.
-    Copying,
-    /// All images are in the chunks up to this one, and the target replays.
-    CatchingUp {
-        last_image: u32,
-        until: Instant,
+    /// The actors run while their images go out, and the target follows their turns. It has had all
+    /// the images since the time given.
+    Copying {
+        caught_up_on_images: Option<Instant>,
     },
+    /// No turn starts. If the target needs their states, these actors are being saved.
     Fenced {
         until: Instant,
+        exporting: Option<Vec<ActorId>>,
     },
     /// The target may claim. From `deadline` on, `undo` races it.
     Transferred {
@@ -78,10 +75,11 @@ pub(super) struct Departure {
     claim: ShardRecord,
     hold: Duration,
     urgency: Urgency,
-    /// Whether the target gets only snapshots taken behind the fence, and has nothing to replay.
-    stop_first: bool,
-    /// When the window last had room for an image.
-    had_room: Instant,
+    /// See [`Offer::sends_states`].
+    sends_states: bool,
+    /// The last chunk that may take the target long to follow.
+    last_image: u32,
+    next_sign: Instant,
     /// When it last sent images.
     pub(super) copied_at: Instant,
     fenced_at: Option<Instant>,
@@ -89,20 +87,23 @@ pub(super) struct Departure {
 }
 
 impl Departure {
-    pub(super) fn new(cx: &mut Context, id: MoveId, shard: &mut Shard, plan: Plan) -> Self {
-        let halted = shard.actors.iter().filter(|(_, actor)| actor.halted.is_some());
-        let offer = Offer {
-            record: shard.record,
-            purpose: plan.purpose,
-            actors: shard.actors.len() as u64,
-            halted: halted.map(|(id, _)| *id).collect(),
-        };
+    pub(super) fn new(
+        cx: &mut Context,
+        id: MoveId,
+        host: &mut Host,
+        range: Range,
+        plan: Plan,
+    ) -> Self {
+        let shard = host.shard(range.first).expect("only a shard that is here leaves");
         // Another version of the game may do something else in the same turn.
         let version = cx.view.member(plan.target).map(|target| target.identity().game_version);
-        let stop_first = shard.replay_failed || version != Some(cx.me.game_version);
-        (shard.busy, shard.copier) = (true, Some(Copier::default()));
+        let sends_states = shard.replay_failed() || version != Some(cx.me.game_version);
+        let (record, purpose) = (shard.record(), plan.purpose);
+        let (actors, halted) = (host.awake_in(range), host.stopped_in(range));
+        let offer = Offer { record, purpose, actors, halted, sends_states };
+        host.begin_copy(range);
         Self {
-            before: shard.record,
+            before: record,
             claim: offer.claim(plan.target),
             transfer: Transfer::offer(cx, id, plan.target, offer),
             hold: plan.hold,
@@ -110,17 +111,18 @@ impl Departure {
                 Purpose::Balance(_) => Urgency::Routine,
                 _ => Urgency::Awaited,
             },
-            stop_first,
-            had_room: cx.now.instant,
+            sends_states,
+            last_image: 0,
+            next_sign: cx.after(SIGN_OF_LIFE),
             copied_at: Instant::default(),
             fenced_at: None,
-            step: Step::Copying,
+            step: Step::Copying { caught_up_on_images: None },
         }
     }
 
     pub(super) fn handle(&mut self, parts: &mut Parts, message: &ToSource, ended: &mut Vec<Ended>) {
         match (message, &self.step) {
-            (ToSource::Progress(chunk), _) => self.transfer.progress(parts.cx, *chunk),
+            (ToSource::Progress(progress), _) => self.transfer.progress(parts.cx, *progress),
             (ToSource::Opened, Step::Transferred { .. }) => self.hand(parts, ended),
             (ToSource::Renounced(why), Step::Transferred { .. }) => {
                 self.resume(parts, why.clone(), ended)
@@ -134,114 +136,118 @@ impl Departure {
 
     /// Takes every step that can be taken now. Returns whether there are more.
     pub(super) fn advance(&mut self, parts: &mut Parts, ended: &mut Vec<Ended>) -> bool {
-        if matches!(self.step, Step::Copying | Step::CatchingUp { .. }) && !self.is_parked(parts.cx)
-        {
-            if self.transfer.is_lost(parts.cx) {
-                self.call_off(parts, Objection::silence(), ended);
-            } else if !parts.cx.view.reachable {
-                self.call_off(
-                    parts,
-                    Objection::Failed("the directory is unreachable".into()),
-                    ended,
-                );
-            }
-        }
-        let Some(shard) = parts.host.shard_mut(self.before.range.first) else { return false };
-        self.prepare(parts.cx, parts.log, shard);
-        self.fence(parts.cx, shard);
-        self.transfer(parts.cx, shard);
+        self.watch_the_target(parts, ended);
+        self.prepare(parts);
+        self.fence(parts, ended);
+        self.transfer(parts);
         self.race_the_claim(parts, ended);
         self.follow_the_record(parts, ended);
         if let Step::Repairing(repair) = &mut self.step
             && repair.is_done(parts.cx)
         {
             self.step = Step::Over;
-            parts
-                .host
-                .shard_mut(self.before.range.first)
-                .into_iter()
-                .for_each(|it| it.busy = false);
+            parts.host.shard_mut(self.before.range.first).into_iter().for_each(Shard::release);
         }
         !matches!(self.step, Step::Over)
     }
 
+    /// Calls the move off if it can't go on, while that needs nobody's consent.
+    fn watch_the_target(&mut self, parts: &mut Parts, ended: &mut Vec<Ended>) {
+        if !matches!(self.step, Step::Copying { .. } | Step::Fenced { .. })
+            || self.is_parked(parts.cx)
+        {
+            return;
+        }
+        if self.transfer.is_lost(parts.cx) {
+            self.call_off(parts, Objection::silence(), ended);
+        } else if !parts.cx.view.reachable && self.fenced_at.is_none() {
+            self.call_off(parts, Objection::Failed("the directory is unreachable".into()), ended);
+        }
+    }
+
     /// Step 1: sends the images at the node's pace, and every new turn at once.
-    fn prepare(&mut self, cx: &mut Context, log: &mut Log, shard: &mut Shard) {
-        if self.transfer.unacked_bytes() < WINDOW_BYTES {
-            self.had_room = cx.now.instant;
-        }
-        self.stop_first |= cx.is_past(self.had_room + CROWDED_OUT + grace(cx));
-        let is_sending = matches!(self.step, Step::Copying | Step::CatchingUp { .. });
-        if is_sending && self.stop_first && self.transfer.has_acked(0) {
-            self.stop(cx, shard);
-        }
-        let Some(copier) = shard.copier.as_mut().filter(|_| self.transfer.has_acked(0)) else {
+    fn prepare(&mut self, Parts { cx, log, host }: &mut Parts) {
+        let range = self.before.range;
+        let Some(copier) = host.copier(range).filter(|_| self.transfer.is_accepted()) else {
             return;
         };
         let urgency = if cx.cordoned { Urgency::Awaited } else { self.urgency };
-        let window = if self.stop_first { STOPPED_WINDOW_BYTES } else { WINDOW_BYTES };
+        let players_wait = self.fenced_at.is_some() || copier.is_outrun();
+        let mut bytes = 0;
         if !copier.has_all()
-            && self.transfer.unacked_bytes() < window
-            && (self.stop_first || copier.is_outrun() || log.pace.allows(cx, urgency))
+            && self.transfer.unlogged_bytes() < WINDOW_BYTES
+            && (players_wait || log.pace.allows(cx, urgency))
         {
-            let bytes = copier.copy(|cursor| {
-                let (id, actor) = ids::after(&mut shard.actors, cursor)?;
-                // If it can't be saved, its older snapshot and the turns since do as well.
-                _ = actor.snapshot();
-                Some((id, actor.image().clone()))
-            });
+            // An actor that goes as a pointer would wait for the store, and no new version reads it.
+            let early_sleep = !self.sends_states && cx.store.trouble(cx.now.instant).is_none();
+            bytes = host.copy(cx, range, early_sleep);
+            log.pace.spend(bytes);
             self.copied_at = cx.now.instant;
-            if !self.stop_first {
-                log.pace.spend(bytes);
-            }
             cx.wake_now();
         }
-        let last_image = self.transfer.flush(cx, copier);
-        if matches!(self.step, Step::Copying) && copier.has_all() {
-            self.step = Step::CatchingUp { last_image, until: cx.after(CATCH_UP + grace(cx)) };
+        let sign = cx.is_past(self.next_sign).then(Bytes::new);
+        if let Some(records) = host.take_copied(range).or(sign) {
+            let chunk = self.transfer.flush(cx, Some(records), bytes);
+            let is_export = self.sends_states && self.fenced_at.is_some();
+            self.last_image = if bytes > 0 || is_export { chunk } else { self.last_image };
+            self.next_sign = cx.after(SIGN_OF_LIFE);
         }
     }
 
     /// Step 2: stops the shard, once the target has caught up.
-    fn fence(&mut self, cx: &mut Context, shard: &mut Shard) {
-        let Step::CatchingUp { last_image, until } = self.step else { return };
-        let (lag, overdue) = (self.transfer.lag(cx), cx.is_past(until));
-        let close = lag < cx.config.commit_interval + FENCE_LAG || (overdue && lag < LONGEST_LAG);
-        self.stop_first |= overdue && !close && self.transfer.has_acked(last_image);
-        if self.transfer.has_acked(last_image) && close && !self.parks(cx, Phase::Prepared) {
-            self.stop(cx, shard);
-            self.step = Step::Fenced { until: cx.after(self.hold) };
+    fn fence(&mut self, parts: &mut Parts, ended: &mut Vec<Ended>) {
+        let (Parts { cx, host, .. }, range) = (&mut *parts, self.before.range);
+        let Step::Copying { caught_up_on_images } = &mut self.step else { return };
+        if host.copier(range).is_some_and(Copier::has_all)
+            && self.transfer.has_followed(self.last_image)
+        {
+            caught_up_on_images.get_or_insert(cx.now.instant);
         }
-    }
-
-    fn stop(&mut self, cx: &mut Context, shard: &mut Shard) {
-        if self.fenced_at.is_none() {
-            shard.fence();
+        let Some(waited) = caught_up_on_images.map(|since| cx.now.instant.since(since)) else {
+            return;
+        };
+        let is_close =
+            self.transfer.lag(cx) < cx.config.commit_interval + FENCE_LAG + waited / LAG_PER_WAIT;
+        if !is_close && waited > CATCH_UP && !self.sends_states && !self.is_parked(cx) {
+            let why = "it can't replay as fast as the actors run";
+            self.call_off(parts, Objection::Unfit(why.into()), ended);
+        } else if is_close && !self.parks(cx, Phase::Prepared) && host.close(cx, range) {
+            host.fence(range);
             self.fenced_at = Some(cx.now.instant);
             self.transfer.notice(cx, "fenced");
+            self.step = Step::Fenced { until: cx.after(self.hold), exporting: None };
         }
     }
 
-    /// Step 3: tells the target that it has every turn, and sends it the mail that waits.
-    fn transfer(&mut self, cx: &mut Context, shard: &mut Shard) {
-        let Step::Fenced { until } = self.step else { return };
-        if !cx.is_past(until) {
-            return cx.wake_at(until);
+    /// Step 3: once the last turns have ended, tells the target that it has them all, and sends it
+    /// the mail that waits.
+    fn transfer(&mut self, parts: &mut Parts) {
+        let range = self.before.range;
+        let Step::Fenced { until, exporting } = &mut self.step else { return };
+        if !parts.cx.is_past(*until) {
+            return parts.cx.wake_at(*until);
         }
-        if self.parks(cx, Phase::Fenced) {
+        if exporting.is_none() && parts.host.is_still(parts.cx, range) {
+            *exporting =
+                Some(if self.sends_states { parts.host.export_states(range) } else { Vec::new() });
+            parts.cx.wake_now();
+        }
+        let Some(exporting) = exporting else { return };
+        exporting.retain(|actor| !parts.host.has_exported(*actor));
+        if !exporting.is_empty() {
             return;
         }
-        let last_chunk = self.transfer.flush(cx, &mut shard.copier.take().unwrap_or_default());
-        self.transfer.send(cx, ToTarget::Fence(last_chunk));
-        let (me, generation) = (cx.me.id, self.before.generation);
-        if let Gate::Fenced { queue, forward_to } = &mut shard.gate {
-            let mailboxes = shard.actors.iter().filter(|(_, actor)| actor.mailbox.len() > 0);
-            let queued = mailboxes.flat_map(|(&id, actor)| actor.queued_mail(id, me, generation));
-            for envelope in queued.chain(queue.envelopes().iter().cloned()) {
-                cx.send(self.transfer.target, Traffic::ToActor(envelope));
-            }
-            *forward_to = Some(self.transfer.target);
+        self.prepare(parts);
+        let Parts { cx, host, .. } = parts;
+        // The claim has a deadline, so whatever may take the target long comes before it.
+        let has_all = host.copier(range).is_some_and(Copier::has_all);
+        if !has_all || !self.transfer.has_followed(self.last_image) || self.parks(cx, Phase::Fenced)
+        {
+            return;
         }
+        let last_chunk = self.transfer.flush(cx, None, 0);
+        self.transfer.send(cx, ToTarget::Fence(last_chunk));
+        host.forward(cx, range, self.transfer.target);
         self.step = Step::Transferred { deadline: cx.after(CLAIM_DEADLINE), undo: None };
     }
 
@@ -269,10 +275,7 @@ impl Departure {
         self.decide(parts.cx, Ok(()), ended);
         parts.cx.routes.learn(self.claim.into());
         self.step = Step::Handed;
-        let Some(shard) = parts.host.shard_mut(self.before.range.first) else { return };
-        if let Gate::Fenced { queue, .. } = std::mem::replace(&mut shard.gate, Gate::Handed) {
-            queue.redirect(parts.cx);
-        }
+        parts.host.hand_over(parts.cx, self.before.range);
     }
 
     /// Step 6: lets go once the record no longer counts on this node, or goes on if it is handed
@@ -295,26 +298,25 @@ impl Departure {
     /// Undoes a move whose target was never told of the fence, and so can't have claimed.
     fn call_off(&mut self, parts: &mut Parts, why: Objection, ended: &mut Vec<Ended>) {
         self.transfer.send(parts.cx, ToTarget::Abort);
-        if let Some(shard) = parts.host.shard_mut(self.before.range.first) {
-            (shard.busy, shard.copier) = (false, None);
-            shard.replay_failed |= matches!(why, Objection::Unfit(_));
-        }
-        if self.fenced_at.is_some() {
-            parts.host.reopen(parts.cx, parts.log, self.before);
-        }
+        self.go_on(parts, self.before, &why);
+        parts.host.shard_mut(self.before.range.first).into_iter().for_each(Shard::release);
         self.decide(parts.cx, Err(why), ended);
         self.step = Step::Over;
     }
 
     /// Undoes a move whose claim may have been made, at the generation reserved above that.
     fn resume(&mut self, parts: &mut Parts, why: Objection, ended: &mut Vec<Ended>) {
-        if let Some(shard) = parts.host.shard_mut(self.before.range.first) {
-            shard.replay_failed |= matches!(why, Objection::Unfit(_));
-        }
-        parts.host.reopen(parts.cx, parts.log, self.restored());
+        self.go_on(parts, self.restored(), &why);
         self.decide(parts.cx, Err(why), ended);
         self.step =
             Step::Repairing(Repair::new(parts.cx, self.before, self.claim, self.restored()));
+    }
+
+    fn go_on(&self, Parts { cx, log, host }: &mut Parts, record: ShardRecord, why: &Objection) {
+        if let Objection::Unfit(_) = why {
+            host.shard_mut(record.range.first).into_iter().for_each(Shard::note_failed_replay);
+        }
+        host.reopen(cx, log, record);
     }
 
     fn decide(&mut self, cx: &mut Context, result: Result<(), Objection>, ended: &mut Vec<Ended>) {
@@ -366,7 +368,7 @@ impl Departure {
 
     pub(super) fn status(&self, cx: &Context) -> MoveStatus {
         let step = match self.step {
-            Step::Copying | Step::CatchingUp { .. } => "sending",
+            Step::Copying { .. } => "sending",
             Step::Fenced { .. } => "fenced",
             Step::Transferred { .. } => "transferred",
             Step::Handed | Step::Over => "handed",
@@ -374,8 +376,4 @@ impl Departure {
         };
         self.transfer.status(cx, step)
     }
-}
-
-fn grace(cx: &Context) -> Duration {
-    cx.config.commit_interval * GRACE_BEATS
 }

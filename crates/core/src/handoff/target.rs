@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use super::intake::Intake;
 use super::repair::Repair;
-use super::{Objection, Offer, Parts, Purpose, ToSource, ToTarget};
+use super::{Objection, Offer, Parts, Progress, Purpose, ToSource, ToTarget};
 use crate::api::operator::{MoveStatus, Notice, Phase};
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::{Budget, Context};
-use crate::host::{Gate, Queue, Shard};
+use crate::host::{Queue, Shard};
 use crate::ids::{Index, MoveId, NodeId};
 use crate::log::{Log, Record};
 use crate::mail::Envelope;
@@ -18,7 +18,7 @@ use crate::time::Instant;
 
 /// A source that sends nothing for this long is given up.
 const SILENCE: Duration = Duration::from_secs(10);
-/// One chunk can take long to replay. Meanwhile the source hears this often that the work goes on.
+/// One actor can take long to load or replay. The source hears this often that the move goes on.
 const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
 /// How long actors wait for the directory's answer before they go back to their source.
 const CLAIM_DEADLINE: Duration = Duration::from_millis(800);
@@ -57,7 +57,7 @@ pub(super) struct Arrival {
     began: Instant,
     heard: Instant,
     next_sign: Instant,
-    first_batch: Index,
+
     intake: Intake,
     /// A reason to renounce at the next step.
     doomed: Option<Objection>,
@@ -67,12 +67,16 @@ pub(super) struct Arrival {
 
 impl Arrival {
     pub(super) fn new(
-        cx: &mut Context,
-        log: &mut Log,
+        Parts { cx, log, host }: &mut Parts,
         id: MoveId,
         source: NodeId,
         offer: Offer,
     ) -> Self {
+        let version = cx.view.member(source).map(|member| member.identity().game_version);
+        // A state that a newer version can't read should stop the release, and stay where it runs.
+        let is_upgrade = offer.purpose != Purpose::Recovery && version < Some(cx.me.game_version);
+        let replays = !offer.sends_states;
+        host.expect(cx, log, offer.record.range, (replays, is_upgrade));
         let arrival = Self {
             id,
             source,
@@ -80,14 +84,14 @@ impl Arrival {
             began: cx.now.instant,
             heard: cx.now.instant,
             next_sign: cx.after(SIGN_OF_LIFE),
-            first_batch: log.append(&Record::Clear(offer.record.range)),
+
             offer,
             intake: Intake::default(),
             doomed: None,
             queue: Queue::default(),
             step: Step::Receiving,
         };
-        arrival.send(cx, ToSource::Progress(0));
+        arrival.send(cx, ToSource::Progress(Progress::default()));
         arrival.notice(cx, "accepted");
         arrival
     }
@@ -111,57 +115,63 @@ impl Arrival {
     /// Takes every step that can be taken now. Returns whether there are more.
     pub(super) fn advance(&mut self, parts: &mut Parts, budget: Budget) -> bool {
         self.prepare(parts, budget);
-        self.claim(parts.cx, parts.log);
-        self.await_verdict(parts.cx, parts.log);
+        self.claim(parts);
+        self.await_verdict(parts);
         self.open(parts);
         self.settle(parts);
         self.finish_renouncing(parts.cx, parts.log);
         !matches!(self.step, Step::Renounced(_) | Step::Settled)
     }
 
-    /// Steps 1 to 3: logs and replays what comes, until the fence.
+    /// Steps 1 to 3: logs and follows what comes, until the fence.
     fn prepare(&mut self, parts: &mut Parts, budget: Budget) {
-        let Step::Receiving = self.step else { return };
-        while self.doomed.is_none() && parts.log.has_room() && self.intake.has_records() {
-            self.doomed = self.intake.apply_next(parts, &self.offer).err();
-            let Parts { cx, log, .. } = parts;
-            if cx.is_past(self.next_sign) && !log.is_stuck(cx) {
-                (self.heard, self.next_sign) = (cx.now.instant, cx.after(SIGN_OF_LIFE));
-                self.send(cx, ToSource::Progress(0));
+        let (Step::Receiving, range) = (&self.step, self.claim.range) else { return };
+        while self.doomed.is_none() {
+            match self.intake.apply_next(parts, range) {
+                Ok(true) if budget() => continue,
+                Ok(true) => parts.cx.wake_now(),
+                Ok(false) => {}
+                Err(why) => self.doom(&why),
             }
-            if !budget() {
-                cx.wake_now();
-                break;
-            }
+            break;
         }
-        let Parts { cx, log, .. } = parts;
-        if let Some(chunk) = self.intake.poll_committed(log) {
-            self.send(cx, ToSource::Progress(chunk));
+        let has_advanced = self.intake.update_progress(parts, range);
+        let Parts { cx, log, host } = parts;
+        if has_advanced || (cx.is_past(self.next_sign) && !log.is_stuck(cx)) {
+            self.next_sign = cx.after(SIGN_OF_LIFE);
+            self.heard = if has_advanced { cx.now.instant } else { self.heard };
+            self.send(cx, ToSource::Progress(self.intake.progress()));
         }
         if cx.is_past(self.heard + SILENCE) || cx.view.is_dead(self.source) {
             self.doom("the source fell silent");
         }
-        let complete = self.intake.is_complete();
-        if complete && self.intake.lacks_pieces() {
-            self.doom("a snapshot is incomplete");
+        if self.intake.is_complete() && host.lacks_pieces(range) {
+            self.doom("an image is incomplete");
+        }
+        // A dead node's actors have nowhere better to be, so none of them holds the others up.
+        let is_live = !self.is_recovery();
+        if let Some(why) = host.unfit(range, &self.offer.halted).filter(|_| is_live) {
+            self.doomed = Some(Objection::Unfit(why));
         }
         if let Some(why) = self.doomed.take() {
-            self.renounce(cx, log, why, false);
-        } else if complete {
-            let ShardRecord { range, generation, .. } = self.claim;
+            self.renounce(parts, why, false);
+        } else if self.intake.is_complete() && !(is_live && host.oldest_unfollowed(range).is_some())
+        {
+            let generation = self.claim.generation;
             self.step = Step::Complete(log.append(&Record::Hold { range, generation }));
         }
     }
 
     /// Step 4: swaps the record. A live source still has the state, so the log needn't be waited
     /// for.
-    fn claim(&mut self, cx: &mut Context, log: &mut Log) {
+    fn claim(&mut self, parts: &mut Parts) {
+        let Parts { cx, log, .. } = parts;
         let Step::Complete(hold) = self.step else { return };
         if self.parks(cx, Phase::Transferred) {
             return;
         }
         if let Some(why) = self.doomed.take() {
-            self.renounce(cx, log, why, false);
+            self.renounce(parts, why, false);
         } else if !self.is_recovery() || log.committed() >= hold {
             let write = cx.submit(records::swap(&[self.offer.record], &[self.claim]));
             self.step =
@@ -170,7 +180,8 @@ impl Arrival {
         }
     }
 
-    fn await_verdict(&mut self, cx: &mut Context, log: &mut Log) {
+    fn await_verdict(&mut self, parts: &mut Parts) {
+        let cx = &mut *parts.cx;
         let Step::Claiming { hold, mut write, deadline, unheard } = self.step else { return };
         let parked = self.parks(cx, Phase::Claiming);
         if unheard && !parked {
@@ -184,15 +195,14 @@ impl Arrival {
         match cx.writes.verdict(write) {
             Some(Verdict::Won) => self.step = Step::Claimed(hold),
             Some(Verdict::Lost(_)) => {
-                self.renounce(cx, log, Objection::Failed("the claim lost".into()), false)
+                self.renounce(parts, Objection::Failed("the claim lost".into()), false)
             }
             None if self.is_recovery() => {}
             None if cx.is_past(deadline) || self.doomed.is_some() => {
                 cx.writes.abandon(write);
                 cx.counters.claims_in_doubt += 1;
                 self.renounce(
-                    cx,
-                    log,
+                    parts,
                     Objection::Failed("the directory didn't answer the claim".into()),
                     true,
                 );
@@ -207,15 +217,8 @@ impl Arrival {
         if self.parks(cx, Phase::Claimed) {
             return;
         }
-        let mut actors = self.intake.take_actors();
-        for actor in actors.values_mut() {
-            // The next count is seconds away, and a new node's state is all that it was just given.
-            log.pace.state_bytes += actor.image().snapshot.len() as u64;
-            (actor.books.checkpoint, actor.books.last_batch) = (self.first_batch, hold);
-        }
-        let gate = Gate::Fenced { queue: std::mem::take(&mut self.queue), forward_to: None };
-        let shard = Shard { actors, gate, busy: true, ..Shard::new(cx, self.claim) };
-        host.open(cx, log, shard);
+        host.open(cx, log, (self.claim, hold), std::mem::take(&mut self.queue));
+        host.shard_mut(self.claim.range.first).into_iter().for_each(Shard::reserve);
         log.hurry(cx);
         self.send(cx, ToSource::Opened);
         self.notice(cx, "opened");
@@ -235,16 +238,15 @@ impl Arrival {
             Step::Settling(write) if cx.writes.verdict(write).is_some() => {}
             _ => return,
         }
-        if let Some(shard) = host.shard_mut(settled.range.first) {
-            (shard.record, shard.busy) = (settled, false);
-        }
+        host.shard_mut(settled.range.first).into_iter().for_each(Shard::settle);
         self.step = Step::Settled;
         cx.wake_now();
     }
 
-    fn renounce(&mut self, cx: &mut Context, log: &mut Log, why: Objection, in_doubt: bool) {
+    fn renounce(&mut self, Parts { cx, log, host }: &mut Parts, why: Objection, in_doubt: bool) {
         self.intake.discard();
-        let batch = log.append(&Record::Clear(self.claim.range));
+        host.turn_away(cx, log, self.claim.range);
+        let batch = log.next_batch();
         self.step = Step::Renouncing { batch, why, in_doubt };
         self.notice(cx, "renouncing");
     }
@@ -312,10 +314,6 @@ impl Arrival {
             self.step,
             Step::Receiving | Step::Complete(_) | Step::Claiming { .. } | Step::Claimed(_)
         )
-    }
-
-    pub(super) fn first_batch(&self) -> Option<Index> {
-        self.is_incoming().then_some(self.first_batch)
     }
 
     /// Why it renounced, once the source may know.

@@ -3,11 +3,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::{Offer, ToTarget};
+use bytes::Bytes;
+
+use super::{Offer, Progress, ToTarget};
 use crate::api::operator::{MoveStatus, Notice};
 use crate::context::Context;
 use crate::ids::{MoveId, NodeId, Range};
-use crate::log::Copier;
+
 use crate::peer::Traffic;
 use crate::time::Instant;
 
@@ -25,18 +27,18 @@ pub(crate) struct Transfer {
     began: Instant,
     heard: Instant,
     sent: u32,
-    /// The last chunk that the target has committed; `None` until it takes the offer.
-    acked: Option<u32>,
-    /// The sizes of the chunks after that, and when they were sent.
-    unacked: VecDeque<(usize, Instant)>,
+    /// `None` until the target takes the offer.
+    progress: Option<Progress>,
+    /// For each chunk that it has yet to follow, its bytes of images, and when it was sent.
+    unfollowed: VecDeque<(usize, Instant)>,
 }
 
 impl Transfer {
     pub(crate) fn offer(cx: &mut Context, id: MoveId, target: NodeId, offer: Offer) -> Self {
         let (range, now) = (offer.record.range, cx.now.instant);
-        let unacked = VecDeque::new();
+        let unfollowed = VecDeque::new();
         let transfer =
-            Self { id, target, range, began: now, heard: now, sent: 0, acked: None, unacked };
+            Self { id, target, range, began: now, heard: now, sent: 0, progress: None, unfollowed };
         transfer.send(cx, ToTarget::Offer(Box::new(offer)));
         transfer.notice(cx, "offered");
         transfer
@@ -46,37 +48,46 @@ impl Transfer {
         cx.send(self.target, Traffic::ToTarget(self.id, message));
     }
 
-    pub(crate) fn progress(&mut self, cx: &Context, chunk: u32) {
-        let acked = self.acked.unwrap_or(0);
-        let newly = chunk.min(self.sent).saturating_sub(acked);
-        self.unacked.drain(..newly as usize);
-        (self.acked, self.heard) = (Some(acked + newly), cx.now.instant);
+    pub(crate) fn progress(&mut self, cx: &Context, told: Progress) {
+        let known = self.progress.unwrap_or_default();
+        let logged = told.logged.clamp(known.logged, self.sent);
+        let followed = told.followed.clamp(known.followed, logged);
+        self.unfollowed.drain(..(followed - known.followed) as usize);
+        (self.progress, self.heard) = (Some(Progress { logged, followed }), cx.now.instant);
     }
 
-    /// Sends what the copier has ready, and returns the number of the last chunk.
-    pub(crate) fn flush(&mut self, cx: &mut Context, copier: &mut Copier) -> u32 {
-        if let Some(records) = copier.take() {
-            if self.unacked.is_empty() {
-                self.heard = cx.now.instant;
-            }
+    /// Sends these records, if any, and returns the number of the last chunk.
+    pub(crate) fn flush(
+        &mut self,
+        cx: &mut Context,
+        records: Option<Bytes>,
+        image_bytes: usize,
+    ) -> u32 {
+        if let Some(records) = records {
             self.sent += 1;
-            self.unacked.push_back((records.len(), cx.now.instant));
+            self.unfollowed.push_back((image_bytes, cx.now.instant));
             self.send(cx, ToTarget::Chunk(self.sent, records));
         }
         self.sent
     }
 
-    pub(crate) fn has_acked(&self, chunk: u32) -> bool {
-        self.acked >= Some(chunk)
+    pub(crate) fn is_accepted(&self) -> bool {
+        self.progress.is_some()
     }
 
-    pub(crate) fn unacked_bytes(&self) -> usize {
-        self.unacked.iter().map(|(bytes, _)| bytes).sum()
+    pub(crate) fn has_followed(&self, chunk: u32) -> bool {
+        self.progress.is_some_and(|progress| progress.followed >= chunk)
+    }
+
+    /// The bytes of images that the target has yet to log.
+    pub(crate) fn unlogged_bytes(&self) -> usize {
+        let Progress { logged, followed } = self.progress.unwrap_or_default();
+        self.unfollowed.range((logged - followed) as usize..).map(|(bytes, _)| bytes).sum()
     }
 
     /// How far the target is behind.
     pub(crate) fn lag(&self, cx: &Context) -> Duration {
-        self.unacked.front().map_or(Duration::ZERO, |(_, sent)| cx.now.instant.since(*sent))
+        self.unfollowed.front().map_or(Duration::ZERO, |(_, sent)| cx.now.instant.since(*sent))
     }
 
     pub(crate) fn is_lost(&self, cx: &mut Context) -> bool {

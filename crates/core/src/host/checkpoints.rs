@@ -1,144 +1,260 @@
-//! Writing snapshots to the log, which bounds both the replay and the log itself.
+//! Checkpoints: uploading what has changed, so that the log before it is no longer needed.
+//!
+//! 1. *Cut*: a `Checkpoint` record begins a batch, and names the objects of an index.
+//! 2. *Capture* each changed actor's image as it was at the cut. That is done a few at a time, and
+//!    always before the image changes again.
+//! 3. *Pack* the images, and write the index, on a worker.
+//! 4. *Upload* them. From then on, a recovery may start at the cut.
+//! 5. *Note* each actor's new place in the catalog.
+//!
+//! An index is a list of the log's own records. It usually holds only what has changed since the
+//! last one, and all of the catalog once those have grown many.
 
-use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::Host;
-use crate::actor::Actor;
-use crate::api::operator::Notice;
+use super::slot::Slot;
+use crate::api::work::Lane;
 use crate::context::{Budget, Context};
+use crate::encoding::encode_into;
 use crate::ids::{ActorId, Index, Range};
-use crate::log::{Chain, Log, Pieces, Record, Urgency};
+use crate::log::{INDEX_SEAL, Log, Record};
+use crate::snapshots::{Catalog, Item, Object, ObjectId, Packer, Place, Upload, Wake};
+use crate::time::Instant;
 
-/// An actor is due once its turns take twice the room of its snapshot, within these bounds.
-const LEAST_BYTES: usize = 16 << 10;
-const MOST_BYTES: usize = 16 << 20;
-/// Or once they would take a good part of a second to replay.
-const MOST_TURNS: u32 = 16_384;
+/// A recovery reads this many objects of an index at most.
+const LONGEST_INDEX: usize = 32;
+/// An actor whose recovery would replay for longer than this brings the next checkpoint forward.
+const LONGEST_REPLAY: Duration = Duration::from_secs(1);
+/// How many actors are captured or noted between two looks at the clock.
+const ACTORS_PER_LOOK: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Checkpoints {
-    /// Snapshots with pieces left.
-    writing: VecDeque<Pieces>,
-    pass: Option<Pass>,
+    /// The number of the next one.
+    number: u32,
+    /// The actors that have changed since the last cut.
+    dirty: Vec<ActorId>,
+    /// The records that have changed the catalog since then.
+    changes: Vec<u8>,
+    last_cut: Instant,
+    is_urgent: bool,
+    /// The large write that the cut lets finish first, so that it isn't restarted for ever.
+    awaited_write: Option<u64>,
+    /// The objects of the last index, with their sizes.
+    index: Vec<(ObjectId, usize)>,
+    under_way: Option<UnderWay>,
 }
 
-/// A walk that gives every actor a checkpoint in the newest segment.
-struct Pass {
-    segment_start: Index,
-    cursor: Option<ActorId>,
-    /// The batch that ends it.
-    last_batch: Option<Index>,
+struct UnderWay {
+    batch: Index,
+    index: ObjectId,
+    /// Whether its index stands alone.
+    is_whole: bool,
+    objects: Vec<(ObjectId, usize)>,
+    step: Step,
+}
+
+enum Step {
+    Capturing { left: Vec<ActorId>, items: Vec<Item>, base: Base },
+    Packing,
+    Uploading(Upload, Vec<(ActorId, Place)>),
+    Noting(Vec<(ActorId, Place)>),
+}
+
+/// What an index has besides the places of the actors that are uploaded with it.
+enum Base {
+    Changes(Vec<u8>),
+    Whole(Box<Catalog>),
+}
+
+pub(super) struct Packed {
+    objects: Vec<Object>,
+    places: Vec<(ActorId, Place)>,
 }
 
 impl Checkpoints {
-    pub(super) fn take_if_due(
-        &mut self,
-        cx: &mut Context,
-        log: &mut Log,
-        id: ActorId,
-        actor: &mut Actor,
-    ) {
-        let limit = (2 * actor.image().snapshot.len()).clamp(LEAST_BYTES, MOST_BYTES);
-        let due = actor.books.logged_bytes > limit || actor.books.logged_turns > MOST_TURNS;
-        if !due || self.writing.iter().any(|pieces| pieces.actor == id) {
+    /// Must be called before an actor's image changes.
+    pub(super) fn before_change(&mut self, id: ActorId, slot: &mut Slot) {
+        self.capture(id, slot);
+        if slot.dirty_for.replace(self.number).is_none() {
+            self.dirty.push(id);
+        }
+    }
+
+    /// Takes the actor's image, if the last cut is still owed that.
+    pub(super) fn capture(&mut self, id: ActorId, slot: &mut Slot) {
+        if slot.dirty_for.take_if(|number| *number != self.number).is_none() {
             return;
         }
-        let Err(why) = actor.snapshot() else { return self.take(log, id, actor) };
-        // Its turns stand in for its state, for as long as they fit in one batch and one chunk.
-        (actor.books.logged_bytes, actor.books.logged_turns) = (0, 0);
-        cx.notice(Notice::Warning(format!("{}: {why}", actor.ledger.address)));
-        if actor.image().turns.len() > MOST_BYTES {
-            actor.halt(&why);
+        let Some(UnderWay { step: Step::Capturing { items, .. }, .. }) = &mut self.under_way else {
+            unreachable!("the capture of checkpoint {} ended without {id}", self.number - 1);
+        };
+        slot.usage.unstored_time = Duration::ZERO;
+        items.push(slot.image.begin_upload(id, slot.sleeps_until.unwrap_or(Wake::Now)));
+    }
+
+    /// Logs a record that changes the catalog, and keeps it for the next index.
+    pub(super) fn log_change(&mut self, log: &mut Log, record: &Record) {
+        log.append(record);
+        encode_into(&mut self.changes, record);
+    }
+
+    pub(super) fn note_unstored(&mut self, replay_time: Duration) {
+        self.is_urgent |= replay_time > LONGEST_REPLAY;
+    }
+
+    /// The objects of the index, and of the checkpoint under way.
+    pub(super) fn objects(&self) -> impl Iterator<Item = ObjectId> {
+        let uploading = self.under_way.iter().flat_map(|it| &it.objects);
+        self.index.iter().chain(uploading).map(|(object, _)| *object)
+    }
+
+    pub(super) fn take_packed(&mut self, Packed { objects, places }: Packed) {
+        if let Some(under_way) = &mut self.under_way {
+            under_way.objects = objects.iter().map(|object| (object.id, object.len)).collect();
+            under_way.step = Step::Uploading(Upload::new(objects), places);
         }
     }
 
-    /// Begins a checkpoint. Its first piece marks its place among the actor's turns.
-    fn take(&mut self, log: &mut Log, id: ActorId, actor: &mut Actor) {
-        let mut pieces = Pieces::new(id, actor.image().snapshot.clone());
-        actor.books.checkpoint = write_piece(log, &mut pieces);
-        (actor.books.logged_bytes, actor.books.logged_turns) = (0, 0);
-        // An old snapshot and its turns must replace what the log has in one step, or a crash in
-        // between would leave those turns there twice.
-        while !actor.image().turns.is_empty() && !pieces.is_done() {
-            write_piece(log, &mut pieces);
-        }
-        log.append_encoded(&actor.image().turns);
-        if !pieces.is_done() {
-            self.writing.push_back(pieces);
-        }
+    fn is_time_for_whole_index(&self) -> bool {
+        let Some(((_, whole), later)) = self.index.split_first() else { return true };
+        let changes = self.changes.len() + later.iter().map(|(_, bytes)| bytes).sum::<usize>();
+        self.index.len() >= LONGEST_INDEX || changes > 2 * whole
     }
-
-    pub(super) fn cancel(&mut self, range: Range) {
-        self.writing.retain(|pieces| !range.contains(pieces.actor));
-    }
-}
-
-fn write_piece(log: &mut Log, pieces: &mut Pieces) -> Index {
-    let (record, bytes) = pieces.next_piece();
-    log.pace.spend(bytes);
-    log.append(&record)
 }
 
 impl Host {
-    /// Writes the next pieces of large snapshots.
-    pub(crate) fn write_checkpoints(&mut self, cx: &mut Context, log: &mut Log, urgency: Urgency) {
-        while let Some(pieces) = self.checkpoints.writing.front_mut()
-            && log.has_room()
-            && log.pace.allows(cx, urgency)
+    /// Step 1, if it is time. `wanted_from` is a batch that the log wants to be trimmed up to.
+    pub(crate) fn cut_checkpoint(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        wanted_from: Option<Index>,
+    ) {
+        let it = &mut self.checkpoints;
+        let has_changes = !it.dirty.is_empty() || !it.changes.is_empty();
+        let is_due = it.is_urgent
+            || wanted_from.is_some_and(|first| log.checkpoint() < first)
+            || (cx.is_past(it.last_cut + cx.config.checkpoint_interval)
+                && (has_changes || self.references.any_needed_from(log.checkpoint())));
+        if !is_due || it.under_way.is_some() || !log.can_cut() {
+            return;
+        }
+        if let Some(oldest) = self.writes.oldest()
+            && *it.awaited_write.get_or_insert(oldest) == oldest
         {
-            write_piece(log, pieces);
-            if pieces.is_done() {
-                self.checkpoints.writing.pop_front();
+            return;
+        }
+        self.writes.restart();
+        (it.last_cut, it.is_urgent, it.awaited_write) = (cx.now.instant, false, None);
+        let written = (cx.now.wall.0 / 1_000_000) as u32;
+        let index = ObjectId { written, writer: cx.me.id, checkpoint: it.number, part: 0 };
+        let is_whole = has_changes && it.is_time_for_whole_index();
+        let kept = it.index.iter().filter(|_| !is_whole).map(|(object, _)| *object);
+        let batch = log.cut(kept.chain(has_changes.then_some(index)).collect());
+        let (left, changes) = (std::mem::take(&mut it.dirty), std::mem::take(&mut it.changes));
+        let step = match (has_changes, is_whole) {
+            (false, _) => Step::Uploading(Upload::new(Vec::new()), Vec::new()),
+            (true, false) => {
+                Step::Capturing { left, items: Vec::new(), base: Base::Changes(changes) }
+            }
+            (true, true) => Step::Capturing {
+                left,
+                items: Vec::new(),
+                base: Base::Whole(Box::new(self.catalog.clone())),
+            },
+        };
+        it.number += 1;
+        it.under_way = Some(UnderWay { batch, index, is_whole, objects: Vec::new(), step });
+        cx.wake_now();
+    }
+
+    /// Steps 2 to 5.
+    pub(super) fn advance_checkpoint(&mut self, cx: &mut Context, log: &mut Log, budget: Budget) {
+        while self.step_checkpoint(cx, log) {
+            if !budget() {
+                return cx.wake_now();
             }
         }
     }
 
-    /// Works towards dropping the log's old segments. `arriving_since` is the first batch of the
-    /// oldest shard that is on its way in.
-    pub(crate) fn trim_log(
-        &mut self,
-        cx: &mut Context,
-        (log, chain): (&mut Log, &mut Chain),
-        arriving_since: Option<Index>,
-        budget: Budget,
-    ) {
-        let Some(segment_start) = chain.trimmable_from(log) else { return };
-        if arriving_since.is_some_and(|since| since < segment_start) {
-            return;
-        }
-        let current = self.checkpoints.pass.take().filter(|it| it.segment_start == segment_start);
-        let mut pass = current.unwrap_or(Pass { segment_start, cursor: None, last_batch: None });
-        while pass.last_batch.is_none()
-            && self.checkpoints.writing.is_empty()
-            && log.has_room()
-            && log.pace.allows(cx, chain.urgency())
-        {
-            let Some((id, shard)) = self.shards.after(pass.cursor) else {
-                for record in self.shards().map(|shard| shard.record) {
-                    log.append(&Record::Hold {
-                        range: record.range,
-                        generation: record.generation,
-                    });
+    /// Returns whether there is more to do at once.
+    fn step_checkpoint(&mut self, cx: &mut Context, log: &mut Log) -> bool {
+        let Some(under_way) = &mut self.checkpoints.under_way else { return false };
+        match &mut under_way.step {
+            Step::Capturing { left, .. } if !left.is_empty() => {
+                for id in left.split_off(left.len().saturating_sub(ACTORS_PER_LOOK)) {
+                    self.slots
+                        .get_mut(id)
+                        .into_iter()
+                        .for_each(|it| self.checkpoints.capture(id, it));
                 }
-                pass.last_batch = Some(log.next_batch());
-                break;
-            };
-            pass.cursor = Some(id);
-            if let Some(actor) =
-                shard.actors.get_mut(&id).filter(|it| it.books.checkpoint < segment_start)
-            {
-                // If it can't be saved, its older snapshot and the turns since do as well.
-                _ = actor.snapshot();
-                self.checkpoints.take(log, id, actor);
             }
-            if !budget() {
-                cx.wake_now();
-                break;
+            Step::Capturing { items, base, .. } => {
+                let (items, base) =
+                    (std::mem::take(items), std::mem::replace(base, Base::Changes(Vec::new())));
+                let index = under_way.index;
+                cx.spawn(Lane::Bulk, move |_| pack(index, items, base));
+                under_way.step = Step::Packing;
             }
+            Step::Packing => return false,
+            Step::Uploading(upload, places) => {
+                if !upload.advance(cx) || log.committed() < under_way.batch {
+                    return false;
+                }
+                log.set_checkpoint(under_way.batch);
+                under_way.step = Step::Noting(std::mem::take(places));
+            }
+            Step::Noting(places) if !places.is_empty() => {
+                for (id, place) in places.split_off(places.len().saturating_sub(ACTORS_PER_LOOK)) {
+                    self.note_place(id, place);
+                }
+            }
+            Step::Noting(_) => self.finish_checkpoint(log),
         }
-        match pass.last_batch {
-            Some(batch) if log.committed() >= batch => chain.trim(cx, segment_start),
-            _ => self.checkpoints.pass = Some(pass),
+        true
+    }
+
+    fn note_place(&mut self, id: ActorId, place: Place) {
+        let Some(slot) = self.slots.get_mut(id) else { return };
+        if slot.image.finish_upload(&place) {
+            self.awake_in_catalog += usize::from(!std::mem::replace(&mut slot.is_in_catalog, true));
+            self.catalog.insert(id, place);
         }
     }
+
+    fn finish_checkpoint(&mut self, log: &Log) {
+        let it = &mut self.checkpoints;
+        let Some(UnderWay { index, is_whole, objects, .. }) = it.under_way.take() else { return };
+        let (new_index, packs): (Vec<_>, Vec<_>) =
+            objects.into_iter().partition(|it| it.0 == index);
+        let old_index = if is_whole { std::mem::take(&mut it.index) } else { Vec::new() };
+        it.index.extend(new_index);
+        // The index names the packs, even if the catalog no longer does.
+        let named = packs.into_iter().chain(old_index).map(|(object, _)| object);
+        self.references.retire(named, log.open_batch());
+        self.compaction.bytes = 0;
+    }
+}
+
+fn pack(index: ObjectId, mut items: Vec<Item>, base: Base) -> Packed {
+    let mut records = Vec::new();
+    match base {
+        Base::Changes(changes) => records = changes,
+        Base::Whole(catalog) => {
+            let stored = catalog.within(Range::ALL).map(|(id, place)| Record::Stored(id, place));
+            stored.for_each(|record| encode_into(&mut records, &record));
+        }
+    }
+    items.sort_unstable_by_key(|item| item.actor);
+    let mut packer = Packer::after(index);
+    let places: Vec<_> = items.into_iter().map(|item| (item.actor, packer.add(item))).collect();
+    for (id, place) in &places {
+        encode_into(&mut records, &Record::Stored(*id, place.clone()));
+    }
+    let mut object = Object::new(index);
+    object.seal(INDEX_SEAL, &bytes::Bytes::from(records).into());
+    packer.objects.push(object);
+    Packed { objects: packer.objects, places }
 }

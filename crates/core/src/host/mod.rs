@@ -1,115 +1,149 @@
-//! The shards that this node owns, and the turns of their actors.
+//! The shards that this node owns, and their actors.
+//!
+//! An actor is *awake*, and has a `slot`, or it `sleep`s in the object store and is only a row of
+//! the catalog. Mail makes it ready; the `scheduler` picks it; `visits` sends it to a worker and
+//! takes in the result, which `writes` logs. `checkpoints` uploads what has changed. `leaving` and
+//! `arriving` are what a move does to a shard at its two ends.
 
+mod agenda;
+mod arriving;
 mod checkpoints;
-mod new_actors;
+mod garbage;
+mod leaving;
+mod scheduler;
 mod shard;
-mod turns;
+mod sleep;
+mod slot;
 mod upkeep;
+mod visits;
+mod writes;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use decant_wire::{Address, Code, Failure};
+
+use self::agenda::Agenda;
+use self::arriving::Arriving;
 use self::checkpoints::Checkpoints;
-use self::new_actors::NewActors;
-pub(crate) use self::shard::{Gate, Queue, Shard};
+use self::scheduler::Scheduler;
+use self::shard::{Gate, Shards};
+pub(crate) use self::shard::{Queue, Shard};
+use self::sleep::Compaction;
+use self::slot::{Slot, Slots, Status};
 pub(crate) use self::upkeep::Census;
 use self::upkeep::Sweep;
-use crate::actor::Actor;
+use self::writes::Writes;
+use crate::actor::{Actor, Halt, Setup, expired};
 use crate::api::game::Game;
 use crate::cluster::records::ShardRecord;
-use crate::context::Context;
-use crate::ids::{ActorId, Range};
-use crate::log::{Log, Record};
+use crate::context::{Budget, Context};
+use crate::encoding::Rope;
+use crate::ids::{ActorId, Index, Range};
+use crate::log::{Log, Payload, Piece, Record};
 use crate::mail::{Envelope, Mail, Outgoing};
 use crate::peer::Traffic;
-use crate::time::{Instant, Now};
+use crate::snapshots::{Catalog, Fetcher, Image, References};
 
 pub(crate) struct Host {
-    pub(crate) game: Arc<dyn Game + Send + Sync>,
-    name: Arc<str>,
+    setup: Arc<Setup>,
     shards: Shards,
-    /// The actors in them that are only a ledger: they have ended, or no handler has run yet.
-    remnants: BTreeSet<ActorId>,
-    new_actors: NewActors,
+    arriving: Arriving,
+    slots: Slots,
+    catalog: Catalog,
+    /// How many actors have both a slot and a row of the catalog.
+    awake_in_catalog: usize,
+    /// The actors that are only a ledger: they have ended, or no handler has run yet.
+    tombstones: BTreeSet<ActorId>,
+    stopped: BTreeMap<ActorId, Stopped>,
+    scheduler: Scheduler,
+    /// Actors that are ready, while the log lets no turn start.
+    paused: BTreeSet<ActorId>,
     agenda: Agenda,
+    writes: Writes,
     checkpoints: Checkpoints,
+    references: References,
+    fetcher: Fetcher,
+    /// Actors whose images are yet to be asked for.
+    unfetched: BTreeSet<ActorId>,
+    compaction: Compaction,
     sweep: Sweep,
     /// What the last whole sweep found.
     pub(crate) census: Census,
-    /// Actors that have left, freed a few at a time.
-    departed: Vec<btree_map::IntoValues<ActorId, Box<Actor>>>,
-    /// Scratch space for one actor's outputs.
-    outputs: Vec<Outgoing>,
 }
 
-#[derive(Default)]
-struct Shards(BTreeMap<ActorId, Shard>);
+/// An actor that can't run.
+pub(crate) struct Stopped {
+    /// Unknown if its image can't be read.
+    pub(crate) address: Option<Address>,
+    pub(crate) why: Halt,
+}
 
-/// The actors that need attention. An entry may be stale: it is checked when its time comes.
-#[derive(Default)]
-struct Agenda {
-    ready: VecDeque<ActorId>,
-    alarms: BTreeSet<(Instant, ActorId)>,
-    /// Those with unacknowledged letters.
-    writing: BTreeSet<ActorId>,
-    congested: BTreeSet<ActorId>,
+/// How many actors a node has, without those that another node counts.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct HeadCount {
+    pub(crate) actors: u64,
+    pub(crate) asleep: u64,
+    pub(crate) tombstones: u64,
+}
+
+impl Stopped {
+    pub(crate) fn describe(&self, id: ActorId) -> String {
+        match &self.address {
+            Some(address) => format!("halted {address}: {}", self.why),
+            None => format!("halted the actor with the id {id}: {}", self.why),
+        }
+    }
+
+    /// What a client that tries to join is told. One that has joined waits.
+    fn refusal(&self, envelope: &Envelope) -> Option<Outgoing> {
+        let Mail::Join { actor, .. } = &envelope.mail else { return None };
+        envelope.refusal(0, Failure::new(Code::Halted, format!("{actor}: {}", self.why)))
+    }
 }
 
 impl Host {
-    pub(crate) fn new(game: Arc<dyn Game + Send + Sync>, name: &str) -> Self {
-        Self {
+    pub(crate) fn new(cx: &Context, game: Arc<dyn Game + Send + Sync>) -> Self {
+        let config = &cx.config;
+        let setup = Setup {
             game,
-            name: name.into(),
+            game_version: cx.me.game_version,
+            node: cx.me.name.as_str().into(),
+            key: cx.view.address_key(),
+            session_backlog_bytes: config.session_backlog_bytes,
+            actor_backlog_bytes: config.actor_backlog_bytes,
+            letter_backlog_bytes: config.letter_backlog_bytes,
+            sweeps_to_expire: upkeep::sweeps_in(config, config.session_timeout),
+            quarantined: BTreeMap::new(),
+            dead: BTreeSet::new(),
+            saves_all: false,
+        };
+        Self {
+            setup: Arc::new(setup),
             shards: Shards::default(),
-            remnants: BTreeSet::new(),
-            new_actors: NewActors::default(),
+            arriving: Arriving::default(),
+            slots: Slots::default(),
+            catalog: Catalog::default(),
+            awake_in_catalog: 0,
+            tombstones: BTreeSet::new(),
+            stopped: BTreeMap::new(),
+            scheduler: Scheduler::default(),
+            paused: BTreeSet::new(),
             agenda: Agenda::default(),
+            writes: Writes::default(),
             checkpoints: Checkpoints::default(),
+            references: References::default(),
+            fetcher: Fetcher::default(),
+            unfetched: BTreeSet::new(),
+            compaction: Compaction::default(),
             sweep: Sweep::default(),
             census: Census::default(),
-            departed: Vec::new(),
-            outputs: Vec::new(),
         }
     }
 
-    pub(crate) fn shards(&self) -> impl Iterator<Item = &Shard> {
-        self.shards.0.values()
-    }
-
-    pub(crate) fn shard_mut(&mut self, actor: ActorId) -> Option<&mut Shard> {
-        self.shards.of(actor)
-    }
-
-    /// How many actors run here, or will again if their move is undone. Remnants are among them.
-    pub(crate) fn actor_count(&self) -> u64 {
-        self.shards().map(|shard| shard.actors.len() as u64).sum()
-    }
-
-    /// How many actors and how many remnants are here, without those that a target already counts.
-    pub(crate) fn head_count(&self) -> (u64, u64) {
-        let (mut all, mut remnants) = (self.actor_count(), self.remnants.len() as u64);
-        for shard in self.shards().filter(|shard| matches!(shard.gate, Gate::Handed)) {
-            all -= shard.actors.len() as u64;
-            remnants -= self.remnants.range(shard.record.range.ids()).count() as u64;
-        }
-        (all - remnants, remnants)
-    }
-
-    pub(crate) fn has_ready(&self) -> bool {
-        !self.agenda.ready.is_empty()
-    }
-
-    /// How many messages wait for a turn.
-    pub(crate) fn backlog(&self) -> u64 {
-        let waiting = self.agenda.ready.iter().chain(&self.agenda.congested);
-        let mailbox = |id| {
-            self.shards.0.range(..=id).next_back()?.1.actors.get(&id).map(|it| it.mailbox.len())
-        };
-        let fenced = self.shards().map(|shard| match &shard.gate {
-            Gate::Fenced { queue, .. } => queue.envelopes().len(),
-            Gate::Open | Gate::Handed => 0,
-        });
-        waiting.copied().filter_map(mailbox).chain(fenced).sum::<usize>() as u64
+    /// Changes what later visits run under.
+    pub(crate) fn change_setup(&mut self, change: impl FnOnce(&mut Setup)) {
+        change(Arc::make_mut(&mut self.setup));
     }
 
     /// Takes mail in, or gives it back if its shard isn't here.
@@ -122,7 +156,7 @@ impl Host {
         let id = envelope.to;
         let Some(shard) = self.shards.of(id) else { return Some(envelope) };
         match &mut shard.gate {
-            Gate::Open => {}
+            Gate::Open | Gate::Closing => {}
             Gate::Handed => return Some(envelope),
             Gate::Fenced { queue, forward_to } => {
                 if let Some(target) = *forward_to {
@@ -132,69 +166,98 @@ impl Host {
                 return None;
             }
         }
-        let known = shard.actors.get(&id).map(Box::as_ref);
-        let over_limit = || known.is_none().then(|| self.new_actors.refusal(cx, &envelope))?;
-        if let Some(refusal) = Actor::refusal(known, &envelope).or_else(over_limit) {
-            // A deposed node doesn't know of newer sessions, and must not call them expired.
-            let proof = log.next_batch();
-            log.hold(cx, proof, &mut vec![refusal]);
+        if self.slots.get(id).is_none() && !self.bring_in(cx, log, &envelope) {
             return None;
         }
-        if let Mail::Join { actor: address, .. } | Mail::Letter { to: address, .. } = &envelope.mail
-            && !shard.actors.contains_key(&id)
-        {
-            shard.create(log, id, address.clone());
-            self.remnants.insert(id);
-        }
-        let actor = shard.actors.get_mut(&id).filter(|actor| actor.halted.is_none())?;
-        actor.receive(envelope, &mut self.outputs);
-        log.hold(cx, actor.books.last_batch, &mut self.outputs);
-        if actor.mailbox.len() > 0 || self.agenda.congested.contains(&id) {
-            self.agenda.make_ready(id, actor);
+        let slot = self.slots.get_mut(id)?;
+        if slot.status == Status::Lost {
+            cx.release(self.stopped.get(&id)?.refusal(&envelope)?);
+        } else {
+            slot.mail.push(envelope);
+            self.make_ready(id);
         }
         None
     }
 
-    /// Starts to run a shard, and the mail that was queued for it.
-    pub(crate) fn open(&mut self, cx: &mut Context, log: &mut Log, mut shard: Shard) {
-        cx.routes.learn(shard.record.into());
-        shard.changed_at = cx.now.instant;
-        for (&id, actor) in shard.actors.iter_mut().filter(|(_, actor)| actor.halted.is_none()) {
-            self.remnants.extend(actor.is_remnant().then_some(id));
-            actor.ledger.resend(&mut self.outputs);
-            log.hold(cx, actor.books.last_batch, &mut self.outputs);
-            (actor.books.alarm, actor.books.ready) = (None, false);
-            actor.books.clock.reach(actor.ledger.time, cx.now.instant);
-            self.agenda.note(cx.now, id, actor);
-            if actor.mailbox.len() > 0 {
-                self.agenda.make_ready(id, actor);
+    /// Wakes or makes the actor that mail is for. Returns whether it has a slot now.
+    fn bring_in(&mut self, cx: &mut Context, log: &mut Log, envelope: &Envelope) -> bool {
+        let id = envelope.to;
+        match &envelope.mail {
+            // An actor sleeps or ends only when it waits for neither.
+            Mail::LettersRan { .. } | Mail::EffectDone { .. } => return false,
+            _ if self.wake(id) => {}
+            Mail::Join { actor: address, .. } | Mail::Letter { to: address, .. } => {
+                self.create(log, id, address.clone());
+            }
+            Mail::Session(..) => {
+                // A deposed node doesn't know of newer sessions, and must not call them expired.
+                let proof = log.next_batch();
+                log.hold(cx, proof, &mut envelope.refusal(0, expired()).into_iter().collect());
+                return false;
             }
         }
-        let gate = std::mem::replace(&mut shard.gate, Gate::Open);
-        self.shards.0.insert(shard.record.range.first, shard);
-        if let Gate::Fenced { queue, .. } = gate {
-            queue.into_iter().for_each(|envelope| _ = self.receive(cx, log, envelope));
+        true
+    }
+
+    fn create(&mut self, log: &mut Log, id: ActorId, address: Address) {
+        let (actor, snapshot) = Actor::new(address);
+        let image = snapshot.encode(Rope::default()).joined();
+        let last_batch = log.append(&Piece::whole(id, Payload::Image, &image));
+        self.add_slot(
+            id,
+            Slot { actor: Some(Box::new(actor)), last_batch, ..Slot::new(Image::new(snapshot)) },
+        );
+        self.tombstones.insert(id);
+        if let Some(copier) = self.shards.of(id).and_then(|shard| shard.copier.as_mut()) {
+            copier.follow(id, &[]);
+        }
+    }
+
+    /// Starts the visits that are due.
+    pub(crate) fn run(&mut self, cx: &mut Context, log: &mut Log) {
+        self.advance_writes(cx, log);
+        self.ring_alarms(cx);
+        self.dispatch(cx, log);
+    }
+
+    /// Does the work that no turn waits for, for as long as the budget lasts.
+    pub(crate) fn advance_upkeep(&mut self, cx: &mut Context, log: &mut Log, budget: Budget) {
+        self.advance_checkpoint(cx, log, budget);
+        self.advance_compaction(cx, budget);
+        self.advance_sweep(cx, log, budget);
+        self.fetch(cx);
+    }
+
+    /// Starts to run a shard that has arrived, and the mail that was queued for it. Its outputs wait
+    /// for the batch `hold`.
+    pub(crate) fn open(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        (record, hold): (ShardRecord, Index),
+        queue: Queue,
+    ) {
+        assert_eq!(record.owner, cx.me.id, "only the owner runs a shard");
+        self.arriving.end(record.range);
+        self.shards.0.insert(record.range.first, Shard::new(record, hold, cx.now.instant));
+        for (id, due) in self.catalog.timers(record.range).collect::<Vec<_>>() {
+            self.wake_sleeper_at(cx, id, due);
+        }
+        self.start(cx, log, record, queue);
+    }
+
+    fn start(&mut self, cx: &mut Context, log: &mut Log, record: ShardRecord, mut queue: Queue) {
+        cx.routes.learn(record.into());
+        queue.take().into_iter().for_each(|envelope| _ = self.receive(cx, log, envelope));
+        for id in self.slots.ids(record.range).collect::<Vec<_>>() {
+            let slot = self.slots.get_mut(id).expect("it was just listed");
+            slot.chores.resend |= slot.actor.as_ref().is_none_or(|it| it.has_unfinished_outputs());
+            slot.chores.export = false;
+            if slot.sleeps_until.is_none() {
+                self.look_ahead(cx, id);
+            }
         }
         cx.wake_now();
-    }
-
-    /// Goes on with a shard whose move was undone, under `record`.
-    pub(crate) fn reopen(&mut self, cx: &mut Context, log: &mut Log, record: ShardRecord) {
-        if let Some(shard) = self.shards.0.remove(&record.range.first) {
-            self.open(cx, log, Shard { record, copier: None, ..shard });
-        }
-    }
-
-    /// Forgets a shard that is safe elsewhere.
-    pub(crate) fn let_go(&mut self, cx: &mut Context, log: &mut Log, range: Range) {
-        if let Some(shard) = self.shards.0.remove(&range.first) {
-            cx.counters.actors_moved += shard.actors.len() as u64;
-            self.departed.push(shard.actors.into_values());
-            self.remnants.retain(|actor| !range.contains(*actor));
-            self.agenda.alarms.retain(|(_, actor)| !range.contains(*actor));
-            self.checkpoints.cancel(range);
-            log.append(&Record::Clear(range));
-        }
     }
 
     /// Splits or merges open shards, as the directory has.
@@ -204,86 +267,159 @@ impl Host {
         before: &[ShardRecord],
         after: &[ShardRecord],
     ) {
-        let mut actors = BTreeMap::new();
-        for mut shard in before.iter().filter_map(|old| self.shards.0.remove(&old.range.first)) {
-            actors.append(&mut shard.actors);
-        }
-        for &record in after.iter().rev() {
-            let shard =
-                Shard { actors: actors.split_off(&record.range.first), ..Shard::new(cx, record) };
-            self.shards.0.insert(record.range.first, shard);
+        let old = before.iter().filter_map(|old| self.shards.0.remove(&old.range.first));
+        let hold = old.map(|shard| shard.hold).max().unwrap_or_default();
+        for &record in after {
+            self.shards.0.insert(record.range.first, Shard::new(record, hold, cx.now.instant));
             cx.routes.learn(record.into());
         }
     }
 
-    /// Sends again the unacknowledged letters to actors in `range`.
-    pub(crate) fn reroute(&mut self, cx: &mut Context, log: &mut Log, range: Range) {
-        self.resend_letters(cx, log, |_, receiver, _| range.contains(receiver));
+    fn add_slot(&mut self, id: ActorId, mut slot: Slot) {
+        slot.is_in_catalog = self.catalog.contains(id);
+        self.awake_in_catalog += usize::from(slot.is_in_catalog);
+        if slot.image.is_dirty() {
+            self.checkpoints.before_change(id, &mut slot);
+        }
+        self.slots.insert(id, slot);
     }
 
-    fn resend_letters(
-        &mut self,
-        cx: &mut Context,
-        log: &mut Log,
-        mut wanted: impl FnMut(&mut Context, ActorId, &mut u32) -> bool,
-    ) {
-        self.agenda.writing.retain(|&id| {
-            let Some(actor) = self.shards.running(id) else { return false };
-            let ledger = &mut actor.ledger;
-            ledger.letters.resend(&ledger.address, &mut self.outputs, |(receiver, outlet)| {
-                wanted(cx, receiver, &mut outlet.stalled_ticks)
-            });
-            log.hold(cx, actor.books.last_batch, &mut self.outputs);
-            actor.ledger.letters.unacked_bytes > 0
-        });
-    }
-}
-
-impl Shards {
-    fn of(&mut self, actor: ActorId) -> Option<&mut Shard> {
-        let (_, shard) = self.0.range_mut(..=actor).next_back()?;
-        shard.record.range.contains(actor).then_some(shard)
-    }
-
-    /// The actor, if it is here and may run.
-    fn running(&mut self, id: ActorId) -> Option<&mut Actor> {
-        let shard = self.of(id).filter(|shard| shard.is_open())?;
-        shard.actors.get_mut(&id).map(Box::as_mut).filter(|actor| actor.halted.is_none())
-    }
-
-    /// The first actor after `cursor`, or the very first, with its shard.
-    fn after(&mut self, cursor: Option<ActorId>) -> Option<(ActorId, &mut Shard)> {
-        let from = ActorId(cursor.map_or(Some(0), |cursor| cursor.0.checked_add(1))?);
-        let start = self.of(from).map_or(from, |shard| shard.record.range.first);
-        self.0
-            .range_mut(start..)
-            .find_map(|(_, shard)| Some((*shard.actors.range(from..).next()?.0, shard)))
-    }
-}
-
-impl Agenda {
-    fn make_ready(&mut self, id: ActorId, actor: &mut Actor) {
-        if !std::mem::replace(&mut actor.books.ready, true) {
-            self.ready.push_back(id);
+    /// Takes the actors in `range` out of memory. They are freed on a worker, since that takes long
+    /// and runs the game's code.
+    fn remove_slots(&mut self, cx: &mut Context, range: Range) {
+        let mut removed = Vec::new();
+        for id in self.slots.ids(range).collect::<Vec<_>>() {
+            let mut slot = self.slots.remove(id).expect("it was just listed");
+            self.checkpoints.capture(id, &mut slot);
+            self.awake_in_catalog -= usize::from(slot.is_in_catalog);
+            self.agenda.note(id, &mut slot.alarm, None);
+            self.fetcher.cancel(id);
+            self.unfetched.remove(&id);
+            self.tombstones.remove(&id);
+            self.stopped.remove(&id);
+            removed.push(slot);
+        }
+        if !removed.is_empty() {
+            self.give_up_older(cx, range, std::time::Duration::ZERO);
+            cx.discard(removed);
         }
     }
 
-    /// Notes the actor's next timer, and whether it has letters under way.
-    fn note(&mut self, now: Now, id: ActorId, actor: &mut Actor) {
-        let due = actor.ledger.next_timer().map(|(due, _)| due);
-        if due != actor.books.alarm.map(|(due, _)| due) {
-            let alarm = due.map(|due| (due, actor.books.clock.when(due, now)));
-            if let Some((_, old)) = std::mem::replace(&mut actor.books.alarm, alarm) {
-                self.alarms.remove(&(old, id));
+    /// Voids all that this node has of `range`, in memory and in the log.
+    fn clear(&mut self, cx: &mut Context, log: &mut Log, range: Range) {
+        cx.discard(self.writes.cancel(range));
+        self.remove_slots(cx, range);
+        self.catalog.remove(range);
+        self.agenda.forget(range);
+        self.checkpoints.log_change(log, &Record::Clear(range));
+    }
+
+    /// Restores the actors that wait for `version` with this node's version of the game.
+    pub(crate) fn accept_replay(&mut self, version: u32) {
+        let waiting = self.stopped().filter(|(_, it)| it.why == Halt::WaitsForVersion(version));
+        for id in waiting.map(|(id, _)| id).collect::<Vec<_>>() {
+            let slot = self.slots.get_mut(id).expect("a stopped actor is awake");
+            slot.accepts_replay = true;
+            (slot.chores.retry, slot.chores.resend, slot.chores.reattach) = (true, true, true);
+            self.make_ready(id);
+        }
+    }
+
+    /// Has every replayed actor saved from now on, so that none is left with turns that only this
+    /// version of the game can recover.
+    pub(crate) fn save_all(&mut self) {
+        if !self.setup.saves_all {
+            self.change_setup(|setup| setup.saves_all = true);
+            for id in self.slots.ids(Range::ALL).collect::<Vec<_>>() {
+                self.slots.get_mut(id).expect("it was just listed").chores.load = true;
+                self.make_ready(id);
             }
-            self.alarms.extend(alarm.map(|(_, rings)| (rings, id)));
         }
-        self.note_letters(id, actor);
+    }
+}
+
+/// What the rest of the node may know.
+impl Host {
+    pub(crate) fn shards(&self) -> impl Iterator<Item = &Shard> {
+        self.shards.0.values()
     }
 
-    fn note_letters(&mut self, id: ActorId, actor: &Actor) {
-        if actor.ledger.letters.unacked_bytes > 0 {
-            self.writing.insert(id);
+    pub(crate) fn shard(&self, actor: ActorId) -> Option<&Shard> {
+        self.shards.get(actor)
+    }
+
+    pub(crate) fn shard_mut(&mut self, actor: ActorId) -> Option<&mut Shard> {
+        self.shards.of(actor)
+    }
+
+    /// How many actors are in memory, tombstones among them. Only these count against a node's room.
+    pub(crate) fn awake_count(&self) -> u64 {
+        self.slots.len() as u64
+    }
+
+    pub(crate) fn awake_in(&self, range: Range) -> u64 {
+        self.slots.ids(range).count() as u64
+    }
+
+    /// How many actors are here in any form.
+    pub(crate) fn actor_count(&self) -> u64 {
+        (self.slots.len() + self.catalog.len() - self.awake_in_catalog) as u64
+    }
+
+    pub(crate) fn count_in(&self, range: Range) -> u64 {
+        let only_awake = self.slots.within(range).filter(|(_, slot)| !slot.is_in_catalog);
+        (self.catalog.count(range) + only_awake.count()) as u64
+    }
+
+    pub(crate) fn head_count(&self) -> HeadCount {
+        let (mut all, mut awake) = (self.actor_count(), self.awake_count());
+        let mut tombstones = self.tombstones.len() as u64;
+        let handed = self.shards().filter(|shard| matches!(shard.gate, Gate::Handed));
+        for range in handed.map(|shard| shard.record.range).chain(self.arriving.ranges()) {
+            (all, awake) = (all - self.count_in(range), awake - self.awake_in(range));
+            tombstones -= self.tombstones.range(range.ids()).count() as u64;
         }
+        HeadCount { actors: all - tombstones, asleep: all - awake, tombstones }
+    }
+
+    /// The actors of this node's shards that can't run.
+    pub(crate) fn stopped(&self) -> impl Iterator<Item = (ActorId, &Stopped)> {
+        self.stopped.iter().map(|(id, it)| (*id, it)).filter(|(id, _)| self.shards.runs(*id))
+    }
+
+    /// How many actors wait for the object store to give their images.
+    pub(crate) fn waking(&self) -> usize {
+        self.fetcher.waiting()
+    }
+
+    /// Whether actors wait for a worker.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.scheduler.is_behind()
+    }
+
+    /// Whether more turns will be logged within a moment.
+    pub(crate) fn expects_turns(&self) -> bool {
+        self.scheduler.expects_results()
+    }
+
+    /// Whether [`save_all`](Self::save_all) has reached every actor, and the log has committed that.
+    pub(crate) fn has_saved_all(&self, log: &Log) -> bool {
+        let is_saved = |slot: &Slot| slot.is_logged && slot.last_batch <= log.committed();
+        let mut slots = self.slots.within(Range::ALL);
+        self.setup.saves_all
+            && slots.all(|(id, slot)| is_saved(slot) || self.stopped.contains_key(&id))
+    }
+
+    /// How many messages wait for a turn, not counting those that a worker has.
+    pub(crate) fn backlog(&self) -> u64 {
+        let slots = self.scheduler.waiting().chain(self.paused.iter().copied());
+        let waiting = slots.filter_map(|id| self.slots.get(id)).map(|slot| {
+            slot.mail.envelopes().len() + slot.actor.as_ref().map_or(0, |actor| actor.waiting())
+        });
+        let fenced = self.shards().map(|shard| match &shard.gate {
+            Gate::Fenced { queue, .. } => queue.envelopes().len(),
+            _ => 0,
+        });
+        waiting.chain(fenced).sum::<usize>() as u64
     }
 }

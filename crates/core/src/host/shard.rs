@@ -2,13 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use decant_wire::Address;
-
-use crate::actor::Actor;
 use crate::cluster::records::ShardRecord;
 use crate::context::Context;
 use crate::ids::{ActorId, Index, NodeId};
-use crate::log::{Copier, Log, Pieces, encode_into};
+use crate::log::Copier;
 use crate::mail::Envelope;
 use crate::time::Instant;
 
@@ -17,22 +14,25 @@ use crate::time::Instant;
 const QUEUE_BYTES: usize = 64 << 20;
 
 pub(crate) struct Shard {
-    pub(crate) record: ShardRecord,
-    pub(crate) actors: BTreeMap<ActorId, Box<Actor>>,
-    pub(crate) gate: Gate,
+    pub(super) record: ShardRecord,
+    pub(super) gate: Gate,
+    /// The batch that says that this node holds it. All its outputs wait for that.
+    pub(super) hold: Index,
     /// Present while the shard is copied to the target of a move.
-    pub(crate) copier: Option<Copier>,
+    pub(super) copier: Option<Box<Copier>>,
     /// Whether a move, a split or a merge is yet to have its last word on the record.
-    pub(crate) busy: bool,
-    pub(crate) changed_at: Instant,
-    /// Whether a target has failed to rebuild it, so that the next gets nothing to replay.
-    pub(crate) replay_failed: bool,
+    busy: bool,
+    changed_at: Instant,
+    /// Whether a target has failed to replay it, so that the next gets saved states instead.
+    replay_failed: bool,
 }
 
 /// What happens to a shard's mail.
-pub(crate) enum Gate {
+pub(super) enum Gate {
     Open,
-    /// No turn runs. Mail is queued, and after the transfer also sent on to the target.
+    /// Slow actors get no more turns, so that the fence needn't wait for one.
+    Closing,
+    /// No turn starts. Mail is queued, and after the transfer also sent on to the target.
     Fenced {
         queue: Queue,
         forward_to: Option<NodeId>,
@@ -41,7 +41,7 @@ pub(crate) enum Gate {
     Handed,
 }
 
-/// The mail of a fenced shard.
+/// Mail that waits.
 #[derive(Default)]
 pub(crate) struct Queue {
     envelopes: Vec<Envelope>,
@@ -56,64 +56,109 @@ impl Queue {
         }
     }
 
-    pub(crate) fn envelopes(&self) -> &[Envelope] {
+    pub(super) fn envelopes(&self) -> &[Envelope] {
         &self.envelopes
     }
 
     /// Tells each sender where the shard is now. Once is enough, since it then resends everything.
-    pub(crate) fn redirect(self, cx: &mut Context) {
+    pub(crate) fn redirect(mut self, cx: &mut Context) {
         let mut told = BTreeSet::new();
-        self.into_iter().filter(|it| told.insert(it.via)).for_each(|it| cx.redirect(&it));
+        self.take().iter().filter(|it| told.insert(it.via)).for_each(|it| cx.redirect(it));
     }
 
-    pub(crate) fn into_iter(self) -> impl Iterator<Item = Envelope> {
-        self.envelopes.into_iter()
+    pub(super) fn take(&mut self) -> Vec<Envelope> {
+        std::mem::take(self).envelopes
     }
 }
 
 impl Shard {
-    pub(crate) fn new(cx: &Context, record: ShardRecord) -> Self {
-        let (actors, changed_at) = (BTreeMap::new(), cx.now.instant);
-        Self {
-            record,
-            actors,
-            gate: Gate::Open,
-            copier: None,
-            busy: false,
-            changed_at,
-            replay_failed: false,
+    pub(super) fn new(record: ShardRecord, hold: Index, changed_at: Instant) -> Self {
+        let (gate, copier) = (Gate::Open, None);
+        Self { record, gate, hold, copier, busy: false, changed_at, replay_failed: false }
+    }
+
+    pub(crate) fn record(&self) -> ShardRecord {
+        self.record
+    }
+
+    /// Whether a move, a split or a merge may begin.
+    pub(crate) fn is_idle(&self) -> bool {
+        !self.busy
+    }
+
+    /// When it came here, or was last split or merged.
+    pub(crate) fn changed_at(&self) -> Instant {
+        self.changed_at
+    }
+
+    pub(crate) fn reserve(&mut self) {
+        assert!(!std::mem::replace(&mut self.busy, true), "{:?} is reserved twice", self.record);
+    }
+
+    pub(crate) fn release(&mut self) {
+        self.busy = false;
+    }
+
+    /// Its record no longer names the node that it came from.
+    pub(crate) fn settle(&mut self) {
+        (self.record.source, self.busy) = (None, false);
+    }
+
+    pub(crate) fn replay_failed(&self) -> bool {
+        self.replay_failed
+    }
+
+    pub(crate) fn note_failed_replay(&mut self) {
+        self.replay_failed = true;
+    }
+
+    pub(super) fn takes_turns(&self) -> bool {
+        matches!(self.gate, Gate::Open | Gate::Closing)
+    }
+
+    /// Goes on under `record`, and returns the mail that was queued.
+    pub(super) fn reopen(&mut self, record: ShardRecord, now: Instant) -> Queue {
+        assert!(
+            record.generation >= self.record.generation,
+            "{record:?} follows {:?}",
+            self.record
+        );
+        (self.record, self.copier, self.changed_at) = (record, None, now);
+        self.change_gate(Gate::Open)
+    }
+
+    /// Returns the mail that the old gate had queued.
+    pub(super) fn change_gate(&mut self, gate: Gate) -> Queue {
+        match std::mem::replace(&mut self.gate, gate) {
+            Gate::Fenced { queue, .. } => queue,
+            _ => Queue::default(),
         }
-    }
-
-    pub(crate) fn is_open(&self) -> bool {
-        matches!(self.gate, Gate::Open)
-    }
-
-    /// Stops dispatch. Turns are synchronous, so none is half done.
-    pub(crate) fn fence(&mut self) {
-        if self.is_open() {
-            self.gate = Gate::Fenced { queue: Queue::default(), forward_to: None };
-        }
-    }
-
-    /// Makes an actor for its first mail. Its empty snapshot is what its turns are replayed on.
-    pub(super) fn create(&mut self, log: &mut Log, id: ActorId, address: Address) {
-        let mut actor = Box::new(Actor::new(address));
-        let mut record = Vec::new();
-        encode_into(&mut record, &Pieces::new(id, actor.image().snapshot.clone()).next_piece().0);
-        actor.books.checkpoint = write(log, &mut self.copier, id, &record);
-        actor.books.last_batch = actor.books.checkpoint;
-        self.actors.insert(id, actor);
     }
 }
 
-/// Logs a change to an actor, and passes it on if the actor is being copied.
-pub(super) fn write(
-    log: &mut Log,
-    copier: &mut Option<Copier>,
-    actor: ActorId,
-    record: &[u8],
-) -> Index {
-    copier.iter_mut().for_each(|copier| copier.follow(actor, record));
-    log.append_encoded(record)
+/// By their first ids.
+#[derive(Default)]
+pub(super) struct Shards(pub(super) BTreeMap<ActorId, Shard>);
+
+impl Shards {
+    pub(super) fn get(&self, actor: ActorId) -> Option<&Shard> {
+        let (_, shard) = self.0.range(..=actor).next_back()?;
+        shard.record.range.contains(actor).then_some(shard)
+    }
+
+    pub(super) fn of(&mut self, actor: ActorId) -> Option<&mut Shard> {
+        let (_, shard) = self.0.range_mut(..=actor).next_back()?;
+        shard.record.range.contains(actor).then_some(shard)
+    }
+
+    /// Whether the actor's shard is here and runs turns.
+    pub(super) fn runs(&self, actor: ActorId) -> bool {
+        self.get(actor).is_some_and(Shard::takes_turns)
+    }
+
+    /// Whether the actor's image may be replaced or dropped. A move's target follows it entry by
+    /// entry, and would no longer agree with it.
+    pub(super) fn is_at_home(&self, actor: ActorId) -> bool {
+        self.get(actor).is_some_and(|shard| shard.takes_turns() && shard.copier.is_none())
+    }
 }

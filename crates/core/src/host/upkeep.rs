@@ -1,32 +1,35 @@
-//! The slow work of a host: resending, expiring, freeing and counting.
+//! The slow work of a host: the sweep that ages, counts and puts actors to sleep.
 
 use std::time::Duration;
 
 use decant_wire::Address;
 
-use super::{Host, shard};
+use super::Host;
+use super::agenda::Resend;
+use super::slot::Status;
+use crate::api::config::Config;
+use crate::api::operator::Notice;
 use crate::context::{Budget, Context, TICK};
-use crate::ids::{ActorId, Range};
-use crate::log::{Log, Record, encode_into};
-use crate::mail::resend;
+use crate::ids::{self, ActorId, Range};
+use crate::log::{Log, Record};
 use crate::time::Instant;
 
-/// Every actor is visited once in a sweep, and sessions expire after so many sweeps.
+/// Every actor is looked at once in a sweep, and sessions expire after so many sweeps.
 const LONGEST_SWEEP: Duration = Duration::from_secs(5);
 const LEAST_SWEEPS_TO_EXPIRE: u32 = 8;
-/// After this many sweeps without a turn, an actor keeps its state only in its snapshot.
-const IDLE_SWEEPS: u32 = 3;
 const HOTTEST: usize = 8;
-const FREED_PER_PASS: usize = 32;
+/// An actor that is saved after each turn is named in a warning if a save takes longer than this.
+const DEAR_SAVE: Duration = Duration::from_millis(1);
 
 /// What a sweep finds.
 #[derive(Debug, Default)]
 pub(crate) struct Census {
+    /// The size of the images of the actors that are awake.
     pub(crate) state_bytes: u64,
     /// With their turns a second, the busiest first.
     pub(crate) hottest: Vec<(Address, u64)>,
-    /// Why actors are halted.
-    pub(crate) halted: Vec<String>,
+    /// The actor that spends most on saves after turns, with the time of one, if that is long.
+    pub(crate) dearest: Option<(Address, Duration)>,
 }
 
 #[derive(Default)]
@@ -34,48 +37,49 @@ pub(super) struct Sweep {
     cursor: Option<ActorId>,
     began: Instant,
     turns_before: u64,
-    /// Visits that are owed to keep the sweep on time.
-    owed: u64,
+    /// Looks that are owed to keep the sweep on time.
+    owed: usize,
     census: Census,
 }
 
 impl Host {
     pub(crate) fn tick(&mut self, cx: &mut Context, log: &mut Log) {
-        self.resend_letters(cx, log, |cx, receiver, stalled_ticks| {
-            *stalled_ticks += 1;
-            resend::is_due(cx, receiver, *stalled_ticks)
-        });
-        for id in std::mem::take(&mut self.agenda.congested) {
-            if let Some(actor) = self.shards.running(id) {
-                actor.trickle();
-                self.agenda.make_ready(id, actor);
-            }
+        self.resend_letters(cx, log, Resend::Tick);
+        let period = sweep_period(&cx.config);
+        let ticks = (period.as_millis() / TICK.as_millis()).max(1) as usize;
+        if self.sweep.cursor.is_some() || cx.is_past(self.sweep.began + period) {
+            self.sweep.owed = self.sweep.owed.max(self.slots.len() / ticks + 1);
         }
-        let ticks = (sweep_period(cx).as_millis() / TICK.as_millis()).max(1) as u64;
-        if self.sweep.cursor.is_some() || cx.is_past(self.sweep.began + sweep_period(cx)) {
-            self.sweep.owed = self.actor_count() / ticks + 1;
+        log.pace.state_bytes = self.census.state_bytes;
+        self.retire_released(log);
+        if let Some(me) = cx.view.member(cx.me.id) {
+            // The pointers that a move has sent are safe only once its target has them.
+            if self.shards().all(|shard| shard.is_idle()) {
+                self.references.forget_before(me.record.log_start.batch, cx.now.instant);
+            }
         }
     }
 
-    /// Does a little of the sweep, and frees a few departed actors.
-    pub(crate) fn tidy(&mut self, cx: &mut Context, log: &mut Log, budget: Budget) {
-        self.departed.retain_mut(|actors| actors.nth(FREED_PER_PASS).is_some());
+    /// Does a little of the sweep.
+    pub(super) fn advance_sweep(&mut self, cx: &mut Context, log: &mut Log, budget: Budget) {
         while self.sweep.owed > 0 {
             self.sweep.owed -= 1;
             if self.sweep.cursor.is_none() {
                 self.begin_sweep(cx);
             }
-            self.sweep.cursor = self.shards.after(self.sweep.cursor).map(|(id, _)| id);
+            let left = ids::after(Range::ALL, self.sweep.cursor);
+            self.sweep.cursor = left.and_then(|left| self.slots.ids(left).next());
             match self.sweep.cursor {
-                Some(id) => self.visit(cx, log, id),
-                None => self.end_sweep(log),
+                Some(id) if self.shards.runs(id) => {
+                    self.count(cx, id);
+                    self.age(cx, log, id);
+                }
+                Some(_) => {}
+                None => self.end_sweep(cx),
             }
-            if !budget() {
-                break;
+            if self.sweep.owed > 0 && !budget() {
+                return cx.wake_now();
             }
-        }
-        if self.sweep.owed > 0 || !self.departed.is_empty() {
-            cx.wake_now();
         }
     }
 
@@ -86,46 +90,82 @@ impl Host {
         (self.sweep.began, self.sweep.turns_before) = (cx.now.instant, cx.counters.turns);
     }
 
-    fn end_sweep(&mut self, log: &mut Log) {
-        self.census = std::mem::take(&mut self.sweep.census);
+    fn end_sweep(&mut self, cx: &mut Context) {
+        let last = std::mem::replace(&mut self.census, std::mem::take(&mut self.sweep.census));
+        if let Some(warning) = self.dear_save().filter(|_| last.dearest.is_none()) {
+            cx.notice(Notice::Warning(warning));
+        }
         self.sweep.owed = 0;
-        log.pace.state_bytes = self.census.state_bytes;
+        self.slots.shrink();
     }
 
-    fn visit(&mut self, cx: &mut Context, log: &mut Log, id: ActorId) {
-        let Some(shard) = self.shards.of(id).filter(|shard| shard.is_open()) else { return };
-        let Some(actor) = shard.actors.get_mut(&id) else { return };
+    pub(crate) fn dear_save(&self) -> Option<String> {
+        let (actor, time) = self.census.dearest.as_ref()?;
+        Some(format!(
+            "saving {actor} takes {time:.1?} after each turn; make its state smaller, \
+             or give its kind `const REPLAY: bool = true` if its handlers are deterministic"
+        ))
+    }
+
+    fn count(&mut self, cx: &Context, id: ActorId) {
+        let Some(slot) = self.slots.get_mut(id) else { return };
         let census = &mut self.sweep.census;
-        census.state_bytes += actor.image().snapshot.len() as u64;
-        if let Some(reason) = &actor.halted {
-            return census.halted.push(reason.to_string());
-        }
-        let turns = std::mem::take(&mut actor.books.turns_this_sweep);
-        let rate = (f64::from(turns) / sweep_period(cx).as_secs_f64()) as u64;
+        census.state_bytes += slot.image.bytes() as u64;
+        let turns = std::mem::take(&mut slot.usage.turns_this_sweep);
+        slot.usage.time_this_sweep = Duration::ZERO;
+        slot.usage.idle_sweeps = slot.usage.idle_sweeps.saturating_add(1);
+        let Some(address) = slot.address.as_ref().filter(|_| turns > 0) else { return };
+        let rate = (f64::from(turns) / sweep_period(&cx.config).as_secs_f64()) as u64;
         let rank = census.hottest.partition_point(|(_, other)| *other >= rate);
         if rate > 0 && rank < HOTTEST {
-            census.hottest.insert(rank, (actor.ledger.address.clone(), rate));
+            census.hottest.insert(rank, (address.clone(), rate));
             census.hottest.truncate(HOTTEST);
         }
-        actor.books.idle_sweeps = if turns == 0 { actor.books.idle_sweeps + 1 } else { 0 };
-        if actor.books.idle_sweeps == IDLE_SWEEPS && actor.snapshot().is_ok() {
-            actor.sleep();
+        let time = slot.usage.save_time;
+        if time > census.dearest.as_ref().map_or(DEAR_SAVE, |(_, other)| *other)
+            && rate > 0
+            && !self.setup.game.replays(address)
+        {
+            census.dearest = Some((address.clone(), time));
         }
-        actor.shed_slow_clients(cx.config.session_backlog_bytes);
-        actor.expire(cx.config.session_timeout.div_duration_f64(sweep_period(cx)).ceil() as u32);
-        if actor.mailbox.len() > 0 {
-            self.agenda.make_ready(id, actor);
-        } else if actor.ledger.is_blank() {
-            let mut record = Vec::new();
-            encode_into(&mut record, &Record::Gone(id));
-            shard::write(log, &mut shard.copier, id, &record);
-            shard.actors.remove(&id);
-            self.remnants.remove(&id);
-            self.checkpoints.cancel(Range::only(id));
+    }
+
+    fn age(&mut self, cx: &mut Context, log: &mut Log, id: ActorId) {
+        // A node that is short of room lets its actors sleep as soon as they can.
+        let is_crowded = self.awake_count() > cx.me.max_actors;
+        let sweeps_to_sleep =
+            if is_crowded { 1 } else { sweeps_in(&cx.config, cx.config.sleep_after) };
+        let Some(slot) = self.slots.get_mut(id) else { return };
+        let is_idle = slot.usage.idle_sweeps > sweeps_to_sleep || slot.sleeps_until.is_some();
+        if slot.status == Status::Lost {
+            self.unfetched.insert(id);
+        } else if self.shards.is_at_home(id) {
+            if slot.idle_actor().is_some_and(|actor| actor.is_blank()) && !slot.has_work() {
+                self.remove_slots(cx, Range::only(id));
+                self.catalog.remove(Range::only(id));
+                return self.checkpoints.log_change(log, &Record::Gone(id));
+            } else if is_idle {
+                self.put_to_sleep(cx, log, id);
+            }
         }
+        let Some(slot) = self.slots.get_mut(id).filter(|it| it.sleeps_until.is_none()) else {
+            return;
+        };
+        let actor = slot.actor.as_deref();
+        slot.chores.sweep |= actor.is_none_or(|it| it.has_anything_to_age());
+        slot.chores.rest |=
+            is_idle && (slot.chores.sweep || actor.is_some_and(|it| it.is_loaded()));
+        self.look_ahead(cx, id);
     }
 }
 
-fn sweep_period(cx: &Context) -> Duration {
-    LONGEST_SWEEP.min(cx.config.session_timeout / LEAST_SWEEPS_TO_EXPIRE)
+fn sweep_period(config: &Config) -> Duration {
+    LONGEST_SWEEP
+        .min(config.session_timeout / LEAST_SWEEPS_TO_EXPIRE)
+        .min(config.sleep_after.max(TICK))
+}
+
+/// How many sweeps it takes for `span` to pass.
+pub(super) fn sweeps_in(config: &Config, span: Duration) -> u32 {
+    span.div_duration_f64(sweep_period(config)).ceil() as u32
 }

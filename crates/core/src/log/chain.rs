@@ -1,19 +1,21 @@
 //! The chain of segments that makes up this node's log.
 //!
 //! A segment's replicas never change. To replace one that is dead, slow or draining, and to trim the
-//! log, the node opens a new segment, checkpoints every actor into it, and drops the older ones.
+//! log, the node opens a new segment, and drops the older ones after its next checkpoint.
 //! The directory lists a segment before it is written to, and until it is no longer needed.
 
 use std::cmp::Ordering;
 use std::time::Duration;
 
+use super::backfill::Backfill;
 use super::choice::{self, Choice, Score, Shunned};
-use super::{Log, ProxyMessage, Urgency};
+use super::replication::Leader;
+use super::{Log, Page, ProxyMessage, Urgency};
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{Notice, Standing};
 use crate::cluster::liveness::LivenessMessage;
 use crate::cluster::membership;
-use crate::cluster::records::{MemberRecord, ReplicaRecord, SegmentRecord};
+use crate::cluster::records::{LogStart, MemberRecord, ReplicaRecord, SegmentRecord};
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::ids::{Index, NodeId, SegmentId};
@@ -27,11 +29,17 @@ const SHUNNED_FOR: Duration = Duration::from_secs(30);
 const DRAIN_PATIENCE: Duration = Duration::from_secs(20);
 /// How long a new log waits for links to its best replicas, before it makes do with others.
 const LINKS_PATIENCE: Duration = Duration::from_millis(500);
-/// The log is trimmed at this multiple of the state, which bounds the cost of checkpoints.
-const TRIM_FACTOR: u64 = 4;
+/// A new segment waits this long for a checkpoint, before the old batches are copied to it instead.
+const CHECKPOINT_PATIENCE: Duration = Duration::from_millis(700);
+/// However small a segment is, it is replaced at this age, so that deleted data leaves the disks.
+const OLDEST_SEGMENT: Duration = Duration::from_secs(60 * 60);
+/// Every node hears of every write to the directory, so each node that there is adds this much to
+/// the time between two trims that only free objects.
+const TRIM_GAP_PER_NODE: Duration = Duration::from_millis(200);
 /// The memory that batches may take while they wait for the slowest replica.
 const RETAINED_BYTES: usize = 64 << 20;
 const YOUNG_BYTES: u64 = 256 << 10;
+const YOUNG_SEGMENTS: u32 = 16;
 
 pub(crate) struct Chain {
     record: MemberRecord,
@@ -43,6 +51,10 @@ pub(crate) struct Chain {
     opening: Spell,
     active_at: Instant,
     urgency: Urgency,
+    /// When the newest segment was opened, and when the record last changed.
+    opened_at: Instant,
+    changed_at: Instant,
+    backfill: Option<Backfill>,
 }
 
 impl Chain {
@@ -55,6 +67,9 @@ impl Chain {
             opening: Spell::default(),
             active_at: cx.now.instant,
             urgency: Urgency::Routine,
+            opened_at: cx.now.instant,
+            changed_at: cx.now.instant,
+            backfill: None,
         }
     }
 
@@ -64,15 +79,72 @@ impl Chain {
         log.segment.as_ref().filter(|_| wanted).map(|segment| segment.first)
     }
 
-    /// Drops all but the newest segment, which has everything from `log_start` on.
-    pub(crate) fn trim(&mut self, cx: &mut Context, log_start: Index) {
-        let segments = self.record.segments.last().cloned().into_iter().collect();
+    /// Drops the segments that are no longer needed. `frees_objects` says whether starting at a
+    /// checkpoint would let the collector delete anything.
+    pub(crate) fn trim(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        frees_objects: impl FnOnce(Index) -> bool,
+    ) {
+        let Some(first) = log.segment.as_ref().map(|segment| segment.first) else { return };
+        let Some((newest, old)) =
+            self.record.segments.split_last().filter(|_| self.pending.is_none())
+        else {
+            return;
+        };
+        let log_start = self.record.log_start.max(LogStart::checkpoint(log.checkpoint()));
+        let mut segments = vec![newest.clone()];
+        if old.is_empty() {
+            let gap = (TRIM_GAP_PER_NODE * cx.view.member_count() as u32)
+                .max(cx.config.garbage_interval / 2);
+            let is_due = cx.is_past(self.changed_at + gap) && cx.view.reachable;
+            if !is_due || log_start == self.record.log_start || !frees_objects(log_start.batch) {
+                return;
+            }
+        } else if log_start.batch < first {
+            let is_backfilled = old[0].number + 1 == newest.number;
+            let is_overdue = cx.is_past(self.opened_at + CHECKPOINT_PATIENCE);
+            if is_backfilled || !is_overdue || self.urgency == Urgency::Routine {
+                return;
+            }
+            let begin = || Backfill::new(cx, old, log_start.batch, (newest, first));
+            let backfill = self.backfill.get_or_insert_with(begin);
+            if backfill.advance(cx, &mut log.pace, self.urgency) != Ok(true) {
+                return;
+            }
+            segments.insert(0, backfill.record.clone());
+        }
+        self.backfill = None;
         self.submit(cx, MemberRecord { log_start, segments, ..self.record.clone() }, Vec::new());
     }
 
-    /// How soon the older segments should go.
-    pub(crate) fn urgency(&self) -> Urgency {
-        self.urgency
+    /// Steps the leader of the backfill, if that is the segment `id` or no segment is named.
+    pub(crate) fn drive_backfill(
+        &mut self,
+        cx: &mut Context,
+        id: Option<SegmentId>,
+        step: impl FnOnce(&mut Leader),
+    ) {
+        let segment = self.backfill.as_mut().map(|backfill| &mut backfill.segment);
+        if let Some(segment) = segment.filter(|it| id.is_none_or(|id| id == it.id)) {
+            step(&mut segment.leader);
+            segment.send(cx);
+        }
+    }
+
+    pub(crate) fn take_page(&mut self, replica: NodeId, page: Page) {
+        if let Some(backfill) = &mut self.backfill {
+            backfill.reader.take_page(replica, page);
+        }
+    }
+
+    pub(crate) fn tick(&mut self, cx: &mut Context) {
+        self.drive_backfill(cx, None, Leader::tick);
+        if let Some(Backfill { reader, .. }) = &mut self.backfill {
+            reader.tick(cx);
+            reader.retry_if_all_failed();
+        }
     }
 
     pub(crate) fn is_closed(&self) -> bool {
@@ -100,11 +172,12 @@ impl Chain {
                     newest.replicas.iter().map(|replica| replica.id).collect(),
                 );
                 self.mark = (cx.now.instant, log.committed());
+                (self.opened_at, self.backfill) = (cx.now.instant, None);
             }
             Some(_) => {}
-            None => log.segment = None,
+            None => (log.segment, self.backfill) = (None, None),
         }
-        self.record = record;
+        (self.record, self.changed_at) = (record, cx.now.instant);
     }
 
     /// Takes up a draining replica's offer to stand in for the directory, if that is unreachable.
@@ -158,13 +231,14 @@ impl Chain {
         let choice = choice::best(cx, &cx.me, &self.shunned, |it| cx.linked.contains(&it.id()));
         let best = &choice.replicas;
         let oversized = log.segment.as_ref().is_some_and(|segment| {
-            let limit = cx.config.log_trim_bytes.max(TRIM_FACTOR * log.pace.state_bytes);
-            (segment.bytes > limit && self.record.segments.len() == 1)
+            let is_old = cx.is_past(self.opened_at + OLDEST_SEGMENT);
+            ((segment.bytes > cx.config.log_trim_bytes || is_old)
+                && self.record.segments.len() == 1)
                 || segment.leader.retained_bytes() > RETAINED_BYTES
         });
         let current = self.replicas();
         // The first replicas are whichever nodes were up first. That is cheap to put right early on.
-        let young = log.pace.state_bytes < YOUNG_BYTES
+        let young = self.record.next_segment < YOUNG_SEGMENTS
             && log.segment.as_ref().is_some_and(|it| it.bytes < YOUNG_BYTES);
         let score = self.score(cx, current);
         let better = match self.score(cx, best).cmp(&score) {
@@ -210,10 +284,11 @@ impl Chain {
     fn extend(&mut self, cx: &mut Context, log: &Log, Choice { replicas, expect }: Choice) {
         let mut record = self.record.clone();
         if record.segments.is_empty() {
-            record.log_start = log.committed().next();
+            record.log_start = LogStart::empty(log.committed().next());
         }
-        record.segments.push(SegmentRecord { number: record.next_segment, replicas });
-        record.next_segment += 1;
+        // The number before it is left free for its backfill.
+        record.segments.push(SegmentRecord { number: record.next_segment + 1, replicas });
+        record.next_segment += 2;
         self.submit(cx, record, expect);
     }
 

@@ -2,25 +2,29 @@
 //!
 //! - `writer` gathers this node's records into batches, and holds outputs back until they commit.
 //! - `replication` carries the batches of one segment to its replicas.
+//! - `backfill` gives new replicas the old batches, if no checkpoint makes those needless.
 //! - `chain` decides when to open a segment and when to drop the old ones, and `choice` who keeps
 //!   it. `proxy` lets that go on without the directory, for a replica that drains.
-//! - `replica` is the other side: the copies on this node's disk.
+//! - `replica` is the other side: the copies on this node's disk. `reader` reads a log from those.
 //! - `record` is what a batch is made of, and `copier` turns actors into records for another log.
 
+mod backfill;
 mod chain;
 mod choice;
 mod copier;
 mod pace;
 mod proxy;
+mod reader;
 mod record;
 mod replica;
 pub(crate) mod replication;
 mod writer;
 
 pub(crate) use chain::Chain;
-pub(crate) use copier::{Copier, Image};
-pub(crate) use pace::Urgency;
+pub(crate) use copier::Copier;
+pub(crate) use pace::{Pace, Urgency};
 pub(crate) use proxy::{Proxy, ProxyMessage};
-pub(crate) use record::{Assembly, Pieces, Record, encode_into};
-pub(crate) use replica::{Evidence, Replica, Testimony, ToReplica};
+pub(crate) use reader::{Page, Reader, Source};
+pub(crate) use record::{Assembly, INDEX_SEAL, PIECE_BYTES, Payload, Piece, Pieces, Record};
+pub(crate) use replica::{Replica, SealResponse, ToReplica};
 pub(crate) use writer::Log;

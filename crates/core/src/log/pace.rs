@@ -34,8 +34,7 @@ pub(crate) enum Urgency {
     Routine,
 }
 
-/// A token bucket of bytes, which may go into debt by a few pieces. Checkpoints that are due don't
-/// ask, and more debt than that would keep a trim waiting long after them.
+/// A token bucket of bytes, which may go into debt by a few pieces.
 #[derive(Debug, Default)]
 pub(crate) struct Pace {
     credit: i64,
@@ -97,9 +96,8 @@ impl Pace {
         self.credit = (self.credit - bytes as i64).max(-4 * PIECE_BYTES as i64);
     }
 
-    /// Busy actors need checkpoints in step with their turns, so turns earn credit too.
-    pub(crate) fn earn(&mut self, bytes: usize) {
-        self.credit = self.credit.saturating_add_unsigned(bytes as u64).min(PIECE_BYTES as i64 / 2);
+    fn earn(&mut self, bytes: usize) {
+        self.credit = self.credit.saturating_add_unsigned(bytes as u64).min(PIECE_BYTES as i64);
     }
 
     pub(super) fn note_commit(&mut self, took: Duration) {

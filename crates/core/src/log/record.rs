@@ -1,113 +1,116 @@
-//! The records of the log. A move sends the same ones, so its target logs them as they come.
+//! The records of the log. A move sends the same ones, and so does a checkpoint's index hold them.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::{Rope, encode_into};
 use crate::ids::{ActorId, Generation, Range};
+use crate::snapshots::{ObjectId, Place};
 
-/// Large snapshots are cut up, so that other actors' turns can go between the pieces.
+/// Large payloads are cut up, so that other actors' turns can go between the pieces.
 pub(crate) const PIECE_BYTES: usize = 64 << 10;
+
+/// An index is no actor's, so its checksum is made for this id.
+pub(crate) const INDEX_SEAL: ActorId = ActorId(0);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Record<'a> {
-    /// Part of a snapshot. The actor was in that state at the place of the first piece.
-    Piece {
-        actor: ActorId,
-        offset: usize,
-        total: usize,
-        #[serde(with = "serde_bytes")]
-        bytes: &'a [u8],
-    },
-    /// An encoded turn, which only the actor needs to understand.
-    Turn {
-        actor: ActorId,
-        #[serde(with = "serde_bytes")]
-        turn: &'a [u8],
-    },
+    Piece(#[serde(borrow)] Piece<'a>),
+    /// The store has all of the actor, at this place.
+    Stored(ActorId, Place),
     /// The actor has ended, and nothing of it is left.
     Gone(ActorId),
     /// The log has every actor of this range, as of this generation.
-    Hold { range: Range, generation: Generation },
+    Hold {
+        range: Range,
+        generation: Generation,
+    },
     /// What the log says about this range so far is void.
     Clear(Range),
+    /// Stands for all records before it, once its objects are uploaded. It is always the first of
+    /// its batch.
+    Checkpoint {
+        index: Vec<ObjectId>,
+        holds: Vec<(Range, Generation)>,
+    },
 }
 
-impl<'a> Record<'a> {
-    pub(crate) fn actor(&self) -> Option<ActorId> {
-        match self {
-            Self::Piece { actor, .. } | Self::Turn { actor, .. } | Self::Gone(actor) => {
-                Some(*actor)
-            }
-            Self::Hold { .. } | Self::Clear(_) => None,
-        }
+/// All or part of a payload, which counts from its last piece on.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Piece<'a> {
+    pub(crate) actor: ActorId,
+    pub(crate) payload: Payload,
+    offset: usize,
+    total: usize,
+    #[serde(with = "serde_bytes")]
+    bytes: &'a [u8],
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Payload {
+    /// The actor's next entries.
+    Entries,
+    /// Its whole image.
+    Image,
+    /// The part of its image that the store has. A move sends this, but its target doesn't log it.
+    StoredImage,
+}
+
+impl<'a> Piece<'a> {
+    /// A payload in one piece.
+    pub(crate) fn whole(actor: ActorId, payload: Payload, bytes: &'a [u8]) -> Record<'a> {
+        Record::Piece(Self { actor, payload, offset: 0, total: bytes.len(), bytes })
     }
-
-    /// Takes the first record off `bytes`.
-    pub(crate) fn take(bytes: &mut &'a [u8]) -> Result<Self, String> {
-        let (record, rest) = postcard::take_from_bytes(bytes)
-            .map_err(|error| format!("a record of the log is unreadable: {error}"))?;
-        *bytes = rest;
-        Ok(record)
-    }
 }
 
-pub(crate) fn encode_into(out: &mut Vec<u8>, value: &impl Serialize) {
-    postcard::to_io(value, out).expect("plain data always fits in a vector");
-}
-
-/// A snapshot on its way out.
-#[derive(Debug)]
+/// A payload on its way out.
+#[derive(Debug, Clone)]
 pub(crate) struct Pieces {
     pub(crate) actor: ActorId,
-    snapshot: Bytes,
-    offset: usize,
+    payload: Payload,
+    total: usize,
+    rest: Rope,
 }
 
 impl Pieces {
-    pub(crate) fn new(actor: ActorId, snapshot: Bytes) -> Self {
-        Self { actor, snapshot, offset: 0 }
+    pub(crate) fn new(actor: ActorId, payload: Payload, bytes: Rope) -> Self {
+        Self { actor, payload, total: bytes.len(), rest: bytes }
     }
 
     pub(crate) fn is_done(&self) -> bool {
-        self.offset == self.snapshot.len()
+        self.rest.is_empty()
     }
 
-    /// The next piece, and its size.
-    pub(crate) fn next_piece(&mut self) -> (Record<'_>, usize) {
-        let (offset, total) = (self.offset, self.snapshot.len());
-        self.offset = total.min(offset + PIECE_BYTES);
-        let bytes = &self.snapshot[offset..self.offset];
-        (Record::Piece { actor: self.actor, offset, total, bytes }, bytes.len())
+    /// Appends the record of the next piece.
+    pub(crate) fn write_next(&mut self, out: &mut Vec<u8>) {
+        let Self { actor, payload, total, .. } = *self;
+        let offset = total - self.rest.len();
+        let bytes = &self.rest.split_to(PIECE_BYTES).joined();
+        encode_into(out, &Record::Piece(Piece { actor, payload, offset, total, bytes }));
     }
 }
 
-/// Snapshots on their way in.
+/// Payloads on their way in.
 #[derive(Debug, Default)]
 pub(crate) struct Assembly(BTreeMap<ActorId, Vec<u8>>);
 
 impl Assembly {
-    /// Adds a piece, and returns the snapshot if it was the last. A piece whose beginning is in a
-    /// dropped segment is ignored: a whole snapshot follows.
-    pub(crate) fn add(
-        &mut self,
-        actor: ActorId,
-        offset: usize,
-        total: usize,
-        bytes: &[u8],
-    ) -> Option<Bytes> {
-        let begun = self.0.remove(&actor);
-        let mut snapshot = match offset {
+    /// Adds a piece, and returns the payload if it was the last. A piece whose beginning came
+    /// before a checkpoint is ignored, since the writer begins again after one.
+    pub(crate) fn add(&mut self, piece: &Piece) -> Option<Bytes> {
+        let begun = self.0.remove(&piece.actor);
+        let mut payload = match piece.offset {
             // The total comes from a peer, so it is only a hint.
-            0 => Vec::with_capacity(total.min(1 << 26)),
-            _ => begun.filter(|begun| begun.len() == offset)?,
+            0 => Vec::with_capacity(piece.total.min(1 << 30)),
+            offset => begun.filter(|begun| begun.len() == offset)?,
         };
-        snapshot.extend_from_slice(bytes);
-        if snapshot.len() >= total {
-            return Some(snapshot.into());
+        payload.extend_from_slice(piece.bytes);
+        if payload.len() >= piece.total {
+            return Some(payload.into());
         }
-        self.0.insert(actor, snapshot);
+        self.0.insert(piece.actor, payload);
         None
     }
 

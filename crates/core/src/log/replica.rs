@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::Page;
 use super::replication::{Follower, ToFollower};
 use crate::api::Action;
 use crate::api::disk::{DiskRequest, Inventory, ReadId};
@@ -17,8 +18,8 @@ use crate::ids::{DiskId, Index, NodeId, SegmentId};
 use crate::peer::Traffic;
 use crate::time::Instant;
 
-/// Large, because a coordinator waits for one page before it asks for the next.
-const PAGE_BYTES: usize = 4 << 20;
+/// Large, because a reader waits for one page before it asks for the next.
+const PAGE_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum ToReplica {
@@ -26,9 +27,11 @@ pub(crate) enum ToReplica {
         segment: SegmentId,
         first: Index,
         replicas: Vec<NodeId>,
+        /// The last batch at which a recovery may start, or 0.
+        checkpoint: Index,
         message: ToFollower,
     },
-    /// Take nothing more from this dead writer, and testify.
+    /// Take nothing more from this dead writer, and say what you have.
     Seal(NodeId),
     Read {
         segment: SegmentId,
@@ -36,20 +39,11 @@ pub(crate) enum ToReplica {
     },
 }
 
-/// What a replica tells the coordinator of a dead writer.
+/// What a replica tells the coordinator of a dead writer's recovery.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum Evidence {
-    Testimony(NodeId, Testimony),
-    /// The batches of a copy from this index on; none if it can't be read.
-    Page {
-        segment: SegmentId,
-        from: Index,
-        batches: Vec<Bytes>,
-    },
-}
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Testimony {
+pub(crate) struct SealResponse {
+    /// The last checkpoint that the writer told of, or 0. The directory may know only an older one.
+    pub(crate) checkpoint: Index,
     pub(crate) disk: DiskId,
     pub(crate) damaged: bool,
     /// The last synced batch of each of the writer's segments that it has, by number.
@@ -59,6 +53,7 @@ pub(crate) struct Testimony {
 #[derive(Default)]
 struct Copy {
     synced: Index,
+    checkpoint: Index,
     follower: Option<Follower>,
     /// When it last took a new batch, which may have renewed the writer's lease.
     grew_at: Instant,
@@ -90,7 +85,7 @@ impl Replica {
 
     pub(crate) fn handle(&mut self, cx: &mut Context, sender: NodeId, message: ToReplica) {
         match message {
-            ToReplica::Append { segment, first, replicas, message } => {
+            ToReplica::Append { segment, first, replicas, checkpoint, message } => {
                 let rightful = segment.writer == sender
                     && replicas.len() <= 3
                     && [sender, cx.me.id].iter().all(|it| replicas.contains(it));
@@ -98,6 +93,7 @@ impl Replica {
                     return;
                 }
                 let copy = self.copies.entry(segment).or_default();
+                copy.checkpoint = copy.checkpoint.max(checkpoint);
                 let follow = || Follower::new(cx.me.id, sender, &replicas, first);
                 copy.follower.get_or_insert_with(follow).handle(message);
                 copy.flush(cx, segment);
@@ -119,17 +115,19 @@ impl Replica {
 
     fn seal(&mut self, cx: &mut Context, coordinator: NodeId, writer: NodeId) {
         self.sealed.insert(writer);
-        let mut ends = BTreeMap::new();
+        let (mut ends, mut checkpoint) = (BTreeMap::new(), Index(0));
         let mut lease_from = self.started;
         for (id, copy) in self.copies.iter_mut().filter(|(id, _)| id.writer == writer) {
             copy.follower = None;
             ends.insert(id.number, copy.synced);
+            checkpoint = checkpoint.max(copy.checkpoint);
             lease_from = lease_from.max(copy.grew_at);
         }
         // The coordinator asks again. By then the writer has stopped starting turns.
         if cx.is_past(lease_from + lease_of(cx, writer)) {
-            let testimony = Testimony { disk: cx.me.disk, damaged: self.damaged, ends };
-            cx.send(coordinator, Traffic::ToCoordinator(Evidence::Testimony(writer, testimony)));
+            let response =
+                SealResponse { checkpoint, disk: cx.me.disk, damaged: self.damaged, ends };
+            cx.send(coordinator, Traffic::Sealed(writer, response));
         }
     }
 
@@ -145,8 +143,8 @@ impl Replica {
     }
 
     pub(crate) fn page(&mut self, cx: &mut Context, id: ReadId, batches: Vec<Bytes>) {
-        if let Some((coordinator, segment, from)) = self.reads.remove(&id) {
-            cx.send(coordinator, Traffic::ToCoordinator(Evidence::Page { segment, from, batches }));
+        if let Some((reader, segment, from)) = self.reads.remove(&id) {
+            cx.send(reader, Traffic::Page(Page { segment, from, batches }));
         }
     }
 

@@ -7,21 +7,26 @@ use bytes::Bytes;
 
 use super::ToReplica;
 use super::pace::Pace;
-use super::record::{Record, encode_into};
+use super::record::{PIECE_BYTES, Pieces, Record};
 use super::replication::{Leader, ToLeader};
 use crate::api::Action;
 use crate::api::disk::DiskRequest;
 use crate::api::operator::Notice;
 use crate::context::Context;
-use crate::ids::{Index, NodeId, SegmentId};
+use crate::encoding::encode_into;
+use crate::ids::{Generation, Index, NodeId, SegmentId};
 use crate::mail::{Mail, Outgoing};
 use crate::peer::Traffic;
+use crate::range_map::RangeMap;
+use crate::snapshots::ObjectId;
 use crate::time::Instant;
 
 /// More would only queue at a slow disk, where one larger batch is cheaper.
 const BATCHES_IN_FLIGHT: usize = 2;
 /// Turns stop while this much waits for the disks.
 const UNCOMMITTED_BYTES: usize = 8 << 20;
+/// Large payloads add to a batch only while it is smaller than this, so that its commit stays quick.
+const BULK_BATCH_BYTES: usize = 4 * PIECE_BYTES;
 /// What a batch takes on a disk beyond its records, roughly. So an idle log is trimmed too.
 const BATCH_OVERHEAD_BYTES: u64 = 64;
 /// An idle node commits an empty batch this many times in a lease, to keep it.
@@ -41,6 +46,8 @@ pub(super) struct Segment {
     pub(super) bytes: u64,
     pub(super) leader: Leader,
     replicas: Vec<NodeId>,
+    /// What the replicas are told of the last checkpoint.
+    checkpoint: Index,
 }
 
 #[derive(Default)]
@@ -60,6 +67,14 @@ pub(crate) struct Log {
     /// Outputs, by the batch that they wait for, and since when they do.
     held: BTreeMap<Index, (Instant, Vec<Outgoing>)>,
     pub(crate) pace: Pace,
+    /// What its records come to, for a checkpoint to repeat.
+    holds: RangeMap<Generation>,
+    /// The last batch at which a recovery may start, or 0.
+    checkpoint: Index,
+    /// How much was ever written, and how much of that before the last cut and the checkpoint.
+    bytes: u64,
+    bytes_before_cut: u64,
+    bytes_before_checkpoint: u64,
 }
 
 impl Log {
@@ -71,7 +86,7 @@ impl Log {
         self.committed
     }
 
-    /// Whether no other node can have been given this one's shards yet. Replicas testify against a
+    /// Whether no other node can have been given this one's shards yet. Replicas answer the seal of a
     /// writer only a whole lease after the last batch that they took from it.
     pub(crate) fn has_lease(&self, cx: &Context) -> bool {
         !cx.is_past(self.lease_until)
@@ -91,15 +106,57 @@ impl Log {
         in_flight + self.open.len() < UNCOMMITTED_BYTES
     }
 
+    pub(crate) fn has_room_for_bulk(&self) -> bool {
+        self.open.len() < BULK_BATCH_BYTES && self.has_room()
+    }
+
+    /// Whether it has gone without a checkpoint for so long that it might fill the disks.
+    pub(crate) fn is_over_its_limit(&self, cx: &Context) -> bool {
+        self.bytes - self.bytes_before_checkpoint > cx.config.log_limit_bytes
+    }
+
     /// Adds a record, and says which batch it is in.
     pub(crate) fn append(&mut self, record: &Record) -> Index {
+        match *record {
+            Record::Hold { range, generation } => self.holds.insert(range, generation),
+            Record::Clear(range) => self.holds.remove(range),
+            _ => {}
+        }
         encode_into(&mut self.open, record);
         self.next_batch()
     }
 
-    pub(crate) fn append_encoded(&mut self, records: &[u8]) -> Index {
-        self.open.extend_from_slice(records);
-        self.next_batch()
+    pub(crate) fn append_piece(&mut self, pieces: &mut Pieces) {
+        pieces.write_next(&mut self.open);
+        self.wanted = true;
+    }
+
+    /// The batch that the next record would be in.
+    pub(crate) fn open_batch(&self) -> Index {
+        self.proposed.next()
+    }
+
+    /// Whether a checkpoint could begin the next batch.
+    pub(crate) fn can_cut(&self) -> bool {
+        self.is_open() && self.open.is_empty()
+    }
+
+    /// Begins the next batch with a checkpoint, whose `index` is yet to be uploaded.
+    pub(crate) fn cut(&mut self, index: Vec<ObjectId>) -> Index {
+        assert!(self.can_cut(), "a checkpoint must begin its batch");
+        self.bytes_before_cut = self.bytes;
+        self.append(&Record::Checkpoint { index, holds: self.holds.iter().collect() })
+    }
+
+    /// Notes that the last cut is committed, and that the object store has all that it names.
+    pub(crate) fn set_checkpoint(&mut self, batch: Index) {
+        assert!(batch <= self.committed, "checkpoint {batch:?} is not committed");
+        (self.checkpoint, self.bytes_before_checkpoint) = (batch, self.bytes_before_cut);
+        self.segment.iter_mut().for_each(|segment| segment.checkpoint = batch);
+    }
+
+    pub(crate) fn checkpoint(&self) -> Index {
+        self.checkpoint
     }
 
     /// A batch that is yet to be sent. Its commit proves that this node wasn't deposed by now.
@@ -154,19 +211,19 @@ impl Log {
         (self.proposed, self.proposed_at) = (self.proposed.next(), cx.now.instant);
         (self.wanted, self.due) = (false, None);
         let batch = Bytes::copy_from_slice(&self.open);
+        self.bytes += batch.len() as u64;
         self.open.clear();
         self.open.shrink_to(1 << 20);
         let proposal = Proposal { index: self.proposed, batch, sent: cx.now.instant };
-        segment.propose(cx, &proposal);
+        segment.propose(cx, proposal.index, proposal.batch.clone());
         self.in_flight.push_back(proposal);
     }
 
     /// Goes on in a segment that the directory lists, starting with all that isn't committed.
     pub(super) fn open_segment(&mut self, cx: &mut Context, id: SegmentId, replicas: Vec<NodeId>) {
-        let first = self.committed.next();
-        let leader = Leader::new(id.writer, &replicas, first);
-        let segment = self.segment.insert(Segment { id, first, bytes: 0, leader, replicas });
-        self.in_flight.iter().for_each(|proposal| segment.propose(cx, proposal));
+        let segment = Segment::new(id, self.committed.next(), replicas);
+        let segment = self.segment.insert(Segment { checkpoint: self.checkpoint, ..segment });
+        self.in_flight.iter().for_each(|it| segment.propose(cx, it.index, it.batch.clone()));
     }
 
     pub(crate) fn handle(&mut self, cx: &mut Context, from: NodeId, id: SegmentId, ack: ToLeader) {
@@ -226,21 +283,24 @@ fn release(cx: &mut Context, since: Instant, outputs: Vec<Outgoing>) {
 }
 
 impl Segment {
-    fn propose(&mut self, cx: &mut Context, proposal: &Proposal) {
-        let (index, batch) = (proposal.index, proposal.batch.clone());
+    pub(super) fn new(id: SegmentId, first: Index, replicas: Vec<NodeId>) -> Self {
+        let leader = Leader::new(id.writer, &replicas, first);
+        Self { id, first, bytes: 0, leader, replicas, checkpoint: Index(0) }
+    }
+
+    pub(super) fn propose(&mut self, cx: &mut Context, index: Index, batch: Bytes) {
         self.bytes += batch.len() as u64 + BATCH_OVERHEAD_BYTES;
         self.leader.propose(batch.clone());
         self.send(cx);
         cx.act(Action::Disk(DiskRequest::Append { segment: self.id, index, batch }));
     }
 
-    fn send(&mut self, cx: &mut Context) {
+    pub(super) fn send(&mut self, cx: &mut Context) {
         while let Some((replica, message)) = self.leader.poll_message() {
             let (segment, first, replicas) = (self.id, self.first, self.replicas.clone());
-            cx.send(
-                replica,
-                Traffic::ToReplica(ToReplica::Append { segment, first, replicas, message }),
-            );
+            let checkpoint = self.checkpoint;
+            let append = ToReplica::Append { segment, first, replicas, checkpoint, message };
+            cx.send(replica, Traffic::ToReplica(append));
         }
     }
 }
@@ -263,7 +323,8 @@ mod tests {
         let (mut log, segment) = (Log::default(), SegmentId { writer: me, number: 0 });
         log.open_segment(cx, segment, vec![me]);
         let (from, to) = ("room/1".parse().unwrap(), "room/2".parse().unwrap());
-        let letter = Letter { from, stream: StreamId(1), seq: 1, content: Content::Goodbye };
+        let letter =
+            Letter { from, stream: StreamId(1), seq: 1, acked: 0, content: Content::Goodbye };
         let batch = log.next_batch();
         log.hold(cx, batch, &mut vec![Outgoing::ToActor(ActorId(2), Mail::Letter { to, letter })]);
         log.flush(cx, false);

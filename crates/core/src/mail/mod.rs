@@ -65,6 +65,8 @@ pub(crate) enum SessionMail {
         message: Message,
     },
     Received(u64),
+    /// The client of the holder with this epoch has dropped out, and may yet resume.
+    Away(Epoch),
     Leave,
 }
 
@@ -81,6 +83,8 @@ pub(crate) struct Letter {
     pub(crate) from: Address,
     pub(crate) stream: StreamId,
     pub(crate) seq: u64,
+    /// The last letter of the stream that the receiver has acknowledged.
+    pub(crate) acked: u64,
     pub(crate) content: Content,
 }
 
@@ -129,6 +133,8 @@ pub(crate) enum News {
         taken: u64,
     },
     Ack,
+    /// The actor has lost the mail that it had not run yet.
+    Reattach,
     Deliver(Delivery),
     /// The session is over, once the deliveries up to the receipt's are through.
     Closed(Failure),
@@ -143,6 +149,22 @@ impl Envelope {
             _ => return None,
         };
         Some(FxBuildHasher.hash_one((self.to, self.generation, sender, seq)))
+    }
+
+    /// The session that it is for, and the binding that its gateway knows, if any.
+    pub(crate) fn session(&self) -> Option<(SessionId, Option<Binding>)> {
+        match self.mail {
+            Mail::Join { session, .. } => Some((session, None)),
+            Mail::Session(session, binding, _) => Some((session, Some(binding))),
+            _ => None,
+        }
+    }
+
+    /// Tells the gateway that sent it that its session is over, after the client's message `ack`.
+    pub(crate) fn refusal(&self, ack: u64, why: Failure) -> Option<Outgoing> {
+        let (session, binding) = self.session()?;
+        let receipt = Receipt { session, binding: binding.unwrap_or(Binding(0)), seq: 0, ack };
+        Some(Outgoing::news(self.via, receipt, News::Closed(why)))
     }
 
     pub(crate) fn weight(&self) -> usize {
@@ -190,6 +212,12 @@ pub(crate) enum Outgoing {
 }
 
 impl Outgoing {
+    /// Tells a gateway that a join was refused.
+    pub(crate) fn refusal(holder: NodeId, session: SessionId, why: Failure) -> Self {
+        let receipt = Receipt { session, binding: Binding(0), seq: 0, ack: 0 };
+        Self::news(holder, receipt, News::Closed(why))
+    }
+
     pub(crate) fn news(holder: NodeId, receipt: Receipt, news: News) -> Self {
         Self::ToGateway(holder, Dispatch { to: vec![receipt], news })
     }

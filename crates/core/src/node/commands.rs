@@ -25,9 +25,11 @@ impl Node {
             Command::Unpark => (cx.park_at, cx.parked) = (None, None),
             _ if !self.membership.is_joined() => return Err(Refusal::NotReady),
             Command::Where(actors) => return Ok(Some(cx.locate(actors))),
+            Command::AcceptReplay(version) => self.host.accept_replay(version),
+            Command::SaveAll => self.host.save_all(),
             Command::Drain if cx.cordoned => {}
             Command::Drain => {
-                if let Some(refusal) = Drain::refusal(cx, self.host.actor_count()) {
+                if let Some(refusal) = Drain::refusal(cx, self.host.awake_count()) {
                     cx.counters.moves_refused +=
                         u64::from(refusal == Refusal::DirectoryUnreachable);
                     return Err(refusal);

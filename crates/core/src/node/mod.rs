@@ -2,10 +2,12 @@
 
 mod clients;
 mod commands;
+mod quarantine;
 mod status;
 
 use std::{sync::Arc, time::Duration};
 
+use self::quarantine::Quarantines;
 use crate::api::config::{Config, Identity};
 use crate::api::directory::DirectoryEvent;
 use crate::api::disk::{DiskEvent, Inventory};
@@ -26,10 +28,9 @@ use crate::mail::Mail;
 use crate::peer::Traffic;
 use crate::placement::{Placement, Remains};
 use crate::recovery::Recovery;
+use crate::snapshots::{Collector, GarbageMessage};
 use crate::time::{Instant, Now};
 
-/// After this many passes that turns have filled, bulk work goes first.
-const FULL_PASSES_IN_A_ROW: u32 = 3;
 /// How often a node with no news looks at its plans.
 const REPLAN: Duration = Duration::from_millis(250);
 
@@ -57,8 +58,8 @@ pub struct Node {
     replan: bool,
     /// How many updates the view had at the last tick that planned, and when that was.
     planned: (u64, Instant),
-    /// How many passes in a row have left no time for bulk work.
-    full_passes: u32,
+    collector: Collector,
+    quarantines: Quarantines,
     disk_failure: Option<String>,
     /// When it last took a client.
     last_login: Instant,
@@ -82,7 +83,7 @@ impl Node {
             chain: Chain::new(&cx),
             replica: Replica::new(inventory, now.instant),
             proxy: Proxy::default(),
-            host: Host::new(game, &cx.me.name),
+            host: Host::new(&cx, game),
             gateway: Gateway::default(),
             doors: Doors::default(),
             handoffs: Handoffs::default(),
@@ -91,7 +92,8 @@ impl Node {
             next_tick: now.instant,
             replan: false,
             planned: (0, now.instant),
-            full_passes: 0,
+            collector: Collector::default(),
+            quarantines: Quarantines::default(),
             disk_failure: None,
             last_login: Instant::default(),
             cx,
@@ -116,7 +118,13 @@ impl Node {
             }
             Event::Directory(event) => self.handle_directory(event),
             Event::Disk(event) => self.handle_disk(event),
-            Event::Object(..) => {}
+            Event::Object(id, reply) => cx.store.handle(id, reply, now.instant),
+            Event::Done(done) => self.host.handle_done(cx, &mut self.log, done),
+            Event::Hung(hung) => {
+                self.host.handle_hung(cx, &hung);
+                self.quarantines.declare(cx, hung);
+                self.host.change_setup(|setup| setup.quarantined = self.quarantines.all(cx));
+            }
             Event::Client(id, event) => self.handle_client(id, event),
             Event::Door(ownership, event) => {
                 self.doors.handle(cx, &mut self.gateway, ownership, event)
@@ -134,7 +142,7 @@ impl Node {
         }
     }
 
-    /// Does the work that is due. `has_time` is asked between turns, and ends the pass by saying
+    /// Does the work that is due. `has_time` is asked between steps of bulk work, and ends the pass by saying
     /// no.
     pub fn advance(&mut self, now: Now, has_time: &mut dyn FnMut() -> bool) {
         self.cx.now = now;
@@ -147,20 +155,17 @@ impl Node {
         }
         self.cx.wake_at(self.next_tick);
         self.deliver_locally();
+
         self.doors.advance(&mut self.cx, &mut self.gateway, self.log.lease_until());
-        // Players' turns come first. While they take all the time, bulk work does now and then.
-        if self.full_passes == FULL_PASSES_IN_A_ROW {
-            self.full_passes = 0;
-            self.advance_bulk(has_time);
-            self.host.run(&mut self.cx, &mut self.log, has_time);
-        } else {
-            self.host.run(&mut self.cx, &mut self.log, has_time);
-            self.full_passes = if has_time() { 0 } else { self.full_passes + 1 };
-            self.log.pace.turns_waiting.note(now.instant, self.host.has_ready());
-            self.advance_bulk(has_time);
-        }
+        self.host.run(&mut self.cx, &mut self.log);
+        self.log.pace.turns_waiting.note(now.instant, self.host.is_behind());
+        self.advance_bulk(has_time);
+        // A move may have opened a shard, whose players wait.
+        self.host.run(&mut self.cx, &mut self.log);
         self.cx.strain.note_pass(now.instant, !has_time());
-        self.log.flush(&mut self.cx, self.host.has_ready());
+        self.log.flush(&mut self.cx, self.host.expects_turns());
+        let wanted_from = self.chain.trimmable_from(&self.log);
+        self.host.cut_checkpoint(&mut self.cx, &mut self.log, wanted_from);
         self.deliver_locally();
     }
 
@@ -185,7 +190,9 @@ impl Node {
         cx.tick();
         self.liveness.tick(cx);
         self.log.tick(cx);
+        self.chain.tick(cx);
         self.replica.tick(cx);
+        self.collector.tick(cx);
         self.proxy.tick(cx);
         self.host.tick(cx, &mut self.log);
         self.gateway.tick(cx);
@@ -230,12 +237,8 @@ impl Node {
 
     fn advance_upkeep(&mut self, budget: Budget) {
         let Self { cx, log, host, .. } = self;
-        host.write_checkpoints(cx, log, self.chain.urgency());
-        // The first shard is only in the log until the directory answers, so a trim would drop it.
-        if !self.membership.is_founding() {
-            host.trim_log(cx, (log, &mut self.chain), self.handoffs.arriving_since(), budget);
-        }
-        host.tidy(cx, log, budget);
+        host.advance_upkeep(cx, log, budget);
+        self.chain.trim(cx, log, |start| host.frees_objects_at(start));
     }
 
     /// Handles what the node sent to itself, and resends along the routes that have changed.
@@ -275,8 +278,21 @@ impl Node {
                     .for_each(|it| cx.send(from, Traffic::Redirect(it, None)));
             }
             Traffic::ToReplica(message) => self.replica.handle(cx, from, message),
-            Traffic::ToWriter(segment, message) => log.handle(cx, from, segment, message),
-            Traffic::ToCoordinator(evidence) => self.recovery.handle(cx, from, evidence),
+            Traffic::ToWriter(segment, message) => {
+                self.chain.drive_backfill(cx, Some(segment), |it| it.handle(from, message.clone()));
+                log.handle(cx, from, segment, message);
+            }
+            Traffic::Sealed(writer, response) => {
+                self.recovery.take_seal_response(cx, from, writer, response)
+            }
+            Traffic::Page(page) if page.segment.writer == cx.me.id => {
+                self.chain.take_page(from, page)
+            }
+            Traffic::Page(page) => self.recovery.take_page(from, page),
+            Traffic::Garbage(answer @ (GarbageMessage::Pinned(_) | GarbageMessage::InUse(..))) => {
+                self.collector.handle(from, answer);
+            }
+            Traffic::Garbage(question) => host.answer_collector(cx, log, from, question),
             Traffic::ToSource(id, message) => {
                 self.recovery.handle_at_source(cx, id, &message);
                 self.handoffs.handle_at_source(&mut Parts { cx, log, host }, from, id, &message);
@@ -307,6 +323,7 @@ impl Node {
 
     fn handle_directory(&mut self, event: DirectoryEvent) {
         let cx = &mut self.cx;
+        let key = cx.view.address_key();
         let changes = match event {
             DirectoryEvent::Snapshot(entries) => cx.view.load(entries),
             DirectoryEvent::Changed(entries) => cx.view.apply(entries),
@@ -330,6 +347,13 @@ impl Node {
             self.doors.learn(cx, &mut self.gateway, &changes.doors);
         }
         changes.bans.iter().for_each(|subject| self.gateway.enforce_ban(cx, subject));
+        if changes.quarantines || !changes.died.is_empty() || cx.view.address_key() != key {
+            self.host.change_setup(|setup| {
+                setup.quarantined = self.quarantines.all(cx);
+                setup.dead = cx.view.dead().clone();
+                setup.key = if cx.view.is_founded() { cx.view.address_key() } else { setup.key };
+            });
+        }
         changes.shards.into_iter().for_each(|shard| cx.routes.learn(shard.into()));
         for node in changes.joined.into_iter().filter(|node| *node != cx.me.id) {
             let address = cx.view.member(node).map(|member| member.identity().peer_address.clone());
@@ -350,6 +374,7 @@ impl Node {
                 for (segment, upto) in copies {
                     self.replica.synced(&mut self.cx, segment, upto);
                     self.log.synced(&mut self.cx, segment, upto);
+                    self.chain.drive_backfill(&mut self.cx, Some(segment), |it| it.synced(upto));
                 }
             }
             DiskEvent::Page(id, batches) => self.replica.page(&mut self.cx, id, batches),
@@ -382,6 +407,7 @@ impl Node {
     fn remains(&self) -> Remains {
         Remains {
             actors: self.host.actor_count(),
+            awake: self.host.awake_count(),
             connections: self.gateway.connection_count(),
             working: self.has_work() || !self.chain.is_closed() || self.expects_clients(),
         }

@@ -1,11 +1,12 @@
 //! What a node tells operators about itself and the cluster.
 
 use super::Node;
+use crate::actor::Halt;
 use crate::api::operator::{ClusterStatus, MemberStatus, NodeStatus, Standing};
 use crate::cluster::records::SegmentRecord;
 use crate::cluster::view::Member;
 use crate::context::Context;
-use crate::ids::ActorId;
+use crate::host::HeadCount;
 use crate::{doors, placement};
 
 /// How many halted actors a status names, and how many in quarantine.
@@ -16,14 +17,17 @@ impl Node {
         let Self { cx, host, .. } = self;
         let moves: Vec<_> = self.handoffs.status(cx).chain(self.doors.moves(cx)).collect();
         let parked = cx.parked.as_ref().filter(|(id, _)| moves.iter().any(|it| it.id == *id));
-        let (actors, remnants) = host.head_count();
+        let HeadCount { actors, asleep, tombstones } = host.head_count();
         NodeStatus {
             name: cx.me.name.clone(),
             id: cx.me.id,
             ready: self.membership.is_joined() && self.log.is_open() && !self.is_stranded(),
-            ranges: host.shards().map(|shard| shard.record.range).collect(),
+            ranges: host.shards().map(|shard| shard.record().range).collect(),
+            address_key: cx.view.address_key(),
             actors,
-            remnants,
+            asleep,
+            remnants: tombstones,
+            all_saved: host.has_saved_all(&self.log),
             state_bytes: host.census.state_bytes,
             connections: self.gateway.connection_count(),
             backlog: host.backlog(),
@@ -50,16 +54,42 @@ impl Node {
     fn quarantined(&self) -> impl Iterator<Item = String> {
         let Self { cx, .. } = self;
         let is_mine =
-            |actor| cx.view.shard(ActorId::of(actor)).is_some_and(|it| it.owner == cx.me.id);
+            |actor| cx.view.shard(cx.view.id_of(actor)).is_some_and(|it| it.owner == cx.me.id);
         let mine = cx.view.quarantined().iter().filter(move |(actor, _)| is_mine(actor));
         mine.map(|(actor, name)| {
             format!("quarantined {actor}: {name:?} once never ended, and now fails")
         })
     }
 
+    fn stopped_actors(&self) -> Vec<String> {
+        let describe = |(id, stopped): (_, &crate::host::Stopped)| match stopped.why {
+            Halt::WaitsForVersion(version) => format!(
+                "{}; start a node of that version, or run `decant actor accept-replay --version {version}`",
+                stopped.describe(id)
+            ),
+            Halt::Broken(_) => format!("{}; see `decant actor --help`", stopped.describe(id)),
+        };
+        let mut named: Vec<_> = self.host.stopped().take(ACTORS_NAMED).map(describe).collect();
+        let more = self.host.stopped().count() - named.len();
+        named.extend(
+            (more > 0).then(|| format!("{more} more actors are halted; see `decant actor list`")),
+        );
+        named
+    }
+
+    fn store_problems(&self) -> impl Iterator<Item = String> {
+        let trouble = self.cx.store.trouble(self.cx.now.instant).map(|why| {
+            let waking = self.host.waking();
+            format!("the object store fails it, so its log grows and {waking} actors wait to wake: {why}")
+        });
+        let held_back = self.log.is_over_its_limit(&self.cx).then(|| {
+            "its log has reached `log_limit_bytes`, so no turn runs until the object store takes a checkpoint".into()
+        });
+        trouble.into_iter().chain(held_back)
+    }
+
     fn problems(&self) -> Vec<String> {
-        let halted =
-            self.host.census.halted.iter().take(ACTORS_NAMED).map(|it| format!("halted {it}"));
+        let halted = self.stopped_actors().into_iter().chain(self.store_problems());
         let mut problems: Vec<_> = self.recovery.problems().chain(halted).collect();
         problems.extend(self.quarantined().take(ACTORS_NAMED));
         problems.extend(self.disk_failure.clone().into_iter().chain(self.doors.problems(&self.cx)));
@@ -88,6 +118,7 @@ pub(super) fn cluster(cx: &Context) -> ClusterStatus {
         && (!cx.config.rebalance || placement::is_balanced(&cx.view));
     ClusterStatus {
         directory_reachable: cx.view.reachable,
+
         copies: cx.config.copies,
         settled,
         members,

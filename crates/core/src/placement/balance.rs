@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, ops::RangeBounds, time::Duration};
 
 use super::relief::Relief;
 use super::targets::{self, Targets};
-use super::{Choice, can_follow, is_idle};
+use super::{Choice, can_follow};
 use crate::api::operator::Standing;
 use crate::cluster::records::ShardRecord;
 use crate::cluster::view::View;
@@ -115,7 +115,7 @@ fn share_out(
     targets: &mut Targets,
 ) -> Option<Choice> {
     let (fair, grain) = (targets::fair_share(&cx.view), targets::grain(&cx.view));
-    let idle = || host.shards().filter(|shard| is_idle(shard)).map(|shard| shard.record);
+    let idle = || host.shards().filter(|shard| shard.is_idle()).map(|shard| shard.record());
     let mine: f64 = idle().map(|shard| shard.range.share()).sum();
     let version = cx.me.game_version;
     // One new node needs a few grains, not one from each of a thousand nodes: the fullest give.
@@ -151,11 +151,11 @@ fn share_out(
 }
 
 fn is_stale(cx: &Context, shard: &Shard) -> bool {
-    is_idle(shard) && cx.is_past(shard.changed_at + MERGE_AFTER)
+    shard.is_idle() && cx.is_past(shard.changed_at() + MERGE_AFTER)
 }
 
 fn merge(cx: &Context, host: &Host) -> Option<Choice> {
-    let stale = || host.shards().filter(|shard| is_stale(cx, shard)).map(|shard| shard.record);
+    let stale = || host.shards().filter(|shard| is_stale(cx, shard)).map(|shard| shard.record());
     let (low, high) =
         stale().zip(stale().skip(1)).find(|(low, high)| low.range.precedes(high.range))?;
     let range = Range { first: low.range.first, last: high.range.last };
@@ -168,11 +168,11 @@ fn merge(cx: &Context, host: &Host) -> Option<Choice> {
 
 /// Sends the shard of a lone actor that has ended back to its neighbour, to be merged there.
 fn return_stray(cx: &Context, host: &Host) -> Option<Choice> {
-    let strays = host
-        .shards()
-        .filter(|it| it.record.range.first == it.record.range.last && it.actors.is_empty());
+    let strays = host.shards().filter(|it| {
+        it.record().range.first == it.record().range.last && host.count_in(it.record().range) == 0
+    });
     strays.filter(|shard| is_stale(cx, shard)).find_map(|shard| {
-        let range = shard.record.range;
+        let range = shard.record().range;
         let neighbour =
             cx.view.member(cx.view.shard(ActorId(range.first.0.checked_sub(1)?))?.owner)?;
         let able = neighbour.takes_actors() && can_follow(&cx.me)(neighbour.identity());
@@ -191,7 +191,12 @@ mod tests {
         let identity = Identity::for_test(owner);
         let live = records::live(&identity.name, owner);
         let segments = vec![SegmentRecord { number: 0, replicas: Vec::new() }];
-        let member = MemberRecord { identity, log_start: Index(1), segments, next_segment: 1 };
+        let member = MemberRecord {
+            identity,
+            log_start: records::LogStart::empty(Index(1)),
+            segments,
+            next_segment: 1,
+        };
         let shard = ShardRecord { range, owner, generation: Generation(1), source: None };
         view.apply([live, member.entry(), shard.entry()]);
     }

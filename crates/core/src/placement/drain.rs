@@ -22,6 +22,7 @@ const WRITERS_LAG: Duration = Duration::from_secs(1);
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Remains {
     pub(crate) actors: u64,
+    pub(crate) awake: u64,
     pub(crate) connections: u64,
     /// Whether it still has a shard, a move, a door or a log of its own, or expects clients.
     pub(crate) working: bool,
@@ -138,7 +139,7 @@ impl Drain {
     ) -> Option<DrainStatus> {
         let run = self.run.as_ref()?;
         let blocked =
-            Self::refusal(cx, remains.actors).map(|refusal| refusal.to_string()).or(blocked);
+            Self::refusal(cx, remains.awake).map(|refusal| refusal.to_string()).or(blocked);
         Some(DrainStatus {
             safe: run.safe_at.is_some(),
             elapsed_ms: run.safe_at.unwrap_or(cx.now.instant).since(run.began).as_millis() as u64,
@@ -153,7 +154,7 @@ impl Drain {
         })
     }
 
-    /// Why a node with this many actors can't be drained now.
+    /// Why a node with this many actors awake can't be drained now.
     pub(crate) fn refusal(cx: &Context, actors: u64) -> Option<Refusal> {
         if !cx.view.reachable {
             return Some(Refusal::DirectoryUnreachable);

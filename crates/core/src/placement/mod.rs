@@ -8,6 +8,7 @@ mod orders;
 mod relief;
 pub(crate) mod targets;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use self::balance::Balancer;
@@ -15,13 +16,14 @@ pub(crate) use self::balance::is_balanced;
 pub(crate) use self::drain::{Drain, Remains};
 use self::orders::Order;
 use self::targets::Targets;
+use crate::actor::Halt;
 use crate::api::config::Identity;
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::handoff::{Ended, Handoffs, Objection, Plan, Purpose};
 use crate::host::{Host, Shard};
-use crate::ids::{ActorId, NodeId, Range};
+use crate::ids::{NodeId, Range};
 
 /// Two, so that one shard is copied while the other waits for the directory.
 const DEPARTURES_AT_ONCE: usize = 2;
@@ -64,10 +66,11 @@ impl Placement {
             self.carry_out_orders(cx, host, handoffs);
         }
         while look_again && self.may_begin(cx, handoffs) {
-            let choice = match cx.cordoned {
-                true => self.next_for_drain(cx, host, handoffs),
-                false => self.balancer.next(cx, host, handoffs, &mut self.targets),
-            };
+            let choice =
+                next_for_replay(cx, host, &mut self.targets).or_else(|| match cx.cordoned {
+                    true => self.next_for_drain(cx, host, handoffs),
+                    false => self.balancer.next(cx, host, handoffs, &mut self.targets),
+                });
             let Some(choice) = choice else { return };
             self.begin(cx, host, handoffs, choice, Duration::ZERO);
         }
@@ -87,8 +90,8 @@ impl Placement {
     ) -> Option<Choice> {
         // The hottest actors go first, which leaves the node time for the work of moving the rest.
         let idle =
-            || host.shards().filter(|shard| is_idle(shard) && cx.emptying).map(|it| it.record);
-        let mut hottest = host.census.hottest.iter().map(|(address, _)| ActorId::of(address));
+            || host.shards().filter(|shard| shard.is_idle() && cx.emptying).map(|it| it.record());
+        let mut hottest = host.census.hottest.iter().map(|(address, _)| cx.view.id_of(address));
         let hot = hottest.find_map(|actor| idle().find(|shard| shard.range.contains(actor)));
         let shard = hot.or_else(|| idle().next())?;
         let parts = shard.range.parts(targets::grain(&cx.view));
@@ -112,7 +115,7 @@ impl Placement {
                 handoffs.depart(cx, host, range, Plan { target, purpose, hold })
             }
             Choice::Reshape { before, after } => {
-                set_busy(host, &before, true);
+                change_all(host, &before, Shard::reserve);
                 self.reshaping = Some((cx.submit(records::swap(&before, &after)), before, after));
             }
         }
@@ -126,7 +129,7 @@ impl Placement {
         };
         match verdict {
             Some(Verdict::Won) => host.reshape(cx, &before, &after),
-            _ => set_busy(host, &before, false),
+            _ => change_all(host, &before, Shard::release),
         }
         true
     }
@@ -147,20 +150,30 @@ impl Placement {
     }
 }
 
+/// Sends an actor that waits for another version of the game to a node that runs it.
+fn next_for_replay(cx: &mut Context, host: &Host, targets: &mut Targets) -> Option<Choice> {
+    let versions: BTreeSet<_> = cx.view.active().map(|it| it.identity().game_version).collect();
+    let (actor, version, shard) = host.stopped().find_map(|(actor, stopped)| {
+        let Halt::WaitsForVersion(version) = stopped.why else { return None };
+        let shard = host.shard(actor).filter(|it| it.is_idle() && versions.contains(&version))?;
+        Some((actor, version, shard.record()))
+    })?;
+    let range = Range::only(actor);
+    if shard.range != range {
+        return Some(Choice::split(shard, shard.range.around(range)));
+    }
+    let target = targets.pick(cx, std::iter::empty(), |it| it.game_version == version)?;
+    Some(Choice::Move { range, target, purpose: Purpose::Required })
+}
+
 impl Choice {
     fn split(shard: ShardRecord, parts: Vec<Range>) -> Self {
         Self::Reshape { before: vec![shard], after: shard.split(parts) }
     }
 }
 
-fn is_idle(shard: &Shard) -> bool {
-    !shard.busy
-}
-
-fn set_busy(host: &mut Host, shards: &[ShardRecord], busy: bool) {
-    for record in shards {
-        host.shard_mut(record.range.first).into_iter().for_each(|shard| shard.busy = busy);
-    }
+fn change_all(host: &mut Host, shards: &[ShardRecord], change: fn(&mut Shard)) {
+    shards.iter().for_each(|it| host.shard_mut(it.range.first).into_iter().for_each(change));
 }
 
 /// Whether a node is another than `me`, and can read the states that `me` writes.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use decant_wire::Address;
 
-use super::{Choice, Placement, can_follow, is_idle};
+use super::{Choice, Placement, can_follow};
 use crate::api::Action;
 use crate::api::operator::{Refusal, Reply, Ticket};
 use crate::context::Context;
@@ -45,7 +45,7 @@ impl Placement {
             .ok_or_else(|| Refusal::BadTarget(to.into()))?
             .id;
         let (actor, gives_up, next_try) =
-            (ActorId::of(&address), cx.after(PATIENCE), cx.now.instant);
+            (cx.view.id_of(&address), cx.after(PATIENCE), cx.now.instant);
         self.orders.push(Order {
             ticket,
             address,
@@ -71,10 +71,10 @@ impl Placement {
             } else if let Some(reply) = order.early_reply(cx) {
                 cx.act(Action::Reply(order.ticket, reply));
                 continue;
-            } else if let Some(shard) = host.shard_mut(order.actor).filter(|it| is_idle(it))
+            } else if let Some(shard) = host.shard_mut(order.actor).filter(|it| it.is_idle())
                 && self.may_begin(cx, handoffs)
             {
-                let (record, range) = (shard.record, Range::only(order.actor));
+                let (record, range) = (shard.record(), Range::only(order.actor));
                 let choice = if record.range == range {
                     order.next_try = Instant::NEVER;
                     Choice::Move { range, target: order.target, purpose: Purpose::Required }

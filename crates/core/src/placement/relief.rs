@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::{Choice, can_follow, is_idle};
+use super::{Choice, can_follow};
 use crate::context::Context;
 use crate::handoff::{Handoffs, MEASURED_AFTER, Purpose};
 use crate::host::Host;
@@ -48,7 +48,8 @@ impl Relief {
         if !cx.is_past(*due) {
             return None;
         }
-        let shard = host.shards().find(|it| it.record.range.contains(actor) && is_idle(it))?.record;
+        let shard =
+            host.shards().find(|it| it.record().range.contains(actor) && it.is_idle())?.record();
         let range = Range::only(actor);
         if shard.range != range {
             return Some(Choice::split(shard, shard.range.around(range)));
@@ -75,6 +76,6 @@ impl Relief {
             turns >= HOT_TURNS && theirs.saturating_add(turns) as f64 <= mine as f64 * GAIN
         };
         let (actor, _) = host.census.hottest.iter().find(|(_, turns)| helps(*turns))?;
-        Some((ActorId::of(actor), target))
+        Some((cx.view.id_of(actor), target))
     }
 }

@@ -3,22 +3,22 @@
 //! Its *coordinator*, the next working node on the ring that reaches the directory, does it in three
 //! stages:
 //!
-//! 1. `inquest`: seals the copies of the log, until enough replicas have testified.
-//! 2. `estate`: reads the longest copy into an image of each actor.
-//! 3. `bequests`: hands each shard to a live node, by the ordinary handoff.
+//! 1. `seal`: seals the copies of the log, until enough replicas have responded.
+//! 2. `state`: reads the longest copy from its last checkpoint on.
+//! 3. `reassign`: hands each shard to a live node, by the ordinary handoff.
 //!
 //! Last, it removes the node's record, which frees the copies. A coordinator keeps nothing durable
 //! and decides nothing alone: if it dies the next begins afresh, and two at once only waste work.
 
-mod bequests;
-mod estate;
-mod inquest;
+mod reassign;
+mod seal;
+mod state;
 
 use std::collections::BTreeMap;
 
-use self::bequests::Bequests;
-use self::estate::Reader;
-use self::inquest::Inquest;
+use self::reassign::Reassignments;
+use self::seal::Sealing;
+use self::state::Reading;
 use crate::api::Action;
 use crate::api::directory::Txn;
 use crate::api::operator::{Notice, Standing};
@@ -28,12 +28,12 @@ use crate::cluster::writes::{Verdict, Write};
 use crate::context::{Budget, Context};
 use crate::handoff::ToSource;
 use crate::ids::{MoveId, NodeId};
-use crate::log::Evidence;
+use crate::log::{Page, SealResponse};
 
 enum Stage {
-    Inquest(Inquest),
-    Reading(Reader),
-    Bequeathing(Box<Bequests>),
+    Sealing(Sealing),
+    Reading(Box<Reading>),
+    Reassigning(Box<Reassignments>),
     /// No shard names the node. The watch may have lost events, so a snapshot has to confirm it.
     Confirming {
         snapshots: u64,
@@ -60,7 +60,7 @@ impl Recovery {
         let mine: Vec<_> =
             dead.filter(|it| is_coordinator(cx, it.id())).map(|it| it.record.clone()).collect();
         self.cases.retain(|&node, case| {
-            let begun = !matches!(case.stage, Stage::Inquest(_));
+            let begun = !matches!(case.stage, Stage::Sealing(_));
             let goes_on = cx.view.member(node).is_some() && (begun || mine.contains(&case.dead));
             if !goes_on {
                 case.stop(cx);
@@ -68,36 +68,38 @@ impl Recovery {
             goes_on
         });
         for dead in mine {
-            let open = |dead| Case { dead, stage: Stage::Inquest(Inquest::new(cx)), problem: None };
+            let open = |dead| Case { dead, stage: Stage::Sealing(Sealing::new(cx)), problem: None };
             self.cases.entry(dead.identity.id).or_insert_with(|| open(dead));
         }
         self.cases.values_mut().for_each(|case| case.tick(cx));
     }
 
-    pub(crate) fn handle(&mut self, cx: &mut Context, replica: NodeId, evidence: Evidence) {
-        let writer = match &evidence {
-            Evidence::Testimony(writer, _) => *writer,
-            Evidence::Page { segment, .. } => segment.writer,
-        };
-        let Some(case) = self.cases.get_mut(&writer) else { return };
-        match (evidence, &mut case.stage) {
-            (Evidence::Testimony(_, testimony), Stage::Inquest(inquest)) => {
-                inquest.hear(cx, replica, testimony);
-                if let Ok(copies) = inquest.verdict(&case.dead) {
-                    case.stage = Stage::Reading(Reader::new(cx, case.dead.log_start, copies));
-                }
-            }
-            (Evidence::Page { segment, from, batches }, Stage::Reading(reader)) => {
-                reader.take_page(cx, (replica, segment), from, batches);
-            }
-            _ => {}
+    pub(crate) fn take_seal_response(
+        &mut self,
+        cx: &mut Context,
+        replica: NodeId,
+        writer: NodeId,
+        response: SealResponse,
+    ) {
+        let Some(Case { dead, stage, .. }) = self.cases.get_mut(&writer) else { return };
+        let Stage::Sealing(sealing) = stage else { return };
+        sealing.hear(cx, replica, response);
+        if let Ok(sources) = sealing.verdict(dead) {
+            *stage = Stage::Reading(Box::new(Reading::new(cx, sealing.start(dead), sources)));
+        }
+    }
+
+    pub(crate) fn take_page(&mut self, replica: NodeId, page: Page) {
+        let stage = self.cases.get_mut(&page.segment.writer).map(|case| &mut case.stage);
+        if let Some(Stage::Reading(reading)) = stage {
+            reading.log.take_page(replica, page);
         }
     }
 
     pub(crate) fn handle_at_source(&mut self, cx: &mut Context, id: MoveId, message: &ToSource) {
         for case in self.cases.values_mut() {
-            if let Stage::Bequeathing(bequests) = &mut case.stage {
-                bequests.handle(cx, id, message);
+            if let Stage::Reassigning(reassignments) = &mut case.stage {
+                reassignments.handle(cx, id, message);
             }
         }
     }
@@ -126,36 +128,44 @@ impl Case {
                 self.stage = Stage::Confirming { snapshots: cx.view.snapshots };
                 cx.act(Action::ReloadDirectory);
             }
-            Stage::Confirming { .. } => self.stage = Stage::Inquest(Inquest::new(cx)),
-            Stage::Inquest(inquest) => {
-                let problem = inquest.ask(cx, &self.dead);
+            Stage::Confirming { .. } => self.stage = Stage::Sealing(Sealing::new(cx)),
+            Stage::Sealing(sealing) => {
+                let problem = sealing.ask(cx, &self.dead);
                 self.problem = problem.or(self.problem.take());
             }
-            Stage::Reading(reader) => reader.tick(cx),
-            Stage::Bequeathing(bequests) => self.problem = bequests.tick(cx),
+            Stage::Reading(reading) => {
+                reading.log.tick(cx);
+                if reading.waits_for_store() && cx.store.trouble(cx.now.instant).is_some() {
+                    self.problem = Some("its recovery waits for the object store".into());
+                }
+            }
+            Stage::Reassigning(reassignments) => self.problem = reassignments.tick(cx),
         }
     }
 
     fn advance(&mut self, cx: &mut Context, budget: Budget) {
         let node = self.dead.identity.id;
         match &mut self.stage {
-            Stage::Reading(reader) => match reader.advance(cx, budget) {
+            Stage::Reading(reading) => match reading.advance(cx, budget) {
                 Ok(None) => {}
-                Ok(Some(estate)) => {
-                    let (name, actors) = (&self.dead.identity.name, estate.actor_count());
+                Ok(Some(state)) => {
+                    let (name, actors) = (&self.dead.identity.name, state.actor_count());
                     cx.notice(Notice::Info(format!(
                         "recovering {actors} actors of the dead node {name}"
                     )));
-                    self.stage =
-                        Stage::Bequeathing(Box::new(Bequests::new(&self.dead.identity, estate)));
+                    self.stage = Stage::Reassigning(Box::new(Reassignments::new(
+                        &self.dead.identity,
+                        state,
+                    )));
                     cx.wake_now();
                 }
                 Err(problem) => {
+                    reading.stop(cx);
                     self.problem = Some(problem);
-                    self.stage = Stage::Inquest(Inquest::after_a_pause(cx));
+                    self.stage = Stage::Sealing(Sealing::after_a_pause(cx));
                 }
             },
-            Stage::Bequeathing(bequests) => bequests.advance(cx, budget),
+            Stage::Reassigning(reassignments) => reassignments.advance(cx, budget),
             Stage::Confirming { snapshots }
                 if cx.view.snapshots > *snapshots
                     && !cx.view.names(node)
@@ -169,7 +179,7 @@ impl Case {
             }
             Stage::Burying(write) => {
                 if let Some(Verdict::Lost(_)) = cx.writes.verdict(*write) {
-                    self.stage = Stage::Inquest(Inquest::new(cx));
+                    self.stage = Stage::Sealing(Sealing::new(cx));
                 }
             }
             _ => {}
@@ -179,7 +189,8 @@ impl Case {
     fn stop(&mut self, cx: &mut Context) {
         match &mut self.stage {
             Stage::Burying(write) => cx.writes.abandon(*write),
-            Stage::Bequeathing(bequests) => bequests.stop(cx),
+            Stage::Reading(reading) => reading.stop(cx),
+            Stage::Reassigning(reassignments) => reassignments.stop(cx),
             _ => {}
         }
     }

@@ -211,7 +211,7 @@ impl Runtime {
         let node = &format!("node-{generation}");
         let (answer, mut outputs) = twin.run(&self.game.kinds, call, || {
             let (random, outputs) = (Rng::with_seed(seed), Vec::new());
-            Turn { address, time, node, generation, random, outputs }
+            Turn { address, time, node, generation, backlogged: &[], random, outputs }
         })?;
         // As on a node, all that the turn sends goes out before it closes anything.
         outputs.sort_by_key(|output| matches!(output, Output::Close { .. } | Output::End));

@@ -88,8 +88,6 @@ pub(super) fn describe(call: Call) -> String {
     match call {
         Call::Message { message, .. } => format!("{:?}", message.name),
         Call::Answer { then, .. } => format!("the answer to {:?}", then.name),
-        Call::Join { .. } => "on_join".into(),
-        Call::Leave { .. } => "on_leave".into(),
-        Call::Undelivered { .. } => "on_undelivered".into(),
+        _ => call.name().into(),
     }
 }

@@ -51,6 +51,7 @@ pub struct Config {
     pub(crate) data_dir: PathBuf,
     #[serde(default = "default_max_actors")]
     pub(crate) max_actors: u64,
+    pub(crate) cores: Option<std::num::NonZeroUsize>,
     #[serde(default = "default_tls")]
     pub(crate) tls: bool,
     pub(crate) peers: Endpoint,
@@ -119,7 +120,7 @@ pub(crate) struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { connections: 100_000, hello_ms: 10_000, stuck_turn_ms: 1000 }
+        Self { connections: 100_000, hello_ms: 10_000, stuck_turn_ms: 5000 }
     }
 }
 
@@ -192,6 +193,10 @@ impl Config {
             self.doors.as_ref().map(|doors| doors.pool(self.clients_use_tls())).unwrap_or_default();
         decant_core::api::config::Config {
             doors,
+            workers: self
+                .cores
+                .or(std::thread::available_parallelism().ok())
+                .map_or(2, usize::from),
             balancer: self.balancer.as_ref().map(balancer::Balancer::settings),
             cut_clients_after: self.clients.cut_after_ms.map(Duration::from_millis),
             ..self.protocol.settings()

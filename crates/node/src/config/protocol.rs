@@ -19,6 +19,12 @@ pub(crate) struct Protocol {
     failure_timeout_ms: Option<u64>,
     session_timeout_ms: Option<u64>,
     session_backlog_bytes: Option<usize>,
+    actor_backlog_bytes: Option<usize>,
+    letter_backlog_bytes: Option<usize>,
+    sleep_after_ms: Option<u64>,
+    checkpoint_interval_ms: Option<u64>,
+    garbage_interval_ms: Option<u64>,
+    log_limit_bytes: Option<u64>,
     bulk_bytes_per_second: Option<u64>,
     drain_spread_ms: Option<u64>,
     log_trim_bytes: Option<u64>,
@@ -56,6 +62,15 @@ impl Protocol {
         set(&mut config.failure_timeout, self.failure_timeout_ms.map(Duration::from_millis));
         set(&mut config.session_timeout, self.session_timeout_ms.map(Duration::from_millis));
         set(&mut config.session_backlog_bytes, self.session_backlog_bytes);
+        set(&mut config.actor_backlog_bytes, self.actor_backlog_bytes);
+        set(&mut config.letter_backlog_bytes, self.letter_backlog_bytes);
+        set(&mut config.sleep_after, self.sleep_after_ms.map(Duration::from_millis));
+        set(
+            &mut config.checkpoint_interval,
+            self.checkpoint_interval_ms.map(Duration::from_millis),
+        );
+        set(&mut config.garbage_interval, self.garbage_interval_ms.map(Duration::from_millis));
+        set(&mut config.log_limit_bytes, self.log_limit_bytes);
         set(&mut config.bulk_bytes_per_second, self.bulk_bytes_per_second);
         set(&mut config.drain_spread, self.drain_spread_ms.map(Duration::from_millis));
         set(&mut config.log_trim_bytes, self.log_trim_bytes);

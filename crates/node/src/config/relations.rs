@@ -48,12 +48,7 @@ impl Config {
             "which is protocol.lease_ms and the time between two pings, or a node that was given \
              up could still answer for its doors",
         )?;
-        require(PING_INTERVAL * 3, "which is three pings, or healthy nodes are given up")?;
-        require(
-            Duration::from_millis(self.limits.stuck_turn_ms) + PING_INTERVAL,
-            "which is limits.stuck_turn_ms and the time between two pings, or a message that hangs \
-             one node reaches the next before it is in quarantine",
-        )
+        require(PING_INTERVAL * 3, "which is three pings, or healthy nodes are given up")
     }
 
     fn check_session_timeout(&self) -> Result<(), ConfigError> {

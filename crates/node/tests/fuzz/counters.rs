@@ -13,6 +13,10 @@ pub(crate) struct Counters;
 struct Counter(u64);
 
 impl Game for Counters {
+    fn replays(&self, address: &Address) -> bool {
+        address.key().len() == 1
+    }
+
     fn create(&self, _: &Address) -> Result<Box<dyn Instance>, Failure> {
         Ok(Box::new(Counter(0)))
     }

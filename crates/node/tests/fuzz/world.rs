@@ -15,7 +15,9 @@ use decant_core::{
         config::{Config, Identity},
         directory::{DirectoryEvent, Outcome, Txn, TxnId},
         disk::{DiskEvent, DiskRequest, Inventory},
+        objects::{ObjectError, ObjectReply, ObjectRequest},
         operator::{Command, Notice, Ticket},
+        work::Worker,
     },
     ids::{ConnectionId, DiskId, Index, NodeId, SegmentId},
     time::{Instant, Now, WallTime},
@@ -37,12 +39,25 @@ struct Machine {
     disk: BTreeMap<(SegmentId, Index), Bytes>,
 }
 
+struct StoppedClock(Instant);
+
+impl Worker for StoppedClock {
+    fn now(&mut self) -> Instant {
+        self.0
+    }
+
+    fn enter(&mut self, _: &decant_wire::Address, _: &str) {}
+
+    fn leave(&mut self) {}
+}
+
 #[derive(Default)]
 pub(crate) struct World {
     now_ms: u64,
     machines: BTreeMap<NodeId, Machine>,
     links: BTreeSet<(NodeId, NodeId)>,
     directory: BTreeMap<String, String>,
+    objects: BTreeMap<String, Bytes>,
     pub(crate) answers: u64,
     pub(crate) last_answer_ms: u64,
     pub(crate) moves: u64,
@@ -149,6 +164,14 @@ impl World {
                 let all = self.directory.clone().into_iter().collect();
                 self.post(id, Event::Directory(DirectoryEvent::Snapshot(all)));
             }
+            Action::Work(job) => {
+                let done = job.run(&mut StoppedClock(self.now().instant));
+                self.post(id, Event::Done(done));
+            }
+            Action::Object(number, request) => {
+                let reply = self.use_store(request);
+                self.post(id, Event::Object(number, reply));
+            }
             Action::Disk(request) => self.use_disk(id, request),
             Action::Client(_, ClientAction::Send(DoorFrame::Deliver { .. })) => {
                 (self.answers, self.last_answer_ms) = (self.answers + 1, self.now_ms);
@@ -174,6 +197,23 @@ impl World {
                 Some(value) => self.directory.insert(key, value),
                 None => self.directory.remove(&key),
             };
+        }
+    }
+
+    fn use_store(&mut self, request: ObjectRequest) -> Result<ObjectReply, ObjectError> {
+        match request {
+            ObjectRequest::Put { key, parts } => {
+                self.objects.insert(key, parts.concat().into());
+                Ok(ObjectReply::Stored)
+            }
+            ObjectRequest::Get { key, range } => {
+                let object = self.objects.get(&key).ok_or(ObjectError::Missing)?;
+                let within = |offset: u64| object.len().min(offset as usize);
+                let range = range.unwrap_or(0..u64::MAX);
+                Ok(ObjectReply::Data(object.slice(within(range.start)..within(range.end))))
+            }
+            ObjectRequest::List { .. } => Ok(ObjectReply::Listed(Vec::new())),
+            ObjectRequest::Delete { .. } => Ok(ObjectReply::Deleted),
         }
     }
 

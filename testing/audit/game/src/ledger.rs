@@ -140,13 +140,20 @@ impl Handle<Note> for Ledger {
         let entry =
             self.enter(Cause { to: to.clone(), ..Cause::from_client(&deed, &id, value, cx) }, cx);
         match deed.as_str() {
-            "send" => cx.tell(&Ledger::at(to), Cause::new("letter", &id, me)),
-            "query" => cx.ask(&Ledger::at(to), Cause::new("question", &id, me), id),
-            "spark" => cx.tell(&Spark::at(me), Cause { to, ..Cause::new("ash", &id, me) }),
+            "send" => cx
+                .tell(&Ledger::at(to), Cause::new("letter", &id, me))
+                .expect("the receiver keeps up"),
+            "query" => cx
+                .ask(&Ledger::at(to), Cause::new("question", &id, me), id)
+                .expect("the receiver keeps up"),
+            "spark" => cx
+                .tell(&Spark::at(me), Cause { to, ..Cause::new("ash", &id, me) })
+                .expect("the receiver keeps up"),
             "work" => _ = cx.effect(Work(id)),
             "arm" => _ = cx.after(Duration::from_millis(value), Cause::new("alarm", &id, me)),
             "panic" => {
-                cx.tell(&Ledger::at(to), Cause::new("letter", &id, me));
+                cx.tell(&Ledger::at(to), Cause::new("letter", &id, me))
+                    .expect("the receiver keeps up");
                 panic!("asked to, after changing the state and sending");
             }
             _ => {}
@@ -200,7 +207,7 @@ impl Actor for Spark {
 impl Handle<Cause> for Spark {
     fn handle(&mut self, cause: Cause, cx: &mut Context<Self>) -> String {
         let id = cause.id.clone();
-        cx.tell(&Ledger::at(&cause.to), cause);
+        cx.tell(&Ledger::at(&cause.to), cause).expect("the receiver keeps up");
         cx.end();
         id
     }

@@ -100,19 +100,14 @@ fn a_bad_configuration_names_the_key() {
 
 #[test]
 fn times_under_which_a_promise_cannot_hold_are_refused() {
-    let cases: [(&[&str], &str); 9] = [
+    let cases: [(&[&str], &str); 8] = [
         (&["protocol.session_timeout_ms=1000"], "session_timeout_ms: it must be at least 2000"),
         (&["protocol.failure_timeout_ms=200000"], "session_timeout_ms: it must be at least 200000"),
         (&["protocol.failure_timeout_ms=1300"], "failure_timeout_ms: it must be at least 1500"),
         (
-            &[
-                "protocol.lease_ms=200",
-                "protocol.failure_timeout_ms=500",
-                "limits.stuck_turn_ms=100",
-            ],
+            &["protocol.lease_ms=200", "protocol.failure_timeout_ms=500"],
             "failure_timeout_ms: it must be at least 900",
         ),
-        (&["limits.stuck_turn_ms=5000"], "failure_timeout_ms: it must be at least 5300"),
         (&["protocol.commit_interval_us=400000"], "lease_ms: it must be at least 1350"),
         (&["protocol.commit_interval_us=900000"], "commit_interval_us: it must be at most 500000"),
         (&["protocol.step_us=2000000"], "step_us: it must be at most 100000"),

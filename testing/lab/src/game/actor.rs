@@ -41,6 +41,7 @@ struct Member {
 
 impl<const IS_ROOM: bool> Actor for TestActor<IS_ROOM> {
     const KIND: &str = if IS_ROOM { "test-room" } else { "test-player" };
+    const REPLAY: bool = IS_ROOM;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Seed>().public::<Inspect>().public::<Enter>().public::<Goodbye>();
@@ -169,8 +170,8 @@ where
     Room: Handle<M>,
 {
     match to.kind() {
-        Kind::Player => cx.tell(&to.actor::<Player>(), message),
-        Kind::Room => cx.tell(&to.actor::<Room>(), message),
+        Kind::Player => cx.tell(&to.actor::<Player>(), message).expect("the receiver keeps up"),
+        Kind::Room => cx.tell(&to.actor::<Room>(), message).expect("the receiver keeps up"),
     }
 }
 

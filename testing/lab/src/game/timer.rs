@@ -55,8 +55,12 @@ impl Timer {
     ) {
         if let Some((to, 1..)) = self.reports.last() {
             match to.kind() {
-                Kind::Player => cx.ask(&to.actor::<Player>(), LastReport { from }, ()),
-                Kind::Room => cx.ask(&to.actor::<Room>(), LastReport { from }, ()),
+                Kind::Player => cx
+                    .ask(&to.actor::<Player>(), LastReport { from }, ())
+                    .expect("the receiver keeps up"),
+                Kind::Room => cx
+                    .ask(&to.actor::<Room>(), LastReport { from }, ())
+                    .expect("the receiver keeps up"),
             }
             self.unconfirmed += 1;
         }

@@ -1,6 +1,5 @@
 //! Who was affected by each window, and why.
 
-use decant_core::ids::ActorId;
 use rayon::prelude::*;
 
 use crate::{
@@ -19,10 +18,11 @@ impl<'a> Affected<'a> {
     pub(super) fn new(windows: &'a [Window], careers: &[Career]) -> Self {
         let causes = careers.par_iter().map(|career| {
             let through = |tie: &Tie| {
-                let (tie, id) =
-                    (*tie, actor_of(tie, career.player).map(|actor| ActorId::of(&actor.address())));
-                let touched =
-                    windows.iter().enumerate().filter(move |(_, window)| touches(window, &tie, id));
+                let (tie, actor) = (*tie, actor_of(tie, career.player));
+                let touched = windows
+                    .iter()
+                    .enumerate()
+                    .filter(move |(_, window)| touches(window, &tie, actor));
                 touched.map(move |(index, _)| (index, tie.to))
             };
             career.ties.iter().flat_map(through).collect()
@@ -51,19 +51,20 @@ fn actor_of(tie: &Tie, player: Key) -> Option<Key> {
     }
 }
 
-fn touches(window: &Window, tie: &Tie, id: Option<ActorId>) -> bool {
+fn touches(window: &Window, tie: &Tie, actor: Option<Key>) -> bool {
     if tie.until < window.from || window.done < tie.from {
         return false;
     }
-    match (&window.subject, id) {
+    match (&window.subject, actor) {
         (Subject::Actors(slots), _) => {
             matches!(tie.to, Support::Joined(actor) if slots.contains(&actor.slot()))
         }
-        (Subject::Node(_, ranges), Some(id)) if tie.from < window.from => {
+        (Subject::Node(_, ranges, key), Some(actor)) if tie.from < window.from => {
+            let id = key.id_of(&actor.address());
             ranges.iter().any(|range| range.contains(id))
         }
         // An actor that it came to during the drain may have left already.
-        (Subject::Node(node, _), _) => tie.node == *node,
+        (Subject::Node(node, ..), _) => tie.node == *node,
     }
 }
 
@@ -71,7 +72,7 @@ fn touches(window: &Window, tie: &Tie, id: Option<ActorId>) -> bool {
 mod tests {
     use std::time::Duration;
 
-    use decant_core::ids::Range;
+    use decant_core::ids::{AddressKey, Range};
 
     use super::*;
     use crate::clock::Time;
@@ -79,9 +80,9 @@ mod tests {
     #[test]
     fn a_player_is_affected_only_by_what_was_on_the_node_during_its_drain() {
         let (client, here, elsewhere) = (Key::client(9), Key::client(1), Key::client(2));
-        let ranges = [client, here].map(|key| Range::only(ActorId::of(&key.address())));
+        let ranges = [client, here].map(|key| Range::only(AddressKey(7).id_of(&key.address())));
         let (from, done, until) = (Time(100), Time(200), Time(300));
-        let subject = Subject::Node(3, ranges.into());
+        let subject = Subject::Node(3, ranges.into(), AddressKey(7));
         let windows = [Window {
             event: 0,
             nth: 0,

@@ -165,7 +165,7 @@ impl<'a> Delays<'a> {
     fn describe(&self, delay: &Delay) -> Slow {
         let career = &self.outcome.records.careers[delay.career as usize];
         let cause = |(window, support): (&Window, _)| match &window.subject {
-            Subject::Node(node, _) => format!("{} on n{node}", self.name_of(support)),
+            Subject::Node(node, ..) => format!("{} on n{node}", self.name_of(support)),
             Subject::Actors(_) => format!("{} moved", self.name_of(support)),
         };
         let held =

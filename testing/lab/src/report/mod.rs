@@ -146,7 +146,7 @@ fn drains(outcome: &Outcome, events: Vec<EventReport>, is_control: bool) -> Drai
         event: window.event,
         nth: window.nth,
         node: match window.subject {
-            Subject::Node(node, _) => Some(cluster::name(node as usize)),
+            Subject::Node(node, ..) => Some(cluster::name(node as usize)),
             Subject::Actors(_) => None,
         },
         from_s: seconds_from(outcome.timed.0, window.from),

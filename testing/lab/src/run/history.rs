@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use decant_core::ids::Range;
+use decant_core::ids::{AddressKey, Range};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -52,7 +52,7 @@ pub(crate) struct Window {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Subject {
     /// A node, and every shard that it had during its drain.
-    Node(u32, Vec<Range>),
+    Node(u32, Vec<Range>, AddressKey),
     /// The slots of the actors that were moved.
     Actors(BTreeSet<u32>),
 }

@@ -30,6 +30,7 @@ struct Pending {
     timers: BTreeMap<TimerId, (WallTime, Option<Duration>)>,
     effects: BTreeSet<EffectId>,
     sessions: BTreeSet<SessionId>,
+    away: BTreeSet<SessionId>,
 }
 
 /// Checks the turns that were seen. With `at_rest`, nothing may still be on its way, and with
@@ -58,7 +59,7 @@ pub(crate) fn check_actors(
             sent.for_each(|(_, mail)| mail.sender_ended = true);
         }
         if at_rest && !ended {
-            let Pending { timers, effects, sessions } = pending;
+            let Pending { timers, effects, sessions, .. } = pending;
             ensure!(timers.is_empty(), Timers, "{actor}'s timers never fired: {timers:?}");
             ensure!(effects.is_empty(), Progress, "{actor}'s effects never ended: {effects:?}");
             // The one session is the one that asked for the last turn.
@@ -132,7 +133,12 @@ impl Pending {
                 true
             }
             Input::Effect(effect) => self.effects.remove(effect),
-            Input::Join { session, .. } => self.sessions.insert(*session),
+            Input::Join { session, .. } => {
+                self.away.remove(session);
+                self.sessions.insert(*session)
+            }
+            Input::Away(session) => self.sessions.contains(session) && self.away.insert(*session),
+            Input::Back(session) => self.sessions.contains(session) && self.away.remove(session),
             Input::Leave(session) => self.sessions.remove(session),
             Input::Client { session, .. } => self.sessions.contains(session),
             Input::Letter { .. } | Input::Answer { .. } | Input::Undelivered(_) => true,

@@ -41,6 +41,8 @@ impl fmt::Debug for TurnId {
 pub(crate) enum Input {
     Join { session: SessionId, subscribed: bool },
     Leave(SessionId),
+    Away(SessionId),
+    Back(SessionId),
     Client { session: SessionId, stamp: Stamp, ask: bool },
     Letter { from: Address, stamp: Stamp },
     Answer { from: Address, to: Stamp, answer: Option<Stamp> },

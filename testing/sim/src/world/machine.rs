@@ -42,7 +42,7 @@ pub(crate) struct Process {
     pub(super) watch: Watch,
     node: Node,
     /// What its monotonic clock is ahead of the simulation's.
-    uptime: Micros,
+    pub(super) uptime: Micros,
     inbox: VecDeque<Event>,
     wake_at: Micros,
 }
@@ -178,7 +178,6 @@ impl World {
         let id = process.id;
         self.machines[host].process = Some(process);
         self.wake_by(host, deadline.max(time + 50));
-        self.judge_turns(host)?;
         for action in actions {
             // An ambush may end the process between two of its actions.
             if self.host_of(id).is_some() {
@@ -188,7 +187,7 @@ impl World {
         Ok(())
     }
 
-    fn judge_turns(&mut self, host: Host) -> Verdict {
+    pub(super) fn judge_turns(&mut self, host: Host) -> Verdict {
         let mut history = self.history();
         for id in std::mem::take(&mut history.fresh) {
             if self.trace >= Trace::Turns {
@@ -214,7 +213,8 @@ impl World {
                     self.spin_disk(host, id);
                 }
             }
-            Action::Object(..) => unreachable!("the protocol doesn't use the object store yet"),
+            Action::Object(number, request) => self.request(id, number, request),
+            Action::Work(job) => self.queue_job(id, job),
             Action::Client(connection, action) => self.serve(connection, action)?,
             Action::Door(ownership, action) => {
                 let moves_sockets = matches!(action, Freeze | Restore(_) | Release | Wake | Yield);

@@ -6,13 +6,17 @@ mod disk;
 mod doors;
 mod machine;
 mod network;
+mod objects;
+mod workers;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use decant_core::api::Event;
 use decant_core::api::directory::{Txn, TxnId};
 use decant_core::api::door::Ownership;
+use decant_core::api::objects::{ObjectRequest, RequestId};
 use decant_core::api::operator::Command;
+use decant_core::api::work::Job;
 use decant_core::ids::NodeId;
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
@@ -50,6 +54,9 @@ pub(crate) enum Happening {
     Wake(Host),
     Post(NodeId, Event),
     Sync(NodeId),
+    Work(NodeId, Job),
+    /// A request reaches the object store.
+    Request(NodeId, RequestId, ObjectRequest),
     Dial(NodeId, NodeId),
     Arrive(NodeId, NodeId),
     /// A transaction reaches the directory, and someone may still wait for its outcome.
@@ -73,6 +80,7 @@ pub(crate) struct World {
     pub(crate) machines: Vec<Machine>,
     pub(crate) network: network::Network,
     pub(crate) directory: directory::Directory,
+    pub(crate) objects: objects::Objects,
     pub(crate) players: Players,
     pub(crate) operator: Operator,
     pub(crate) storming: bool,
@@ -95,6 +103,7 @@ impl World {
             machines: Vec::new(),
             network: Default::default(),
             directory: Default::default(),
+            objects: Default::default(),
             players: Players::new(),
             operator: Operator::default(),
             storming: false,
@@ -160,6 +169,8 @@ impl World {
                 }
             }
             Happening::Sync(node) => self.sync(node)?,
+            Happening::Work(node, job) => self.work(node, job)?,
+            Happening::Request(node, id, request) => self.serve_request(node, id, request),
             Happening::Dial(from, to) => self.dial(from, to),
             Happening::Arrive(from, to) => self.arrive(from, to),
             Happening::Land(asker, txn) => self.land(asker, txn)?,

@@ -25,6 +25,7 @@ use crate::{
 #[derive(Default)]
 struct Progress {
     ranges: Vec<Range>,
+    address_key: decant_core::ids::AddressKey,
     /// For each run of the node, its first and its last count of actors moved.
     moved: Vec<(NodeId, u64, u64)>,
     last: Option<NodeStatus>,
@@ -81,9 +82,10 @@ impl Director<'_> {
         node: &str,
         done: Option<Time>,
     ) -> Result<()> {
-        let (from, ranges) = (clock::now(), self.cluster.status(node)?.ranges);
+        let (from, status) = (clock::now(), self.cluster.status(node)?);
         clock::sleep_until(done.unwrap_or(from));
-        let subject = Subject::Node(cluster::number(node)? as u32, ranges);
+        let subject =
+            Subject::Node(cluster::number(node)? as u32, status.ranges, status.address_key);
         self.close_window(event, nth, subject, from, Duration::ZERO, 0);
         self.mark(MarkKind::Drain, format!("no drain of {node}"), from);
         Ok(())
@@ -109,7 +111,8 @@ impl Director<'_> {
             self.switch_off(node, then, switch_offs_before)?;
         }
         let moved = progress.moved.iter().map(|(_, first, last)| last - first).sum();
-        let subject = Subject::Node(cluster::number(node)? as u32, progress.ranges);
+        let subject =
+            Subject::Node(cluster::number(node)? as u32, progress.ranges, progress.address_key);
         self.close_window(event, nth, subject, from, took, moved);
         self.mark(MarkKind::Drain, format!("drain {node}"), from);
         if matches!(end?, End::Safe) && then != Then::Off {
@@ -220,6 +223,7 @@ impl Director<'_> {
 impl Progress {
     fn see(&mut self, status: NodeStatus) {
         // A move that was on its way in at the order can still add a shard.
+        self.address_key = status.address_key;
         for range in &status.ranges {
             if !self.ranges.iter().any(|had| had.contains(range.first) && had.contains(range.last))
             {

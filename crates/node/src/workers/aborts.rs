@@ -8,10 +8,10 @@
 
 use std::{
     io, ptr,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::atomic::{AtomicI32, Ordering::Relaxed},
 };
 
-use super::watched::IN_TURN;
+use super::{thread::IN_TURN, thread_state::Thread};
 
 /// After an overflow this handler runs on top of the standard library's, whose stack fits only one.
 const STACK_BYTES: usize = 256 << 10;
@@ -19,26 +19,39 @@ const STACK_BYTES: usize = 256 << 10;
 /// all.
 const GIVE_UP_SECONDS: u32 = 30;
 
-static CAUGHT: AtomicBool = AtomicBool::new(false);
+/// The id of the thread that has aborted, or 0.
+static CAUGHT: AtomicI32 = AtomicI32::new(0);
 
-/// Must be called on the thread that runs turns.
-pub(crate) fn catch_aborts_in_turns() -> io::Result<()> {
-    let stack = vec![0u8; STACK_BYTES].leak();
+/// A thread's stack for signals, for as long as this lives.
+pub(super) struct SignalStack(Vec<u8>);
+
+impl Drop for SignalStack {
+    fn drop(&mut self) {
+        let ss_size = self.0.len();
+        let off = libc::stack_t { ss_sp: ptr::null_mut(), ss_flags: libc::SS_DISABLE, ss_size };
+        // SAFETY: it only makes the kernel forget the stack, which is freed next.
+        unsafe { libc::sigaltstack(&off, ptr::null_mut()) };
+    }
+}
+
+/// Must be called on each thread that runs turns.
+pub(super) fn catch_aborts_in_turns() -> io::Result<SignalStack> {
+    let mut memory = SignalStack(vec![0u8; STACK_BYTES]);
     let stack =
-        libc::stack_t { ss_sp: stack.as_mut_ptr().cast(), ss_flags: 0, ss_size: STACK_BYTES };
-    // SAFETY: the stack is never freed, and zeros are a valid `sigaction`.
+        libc::stack_t { ss_sp: memory.0.as_mut_ptr().cast(), ss_flags: 0, ss_size: STACK_BYTES };
+    // SAFETY: the stack is freed only once the kernel has forgotten it, and zeros are a valid `sigaction`.
     let failed = unsafe {
         let mut action: libc::sigaction = std::mem::zeroed();
         action.sa_sigaction = on_abort as *const () as usize;
-        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_RESETHAND;
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
         libc::sigaltstack(&stack, ptr::null_mut()) != 0
             || libc::sigaction(libc::SIGABRT, &action, ptr::null_mut()) != 0
     };
-    if failed { Err(io::Error::last_os_error()) } else { Ok(()) }
+    if failed { Err(io::Error::last_os_error()) } else { Ok(memory) }
 }
 
-pub(super) fn was_caught() -> bool {
-    CAUGHT.load(Relaxed)
+pub(super) fn was_caught_on(thread: Thread) -> bool {
+    CAUGHT.load(Relaxed) == thread.0.as_raw_nonzero().get()
 }
 
 /// The alarm would outlive a restart, which keeps the process.
@@ -52,13 +65,14 @@ extern "C" fn on_abort(signal: libc::c_int, info: *mut libc::siginfo_t, _: *mut 
     unsafe {
         // One that comes from outside says nothing about the turn that happens to run.
         if IN_TURN.get() && (*info).si_pid() == libc::getpid() {
-            CAUGHT.store(true, Relaxed);
+            CAUGHT.store(libc::gettid(), Relaxed);
             libc::alarm(GIVE_UP_SECONDS);
             loop {
                 libc::pause();
             }
         }
-        // The handler is reset, so this ends the process as usual.
+        // This ends the process as usual.
+        libc::signal(signal, libc::SIG_DFL);
         libc::raise(signal);
     }
 }

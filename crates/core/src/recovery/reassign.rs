@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::estate::Estate;
+use super::state::RecoveredState;
 use crate::api::config::Identity;
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::writes::Write;
@@ -21,7 +21,7 @@ const AT_ONCE: usize = 32;
 const VIEW_LAG: Duration = Duration::from_secs(1);
 
 /// What is under way for one of the dead node's shards.
-enum Bequest {
+enum Reassignment {
     /// The record is being split, or handed back to its source.
     Writing(Write),
     Sending {
@@ -32,39 +32,34 @@ enum Bequest {
     Done(Instant),
 }
 
-pub(super) struct Bequests {
+pub(super) struct Reassignments {
     dead: NodeId,
     game_version: u32,
-    estate: Estate,
+    state: RecoveredState,
     /// By the shard's first id, with the record that it was begun from.
-    under_way: BTreeMap<ActorId, (ShardRecord, Bequest)>,
+    under_way: BTreeMap<ActorId, (ShardRecord, Reassignment)>,
     targets: Targets,
     seen_updates: u64,
     problem: Option<String>,
-    /// Why a node could not run one of the actors.
-    unfit: Option<String>,
 }
 
-impl Bequests {
-    pub(super) fn new(dead: &Identity, estate: Estate) -> Self {
-        let (under_way, targets, problem, unfit) = Default::default();
+impl Reassignments {
+    pub(super) fn new(dead: &Identity, state: RecoveredState) -> Self {
+        let (under_way, targets, problem) = Default::default();
         let (dead, game_version) = (dead.id, dead.game_version);
-        Self { dead, game_version, estate, under_way, targets, seen_updates: 0, problem, unfit }
+        Self { dead, game_version, state, under_way, targets, seen_updates: 0, problem }
     }
 
     pub(super) fn handle(&mut self, cx: &mut Context, id: MoveId, message: &ToSource) {
-        for (_, bequest) in self.under_way.values_mut() {
-            let Bequest::Sending { transfer, .. } = bequest else { continue };
+        for (_, reassignment) in self.under_way.values_mut() {
+            let Reassignment::Sending { transfer, .. } = reassignment else { continue };
             match message {
                 _ if transfer.id != id => {}
-                ToSource::Progress(chunk) => transfer.progress(cx, *chunk),
-                ToSource::Opened => *bequest = Bequest::Done(cx.after(VIEW_LAG)),
+                ToSource::Progress(progress) => transfer.progress(cx, *progress),
+                ToSource::Opened => *reassignment = Reassignment::Done(cx.after(VIEW_LAG)),
                 ToSource::Renounced(why) => {
-                    if let Objection::Unfit(what) = why {
-                        self.unfit = Some(what.clone());
-                    }
                     self.targets.avoid(cx, transfer.target, why);
-                    *bequest = Bequest::Done(cx.now.instant);
+                    *reassignment = Reassignment::Done(cx.now.instant);
                 }
             }
         }
@@ -73,37 +68,31 @@ impl Bequests {
     /// Returns what keeps the recovery from ending, if anything does.
     pub(super) fn tick(&mut self, cx: &mut Context) -> Option<String> {
         self.begin_more(cx);
-        self.problem.clone().or_else(|| {
-            let (version, what) = (self.game_version, self.unfit.as_ref()?);
-            Some(format!(
-                "some wait for a node with version {version} of the game, so start one; \
-                 the others can't run {what}"
-            ))
-        })
+        self.problem.clone()
     }
 
     pub(super) fn advance(&mut self, cx: &mut Context, budget: Budget) {
         if std::mem::replace(&mut self.seen_updates, cx.view.updates) != cx.view.updates {
             self.begin_more(cx);
         }
-        for (shard, bequest) in self.under_way.values_mut() {
-            match bequest {
-                Bequest::Writing(write) if cx.writes.verdict(*write).is_some() => {
-                    *bequest = Bequest::Done(cx.after(VIEW_LAG));
+        for (_, reassignment) in self.under_way.values_mut() {
+            match reassignment {
+                Reassignment::Writing(write) if cx.writes.verdict(*write).is_some() => {
+                    *reassignment = Reassignment::Done(cx.after(VIEW_LAG));
                 }
-                Bequest::Sending { transfer, .. } if transfer.is_lost(cx) => {
+                Reassignment::Sending { transfer, .. } if transfer.is_lost(cx) => {
                     transfer.send(cx, ToTarget::Abort);
                     self.targets.avoid(cx, transfer.target, &Objection::silence());
-                    *bequest = Bequest::Done(cx.now.instant);
+                    *reassignment = Reassignment::Done(cx.now.instant);
                 }
-                Bequest::Sending { transfer, copier, fenced }
-                    if !*fenced && transfer.has_acked(0) =>
+                Reassignment::Sending { transfer, copier, fenced }
+                    if !*fenced && transfer.is_accepted() =>
                 {
-                    if transfer.unacked_bytes() >= WINDOW_BYTES {
+                    if transfer.unlogged_bytes() >= WINDOW_BYTES {
                         continue;
                     }
-                    copier.copy(|cursor| self.estate.image_after(shard.range, cursor));
-                    let last_chunk = transfer.flush(cx, copier);
+                    let bytes = copier.copy(|left| self.state.first_in(left));
+                    let last_chunk = transfer.flush(cx, copier.take(), bytes);
                     if copier.has_all() {
                         transfer.send(cx, ToTarget::Fence(last_chunk));
                         *fenced = true;
@@ -120,12 +109,12 @@ impl Bequests {
 
     /// Begins on each shard that the view says is still the dead node's.
     fn begin_more(&mut self, cx: &mut Context) {
-        self.under_way.retain(|&first, (shard, bequest)| {
+        self.under_way.retain(|&first, (shard, reassignment)| {
             let stands = cx.view.shard(first) == Some(*shard);
             if !stands {
-                bequest.stop(cx);
+                reassignment.stop(cx);
             }
-            stands && !matches!(bequest, Bequest::Done(until) if cx.is_past(*until))
+            stands && !matches!(reassignment, Reassignment::Done(until) if cx.is_past(*until))
         });
         self.problem = None;
         let left = cx
@@ -135,26 +124,30 @@ impl Bequests {
         let room = AT_ONCE.saturating_sub(self.under_way.len());
         for shard in left.copied().take(room).collect::<Vec<_>>() {
             match self.begin(cx, shard) {
-                Ok(bequest) => {
-                    self.under_way.extend(bequest.map(|it| (shard.range.first, (shard, it))))
+                Ok(reassignment) => {
+                    self.under_way.extend(reassignment.map(|it| (shard.range.first, (shard, it))))
                 }
                 Err(problem) => self.problem = Some(problem),
             }
         }
     }
 
-    fn begin(&mut self, cx: &mut Context, shard: ShardRecord) -> Result<Option<Bequest>, String> {
-        if !self.estate.holds(&shard) {
+    fn begin(
+        &mut self,
+        cx: &mut Context,
+        shard: ShardRecord,
+    ) -> Result<Option<Reassignment>, String> {
+        if !self.state.holds(&shard) {
             // It died between its claim and its log, so nothing that it ran was seen.
             let lacking = "its log lacks a shard that the directory says it owns; more than one of its disks went back in time";
             let back = shard.handed_back().ok_or(lacking)?;
-            return Ok(Some(Bequest::Writing(cx.submit(records::swap(&[shard], &[back])))));
+            return Ok(Some(Reassignment::Writing(cx.submit(records::swap(&[shard], &[back])))));
         }
         let parts = shard.split(shard.range.parts(targets::grain(&cx.view)));
         if parts.len() > 1 && shard.source.is_none() {
-            return Ok(Some(Bequest::Writing(cx.submit(records::swap(&[shard], &parts)))));
+            return Ok(Some(Reassignment::Writing(cx.submit(records::swap(&[shard], &parts)))));
         }
-        // The same version replays the turns as they ran. A newer one is checked by their digests.
+        // Only the same version may replay turns. On another, the actors that have such turns wait.
         let version = self.game_version;
         let same = cx.view.active().any(|member| member.identity().game_version == version);
         let fits = |other: u32| if same { other == version } else { other > version };
@@ -163,28 +156,39 @@ impl Bequests {
                 "no active node runs version {version} of the game, or a newer one"
             ));
         }
-        let sending = self.under_way.values().filter_map(|(shard, bequest)| match bequest {
-            Bequest::Sending { transfer, .. } => Some((transfer.target, shard.range)),
-            _ => None,
-        });
+        let sending =
+            self.under_way.values().filter_map(|(shard, reassignment)| match reassignment {
+                Reassignment::Sending { transfer, .. } => Some((transfer.target, shard.range)),
+                _ => None,
+            });
         // A source keeps its own copy until the record lets it go, so it would refuse.
         let able = |it: &Identity| fits(it.game_version) && Some(it.id) != shard.source;
         let Some(target) = self.targets.pick(cx, sending, able) else {
             return Ok(None);
         };
-        let offer =
-            Offer { record: shard, purpose: Purpose::Recovery, actors: 0, halted: Vec::new() };
+        let (actors, halted) = Default::default();
+        let offer = Offer {
+            record: shard,
+            purpose: Purpose::Recovery,
+            actors,
+            halted,
+            sends_states: false,
+        };
         let id = MoveId(cx.random.u64(..));
         let transfer = Transfer::offer(cx, id, target, offer);
-        Ok(Some(Bequest::Sending { transfer, copier: Box::default(), fenced: false }))
+        Ok(Some(Reassignment::Sending {
+            transfer,
+            copier: Box::new(Copier::new(shard.range)),
+            fenced: false,
+        }))
     }
 
     pub(super) fn stop(&mut self, cx: &mut Context) {
-        self.under_way.values().for_each(|(_, bequest)| bequest.stop(cx));
+        self.under_way.values().for_each(|(_, reassignment)| reassignment.stop(cx));
     }
 }
 
-impl Bequest {
+impl Reassignment {
     fn stop(&self, cx: &mut Context) {
         match self {
             Self::Writing(write) => cx.writes.abandon(*write),

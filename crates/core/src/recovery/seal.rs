@@ -3,25 +3,25 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::estate::SealedCopy;
-use crate::cluster::records::{MemberRecord, ReplicaRecord, SegmentRecord};
+use crate::cluster::records::{LogStart, MemberRecord, ReplicaRecord, SegmentRecord};
 use crate::context::Context;
 use crate::ids::{NodeId, SegmentId};
-use crate::log::{Testimony, ToReplica};
+use crate::log::Source;
+use crate::log::{SealResponse, ToReplica};
 use crate::peer::Traffic;
 use crate::time::Instant;
 
-/// Missing testimony is normal for this long, while leases run out and nodes restart.
+/// Missing responses are normal for this long, while leases run out and nodes restart.
 const PATIENCE: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_secs(1);
 
-pub(super) struct Inquest {
+pub(super) struct Sealing {
     begins: Instant,
-    /// By the replica's name, with the run of it that testified.
-    heard: BTreeMap<String, (NodeId, Testimony)>,
+    /// By the replica's name, with the run of it that responded.
+    heard: BTreeMap<String, (NodeId, SealResponse)>,
 }
 
-impl Inquest {
+impl Sealing {
     pub(super) fn new(cx: &Context) -> Self {
         Self { begins: cx.now.instant, heard: BTreeMap::new() }
     }
@@ -45,21 +45,27 @@ impl Inquest {
         self.verdict(dead).err().filter(|_| cx.is_past(self.begins + PATIENCE))
     }
 
-    pub(super) fn hear(&mut self, cx: &Context, replica: NodeId, testimony: Testimony) {
-        self.heard.insert(cx.view.name(replica), (replica, testimony));
+    pub(super) fn hear(&mut self, cx: &Context, replica: NodeId, response: SealResponse) {
+        self.heard.insert(cx.view.name(replica), (replica, response));
+    }
+
+    /// Where to begin reading.
+    pub(super) fn start(&self, dead: &MemberRecord) -> LogStart {
+        let told = self.heard.values().map(|(_, it)| LogStart::checkpoint(it.checkpoint));
+        told.fold(dead.log_start, LogStart::max)
     }
 
     /// The copies to read, if between them they must have every committed batch.
-    pub(super) fn verdict(&self, dead: &MemberRecord) -> Result<Vec<SealedCopy>, String> {
+    pub(super) fn verdict(&self, dead: &MemberRecord) -> Result<Vec<Source>, String> {
         let mut copies = Vec::new();
         for segment in &dead.segments {
             self.judge(segment)?;
             let id = SegmentId { writer: dead.identity.id, number: segment.number };
-            for (replica, testimony) in
+            for (replica, response) in
                 segment.replicas.iter().filter_map(|it| self.heard.get(&it.name))
             {
-                let end = testimony.ends.get(&segment.number);
-                copies.extend(end.map(|&end| SealedCopy { replica: *replica, segment: id, end }));
+                let end = response.ends.get(&segment.number);
+                copies.extend(end.map(|&end| Source { replica: *replica, segment: id, end }));
             }
         }
         Ok(copies)
@@ -74,7 +80,7 @@ impl Inquest {
         let never_restarted =
             |replica: &&ReplicaRecord| heard(replica).is_some_and(|it| it.0 == replica.id);
         let lost = |replica: &&ReplicaRecord| {
-            let bad = |(_, it): &(NodeId, Testimony)| it.damaged || it.disk != replica.disk;
+            let bad = |(_, it): &(NodeId, SealResponse)| it.damaged || it.disk != replica.disk;
             !never_restarted(replica) && heard(replica).is_some_and(bad)
         };
         let majority = replicas.len() / 2 + 1;

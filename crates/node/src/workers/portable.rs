@@ -2,11 +2,13 @@
 
 /// An abort in a turn ends the process, as it would in any program.
 pub(super) mod aborts {
-    pub(crate) fn catch_aborts_in_turns() -> std::io::Result<()> {
-        Ok(())
+    pub(crate) struct SignalStack;
+
+    pub(crate) fn catch_aborts_in_turns() -> std::io::Result<SignalStack> {
+        Ok(SignalStack)
     }
 
-    pub(crate) fn was_caught() -> bool {
+    pub(crate) fn was_caught_on(_: super::thread_state::Thread) -> bool {
         false
     }
 
@@ -17,17 +19,19 @@ pub(super) mod aborts {
 pub(super) mod thread_state {
     use std::time::Duration;
 
-    #[derive(Clone, Copy)]
-    pub(crate) struct LoopThread;
+    #[derive(Clone, Copy, PartialEq, Eq, Hash)]
+    pub(crate) struct Thread(std::thread::ThreadId);
 
     pub(crate) struct ThreadState {
         pub(crate) waiting: bool,
         pub(crate) cpu: Duration,
     }
 
-    impl LoopThread {
+    impl Thread {
+        pub(crate) fn lower_priority(self, _: i32) {}
+
         pub(crate) fn current() -> Self {
-            Self
+            Self(std::thread::current().id())
         }
 
         pub(crate) fn state(self) -> Option<ThreadState> {

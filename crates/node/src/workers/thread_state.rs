@@ -1,10 +1,9 @@
-//! What the kernel knows of the loop's thread.
+//! What the kernel knows of a worker's thread.
 
 use std::{fs, time::Duration};
 
-/// The thread that runs turns.
-#[derive(Clone, Copy)]
-pub(crate) struct LoopThread(rustix::thread::Pid);
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Thread(pub(super) rustix::thread::Pid);
 
 pub(super) struct ThreadState {
     /// It sleeps, or waits for a lock or a socket.
@@ -12,9 +11,15 @@ pub(super) struct ThreadState {
     pub(super) cpu: Duration,
 }
 
-impl LoopThread {
-    pub(crate) fn current() -> Self {
+impl Thread {
+    pub(super) fn current() -> Self {
         Self(rustix::thread::gettid())
+    }
+
+    /// Makes it this much nicer than the process. If that is refused, it runs as it did.
+    pub(super) fn lower_priority(self, by: i32) {
+        let usual = rustix::process::getpriority_process(Some(rustix::process::getpid()));
+        _ = rustix::process::setpriority_process(Some(self.0), usual.unwrap_or(0) + by);
     }
 
     /// See proc_pid_stat(5).

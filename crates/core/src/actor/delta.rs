@@ -1,0 +1,107 @@
+//! The difference between two saved states, so that the log gets only the bytes that changed.
+//!
+//! A turn changes a few places, and may shift all that follows them. So this compares the two
+//! states from the front, and after each difference looks nearby for where they agree again.
+
+use memchr::memmem;
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{encode_into, take};
+
+/// The states agree again where this many bytes do. Fewer would match a record's field names.
+const ANCHOR: usize = 32;
+/// How far an anchor may have shifted, beyond what the lengths of the states explain.
+const SHIFT: usize = 256;
+
+/// Adds `new`, and then copies `count` bytes of the old state, starting at `from`.
+#[derive(Serialize, Deserialize)]
+struct Step<'a> {
+    #[serde(with = "serde_bytes")]
+    new: &'a [u8],
+    from: usize,
+    count: usize,
+}
+
+/// What [`apply`] needs to turn `old` into `new`.
+pub(super) fn between(old: &[u8], new: &[u8]) -> Vec<u8> {
+    let mut delta = Vec::new();
+    let (mut in_old, mut in_new) = (0, 0);
+    while in_new < new.len() {
+        let (from, to) = next_match(old, in_old, new, in_new).unwrap_or((old.len(), new.len()));
+        let count = common_prefix(&old[from..], &new[to..]);
+        encode_into(&mut delta, &Step { new: &new[in_new..to], from, count });
+        (in_old, in_new) = (from + count, to + count);
+    }
+    delta
+}
+
+pub(super) fn apply(old: &[u8], mut delta: &[u8]) -> Result<Vec<u8>, String> {
+    let mut out = Vec::with_capacity(old.len());
+    while !delta.is_empty() {
+        let Step { new, from, count } = take(&mut delta)?;
+        let copied = old.get(from..).and_then(|rest| rest.get(..count));
+        out.extend_from_slice(new);
+        out.extend_from_slice(copied.ok_or("a logged change doesn't fit its state")?);
+    }
+    Ok(out)
+}
+
+/// Where the two states next agree. The gaps between tries grow, so a long difference costs few.
+fn next_match(old: &[u8], in_old: usize, new: &[u8], in_new: usize) -> Option<(usize, usize)> {
+    let removed = (old.len() - in_old).saturating_sub(new.len() - in_new);
+    let mut gap = 0;
+    let (mut from, mut to) = loop {
+        let to = (in_new + gap).min(new.len().checked_sub(ANCHOR)?).max(in_new);
+        let anchor = new.get(to..to + ANCHOR)?;
+        let unshifted = in_old + to - in_new;
+        if old.get(unshifted..unshifted + ANCHOR) == Some(anchor) {
+            break (unshifted, to);
+        }
+        let nearby = &old[in_old..old.len().min(unshifted + gap + removed + SHIFT)];
+        if let Some(found) = memmem::find(nearby, anchor) {
+            break (in_old + found, to);
+        }
+        if to + ANCHOR == new.len() {
+            return None;
+        }
+        gap += (gap / 2).max(ANCHOR / 2);
+    };
+    while from > 0 && to > in_new && old[from - 1] == new[to - 1] {
+        (from, to) = (from - 1, to - 1);
+    }
+    Some((from, to))
+}
+
+fn common_prefix(a: &[u8], b: &[u8]) -> usize {
+    const BLOCK: usize = 256;
+    let blocks = a.chunks_exact(BLOCK).zip(b.chunks_exact(BLOCK));
+    let whole = blocks.take_while(|(a, b)| a == b).count() * BLOCK;
+    whole + a[whole..].iter().zip(&b[whole..]).take_while(|(a, b)| a == b).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn noise(random: &mut fastrand::Rng, len: usize) -> Vec<u8> {
+        (0..len).map(|_| random.u8(..)).collect()
+    }
+
+    #[test]
+    fn any_edits_come_back_and_cost_about_what_they_changed() {
+        for seed in 0..2000 {
+            let random = &mut fastrand::Rng::with_seed(seed);
+            let len = random.usize(..100_000) >> random.u8(..12);
+            let old = noise(random, len);
+            let (mut new, edits) = (old.clone(), random.usize(..5));
+            for _ in 0..edits {
+                let at = random.usize(..=new.len());
+                let (end, added) = (new.len().min(at + random.usize(..100)), random.usize(..100));
+                new.splice(at..end, noise(random, added));
+            }
+            let delta = between(&old, &new);
+            assert_eq!(apply(&old, &delta).unwrap(), new, "seed {seed}");
+            assert!(delta.len() <= 50 + edits * 400, "seed {seed}: {} bytes", delta.len());
+        }
+    }
+}

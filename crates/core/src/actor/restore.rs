@@ -1,0 +1,99 @@
+//! Rebuilding an actor from its snapshot and its entries, after a move, a crash or a sleep.
+//!
+//! The ledger and every saved state come from the entries alone. A handler runs again only for a
+//! kind that chose replay, and only in the version of the game that first ran it.
+
+use super::Actor;
+use super::ledger::{Ledger, Sink};
+use super::state::{Bench, Halt, State};
+use super::turn::{Entry, TurnRecord};
+use crate::api::work::REPLAY;
+use crate::encoding::take;
+use crate::snapshots::Snapshot;
+
+/// Which logged turns may run again.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Replay {
+    /// None. An actor with such turns gets its state later, or only its ledger is wanted.
+    Nothing,
+    #[default]
+    OwnVersion,
+    /// An operator has accepted that the state may come out otherwise than it was.
+    Anything,
+}
+
+impl Actor {
+    pub(super) fn restore(
+        bench: &mut Bench,
+        snapshot: &Snapshot,
+        entries: &[u8],
+        replay: Replay,
+    ) -> Result<Self, String> {
+        let ledger: Ledger = take(&mut &snapshot.ledger[..])?;
+        let mut actor = Self::assemble(ledger, State::from_saved(snapshot.state.clone()));
+        actor.follow(bench, entries, replay)?;
+        Ok(actor)
+    }
+
+    /// Applies entries that were logged here or elsewhere. Nothing is sent.
+    pub(super) fn follow(
+        &mut self,
+        bench: &mut Bench,
+        mut entries: &[u8],
+        replay: Replay,
+    ) -> Result<(), String> {
+        let mut unseen = Vec::new();
+        while !entries.is_empty() {
+            match take(&mut entries)? {
+                Entry::Turn(turn) => {
+                    let ends = turn.ends_actor();
+                    if turn.replay.is_some() && !ends {
+                        self.replay(bench, &turn, replay);
+                    }
+                    let key = bench.setup.key;
+                    self.ledger.apply(turn, &mut Sink { key, out: &mut unseen, is_live: false });
+                    if ends {
+                        self.state = State::default();
+                    }
+                }
+                Entry::State(change) => self.state.apply_delta(change)?,
+                Entry::Holder(id, holder) => {
+                    self.ledger.sessions.with(id, |it, _| it.holder = holder)
+                }
+                Entry::Aged => _ = self.ledger.sessions.age_absent(),
+            }
+            unseen.clear();
+        }
+        Ok(())
+    }
+
+    fn replay(&mut self, bench: &mut Bench, turn: &TurnRecord, replay: Replay) {
+        let Self { ledger, state, .. } = self;
+        let (Some(setting), Some(call)) = (&turn.replay, ledger.call_for(&turn.input)) else {
+            return;
+        };
+        if replay == Replay::Nothing {
+            state.unload();
+        } else if replay == Replay::OwnVersion && setting.game_version != bench.setup.game_version {
+            state.stop(Halt::WaitsForVersion(setting.game_version));
+        } else {
+            state.load(bench, &ledger.address);
+        }
+        if replay != Replay::Nothing && state.halt().is_none() && !state.needs_replay() {
+            let moment = (turn.time, turn.seed, setting);
+            let result = state.run_handler(bench, (&ledger.address, REPLAY), call, moment);
+            let name = call.name();
+            match result {
+                _ if result == turn.result => {}
+                _ if replay == Replay::Anything && state.is_loaded() => {}
+                Err(why) => state.stop(Halt::Broken(format!("replaying {name} failed: {why}"))),
+                Ok(_) => state.stop(Halt::Broken(format!(
+                    "its handler of {name} is not deterministic: a replay gave other outputs. \
+                     Take time and randomness only from the context and avoid HashMap's order, \
+                     or take `REPLAY` off its kind"
+                ))),
+            }
+        }
+        state.is_ahead = true;
+    }
+}

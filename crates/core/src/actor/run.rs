@@ -1,0 +1,183 @@
+//! Running new turns, and logging what they did.
+//!
+//! By default the state is saved after a turn, and the log gets the bytes that changed. If saving
+//! takes longer than a turn, the messages that are waiting run as a *group*, which is saved once.
+//! A kind that chose replay isn't saved here: the log gets each turn's input instead.
+
+use bytes::Bytes;
+use decant_wire::Failure;
+
+use super::ledger::Sink;
+use super::state::{Bench, State};
+use super::turn::{Entry, Input, Setting, TurnRecord, TurnResult};
+use super::{Actor, Report, delta};
+use crate::api::game::Output;
+use crate::encoding::encode_into;
+use crate::ids::Generation;
+use crate::mail::Outgoing;
+use crate::time::{Instant, WallTime};
+
+/// One stretch of an actor's turns on a worker.
+pub(super) struct Run<'a, 'b> {
+    pub(super) bench: &'a mut Bench<'b>,
+    pub(super) report: &'a mut Report,
+    pub(super) time: WallTime,
+    pub(super) generation: Generation,
+    pub(super) random: fastrand::Rng,
+    /// No turn starts from then on, because the node may no longer own the actor.
+    pub(super) deadline: Instant,
+}
+
+impl Actor {
+    /// Runs turns until none waits, or until `slice_end`.
+    pub(super) fn run_turns(&mut self, run: &mut Run, slice_end: Instant) {
+        let replays = self.replays(run.bench.setup) && !run.bench.setup.saves_all;
+        let mut began = run.bench.worker.now();
+        while began < run.deadline
+            && self.state.halt().is_none()
+            && !self.state.needs_replay()
+            && let Some(input) = self.next_input(run.time, run.report)
+        {
+            if replays {
+                self.run_replayed(run, input)
+            } else {
+                self.run_group(run, input)
+            }
+            if self.ledger.sessions.is_due_a_look(run.bench.setup) {
+                self.shed_slow_clients(run.bench.setup);
+            }
+            let ended = run.bench.worker.now();
+            run.report.longest_turn = run.report.longest_turn.max(ended.since(began));
+            run.report.restore_time +=
+                if replays { ended.since(began) } else { self.state.save_time };
+            if ended >= slice_end {
+                return;
+            }
+            began = ended;
+        }
+    }
+
+    fn run_replayed(&mut self, run: &mut Run, input: Input) {
+        let Some(mut turn) = self.run_handler(run, input) else { return };
+        if turn.ran_handler() {
+            self.state.saved = Bytes::new();
+        } else {
+            turn.replay = None;
+        }
+        self.book(run, turn);
+    }
+
+    fn run_group(&mut self, run: &mut Run, first: Input) {
+        let was_ahead = self.state.is_ahead;
+        let Some(first) = self.run_handler(run, first) else { return };
+        let mut group = vec![first];
+        let until = run.deadline.min(run.bench.worker.now() + self.state.save_time);
+        while self.ungrouped == 0
+            && group.last().is_some_and(may_be_followed)
+            && self.mailbox.len() > 0
+            && run.bench.worker.now() < until
+            && let Some(input) = self.next_in_group(&group)
+        {
+            group.extend(self.run_handler(run, input));
+        }
+        self.ungrouped = self.ungrouped.saturating_sub(1);
+        let saved = self.save_group(run, &group).inspect_err(|_| {
+            self.state.unload();
+            self.state.is_ahead = was_ahead;
+        });
+        let change = match saved {
+            Ok(change) => change,
+            Err(_) if group.len() > 1 => {
+                // Nothing of these turns was seen. One by one, only the one at fault will fail.
+                self.ungrouped = group.len();
+                return group.into_iter().rev().for_each(|turn| self.mailbox.put_back(turn.input));
+            }
+            Err(why) => {
+                group[0].result = Err(why);
+                None
+            }
+        };
+        for turn in group {
+            self.book(run, TurnRecord { replay: None, ..turn });
+        }
+        change.iter().for_each(|it| encode_into(&mut run.report.entries, &Entry::State(it)));
+    }
+
+    /// Saves the state, and returns how it changed.
+    fn save_group(
+        &mut self,
+        run: &mut Run,
+        group: &[TurnRecord],
+    ) -> Result<Option<Vec<u8>>, Failure> {
+        if !group.iter().any(TurnRecord::ran_handler) || group.iter().any(TurnRecord::ends_actor) {
+            return Ok(None);
+        }
+        let saved = self.state.bytes(run.bench, &self.ledger.address)?;
+        let change = (saved != self.state.saved).then(|| delta::between(&self.state.saved, &saved));
+        self.state.set_saved(if change.is_some() { saved } else { self.state.saved.clone() });
+        Ok(change)
+    }
+
+    /// Runs the handler of an input, if it has one. Returns nothing if the state can't be loaded.
+    fn run_handler(&mut self, run: &mut Run, input: Input) -> Option<TurnRecord> {
+        let (Self { ledger, state, .. }, setup) = (self, run.bench.setup);
+        let (time, seed) = (run.time.max(ledger.time), run.random.u64(..));
+        let Some(call) = ledger.call_for(&input) else {
+            let result = Ok(TurnResult::default());
+            return Some(TurnRecord { time, seed, input, result, replay: None });
+        };
+        state.load(run.bench, &ledger.address);
+        if state.halt().is_some() {
+            return None;
+        }
+        let setting = Setting {
+            game_version: setup.game_version,
+            node: setup.node.clone(),
+            generation: run.generation,
+            backlogged: ledger.letters.backlogged(setup.letter_backlog_bytes),
+        };
+        let task = (&ledger.address, call.name());
+        let result = state.run_handler(run.bench, task, call, (time, seed, &setting));
+        state.is_ahead |= result.is_ok();
+        run.report.handlers += 1;
+        Some(TurnRecord { time, seed, input, result, replay: Some(setting) })
+    }
+
+    /// Logs a turn, and lets the ledger act on it.
+    pub(super) fn book(&mut self, run: &mut Run, mut turn: TurnRecord) {
+        let Report { entries, outputs: out, turns, .. } = &mut *run.report;
+        if let (Err(why), Input::Join { session, holder, .. }) = (&turn.result, &turn.input) {
+            out.push(Outgoing::refusal(holder.node, *session, why.clone()));
+        } else {
+            if turn.replay.is_none() {
+                turn.input.strip();
+            }
+            let (ends, entry) = (turn.ends_actor(), Entry::Turn(turn));
+            encode_into(entries, &entry);
+            let Entry::Turn(turn) = entry else { unreachable!("it was just made") };
+            self.ledger.apply(turn, &mut Sink { key: run.bench.setup.key, out, is_live: true });
+            *turns += 1;
+            if ends {
+                self.state = State::default();
+            }
+        }
+        if !self.ledger.started {
+            self.state = State::default();
+        }
+    }
+
+    /// Ends the actor as `cx.end()` would, whatever has become of its state.
+    pub(super) fn end(&mut self, run: &mut Run) {
+        let result = Ok(TurnResult { outputs: vec![Output::End], ..TurnResult::default() });
+        let (time, seed) = (run.time.max(self.ledger.time), run.random.u64(..));
+        self.book(run, TurnRecord { time, seed, input: Input::End, result, replay: None });
+    }
+}
+
+/// Whether the next turn can't depend on the ledger's having booked this one.
+fn may_be_followed(turn: &TurnRecord) -> bool {
+    let closes = |it: &Output| matches!(it, Output::Close { .. } | Output::End);
+    matches!(turn.input, Input::Send { .. } | Input::Letter(_))
+        && turn.ran_handler()
+        && !turn.outputs().iter().any(closes)
+}

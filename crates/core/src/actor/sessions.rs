@@ -1,0 +1,158 @@
+//! All of an actor's sessions, and the bounds on what they may leave unread.
+
+use std::collections::BTreeMap;
+
+use decant_wire::{Code, Delivery, Failure, Message};
+use serde::{Deserialize, Serialize};
+
+use super::Setup;
+use super::feed::Feed;
+use super::session::Session;
+use super::turn::Input;
+use crate::ids::{NodeId, SessionId};
+use crate::mail::{Dispatch, News, Outgoing, Receipt, delivery_weight, message_weight};
+
+/// Every gateway attaches again after a move. One that hasn't after this many sweeps is gone.
+const SWEEPS_TO_ATTACH: u32 = 2;
+/// Looking at every session is worth it after this many bytes were delivered, and a few more for
+/// each session.
+const BYTES_BETWEEN_LOOKS: usize = 16 << 10;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Sessions {
+    pub(super) feed: Feed,
+    pub(super) all: BTreeMap<SessionId, Box<Session>>,
+    #[serde(skip)]
+    bytes_since_look: usize,
+}
+
+impl Sessions {
+    pub(super) fn get(&self, id: SessionId) -> Option<&Session> {
+        self.all.get(&id).map(Box::as_ref)
+    }
+
+    pub(super) fn with(&mut self, id: SessionId, change: impl FnOnce(&mut Session, &Feed)) {
+        if let Some(session) = self.all.get_mut(&id) {
+            change(session, &self.feed);
+        }
+    }
+
+    pub(super) fn any_open(&self) -> bool {
+        self.all.values().any(|session| session.is_open())
+    }
+
+    pub(super) fn deliver(&mut self, id: SessionId, delivery: Delivery, out: &mut Vec<Outgoing>) {
+        if let Some(session) = self.all.get_mut(&id).filter(|it| it.is_open()) {
+            self.bytes_since_look += delivery_weight(&delivery);
+            session.deliver(&self.feed, delivery, out);
+        }
+    }
+
+    /// Keeps a broadcast for every subscriber, without sending it.
+    pub(super) fn keep_broadcast(&mut self, message: Message) {
+        self.bytes_since_look += message_weight(&message);
+        self.feed.push(message);
+    }
+
+    /// Keeps a broadcast, and sends it once to each node that holds a subscriber.
+    pub(super) fn broadcast(&mut self, message: Message, out: &mut Vec<Outgoing>) {
+        self.keep_broadcast(message.clone());
+        let mut by_holder = BTreeMap::<NodeId, Vec<Receipt>>::new();
+        for session in self.all.values().filter(|it| it.is_listening()) {
+            by_holder.entry(session.holder.node).or_default().push(session.receipt(&self.feed));
+        }
+        let news = News::Deliver(Delivery::Push(message));
+        for (node, to) in by_holder {
+            out.push(Outgoing::ToGateway(node, Dispatch { to, news: news.clone() }));
+        }
+    }
+
+    pub(super) fn close_all(&mut self, why: &Failure, out: &mut Vec<Outgoing>) {
+        self.all.values_mut().for_each(|session| session.close(&self.feed, why.clone(), out));
+    }
+
+    /// Forgets the broadcasts that every session has.
+    pub(super) fn trim_feed(&mut self) {
+        let needed = self.all.values().map(|session| session.needs(&self.feed)).min();
+        self.feed.trim(needed.unwrap_or(u64::MAX));
+    }
+
+    pub(super) fn is_due_a_look(&self, setup: &Setup) -> bool {
+        let usual = BYTES_BETWEEN_LOOKS + 4 * self.all.len();
+        self.bytes_since_look > usual.min(setup.session_backlog_bytes / 4)
+    }
+
+    /// The leaves of the sessions that have too much unread, or that the actor as a whole has no
+    /// room for. Those that are furthest behind go first.
+    pub(super) fn too_slow(&mut self, setup: &Setup) -> Vec<Input> {
+        self.bytes_since_look = 0;
+        self.trim_feed();
+        let Self { feed, all, .. } = self;
+        let (each, total) = (setup.session_backlog_bytes, setup.actor_backlog_bytes);
+        let mut own_bytes: usize = all.values().map(|it| it.own_bytes).sum();
+        let in_feed = |from| feed.bytes_between(from, feed.end());
+        let oldest = all.values().map(|it| it.needs(feed)).min().unwrap_or(0);
+        if own_bytes + in_feed(oldest) <= each.min(total) {
+            return Vec::new();
+        }
+        let judged = all.iter().filter(|(_, it)| it.heard_here || it.silent_sweeps > 0);
+        let mut behind: Vec<_> = judged.map(|(id, it)| (it.unread_bytes(feed), *id)).collect();
+        behind.sort_unstable();
+        // The feed is as long as the session that needs most of it.
+        let longest_feed = behind.iter().scan(0, |longest, (_, id)| {
+            *longest = in_feed(all[id].needs(feed)).max(*longest);
+            Some(*longest)
+        });
+        let longest_feed: Vec<_> = longest_feed.collect();
+        let mut leaves = Vec::new();
+        for ((unread, session), feed_bytes) in behind.into_iter().zip(longest_feed).rev() {
+            let reason = if unread > each && all[&session].is_open() {
+                format!("over {each} bytes were left unread")
+            } else if own_bytes + feed_bytes > total && unread > 0 {
+                format!("its actor had over {total} bytes unread, and this client the most")
+            } else {
+                continue;
+            };
+            own_bytes -= all[&session].own_bytes;
+            leaves.push(Input::Leave { session, why: Failure::new(Code::TooSlow, reason) });
+        }
+        leaves
+    }
+
+    /// Counts one more sweep for the sessions that are away. Returns whether there are any.
+    pub(super) fn age_absent(&mut self) -> bool {
+        let absent = self.all.values_mut().filter_map(|session| session.away.as_mut());
+        absent.map(|sweeps| *sweeps += 1).count() > 0
+    }
+
+    /// Forgets sessions that were closed long ago. Returns the turns of those that have dropped out
+    /// or expired.
+    pub(super) fn sweep(&mut self, setup: &Setup) -> Vec<Input> {
+        let (patience, mut inputs) = (setup.sweeps_to_expire, Vec::new());
+        self.all.retain(|&id, session| {
+            session.silent_sweeps += 1;
+            let silent = session.silent_sweeps;
+            if !session.is_open() {
+                return silent <= patience;
+            }
+            let dropped_out = setup.dead.contains(&session.holder.node)
+                || silent > if session.heard_here { patience / 2 } else { SWEEPS_TO_ATTACH };
+            if session.away.is_some_and(|sweeps| sweeps > patience) {
+                session.silent_sweeps = 0;
+                inputs.push(Input::Leave { session: id, why: expired() });
+            } else if session.away.is_none() && dropped_out {
+                session.going_away = true;
+                inputs.push(Input::Away(id, silent - 1));
+            }
+            true
+        });
+        if self.all.is_empty() {
+            *self = Self::default();
+        }
+        inputs
+    }
+}
+
+pub(crate) fn expired() -> Failure {
+    Failure::new(Code::Expired, "the session expired; join again")
+}

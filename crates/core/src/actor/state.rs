@@ -1,0 +1,185 @@
+//! The game's part of an actor. Every call of the game's code goes through here.
+
+use std::fmt;
+use std::time::Duration;
+
+use bytes::Bytes;
+use decant_wire::{Address, Code, Failure};
+
+use super::turn::{Setting, TurnResult};
+use super::{Setup, delta};
+use crate::api::game::{Call, Instance, MAX_STATE_BYTES, Turn, catching, check_size};
+use crate::api::work::{EVERY_TASK, LOAD, SAVE, Worker};
+use crate::time::WallTime;
+
+/// Why an actor runs no turn. Its image is kept as it is.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) enum Halt {
+    /// It has turns that only this other version of the game may replay.
+    WaitsForVersion(u32),
+    Broken(String),
+}
+
+impl fmt::Display for Halt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::WaitsForVersion(version) => {
+                write!(f, "it waits for version {version} of the game to replay its last turns")
+            }
+            Self::Broken(why) => f.write_str(why),
+        }
+    }
+}
+
+/// A worker, and the game as this node has it.
+pub(super) struct Bench<'a> {
+    pub(super) setup: &'a Setup,
+    pub(super) worker: &'a mut dyn Worker,
+}
+
+impl Bench<'_> {
+    /// Runs the game's code under the watchdog, unless it is in quarantine.
+    fn run<T>(
+        &mut self,
+        actor: &Address,
+        task: &str,
+        code: impl FnOnce() -> T,
+    ) -> Result<T, Failure> {
+        if self.setup.quarantined.get(actor).is_some_and(|it| it == task || it == EVERY_TASK) {
+            let reason = format!("{task} is quarantined here, since a turn of it never ended");
+            return Err(Failure::new(Code::Halted, reason));
+        }
+        self.worker.enter(actor, task);
+        let result = catching(code);
+        self.worker.leave();
+        result.map_err(|panic| Failure::new(Code::Panicked, panic))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct State {
+    /// The state as it was last saved. It is empty if there is none, or no use for it.
+    pub(super) saved: Bytes,
+    /// Whether turns have run since then. If so, and there is no instance, only a replay of the
+    /// actor's image gives the state.
+    pub(super) is_ahead: bool,
+    instance: Option<Box<dyn Instance>>,
+    halt: Option<Box<Halt>>,
+    /// How long the last save took, or else the load.
+    pub(super) save_time: Duration,
+}
+
+impl State {
+    pub(super) fn from_saved(saved: Bytes) -> Self {
+        Self { saved, ..Self::default() }
+    }
+
+    pub(super) fn halt(&self) -> Option<&Halt> {
+        self.halt.as_deref()
+    }
+
+    pub(super) fn stop(&mut self, why: Halt) {
+        self.instance = None;
+        self.halt.get_or_insert(Box::new(why));
+    }
+
+    pub(super) fn is_loaded(&self) -> bool {
+        self.instance.is_some()
+    }
+
+    pub(super) fn needs_replay(&self) -> bool {
+        self.is_ahead && self.instance.is_none() && self.halt.is_none()
+    }
+
+    /// Drops the instance, and with it all that was not saved.
+    pub(super) fn unload(&mut self) {
+        self.instance = None;
+    }
+
+    /// Reads the saved state, if there is one and that is yet to be done. A failure halts.
+    pub(super) fn load(&mut self, bench: &mut Bench, address: &Address) {
+        if self.is_loaded() || self.saved.is_empty() || self.is_ahead || self.halt.is_some() {
+            return;
+        }
+        let (game, began) = (&bench.setup.game, bench.worker.now());
+        let loaded = bench.run(address, LOAD, || game.load(address, &self.saved));
+        match loaded.map_err(|why| why.reason).flatten() {
+            Ok(instance) => self.instance = Some(instance),
+            Err(why) => self.stop(Halt::Broken(format!("its state can't be loaded: {why}"))),
+        }
+        self.save_time = bench.worker.now().since(began);
+    }
+
+    /// Runs a handler on the loaded state, or on a new one. If the handler may have left the state
+    /// half changed, the instance is dropped.
+    pub(super) fn run_handler(
+        &mut self,
+        bench: &mut Bench,
+        (address, task): (&Address, &str),
+        call: Call,
+        (time, seed, setting): (WallTime, u64, &Setting),
+    ) -> Result<TurnResult, Failure> {
+        assert!(
+            self.is_loaded() || (self.saved.is_empty() && !self.is_ahead),
+            "{address} is not loaded"
+        );
+        let mut turn = Turn {
+            address,
+            time,
+            node: &setting.node,
+            generation: setting.generation,
+            backlogged: &setting.backlogged,
+            random: fastrand::Rng::with_seed(seed),
+            outputs: Vec::new(),
+        };
+        let game = &bench.setup.game;
+        let ran = bench.run(address, task, || match &mut self.instance {
+            Some(instance) => instance.turn(call, &mut turn),
+            none => none.insert(game.create(address)?).turn(call, &mut turn),
+        });
+        let answer = match ran {
+            Ok(answer) => answer?,
+            Err(why) => {
+                self.instance.take_if(|_| why.code == Code::Panicked);
+                return Err(why);
+            }
+        };
+        check_size(answer.as_ref(), &turn.outputs).inspect_err(|_| self.unload())?;
+        Ok(TurnResult { handled: true, answer, outputs: turn.outputs })
+    }
+
+    /// The state as bytes. It runs the game's code only if turns have run since the last save.
+    pub(super) fn bytes(&mut self, bench: &mut Bench, address: &Address) -> Result<Bytes, Failure> {
+        if !self.is_ahead {
+            return Ok(self.saved.clone());
+        }
+        let unsaved = |code, why| Failure::new(code, format!("its state can't be saved: {why}"));
+        let instance = self.instance.as_ref();
+        let instance = instance.ok_or_else(|| unsaved(Code::Halted, "it is not loaded".into()))?;
+        let mut bytes = Vec::with_capacity(self.saved.len() + self.saved.len() / 32 + 16);
+        let began = bench.worker.now();
+        let result = bench.run(address, SAVE, || instance.save(&mut bytes));
+        self.save_time = bench.worker.now().since(began);
+        result.map_err(|why| why.reason).flatten().map_err(|why| unsaved(Code::Panicked, why))?;
+        if bytes.len() > MAX_STATE_BYTES {
+            let why = format!("it has {} bytes, and {MAX_STATE_BYTES} is the limit", bytes.len());
+            return Err(unsaved(Code::TooLarge, why));
+        }
+        if bytes.capacity() - bytes.len() > bytes.len() / 8 {
+            bytes.shrink_to_fit();
+        }
+        Ok(bytes.into())
+    }
+
+    /// Notes that `bytes` are the state now.
+    pub(super) fn set_saved(&mut self, bytes: Bytes) {
+        (self.saved, self.is_ahead) = (bytes, false);
+    }
+
+    /// Takes in a logged change. It also makes the turns before it needless to replay.
+    pub(super) fn apply_delta(&mut self, change: &[u8]) -> Result<(), String> {
+        let saved = delta::apply(&self.saved, change)?.into();
+        *self = Self { save_time: self.save_time, ..Self::from_saved(saved) };
+        Ok(())
+    }
+}

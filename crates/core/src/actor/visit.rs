@@ -1,0 +1,268 @@
+//! One job of one actor. The actor goes to a worker with its mail and its chores, and comes back
+//! with a [`Report`]. The worker touches nothing else, so actors need no locks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::restore::Replay;
+use super::run::Run;
+use super::sessions::Sessions;
+use super::state::{Bench, Halt};
+use super::turn::{Entry, Input};
+use super::{Actor, Setup, delta};
+use crate::api::work::Worker;
+use crate::encoding::{Rope, encode, encode_into};
+use crate::ids::Generation;
+use crate::mail::{Envelope, News, Outgoing};
+use crate::snapshots::Snapshot;
+use crate::time::{Instant, Now};
+
+/// How long an actor runs turns before it lets the next one have the worker.
+pub(crate) const SLICE: Duration = Duration::from_millis(1);
+
+pub(crate) struct Visit {
+    pub(crate) setup: Arc<Setup>,
+    pub(crate) now: Now,
+    pub(crate) seed: u64,
+    pub(crate) actor: Option<Box<Actor>>,
+    /// The snapshot and the entries since, if the actor or its state is to be rebuilt from them.
+    pub(crate) image: Option<(Snapshot, Rope)>,
+    /// Entries from the source of a move.
+    pub(crate) followed: Vec<u8>,
+    pub(crate) replay: Replay,
+    pub(crate) mail: Vec<Envelope>,
+    /// The generation at which turns may start, and until when.
+    pub(crate) lease: Option<(Generation, Instant)>,
+    pub(crate) chores: Chores,
+}
+
+/// What a visit does besides turns.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Chores {
+    /// Send again the letters and effects, as a new owner must.
+    pub(crate) resend: bool,
+    /// Tell the gateways that their mail was lost.
+    pub(crate) reattach: bool,
+    /// Age sessions and streams.
+    pub(crate) sweep: bool,
+    /// Free the instance if it is quick to load, and close the streams if nothing else keeps the actor awake.
+    pub(crate) rest: bool,
+    /// Load the state now, to see whether this version of the game can.
+    pub(crate) load: bool,
+    /// Try a halted actor again.
+    pub(crate) retry: bool,
+    pub(crate) end: bool,
+    pub(crate) snapshot: bool,
+    /// Only the ledger's half of a snapshot. A twin makes the other.
+    pub(crate) ledger: bool,
+    /// Give the state to the target of a move, which then has nothing to replay.
+    pub(crate) export: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Report {
+    /// Absent if its image is unreadable, and then `unreadable` says why.
+    pub(crate) actor: Option<Box<Actor>>,
+    /// For the log. The outputs wait until these are committed.
+    pub(crate) entries: Vec<u8>,
+    pub(crate) outputs: Vec<Outgoing>,
+    /// These also wait for proof that the node still owns the actor.
+    pub(crate) refusals: Vec<Outgoing>,
+    /// The actor after `entries`.
+    pub(crate) snapshot: Option<Snapshot>,
+    /// Whether the snapshot has turns that the image would need a replay for.
+    pub(crate) covered_turns: bool,
+    pub(crate) ledger: Option<Bytes>,
+    /// Entries for the target of a move only.
+    pub(crate) exported: Vec<u8>,
+    pub(crate) unreadable: String,
+    pub(crate) turns: u32,
+    pub(crate) handlers: u32,
+    pub(crate) took: Duration,
+    pub(crate) longest_turn: Duration,
+    /// What `entries` add to the time that restoring the actor would take.
+    pub(crate) restore_time: Duration,
+}
+
+impl Visit {
+    pub(crate) fn run(mut self, worker: &mut dyn Worker) -> Report {
+        let (setup, began) = (self.setup.clone(), worker.now());
+        let (bench, mut report) = (&mut Bench { setup: &setup, worker }, Report::default());
+        match self.prepare(bench) {
+            Ok(mut actor) => {
+                if self.image.is_some() || !self.followed.is_empty() {
+                    report.restore_time = bench.worker.now().since(began);
+                }
+                self.serve(&mut actor, bench, &mut report);
+                self.save(&mut actor, bench, &mut report);
+                report.actor = Some(actor);
+            }
+            Err(why) => report.unreadable = why,
+        }
+        report.took = bench.worker.now().since(began);
+        report
+    }
+
+    /// Brings the actor up to date with its image.
+    fn prepare(&mut self, bench: &mut Bench) -> Result<Box<Actor>, String> {
+        let restore = |bench: &mut Bench| {
+            let (snapshot, entries) = self.image.as_ref().ok_or("its image is missing")?;
+            Actor::restore(bench, snapshot, &entries.joined(), self.replay)
+        };
+        let mut actor = match self.actor.take() {
+            None => Box::new(restore(bench)?),
+            Some(mut actor) => {
+                actor.follow(bench, &self.followed, self.replay)?;
+                if self.chores.retry || (actor.needs_replay() && self.image.is_some()) {
+                    actor.state = restore(bench)?.state;
+                }
+                actor
+            }
+        };
+        if self.chores.load {
+            actor.state.load(bench, &actor.ledger.address);
+        }
+        Ok(actor)
+    }
+
+    fn serve(&mut self, actor: &mut Actor, bench: &mut Bench, report: &mut Report) {
+        let (setup, chores, now) = (bench.setup, self.chores, self.now);
+        actor.clock.reach(actor.ledger.time, now.instant);
+        let Some((generation, deadline)) = self.lease else { return };
+        let time = actor.clock.read(now);
+        actor.clock.reach(time, now.instant);
+        let slice_end = bench.worker.now() + SLICE;
+        let random = fastrand::Rng::with_seed(self.seed);
+        let run = &mut Run { bench, report, time, generation, random, deadline };
+        if chores.end {
+            actor.end(run);
+        }
+        if self.replay == Replay::Anything || (setup.saves_all && !actor.state_is_logged) {
+            actor.log_whole_state(run);
+        }
+        if chores.resend {
+            actor.ledger.resend(setup.key, &mut run.report.outputs);
+        }
+        if chores.reattach {
+            actor.ask_gateways_to_reattach(run.report);
+        }
+        let was_halted = actor.halt().is_some();
+        for envelope in self.mail.drain(..) {
+            actor.receive(setup.key, envelope, run.report);
+        }
+        if chores.sweep && actor.halt().is_none() {
+            actor.sweep(setup, chores.rest, run.report);
+        }
+        actor.run_turns(run, slice_end);
+        if actor.halt().is_some() {
+            actor.empty_mailbox();
+        }
+        if actor.halt().is_some() && !was_halted {
+            actor.ask_gateways_to_reattach(run.report);
+        }
+    }
+
+    fn save(&self, actor: &mut Actor, bench: &mut Bench, report: &mut Report) {
+        let (chores, address) = (self.chores, actor.ledger.address.clone());
+        let mut outcome = Ok(());
+        if chores.snapshot && actor.can_be_saved() {
+            outcome = actor.state.bytes(bench, &address).map(|state| {
+                report.covered_turns = actor.is_ahead();
+                actor.state.set_saved(state.clone());
+                actor.ledger.letters.ended_a_stream = false;
+                report.snapshot = Some(Snapshot { ledger: actor.encode_ledger(), state });
+            });
+        } else if chores.ledger && actor.halt().is_none() {
+            report.ledger = Some(actor.encode_ledger());
+        }
+        if let Some((snapshot, entries)) = self.image.as_ref().filter(|_| chores.export)
+            && actor.can_be_saved()
+            && let Ok(theirs) = Actor::restore(bench, snapshot, &entries.joined(), Replay::Nothing)
+        {
+            outcome = actor.state.bytes(bench, &address).map(|state| {
+                let change = delta::between(&theirs.state.saved, &state);
+                encode_into(&mut report.exported, &Entry::State(&change));
+            });
+        }
+        if let Err(why) = outcome {
+            actor.state.stop(Halt::Broken(why.reason));
+            actor.empty_mailbox();
+            actor.ask_gateways_to_reattach(report);
+        }
+        if chores.rest && !actor.state.is_ahead && actor.state.save_time < SLICE {
+            actor.state.unload();
+        }
+    }
+}
+
+impl Actor {
+    fn can_be_saved(&self) -> bool {
+        self.halt().is_none() && !self.needs_replay()
+    }
+
+    fn ask_gateways_to_reattach(&self, report: &mut Report) {
+        let Sessions { all, feed, .. } = &self.ledger.sessions;
+        all.values().for_each(|session| session.tell(feed, News::Reattach, &mut report.outputs));
+    }
+
+    fn encode_ledger(&mut self) -> Bytes {
+        self.ledger.sessions.trim_feed();
+        encode(&self.ledger)
+    }
+
+    /// Logs the state in full, so that no turn before needs a replay.
+    fn log_whole_state(&mut self, run: &mut Run) {
+        if !self.can_be_saved() {
+            return;
+        } else if !self.ledger.started || !(self.is_ahead() || self.replays(run.bench.setup)) {
+            self.state_is_logged = run.bench.setup.saves_all;
+            return;
+        }
+        match self.state.bytes(run.bench, &self.ledger.address) {
+            Ok(state) => {
+                encode_into(&mut run.report.entries, &Entry::State(&delta::between(&[], &state)));
+                self.state.set_saved(state);
+                self.state_is_logged = run.bench.setup.saves_all;
+            }
+            Err(why) => self.state.stop(Halt::Broken(why.reason)),
+        }
+    }
+
+    fn sweep(&mut self, setup: &Setup, rests: bool, report: &mut Report) {
+        if self.ledger.sessions.age_absent() {
+            encode_into(&mut report.entries, &Entry::Aged);
+        }
+        self.mailbox.extend(self.ledger.sessions.sweep(setup));
+        self.shed_slow_clients(setup);
+        let patience = setup.sweeps_to_expire;
+        let idle_for = if rests && !self.ledger.sessions.any_open() { 0 } else { patience };
+        let idle = self.ledger.letters.sweep(idle_for, patience);
+        self.mailbox.from_within.extend(idle.into_iter().map(Input::CloseStream));
+        if self.mailbox.len() == 0 {
+            self.mailbox = Default::default();
+        }
+    }
+
+    /// Ends, before anything else runs, the sessions whose clients have too much unread.
+    pub(super) fn shed_slow_clients(&mut self, setup: &Setup) {
+        let leaves = self.ledger.sessions.too_slow(setup);
+        leaves.into_iter().rev().for_each(|leave| self.mailbox.from_within.push_front(leave));
+    }
+}
+
+/// The state that an image comes to, saved. A *twin* of the actor is built for that, so the actor
+/// itself never stops.
+pub(crate) fn save_twin(
+    setup: &Setup,
+    worker: &mut dyn Worker,
+    (snapshot, entries): &(Snapshot, Rope),
+) -> Result<Bytes, String> {
+    let bench = &mut Bench { setup, worker };
+    let mut twin = Actor::restore(bench, snapshot, &entries.joined(), Replay::OwnVersion)?;
+    if let Some(halt) = twin.halt() {
+        return Err(halt.to_string());
+    }
+    twin.state.bytes(bench, &twin.ledger.address).map_err(|why| why.reason)
+}

@@ -1,0 +1,117 @@
+//! Work that the protocol hands to worker threads: all of the game's code, and everything whose
+//! cost grows with a state's size or a room's members.
+//!
+//! The driver answers each [`Job`] once, with [`Event::Done`](super::Event::Done) or
+//! [`Event::Hung`](super::Event::Hung). Jobs may finish in any order.
+
+use std::any::Any;
+use std::fmt;
+use std::time::Duration;
+
+use decant_wire::Address;
+
+use crate::time::Instant;
+
+/// Matches a result with its job.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct JobId(pub u64);
+
+/// How long a job is expected to take. Each lane has threads of its own, so that a short job never
+/// waits for a long one to end.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// About a millisecond at most.
+    Quick,
+    /// Slow turns and replays.
+    Slow,
+    /// Saving, loading and packing large states.
+    Bulk,
+}
+
+impl Lane {
+    /// Every lane, in the order of their numbers.
+    pub const ALL: [Self; 3] = [Self::Quick, Self::Slow, Self::Bulk];
+}
+
+/// The thread that runs a job.
+pub trait Worker {
+    /// The node's monotonic clock.
+    fn now(&mut self) -> Instant;
+
+    /// The game's code is about to run `task` for `actor`. The task is the name of a handler, or
+    /// one of [`LOAD`], [`SAVE`] and [`REPLAY`].
+    fn enter(&mut self, actor: &Address, task: &str);
+
+    /// The game's code has returned or panicked.
+    fn leave(&mut self);
+}
+
+/// The task of reading a state.
+pub const LOAD: &str = "(load)";
+/// The task of writing a state.
+pub const SAVE: &str = "(save)";
+/// The task of running a logged turn again.
+pub const REPLAY: &str = "(replay)";
+/// In a quarantine, this stands for every task of the actor.
+pub const EVERY_TASK: &str = "*";
+
+type Output = Box<dyn Any + Send>;
+type Run = Box<dyn FnOnce(&mut dyn Worker) -> Output + Send>;
+
+/// Something for a worker to do. It owns all that it touches.
+pub struct Job {
+    /// Names it in its result.
+    pub id: JobId,
+    /// Which threads should run it.
+    pub lane: Lane,
+    /// A guess at its cost, by which the driver can decide how many threads to wake.
+    pub expected: Duration,
+    run: Run,
+}
+
+/// The result of a [`Job`].
+#[derive(Debug)]
+pub struct Done {
+    pub(crate) id: JobId,
+    output: Output,
+}
+
+/// A job whose call of the game's code doesn't return. The driver has abandoned its thread.
+#[derive(Debug, Clone)]
+pub struct Hung {
+    /// The job.
+    pub id: JobId,
+    /// The actor and the task that were last given to [`Worker::enter`].
+    pub actor: Address,
+    /// See `actor`.
+    pub task: String,
+}
+
+impl Job {
+    pub(crate) fn new<T: Any + Send>(
+        id: JobId,
+        (lane, expected): (Lane, Duration),
+        run: impl FnOnce(&mut dyn Worker) -> T + Send + 'static,
+    ) -> Self {
+        Self { id, lane, expected, run: Box::new(|worker| Box::new(run(worker))) }
+    }
+
+    /// Does the work on this thread.
+    pub fn run(self, worker: &mut dyn Worker) -> Done {
+        Done { id: self.id, output: (self.run)(worker) }
+    }
+}
+
+impl Done {
+    /// The result if it is a `T`, or else the whole again.
+    pub(crate) fn take<T: Any>(self) -> Result<Box<T>, Self> {
+        let id = self.id;
+        self.output.downcast().map_err(|output| Self { id, output })
+    }
+}
+
+impl fmt::Debug for Job {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} in lane {:?}", self.id, self.lane)
+    }
+}

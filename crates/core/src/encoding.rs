@@ -1,0 +1,87 @@
+//! How the protocol's own types become bytes.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub(crate) fn encode_into(out: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::to_io(value, out).expect("plain data always fits in a vector");
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    let mut out = Vec::new();
+    encode_into(&mut out, value);
+    out.into_boxed_slice().into()
+}
+
+/// Takes the first value off `bytes`.
+pub(crate) fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, String> {
+    let (value, rest) = postcard::take_from_bytes(bytes)
+        .map_err(|error| format!("stored data is unreadable: {error}"))?;
+    *bytes = rest;
+    Ok(value)
+}
+
+/// Bytes in several buffers. Cloning and cutting it copies none of them.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Rope {
+    parts: std::collections::VecDeque<Bytes>,
+    len: usize,
+}
+
+impl Rope {
+    pub(crate) fn len(&self) -> usize {
+        self.len
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    pub(crate) fn parts(&self) -> impl Iterator<Item = &Bytes> {
+        self.parts.iter()
+    }
+
+    pub(crate) fn push(&mut self, part: Bytes) {
+        self.len += part.len();
+        self.parts.extend((!part.is_empty()).then_some(part));
+    }
+
+    pub(crate) fn append(&mut self, other: Self) {
+        other.parts.into_iter().for_each(|part| self.push(part));
+    }
+
+    /// Takes up to `count` bytes off the front.
+    pub(crate) fn split_to(&mut self, count: usize) -> Self {
+        let mut front = Self::default();
+        while front.len < count
+            && let Some(part) = self.parts.front_mut()
+        {
+            front.push(part.split_to(part.len().min(count - front.len)));
+            if part.is_empty() {
+                self.parts.pop_front();
+            }
+        }
+        self.len -= front.len;
+        front
+    }
+
+    /// The bytes in one buffer. It copies them only if they are in several.
+    pub(crate) fn joined(&self) -> Bytes {
+        match self.parts.front() {
+            Some(only) if self.parts.len() == 1 => only.clone(),
+            _ => {
+                let mut out = Vec::with_capacity(self.len);
+                self.parts().for_each(|part| out.extend_from_slice(part));
+                out.into()
+            }
+        }
+    }
+}
+
+impl From<Bytes> for Rope {
+    fn from(bytes: Bytes) -> Self {
+        let mut rope = Self::default();
+        rope.push(bytes);
+        rope
+    }
+}

@@ -1,0 +1,153 @@
+//! What a move does to a shard at its source, in the order of the handoff's steps.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::Host;
+use super::shard::{Gate, Queue};
+use super::slot::Status;
+use super::visits::START_WITHIN;
+use crate::actor::SLICE;
+use crate::api::work::Lane;
+use crate::cluster::records::ShardRecord;
+use crate::context::Context;
+use crate::ids::{ActorId, NodeId, Range};
+use crate::log::{Copier, Log};
+use crate::peer::Traffic;
+use crate::snapshots::Parcel;
+
+/// A visit that has taken longer than this may take much longer, so the fence waits for its end.
+const LONG_VISIT: Duration = SLICE.saturating_mul(5);
+/// A move gives up a visit that has taken this long. The turn runs again at the target.
+const LONGEST_VISIT: Duration = START_WITHIN.saturating_mul(2);
+
+impl Host {
+    /// The actors in `range` that can't run.
+    pub(crate) fn stopped_in(&self, range: Range) -> BTreeSet<ActorId> {
+        self.stopped.range(range.ids()).map(|(id, _)| *id).collect()
+    }
+
+    pub(crate) fn begin_copy(&mut self, range: Range) {
+        let shard = self.shards.of(range.first).expect("only a shard that is here leaves");
+        shard.reserve();
+        shard.copier = Some(Box::new(Copier::new(range)));
+    }
+
+    pub(crate) fn copier(&self, range: Range) -> Option<&Copier> {
+        self.shards.get(range.first)?.copier.as_deref()
+    }
+
+    /// Copies about a piece's worth of images, and says how much. With `early_sleep`, an idle actor
+    /// that the store has goes as a pointer.
+    pub(crate) fn copy(&mut self, cx: &Context, range: Range, early_sleep: bool) -> usize {
+        let Self { shards, slots, catalog, .. } = self;
+        let Some(copier) = shards.of(range.first).and_then(|it| it.copier.as_mut()) else {
+            return 0;
+        };
+        copier.copy(|left| {
+            let stored = catalog.within(left).next();
+            let is_first = |id: &ActorId| stored.as_ref().is_none_or(|(other, _)| id <= other);
+            let Some(id) = slots.ids(left).next().filter(is_first) else {
+                return stored.map(|(id, place)| Parcel::pointer(id, place));
+            };
+            let slot = slots.get_mut(id)?;
+            let bed = slot.bed(cx).filter(|_| early_sleep);
+            Some(bed.map_or_else(|| slot.image.parcel(id), |place| Parcel::pointer(id, place)))
+        })
+    }
+
+    /// The records that are ready to be sent to the target.
+    pub(crate) fn take_copied(&mut self, range: Range) -> Option<Bytes> {
+        self.shards.of(range.first)?.copier.as_mut()?.take()
+    }
+
+    /// Lets no more slow visits begin. Returns whether none is under way, so that a fence would
+    /// hold the other actors up only briefly.
+    pub(crate) fn close(&mut self, cx: &Context, range: Range) -> bool {
+        if let Some(shard) = self.shards.of(range.first).filter(|it| it.takes_turns()) {
+            shard.gate = Gate::Closing;
+        }
+        self.give_up_older(cx, range, LONGEST_VISIT);
+        let mut running = self.scheduler.running_in(range).map(|(_, it)| it);
+        running.all(|it| it.lane == Lane::Quick && !cx.is_past(it.since + LONG_VISIT))
+    }
+
+    /// Stops dispatch.
+    pub(crate) fn fence(&mut self, range: Range) {
+        if let Some(shard) = self.shards.of(range.first).filter(|it| it.takes_turns()) {
+            shard.gate = Gate::Fenced { queue: Queue::default(), forward_to: None };
+        }
+    }
+
+    /// Whether every turn of a fenced shard has ended and is logged.
+    pub(crate) fn is_still(&mut self, cx: &Context, range: Range) -> bool {
+        self.give_up_older(cx, range, LONGEST_VISIT);
+        self.scheduler.running_in(range).next().is_none() && !self.writes.any_in(range)
+    }
+
+    /// Has each actor of a still shard saved for the target, if it would otherwise need a replay.
+    /// Returns those actors.
+    pub(crate) fn export_states(&mut self, range: Range) -> Vec<ActorId> {
+        let slots = self.slots.within(range).filter(|(id, slot)| {
+            let is_ahead = slot.actor.as_ref().is_none_or(|actor| actor.is_ahead());
+            is_ahead
+                && slot.image.is_loaded()
+                && slot.sleeps_until.is_none()
+                && !self.stopped.contains_key(id)
+        });
+        let ahead: Vec<_> = slots.map(|(id, _)| id).collect();
+        for &id in &ahead {
+            let slot = self.slots.get_mut(id).expect("it was just found");
+            (slot.chores.export, slot.status) = (true, Status::Idle);
+            self.make_ready(id);
+        }
+        ahead
+    }
+
+    pub(crate) fn has_exported(&self, actor: ActorId) -> bool {
+        self.slots
+            .get(actor)
+            .is_none_or(|slot| !slot.chores.export && slot.status != Status::Visited)
+    }
+
+    /// Sends the target the mail that waits, and from now on all that comes.
+    pub(crate) fn forward(&mut self, cx: &mut Context, range: Range, target: NodeId) {
+        let Some(shard) = self.shards.of(range.first) else { return };
+        let Gate::Fenced { queue, forward_to } = &mut shard.gate else {
+            unreachable!("{range:?} is transferred before it is fenced");
+        };
+        let (me, generation) = (cx.me.id, shard.record.generation);
+        let at_actors = self.slots.within(range).flat_map(|(id, slot)| {
+            let taken = slot.actor.iter().flat_map(move |it| it.queued_mail(id, me, generation));
+            taken.chain(slot.mail.envelopes().iter().cloned())
+        });
+        for envelope in at_actors.chain(queue.envelopes().iter().cloned()) {
+            cx.send(target, Traffic::ToActor(envelope));
+        }
+        (*forward_to, shard.copier) = (Some(target), None);
+    }
+
+    /// The target runs the shard now.
+    pub(crate) fn hand_over(&mut self, cx: &mut Context, range: Range) {
+        let queue = self.shards.of(range.first).map(|shard| shard.change_gate(Gate::Handed));
+        queue.unwrap_or_default().redirect(cx);
+    }
+
+    /// Goes on with a shard whose move was undone, under `record`.
+    pub(crate) fn reopen(&mut self, cx: &mut Context, log: &mut Log, record: ShardRecord) {
+        if let Some(shard) = self.shards.of(record.range.first) {
+            let queue = shard.reopen(record, cx.now.instant);
+            self.start(cx, log, record, queue);
+        }
+    }
+
+    /// Forgets a shard that is safe elsewhere.
+    pub(crate) fn let_go(&mut self, cx: &mut Context, log: &mut Log, range: Range) {
+        if self.shards.0.remove(&range.first).is_some() {
+            cx.counters.actors_moved += self.count_in(range);
+            self.clear(cx, log, range);
+        }
+    }
+}

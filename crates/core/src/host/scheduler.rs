@@ -1,0 +1,110 @@
+//! Sharing the workers fairly among actors, by start-time fair queuing.
+//!
+//! Each lane has a virtual clock. A visit starts there where the actor's last one ended, or at the
+//! present if that is later, and the earliest start goes first. So an actor that has asked for
+//! little overtakes all that are behind with their work. Workers are given only a moment's work in
+//! advance, so that this order holds.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::time::Duration;
+
+use super::slot::Usage;
+use crate::actor::SLICE;
+use crate::api::work::{JobId, Lane};
+use crate::ids::{ActorId, Range};
+use crate::time::Instant;
+
+/// How many slices of work each worker is given in advance.
+const SLICES_AHEAD: u32 = 2;
+/// What a visit is taken to cost at least.
+const SHORTEST_VISIT: Duration = Duration::from_micros(5);
+
+#[derive(Default)]
+struct LaneQueue {
+    clock: Duration,
+    /// By virtual start, and then in the order of coming.
+    ready: BinaryHeap<Reverse<(Duration, u64, ActorId)>>,
+    /// What the visits under way are expected to cost.
+    handed_out: Duration,
+}
+
+/// A visit under way.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Running {
+    pub(super) actor: ActorId,
+    pub(super) lane: Lane,
+    pub(super) since: Instant,
+    expected: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Scheduler {
+    lanes: [LaneQueue; Lane::ALL.len()],
+    running: BTreeMap<JobId, Running>,
+    queued: u64,
+}
+
+/// What an actor's next visit will cost, as far as other actors are concerned.
+pub(super) fn expected_cost(lane: Lane, usage: &Usage) -> Duration {
+    usage.last_visit.clamp(if lane == Lane::Quick { SHORTEST_VISIT } else { SLICE }, SLICE)
+}
+
+impl Scheduler {
+    pub(super) fn push(&mut self, lane: Lane, actor: ActorId, usage: &Usage) {
+        let queue = &mut self.lanes[lane as usize];
+        // Its last visit may have been in another lane, whose clock says nothing here.
+        let start = usage.virtual_end.clamp(queue.clock, queue.clock + usage.last_visit);
+        self.queued += 1;
+        queue.ready.push(Reverse((start, self.queued, actor)));
+    }
+
+    /// The next actor and its virtual start, if the lane has room. The entry may be stale.
+    pub(super) fn pop(&mut self, lane: Lane, workers: usize) -> Option<(ActorId, Duration)> {
+        let queue = &mut self.lanes[lane as usize];
+        if queue.handed_out >= SLICE * SLICES_AHEAD * workers as u32 {
+            return None;
+        }
+        let Reverse((start, _, actor)) = queue.ready.pop()?;
+        queue.clock = queue.clock.max(start);
+        Some((actor, queue.clock))
+    }
+
+    pub(super) fn begin(
+        &mut self,
+        job: JobId,
+        actor: ActorId,
+        (lane, expected): (Lane, Duration),
+        since: Instant,
+    ) {
+        self.lanes[lane as usize].handed_out += expected;
+        self.running.insert(job, Running { actor, lane, since, expected });
+    }
+
+    /// Returns whose visit it was, unless that was given up before.
+    pub(super) fn end(&mut self, job: JobId) -> Option<Running> {
+        let running = self.running.remove(&job)?;
+        self.lanes[running.lane as usize].handed_out -= running.expected;
+        Some(running)
+    }
+
+    pub(super) fn running_in(&self, range: Range) -> impl Iterator<Item = (JobId, Running)> {
+        let inside = self.running.iter().filter(move |(_, it)| range.contains(it.actor));
+        inside.map(|(job, running)| (*job, *running))
+    }
+
+    /// Whether actors wait for a worker.
+    pub(super) fn is_behind(&self) -> bool {
+        !self.lanes[Lane::Quick as usize].ready.is_empty()
+    }
+
+    /// Whether results are due within a moment.
+    pub(super) fn expects_results(&self) -> bool {
+        !self.lanes[Lane::Quick as usize].handed_out.is_zero()
+    }
+
+    pub(super) fn waiting(&self) -> impl Iterator<Item = ActorId> {
+        let ready = self.lanes.iter().flat_map(|queue| &queue.ready).map(|Reverse((.., id))| *id);
+        ready.chain(self.running.values().map(|running| running.actor))
+    }
+}

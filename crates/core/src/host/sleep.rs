@@ -1,0 +1,179 @@
+//! Letting idle actors leave memory, and loading them again from the object store.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::slot::{Slot, Status};
+use super::{Host, Stopped};
+use crate::actor::Halt;
+use crate::api::operator::Notice;
+use crate::context::{Budget, Context};
+use crate::ids::{self, ActorId, Range};
+use crate::log::{Log, Record};
+use crate::snapshots::{Fetched, Image, ObjectId, Place, Wake};
+use crate::time::WallTime;
+
+/// A sleeper is loaded this long before its timer is due, so that the timer isn't late.
+const WAKE_EARLY: Duration = Duration::from_secs(1);
+/// How much of sparse objects is taken into memory for one checkpoint to upload anew.
+const COMPACTED_BYTES: u64 = 64 << 20;
+const ROWS_PER_LOOK: usize = 256;
+
+/// A walk through the catalog, for the actors in objects that are mostly garbage.
+#[derive(Default)]
+pub(super) struct Compaction {
+    objects: BTreeSet<ObjectId>,
+    left: Option<Range>,
+    /// What was taken up since the last checkpoint.
+    pub(super) bytes: u64,
+}
+
+impl Slot {
+    /// When it must wake, if nothing else keeps it awake.
+    pub(super) fn wake_if_asleep(&self, cx: &Context) -> Option<Wake> {
+        if self.sleeps_until.is_some() {
+            return self.sleeps_until;
+        }
+        let actor = self.idle_actor().filter(|it| it.is_at_rest() && !self.has_work())?;
+        let Some((_, rings)) = actor.alarm(cx.now) else { return Some(Wake::Never) };
+        let left = rings.since(cx.now.instant);
+        (left > cx.config.sleep_after / 4 + WAKE_EARLY).then(|| Wake::At(cx.now.wall + left))
+    }
+
+    /// Its place in the store, if it could sleep there just as it is.
+    pub(super) fn bed(&self, cx: &Context) -> Option<Place> {
+        let is_bare = self.actor.as_ref().is_none_or(|actor| actor.has_bare_image());
+        let first = self.image.only_extent().filter(|_| is_bare)?;
+        Some(Place { first, more: Vec::new(), wake: self.wake_if_asleep(cx)? })
+    }
+}
+
+impl Host {
+    /// Gives a sleeper a slot. Returns whether there is such a sleeper.
+    pub(super) fn wake(&mut self, id: ActorId) -> bool {
+        let Some(place) = self.catalog.get(id) else { return false };
+        let mut slot = Slot::new(Image::at(place));
+        slot.chores.resend = true;
+        self.add_slot(id, slot);
+        self.unfetched.insert(id);
+        true
+    }
+
+    /// Asks the store for the images that are missing. A shard that a live source sends may yet get
+    /// them from there.
+    pub(super) fn fetch(&mut self, cx: &mut Context) {
+        if !self.unfetched.is_empty() {
+            let is_here = |id: &ActorId| self.shards.get(*id).is_some();
+            for id in self.unfetched.extract_if(.., is_here) {
+                let missing = self.slots.get(id).map(|slot| slot.image.missing());
+                if let Some(missing) =
+                    missing.filter(|it| !it.is_empty() && !self.fetcher.is_fetching(id))
+                {
+                    self.fetcher.fetch(id, missing);
+                }
+            }
+        }
+        self.fetcher.advance(cx);
+    }
+
+    pub(super) fn take_fetched(&mut self, cx: &mut Context, fetched: Fetched) {
+        for (id, extents) in self.fetcher.gather(fetched) {
+            let Some(slot) = self.slots.get_mut(id).filter(|it| !it.image.is_loaded()) else {
+                continue;
+            };
+            if let Err(why) = extents.and_then(|extents| slot.image.fill(extents)) {
+                self.lose(cx, id, why);
+                continue;
+            }
+            slot.status = Status::Idle;
+            self.stopped.remove(&id);
+            if slot.sleeps_until.is_some() {
+                self.upload_anew(id);
+            } else {
+                self.make_ready(id);
+            }
+        }
+    }
+
+    /// Stops an actor whose image is missing or unreadable. It is never started empty.
+    pub(super) fn lose(&mut self, cx: &mut Context, id: ActorId, why: String) {
+        let Some(slot) = self.slots.get_mut(id) else { return };
+        slot.status = Status::Lost;
+        let stopped = Stopped { address: None, why: Halt::Broken(why) };
+        let refusals = slot.mail.take().into_iter().filter_map(|it| stopped.refusal(&it));
+        refusals.collect::<Vec<_>>().into_iter().for_each(|refusal| cx.release(refusal));
+        self.arriving.of(id).into_iter().for_each(|arrival| arrival.forget(id));
+        if !self.stopped.contains_key(&id) {
+            cx.notice(Notice::Warning(stopped.describe(id)));
+        }
+        self.stopped.insert(id, stopped);
+    }
+
+    /// Takes an idle actor one step towards sleep: a bare snapshot, its upload, and out of memory.
+    pub(super) fn put_to_sleep(&mut self, cx: &mut Context, log: &mut Log, id: ActorId) {
+        let Some(slot) = self.slots.get_mut(id) else { return };
+        if let Some(place) = slot.bed(cx) {
+            if let Wake::At(due) = place.wake {
+                self.wake_sleeper_at(cx, id, due);
+            }
+            self.remove_slots(cx, Range::only(id));
+            self.log_place(log, id, place);
+        } else if slot.wake_if_asleep(cx).is_some()
+            && let Some(actor) = &slot.actor
+            && !(actor.has_bare_image() && slot.image.is_new())
+        {
+            slot.chores.snapshot = true;
+        }
+    }
+
+    pub(super) fn wake_sleeper_at(&mut self, cx: &Context, id: ActorId, due: WallTime) {
+        self.agenda.wake_sleeper(id, cx.after(due.since(cx.now.wall).saturating_sub(WAKE_EARLY)));
+    }
+
+    pub(super) fn log_place(&mut self, log: &mut Log, id: ActorId, place: Place) {
+        self.checkpoints.log_change(log, &Record::Stored(id, place.clone()));
+        self.catalog.insert(id, place);
+    }
+
+    pub(super) fn compact(&mut self, objects: Vec<ObjectId>) {
+        let compaction = &mut self.compaction;
+        compaction.objects = objects.into_iter().collect();
+        if self.catalog.objects().any(|(object, _)| compaction.objects.contains(&object)) {
+            compaction.left.get_or_insert(Range::ALL);
+        }
+    }
+
+    /// Has the next checkpoint upload again some of the actors that are in sparse objects.
+    pub(super) fn advance_compaction(&mut self, cx: &mut Context, budget: Budget) {
+        while let Some(left) =
+            self.compaction.left.filter(|_| self.compaction.bytes < COMPACTED_BYTES)
+        {
+            let rows: Vec<_> = self.catalog.within(left).take(ROWS_PER_LOOK).collect();
+            self.compaction.left = rows.last().and_then(|(id, _)| ids::after(left, Some(*id)));
+            for (id, place) in rows {
+                let is_sparse =
+                    place.extents().any(|it| self.compaction.objects.contains(&it.object));
+                if !is_sparse || !self.shards.is_at_home(id) {
+                    continue;
+                }
+                self.compaction.bytes += u64::from(place.first.len);
+                if self.slots.get(id).is_some() {
+                    self.upload_anew(id);
+                } else if self.wake(id) {
+                    let slot = self.slots.get_mut(id).expect("it was just woken");
+                    slot.sleeps_until = Some(place.wake);
+                }
+            }
+            if !budget() {
+                return cx.wake_now();
+            }
+        }
+    }
+
+    fn upload_anew(&mut self, id: ActorId) {
+        if let Some(slot) = self.slots.get_mut(id).filter(|slot| slot.image.is_loaded()) {
+            self.checkpoints.before_change(id, slot);
+            slot.image.leave_place();
+        }
+    }
+}

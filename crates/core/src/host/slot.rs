@@ -1,0 +1,166 @@
+//! What the host keeps for each actor that is awake.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use decant_wire::Address;
+use rustc_hash::FxHashMap;
+
+use super::shard::Queue;
+use crate::actor::{Actor, Chores};
+use crate::api::work::JobId;
+use crate::ids::{ActorId, Index, Range};
+use crate::snapshots::{Image, Wake};
+use crate::time::{Instant, WallTime};
+
+pub(super) struct Slot {
+    /// Absent while a worker has it, and until it is restored from the image.
+    pub(super) actor: Option<Box<Actor>>,
+    /// Known from its first visit on.
+    pub(super) address: Option<Address>,
+    /// Whether its state is in the log for good. See [`Host::save_all`](super::Host::save_all).
+    pub(super) is_logged: bool,
+    /// Always in step with the log, whatever a worker is doing.
+    pub(super) image: Image,
+    pub(super) status: Status,
+    /// What its next visit is about.
+    pub(super) mail: Queue,
+    pub(super) followed: Vec<u8>,
+    pub(super) chores: Chores,
+    /// Whether an operator has let this version replay another's turns, in the next visit.
+    pub(super) accepts_replay: bool,
+    /// The batch with its last entries, which its outputs wait for.
+    pub(super) last_batch: Index,
+    /// When its next timer is due by its own clock, and when that is on the agenda.
+    pub(super) alarm: Option<(WallTime, Instant)>,
+    /// The checkpoint that is to upload its changes.
+    pub(super) dirty_for: Option<u32>,
+    pub(super) is_in_catalog: bool,
+    /// Set if it still sleeps, and is only here so that its image can be uploaded anew.
+    pub(super) sleeps_until: Option<Wake>,
+    pub(super) twin: Twin,
+    pub(super) usage: Usage,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Status {
+    Idle,
+    /// It waits for a worker.
+    Ready,
+    Visited,
+    /// Its large entries are going to the log, piece by piece.
+    Writing,
+    /// Its image can't be had. Why is in [`Host::stopped`](super::Host).
+    Lost,
+}
+
+/// A copy of a large replayed actor, which is saved in its place.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Twin {
+    None,
+    /// The actor's next visit gives the ledger for it.
+    Wanted,
+    Saving(JobId),
+    /// A replay doesn't give its state, so it must be saved itself.
+    Failed,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Usage {
+    /// Where its last visit ended on the scheduler's virtual clock.
+    pub(super) virtual_end: Duration,
+    pub(super) last_visit: Duration,
+    /// A falling maximum of its turns' times.
+    pub(super) slowness: Duration,
+    pub(super) save_time: Duration,
+    /// How long restoring it from its image would take, and the same from the object store's.
+    pub(super) restore_time: Duration,
+    pub(super) unstored_time: Duration,
+    pub(super) turns_this_sweep: u32,
+    pub(super) time_this_sweep: Duration,
+    pub(super) idle_sweeps: u32,
+}
+
+impl Slot {
+    pub(super) fn new(image: Image) -> Self {
+        Self {
+            actor: None,
+            address: None,
+            is_logged: false,
+            image,
+            status: Status::Idle,
+            mail: Queue::default(),
+            followed: Vec::new(),
+            chores: Chores::default(),
+            accepts_replay: false,
+            last_batch: Index::default(),
+            alarm: None,
+            dirty_for: None,
+            is_in_catalog: false,
+            sleeps_until: None,
+            twin: Twin::None,
+            usage: Usage::default(),
+        }
+    }
+
+    /// The actor, if nothing is being done with it or waits to be.
+    pub(super) fn idle_actor(&self) -> Option<&Actor> {
+        self.actor.as_deref().filter(|_| self.status == Status::Idle)
+    }
+
+    /// Whether a visit would have anything to do, timers aside.
+    pub(super) fn has_work(&self) -> bool {
+        let of_actor =
+            |actor: &Actor| actor.halt().is_none() && (actor.waiting() > 0 || actor.needs_replay());
+        !self.mail.envelopes().is_empty()
+            || !self.followed.is_empty()
+            || self.chores != Chores::default()
+            || self.actor.as_deref().map_or(self.sleeps_until.is_none(), of_actor)
+    }
+}
+
+/// Every message looks its actor up, so that is by hash; moves and sweeps go by the order of ids.
+#[derive(Default)]
+pub(super) struct Slots {
+    by_id: FxHashMap<ActorId, Box<Slot>>,
+    order: BTreeSet<ActorId>,
+}
+
+impl Slots {
+    pub(super) fn len(&self) -> usize {
+        self.order.len()
+    }
+
+    pub(super) fn get(&self, id: ActorId) -> Option<&Slot> {
+        self.by_id.get(&id).map(Box::as_ref)
+    }
+
+    pub(super) fn get_mut(&mut self, id: ActorId) -> Option<&mut Slot> {
+        self.by_id.get_mut(&id).map(Box::as_mut)
+    }
+
+    pub(super) fn ids(&self, range: Range) -> impl Iterator<Item = ActorId> {
+        self.order.range(range.ids()).copied()
+    }
+
+    pub(super) fn within(&self, range: Range) -> impl Iterator<Item = (ActorId, &Slot)> {
+        self.ids(range).map(|id| (id, &*self.by_id[&id]))
+    }
+
+    pub(super) fn insert(&mut self, id: ActorId, slot: Slot) {
+        assert!(self.order.insert(id), "{id} is awake twice");
+        self.by_id.insert(id, Box::new(slot));
+    }
+
+    pub(super) fn remove(&mut self, id: ActorId) -> Option<Box<Slot>> {
+        self.order.remove(&id);
+        self.by_id.remove(&id)
+    }
+
+    /// Gives back the room that actors have left.
+    pub(super) fn shrink(&mut self) {
+        if self.by_id.capacity() > 8 * self.len() {
+            self.by_id.shrink_to(2 * self.len());
+        }
+    }
+}

@@ -1,0 +1,344 @@
+//! Sending actors to the workers, and taking in what they did there.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::scheduler::expected_cost;
+use super::slot::{Slot, Status, Twin};
+use super::writes::Then;
+use super::{Gate, Host, Stopped};
+use crate::actor::{Chores, Replay, Report, SLICE, Visit, save_twin};
+use crate::api::operator::Notice;
+use crate::api::work::{Done, Hung, JobId, Lane};
+use crate::context::Context;
+use crate::ids::{ActorId, Range};
+use crate::log::Log;
+use crate::snapshots::Snapshot;
+
+/// Loading or saving this much may take long, and gets a thread of its own.
+pub(super) const LARGE_BYTES: usize = 1 << 20;
+/// So many bytes of entries may be slow to replay.
+const FEW_ENTRY_BYTES: usize = 4 << 10;
+/// A visit starts no turn later than this after it was handed out. So one that is given up after
+/// twice as long is either in a turn that it began before, or runs none.
+pub(super) const START_WITHIN: Duration = Duration::from_millis(500);
+
+/// An actor is due a snapshot once its entries take twice the room of the last, within these bounds.
+const LEAST_ENTRY_BYTES: usize = 16 << 10;
+const MOST_ENTRY_BYTES: usize = 32 << 20;
+/// Or once restoring it would take this many times as long as saving it, within these bounds.
+const RESTORE_TIMES_SAVE: u32 = 50;
+const RESTORE_TIME: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(500));
+/// A replayed actor that takes longer than this to save is saved by a twin.
+const LONGEST_OWN_SAVE: Duration = Duration::from_millis(2);
+
+/// What a twin's job returns.
+struct TwinSaved {
+    actor: ActorId,
+    ledger: Bytes,
+    /// How many bytes of the actor's entries it covers.
+    covered: usize,
+    state: Result<Bytes, String>,
+}
+
+impl Host {
+    /// Has the actor visited when its turn comes, unless that is arranged already.
+    pub(super) fn make_ready(&mut self, id: ActorId) {
+        let Some(slot) = self.slots.get_mut(id) else { return };
+        slot.sleeps_until = None;
+        if slot.status == Status::Idle && slot.image.is_loaded() {
+            slot.status = Status::Ready;
+            self.scheduler.push(lane_for(slot), id, &slot.usage);
+        }
+    }
+
+    /// Hands out as many visits as the workers have room for.
+    pub(super) fn dispatch(&mut self, cx: &mut Context, log: &Log) {
+        let may_run = log.has_lease(cx) && !log.is_over_its_limit(cx);
+        if may_run {
+            std::mem::take(&mut self.paused).into_iter().for_each(|id| self.make_ready(id));
+        }
+        for lane in Lane::ALL {
+            while log.has_room()
+                && let Some((id, start)) = self.scheduler.pop(lane, cx.config.workers)
+            {
+                let Some(slot) = self.slots.get_mut(id).filter(|it| it.status == Status::Ready)
+                else {
+                    continue;
+                };
+                (slot.status, slot.usage.virtual_end) = (Status::Idle, start);
+                match self.shards.get(id).map(|shard| &shard.gate) {
+                    Some(Gate::Open | Gate::Closing) if !may_run => _ = self.paused.insert(id),
+                    Some(Gate::Closing) if lane != Lane::Quick => {}
+                    Some(Gate::Fenced { .. } | Gate::Handed) if !slot.chores.export => {}
+                    _ => self.visit(cx, log, id, lane),
+                }
+            }
+        }
+    }
+
+    fn visit(&mut self, cx: &mut Context, log: &Log, id: ActorId, lane: Lane) {
+        let slot = self.slots.get_mut(id).expect("the actor was ready");
+        let deadline = log.lease_until().min(cx.after(START_WITHIN));
+        let running = self.shards.get(id).filter(|shard| shard.takes_turns());
+        let lease = running.map(|shard| (shard.record.generation, deadline));
+        let (actor, followed) = (slot.actor.take(), std::mem::take(&mut slot.followed));
+        let mut visit = Visit {
+            setup: self.setup.clone(),
+            now: cx.now,
+            seed: cx.random.u64(..),
+            image: None,
+            replay: Replay::OwnVersion,
+            mail: Vec::new(),
+            chores: Chores { export: std::mem::take(&mut slot.chores.export), ..Chores::default() },
+            actor,
+            followed,
+            lease,
+        };
+        let mut rebuilds = visit.chores.export;
+        if let Some(arrival) = self.arriving.of(id) {
+            visit.replay = if arrival.replays { Replay::OwnVersion } else { Replay::Nothing };
+            // Loading now shows that this version can, and spares a large actor's first turn.
+            visit.chores.load = arrival.checks_states || slot.image.bytes() > LARGE_BYTES / 16;
+            arrival.note_visit(id);
+        } else if lease.is_some() {
+            (visit.mail, visit.chores) = (slot.mail.take(), std::mem::take(&mut slot.chores));
+            if std::mem::take(&mut slot.accepts_replay) {
+                visit.replay = Replay::Anything;
+            }
+            rebuilds =
+                visit.chores.retry || visit.actor.as_ref().is_some_and(|it| it.needs_replay());
+        }
+        if rebuilds || visit.actor.is_none() {
+            visit.image = slot.image.contents();
+        }
+        slot.status = Status::Visited;
+        let expected = expected_cost(lane, &slot.usage);
+        let job = cx.spawn_expecting(lane, expected, move |worker| visit.run(worker));
+        self.scheduler.begin(job, id, (lane, expected), cx.now.instant);
+    }
+
+    pub(crate) fn handle_done(&mut self, cx: &mut Context, log: &mut Log, done: Done) {
+        let job = done.id;
+        let Err(done) = done.take().map(|report| self.take_report(cx, log, job, report)) else {
+            return;
+        };
+        let Err(done) = done.take().map(|saved| self.take_twin(cx, job, *saved)) else { return };
+        let Err(done) = done.take().map(|fetched| self.take_fetched(cx, *fetched)) else { return };
+        _ = done.take().map(|packed| self.checkpoints.take_packed(*packed));
+    }
+
+    fn take_report(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        job: JobId,
+        mut report: Box<Report>,
+    ) {
+        let Some(running) = self.scheduler.end(job) else { return cx.discard(report) };
+        let (id, slot) = (running.actor, self.slots.get_mut(running.actor).expect("it is visited"));
+        let usage = &mut slot.usage;
+        (usage.last_visit, usage.virtual_end) = (report.took, usage.virtual_end + report.took);
+        usage.slowness = report.longest_turn.max(usage.slowness / 2);
+        usage.restore_time += report.restore_time;
+        usage.unstored_time += report.restore_time;
+        usage.time_this_sweep += report.took;
+        usage.turns_this_sweep += report.handlers;
+        self.checkpoints.note_unstored(usage.unstored_time);
+        cx.counters.turns += u64::from(report.turns);
+        if report.handlers > 0 {
+            usage.idle_sweeps = 0;
+        }
+        let entries = std::mem::take(&mut report.entries);
+        self.write_entries(cx, log, id, entries, Then::Report(report));
+    }
+
+    /// Finishes a visit, once its entries are in the log.
+    pub(super) fn finish_visit(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        id: ActorId,
+        mut report: Box<Report>,
+    ) {
+        let slot = self.slots.get_mut(id).expect("it is visited");
+        let Some(actor) = report.actor.take() else {
+            return self.lose(cx, id, std::mem::take(&mut report.unreadable));
+        };
+        slot.address.get_or_insert_with(|| actor.address().clone());
+        (slot.usage.save_time, slot.is_logged) = (actor.save_time(), actor.is_logged());
+        (slot.actor, slot.status) = (Some(actor), Status::Idle);
+        if !report.refusals.is_empty() {
+            // A deposed node doesn't know of newer sessions, and must not call them expired.
+            slot.last_batch = log.next_batch();
+            report.outputs.append(&mut report.refusals);
+        }
+        if let Some(shard) = self.shards.of(id) {
+            log.hold(cx, slot.last_batch.max(shard.hold), &mut report.outputs);
+            if let Some(copier) = shard.copier.as_mut().filter(|_| !report.exported.is_empty()) {
+                copier.follow(id, &report.exported);
+            }
+        }
+
+        if self.shards.is_at_home(id) {
+            self.take_snapshot(cx, id, report.snapshot.take(), report.ledger.take());
+        } else if let Some(actor) = self.slots.get_mut(id).and_then(|slot| slot.actor.as_mut())
+            && report.covered_turns
+        {
+            actor.disown_snapshot();
+        }
+        self.arriving.of(id).into_iter().for_each(|arrival| arrival.note_followed(id));
+        self.note_condition(cx, id);
+        self.catch_up_on_letters(cx, log, id);
+        self.look_ahead(cx, id);
+    }
+
+    /// Puts the actor's next timer on the agenda, and has it visited if it has more to do.
+    pub(super) fn look_ahead(&mut self, cx: &Context, id: ActorId) {
+        let Some(slot) = self.slots.get_mut(id) else { return };
+        let runs = self.shards.runs(id);
+        if let Some(actor) = slot.actor.as_ref().filter(|_| runs) {
+            self.agenda.note(id, &mut slot.alarm, actor.alarm(cx.now));
+        }
+        let follows = !slot.followed.is_empty() || slot.actor.is_none();
+        if slot.has_work() && (runs || follows || slot.chores.export) {
+            self.make_ready(id);
+        }
+    }
+
+    /// Keeps the lists of stopped and of ended actors in step with this one.
+    fn note_condition(&mut self, cx: &mut Context, id: ActorId) {
+        let Some(actor) = self.slots.get(id).and_then(|slot| slot.actor.as_ref()) else { return };
+        if actor.is_tombstone() {
+            self.tombstones.insert(id);
+        } else {
+            self.tombstones.remove(&id);
+        }
+        let Some(halt) = actor.halt() else { return drop(self.stopped.remove(&id)) };
+        if self.stopped.get(&id).is_none_or(|known| known.why != *halt) {
+            let stopped = Stopped { address: Some(actor.address().clone()), why: halt.clone() };
+            if self.shards.get(id).is_some() {
+                cx.notice(Notice::Warning(stopped.describe(id)));
+            }
+            self.stopped.insert(id, stopped);
+        }
+    }
+
+    /// Takes in the snapshot that was asked for, or asks for the next one.
+    fn take_snapshot(
+        &mut self,
+        cx: &mut Context,
+        id: ActorId,
+        snapshot: Option<Snapshot>,
+        ledger: Option<Bytes>,
+    ) {
+        let slot = self.slots.get_mut(id).expect("it was visited");
+        let covered = slot.image.entry_bytes();
+        if let Some(snapshot) = snapshot {
+            slot.twin = if slot.twin == Twin::Failed { Twin::Failed } else { Twin::None };
+            slot.usage.restore_time = Duration::ZERO;
+            self.rebase(cx, id, snapshot, covered);
+        } else if let Some((ledger, image)) =
+            ledger.and_then(|it| Some((it, slot.image.contents()?)))
+        {
+            let setup = self.setup.clone();
+            slot.usage.restore_time = Duration::ZERO;
+            slot.twin = Twin::Saving(cx.spawn(Lane::Bulk, move |worker| TwinSaved {
+                actor: id,
+                ledger,
+                covered,
+                state: save_twin(&setup, worker, &image),
+            }));
+        } else if let Some(actor) = slot.actor.as_ref().filter(|it| it.halt().is_none())
+            && !matches!(slot.twin, Twin::Saving(_))
+            && is_due_a_snapshot(slot, actor.save_time())
+        {
+            let is_dear = actor.is_ahead() && actor.save_time() > LONGEST_OWN_SAVE;
+            if is_dear && slot.twin != Twin::Failed {
+                (slot.chores.ledger, slot.twin) = (true, Twin::Wanted);
+            } else {
+                slot.chores.snapshot = true;
+            }
+        }
+    }
+
+    fn take_twin(&mut self, cx: &mut Context, job: JobId, saved: TwinSaved) {
+        let TwinSaved { actor: id, ledger, covered, state } = saved;
+        let Some(slot) = self.slots.get_mut(id).filter(|it| it.twin == Twin::Saving(job)) else {
+            return cx.discard(state);
+        };
+        slot.twin = if state.is_ok() { Twin::None } else { Twin::Failed };
+        match state {
+            Ok(state) if self.shards.is_at_home(id) => {
+                self.rebase(cx, id, Snapshot { ledger, state }, covered)
+            }
+            Ok(state) => cx.discard(state),
+            Err(why) => {
+                slot.chores.snapshot = true;
+                cx.notice(Notice::Warning(format!("a crash would halt actor {id}: {why}")));
+            }
+        }
+    }
+
+    fn rebase(&mut self, cx: &mut Context, id: ActorId, snapshot: Snapshot, covered: usize) {
+        let slot = self.slots.get_mut(id).expect("the caller has it");
+        self.checkpoints.before_change(id, slot);
+        // Freeing a large buffer takes long.
+        let old = (slot.image.bytes() > LARGE_BYTES).then(|| slot.image.contents());
+        slot.image.rebase(snapshot, covered);
+        old.into_iter().for_each(|old| cx.discard(old));
+    }
+
+    /// Gives up a job whose thread hangs. The actor is restored from its image.
+    pub(crate) fn handle_hung(&mut self, cx: &mut Context, hung: &Hung) {
+        let id = self.setup.key.id_of(&hung.actor);
+        if let Some(slot) = self.slots.get_mut(id).filter(|it| it.twin == Twin::Saving(hung.id)) {
+            slot.twin = Twin::Failed;
+        }
+        self.give_up(cx, hung.id);
+    }
+
+    /// Discards the result of a visit, if it ever has one.
+    pub(super) fn give_up(&mut self, cx: &Context, job: JobId) {
+        let Some(running) = self.scheduler.end(job) else { return };
+        let Some(slot) = self.slots.get_mut(running.actor) else { return };
+        (slot.status, slot.chores.resend, slot.chores.reattach) = (Status::Idle, true, true);
+        self.look_ahead(cx, running.actor);
+    }
+
+    /// Gives up the visits in `range` that began at least `age` ago.
+    pub(super) fn give_up_older(&mut self, cx: &Context, range: Range, age: Duration) {
+        let old = self.scheduler.running_in(range).filter(|(_, it)| cx.is_past(it.since + age));
+        for job in old.map(|(job, _)| job).collect::<Vec<_>>() {
+            self.give_up(cx, job);
+        }
+    }
+}
+
+fn lane_for(slot: &Slot) -> Lane {
+    let actor = slot.actor.as_deref();
+    let Chores { snapshot, export, retry, .. } = slot.chores;
+    let restores = retry || actor.is_none_or(|it| it.needs_replay());
+    let saves = export || (snapshot && actor.is_some_and(|it| it.is_ahead()));
+    let loads = restores || actor.is_some_and(|it| !it.is_loaded());
+    let is_dear = actor.is_some_and(|it| it.save_time() > LONGEST_OWN_SAVE);
+    if (loads && slot.image.bytes() > LARGE_BYTES) || (saves && is_dear) {
+        Lane::Bulk
+    } else if slot.usage.slowness > 2 * SLICE
+        || (restores && slot.image.entry_bytes() > FEW_ENTRY_BYTES)
+        || (!slot.followed.is_empty() && slot.usage.last_visit > SLICE)
+    {
+        Lane::Slow
+    } else {
+        Lane::Quick
+    }
+}
+
+fn is_due_a_snapshot(slot: &Slot, save_time: Duration) -> bool {
+    let most_bytes = (2 * slot.image.snapshot_bytes()).clamp(LEAST_ENTRY_BYTES, MOST_ENTRY_BYTES);
+    let most_time = (save_time * RESTORE_TIMES_SAVE).clamp(RESTORE_TIME.0, RESTORE_TIME.1);
+    slot.image.entry_bytes() > most_bytes
+        || (slot.usage.restore_time > most_time && slot.image.entry_bytes() > 0)
+        || slot.image.has_outgrown_its_place()
+}

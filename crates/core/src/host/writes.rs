@@ -1,0 +1,157 @@
+//! Writing actors' entries and images to the log.
+//!
+//! A large payload goes in pieces, between other actors' turns. It takes effect with its last
+//! piece, here just as in a recovery, so an actor's image always agrees with the log.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use super::Host;
+use super::slot::{Slot, Status};
+use crate::actor::Report;
+use crate::context::Context;
+use crate::ids::{ActorId, Range};
+use crate::log::{Log, PIECE_BYTES, Payload, Piece, Pieces};
+use crate::snapshots::Image;
+
+/// What happens once a payload is in the log.
+pub(super) enum Then {
+    /// The visit that made these entries is finished.
+    Report(Box<Report>),
+    /// These entries came from the source of a move, and the actor must follow them.
+    Follow,
+    /// This image came from the source of a move.
+    Arrive(Box<Image>),
+}
+
+struct Write {
+    number: u64,
+    payload: Payload,
+    bytes: Bytes,
+    pieces: Pieces,
+    then: Then,
+}
+
+/// The large payloads under way. They take turns, so that none waits for a larger one.
+#[derive(Default)]
+pub(super) struct Writes {
+    queue: VecDeque<Write>,
+    begun: u64,
+}
+
+impl Writes {
+    pub(super) fn any_in(&self, range: Range) -> bool {
+        self.queue.iter().any(|write| range.contains(write.pieces.actor))
+    }
+
+    pub(super) fn oldest(&self) -> Option<u64> {
+        self.queue.iter().map(|write| write.number).min()
+    }
+
+    /// Begins each again, because recovery may start after its first pieces.
+    pub(super) fn restart(&mut self) {
+        for Write { payload, bytes, pieces, .. } in &mut self.queue {
+            *pieces = Pieces::new(pieces.actor, *payload, bytes.clone().into());
+        }
+    }
+
+    pub(super) fn cancel(&mut self, range: Range) -> impl Send + use<> {
+        let all = std::mem::take(&mut self.queue).into_iter();
+        let (cancelled, kept) = all.partition(|write| range.contains(write.pieces.actor));
+        self.queue = kept;
+        cancelled
+    }
+}
+
+impl Host {
+    pub(super) fn write_entries(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        id: ActorId,
+        entries: Vec<u8>,
+        then: Then,
+    ) {
+        if entries.len() > PIECE_BYTES {
+            return self.write(cx, log, id, entries.into(), then);
+        }
+        if !entries.is_empty() {
+            log.append(&Piece::whole(id, Payload::Entries, &entries));
+            self.add_entries(log, id, &entries).append(&entries);
+        }
+        self.after_write(cx, log, id, &entries, then);
+    }
+
+    pub(super) fn write(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        id: ActorId,
+        bytes: Bytes,
+        then: Then,
+    ) {
+        let payload =
+            if matches!(then, Then::Arrive(_)) { Payload::Image } else { Payload::Entries };
+        if matches!(then, Then::Report(_)) {
+            self.slots.get_mut(id).expect("it is visited").status = Status::Writing;
+        }
+        self.writes.begun += 1;
+        let pieces = Pieces::new(id, payload, bytes.clone().into());
+        let write = Write { number: self.writes.begun, payload, bytes, pieces, then };
+        if write.bytes.len() > PIECE_BYTES {
+            self.writes.queue.push_back(write);
+        } else {
+            self.write_piece(cx, log, write);
+        }
+    }
+
+    pub(super) fn advance_writes(&mut self, cx: &mut Context, log: &mut Log) {
+        while log.has_room_for_bulk()
+            && let Some(write) = self.writes.queue.pop_front()
+        {
+            self.write_piece(cx, log, write);
+        }
+    }
+
+    fn write_piece(&mut self, cx: &mut Context, log: &mut Log, mut write: Write) {
+        log.append_piece(&mut write.pieces);
+        if !write.pieces.is_done() {
+            return self.writes.queue.push_back(write);
+        }
+        let Write { payload, bytes, pieces: Pieces { actor: id, .. }, then, .. } = write;
+        if payload == Payload::Entries {
+            self.add_entries(log, id, &bytes).append_whole(bytes.clone());
+        }
+        self.after_write(cx, log, id, &bytes, then);
+    }
+
+    /// Notes that entries were logged, and returns the image that they must be added to.
+    fn add_entries(&mut self, log: &mut Log, id: ActorId, entries: &[u8]) -> &mut Image {
+        let slot = self.slots.get_mut(id).expect("only an actor that is awake has new entries");
+        self.checkpoints.before_change(id, slot);
+        slot.last_batch = log.next_batch();
+        if let Some(copier) = self.shards.of(id).and_then(|shard| shard.copier.as_mut()) {
+            copier.follow(id, entries);
+        }
+        &mut slot.image
+    }
+
+    fn after_write(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        id: ActorId,
+        entries: &[u8],
+        then: Then,
+    ) {
+        match then {
+            Then::Report(report) => self.finish_visit(cx, log, id, report),
+            Then::Follow => self.follow(id, entries),
+            Then::Arrive(image) => {
+                self.add_slot(id, Slot::new(*image));
+                self.follow(id, &[]);
+            }
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Giving new replicas the untrimmed part of the log, while the object store is away.
+//!
+//! Usually a checkpoint makes the old segments needless within a moment. If none comes, their
+//! batches are copied, in the background, into a segment of their own on the new replicas. The
+//! directory lists that one only when it is complete, and drops the old ones in the same write.
+
+use super::reader::{Reader, Source};
+use super::writer::Segment;
+use super::{Pace, Urgency};
+use crate::cluster::records::SegmentRecord;
+use crate::context::Context;
+use crate::ids::{Index, SegmentId};
+
+/// What may be on its way to the slowest replica.
+const WINDOW_BYTES: usize = 1 << 20;
+
+pub(super) struct Backfill {
+    pub(super) record: SegmentRecord,
+    pub(super) reader: Reader,
+    pub(super) segment: Segment,
+    proposed: Index,
+}
+
+impl Backfill {
+    /// Begins to copy the batches from `start` until `newest` begins, which `old` hold.
+    pub(super) fn new(
+        cx: &Context,
+        old: &[SegmentRecord],
+        start: Index,
+        (newest, first): (&SegmentRecord, Index),
+    ) -> Self {
+        let id = |number| SegmentId { writer: cx.me.id, number };
+        let sources = old.iter().flat_map(|segment| {
+            let (segment, replicas) = (id(segment.number), segment.replicas.iter());
+            replicas.map(move |it| Source { replica: it.id, segment, end: first.previous() })
+        });
+        let sources = sources.filter(|it| !cx.view.is_dead(it.replica)).collect();
+        // Each segment leaves the number before its own free for this.
+        let record = SegmentRecord { number: newest.number - 1, ..newest.clone() };
+        let replicas = record.replicas.iter().map(|replica| replica.id).collect();
+        let segment = Segment::new(id(record.number), start, replicas);
+        Self {
+            record,
+            reader: Reader::new(cx, start, sources),
+            segment,
+            proposed: start.previous(),
+        }
+    }
+
+    /// Returns whether every live replica has it all, and those are a majority.
+    pub(super) fn advance(
+        &mut self,
+        cx: &mut Context,
+        pace: &mut Pace,
+        urgency: Urgency,
+    ) -> Result<bool, String> {
+        while self.segment.leader.retained_bytes() < WINDOW_BYTES
+            && !self.reader.is_done()
+            && pace.allows(cx, urgency)
+            && let Some(batch) = self.reader.poll(cx)?
+        {
+            pace.spend(batch.len());
+            self.proposed = self.proposed.next();
+            self.segment.propose(cx, self.proposed, batch);
+        }
+        let leader = &self.segment.leader;
+        let others = self.record.replicas.iter().filter(|it| it.id != cx.me.id);
+        let mut alive = others.filter(|it| !cx.view.is_dead(it.id));
+        Ok(self.reader.is_done()
+            && leader.committed() >= self.proposed
+            && alive.all(|it| leader.stored_by(it.id) >= self.proposed))
+    }
+}

@@ -1,0 +1,226 @@
+//! An actor as bytes: a snapshot, and the entries since. It is what a move sends, what the store
+//! keeps, and what brings the actor back after a panic or a hung turn.
+
+use bytes::{Buf, BufMut, Bytes};
+
+use super::{Extent, Item, Place, Wake};
+use crate::encoding::Rope;
+use crate::ids::ActorId;
+
+/// Loading an actor takes a request for each of its extents, so it has few.
+const MOST_EXTENTS: usize = 4;
+
+#[derive(Debug, Clone)]
+pub(crate) struct Snapshot {
+    pub(crate) ledger: Bytes,
+    /// Empty if the game has no state.
+    pub(crate) state: Bytes,
+}
+
+#[derive(Debug)]
+pub(crate) struct Image {
+    /// Absent until the stored part is fetched. Until then the entries are only the later ones.
+    snapshot: Option<Snapshot>,
+    entries: Rope,
+    newest_entries: Vec<u8>,
+    stored: Option<Stored>,
+    /// How many bytes of the entries an upload under way covers.
+    uploading: Option<usize>,
+}
+
+/// The part of an image that the store has.
+#[derive(Debug)]
+struct Stored {
+    place: Place,
+    /// How many bytes of the entries it has.
+    len: usize,
+    /// The last extent begins at this byte of the entries, if the next upload may replace it.
+    last_from: Option<usize>,
+    /// What was uploaded since the snapshot was.
+    uploaded_bytes: usize,
+}
+
+/// An actor on its way to another node.
+#[derive(Debug)]
+pub(crate) struct Parcel {
+    pub(crate) actor: ActorId,
+    pub(crate) place: Option<Place>,
+    /// The encoded image: the stored part of it if there is a place, or else all of it.
+    pub(crate) image: Option<Rope>,
+    /// The entries that the store lacks.
+    pub(crate) entries: Rope,
+}
+
+impl Parcel {
+    pub(crate) fn pointer(actor: ActorId, place: Place) -> Self {
+        Self { actor, place: Some(place), image: None, entries: Rope::default() }
+    }
+}
+
+impl Snapshot {
+    /// The lengths of its two parts, the parts, and then `entries`.
+    pub(crate) fn encode(&self, entries: Rope) -> Rope {
+        let mut header = Vec::with_capacity(8);
+        header.put_u32_le(self.ledger.len() as u32);
+        header.put_u32_le(self.state.len() as u32);
+        let mut rope = Rope::from(Bytes::from(header));
+        rope.push(self.ledger.clone());
+        rope.push(self.state.clone());
+        rope.append(entries);
+        rope
+    }
+
+    /// Leaves the entries in `bytes`.
+    fn decode(bytes: &mut Bytes) -> Option<Self> {
+        let (ledger, state) = (bytes.try_get_u32_le().ok()?, bytes.try_get_u32_le().ok()?);
+        let mut take = |len| (len <= bytes.len()).then(|| bytes.split_to(len));
+        Some(Self { ledger: take(ledger as usize)?, state: take(state as usize)? })
+    }
+}
+
+impl Image {
+    pub(crate) fn new(snapshot: Snapshot) -> Self {
+        let (entries, newest_entries) = Default::default();
+        Self { snapshot: Some(snapshot), entries, newest_entries, stored: None, uploading: None }
+    }
+
+    /// An image that only the store has so far.
+    pub(crate) fn at(place: Place) -> Self {
+        let stored = Some(Stored { place, len: 0, last_from: None, uploaded_bytes: 0 });
+        let (entries, newest_entries) = Default::default();
+        Self { snapshot: None, entries, newest_entries, stored, uploading: None }
+    }
+
+    pub(crate) fn decode(mut bytes: Bytes) -> Result<Self, String> {
+        let snapshot = Snapshot::decode(&mut bytes).ok_or("a snapshot is cut short")?;
+        Ok(Self { entries: bytes.into(), ..Self::new(snapshot) })
+    }
+
+    pub(crate) fn is_loaded(&self) -> bool {
+        self.snapshot.is_some()
+    }
+
+    pub(crate) fn snapshot_bytes(&self) -> usize {
+        self.snapshot.as_ref().map_or(0, |it| it.ledger.len() + it.state.len())
+    }
+
+    pub(crate) fn entry_bytes(&self) -> usize {
+        self.entries.len() + self.newest_entries.len()
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.snapshot_bytes() + self.entry_bytes()
+    }
+
+    pub(crate) fn append(&mut self, entries: &[u8]) {
+        self.newest_entries.extend_from_slice(entries);
+    }
+
+    /// The same without a copy, for entries that are large.
+    pub(crate) fn append_whole(&mut self, entries: Bytes) {
+        self.all_entries().push(entries);
+    }
+
+    fn all_entries(&mut self) -> &mut Rope {
+        self.entries.push(std::mem::take(&mut self.newest_entries).into());
+        &mut self.entries
+    }
+
+    /// The entries before this byte, and the rest.
+    fn entries_cut_at(&mut self, byte: usize) -> (Rope, Rope) {
+        let mut rest = self.all_entries().clone();
+        (rest.split_to(byte), rest)
+    }
+
+    pub(crate) fn contents(&mut self) -> Option<(Snapshot, Rope)> {
+        Some((self.snapshot.clone()?, self.all_entries().clone()))
+    }
+
+    /// Replaces the snapshot, and the first `covered` bytes of the entries, by a newer snapshot.
+    pub(crate) fn rebase(&mut self, snapshot: Snapshot, covered: usize) {
+        let entries = self.entries_cut_at(covered).1;
+        *self = Self { entries, ..Self::new(snapshot) };
+    }
+
+    /// Takes in the stored part, one buffer for each extent that it had when it was only there.
+    pub(crate) fn fill(&mut self, extents: Vec<Bytes>) -> Result<(), String> {
+        let mut extents = extents.into_iter();
+        let Self { snapshot, mut entries, .. } = Self::decode(extents.next().unwrap_or_default())?;
+        extents.for_each(|more| entries.push(more));
+        let stored =
+            self.stored.iter_mut().flat_map(|it| it.last_from.iter_mut().chain([&mut it.len]));
+        stored.chain(&mut self.uploading).for_each(|byte| *byte += entries.len());
+        entries.append(std::mem::take(&mut self.entries));
+        (self.snapshot, self.entries) = (snapshot, entries);
+        Ok(())
+    }
+
+    /// The extents that [`fill`](Self::fill) wants.
+    pub(crate) fn missing(&self) -> Vec<Extent> {
+        let Some(stored) = self.stored.as_ref().filter(|_| !self.is_loaded()) else {
+            return Vec::new();
+        };
+        let count = 1 + stored.place.more.len() - usize::from(stored.last_from.is_some());
+        stored.place.extents().take(count).collect()
+    }
+
+    /// Whether the store lacks any of it.
+    pub(crate) fn is_dirty(&self) -> bool {
+        self.stored.as_ref().is_none_or(|stored| stored.len < self.entry_bytes())
+    }
+
+    /// Its one extent, if the store has all of it there.
+    pub(crate) fn only_extent(&self) -> Option<Extent> {
+        let place = &self.stored.as_ref().filter(|_| !self.is_dirty())?.place;
+        place.more.is_empty().then_some(place.first)
+    }
+
+    /// Whether the next upload would be all of it, in one extent.
+    pub(crate) fn is_new(&self) -> bool {
+        self.stored.is_none()
+    }
+
+    /// Whether uploading a new snapshot would now be cheaper than going on with entries.
+    pub(crate) fn has_outgrown_its_place(&self) -> bool {
+        self.stored.as_ref().is_some_and(|stored| {
+            stored.uploaded_bytes > self.snapshot_bytes() || stored.place.more.len() >= MOST_EXTENTS
+        })
+    }
+
+    /// Has the next upload write all of it again, so that its old objects can be deleted.
+    pub(crate) fn leave_place(&mut self) {
+        if self.is_loaded() {
+            (self.stored, self.uploading) = (None, None);
+        }
+    }
+
+    /// What to upload so that the store has all of it.
+    pub(crate) fn begin_upload(&mut self, actor: ActorId, wake: Wake) -> Item {
+        self.uploading = Some(self.entry_bytes());
+        let Some(Stored { place, len, last_from, .. }) = &self.stored else {
+            let (snapshot, entries) = self.contents().expect("what isn't stored is in memory");
+            return Item { actor, kept: None, bytes: snapshot.encode(entries), wake };
+        };
+        let (mut kept, from) = (place.clone(), last_from.unwrap_or(*len));
+        kept.more.truncate(kept.more.len() - usize::from(last_from.is_some()));
+        Item { actor, kept: Some(kept), bytes: self.entries_cut_at(from).1, wake }
+    }
+
+    /// Notes where the upload went. Returns false if the image has been replaced meanwhile.
+    pub(crate) fn finish_upload(&mut self, place: &Place) -> bool {
+        let Some(len) = self.uploading.take() else { return false };
+        let last_from = self.stored.as_ref().map(|old| old.last_from.unwrap_or(old.len));
+        let before = self.stored.as_ref().map_or(0, |old| old.uploaded_bytes);
+        let uploaded_bytes = before + last_from.map_or(0, |from| len - from);
+        self.stored = Some(Stored { place: place.clone(), len, last_from, uploaded_bytes });
+        true
+    }
+
+    /// All of it, for a node that should have it in memory as this one does.
+    pub(crate) fn parcel(&mut self, actor: ActorId) -> Parcel {
+        let place = self.stored.as_ref().map(|it| Place { wake: Wake::Now, ..it.place.clone() });
+        let (first, entries) = self.entries_cut_at(self.stored.as_ref().map_or(!0, |it| it.len));
+        let image = self.snapshot.as_ref().map(|snapshot| snapshot.encode(first));
+        Parcel { actor, place, image, entries }
+    }
+}

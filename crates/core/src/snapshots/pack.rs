@@ -1,0 +1,122 @@
+//! Packing many actors' images into few objects, and uploading those.
+
+use std::collections::VecDeque;
+
+use bytes::{Buf, Bytes};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
+
+use super::{Extent, ObjectId, Place, Wake};
+use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
+use crate::context::Context;
+use crate::encoding::Rope;
+use crate::ids::ActorId;
+
+/// An object takes no more images once it is this large.
+const OBJECT_BYTES: usize = 32 << 20;
+/// Larger buffers are uploaded as they are, and smaller ones are copied together.
+const COPIED_BYTES: usize = 64 << 10;
+const CHECKSUM_BYTES: usize = 8;
+const PUTS_AT_ONCE: usize = 2;
+
+/// What one actor adds to the store.
+#[derive(Debug)]
+pub(crate) struct Item {
+    pub(crate) actor: ActorId,
+    /// The extents that `bytes` come after, unless those begin with a snapshot.
+    pub(crate) kept: Option<Place>,
+    pub(crate) bytes: Rope,
+    pub(crate) wake: Wake,
+}
+
+#[derive(Debug)]
+pub(crate) struct Object {
+    pub(crate) id: ObjectId,
+    parts: Vec<Bytes>,
+    newest: Vec<u8>,
+    pub(crate) len: usize,
+}
+
+impl Object {
+    pub(crate) fn new(id: ObjectId) -> Self {
+        Self { id, parts: Vec::new(), newest: Vec::new(), len: 0 }
+    }
+
+    /// Adds bytes behind their checksum. It covers the actor too, so a wrong pointer is caught.
+    pub(crate) fn seal(&mut self, actor: ActorId, bytes: &Rope) -> Extent {
+        let mut checksum = Xxh3::with_seed(actor.0 as u64);
+        bytes.parts().for_each(|part| checksum.update(part));
+        self.newest.extend(checksum.digest().to_le_bytes());
+        for part in bytes.parts() {
+            if part.len() < COPIED_BYTES {
+                self.newest.extend_from_slice(part);
+            } else {
+                self.parts.extend([std::mem::take(&mut self.newest).into(), part.clone()]);
+            }
+        }
+        let (offset, len) = (self.len, CHECKSUM_BYTES + bytes.len());
+        self.len += len;
+        Extent { object: self.id, offset: offset as u32, len: len as u32 }
+    }
+
+    fn into_request(mut self) -> ObjectRequest {
+        self.parts.push(self.newest.into());
+        self.parts.retain(|part| !part.is_empty());
+        ObjectRequest::Put { key: self.id.key(), parts: self.parts }
+    }
+}
+
+/// The bytes of an extent, if their checksum is right.
+pub(crate) fn unseal(actor: ActorId, mut extent: Bytes) -> Option<Bytes> {
+    let checksum = extent.try_get_u64_le().ok()?;
+    (xxh3_64_with_seed(&extent, actor.0 as u64) == checksum).then_some(extent)
+}
+
+/// Fills one object after another. It runs on a worker.
+pub(crate) struct Packer {
+    /// The objects are numbered on from this one.
+    last: ObjectId,
+    pub(crate) objects: Vec<Object>,
+}
+
+impl Packer {
+    pub(crate) fn after(index: ObjectId) -> Self {
+        Self { last: index, objects: Vec::new() }
+    }
+
+    pub(crate) fn add(&mut self, Item { actor, kept, bytes, wake }: Item) -> Place {
+        if self.objects.last().is_none_or(|object| object.len + bytes.len() > OBJECT_BYTES) {
+            self.last.part += 1;
+            self.objects.push(Object::new(self.last));
+        }
+        let extent = self.objects.last_mut().expect("one was just added").seal(actor, &bytes);
+        let Some(Place { first, mut more, .. }) = kept else {
+            return Place { first: extent, more: Vec::new(), wake };
+        };
+        more.push(extent);
+        Place { first, more, wake }
+    }
+}
+
+/// Objects on their way to the store. It tries for as long as it takes.
+#[derive(Debug)]
+pub(crate) struct Upload {
+    waiting: VecDeque<Object>,
+    putting: Vec<RequestId>,
+}
+
+impl Upload {
+    pub(crate) fn new(objects: Vec<Object>) -> Self {
+        Self { waiting: objects.into(), putting: Vec::new() }
+    }
+
+    /// Returns whether the store has them all.
+    pub(crate) fn advance(&mut self, cx: &mut Context) -> bool {
+        self.putting.retain(|put| !matches!(cx.store.reply(*put), Some(Some(ObjectReply::Stored))));
+        while self.putting.len() < PUTS_AT_ONCE
+            && let Some(object) = self.waiting.pop_front()
+        {
+            self.putting.push(cx.request(object.into_request()));
+        }
+        self.putting.is_empty()
+    }
+}

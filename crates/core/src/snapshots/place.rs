@@ -1,0 +1,76 @@
+//! Where in the object store an actor is.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::NodeId;
+use crate::time::WallTime;
+
+/// The prefix of every object's key.
+pub(super) const PREFIX: &str = "snapshots/";
+
+/// The name of an object. It is never used twice, since a node's id is new at every start.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ObjectId {
+    /// When it was written, in seconds since 1970. This only decides when it is compacted.
+    pub(crate) written: u32,
+    pub(crate) writer: NodeId,
+    /// Counts the writer's checkpoints.
+    pub(crate) checkpoint: u32,
+    /// 0 is the checkpoint's index, and the rest are its packs of images.
+    pub(crate) part: u32,
+}
+
+impl ObjectId {
+    pub(crate) fn key(self) -> String {
+        let Self { written, writer, checkpoint, part } = self;
+        format!("{PREFIX}{writer}-{written}-{checkpoint}-{part}")
+    }
+
+    /// The object with this key, if it is one of ours.
+    pub(super) fn of(key: &str) -> Option<Self> {
+        let mut fields = key.strip_prefix(PREFIX)?.split('-');
+        let writer = fields.next()?.parse().ok()?;
+        let mut number = || fields.next()?.parse().ok();
+        let id = Self { writer, written: number()?, checkpoint: number()?, part: number()? };
+        (id.key() == key).then_some(id)
+    }
+}
+
+/// Some bytes of an object, which begin with their checksum.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    pub(crate) object: ObjectId,
+    pub(crate) offset: u32,
+    pub(crate) len: u32,
+}
+
+impl Extent {
+    pub(super) fn end(self) -> u64 {
+        u64::from(self.offset) + u64::from(self.len)
+    }
+}
+
+/// An actor's image in the store.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Place {
+    /// A snapshot, and maybe some entries.
+    pub(crate) first: Extent,
+    /// Later entries. An actor that sleeps has none.
+    pub(crate) more: Vec<Extent>,
+    pub(crate) wake: Wake,
+}
+
+impl Place {
+    pub(crate) fn extents(&self) -> impl Iterator<Item = Extent> {
+        std::iter::once(self.first).chain(self.more.iter().copied())
+    }
+}
+
+/// When the owner must load an actor, if no mail comes for it before.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Wake {
+    /// It was awake.
+    Now,
+    At(WallTime),
+    Never,
+}

@@ -1,0 +1,53 @@
+//! The objects that a node no longer uses, but that its recovery still might.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::ObjectId;
+use crate::ids::Index;
+use crate::time::Instant;
+
+/// A collector that doesn't come back within this time has failed.
+const PIN_LASTS: Duration = Duration::from_secs(30);
+
+#[derive(Debug, Default)]
+pub(crate) struct References {
+    /// Each with the last batch of the log that may refer to it.
+    retired: BTreeMap<ObjectId, Index>,
+    /// The collector's round for which nothing may be forgotten, and until when.
+    pinned: Option<(u64, Instant)>,
+}
+
+impl References {
+    pub(crate) fn retire(&mut self, objects: impl IntoIterator<Item = ObjectId>, batch: Index) {
+        self.retired.extend(objects.into_iter().map(|object| (object, batch)));
+    }
+
+    /// Whether a recovery that begins at `start` may need any of them.
+    pub(crate) fn any_needed_from(&self, start: Index) -> bool {
+        self.retired.values().any(|batch| *batch >= start)
+    }
+
+    /// Whether any would be free, if no recovery began before `start`.
+    pub(crate) fn any_freed_by(&self, start: Index) -> bool {
+        self.retired.values().any(|batch| *batch < start)
+    }
+
+    /// Forgets what only the log before `log_start` referred to.
+    pub(crate) fn forget_before(&mut self, log_start: Index, now: Instant) {
+        self.pinned.take_if(|(_, until)| now >= *until);
+        if self.pinned.is_none() {
+            self.retired.retain(|_, batch| *batch >= log_start);
+        }
+    }
+
+    pub(crate) fn pin(&mut self, round: u64, now: Instant) {
+        self.pinned = Some((round, now + PIN_LASTS));
+    }
+
+    /// Ends the pin of `round`, and returns all that were retired since it began, among others.
+    pub(crate) fn unpin(&mut self, round: u64) -> Option<impl Iterator<Item = ObjectId>> {
+        self.pinned.take_if(|(pinned, _)| *pinned == round)?;
+        Some(self.retired.keys().copied())
+    }
+}

@@ -1,0 +1,73 @@
+//! The threads that run the protocol's jobs, and so all of the game's code.
+//!
+//! Each lane has a `pool` of up to one thread for each core. A `thread` notes what it runs, and the
+//! `watchdog` abandons one whose call never returns.
+
+#[cfg(linux)]
+mod aborts;
+mod pool;
+#[cfg(not(linux))]
+mod portable;
+mod thread;
+#[cfg(linux)]
+mod thread_state;
+pub(crate) mod watchdog;
+
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use decant_core::api::work::{Done, Job, Lane};
+#[cfg(not(linux))]
+use portable::{aborts, thread_state};
+pub(crate) use thread::{Roster, quieten_panics_in_turns};
+
+use self::pool::Pool;
+use crate::{clock::Clock, inbox::Inbox};
+
+/// While jobs wait, the loop looks this often whether they need another thread.
+const LOOK_GAP: Duration = Duration::from_millis(1);
+
+/// The event loop's handle on the workers.
+pub(crate) struct Workers {
+    lanes: [LaneHandle; Lane::ALL.len()],
+}
+
+struct LaneHandle {
+    pool: Arc<Pool>,
+    unsent: Vec<Job>,
+    needs_a_look: bool,
+}
+
+impl Workers {
+    pub(crate) fn new(cores: usize, clock: Clock, roster: &Roster, inbox: &Inbox) -> Self {
+        let handle = |lane| LaneHandle {
+            pool: Arc::new(Pool::new(lane, cores, clock, roster.clone(), inbox.clone())),
+            unsent: Vec::new(),
+            needs_a_look: false,
+        };
+        Self { lanes: Lane::ALL.map(handle) }
+    }
+
+    pub(crate) fn submit(&mut self, job: Job) {
+        self.lanes[job.lane as usize].unsent.push(job);
+    }
+
+    /// Hands the jobs of this pass over.
+    pub(crate) fn flush(&mut self, now: Instant) -> io::Result<()> {
+        for lane in self.lanes.iter_mut().filter(|it| it.needs_a_look || !it.unsent.is_empty()) {
+            lane.needs_a_look = lane.pool.feed(&mut lane.unsent, now)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn collect(&mut self, into: &mut Vec<Done>) {
+        self.lanes.iter().for_each(|lane| lane.pool.collect(into));
+    }
+
+    pub(crate) fn deadline(&self, now: Instant) -> Option<Instant> {
+        self.lanes.iter().any(|lane| lane.needs_a_look).then_some(now + LOOK_GAP)
+    }
+}

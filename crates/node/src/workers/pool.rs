@@ -1,0 +1,157 @@
+//! The threads of one lane.
+//!
+//! Waking a thread costs more than most turns do. So a pass of the loop wakes only as many as its
+//! jobs are expected to keep busy, and a thread wakes the loop once for all that it has finished.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+    sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError},
+    time::{Duration, Instant},
+};
+
+use decant_core::api::work::{Done, Job, Lane};
+
+use super::thread::{self, Roster};
+use crate::{
+    clock::Clock,
+    inbox::{Inbox, Input},
+};
+
+/// This much waiting work is worth another thread, and a result waits no longer for company.
+const WORTH_A_WAKE: Duration = Duration::from_micros(200);
+
+pub(super) struct Pool {
+    pub(super) lane: Lane,
+    cores: usize,
+    pub(super) clock: Clock,
+    pub(super) roster: Roster,
+    inbox: Inbox,
+    state: Mutex<State>,
+    has_jobs: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    jobs: VecDeque<(Instant, Job)>,
+    /// What those are expected to cost.
+    queued: Duration,
+    results: Vec<Done>,
+    /// Since when the oldest result that the loop wasn't told of has waited.
+    untold_since: Option<Instant>,
+    /// When each thread that isn't asleep began its job, or `None` if it is about to take one.
+    busy: BTreeMap<usize, Option<Instant>>,
+    asleep: usize,
+    /// How many of those have been told to wake.
+    called: usize,
+    spawned: usize,
+}
+
+impl Pool {
+    pub(super) fn new(
+        lane: Lane,
+        cores: usize,
+        clock: Clock,
+        roster: Roster,
+        inbox: Inbox,
+    ) -> Self {
+        Self {
+            lane,
+            cores,
+            clock,
+            roster,
+            inbox,
+            state: Mutex::default(),
+            has_jobs: Condvar::new(),
+        }
+    }
+
+    /// A job that takes longer than this is not what the lane is for. Its thread no longer counts,
+    /// so that the jobs behind it get another.
+    fn patience(&self) -> Duration {
+        Duration::from_millis(match self.lane {
+            Lane::Quick => 10,
+            Lane::Slow => 250,
+            Lane::Bulk => 1000,
+        })
+    }
+
+    /// Queues jobs, and sees to threads for them. Returns whether any job is still waiting.
+    pub(super) fn feed(self: &Arc<Self>, jobs: &mut Vec<Job>, now: Instant) -> io::Result<bool> {
+        let mut state = self.lock();
+        state.queued += jobs.iter().map(|job| job.expected).sum::<Duration>();
+        state.jobs.extend(jobs.drain(..).map(|job| (now, job)));
+        let Some(&(oldest, _)) = state.jobs.front() else {
+            return Ok(state.untold_since.is_some());
+        };
+        let began = || state.busy.values().map(|since| now - since.unwrap_or(now).min(now));
+        let working = began().filter(|age| *age < self.patience()).count() + state.called;
+        // A thread that has only just begun its job will probably be free in a moment.
+        let nearly_free = began().filter(|age| *age < WORTH_A_WAKE).count() + state.called;
+        let needed = 1 + state.queued.div_duration_f32(WORTH_A_WAKE) as usize;
+        let needed = needed.min(state.jobs.len()).saturating_sub(nearly_free);
+        let needed = needed.max(usize::from(now - oldest.min(now) > 2 * WORTH_A_WAKE));
+        let needed = needed.min(self.cores.saturating_sub(working));
+        let woken = needed.min(state.asleep - state.called);
+        state.called += woken;
+        let new = state.spawned..state.spawned + needed - woken;
+        state.busy.extend(new.clone().map(|number| (number, None)));
+        state.spawned = new.end;
+        drop(state);
+        (0..woken).for_each(|_| self.has_jobs.notify_one());
+        new.into_iter().try_for_each(|number| thread::spawn(self.clone(), number))?;
+        Ok(true)
+    }
+
+    pub(super) fn collect(&self, into: &mut Vec<Done>) {
+        let mut state = self.lock();
+        into.append(&mut state.results);
+        state.untold_since = None;
+    }
+
+    /// Hands in the result of a thread's last job, and waits for its next. `None` means that the
+    /// lane has threads enough without it.
+    pub(super) fn exchange(&self, number: usize, result: Option<Done>) -> Option<Job> {
+        let now = Instant::now();
+        let mut state = self.lock();
+        if let Some(result) = result {
+            state.results.push(result);
+            let since = *state.untold_since.get_or_insert(now);
+            let next = state.jobs.front().map_or(WORTH_A_WAKE, |(_, job)| job.expected);
+            if now - since.min(now) + next >= WORTH_A_WAKE {
+                state.untold_since = None;
+                drop(state);
+                self.inbox.post(Input::Results);
+                state = self.lock();
+            }
+        }
+        loop {
+            if let Some((_, job)) = state.jobs.pop_front() {
+                state.queued -= job.expected;
+                state.busy.insert(number, Some(Instant::now()));
+                return Some(job);
+            }
+            state.busy.remove(&number);
+            if state.asleep >= self.cores {
+                return None;
+            }
+            state.asleep += 1;
+            let wait = self.has_jobs.wait_while(state, |state| state.called == 0);
+            state = wait.unwrap_or_else(PoisonError::into_inner);
+            (state.asleep, state.called) = (state.asleep - 1, state.called - 1);
+        }
+    }
+
+    /// Forgets a thread that the watchdog has abandoned.
+    pub(super) fn dismiss(&self, number: usize) {
+        self.lock().busy.remove(&number);
+    }
+
+    pub(super) fn fail(&self, why: io::Error) {
+        self.inbox.post(Input::Failed(why));
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

@@ -1,0 +1,124 @@
+//! One worker thread, and the notes by which the watchdog sees what it runs.
+
+use std::{
+    cell::Cell,
+    io,
+    panic::{self, AssertUnwindSafe},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    thread,
+};
+
+use decant_core::{
+    api::work::{JobId, Lane, Worker},
+    time::Instant,
+};
+use decant_wire::Address;
+
+use super::{aborts, pool::Pool, thread_state::Thread};
+use crate::{STACK_BYTES, clock::Clock};
+
+thread_local! {
+    pub(super) static IN_TURN: Cell<bool> = const { Cell::new(false) };
+}
+
+/// The call of the game's code that a thread is in, or else its last one.
+#[derive(Default, Clone)]
+pub(super) struct Call {
+    pub(super) number: u64,
+    /// Absent between calls.
+    pub(super) within: Option<(JobId, Address)>,
+    pub(super) task: String,
+    /// The watchdog has given the job up, so its result must not be handed in.
+    pub(super) is_abandoned: bool,
+}
+
+/// What the watchdog knows of a thread.
+pub(super) struct Notes {
+    pub(super) thread: Thread,
+    call: Mutex<Call>,
+}
+
+impl Notes {
+    pub(super) fn call(&self) -> MutexGuard<'_, Call> {
+        self.call.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Every worker thread that is alive.
+#[derive(Default, Clone)]
+pub(crate) struct Roster(Arc<Mutex<Vec<Arc<Notes>>>>);
+
+impl Roster {
+    pub(super) fn lock(&self) -> MutexGuard<'_, Vec<Arc<Notes>>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+struct Running {
+    notes: Arc<Notes>,
+    clock: Clock,
+    job: JobId,
+}
+
+impl Worker for Running {
+    fn now(&mut self) -> Instant {
+        self.clock.instant(std::time::Instant::now())
+    }
+
+    fn enter(&mut self, actor: &Address, task: &str) {
+        let mut call = self.notes.call();
+        call.number += 1;
+        call.within = Some((self.job, actor.clone()));
+        task.clone_into(&mut call.task);
+        IN_TURN.set(true);
+    }
+
+    fn leave(&mut self) {
+        IN_TURN.set(false);
+        self.notes.call().within = None;
+    }
+}
+
+pub(super) fn spawn(pool: Arc<Pool>, number: usize) -> io::Result<()> {
+    let name = format!("{:?}-{number}", pool.lane).to_lowercase();
+    let run = move || {
+        let notes = Arc::new(Notes { thread: Thread::current(), call: Mutex::default() });
+        pool.roster.lock().push(notes.clone());
+        let panicked = |_| Err(io::Error::other("a worker panicked outside the game's code"));
+        let result = panic::catch_unwind(AssertUnwindSafe(|| work(&pool, number, &notes)));
+        result.unwrap_or_else(panicked).unwrap_or_else(|why| pool.fail(why));
+        pool.roster.lock().retain(|other| !Arc::ptr_eq(other, &notes));
+    };
+    thread::Builder::new().name(name).stack_size(STACK_BYTES).spawn(run).map(drop)
+}
+
+fn work(pool: &Pool, number: usize, notes: &Arc<Notes>) -> io::Result<()> {
+    let _stack = aborts::catch_aborts_in_turns()?;
+    // When cores are short, the loop and the quick turns go first.
+    match pool.lane {
+        Lane::Quick => {}
+        Lane::Slow => notes.thread.lower_priority(2),
+        Lane::Bulk => notes.thread.lower_priority(5),
+    }
+    let mut worker = Running { notes: notes.clone(), clock: pool.clock, job: JobId(0) };
+    let mut result = None;
+    while let Some(job) = pool.exchange(number, result) {
+        worker.job = job.id;
+        result = Some(job.run(&mut worker));
+        if notes.call().is_abandoned {
+            pool.dismiss(number);
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// A handler's panic only fails its message, and a client may cause one at will. So it gets a line
+/// in the log, but not a backtrace and a blocking write.
+pub(crate) fn quieten_panics_in_turns() {
+    let usual = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| match panic.location() {
+        Some(at) if IN_TURN.get() => tracing::warn!(%at, "a handler panicked"),
+        _ => usual(panic),
+    }));
+}
