@@ -31,7 +31,7 @@ each other 193 times in 30 s.
 | **Ask it through the directory** | Chosen. Both must reach the directory to do any harm. |
 
 A node that finds its own last run, at its own address, asks nothing. Any other waits up to a second for an answer. If the answer is late, the
-newcomer wins, and the loser asks in turn and exits. So the name changes hands once at most.
+newcomer wins, and the loser asks in turn and exits. So the two stop taking turns as soon as one answer comes in time.
 
 ## "Problems none"
 

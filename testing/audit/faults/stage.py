@@ -1,7 +1,7 @@
 """Where an episode is played: it does things to the cluster, and says what is promised meanwhile."""
 
 import time
-from concurrent.futures import ThreadPoolCoordinator
+from concurrent.futures import ThreadPoolExecutor
 
 from ..cluster.launcher import wait_for
 from ..cluster.network import DIRECTORY
@@ -27,7 +27,7 @@ class Stage:
         self.cluster, self.findings, self.ledgers = cluster, findings, ledgers
         self.episodes = []
         self.first_disks = {node: cluster.copy_disk(node) for node in cluster.names}
-        self.background = ThreadPoolCoordinator(8)
+        self.background = ThreadPoolExecutor(8)
 
     def play(self, name, episode, random):
         self.random = random
