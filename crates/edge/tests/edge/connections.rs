@@ -186,7 +186,7 @@ fn a_connection_that_gets_no_tag_in_time_is_dropped() {
     let server = Server::start(config(limits));
     let (mut player, _) = server.connect();
     let mut silent = clients::dial(server.address);
-    assert_eq!(silent.read(&mut [0]).unwrap(), 0);
+    assert_eq!(silent.read_to_end(&mut Vec::new()).unwrap(), 0);
     assert_echoes(&mut player, "still here");
 }
 
@@ -203,7 +203,7 @@ fn a_forged_record_ends_its_connection_and_no_other() {
 fn connections_over_the_limit_are_turned_away() {
     let server = Server::start(config(Limits { max_connections: 1, ..Limits::default() }));
     let (mut player, _) = server.connect();
-    assert_eq!(clients::dial(server.address).read(&mut [0]).unwrap(), 0);
+    assert_eq!(clients::dial(server.address).read_to_end(&mut Vec::new()).unwrap(), 0);
     assert_echoes(&mut player, "still here");
 }
 

@@ -107,7 +107,10 @@ fn run(
 ) {
     let mut ready = Events::with_capacity(256);
     loop {
-        poll.poll(&mut ready, Some(edge.timeout(Instant::now()))).unwrap();
+        // The end of a program that another test has run can interrupt any wait.
+        if let Err(error) = poll.poll(&mut ready, Some(edge.timeout(Instant::now()))) {
+            assert_eq!(error.kind(), std::io::ErrorKind::Interrupted);
+        }
         ready.iter().filter(|event| event.token() != WAKER).for_each(|event| edge.note(event));
         for order in orders.try_iter() {
             let Some(order) = order else { return };
