@@ -100,8 +100,8 @@ pub enum DoorEvent {
     Opened { room: usize },
     /// The network was told.
     Announced,
-    /// No packet reaches its `connections` unseen any more.
-    Diverted { connections: usize },
+    /// No packet reaches its `connections` unseen any more. Of those, `players` have logged in.
+    Diverted { connections: usize, players: usize },
     /// The batch, which may be empty. `left` more are here, ready or not. The driver counts
     /// unfinished handshakes among them, for a bounded time.
     Picked { connections: Vec<ConnectionId>, left: usize },

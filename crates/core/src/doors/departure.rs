@@ -343,8 +343,9 @@ impl Departure {
         event: DoorEvent,
     ) {
         match (event, &mut self.stage) {
-            (DoorEvent::Diverted { connections }, Stage::Diverting) => {
-                if self.ready.is_some_and(|(_, room)| room < connections) {
+            (DoorEvent::Diverted { connections, players }, Stage::Diverting) => {
+                // Strangers don't count, or they could make a door too large for every node.
+                if self.ready.is_some_and(|(_, room)| room < players) {
                     return self.fail(cx, gateway, "the target has no room for its connections");
                 }
                 (self.diverted, self.connections) = (true, connections);

@@ -33,7 +33,8 @@ impl Source {
         let mut source = Self { cx, gateway: Gateway::default(), departure, batches: 0 };
         source.hear(Answer::Ready { room: 9 });
         assert_eq!(source.after_ms(0), [DoorAction::Divert]);
-        source.handle(DoorEvent::Diverted { connections: 9 });
+        // The target has room for the players, though not for the strangers.
+        source.handle(DoorEvent::Diverted { connections: 900, players: 9 });
         source
     }
 

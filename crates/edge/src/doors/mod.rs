@@ -137,7 +137,9 @@ impl Doors {
                 DoorEvent::Opened { room: table.room() }
             }
             (Report::Diverted, Some(Door { diversion: Some(diversion), .. })) => {
-                DoorEvent::Diverted { connections: diversion.left(Instant::now()) }
+                let here = table.at_door(ownership.door.0);
+                let players = here.filter(|&(id, _)| table.tag(id) != Some(0)).count();
+                DoorEvent::Diverted { connections: diversion.left(Instant::now()), players }
             }
             (Report::HalfOpen(found_some), door) => {
                 let handshakes = door.and_then(Door::handshakes);

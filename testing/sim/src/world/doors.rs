@@ -132,7 +132,12 @@ impl World {
     ) -> Result<Option<DoorEvent>, Violation> {
         let live = self.live_at(host, key.0);
         let (event, batch) = match action {
-            DoorAction::Divert => return Ok(Some(DoorEvent::Diverted { connections: live.len() })),
+            DoorAction::Divert => {
+                return Ok(Some(DoorEvent::Diverted {
+                    connections: live.len(),
+                    players: live.len(),
+                }));
+            }
             DoorAction::Pick(_) => {
                 let batch = live[..self.rng.usize(..=2).min(live.len())].to_vec();
                 batch.iter().for_each(|&id| self.socket(id).stage = Stage::Held);
