@@ -47,6 +47,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [Two hundred nodes](two-hundred-nodes.md): what gave out on one machine.
 - [A thousand nodes](thousand-nodes.md): what grows with the cluster, simulated.
 - [The lab](lab.md): how real clusters are checked and cleaned up.
+- [The lab across machines](lab-across-machines.md): how parts keep in step and on one clock, and a rehearsal.
 - [One harness](one-harness.md): why all tests of real clusters share a launcher, a raw client and a checker.
 - [The audit](audit.md): a judge that shares no code with the rest.
 - [Separate machines](separate-machines.md): power loss, skewed clocks, growth and a roll, on real networks.

@@ -28,6 +28,12 @@ neighbours, and etcd, took 8.3 s to start; switching one off took 52 ms (both on
 - A node that restarts itself from its watchdog's thread loses the signal that ties it to the lab, so the shell also
   kills the nodes' process group.
 - The generators ran at the nodes' priority, and on an overloaded machine sent seconds late.
+- `turn_us` first spun on the wall clock. A thread that waited for a core then finished its turn for free, so more threads than
+  cores would have looked like a gain. Now it spins on the thread's own CPU time.
+
+**The S3 server.** SeaweedFS 4.48 with its defaults served its first object 8.5 s after its start, and 17 s after a restart, because its
+master holds an election with itself. With `-master.peers=none` that took 2.6 s and 2.3 s (single runs on a busy machine). Its parts also talk
+through Unix sockets in `/tmp` that are named after their ports, which network namespaces don't keep apart. So each cluster reserves ports of its own.
 
 **What excuses a reconnect.** `cut_directory::sockets` failed once on a starved machine, and the test was at fault. The lab
 parked a frozen batch at 3.2 s, its own admin calls held the cut up until about 6 s, and two frozen clients gave up at 5.6

@@ -146,11 +146,12 @@ impl<'a> Service<'a> {
 
     /// Writes a node's configuration. All that it leaves out has its default.
     fn configure(&self, number: usize) -> Result<PathBuf> {
-        let Setup { layout, options, .. } = self.setup;
+        let Setup { layout, options, population, .. } = self.setup;
         let listen = |port| layout.node_address(number, port).to_string();
         let mut settings = toml! {
             name = (cluster::name(number))
             data_dir = (self.data().display().to_string())
+            cores = (population.workload.cluster.cores(1) as i64)
             tls = (options.plan.tls)
             credentials.dir = (layout.credentials.display().to_string())
             peers.listen = (listen(PEER_PORT))

@@ -183,5 +183,7 @@ pub(crate) fn generators_needed(population: &Population, share: Share) -> Result
         (events.sum::<f64>() / share.of as f64 / EVENTS_PER_GENERATOR).ceil() as usize;
     // Clients that resume or hand over have several sockets for a moment.
     let files = getrlimit(Resource::RLIMIT_NOFILE)?.0.min(20_000) as usize * 3 / 4;
-    Ok(for_traffic.clamp(1, cores.div_ceil(2)).max(seats.len().div_ceil(share.of * files)))
+    // A machine that runs all clients is taken to run the nodes too.
+    let cores = if share.of == 1 { cores.div_ceil(2) } else { cores };
+    Ok(for_traffic.clamp(1, cores).max(seats.len().div_ceil(share.of * files)))
 }

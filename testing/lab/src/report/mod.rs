@@ -32,7 +32,7 @@ const MB: f64 = 1e6;
 /// What a run was carried out on.
 pub(crate) struct Setting<'a> {
     pub(crate) plan: &'a Plan,
-    /// What each node was told that it may use.
+    /// What each node was told that it may use, unless the settings say otherwise.
     pub(crate) cores: usize,
     pub(crate) stores_in_memory: bool,
     pub(crate) moves_sockets: bool,
@@ -107,7 +107,12 @@ fn cluster_report(
         storage: if setting.stores_in_memory { "memory" } else { "disk" },
         snapshots: setting.plan.store,
         state_mb: population.state_bytes() as f64 / MB,
-        cores: setting.cores,
+        cores: setting
+            .plan
+            .settings
+            .get("cores")
+            .and_then(toml::Value::as_integer)
+            .map_or(setting.cores, |set| set as usize),
         clock_error_ms: setting.clock_error.map(|error| error.as_secs_f64() * 1e3),
         tls: setting.plan.tls,
         stream_move: if setting.moves_sockets { "socket" } else { "handover" },

@@ -143,6 +143,8 @@ fn plan_for(workload: &Workload, options: &Options) -> Result<Plan> {
         "a `snapshots` event needs the S3 server, so leave out --snapshots folder"
     );
     plan.settings.entry("cores").or_insert((workload.cluster.cores(nodes) as i64).into());
+    let cores = workload.cluster.cores(nodes) as i64;
+    plan.settings.entry("cores").or_insert(cores.into());
     plan.streams = workload.clients.iter().map(|block| block.count as usize).sum();
     if workload.events.iter().any(|event| event.action.hold_point().is_some()) {
         cluster::set(&mut plan.settings, "protocol.hold_points=true")?;
