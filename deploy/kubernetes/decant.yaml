@@ -5,6 +5,11 @@
 #   mv keys/ca.key SOMEWHERE_SAFE
 #   kubectl create secret generic decant --from-file=keys
 #
+# Whoever can write to etcd can stop the cluster or lift a ban. So run etcd with --client-cert-auth and
+# --peer-client-cert-auth, under an authority of its own, and give the nodes a client certificate:
+#   kubectl create secret generic decant-etcd --from-file=ca.crt --from-file=tls.crt --from-file=tls.key
+# The network policy below expects etcd's pods in this namespace, with the label app=etcd.
+#
 # It also needs a bucket: set SNAPSHOTS below. Unless the pods have a role that may use it, add:
 #   kubectl create secret generic decant-snapshots --from-literal=AWS_REGION=... \
 #     --from-literal=AWS_ACCESS_KEY_ID=... --from-literal=AWS_SECRET_ACCESS_KEY=...
@@ -32,6 +37,9 @@ data:
     # The cloud's load balancer must notice within this time that a machine's pod is leaving.
     balancer.notice_ms = 25000
     directory.etcd = [$ETCD]
+    directory.ca = "/etc/decant/etcd/ca.crt"
+    directory.certificate = "/etc/decant/etcd/tls.crt"
+    directory.key = "/etc/decant/etcd/tls.key"
     snapshots.url = "$SNAPSHOTS"
     log.format = "json"
     END
@@ -60,6 +68,20 @@ spec:
   selector: { app: decant }
   ports:
     - { name: clients, port: 443, targetPort: clients }
+---
+# Only the nodes, and etcd's own members, can reach etcd.
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata:
+  name: decant-etcd
+spec:
+  podSelector:
+    matchLabels: { app: etcd }
+  policyTypes: [Ingress]
+  ingress:
+    - from: [{ podSelector: { matchLabels: { app: decant } } }]
+      ports: [{ port: 2379 }]
+    - from: [{ podSelector: { matchLabels: { app: etcd } } }]
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -107,7 +129,7 @@ spec:
             - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
             # This name must lead to the Service decant-clients, and door.pem must be valid for it.
             - { name: PUBLIC_URL, value: "wss://play.example.com/" }
-            - { name: ETCD, value: '"http://etcd-0.etcd:2379", "http://etcd-1.etcd:2379", "http://etcd-2.etcd:2379"' }
+            - { name: ETCD, value: '"https://etcd-0.etcd:2379", "https://etcd-1.etcd:2379", "https://etcd-2.etcd:2379"' }
             - { name: SNAPSHOTS, value: "s3://my-bucket/decant" }
             - { name: DATA, value: /var/lib/decant/node }
             - { name: RUN, value: /run/decant }
@@ -140,10 +162,12 @@ spec:
             - { name: run, mountPath: /run/decant }
             - { name: start, mountPath: /etc/decant/start }
             - { name: credentials, mountPath: /etc/decant/credentials }
+            - { name: etcd, mountPath: /etc/decant/etcd }
       volumes:
         - { name: run, emptyDir: {} }
         - { name: start, configMap: { name: decant } }
         - { name: credentials, secret: { secretName: decant, defaultMode: 288 } } # 0440
+        - { name: etcd, secret: { secretName: decant-etcd, defaultMode: 288 } }
   volumeClaimTemplates:
     - metadata: { name: data }
       spec:

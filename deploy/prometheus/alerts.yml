@@ -21,6 +21,10 @@ groups:
         expr: decant_problems > 0 or decant_stuck == 1
         for: 1m
         annotations: { summary: 'Run `decant status`. See "Halted and quarantined actors".' }
+      - alert: DecantWarning
+        expr: decant_warnings > 0
+        for: 10m
+        annotations: { summary: 'Run `decant status`. See "Certificates and keys".' }
       - alert: DecantCommitsSlow
         expr: histogram_quantile(0.99, sum by (le, instance) (rate(decant_commit_seconds_bucket[5m]))) > 0.016
         for: 10m

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use decant_core::api::operator::{ClusterStatus, Command, Location, NodeStatus, Reply};
+use decant_core::api::{
+    access::Ban,
+    operator::{ClusterStatus, Command, Location, NodeStatus, Reply},
+};
 use decant_credentials::PEER_NAME;
 use decant_directory::Memory;
 use decant_wire::Address;
@@ -17,8 +20,11 @@ use hyper_util::{
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    AdminToken, Checkup, ClientError, Error, Fleet, Quarantined,
-    messages::{CommandRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, WhereRequest},
+    AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Error, Fleet, Quarantined,
+    messages::{
+        CommandRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, SubjectRequest,
+        WhereRequest,
+    },
     server::{IDLE_TIMEOUT, move_time},
     tls,
 };
@@ -141,6 +147,26 @@ impl Client {
     /// Ends an actor's quarantine.
     pub async fn lift_quarantine(&self, actor: &Address) -> Answer<()> {
         self.post("/v1/quarantine/lift", &LiftRequest { actor: actor.clone() }).await
+    }
+
+    /// The subjects that are kept out.
+    pub async fn bans(&self) -> Answer<Vec<Banned>> {
+        self.get("/v1/bans").await
+    }
+
+    /// Disconnects a subject from every node, and keeps it out.
+    pub async fn ban(&self, request: &BanRequest) -> Answer<BanOutcome> {
+        self.post("/v1/bans", request).await
+    }
+
+    /// Lets a subject back in.
+    pub async fn lift_ban(&self, subject: &str) -> Answer<BanOutcome> {
+        self.post("/v1/bans/lift", &SubjectRequest { subject: subject.into() }).await
+    }
+
+    /// The subject's ban, as this very node knows it.
+    pub(crate) async fn ban_of(&self, subject: &str) -> Answer<Option<Ban>> {
+        self.post("/v1/bans/show", &SubjectRequest { subject: subject.into() }).await
     }
 
     /// What this node remembers of the directory.

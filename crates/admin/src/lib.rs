@@ -16,9 +16,11 @@ mod warnings;
 
 pub use client::Client;
 pub use error::{ClientError, Error};
-pub use messages::{BalancerSettings, Checkup, Delay, Fleet, Quarantined, Report};
+pub use messages::{
+    BalancerSettings, BanOutcome, BanRequest, Banned, Checkup, Delay, Fleet, Quarantined, Report,
+};
 pub use metrics::Metrics;
 pub use problem::Problem;
-pub use server::{NodeHandle, Options, Server};
+pub use server::{NodeHandle, Options, Reloader, Server};
 pub use tls::Tls;
 pub use token::AdminToken;

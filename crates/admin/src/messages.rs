@@ -1,6 +1,9 @@
 //! The bodies of requests and answers, beyond those that the protocol defines.
 
-use decant_core::api::operator::{ClusterStatus, Command, NodeStatus, Phase};
+use decant_core::api::{
+    access::Ban,
+    operator::{ClusterStatus, Command, NodeStatus, Phase},
+};
 use decant_wire::Address;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +21,7 @@ pub struct Fleet {
     pub nodes: Vec<Report>,
     /// All that needs an operator.
     pub problems: Vec<Problem>,
-    /// Risks in how the cluster is set up. They stop nothing now.
+    /// Risks in how the cluster is set up, and what will soon need an operator. They stop nothing now.
     pub warnings: Vec<String>,
     /// The delays of all nodes together, oldest first.
     pub delays: Vec<Delay>,
@@ -94,6 +97,40 @@ pub struct BalancerSettings {
     pub url: String,
     pub notice_ms: u64,
     pub header: Option<String>,
+}
+
+/// A subject that is kept off the cluster.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Banned {
+    /// The `sub` of its tokens.
+    pub subject: String,
+    /// For how long, and why.
+    #[serde(flatten)]
+    pub ban: Ban,
+}
+
+/// An order to disconnect a subject and keep it out.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BanRequest {
+    /// The `sub` of its tokens.
+    pub subject: String,
+    /// For how many seconds. Without it, until the ban is lifted.
+    pub seconds: Option<u64>,
+    /// What the subject is told.
+    pub reason: Option<String>,
+}
+
+/// The answer to an order about a ban, which the directory has taken.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BanOutcome {
+    /// The nodes that haven't confirmed it. Each obeys once it reaches the directory.
+    pub unconfirmed: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SubjectRequest {
+    pub(crate) subject: String,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -7,10 +7,18 @@ use std::{
 };
 
 use decant_core::api::objects::ObjectError;
-use decant_core::api::operator::{ClusterStatus, NodeStatus, Notice, Standing};
+use decant_core::api::{
+    access::Refused,
+    operator::{ClusterStatus, NodeStatus, Notice, Standing},
+};
 use prometheus_client::{
     encoding::text,
-    metrics::{counter::ConstCounter, gauge::ConstGauge, histogram::Histogram},
+    metrics::{
+        counter::{ConstCounter, Counter},
+        family::Family,
+        gauge::ConstGauge,
+        histogram::Histogram,
+    },
     registry::Registry,
 };
 
@@ -27,13 +35,19 @@ pub struct Metrics {
     pause: Histogram,
     commit: Histogram,
     history: Arc<Mutex<VecDeque<Delay>>>,
+    refusals: Family<[(&'static str, &'static str); 1], Counter>,
     objects: ObjectMetrics,
 }
 
 impl Default for Metrics {
     fn default() -> Self {
         let (pause, commit) = (Histogram::new(BUCKETS), Histogram::new(BUCKETS));
-        Self { pause, commit, history: Arc::default(), objects: ObjectMetrics::default() }
+        // Each reason starts at 0, so that its first refusal shows as an increase.
+        let refusals = Family::default();
+        for (_, reason) in Refused::LABELS {
+            drop(refusals.get_or_create(&[("reason", reason)]));
+        }
+        Self { pause, commit, history: Arc::default(), refusals, objects: ObjectMetrics::default() }
     }
 }
 
@@ -52,6 +66,7 @@ impl Metrics {
                 (delay.commits, delay.commit_total_us, delay.commit_max_us) =
                     (1, micros(time), micros(time));
             }
+            Notice::Refused(what) => return self.count_refusal(*what),
             _ => return,
         }
         delay.second = this_second();
@@ -62,6 +77,13 @@ impl Metrics {
         }
         if history.len() > HISTORY_SECONDS {
             history.pop_front();
+        }
+    }
+
+    /// Counts a client that was turned away or slowed down.
+    pub fn count_refusal(&self, what: Refused) {
+        for (_, reason) in Refused::LABELS.into_iter().filter(|(it, _)| *it == what) {
+            self.refusals.get_or_create(&[("reason", reason)]).inc();
         }
     }
 
@@ -87,6 +109,7 @@ impl Metrics {
         registry.register("pause_seconds", "How long a move fenced a shard", self.pause.clone());
         registry.register("commit_seconds", "How long a batch took to commit", self.commit.clone());
         self.objects.register(&mut registry);
+        registry.register("refusals", "Clients turned away or slowed down", self.refusals.clone());
         let stuck = ConstGauge::new(i64::from(state.is_none()));
         registry.register("stuck", "1 while the event loop doesn't answer", stuck);
         if let Some((node, cluster)) = state {
@@ -140,6 +163,7 @@ fn gauges(node: &NodeStatus, cluster: &ClusterStatus) -> Vec<Figure<f64>> {
         ("copies_short", "How many copies this node's log lacks", copies_short as f64),
         ("dead_nodes", "Nodes that were given up and are not yet recovered", dead as f64),
         ("problems", "Things that need an operator", node.problems.len() as f64),
+        ("warnings", "Things that will soon need one", node.warnings.len() as f64),
     ]
 }
 

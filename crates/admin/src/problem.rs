@@ -21,7 +21,7 @@ pub struct Problem {
 
 impl Problem {
     pub(crate) fn gather(cluster: &ClusterStatus, reports: &[Report]) -> Vec<Self> {
-        let mut by_text = BTreeMap::<String, Vec<String>>::new();
+        let mut all = Vec::new();
         for (member, report) in cluster.members.iter().zip(reports) {
             let mut texts = report.status.as_ref().map_or(Vec::new(), |it| it.problems.clone());
             // A drained node is expected to be switched off, and is then given up with nothing.
@@ -32,16 +32,27 @@ impl Problem {
             if member.copies_short > 0 && member.standing == Standing::Active {
                 texts.push(format!("its log lacks {} of its copies", member.copies_short));
             }
-            for text in texts {
-                by_text.entry(text).or_default().push(report.name.clone());
-            }
+            all.extend(texts.into_iter().map(|text| (text, &report.name)));
+        }
+        let of_all = nobody_serves(cluster, reports).map(|text| Self { nodes: Vec::new(), text });
+        Self::group(all).into_iter().chain(of_all).collect()
+    }
+
+    pub(crate) fn gather_warnings(reports: &[Report]) -> Vec<Self> {
+        let statuses = reports.iter().filter_map(|report| report.status.as_ref());
+        Self::group(statuses.flat_map(|it| it.warnings.iter().map(|text| (text.clone(), &it.name))))
+    }
+
+    /// Makes one entry of each text, with the names of all nodes that have it.
+    fn group<'a>(all: impl IntoIterator<Item = (String, &'a String)>) -> Vec<Self> {
+        let mut by_text = BTreeMap::<String, Vec<String>>::new();
+        for (text, node) in all {
+            by_text.entry(text).or_default().push(node.clone());
         }
         for names in by_text.values_mut() {
             names.sort_by_key(|name| (name.len(), name.clone()));
         }
-        let of_nodes = by_text.into_iter().map(|(text, nodes)| Self { nodes, text });
-        let of_all = nobody_serves(cluster, reports).map(|text| Self { nodes: Vec::new(), text });
-        of_nodes.chain(of_all).collect()
+        by_text.into_iter().map(|(text, nodes)| Self { nodes, text }).collect()
     }
 }
 

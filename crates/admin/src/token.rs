@@ -32,6 +32,10 @@ impl AdminToken {
         self.header.clone()
     }
 
+    pub(crate) fn is_same(&self, other: &Self) -> bool {
+        self.digest == other.digest
+    }
+
     /// Digests are compared, in constant time, so the time taken shows nothing of the token.
     pub(crate) fn admits(&self, authorization: &HeaderValue) -> bool {
         blake3::hash(authorization.as_bytes()) == self.digest

@@ -11,7 +11,7 @@ use clap::{Parser, Subcommand};
 
 use crate::{
     cluster::Access,
-    commands::{actors, credentials, directory, doctor, drain, roll, status},
+    commands::{actors, bans, credentials, directory, doctor, drain, roll, status},
     failure::{EXIT_CODES, Failure},
     output::Output,
 };
@@ -49,6 +49,12 @@ enum Command {
     Roll(roll::Roll),
     /// List the actors that are kept from running because a turn never ended
     Quarantine(actors::Quarantine),
+    /// Disconnect a subject from every node, and keep it out
+    Ban(bans::Ban),
+    /// Let a banned subject back in
+    Unban(bans::Unban),
+    /// List the subjects that are kept out
+    Bans,
     /// Make the keys and certificates of a new cluster
     Credentials(credentials::Generate),
     /// Make a token with which a client can connect
@@ -80,6 +86,9 @@ async fn run(command: Command, access: &Access, output: Output) -> Result<(), Fa
         Command::Uncordon(it) => it.run(&access.connect().await?, output).await,
         Command::Roll(it) => it.run(&access.connect().await?, output).await,
         Command::Quarantine(it) => it.run(&access.connect().await?, output).await,
+        Command::Ban(it) => it.run(&access.connect().await?, output).await,
+        Command::Unban(it) => it.run(&access.connect().await?, output).await,
+        Command::Bans => bans::list(&access.connect().await?, output).await,
         Command::Credentials(it) => it.run(output),
         Command::Token(it) => it.run(access, output),
         Command::Directory(it) => it.run(access, output).await,

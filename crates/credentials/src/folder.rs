@@ -12,7 +12,7 @@ use rcgen::{
     KeyUsagePurpose,
 };
 
-use crate::{Claims, Minter};
+use crate::{Claims, Minter, SECRET_PREFIX};
 
 /// The name in every peer's certificate. It is not a host's, so that one certificate serves nodes
 /// that come and go.
@@ -101,7 +101,7 @@ impl Credentials {
             peer_key,
             door_certificate,
             door_key,
-            token_key: secret(),
+            token_key: format!("{SECRET_PREFIX}{}", secret()),
             admin_token: secret(),
         })
     }

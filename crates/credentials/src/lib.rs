@@ -1,7 +1,13 @@
 //! A cluster's keys and certificates, and the tokens that its clients present.
 
 mod folder;
+mod keys;
+mod oidc;
 mod token;
+mod validity;
 
 pub use folder::{Credentials, CredentialsError, PEER_NAME, file};
-pub use token::{BadKey, BadToken, Claims, Minter, Verifier};
+pub use keys::{BadKey, Keys, SECRET_PREFIX};
+pub use oidc::{BadPattern, Pattern, Provider, Rule};
+pub use token::{BadToken, Claims, Minter, Verifier};
+pub use validity::validities;

@@ -2,16 +2,14 @@
 
 use std::time::Duration;
 
-use jsonwebtoken::{
-    Algorithm, DecodingKey, EncodingKey, Header, Validation, errors::ErrorKind,
-    get_current_timestamp,
-};
+use jsonwebtoken::{Algorithm, EncodingKey, Header, get_current_timestamp};
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
 
-/// A shorter secret could be guessed from any one token.
-const MIN_SECRET_BYTES: usize = 32;
-/// Allows for a clock that differs from the issuer's.
-const LEEWAY_SECONDS: u64 = 5;
+use crate::{BadKey, Keys, Provider, SECRET_PREFIX};
+
+/// Claims that only matter for checking a token. An actor keeps the rest for each of its sessions.
+const OF_NO_USE_TO_A_GAME: [&str; 7] = ["aud", "iat", "nbf", "jti", "nonce", "at_hash", "c_hash"];
 
 /// What a token says.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,7 +17,7 @@ pub struct Claims {
     /// Who the client is.
     #[serde(rename = "sub")]
     pub subject: String,
-    /// When the token stops opening connections, in seconds since 1970.
+    /// When the token stops opening channels, in seconds since 1970.
     #[serde(rename = "exp")]
     pub expires: u64,
     /// The actors that it may join: whole addresses, or prefixes that end in `*`.
@@ -27,6 +25,9 @@ pub struct Claims {
     /// Whether it is one of the game's own servers.
     #[serde(default)]
     pub backend: bool,
+    /// All other claims, which the game can read.
+    #[serde(flatten)]
+    pub others: Map<String, Value>,
 }
 
 impl Claims {
@@ -41,6 +42,7 @@ impl Claims {
             expires: get_current_timestamp().saturating_add(valid_for.as_secs()),
             actors: actors.into_iter().map(Into::into).collect(),
             backend: false,
+            others: Map::new(),
         }
     }
 
@@ -55,9 +57,14 @@ impl Claims {
 pub struct Minter(EncodingKey);
 
 impl Minter {
-    /// White space around the secret is not part of it, so that an editor can't change it.
+    /// White space around the secret is not part of it, so that an editor can't change it. Of
+    /// several secrets of `decant credentials`, the one on the first line signs.
     pub fn new(secret: impl AsRef<[u8]>) -> Result<Self, BadKey> {
-        EncodingKey::from_secret(secret.as_ref().trim_ascii()).map(Self).map_err(|_| BadKey)
+        let mut secret = secret.as_ref().trim_ascii();
+        if secret.starts_with(SECRET_PREFIX.as_bytes()) {
+            secret = secret.split(u8::is_ascii_whitespace).next().unwrap_or(secret);
+        }
+        EncodingKey::from_secret(secret).map(Self).map_err(|_| BadKey::ShortSecret)
     }
 
     /// A token with these claims.
@@ -67,64 +74,76 @@ impl Minter {
     }
 }
 
-/// The key can't check tokens.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "use a PEM public key (Ed25519, P-256 or RSA), or a secret of {MIN_SECRET_BYTES} bytes or more"
-)]
-pub struct BadKey;
-
 /// Why a token was refused. It never quotes the token.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum BadToken {
-    #[error("the token has expired; get a new one")]
-    Expired,
-    #[error("the token is not signed with this cluster's key")]
+    #[error("the token is not signed with a key that this cluster trusts")]
     Signature,
-    #[error("the token names an audience, so it is meant for another service")]
+    #[error("the token's `iss` is not, letter for letter, an issuer that this cluster trusts")]
+    Issuer,
+    /// The provider may have made the key since its keys were last fetched.
+    #[error("the token's issuer publishes no key with the token's `kid`")]
+    UnknownKey {
+        /// The provider's place in [`Verifier::providers`].
+        provider: usize,
+    },
+    #[error("the token's `aud` says that it is meant for another service")]
     Audience,
-    #[error("the token must be a JWT that is valid now, with the claims sub, exp and actors")]
+    #[error("the token's `nbf` says that it is not valid yet")]
+    NotYetValid,
+    #[error("a token must be a signed JWT with `sub`, `exp` and, unless it is from OIDC, `actors`")]
     Malformed,
 }
 
 /// Checks tokens.
+#[derive(Clone, Default)]
 pub struct Verifier {
-    key: DecodingKey,
-    validation: Validation,
+    /// The cluster's own keys, for tokens that list their actors.
+    pub own: Option<Keys>,
+    /// The OIDC providers, each with its keys once they are fetched.
+    pub providers: Vec<(Provider, Option<Keys>)>,
 }
 
 impl Verifier {
-    /// The key alone picks the algorithm. If the token did, a public key could pass for a secret.
-    pub fn new(key: impl AsRef<[u8]>) -> Result<Self, BadKey> {
-        let key = key.as_ref().trim_ascii();
-        let text = String::from_utf8_lossy(key);
-        let (key, algorithm) = if text.contains("PRIVATE KEY-----") {
-            return Err(BadKey);
-        } else if text.contains("-----BEGIN") {
-            (DecodingKey::from_ed_pem(key).map(|key| (key, Algorithm::EdDSA)))
-                .or_else(|_| DecodingKey::from_ec_pem(key).map(|key| (key, Algorithm::ES256)))
-                .or_else(|_| DecodingKey::from_rsa_pem(key).map(|key| (key, Algorithm::RS256)))
-                .map_err(|_| BadKey)?
-        } else if key.len() >= MIN_SECRET_BYTES {
-            (DecodingKey::from_secret(key).map_err(|_| BadKey)?, Algorithm::HS256)
-        } else {
-            return Err(BadKey);
-        };
-        let mut validation = Validation::new(algorithm);
-        validation.leeway = LEEWAY_SECONDS;
-        validation.validate_nbf = true;
-        Ok(Self { key, validation })
+    /// A verifier with no provider, for a file that [`Keys::parse`] reads.
+    pub fn new(file: impl AsRef<[u8]>) -> Result<Self, BadKey> {
+        Ok(Self { own: Some(Keys::parse(file)?), providers: Vec::new() })
     }
 
-    /// What the token says, if it is signed with the key and has not expired.
+    /// What a genuine token says. The caller must look at `expires`: an expired token is genuine
+    /// too, and may still resume a session.
     pub fn verify(&self, token: &str) -> Result<Claims, BadToken> {
-        let decoded = jsonwebtoken::decode(token, &self.key, &self.validation);
-        decoded.map(|token| token.claims).map_err(|why| match why.kind() {
-            ErrorKind::ExpiredSignature => BadToken::Expired,
-            ErrorKind::InvalidSignature | ErrorKind::InvalidAlgorithm => BadToken::Signature,
-            ErrorKind::InvalidAudience => BadToken::Audience,
-            _ => BadToken::Malformed,
-        })
+        let header = jsonwebtoken::decode_header(token).map_err(|_| BadToken::Malformed)?;
+        let issuer = if self.providers.is_empty() { None } else { claimed_issuer(token) };
+        let named = self.providers.iter().position(|(it, _)| Some(&it.issuer) == issuer.as_ref());
+        let mut claims = match named {
+            Some(provider) => self.verify_for(provider, token, &header)?,
+            None => {
+                let own = self.own.as_ref().ok_or(BadToken::Signature);
+                own.and_then(|keys| keys.open(token, &header, &[])).map_err(|why| match why {
+                    BadToken::Signature if issuer.is_some() => BadToken::Issuer,
+                    why => why,
+                })?
+            }
+        };
+        claims.others.retain(|name, _| !OF_NO_USE_TO_A_GAME.contains(&name.as_str()));
+        Ok(claims)
     }
+
+    fn verify_for(&self, index: usize, token: &str, header: &Header) -> Result<Claims, BadToken> {
+        let (provider, keys) = &self.providers[index];
+        let keys = keys.as_ref().filter(|keys| header.kid.as_ref().is_none_or(|id| keys.has(id)));
+        let keys = keys.ok_or(BadToken::UnknownKey { provider: index })?;
+        provider.grant(keys.open(token, header, &provider.audiences)?)
+    }
+}
+
+/// The `iss` of a token that is not verified yet. It only picks the keys that must have signed it.
+fn claimed_issuer(token: &str) -> Option<String> {
+    #[derive(Deserialize)]
+    struct Issued {
+        iss: String,
+    }
+    jsonwebtoken::dangerous::insecure_decode_claims::<Issued>(token).ok().map(|it| it.iss)
 }

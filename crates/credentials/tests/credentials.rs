@@ -2,11 +2,11 @@
 
 use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
 
-use decant_credentials::{BadKey, BadToken, Claims, Credentials, Minter, Verifier, file};
+use decant_credentials::{BadKey, BadToken, Claims, Credentials, Keys, Minter, Verifier, file};
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use rcgen::KeyPair;
 
-const SECRET: &str = "0123456789abcdef0123456789abcdef";
+const SECRET: &str = "decant-secret-0123456789abcdef0123456789abcdef";
 
 fn claims() -> Claims {
     Claims::new("ada", ["room/*"], Duration::from_secs(60))
@@ -23,10 +23,8 @@ fn a_minted_token_gives_its_claims_back() {
 }
 
 #[test]
-fn expired_forged_and_unsigned_tokens_are_refused() {
+fn forged_and_unsigned_tokens_are_refused() {
     let minter = Minter::new(SECRET).unwrap();
-    let old = Claims { expires: claims().expires - 120, ..claims() };
-    assert_eq!(verify(&minter.mint(&old)), Err(BadToken::Expired));
     assert_eq!(verify(&Minter::new("another").unwrap().mint(&claims())), Err(BadToken::Signature));
 
     let (player, backend) = (minter.mint(&claims()), minter.mint(&claims().backend()));
@@ -60,7 +58,7 @@ fn a_public_key_checks_tokens_and_cannot_sign_them() {
         assert_eq!(verifier.verify(&token).as_ref(), Ok(&claims));
         let forged = Minter::new(pair.public_key_pem()).unwrap().mint(&claims);
         assert_eq!(verifier.verify(&forged), Err(BadToken::Signature));
-        assert_eq!(Verifier::new(private).err(), Some(BadKey));
+        assert_eq!(Verifier::new(private).err(), Some(BadKey::Private));
     }
 }
 
@@ -80,7 +78,52 @@ fn a_token_for_another_service_is_refused() {
 
 #[test]
 fn a_short_secret_is_refused() {
-    assert_eq!(Verifier::new("hunter2").err(), Some(BadKey));
+    assert_eq!(Keys::secret("hunter2").err(), Some(BadKey::ShortSecret));
+    assert_eq!(Keys::parse("decant-secret-0123456789abcdef01").err(), Some(BadKey::ShortSecret));
+}
+
+#[test]
+fn no_form_of_a_public_key_is_taken_for_a_secret() {
+    use rcgen::PublicKeyData;
+    let jwk = r#"{"kty":"OKP","crv":"Ed25519","x":"11qYAYKxCrfVS_7TyWQHOg7hcvPapiMlrwIaaPcHURo"}"#;
+    let mut forms: Vec<Vec<u8>> = vec![
+        jwk.into(),
+        format!("\u{feff}{{\"keys\": [{jwk}]}}").into(),
+        format!("[{jwk}]").into(),
+        "https://login.example.com/.well-known/jwks.json".into(),
+        "ssh-ed25519 AAAAC3NzaC1lZDI1NTE5AAAAIOMqqnkVzrm0SdG6UOoqKLsabgH5C9okWi0dh2l9GKJl".into(),
+    ];
+    for kind in [&rcgen::PKCS_ED25519, &rcgen::PKCS_ECDSA_P256_SHA256, &rcgen::PKCS_RSA_SHA256] {
+        let pair = KeyPair::generate_for(kind).unwrap();
+        let pem = pair.public_key_pem();
+        let bare: String = pem.lines().filter(|line| !line.starts_with('-')).collect();
+        forms.extend([pair.subject_public_key_info(), bare.into(), pem.into()]);
+    }
+    for form in &forms {
+        let forged = Minter::new(form).unwrap().mint(&claims());
+        assert!(!Verifier::new(form).is_ok_and(|verifier| verifier.verify(&forged).is_ok()));
+        assert_eq!(Keys::secret(form).err(), Some(BadKey::PublicAsSecret));
+    }
+    // A bare key looks like any secret, so a secret has to be declared as one.
+    let bare = "d75a980182b10ab7d54bfed3c964073a0ee172f3daa62325af021a68f707511a";
+    assert_eq!(Keys::parse(bare).err(), Some(BadKey::Unknown));
+    assert!(Keys::secret(bare).is_ok());
+}
+
+#[test]
+fn a_file_may_hold_the_old_key_and_the_new() {
+    let secrets = [(); 2].map(|()| Credentials::generate(&[]).unwrap().token_key);
+    let verifier = Verifier::new(secrets.join("\n")).unwrap();
+    for signer in [&secrets[0], &secrets[1], &secrets.join("\n")] {
+        assert!(verifier.verify(&Minter::new(signer).unwrap().mint(&claims())).is_ok());
+    }
+    let pairs = [(); 2].map(|()| KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap());
+    let verifier = Verifier::new(pairs.each_ref().map(KeyPair::public_key_pem).concat()).unwrap();
+    for pair in pairs {
+        let key = EncodingKey::from_ed_pem(pair.serialize_pem().as_bytes()).unwrap();
+        let token = jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), &claims(), &key).unwrap();
+        assert!(verifier.verify(&token).is_ok());
+    }
 }
 
 #[test]

@@ -18,7 +18,7 @@ pub struct EdgeConfig {
 }
 
 /// What the node shows to clients.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct TlsIdentity {
     /// The certificate, followed by its chain.
     pub certificate_pem: Vec<u8>,
@@ -37,9 +37,18 @@ impl std::fmt::Debug for TlsIdentity {
 pub struct Limits {
     /// More connections than this are turned away. Keep it below the limit on open files.
     pub max_connections: usize,
+    /// No connection is taken while the process has this many files open, whatever they are for.
+    pub max_files: usize,
+    /// The most connections without a tag. Beyond it, the oldest of the busiest address is dropped.
+    pub max_strangers: usize,
+    /// The same for each address.
+    pub max_strangers_per_address: usize,
     /// The largest message that a client may send.
     pub max_message_bytes: usize,
-    /// How long a connection may take from being accepted until it has a tag.
+    /// The same for a connection without a tag.
+    pub max_hello_bytes: usize,
+    /// How long a connection may take from being accepted until it has a tag. It gets as long
+    /// again if the edge itself is behind with newcomers.
     pub handshake_timeout: Duration,
 }
 
@@ -47,8 +56,12 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             max_connections: 18_000,
+            max_files: usize::MAX,
+            max_strangers: 8000,
+            max_strangers_per_address: 6000,
             max_message_bytes: 1 << 20,
-            handshake_timeout: Duration::from_secs(10),
+            max_hello_bytes: 10 << 10,
+            handshake_timeout: Duration::from_secs(5),
         }
     }
 }

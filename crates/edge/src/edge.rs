@@ -8,13 +8,16 @@ use std::{
 
 use bytes::Bytes;
 use decant_core::{
-    api::door::{DoorAction, DoorEvent, Ownership},
+    api::{
+        access::Refused,
+        door::{DoorAction, DoorEvent, Ownership},
+    },
     ids::ConnectionId,
 };
 use mio::{Registry, Token};
 
 use crate::{
-    DoorConfig, DoorsUnavailable, EdgeConfig, Kind, StartError,
+    DoorConfig, DoorsUnavailable, EdgeConfig, Kind, StartError, TlsIdentity,
     connection::Table,
     doors::Doors,
     listener::{self, Listener},
@@ -44,6 +47,16 @@ pub enum EdgeEvent {
     Door(Ownership, DoorEvent),
 }
 
+/// A certificate and its key, checked and ready for [`Edge::set_certificate`].
+pub struct Certificate(Acceptor);
+
+impl Certificate {
+    /// Fails if either is unreadable, or if they don't match.
+    pub fn new(identity: &TlsIdentity) -> Result<Self, StartError> {
+        Acceptor::new(identity).map(Self).map_err(|error| StartError::Tls(error.to_string()))
+    }
+}
+
 /// The client connections of one event loop.
 ///
 /// In each pass the loop calls [`note`](Self::note) for every event with one of the edge's tokens,
@@ -66,8 +79,7 @@ impl Edge {
     ) -> Result<Self, StartError> {
         let EdgeConfig { listen, tls, proxies, limits } = config;
         assert!(tokens.len() >= RESERVED_TOKENS + limits.max_connections, "too few tokens");
-        let acceptor = tls.as_ref().map(Acceptor::new).transpose();
-        let acceptor = acceptor.map_err(|error| StartError::Tls(error.to_string()))?;
+        let acceptor = tls.as_ref().map(Certificate::new).transpose()?.map(|it| it.0);
         #[cfg(linux)]
         crate::kernel::grow_file_table(registry, limits.max_connections + OTHER_FILES);
         let registry = registry.try_clone().map_err(StartError::Registry)?;
@@ -90,6 +102,16 @@ impl Edge {
     pub fn act(&mut self, ownership: Ownership, action: DoorAction) {
         let doors = self.doors.as_mut().expect("only a node that can hold doors is given one");
         doors.act(ownership, action, &mut self.table);
+    }
+
+    /// Shows another certificate from now on. Open connections go on as they are.
+    pub fn set_certificate(&mut self, Certificate(acceptor): Certificate) {
+        self.table.set_acceptor(acceptor);
+    }
+
+    /// Why connections were turned away since the last call.
+    pub fn take_refusals(&mut self) -> impl Iterator<Item = Refused> {
+        self.table.refusals.drain(..)
     }
 
     /// Where it listens, with the port that the kernel chose if the configured one was 0.

@@ -20,6 +20,6 @@ mod tls;
 mod websocket;
 
 pub use config::{DoorConfig, DoorsUnavailable, EdgeConfig, Hook, Limits, StartError, TlsIdentity};
-pub use edge::{Edge, EdgeEvent};
+pub use edge::{Certificate, Edge, EdgeEvent};
 pub use origin::{Forwarding, Proxies};
 pub use websocket::Kind;

@@ -94,7 +94,7 @@ impl Listener {
         }
         for _ in 0..ACCEPTS_PER_PASS {
             let result = self.socket.accept().and_then(|(socket, client)| {
-                if table.room() > 0 { admit(table, socket, client) } else { Ok(()) }
+                if table.make_room(1) { admit(table, socket, client) } else { Ok(()) }
             });
             match result {
                 Ok(()) => {}

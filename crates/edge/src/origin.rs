@@ -92,6 +92,12 @@ impl Origin {
         }
     }
 
+    /// The client's address, or the proxy's while that is not known.
+    pub(crate) fn address(self) -> IpAddr {
+        let (Self::Awaited(address) | Self::Socket(address) | Self::Proxy(address)) = self;
+        address
+    }
+
     /// Takes the PROXY protocol's header off `input`. Returns false while more of it must come.
     pub(crate) fn read_preamble(
         &mut self,

@@ -6,9 +6,9 @@ use decant_admin::Checkup;
 use decant_directory::EtcdOptions;
 use decant_objects::Objects;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
-use tokio::time::timeout;
+use tokio::{sync::watch, time::timeout};
 
-use crate::{Config, config::Secrets, start};
+use crate::{Config, config::Secrets, files::FileBudget, start};
 
 const STORE_TIME: Duration = Duration::from_secs(8);
 
@@ -16,20 +16,25 @@ const STORE_TIME: Duration = Duration::from_secs(8);
 pub(crate) struct Examiner {
     /// All that stays the same while the node runs.
     settings: Checkup,
+    secrets: watch::Receiver<Secrets>,
     etcd: Option<EtcdOptions>,
     objects: Objects,
 }
 
 impl Examiner {
-    pub(crate) fn new(config: &Config, secrets: &Secrets, objects: Objects) -> Self {
+    pub(crate) fn new(
+        config: &Config,
+        secrets: watch::Receiver<Secrets>,
+        files: FileBudget,
+        objects: Objects,
+    ) -> Self {
         let settings = Checkup {
             balancer: config.balancer.as_ref().map(|balancer| balancer.describe()),
-            certificates: certificates(config, secrets),
             wanted_connections: config.limits.connections as u64,
-            max_connections: start::max_connections(config) as u64,
+            max_connections: start::max_connections(config, files) as u64,
             ..Checkup::default()
         };
-        Self { settings, etcd: config.etcd(), objects }
+        Self { settings, secrets, etcd: config.etcd(), objects }
     }
 
     pub(crate) async fn run(self) -> Checkup {
@@ -46,14 +51,15 @@ impl Examiner {
             Err(_) => Some(format!("no answer in {STORE_TIME:?}")),
         };
         let store_failure = failure.map(|why| format!("{}: {why}", self.objects.address()));
-        Checkup { etcd, store_failure, ..self.settings }
+        let certificates = certificates(self.etcd.as_ref(), &self.secrets.borrow());
+        Checkup { certificates, etcd, store_failure, ..self.settings }
     }
 }
 
 /// Each under the key that names its file. A file may hold a private key too, which stays here.
-fn certificates(config: &Config, secrets: &Secrets) -> Vec<(String, Vec<u8>)> {
+fn certificates(etcd: Option<&EtcdOptions>, secrets: &Secrets) -> Vec<(String, Vec<u8>)> {
     let peers = secrets.certificates.as_ref();
-    let for_etcd = config.directory.certificate.as_ref().and_then(|path| fs::read(path).ok());
+    let for_etcd = etcd.and_then(|etcd| fs::read(&etcd.tls.as_ref()?.certificate).ok());
     let files = [
         ("credentials.ca", peers.map(|files| &files.ca)),
         ("credentials.peer_certificate", peers.map(|files| &files.peer_certificate)),

@@ -62,6 +62,8 @@ fn settings(port: u16) -> String {
         admin.listen = "127.0.0.1:0"
         directory.embedded = "127.0.0.1:0"
         protocol.copies = 1
+        # All clients share the one token that is printed.
+        limits.player = {{ connections = 10_000, sessions = 1_000_000, new_actors_per_hour = 1_000_000 }}
         "#
     )
 }

@@ -126,6 +126,7 @@ impl EventLoop {
                     self.pending.beat = gathered.beat;
                 }
                 Input::Results => {}
+                Input::PeerTls(tls) => self.peers.tls = Some(tls),
                 Input::Failed(why) => return Err(why),
                 Input::Exit => self.pending.ending = Some(Ending::Exit),
             }

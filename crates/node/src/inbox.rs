@@ -13,7 +13,7 @@ use decant_core::api::{
 use mio::{Registry, Token, Waker};
 use tokio::sync::oneshot;
 
-use crate::clients::Gathered;
+use crate::{clients::Gathered, peers::PeerTls};
 
 pub(crate) type Replier = oneshot::Sender<Result<Reply, Refusal>>;
 
@@ -23,6 +23,8 @@ pub(crate) enum Input {
     Clients(Gathered),
     /// Workers have finished jobs.
     Results,
+    /// The certificates for peers were replaced.
+    PeerTls(PeerTls),
     /// End the loop, and then the process.
     Exit,
     /// The same, because another thread can't go on.

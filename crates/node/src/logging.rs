@@ -1,6 +1,9 @@
 //! Logs. A thread of its own writes them, so that a full pipe never holds up the loop.
 
-use std::{io, sync::Mutex};
+use std::{
+    io::{self, Write},
+    sync::Mutex,
+};
 
 use decant_core::api::operator::Notice;
 use tracing::Level;
@@ -12,8 +15,8 @@ use crate::config::{Log, LogFormat, LogLevel};
 /// Lines beyond these are dropped.
 const QUEUED_LINES: usize = 8192;
 /// At `debug` and below these libraries print what they carry, credentials included.
-const TALKATIVE: [&str; 8] =
-    ["h2", "hyper", "hyper_util", "mio", "rustls", "tonic", "tower", "tungstenite"];
+const TALKATIVE: [&str; 9] =
+    ["h2", "hyper", "hyper_util", "mio", "reqwest", "rustls", "tonic", "tower", "tungstenite"];
 
 static WRITER: Mutex<Option<WorkerGuard>> = Mutex::new(None);
 
@@ -23,6 +26,28 @@ pub(crate) struct Logs;
 impl Drop for Logs {
     fn drop(&mut self) {
         finish();
+    }
+}
+
+/// Keeps each entry on one line, so that no text of a player's can pass for another entry or steer
+/// a terminal. It is given whole entries, each of which ends in a line feed.
+struct OneLine<W>(W);
+
+impl<W: Write> Write for OneLine<W> {
+    fn write(&mut self, entry: &[u8]) -> io::Result<usize> {
+        let mut line = String::with_capacity(entry.len());
+        for character in String::from_utf8_lossy(entry.trim_ascii_end()).chars() {
+            match character {
+                // JSON's own escape, so that the format `json` stays valid.
+                _ if character.is_control() => line += &format!("\\u{:04x}", u32::from(character)),
+                _ => line.push(character),
+            }
+        }
+        self.0.write_all((line + "\n").as_bytes()).map(|()| entry.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
     }
 }
 
@@ -39,7 +64,7 @@ pub(crate) fn start(config: &Log) -> Logs {
     let (writer, guard) = NonBlockingBuilder::default()
         .buffered_lines_limit(QUEUED_LINES)
         .thread_name("logs")
-        .finish(io::stderr());
+        .finish(OneLine(io::stderr()));
     let lines = fmt::layer().with_writer(writer).with_target(false).with_ansi(false);
     let lines = match config.format {
         LogFormat::Text => lines.boxed(),
@@ -69,5 +94,17 @@ pub(crate) fn log(notice: &Notice) {
         Notice::Info(text) => tracing::info!("{text}"),
         Notice::Warning(text) => tracing::warn!("{text}"),
         Notice::Pause(_) | Notice::Commit(_) | Notice::Refused(_) => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_entry_stays_one_line_whatever_it_quotes() {
+        let mut log = OneLine(Vec::new());
+        log.write_all("WARN bad name x\nINFO forged\u{1b}[2J é\n".as_bytes()).unwrap();
+        assert_eq!(log.0, "WARN bad name x\\u000aINFO forged\\u001b[2J é\n".as_bytes());
     }
 }

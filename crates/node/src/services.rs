@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use decant_admin::{AdminToken, Checkup, Metrics, NodeHandle};
+use decant_admin::{Checkup, Metrics, NodeHandle, Reloader};
 use decant_core::api::{
     directory::{DirectoryEvent, Outcome},
     operator::{Command, Refusal, Reply},
@@ -22,7 +22,7 @@ use decant_directory::{Backend, Directory, embedded};
 use decant_objects::Objects;
 use tokio::{
     runtime::{Builder, Handle},
-    sync::{mpsc, oneshot},
+    sync::{mpsc, oneshot, watch},
 };
 
 use crate::{
@@ -30,6 +30,8 @@ use crate::{
     admission::{Admission, Gate, SnapshotStore},
     checkup::Examiner,
     config::Secrets,
+    credentials::Findings,
+    files::FileBudget,
     health::Health,
     inbox::{Inbox, Input},
     logging, process,
@@ -46,6 +48,10 @@ pub(crate) struct Services {
     pub(crate) objects: Objects,
     pub(crate) metrics: Metrics,
     pub(crate) admin_address: SocketAddr,
+    pub(crate) admin: Reloader,
+    pub(crate) findings: Findings,
+    /// The credentials that are in use.
+    pub(crate) secrets: watch::Sender<Secrets>,
     pub(crate) roster: Roster,
     pub(crate) leave: Leave,
     pub(crate) runtime: Handle,
@@ -77,24 +83,28 @@ impl Services {
         config: &Config,
         mode: Mode,
         secrets: &Secrets,
+        files: FileBudget,
         inbox: &Inbox,
         health: &Health,
     ) -> Result<(Self, Admission), Error> {
-        let (runtime, stop) = spawn_runtime()?;
+        let (runtime, stop) = spawn_runtime("services")?;
         runtime.block_on(async {
             let roster = Roster::default();
             let (metrics, report) = (Metrics::default(), Report::default());
             let store = SnapshotStore::open(config, inbox.clone(), metrics.clone()).await?;
             let (objects, gate) = (store.objects.clone(), Gate::closed(inbox.clone()));
             let (directory, outcomes) = start_directory(config, mode, gate.clone()).await?;
+            let (findings, in_use) = (Findings::default(), watch::Sender::new(secrets.clone()));
             let handle = Admin {
+                findings: findings.clone(),
                 inbox: inbox.clone(),
                 report: report.clone(),
                 health: health.clone(),
-                examiner: Examiner::new(config, secrets, objects.clone()),
+                examiner: Examiner::new(config, in_use.subscribe(), files, objects.clone()),
                 directory: directory.clone(),
             };
-            let admin_address = start_admin(config, secrets, handle, metrics.clone()).await?;
+            let (admin_address, admin) =
+                start_admin(config, secrets, files, handle, metrics.clone()).await?;
             let admission =
                 Admission { gate, directory: directory.clone(), store, health: health.clone() };
 
@@ -116,6 +126,9 @@ impl Services {
                 objects,
                 metrics,
                 admin_address,
+                admin,
+                findings,
+                secrets: in_use,
                 roster,
                 leave,
                 runtime,
@@ -126,10 +139,11 @@ impl Services {
     }
 }
 
-fn spawn_runtime() -> io::Result<(Handle, oneshot::Sender<()>)> {
+/// A runtime on a thread of its own, which ends when the sender is dropped.
+pub(crate) fn spawn_runtime(name: &str) -> io::Result<(Handle, oneshot::Sender<()>)> {
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
-    thread::Builder::new().name("services".into()).spawn(move || runtime.block_on(stopped))?;
+    thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(stopped))?;
     Ok((handle, stop))
 }
 
@@ -162,24 +176,21 @@ async fn start_directory(
 async fn start_admin(
     config: &Config,
     secrets: &Secrets,
+    files: FileBudget,
     handle: Admin,
     metrics: Metrics,
-) -> Result<SocketAddr, ConfigError> {
+) -> Result<(SocketAddr, Reloader), ConfigError> {
     let options = decant_admin::Options {
         listen: config.admin.listen,
-        token: AdminToken::new(secrets.admin_token.clone())
-            .map_err(|why| ConfigError::key("credentials.admin_token", why))?,
-        tls: secrets.certificates.as_ref().map(|files| decant_admin::Tls {
-            ca: files.ca.clone(),
-            certificate: files.peer_certificate.clone(),
-            key: files.peer_key.clone(),
-        }),
+        token: secrets.admin_token()?,
+        tls: secrets.admin_tls(),
+        most_connections: files.admin_connections,
     };
     let server = decant_admin::Server::bind(options, handle, metrics).await;
     let server = server.map_err(|why| ConfigError::key("admin.listen", why))?;
-    let address = server.address();
+    let running = (server.address(), server.reloader());
     tokio::spawn(server.run());
-    Ok(address)
+    Ok(running)
 }
 
 async fn obey_signals(mut signals: Signals, mode: Mode, inbox: Inbox, leave: Leave) {
@@ -206,6 +217,7 @@ async fn obey_signals(mut signals: Signals, mode: Mode, inbox: Inbox, leave: Lea
 
 /// The node, as the admin API sees it.
 struct Admin {
+    findings: Findings,
     inbox: Inbox,
     report: Report,
     health: Health,
@@ -223,7 +235,7 @@ impl NodeHandle for Admin {
     }
 
     fn problems(&self) -> Vec<String> {
-        self.health.problems()
+        [self.health.problems(), self.findings.problems()].concat()
     }
 
     fn checkup(&self) -> Pin<Box<dyn Future<Output = Checkup> + Send>> {
@@ -232,5 +244,9 @@ impl NodeHandle for Admin {
 
     fn directory(&self) -> Option<Directory> {
         Some(self.directory.clone())
+    }
+
+    fn warnings(&self) -> Vec<String> {
+        self.findings.warnings()
     }
 }

@@ -13,22 +13,23 @@ use mio::Registry;
 
 use crate::{
     App, Config, ConfigError, Error, Mode,
-    clients::{ClientLoop, SOCKET_TOKENS},
+    clients::{ClientLoop, MAX_HELLO_BYTES, Meters, SOCKET_TOKENS, Translator},
     clock::Clock,
     config::Secrets,
+    credentials::Upkeep,
     effects::Effects,
     event_loop::{Ending, EventLoop, Pending},
+    files::FileBudget,
     health::Health,
     inbox::Input,
     peers::{Greeter, Patience, PeerTls, Peers},
-    process,
     services::Services,
     sleeper::Sleeper,
     workers::Workers,
 };
 
-/// Open files that clients may not use up, so that peers and the disk always have some.
-const RESERVED_FILES: u64 = 1500;
+/// A full node still has this many places for strangers, so that it can tell them that it is full.
+const PLACES_TO_REFUSE_IN: usize = 64;
 
 /// A node that listens, and is about to join its cluster.
 pub(crate) struct Started {
@@ -36,11 +37,12 @@ pub(crate) struct Started {
     health: Health,
     services: Services,
     event_loop: EventLoop,
+    _credentials: Upkeep,
 }
 
 impl Started {
     pub(crate) fn new(config: &Config, mode: Mode, app: App) -> Result<Self, Error> {
-        let secrets = Secrets::load(config)?;
+        let (secrets, files) = (Secrets::load(config)?, FileBudget::claim());
         let (id, seed) = (NodeId(random()?), random()?);
         let sleeper = Sleeper::new()?;
         let inbox = sleeper.queue.clone();
@@ -49,13 +51,17 @@ impl Started {
         let report = move |event| from_disk.post(Input::Event(Event::Disk(event)));
         let (store, disk, inventory) = Store::open(&config.data_dir, report)
             .map_err(|why| ConfigError::key("data_dir", why))?;
-        let peers = listen_for_peers(config, &secrets, id, sleeper.registry())?;
+        let peers = listen_for_peers(config, &secrets, files, id, sleeper.registry())?;
         let client_loop = ClientLoop::new(config)?;
-        let mut edge = listen_for_clients(config, &secrets, client_loop.registry())?;
+        let mut edge = listen_for_clients(config, &secrets, files, client_loop.registry())?;
         let takes_doors = enable_doors(config, &mut edge);
         let health = Health::begin(&config.data_dir, id, store.wait());
-        let (services, admission) = Services::start(config, mode, &secrets, &inbox, &health)
+        let (services, admission) = Services::start(config, mode, &secrets, files, &inbox, &health)
             .inspect_err(|_| health.finish())?;
+        let (credentials, logins) =
+            Upkeep::start(config, &services, inbox.clone(), client_loop.orders())
+                .inspect_err(|_| health.finish())?;
+        let meters = Meters::new(config.limits.access(), max_connections(config, files));
 
         let identity = Identity {
             id,
@@ -75,6 +81,7 @@ impl Started {
         settings.fresh_address_key =
             AddressKey(u128::from(random()?) << 64 | u128::from(random()?));
         let workers = Workers::new(settings.workers, clock, &services.roster, &inbox);
+        let translator = Translator::new(edge, logins, meters, services.metrics.clone());
         let event_loop = EventLoop {
             node: Node::new(settings, identity.clone(), app.game, inventory, seed, now),
             clock,
@@ -83,7 +90,7 @@ impl Started {
             step: config.protocol.step(),
             ack_delay: config.protocol.ack_delay(),
             effects: Effects::new(app.effects, inbox.clone()),
-            clients: client_loop.spawn(edge, secrets.verifier, inbox)?,
+            clients: client_loop.spawn(translator, inbox)?,
             peers,
             store,
             objects: services.objects.clone(),
@@ -93,7 +100,7 @@ impl Started {
         };
         announce(config, &identity);
         services.runtime.spawn(admission.run(identity.clone()));
-        Ok(Self { identity, health, services, event_loop })
+        Ok(Self { identity, health, services, event_loop, _credentials: credentials })
     }
 
     /// Calls `then` on another thread, once the node takes clients.
@@ -132,30 +139,32 @@ pub(crate) fn random() -> io::Result<u64> {
 fn listen_for_peers(
     config: &Config,
     secrets: &Secrets,
+    files: FileBudget,
     id: NodeId,
     registry: &Registry,
 ) -> Result<Peers<PeerMessage>, ConfigError> {
     let tls = secrets.certificates.as_ref().map(PeerTls::new).transpose()?;
     let (address, greeter) = (config.peers.listen, Greeter::new(config.cluster.clone(), id));
     let patience = Patience::within(config.settings().session_timeout);
-    Peers::bind(address, greeter, tls, patience, registry).map_err(|why| {
+    Peers::bind(address, greeter, tls, patience, files.peer_handshakes, registry).map_err(|why| {
         ConfigError::key("peers.listen", format!("can't listen on {address}: {why}"))
     })
 }
 
-/// As many as are configured, and as the limit on open files has room for.
-pub(crate) fn max_connections(config: &Config) -> usize {
-    let files = process::raise_file_limit();
-    let room = usize::try_from(files - RESERVED_FILES.min(files / 2)).unwrap_or(usize::MAX);
+/// How many clients may be logged in: as many as are configured, and as there are files for.
+pub(crate) fn max_connections(config: &Config, files: FileBudget) -> usize {
+    // The rest of what is set aside here is for the files that every node has open anyway.
+    let room = files.clients.saturating_sub(4 * PLACES_TO_REFUSE_IN).max(files.clients / 2);
     config.limits.connections.min(room)
 }
 
 fn listen_for_clients(
     config: &Config,
     secrets: &Secrets,
+    files: FileBudget,
     registry: &Registry,
 ) -> Result<Edge, Error> {
-    let connections = max_connections(config);
+    let connections = max_connections(config, files);
     if connections < config.limits.connections {
         tracing::info!(connections, "the limit on open files caps the connections");
     }
@@ -164,8 +173,12 @@ fn listen_for_clients(
         tls: secrets.door.clone(),
         proxies: config.balancer.as_ref().map(|it| it.proxies()).unwrap_or_default(),
         limits: decant_edge::Limits {
-            max_connections: connections,
+            max_connections: connections + PLACES_TO_REFUSE_IN,
+            max_files: files.clients,
+            max_strangers: config.limits.strangers,
+            max_strangers_per_address: config.limits.strangers_per_address,
             max_message_bytes: decant_wire::MAX_MESSAGE_BYTES,
+            max_hello_bytes: MAX_HELLO_BYTES,
             handshake_timeout: Duration::from_millis(config.limits.hello_ms),
         },
     };

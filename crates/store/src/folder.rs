@@ -5,7 +5,7 @@ use std::{
     fs::{self, File, TryLockError},
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
 use decant_core::ids::{NodeId, SegmentId};
@@ -66,7 +66,8 @@ impl Folder {
             let Some(id) = entry.file_name().to_str().and_then(FileId::parse) else { continue };
             let refused = |source| OpenError::Io { path: entry.path(), source };
             let file = self.open(id, false).map_err(refused)?;
-            let size = file.handle.metadata().map_err(refused)?.len() as usize;
+            let size = entry.metadata().map_err(refused)?.len() as usize;
+            file.close();
             files.push((file, size / BLOCK * BLOCK));
         }
         Ok(files)
@@ -75,7 +76,7 @@ impl Folder {
     /// Makes an empty file whose name survives a loss of power.
     pub(crate) fn create(&self, id: FileId) -> io::Result<Arc<LogFile>> {
         let file = self.open(id, true)?;
-        file.handle.sync_all()?;
+        file.handle()?.sync_all()?;
         disk::sync_folder(&self.path)?;
         Ok(file)
     }
@@ -110,7 +111,7 @@ impl Folder {
 
     fn open(&self, id: FileId, create: bool) -> io::Result<Arc<LogFile>> {
         let path = self.path.join(id.to_string());
-        let handle = disk::open(&path, create)?;
+        let handle = Mutex::new(Some(Arc::new(disk::open(&path, create)?)));
         Ok(Arc::new(LogFile { id, path, handle }))
     }
 }
@@ -139,29 +140,53 @@ fn make_durably(folder: &Path) -> io::Result<()> {
     folder.ancestors().skip(1).take(missing).try_for_each(disk::sync_folder)
 }
 
-/// One open file. It is not reused while anyone but its [`Space`](crate::space::Space) holds it.
+/// One file. It is not reused while anyone but its [`Space`](crate::space::Space) holds it.
+///
+/// Only files that are being written stay open, so a long log takes no more descriptors than a
+/// short one.
 #[derive(Debug)]
 pub(crate) struct LogFile {
     pub(crate) id: FileId,
     pub(crate) path: PathBuf,
-    handle: File,
+    handle: Mutex<Option<Arc<File>>>,
 }
 
 impl LogFile {
+    /// Keeps the file open from now on. If that fails, each use tries by itself.
+    pub(crate) fn keep_open(&self) {
+        let handle = self.handle().ok();
+        *self.kept_handle() = handle;
+    }
+
+    /// From now on each use opens the file for itself.
+    pub(crate) fn close(&self) {
+        *self.kept_handle() = None;
+    }
+
+    fn kept_handle(&self) -> MutexGuard<'_, Option<Arc<File>>> {
+        self.handle.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn handle(&self) -> io::Result<Arc<File>> {
+        let kept = self.kept_handle().clone();
+        kept.map_or_else(|| disk::open(&self.path, false).map(Arc::new), Ok)
+    }
+
     /// Returns once the blocks are durable. They must come from a [`Buffer`].
     pub(crate) fn write(&self, offset: usize, blocks: &[u8]) -> io::Result<()> {
-        disk::write_at(&self.handle, blocks, offset as u64)
+        disk::write_at(&*self.handle()?, blocks, offset as u64)
     }
 
     /// Fills `blocks`, which must come from a [`Buffer`].
     pub(crate) fn read(&self, offset: usize, blocks: &mut [u8]) -> io::Result<()> {
+        let handle = self.handle()?;
         let mut steps = blocks.chunks_mut(STEP_BYTES).zip((offset..).step_by(STEP_BYTES));
-        steps.try_for_each(|(step, at)| disk::read_at(&self.handle, step, at as u64))
+        steps.try_for_each(|(step, at)| disk::read_at(&handle, step, at as u64))
     }
 
     /// Makes durable what a process wrote just before it was killed.
     pub(crate) fn sync(&self) -> io::Result<()> {
-        self.handle.sync_data()
+        self.handle()?.sync_data()
     }
 }
 

@@ -103,6 +103,7 @@ impl Space {
         };
         let file = slot.file.clone();
         if let Some(old) = self.head.replace(Head { slot, used: 0, spare_ordered: false }) {
+            old.slot.file.close();
             self.filled.insert(old.slot.file.id, old.slot);
         }
         Ok((file, 0))
@@ -141,6 +142,7 @@ impl Space {
         for (id, slot) in self.filled.extract_if(.., unneeded).collect::<Vec<_>>() {
             let usual = self.limits.file_bytes / 2..=self.limits.file_bytes * 2;
             if usual.contains(&slot.size) && self.spare.len() < self.limits.spare_files {
+                slot.file.keep_open();
                 self.spare.push_back(Slot::new(slot.file, slot.size));
             } else {
                 drop(slot);

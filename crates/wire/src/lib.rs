@@ -2,6 +2,7 @@
 
 mod address;
 pub mod binary;
+mod depth;
 mod error;
 mod frame;
 pub mod json;

@@ -86,8 +86,11 @@ fn errors_name_the_mistake() {
         (r#"{"type":"join"}"#, "missing field `actor`"),
         (r#"{"type":"join","actor":"room"}"#, "KIND/KEY"),
         (r#"{"type":"ask","name":"look","chanel":2}"#, "unknown field `chanel`"),
+        (r#"{"type":"ping","x":[1]}"#, "only `body` may nest"),
+        (r#"{"type":"ping","body":1}"#, "unknown field `body`"),
         (r#""ping""#, "an object such as"),
-        ("[object Object]", "line 1 column 2"),
+        ("[object Object]", "an object such as"),
+        ("{type: ping}", "line 1 column 2"),
     ] {
         let error = json::decode_client(text).unwrap_err().to_string();
         assert!(error.contains(hint), "{text}: {error}");
@@ -106,6 +109,35 @@ fn bodies_nest_only_so_deep() {
     assert_eq!(json::encode_client(&json::decode_client(&deepest).unwrap()), deepest);
     assert_eq!(json::decode_client(&ask(MAX_DEPTH + 1)), Err(DecodeError::TooDeep));
     assert!(json::decode_client(&ask(500_000)).is_err());
+}
+
+#[test]
+fn a_binary_body_nests_only_so_deep_whatever_it_nests() {
+    let decode = |body: Vec<u8>| {
+        let message = Message { name: "n".into(), body: body.into() };
+        let (channel, seq, received, ask) = (Channel(0), None, 0, false);
+        let frame = ClientFrame::Send { channel, seq, received, ask, message };
+        binary::decode_client(&mut written(binary::encode_client, &frame)).map(drop)
+    };
+    // An array, an enum's variant, a long map, and an array whose first item looks like an array.
+    let levels: [&[u8]; 4] = [b"\x91", b"\x81\x01", b"\xde\0\x01\x01", b"\x92\xc4\x01\x91"];
+    for level in levels {
+        assert_eq!(decode([level.repeat(MAX_DEPTH), vec![0]].concat()), Ok(()));
+        assert_eq!(decode(level.repeat(MAX_DEPTH + 1)), Err(DecodeError::TooDeep));
+    }
+    let wide = [b"\xdc\x10\0".to_vec(), b"\x91\x90".repeat(0x1000)].concat();
+    assert_eq!(decode(wide), Ok(()));
+}
+
+#[test]
+fn a_json_body_is_packed_as_the_library_would_pack_it() {
+    let long: Vec<_> = (0..70_000).map(|n| json!([n, -n, "é", {"k": [0.5, null]}])).collect();
+    let wide: serde_json::Map<_, _> = (0..20).map(|n| (format!("{n:02}"), json!(true))).collect();
+    let body = json!({"a": long, "b": wide, "c": u64::MAX, "d": "line\n\"quoted\""});
+    let frame =
+        json::decode_client(&json!({"type": "tell", "name": "n", "body": body}).to_string());
+    let Ok(ClientFrame::Send { message, .. }) = frame else { panic!("{frame:?}") };
+    assert!(message.body == rmp_serde::to_vec(&body).unwrap());
 }
 
 #[test]

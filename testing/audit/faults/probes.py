@@ -73,7 +73,8 @@ class Prober:
             "an unknown message": ([*joined, {"type": "ask", "name": "nothing"}], "failed unknown"),
             "a body of the wrong shape": ([*joined, {"type": "ask", "name": "note", "body": 7}], "failed malformed"),
             "a gap in seq": ([*joined, {"type": "ask", "seq": 9, "name": "note", "body": NOTE}], "error malformed", "closed malformed"),
-            "a token of 17 KiB": ([{"type": "hello", "token": "x" * (17 << 10)}], "error too_large"),
+            "a token of 9 KiB": ([{"type": "hello", "token": "x" * (9 << 10)}], "error too_large"),
+            "a hello of 17 KiB": ([{"type": "hello", "token": "x" * (17 << 10)}], "hangup"),
             "65 channels": ([joined[0], *({**joined[1], "channel": n} for n in range(65))], "closed too_large"),
         }
         for what, (frames, *wanted) in cases.items():

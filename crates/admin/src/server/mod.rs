@@ -1,35 +1,29 @@
 //! The listener, and what the server needs of its node.
 
+mod bans;
+mod connections;
 mod dashboard;
 mod node;
 mod routes;
 
 use std::{net::SocketAddr, pin::Pin, sync::Arc, time::Duration};
 
-use axum::Router;
 use decant_core::api::operator::{Command, Refusal, Reply};
 use decant_directory::Directory;
-use hyper::server::conn::http1;
-use hyper_util::{
-    rt::{TokioIo, TokioTimer},
-    service::TowerToHyperService,
-};
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    net::{TcpListener, TcpStream},
-    sync::oneshot,
-    task::JoinSet,
-    time::{sleep, timeout},
+    net::TcpListener,
+    sync::{oneshot, watch},
+    time::sleep,
 };
-use tokio_rustls::TlsAcceptor;
 
-use self::node::Node;
+use self::{
+    connections::{Connections, Site},
+    node::Node,
+};
 use crate::{AdminToken, Checkup, Client, Error, Metrics, Tls, tls};
 
 /// How long a connection may go without a whole request.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Beyond this, connections wait, so that a flood can't take the players' file descriptors.
-const MOST_CONNECTIONS: usize = 512;
 
 /// How long a move may take.
 pub(crate) fn move_time(hold_ms: u64) -> Duration {
@@ -56,6 +50,11 @@ pub trait NodeHandle: Send + Sync + 'static {
 
     /// The directory that the node uses now.
     fn directory(&self) -> Option<Directory>;
+
+    /// What will soon need an operator, beyond what the protocol reports.
+    fn warnings(&self) -> Vec<String> {
+        Vec::new()
+    }
 }
 
 /// How the API is served. All nodes of a cluster have the same token, and all or none use TLS.
@@ -67,71 +66,96 @@ pub struct Options {
     pub token: AdminToken,
     /// Without this the token crosses the network in the clear.
     pub tls: Option<Tls>,
+    /// Beyond this, a new connection takes the place of one that has shown no token, or waits.
+    pub most_connections: usize,
 }
 
 /// A node's admin API.
 pub struct Server {
     listener: TcpListener,
+    connections: Connections,
+    reloader: Reloader,
+}
+
+/// Gives a running [`Server`] other credentials.
+#[derive(Clone)]
+pub struct Reloader {
+    parts: Parts,
+    site: watch::Sender<Site>,
+}
+
+/// What stays the same when the credentials change.
+#[derive(Clone)]
+struct Parts {
     address: SocketAddr,
-    tls: Option<TlsAcceptor>,
-    router: Router,
+    handle: Arc<dyn NodeHandle>,
+    metrics: Metrics,
+}
+
+impl Parts {
+    fn site(&self, token: AdminToken, tls: Option<Tls>) -> Result<Site, Error> {
+        let ca = tls.as_ref().map(|tls| &*tls.ca);
+        let peers = Client::new(&self.address.to_string(), token.clone(), ca)?;
+        let tls = tls.as_ref().map(tls::server_config).transpose()?;
+        let node = Node::new(self.handle.clone(), self.metrics.clone(), peers);
+        let router = routes::router(node, token.clone());
+        Ok(Site { token, tls: tls.map(|tls| Arc::new(tls).into()), router })
+    }
+}
+
+impl Reloader {
+    /// New connections get these. If the token is another, the open ones are closed.
+    pub fn reload(&self, token: AdminToken, tls: Option<Tls>) -> Result<(), Error> {
+        self.site.send_replace(self.parts.site(token, tls)?);
+        Ok(())
+    }
 }
 
 impl Server {
     /// Starts to listen. Nothing is answered before [`run`](Self::run).
     pub async fn bind(
-        Options { listen, token, tls }: Options,
+        Options { listen, token, tls, most_connections }: Options,
         handle: impl NodeHandle,
         metrics: Metrics,
     ) -> Result<Self, Error> {
         let listener = TcpListener::bind(listen).await.map_err(|e| Error::Listen(listen, e))?;
         let address = listener.local_addr().map_err(|e| Error::Listen(listen, e))?;
-        let ca = tls.as_ref().map(|tls| &*tls.ca);
-        let peers = Client::new(&address.to_string(), token.clone(), ca)?;
-        let tls = tls.as_ref().map(tls::server_config).transpose()?;
-        let router = routes::router(Node::new(Box::new(handle), metrics, peers), token);
-        Ok(Self { listener, address, tls: tls.map(|tls| Arc::new(tls).into()), router })
+        let connections = Connections::new(most_connections, metrics.clone());
+        let parts = Parts { address, handle: Arc::new(handle), metrics };
+        let site = watch::Sender::new(parts.site(token, tls)?);
+        Ok(Self { listener, connections, reloader: Reloader { parts, site } })
     }
 
     /// Where it listens.
     pub fn address(&self) -> SocketAddr {
-        self.address
+        self.reloader.parts.address
+    }
+
+    /// A way to change its credentials while it runs.
+    pub fn reloader(&self) -> Reloader {
+        self.reloader.clone()
     }
 
     /// Serves until the future is dropped.
     pub async fn run(self) {
-        let mut connections = JoinSet::new();
+        let Self { listener, mut connections, reloader } = self;
+        let mut sites = reloader.site.subscribe();
+        let mut site = sites.borrow_and_update().clone();
         loop {
             tokio::select! {
-                accepted = self.listener.accept(), if connections.len() < MOST_CONNECTIONS => {
-                    match accepted {
-                        Ok((stream, _)) => {
-                            connections.spawn(greet(stream, self.tls.clone(), self.router.clone()));
-                        }
-                        // Out of files, most likely, which passes.
-                        Err(_) => sleep(Duration::from_millis(100)).await,
+                accepted = listener.accept(), if connections.has_room() => match accepted {
+                    Ok((stream, from)) => connections.add(stream, from.ip(), site.clone()),
+                    // Out of files, most likely, which passes.
+                    Err(_) => sleep(Duration::from_millis(100)).await,
+                },
+                () = connections.forget_next_ended() => {}
+                Ok(()) = sites.changed() => {
+                    let old = std::mem::replace(&mut site, sites.borrow_and_update().clone());
+                    if !old.token.is_same(&site.token) {
+                        connections.close_all();
                     }
                 }
-                Some(_) = connections.join_next() => {}
             }
         }
-    }
-}
-
-async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router) {
-    let _ = stream.set_nodelay(true);
-    let Some(tls) = tls else { return serve(stream, router).await };
-    if let Ok(Ok(stream)) = timeout(IDLE_TIMEOUT, tls.accept(stream)).await {
-        serve(stream, router).await;
-    }
-}
-
-async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) {
-    let served = http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(IDLE_TIMEOUT)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
-    if let Err(error) = served.await {
-        tracing::debug!(%error, "an admin connection ended");
     }
 }

@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -36,9 +39,9 @@ const MOST_OWNERS: usize = 3;
 pub(super) type Answer<T> = Result<T, ClientError>;
 
 pub(super) struct Node {
-    handle: Box<dyn NodeHandle>,
+    handle: Arc<dyn NodeHandle>,
     pub(super) metrics: Metrics,
-    peers: Client,
+    pub(super) peers: Client,
     name: OnceCell<String>,
     started: Instant,
     /// When a health check last asked `/readyz`, counted from `started`.
@@ -46,7 +49,7 @@ pub(super) struct Node {
 }
 
 impl Node {
-    pub(super) fn new(handle: Box<dyn NodeHandle>, metrics: Metrics, peers: Client) -> Self {
+    pub(super) fn new(handle: Arc<dyn NodeHandle>, metrics: Metrics, peers: Client) -> Self {
         Self {
             handle,
             metrics,
@@ -100,6 +103,7 @@ impl Node {
         if let Reply::Status(status) = &mut reply {
             status.problems.extend(self.handle.directory().and_then(|d| d.problem()));
             status.problems.extend(self.handle.problems());
+            status.warnings.extend(self.handle.warnings());
         }
         reply
     }
@@ -187,7 +191,8 @@ impl Node {
             let own = self.status().await?.problems.into_iter();
             problems.extend(own.map(|text| Problem { nodes: vec![me.into()], text }));
         }
-        let warnings = warnings(&cluster);
+        let mut warnings = warnings(&cluster);
+        warnings.extend(Problem::gather_warnings(&nodes).iter().map(Problem::to_string));
         Ok(Fleet { cluster, nodes, problems, warnings, delays: delays.into_values().collect() })
     }
 

@@ -11,6 +11,7 @@ use axum::{
     routing::{get, post},
 };
 use decant_core::api::{
+    access::Ban,
     directory::{Outcome, QUARANTINE, Txn},
     operator::{ClusterStatus, Command, Location, NodeStatus, Refusal, Reply},
 };
@@ -22,9 +23,10 @@ use super::{
     node::{Answer, Node, as_status},
 };
 use crate::{
-    AdminToken, Checkup, ClientError, Fleet, Quarantined,
+    AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Fleet, Quarantined,
     messages::{
-        CommandRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, WhereRequest,
+        CommandRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest,
+        SubjectRequest, WhereRequest,
     },
 };
 
@@ -49,6 +51,9 @@ pub(super) fn router(node: Node, token: AdminToken) -> Router {
         .route("/v1/nodes/{name}/unpark", post(|here, name| order(here, name, Command::Unpark)))
         .route("/v1/quarantine", get(quarantined))
         .route("/v1/quarantine/lift", post(lift))
+        .route("/v1/bans", get(bans).post(ban))
+        .route("/v1/bans/lift", post(lift_ban))
+        .route("/v1/bans/show", post(ban_of))
         .route("/v1/directory/memory", get(memory))
         .layer(middleware::from_fn_with_state(token, guard));
     let open = dashboard::router().route("/healthz", get(health)).route("/readyz", get(readiness));
@@ -171,6 +176,24 @@ async fn lift(State(node): Here, Body(body): Body<LiftRequest>) -> Answer<Json<(
         Outcome::Won => Ok(Json(())),
         Outcome::Lost(_) | Outcome::Unknown => Err(Refusal::DirectoryUnreachable.into()),
     }
+}
+
+async fn bans(State(node): Here) -> Answer<Json<Vec<Banned>>> {
+    node.bans().map(Json)
+}
+
+async fn ban_of(State(node): Here, Body(body): Body<SubjectRequest>) -> Answer<Json<Option<Ban>>> {
+    node.ban_of(&body.subject).map(Json)
+}
+
+async fn ban(State(node): Here, Body(body): Body<BanRequest>) -> Answer<Json<BanOutcome>> {
+    tracing::info!(subject = body.subject, body.seconds, "an operator ordered a ban");
+    node.ban(body).await.map(Json)
+}
+
+async fn lift_ban(State(node): Here, Body(body): Body<SubjectRequest>) -> Answer<Json<BanOutcome>> {
+    tracing::info!(subject = body.subject, "an operator lifted a ban");
+    node.lift_ban(&body.subject).await.map(Json)
 }
 
 async fn memory(State(node): Here) -> Answer<Json<Memory>> {

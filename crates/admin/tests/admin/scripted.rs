@@ -111,7 +111,8 @@ impl Scripted {
             certificate: credentials.peer_certificate.clone().into(),
             key: credentials.peer_key.clone().into(),
         });
-        let options = Options { listen: ([127, 0, 0, 1], 0).into(), token, tls };
+        let options =
+            Options { listen: ([127, 0, 0, 1], 0).into(), token, tls, most_connections: 256 };
         let cluster = ClusterStatus {
             directory_reachable: true,
             copies: 3,

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use decant_credentials::{Claims, Credentials, Minter, file};
+use decant_credentials::{BadKey, Claims, Credentials, Keys, Minter, file};
 use serde_json::json;
 
 use crate::{
@@ -41,7 +41,7 @@ pub(crate) struct Token {
     /// What it may join: addresses such as player/7, or prefixes such as 'room/*'
     #[arg(required = true)]
     actors: Vec<String>,
-    /// How long it opens connections
+    /// How long it opens channels
     #[arg(long, default_value = "1h")]
     valid_for: humantime::Duration,
     /// For one of the game's own servers
@@ -52,7 +52,7 @@ pub(crate) struct Token {
 impl Token {
     pub(crate) fn run(self, access: &Access, output: Output) -> Result<(), Failure> {
         let secret = access.read(file::TOKEN_KEY)?;
-        if secret.contains("-----BEGIN") {
+        if Keys::secret(&secret).err() == Some(BadKey::PublicAsSecret) {
             let why =
                 "this cluster checks tokens by a public key, so only its holder can sign them";
             return Err(Kind::Usage.because(why));

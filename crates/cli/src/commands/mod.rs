@@ -1,6 +1,7 @@
 //! The subcommands, each with its arguments.
 
 pub(crate) mod actors;
+pub(crate) mod bans;
 pub(crate) mod credentials;
 pub(crate) mod directory;
 pub(crate) mod doctor;

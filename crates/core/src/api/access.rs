@@ -56,8 +56,7 @@ impl AccessLimits {
 }
 
 /// Why a client was turned away or slowed down. Each is a label of the metric of refusals.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Refused {
     /// The node has all the connections that it can hold.
     NodeFull,
@@ -81,12 +80,41 @@ pub enum Refused {
     Connections,
     /// The subject has too many sessions, or the connection too many channels.
     Sessions,
+    /// The subject logs in, or renews its token, too often.
+    Logins,
     /// The subject joins too fast.
     Joins,
     /// The subject sends too fast.
     Bytes,
     /// The subject has created too many actors.
     NewActors,
+    /// The keys of the token's issuer can't be fetched.
+    KeysUnavailable,
+    /// A connection to the admin port that had shown no token made room for a newer one.
+    AdminEvicted,
+}
+
+impl Refused {
+    /// Every reason, with its label.
+    pub const LABELS: [(Self, &str); 17] = [
+        (Self::NodeFull, "node_full"),
+        (Self::Evicted, "evicted"),
+        (Self::HelloLate, "hello_late"),
+        (Self::HelloTooLarge, "hello_too_large"),
+        (Self::BadFrame, "bad_frame"),
+        (Self::BadToken, "bad_token"),
+        (Self::ExpiredToken, "expired_token"),
+        (Self::NotCovered, "not_covered"),
+        (Self::Banned, "banned"),
+        (Self::Connections, "connections"),
+        (Self::Sessions, "sessions"),
+        (Self::Logins, "logins"),
+        (Self::Joins, "joins"),
+        (Self::Bytes, "bytes"),
+        (Self::NewActors, "new_actors"),
+        (Self::KeysUnavailable, "keys_unavailable"),
+        (Self::AdminEvicted, "admin_evicted"),
+    ];
 }
 
 /// The value of a key under [`BAN`](super::directory::BAN).

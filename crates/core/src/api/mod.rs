@@ -18,6 +18,7 @@ pub mod door;
 pub mod game;
 pub mod objects;
 pub mod operator;
+pub mod strangers;
 pub mod work;
 
 use decant_wire::{Address, Message};

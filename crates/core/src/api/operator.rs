@@ -210,6 +210,9 @@ pub struct NodeStatus {
     pub hottest: Vec<(Address, u64)>,
     /// What needs an operator, each as a sentence that says what to do.
     pub problems: Vec<String>,
+    /// What will need an operator soon, though nothing has failed yet.
+    #[serde(default)]
+    pub warnings: Vec<String>,
     /// Totals since the node started.
     pub counters: Counters,
 }

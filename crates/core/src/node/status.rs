@@ -41,6 +41,7 @@ impl Node {
             parked: parked.map(|(_, parked)| parked.clone()),
             hottest: host.census.hottest.clone(),
             problems: self.problems(),
+            warnings: Vec::new(),
             counters: cx.counters.clone(),
         }
     }

@@ -48,9 +48,21 @@ struct Search {
 }
 
 struct Member {
-    endpoint: Endpoint,
+    url: String,
+    files: Option<EtcdTls>,
+    target: Mutex<Target>,
     connection: Mutex<Option<(Client, Instant)>>,
 }
+
+/// How a member is dialled, with the certificates as they were at the last look.
+struct Target {
+    endpoint: Endpoint,
+    pems: Option<Pems>,
+    looked_at: Instant,
+}
+
+/// The authority, the certificate and its key.
+type Pems = [Vec<u8>; 3];
 
 impl Member {
     fn connection(&self) -> MutexGuard<'_, Option<(Client, Instant)>> {
@@ -58,8 +70,24 @@ impl Member {
     }
 
     fn client(&self) -> Client {
-        let connect = || (Client::new(self.endpoint.connect_lazy()), Instant::now());
+        let target = &mut *self.target.lock().expect("nothing panics under this lock");
+        if target.looked_at.elapsed() > RECONNECT_INTERVAL {
+            self.follow_files(target);
+        }
+        let connect = || (Client::new(target.endpoint.connect_lazy()), Instant::now());
         self.connection().get_or_insert_with(connect).0.clone()
+    }
+
+    /// Connects anew if the certificates were replaced by a set that can be used.
+    fn follow_files(&self, target: &mut Target) {
+        target.looked_at = Instant::now();
+        if let Some(Ok(pems)) = self.files.as_ref().map(read_pems)
+            && target.pems.as_ref() != Some(&pems)
+            && let Ok(endpoint) = endpoint(&self.url, Some(tls_config(&pems)))
+        {
+            (target.endpoint, target.pems) = (endpoint, Some(pems));
+            *self.connection() = None;
+        }
     }
 
     async fn call<T>(
@@ -80,9 +108,12 @@ impl Members {
         if options.endpoints.is_empty() {
             return Err(Error::Options("etcd needs at least one endpoint".into()));
         }
-        let tls = options.tls.as_ref().map(tls_config).transpose()?;
+        let pems = options.tls.as_ref().map(read_pems).transpose()?;
         let member = |url: &String| {
-            Ok(Arc::new(Member { endpoint: endpoint(url, tls.clone())?, connection: None.into() }))
+            let endpoint = endpoint(url, pems.as_ref().map(tls_config))?;
+            let target = Target { endpoint, pems: pems.clone(), looked_at: Instant::now() }.into();
+            let (url, files) = (url.clone(), options.tls.clone());
+            Ok(Arc::new(Member { url, files, target, connection: None.into() }))
         };
         let all: Vec<_> = options.endpoints.iter().map(member).collect::<Result<_, Error>>()?;
         let turn = fastrand::usize(..all.len()).into();
@@ -162,7 +193,7 @@ impl Members {
 /// Connects anew to each member of etcd. Returns their URLs, each with why it can't be used.
 pub async fn check_members(options: &EtcdOptions) -> Vec<(String, Option<String>)> {
     let check = async |url: &str| {
-        let tls = options.tls.as_ref().map(tls_config).transpose()?;
+        let tls = options.tls.as_ref().map(read_pems).transpose()?.as_ref().map(tls_config);
         let client = Client::new(endpoint(url, tls)?.connect_lazy());
         // A member answers a linearizable read only while it is part of a majority.
         let any_key = Range { key: format!("{}/", options.prefix), end: String::new() };
@@ -193,9 +224,13 @@ fn endpoint(url: &str, tls: Option<ClientTlsConfig>) -> Result<Endpoint, Error> 
     }
 }
 
-fn tls_config(files: &EtcdTls) -> Result<ClientTlsConfig, Error> {
+fn read_pems(files: &EtcdTls) -> Result<Pems, Error> {
     let read = |path| fs::read(path).map_err(Error::file(path));
-    Ok(ClientTlsConfig::new()
-        .ca_certificate(Certificate::from_pem(read(&files.ca)?))
-        .identity(Identity::from_pem(read(&files.certificate)?, read(&files.key)?)))
+    Ok([read(&files.ca)?, read(&files.certificate)?, read(&files.key)?])
+}
+
+fn tls_config([ca, certificate, key]: &Pems) -> ClientTlsConfig {
+    ClientTlsConfig::new()
+        .ca_certificate(Certificate::from_pem(ca))
+        .identity(Identity::from_pem(certificate, key))
 }

@@ -30,12 +30,18 @@ const STOP_READING_BYTES: usize = 2 << 20;
 /// On Linux a short read or write shows that the socket has no more to give or take. Elsewhere it
 /// is reported ready again only after a call has failed with `WouldBlock`.
 const SHORT_IO_IS_FINAL: bool = cfg!(linux);
+/// What a connection without a tag may send besides its hello: a TLS handshake, a request with a
+/// browser's cookies, and the rest of the record that the hello is in.
+const PRELUDE_BYTES: usize = 22 << 10;
+/// It is read in small pieces, so that little of what follows a hello counts against it.
+const STRANGER_READ_BYTES: usize = 2 << 10;
 
 /// What reading needs, and all connections share.
 struct Reader {
     acceptor: Option<Acceptor>,
     proxies: Proxies,
     max_message_bytes: usize,
+    max_hello_bytes: usize,
     buffer: Vec<u8>,
 }
 
@@ -45,6 +51,9 @@ enum End {
     /// The WebSocket ended, and its last frame has yet to be written.
     #[error("the WebSocket was closed")]
     Goodbye,
+    /// The same, and it was ended because a stranger sent too much.
+    #[error("too much came before the hello")]
+    TooMuchBeforeHello,
     #[error("the socket was closed")]
     Hangup,
     #[error(transparent)]
@@ -90,6 +99,10 @@ struct Connection {
     origin: Origin,
     stage: Stage,
     tag: u32,
+    /// What was read while it had no tag.
+    stranger_bytes: usize,
+    /// Whether its time for a hello was extended.
+    had_more_time: bool,
     unread: Unread,
     /// Whether the socket refused output, and hasn't reported room since.
     full: bool,
@@ -116,6 +129,8 @@ impl Connection {
             origin,
             stage: Stage::Live,
             tag,
+            stranger_bytes: 0,
+            had_more_time: false,
             unread: Unread::Nothing,
             full: false,
             paused: false,
@@ -147,24 +162,38 @@ impl Connection {
             self.read(&mut reader.buffer)?;
             return Ok(self.unread != Unread::Nothing);
         }
-        let mut has_read = false;
+        let (is_stranger, mut has_read) = (self.tag == 0, false);
+        let (max_message_bytes, read_bytes) = if is_stranger {
+            (reader.max_hello_bytes.min(reader.max_message_bytes), STRANGER_READ_BYTES)
+        } else {
+            (reader.max_message_bytes, reader.buffer.len())
+        };
         for _ in 0..STEPS_PER_TURN {
-            match self.stream.step(reader, &mut self.origin)? {
+            match self.stream.step(reader, max_message_bytes, &mut self.origin)? {
                 Step::Message(kind, payload) => {
                     deliver(kind, payload);
                     // The owner may answer this message with a tag, which the next must carry.
-                    if self.tag == 0 {
+                    if is_stranger {
                         break;
                     }
                 }
                 Step::Progress => {}
-                Step::Ended => return Err(End::Goodbye),
+                Step::TooLarge if is_stranger => return Err(End::TooMuchBeforeHello),
+                Step::Ended | Step::TooLarge => return Err(End::Goodbye),
+                Step::Starved
+                    if is_stranger
+                        && self.stranger_bytes >= reader.max_hello_bytes + PRELUDE_BYTES =>
+                {
+                    self.stream.websocket.turn_away("too much came before the hello");
+                    return Err(End::TooMuchBeforeHello);
+                }
                 Step::Starved if has_read || self.unread == Unread::Nothing => {
                     self.stream.shrink();
                     return Ok(self.unread != Unread::Nothing);
                 }
                 Step::Starved => {
-                    let length = self.read(&mut reader.buffer)?;
+                    let length = self.read(&mut reader.buffer[..read_bytes])?;
+                    self.stranger_bytes += if is_stranger { length } else { 0 };
                     self.stream.input.extend_from_slice(&reader.buffer[..length]);
                     has_read = true;
                 }

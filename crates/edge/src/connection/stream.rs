@@ -24,9 +24,14 @@ pub(super) struct Stream {
 
 impl Stream {
     /// Handles one frame or one record.
-    pub(super) fn step(&mut self, reader: &Reader, origin: &mut Origin) -> Result<Step, End> {
-        let Reader { acceptor, proxies, max_message_bytes, .. } = reader;
-        let step = self.websocket.step(*max_message_bytes, |it| origin.read_request(it, proxies));
+    pub(super) fn step(
+        &mut self,
+        reader: &Reader,
+        max_message_bytes: usize,
+        origin: &mut Origin,
+    ) -> Result<Step, End> {
+        let Reader { acceptor, proxies, .. } = reader;
+        let step = self.websocket.step(max_message_bytes, |it| origin.read_request(it, proxies));
         if step != Step::Starved || self.input.is_empty() {
             return Ok(step);
         }

@@ -100,8 +100,12 @@ impl Door {
 
     pub(super) fn restore(&mut self, images: &[Bytes], table: &mut Table) {
         self.drop_restored(table);
-        let restored: io::Result<Vec<_>> =
-            images.iter().map(|image| table.restore(image)).collect();
+        // The room that the source was told of may have gone to logins since.
+        let restored: io::Result<Vec<_>> = if table.make_room(images.len()) {
+            images.iter().map(|image| table.restore(image)).collect()
+        } else {
+            Err(io::Error::other("the node has all the connections that it can hold"))
+        };
         let event = match restored {
             Ok(restored) => {
                 self.restored = restored.into_iter().map(|one| (table.reserve(), one)).collect();

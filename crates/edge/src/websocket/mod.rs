@@ -38,6 +38,8 @@ pub(crate) enum Step {
     Message(Kind, Bytes),
     /// The conversation is over, and its last words are in the output.
     Ended,
+    /// The same, because a message is over the limit.
+    TooLarge,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +62,7 @@ pub(crate) struct WebSocket {
 }
 
 pub(crate) const NORMAL_CLOSURE: u16 = 1000;
+const POLICY_VIOLATION: u16 = 1008;
 pub(crate) const SERVICE_RESTART: u16 = 1012;
 
 impl WebSocket {
@@ -81,7 +84,7 @@ impl WebSocket {
                 Violation::BadText => self.end(1007, "text must be UTF-8"),
                 Violation::TooLarge => self.end(1009, "the message is over the limit"),
             }
-            Step::Ended
+            if violation == Violation::TooLarge { Step::TooLarge } else { Step::Ended }
         })
     }
 
@@ -102,6 +105,13 @@ impl WebSocket {
 
     pub(crate) fn close(&mut self, code: u16) {
         self.end(code, "");
+    }
+
+    /// Ends it with a reason for the client, if it is open and so can carry one.
+    pub(crate) fn turn_away(&mut self, reason: &str) {
+        if self.stage == Stage::Open {
+            self.end(POLICY_VIOLATION, reason);
+        }
     }
 
     fn end(&mut self, code: u16, reason: &str) {

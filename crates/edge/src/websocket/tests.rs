@@ -34,7 +34,7 @@ fn run<'a>(pieces: impl IntoIterator<Item = &'a [u8]>) -> Transcript {
                 Step::Starved => break,
                 Step::Progress => {}
                 Step::Message(kind, payload) => transcript.messages.push((kind, payload)),
-                Step::Ended => transcript.ended = true,
+                Step::Ended | Step::TooLarge => transcript.ended = true,
             }
         }
         socket = postcard::from_bytes(&postcard::to_stdvec(&socket).unwrap()).unwrap();

@@ -19,7 +19,7 @@ use crate::{
 
 /// The suite's largest message has 16 MiB, and it never logs in.
 fn limits() -> Limits {
-    Limits { max_message_bytes: 16 << 20, ..Limits::default() }
+    Limits { max_message_bytes: 16 << 20, max_hello_bytes: 16 << 20, ..Limits::default() }
 }
 
 /// Runs every case but those for compression, which the edge doesn't offer. Calls `meanwhile` again

@@ -35,7 +35,8 @@ pub(crate) fn shell(script: &str) {
 
 /// Puts this thread in a new network, with two hosts of which the first has the door.
 pub(crate) fn two_hosts(hook: Option<Vec<String>>) -> Option<[Host; 2]> {
-    two_hosts_with(Limits::default(), hook)
+    // Some of these clients send large messages from the first on.
+    two_hosts_with(Limits { max_hello_bytes: 1 << 20, ..Limits::default() }, hook)
 }
 
 pub(crate) fn two_hosts_with(limits: Limits, hook: Option<Vec<String>>) -> Option<[Host; 2]> {

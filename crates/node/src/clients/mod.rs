@@ -4,6 +4,8 @@
 //! neither wait for a turn nor delay a commit, and a ping is answered however busy the actors are.
 //! The two threads trade batches through two queues, each of which keeps its order.
 
+mod logins;
+mod meters;
 mod reading;
 mod translator;
 
@@ -27,11 +29,16 @@ use decant_core::{
     },
     ids::ConnectionId,
 };
-use decant_credentials::Verifier;
-use decant_edge::Edge;
+use decant_credentials::Keys;
+use decant_edge::Certificate;
 use mio::Registry;
 
-use self::{reading::Reading, translator::Translator};
+use self::reading::Reading;
+pub(crate) use self::{
+    logins::{Fetched, Logins, MAX_HELLO_BYTES},
+    meters::Meters,
+    translator::Translator,
+};
 use crate::{
     Config,
     clock::Clock,
@@ -49,6 +56,11 @@ const UNTAKEN_WAIT: Duration = Duration::from_micros(500);
 pub(crate) enum Order {
     Client(ConnectionId, ClientAction),
     Door(Ownership, DoorAction),
+    /// The door's certificate was replaced.
+    Certificate(Certificate),
+    /// The cluster's own keys for tokens were read again.
+    TokenKeys(Option<Keys>),
+    ProviderKeys(Fetched),
     Stop,
 }
 
@@ -117,15 +129,15 @@ impl ClientLoop {
         self.sleeper.registry()
     }
 
-    pub(crate) fn spawn(
-        mut self,
-        edge: Edge,
-        verifier: Verifier,
-        inbox: Inbox,
-    ) -> io::Result<Clients> {
-        let orders = self.sleeper.queue.clone();
+    /// How other threads reach this one.
+    pub(crate) fn orders(&self) -> Queue<Order> {
+        self.sleeper.queue.clone()
+    }
+
+    pub(crate) fn spawn(mut self, translator: Translator, inbox: Inbox) -> io::Result<Clients> {
+        let orders = self.orders();
         let thread = thread::Builder::new().name("clients".into()).spawn(move || {
-            let run = AssertUnwindSafe(|| self.run(Translator::new(edge, verifier), &inbox));
+            let run = AssertUnwindSafe(|| self.run(translator, &inbox));
             let panicked = |_| Err(io::Error::other("the thread of the clients panicked"));
             if let Err(why) = catch_unwind(run).unwrap_or_else(panicked) {
                 inbox.post(Input::Failed(why));
@@ -146,8 +158,11 @@ impl ClientLoop {
                         if steers_packets(&action) {
                             self.reading.suspend(Instant::now());
                         }
-                        translator.act_on_door(ownership, action);
+                        translator.edge.act(ownership, action);
                     }
+                    Order::Certificate(certificate) => translator.edge.set_certificate(certificate),
+                    Order::TokenKeys(keys) => translator.logins.set_own_keys(keys),
+                    Order::ProviderKeys(fetched) => translator.logins.take_keys(fetched),
                     Order::Stop => {
                         translator.flush(Instant::now());
                         return Ok(());
@@ -193,7 +208,7 @@ impl ClientLoop {
             }
             deadline = read;
         }
-        let sockets = self.sleeper.wait(deadline)?.map(|event| translator.note(event)).count();
+        let sockets = self.sleeper.wait(deadline)?.map(|event| translator.edge.note(event)).count();
         let now = Instant::now();
         self.reading.note(sockets, now, self.clock.read(now).wall);
         Ok(())

@@ -1,22 +1,29 @@
 //! Client connections: from the edge's messages to the protocol's events, and back.
 //!
-//! All that is known of a connection here is in its tag, which moves with its socket.
+//! How a connection speaks is in its tag, which moves with its socket.
 
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use decant_admin::Metrics;
 use decant_core::{
     api::{
         Event,
+        access::{Refused, SubjectId},
         client::{ClientAction, ClientEvent, Grant},
-        door::{DoorAction, Ownership},
+        door::DoorEvent,
     },
     ids::ConnectionId,
-    time::WallTime,
 };
-use decant_credentials::{Claims, Verifier};
 use decant_edge::{Edge, EdgeEvent, Kind};
-use decant_wire::{ClientFrame, Code, DoorFrame, Failure, MAX_FRAMES_PER_MESSAGE, binary, json};
+use decant_wire::{
+    ClientFrame, Code, DecodeError, DoorFrame, Failure, MAX_FRAMES_PER_MESSAGE, binary, json,
+};
+
+use super::{
+    logins::{Logins, Refusal, Request, Verdict, Waiting},
+    meters::{Meters, Payer},
+};
 
 /// The connection has not said `Hello`.
 const STRANGER: u32 = 0;
@@ -25,42 +32,54 @@ const SPEAKS_JSON: u32 = 2;
 /// Added once it has its `Welcome`, which no `Pong` may overtake.
 const WELCOMED: u32 = 4;
 
-/// The size of a stranger's token bounds what checking it costs.
-const MAX_TOKEN_BYTES: usize = 16 << 10;
+/// What a frame counts for beyond its bytes, since even the smallest takes some work.
+const FRAME_BYTES: usize = 64;
 
-pub(super) struct Translator {
-    edge: Edge,
-    verifier: Verifier,
+/// Takes a connection's events.
+type Emit<'a> = &'a mut dyn FnMut(ClientEvent);
+
+pub(crate) struct Translator {
+    pub(super) edge: Edge,
+    pub(super) logins: Logins,
+    meters: Meters,
+    metrics: Metrics,
     scratch: Vec<u8>,
     /// Until when an acknowledgement may wait for other news to go with.
     pub(super) acks_by: Instant,
 }
 
 impl Translator {
-    pub(super) fn new(edge: Edge, verifier: Verifier) -> Self {
-        Self { edge, verifier, scratch: Vec::new(), acks_by: Instant::now() }
-    }
-
-    pub(super) fn note(&mut self, event: &mio::event::Event) {
-        self.edge.note(event);
+    pub(crate) fn new(edge: Edge, logins: Logins, meters: Meters, metrics: Metrics) -> Self {
+        Self { edge, logins, meters, metrics, scratch: Vec::new(), acks_by: Instant::now() }
     }
 
     /// Hands what one client did to `handle`. Returns its size, until this pass has no more.
     pub(super) fn poll(&mut self, mut handle: impl FnMut(Event)) -> Option<usize> {
+        if let Some((waiting, checked)) = self.logins.next_decided() {
+            let connection = waiting.connection;
+            self.go_on(waiting, checked, &mut |event| handle(Event::Client(connection, event)));
+            return Some(0);
+        }
         let mut size = 0;
         match self.edge.poll()? {
             EdgeEvent::Message { connection, kind, payload, .. } => {
                 size = payload.len();
-                let mut emit = |event| handle(Event::Client(connection, event));
-                if let Err(why) = self.receive(connection, kind, payload, &mut emit) {
-                    self.refuse(connection, kind, why);
-                    emit(ClientEvent::Closed);
-                }
+                let emit = &mut |event| handle(Event::Client(connection, event));
+                self.receive(connection, kind, payload, emit);
             }
-            EdgeEvent::Door(ownership, event) => handle(Event::Door(ownership, event)),
+            EdgeEvent::Door(ownership, event) => {
+                if let DoorEvent::Picked { connections, .. } = &event {
+                    // The gateway has each one metered again wherever it goes on.
+                    connections.iter().for_each(|id| self.forget(*id));
+                }
+                handle(Event::Door(ownership, event));
+            }
             EdgeEvent::Congested(id) => handle(Event::Client(id, ClientEvent::Congested)),
             EdgeEvent::Writable(id) => handle(Event::Client(id, ClientEvent::Writable)),
-            EdgeEvent::Closed(id) => handle(Event::Client(id, ClientEvent::Closed)),
+            EdgeEvent::Closed(id) => {
+                self.forget(id);
+                handle(Event::Client(id, ClientEvent::Closed));
+            }
         }
         Some(size)
     }
@@ -76,24 +95,48 @@ impl Translator {
                     self.send(connection, kind, &frame);
                 }
             }
-            ClientAction::PauseReading => self.edge.pause(connection),
-            ClientAction::ResumeReading => self.edge.resume(connection),
+            ClientAction::PauseReading => self.hold(connection, true),
+            ClientAction::ResumeReading => self.hold(connection, false),
+            ClientAction::Meter { subject, backend } if self.edge.tag(connection).is_some() => {
+                self.meters.add(connection, Payer { subject, backend });
+                self.edge.resume(connection);
+            }
             ClientAction::Meter { .. } => {}
-            ClientAction::Close => self.edge.close(connection),
-            ClientAction::Cut => self.edge.cut(connection),
+            ClientAction::Close => {
+                self.forget(connection);
+                self.edge.close(connection);
+            }
+            ClientAction::Cut => {
+                self.forget(connection);
+                self.edge.cut(connection);
+            }
         }
     }
 
-    pub(super) fn act_on_door(&mut self, ownership: Ownership, action: DoorAction) {
-        self.edge.act(ownership, action);
-    }
-
     pub(super) fn flush(&mut self, now: Instant) {
+        while let Some(connection) = self.meters.next_released(now) {
+            self.edge.resume(connection);
+        }
         self.edge.flush(now);
+        self.edge.take_refusals().for_each(|what| self.metrics.count_refusal(what));
     }
 
     pub(super) fn timeout(&self, now: Instant) -> Duration {
-        self.edge.timeout(now)
+        let release = self.meters.deadline().map(|at| at.saturating_duration_since(now));
+        self.edge.timeout(now).min(release.unwrap_or(Duration::MAX))
+    }
+
+    fn hold(&mut self, connection: ConnectionId, held: bool) {
+        if self.meters.hold(connection, held) {
+            self.edge.resume(connection);
+        } else {
+            self.edge.pause(connection);
+        }
+    }
+
+    fn forget(&mut self, connection: ConnectionId) {
+        self.meters.remove(connection);
+        self.logins.forget(connection);
     }
 
     fn welcomed(&self, connection: ConnectionId) -> bool {
@@ -109,71 +152,148 @@ impl Translator {
         }
     }
 
-    fn receive(
-        &mut self,
-        connection: ConnectionId,
-        kind: Kind,
-        mut payload: Bytes,
-        emit: &mut impl FnMut(ClientEvent),
-    ) -> Result<(), Failure> {
-        if kind == Kind::Text {
-            let text = str::from_utf8(&payload).map_err(|_| malformed("text must be UTF-8"))?;
-            self.admit(connection, kind, json::decode_client(text)?)?.map(emit);
-            return Ok(());
+    /// Handles one WebSocket message, and charges its sender for it.
+    fn receive(&mut self, connection: ConnectionId, kind: Kind, payload: Bytes, emit: Emit) {
+        let (bytes, mut frames) = (payload.len(), 0);
+        let outcome = self.read_frames(connection, kind, payload, &mut frames, emit);
+        if self.meters.charge(connection, bytes + frames * FRAME_BYTES, Instant::now()) {
+            self.metrics.count_refusal(Refused::Bytes);
+            self.edge.pause(connection);
         }
-        for _ in 0..MAX_FRAMES_PER_MESSAGE {
-            self.admit(connection, kind, binary::decode_client(&mut payload)?)?.map(&mut *emit);
-            if payload.is_empty() {
-                return Ok(());
-            }
+        if let Err(refusal) = outcome {
+            self.refuse(connection, kind, refusal, emit);
         }
-        let reason = format!("a message may hold at most {MAX_FRAMES_PER_MESSAGE} frames");
-        Err(Failure::new(Code::TooLarge, reason))
     }
 
-    fn admit(
+    fn read_frames(
         &mut self,
         connection: ConnectionId,
         kind: Kind,
-        frame: ClientFrame,
-    ) -> Result<Option<ClientEvent>, Failure> {
-        let stranger = self.edge.tag(connection) == Some(STRANGER);
-        match frame {
-            ClientFrame::Hello { token, session, epoch } if stranger => {
-                let grant = self.grant(&token)?;
-                let tag = if kind == Kind::Text { SPEAKS_JSON } else { SPEAKS_BINARY };
-                self.edge.set_tag(connection, tag);
-                Ok(Some(ClientEvent::Opened { grant, session, epoch }))
+        payload: Bytes,
+        frames: &mut usize,
+        emit: Emit,
+    ) -> Result<(), Refusal> {
+        let mut rest = payload.clone();
+        while *frames == 0 || !rest.is_empty() {
+            *frames += 1;
+            if *frames > MAX_FRAMES_PER_MESSAGE {
+                let reason = format!("a message may hold at most {MAX_FRAMES_PER_MESSAGE} frames");
+                return Err((Refused::BadFrame, Failure::new(Code::TooLarge, reason)));
             }
-            ClientFrame::Hello { .. } => Err(malformed("a connection says hello only once")),
-            _ if stranger => Err(Failure::new(Code::Denied, "say hello, with a token, first")),
-            ClientFrame::Renew { token } => Ok(Some(ClientEvent::Renewal(self.grant(&token)))),
+            let frame = decode(kind, &mut rest).map_err(|why| (Refused::BadFrame, why.into()))?;
+            if self.edge.tag(connection) != Some(STRANGER) {
+                self.pass_on(connection, frame, emit)?;
+            } else if !self.greet(connection, (kind, &payload), frame, emit)? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Handles a stranger's first frame. Returns false if its whole message has to wait for a key.
+    fn greet(
+        &mut self,
+        connection: ConnectionId,
+        (kind, message): (Kind, &Bytes),
+        frame: ClientFrame,
+        emit: Emit,
+    ) -> Result<bool, Refusal> {
+        let ClientFrame::Hello { token, session, epoch } = frame else {
+            let why = Failure::new(Code::Denied, "say hello, with a token, first");
+            return Err((Refused::BadFrame, why));
+        };
+        let grant = match self.logins.check(&token) {
+            Verdict::Granted(grant) => grant,
+            Verdict::Refused(refusal) => return Err(refusal),
+            Verdict::Undecided(provider) => {
+                let (request, since) = (Request::Hello(kind, message.clone()), Instant::now());
+                self.logins.wait(Waiting { connection, request, token, provider, since })?;
+                self.edge.pause(connection);
+                return Ok(false);
+            }
+        };
+        let payer = Payer { subject: SubjectId::of(&grant.subject), backend: grant.backend };
+        self.meters.admit(connection, payer)?;
+        self.edge.set_tag(connection, if kind == Kind::Text { SPEAKS_JSON } else { SPEAKS_BINARY });
+        emit(ClientEvent::Opened { grant, session, epoch });
+        Ok(true)
+    }
+
+    /// Handles a frame of a client that has logged in.
+    fn pass_on(
+        &mut self,
+        connection: ConnectionId,
+        frame: ClientFrame,
+        emit: Emit,
+    ) -> Result<(), Refusal> {
+        match frame {
+            ClientFrame::Hello { .. } => {
+                let why = Failure::new(Code::Malformed, "a connection says hello only once");
+                return Err((Refused::BadFrame, why));
+            }
+            ClientFrame::Renew { token } => {
+                if let Some(checked) = self.check_renewal(connection, token).transpose() {
+                    emit(self.renewal(checked));
+                }
+            }
             ClientFrame::Ping if self.welcomed(connection) => {
                 self.act(connection, ClientAction::Send(DoorFrame::Pong));
+            }
+            frame => emit(ClientEvent::Frame(frame)),
+        }
+        Ok(())
+    }
+
+    /// `None` means that it waits for a key.
+    fn check_renewal(
+        &mut self,
+        connection: ConnectionId,
+        token: String,
+    ) -> Result<Option<Grant>, Refusal> {
+        self.meters.admit_renewal(connection)?;
+        // An older token that still waits must not replace this one later.
+        self.logins.forget(connection);
+        match self.logins.check(&token) {
+            Verdict::Granted(grant) => Ok(Some(grant)),
+            Verdict::Refused(refusal) => Err(refusal),
+            Verdict::Undecided(provider) => {
+                let (request, since) = (Request::Renewal, Instant::now());
+                self.logins.wait(Waiting { connection, request, token, provider, since })?;
                 Ok(None)
             }
-            frame => Ok(Some(ClientEvent::Frame(frame))),
         }
     }
 
-    fn grant(&self, token: &str) -> Result<Grant, Failure> {
-        if token.len() > MAX_TOKEN_BYTES {
-            let reason = format!("a token may have at most {MAX_TOKEN_BYTES} bytes");
-            return Err(Failure::new(Code::TooLarge, reason));
-        }
-        let claims = self.verifier.verify(token);
-        let claims = claims.map_err(|why| Failure::new(Code::Denied, why.to_string()))?;
-        let Claims { subject, actors, backend, expires } = claims;
-        let expires = WallTime(expires.saturating_mul(1_000_000));
-        Ok(Grant { subject, actors, backend, expires, claims: String::new() })
+    fn renewal(&self, checked: Result<Grant, Refusal>) -> ClientEvent {
+        ClientEvent::Renewal(checked.map_err(|(what, why)| {
+            self.metrics.count_refusal(what);
+            why
+        }))
     }
 
-    fn refuse(&mut self, connection: ConnectionId, kind: Kind, why: Failure) {
+    /// Goes on with a request that has waited for a key.
+    fn go_on(&mut self, waiting: Waiting, checked: Result<Grant, Refusal>, emit: Emit) {
+        let Waiting { connection, request, .. } = waiting;
+        match (request, checked) {
+            (Request::Renewal, checked) => emit(self.renewal(checked)),
+            // It has closed, and the event that says so is yet to come.
+            (Request::Hello(..), _) if self.edge.tag(connection).is_none() => {}
+            (Request::Hello(kind, message), Ok(_)) => {
+                self.edge.resume(connection);
+                self.receive(connection, kind, message, emit);
+            }
+            (Request::Hello(kind, _), Err(refusal)) => self.refuse(connection, kind, refusal, emit),
+        }
+    }
+
+    fn refuse(&mut self, connection: ConnectionId, kind: Kind, (what, why): Refusal, emit: Emit) {
         // The reason may quote the input, and so a token.
         tracing::debug!(connection = connection.0, code = ?why.code, "refused a client");
+        self.metrics.count_refusal(what);
         let kind = self.kind_of(connection).unwrap_or(kind);
         self.send(connection, kind, &DoorFrame::Error { why });
-        self.edge.close(connection);
+        self.act(connection, ClientAction::Close);
+        emit(ClientEvent::Closed);
     }
 
     fn send(&mut self, connection: ConnectionId, kind: Kind, frame: &DoorFrame) {
@@ -191,6 +311,12 @@ impl Translator {
     }
 }
 
-fn malformed(reason: &str) -> Failure {
-    Failure::new(Code::Malformed, reason)
+/// Takes the next frame off a message. A text message holds just one.
+fn decode(kind: Kind, message: &mut Bytes) -> Result<ClientFrame, DecodeError> {
+    if kind == Kind::Binary {
+        return binary::decode_client(message);
+    }
+    let bytes = std::mem::take(message);
+    let not_text = DecodeError::Invalid { field: "text", expected: "UTF-8" };
+    json::decode_client(str::from_utf8(&bytes).map_err(|_| not_text)?)
 }

@@ -1,6 +1,6 @@
 //! The rules that the types of the keys can't state.
 
-use super::{Config, ConfigError};
+use super::{Config, ConfigError, Oidc};
 
 const MAX_NAME_BYTES: usize = 63;
 
@@ -31,6 +31,7 @@ impl Config {
             "clients.cut_after_ms",
             "it must be above 0 and above balancer.notice_ms, or no client could hand over first",
         )?;
+        Oidc::check_all(&self.oidc)?;
         self.check_directory()?;
         self.check_numbers()
     }
@@ -74,6 +75,8 @@ impl Config {
         let positive = [
             ("max_actors", self.max_actors > 0),
             ("limits.connections", self.limits.connections > 0),
+            ("limits.strangers", self.limits.strangers > 0),
+            ("limits.strangers_per_address", self.limits.strangers_per_address > 0),
             ("limits.hello_ms", self.limits.hello_ms > 0),
             ("limits.stuck_turn_ms", self.limits.stuck_turn_ms > 0),
             ("protocol.session_backlog_bytes", protocol.session_backlog_bytes > 0),

@@ -3,6 +3,8 @@
 mod balancer;
 mod check;
 mod doors;
+mod limits;
+mod oidc;
 mod protocol;
 mod relations;
 mod secrets;
@@ -16,6 +18,7 @@ use std::{
 };
 
 use decant_directory::{EtcdOptions, EtcdTls};
+pub(crate) use oidc::{Oidc, is_safe_for_keys};
 pub(crate) use secrets::{Certificates, Secrets};
 use serde::Deserialize;
 pub(crate) use snapshots::Snapshots;
@@ -64,7 +67,9 @@ pub struct Config {
     pub(crate) snapshots: Snapshots,
     pub(crate) credentials: secrets::Files,
     #[serde(default)]
-    pub(crate) limits: Limits,
+    pub(crate) oidc: Vec<Oidc>,
+    #[serde(default)]
+    pub(crate) limits: limits::Limits,
     #[serde(default)]
     pub(crate) protocol: protocol::Protocol,
     #[serde(default)]
@@ -108,20 +113,6 @@ pub(crate) struct Directory {
     pub(crate) certificate: Option<PathBuf>,
     pub(crate) key: Option<PathBuf>,
     pub(crate) embedded: Option<SocketAddr>,
-}
-
-#[derive(Debug, Clone, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub(crate) struct Limits {
-    pub(crate) connections: usize,
-    pub(crate) hello_ms: u64,
-    pub(crate) stuck_turn_ms: u64,
-}
-
-impl Default for Limits {
-    fn default() -> Self {
-        Self { connections: 100_000, hello_ms: 10_000, stuck_turn_ms: 5000 }
-    }
 }
 
 #[derive(Debug, Clone, Default, Deserialize)]
@@ -197,6 +188,7 @@ impl Config {
                 .cores
                 .or(std::thread::available_parallelism().ok())
                 .map_or(2, usize::from),
+            access: self.limits.access(),
             balancer: self.balancer.as_ref().map(balancer::Balancer::settings),
             cut_clients_after: self.clients.cut_after_ms.map(Duration::from_millis),
             ..self.protocol.settings()
@@ -208,6 +200,7 @@ impl Config {
         let secret = &mut self.snapshots.secret_access_key_file;
         let optional =
             [ca, certificate, key, secret].into_iter().chain(self.credentials.paths_mut());
+        let optional = optional.chain(self.oidc.iter_mut().map(|provider| &mut provider.ca));
         for path in optional.flatten().chain([&mut self.data_dir]) {
             *path = folder.join(&path);
         }

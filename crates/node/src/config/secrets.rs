@@ -2,7 +2,8 @@
 
 use std::{fs, path::PathBuf};
 
-use decant_credentials::{Verifier, file};
+use decant_admin::AdminToken;
+use decant_credentials::{Keys, file};
 use decant_edge::TlsIdentity;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use serde::Deserialize;
@@ -19,19 +20,24 @@ pub(crate) struct Files {
     door_certificate: Option<PathBuf>,
     door_key: Option<PathBuf>,
     token_key: Option<PathBuf>,
+    #[serde(default)]
+    token_key_is_secret: bool,
     admin_token: Option<PathBuf>,
 }
 
+#[derive(Clone, PartialEq)]
 pub(crate) struct Secrets {
     /// Absent when TLS is off.
     pub(crate) certificates: Option<Certificates>,
     /// Absent when TLS is off for clients.
     pub(crate) door: Option<TlsIdentity>,
-    pub(crate) verifier: Verifier,
-    pub(crate) admin_token: String,
+    /// Absent when all tokens come from OIDC providers.
+    token_key: Option<Vec<u8>>,
+    admin_token: String,
 }
 
 /// All in PEM.
+#[derive(Clone, PartialEq)]
 pub(crate) struct Certificates {
     pub(crate) ca: Vec<u8>,
     pub(crate) peer_certificate: Vec<u8>,
@@ -41,18 +47,38 @@ pub(crate) struct Certificates {
 impl Secrets {
     pub(crate) fn load(config: &Config) -> Result<Self, ConfigError> {
         let files = &config.credentials;
-        let token_key = files.read("token_key", &files.token_key, file::TOKEN_KEY)?;
+        let token_key = (config.oidc.is_empty() || files.has_token_key())
+            .then(|| files.read("token_key", &files.token_key, file::TOKEN_KEY));
         let admin_token = files.read("admin_token", &files.admin_token, file::ADMIN_TOKEN)?;
         Ok(Self {
             certificates: config.tls.then(|| files.certificates()).transpose()?,
             door: config.clients_use_tls().then(|| files.door()).transpose()?,
-            verifier: Verifier::new(token_key).map_err(|why| bad("token_key", why))?,
+            token_key: token_key.transpose()?,
             admin_token: String::from_utf8_lossy(admin_token.trim_ascii()).into_owned(),
         })
+    }
+
+    pub(crate) fn token_keys(&self, config: &Config) -> Result<Option<Keys>, ConfigError> {
+        let read = if config.credentials.token_key_is_secret { Keys::secret } else { Keys::parse };
+        self.token_key.as_ref().map(read).transpose().map_err(|why| bad("token_key", why))
+    }
+
+    pub(crate) fn admin_token(&self) -> Result<AdminToken, ConfigError> {
+        AdminToken::new(&self.admin_token).map_err(|why| bad("admin_token", why))
+    }
+
+    pub(crate) fn admin_tls(&self) -> Option<decant_admin::Tls> {
+        let Certificates { ca, peer_certificate, peer_key } = self.certificates.clone()?;
+        Some(decant_admin::Tls { ca, certificate: peer_certificate, key: peer_key })
     }
 }
 
 impl Files {
+    fn has_token_key(&self) -> bool {
+        let is_in_folder = |folder: &PathBuf| folder.join(file::TOKEN_KEY).exists();
+        self.token_key.is_some() || self.dir.as_ref().is_some_and(is_in_folder)
+    }
+
     pub(super) fn paths_mut(&mut self) -> [&mut Option<PathBuf>; 8] {
         [
             &mut self.dir,

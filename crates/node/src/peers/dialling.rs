@@ -26,8 +26,6 @@ const HEAD_START: Duration = Duration::from_millis(1000);
 /// TCP would repeat a lost SYN after a second, and then ever more rarely.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Beyond this the oldest handshake is dropped, so that idle strangers can't lock peers out.
-const MAX_HANDSHAKES: usize = 1024;
 const ACCEPTS_PER_PASS: usize = 2;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
@@ -119,7 +117,7 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
     }
 
     fn watch(&mut self, mut connection: Connection, now: Instant) -> io::Result<Token> {
-        if self.shaking_hands.len() >= MAX_HANDSHAKES {
+        if self.shaking_hands.len() >= self.most_handshakes {
             self.close(self.shaking_hands[0], &invalid("too many handshakes at once"), now);
         }
         self.last_token.0 += 1;

@@ -67,8 +67,11 @@ pub(crate) enum PeerEvent<M> {
 /// All of a node's links, which carry messages of the type `M`.
 pub(crate) struct Peers<M> {
     greeter: Greeter,
-    tls: Option<PeerTls>,
+    /// For connections from now on.
+    pub(crate) tls: Option<PeerTls>,
     patience: Patience,
+    /// Beyond this the oldest handshake is dropped, so that idle strangers can't lock peers out.
+    most_handshakes: usize,
     registry: Registry,
     listener: TcpListener,
     acceptable: bool,
@@ -97,6 +100,7 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
         greeter: Greeter,
         tls: Option<PeerTls>,
         patience: Patience,
+        most_handshakes: usize,
         registry: &Registry,
     ) -> io::Result<Self> {
         let mut listener = TcpListener::bind(address)?;
@@ -108,6 +112,7 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
             greeter,
             tls,
             patience,
+            most_handshakes,
             registry: registry.try_clone()?,
             listener,
             acceptable: false,

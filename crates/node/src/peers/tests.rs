@@ -34,7 +34,7 @@ impl End {
         let greeter = Greeter::new(cluster.into(), id);
         let patience = Patience::within(Duration::from_secs(120));
         let peers =
-            Peers::bind(([127, 0, 0, 1], 0).into(), greeter, tls, patience, poll.registry())
+            Peers::bind(([127, 0, 0, 1], 0).into(), greeter, tls, patience, 1024, poll.registry())
                 .unwrap();
         Self { id, poll, peers, heard: Vec::new() }
     }

@@ -20,7 +20,7 @@ mod field;
 use bytes::Bytes;
 
 use self::field::{Reader, Writer};
-use crate::{ClientFrame, DecodeError, Delivery, DoorFrame};
+use crate::{ClientFrame, DecodeError, Delivery, DoorFrame, depth};
 
 const HELLO: u8 = 0x01;
 const JOIN: u8 = 0x02;
@@ -100,7 +100,7 @@ pub fn decode_client(input: &mut Bytes) -> Result<ClientFrame, DecodeError> {
             seq: Some(input.number("seq")?).filter(|seq| *seq != 0),
             received: input.number("received")?,
             ask: tag == ASK,
-            message: input.message()?,
+            message: input.message().and_then(|it| depth::check(&it.body).map(|()| it))?,
         },
         CLIENT_ACK => {
             ClientFrame::Ack { channel: input.channel()?, received: input.number("received")? }

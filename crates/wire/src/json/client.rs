@@ -1,15 +1,71 @@
 //! A client's frames as JSON objects.
 
-use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value};
+use std::fmt;
 
-use super::body;
+use serde::de::{Deserializer, Error, MapAccess, Visitor};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value, value::RawValue};
+
+use super::{bad_json, pack::pack, unpack::unpack};
 use crate::{Address, Binding, Channel, ClientFrame, DecodeError, Message};
+
+/// More than any frame has.
+const MAX_FIELDS: usize = 16;
+
+/// A frame's fields, with its body still as text. Nothing else in a frame nests, so however large
+/// the frame is, no tree is built for it.
+#[derive(Default)]
+pub(super) struct Fields<'a> {
+    flat: Map<String, Value>,
+    body: Option<&'a RawValue>,
+}
+
+impl<'a> Deserialize<'a> for Fields<'a> {
+    fn deserialize<D: Deserializer<'a>>(text: D) -> Result<Self, D::Error> {
+        text.deserialize_map(Self::default())
+    }
+}
+
+impl<'a> Visitor<'a> for Fields<'a> {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(r#"an object such as {"type": "ping"}"#)
+    }
+
+    fn visit_map<A: MapAccess<'a>>(mut self, mut fields: A) -> Result<Self, A::Error> {
+        while let Some((name, text)) = fields.next_entry::<String, &RawValue>()? {
+            let value = if name == "body" {
+                self.body = Some(text);
+                Value::Null
+            } else if text.get().starts_with(['[', '{']) {
+                return Err(Error::custom(format!("only `body` may nest, and not `{name}`")));
+            } else {
+                serde_json::from_str(text.get()).map_err(Error::custom)?
+            };
+            if self.flat.insert(name, value).is_some() || self.flat.len() > MAX_FIELDS {
+                return Err(Error::custom("a frame has a field twice, or too many fields"));
+            }
+        }
+        Ok(self)
+    }
+}
+
+impl TryFrom<Fields<'_>> for ClientFrame {
+    type Error = DecodeError;
+
+    fn try_from(Fields { flat, body }: Fields) -> Result<Self, DecodeError> {
+        let mut frame = Object::deserialize(Value::Object(flat)).map_err(bad_json)?.try_into()?;
+        if let (Self::Send { message, .. }, Some(body)) = (&mut frame, body) {
+            message.body = pack(body)?;
+        }
+        Ok(frame)
+    }
+}
 
 /// Unknown fields are refused, so that a typo at the console isn't taken for a default.
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
-#[serde(expecting = r#"an object such as {"type": "ping"}"#)]
 pub(super) enum Object {
     Hello {
         token: String,
@@ -79,7 +135,7 @@ impl Send {
             seq: self.seq.filter(|seq| *seq != 0),
             received: self.received,
             ask,
-            message: Message { name: self.name, body: body::pack(&self.body)? },
+            message: Message { name: self.name, body: pack(&self.body)? },
         })
     }
 }
@@ -119,7 +175,7 @@ impl From<ClientFrame> for Object {
                 Self::Resume { channel: channel.0, actor, binding, ack, received }
             }
             ClientFrame::Send { channel, seq, received, ask, message } => {
-                let body = body::unpack(&message.body);
+                let body = unpack(&message.body);
                 let send = Send { channel: channel.0, seq, received, name: message.name, body };
                 if ask { Self::Ask(send) } else { Self::Tell(send) }
             }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::body;
+use super::{pack::pack, unpack::unpack};
 use crate::{Binding, Channel, Code, DecodeError, Delivery, DoorFrame, Failure, Message};
 
 #[derive(Serialize, Deserialize)]
@@ -33,13 +33,13 @@ impl From<DoorFrame> for Object {
             DoorFrame::Ack { channel, ack } => Self::Ack { channel, ack },
             DoorFrame::Deliver { channel, seq, ack, delivery } => match delivery {
                 Delivery::Answer { to, body } => {
-                    Self::Answer { channel, seq, ack, to, body: body::unpack(&body) }
+                    Self::Answer { channel, seq, ack, to, body: unpack(&body) }
                 }
                 Delivery::Failed { to, why: Failure { code, reason } } => {
                     Self::Failed { channel, seq, ack, to, code, reason }
                 }
                 Delivery::Push(Message { name, body }) => {
-                    Self::Push { channel, seq, ack, name, body: body::unpack(&body) }
+                    Self::Push { channel, seq, ack, name, body: unpack(&body) }
                 }
             },
             DoorFrame::Closed { channel, ack, why: Failure { code, reason } } => {
@@ -67,7 +67,7 @@ impl TryFrom<Object> for DoorFrame {
             Object::Joined { channel, binding } => Self::Joined { channel, binding },
             Object::Ack { channel, ack } => Self::Ack { channel, ack },
             Object::Answer { channel, seq, ack, to, body } => {
-                let delivery = Delivery::Answer { to, body: body::pack(&body)? };
+                let delivery = Delivery::Answer { to, body: pack(&body)? };
                 Self::Deliver { channel, seq, ack, delivery }
             }
             Object::Failed { channel, seq, ack, to, code, reason } => {
@@ -75,7 +75,7 @@ impl TryFrom<Object> for DoorFrame {
                 Self::Deliver { channel, seq, ack, delivery }
             }
             Object::Push { channel, seq, ack, name, body } => {
-                let delivery = Delivery::Push(Message { name, body: body::pack(&body)? });
+                let delivery = Delivery::Push(Message { name, body: pack(&body)? });
                 Self::Deliver { channel, seq, ack, delivery }
             }
             Object::Closed { channel, ack, code, reason } => {

@@ -9,11 +9,12 @@
 //! # Ok::<(), decant_wire::DecodeError>(())
 //! ```
 
-mod body;
 mod client;
 mod door;
+mod pack;
+mod unpack;
 
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 
 use crate::{ClientFrame, DecodeError, DoorFrame};
 
@@ -27,7 +28,7 @@ pub fn encode_client(frame: &ClientFrame) -> String {
 
 /// Reads a client's frame.
 pub fn decode_client(text: &str) -> Result<ClientFrame, DecodeError> {
-    read::<client::Object>(text)?.try_into()
+    read::<client::Fields>(text)?.try_into()
 }
 
 /// Writes a door's frame.
@@ -44,8 +45,10 @@ fn write(object: &impl Serialize) -> String {
     serde_json::to_string(object).expect("frames have only string keys")
 }
 
-fn read<T: DeserializeOwned>(text: &str) -> Result<T, DecodeError> {
-    serde_json::from_str(text).map_err(|error| {
-        DecodeError::Json(error.to_string().chars().take(MAX_ERROR_CHARS).collect())
-    })
+fn read<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T, DecodeError> {
+    serde_json::from_str(text).map_err(bad_json)
+}
+
+fn bad_json(error: impl ToString) -> DecodeError {
+    DecodeError::Json(error.to_string().chars().take(MAX_ERROR_CHARS).collect())
 }

@@ -96,7 +96,10 @@ fn resident_megabytes(cluster: &Cluster) -> u64 {
 /// Writes as fast as the node takes it, never reads, and comes back when thrown out.
 fn flood(cluster: &Cluster, message: &tungstenite::Message, stop: &AtomicBool) {
     while !stop.load(Ordering::Relaxed) {
-        let mut vandal = RawClient::joined(cluster, "n1", "counter/flooded");
+        // A player would be slowed down to its limit, and so would the bystander of that subject.
+        let mut vandal = RawClient::stranger(cluster, "n1");
+        vandal.hello(&cluster.token("vandal", &["*"], true), None).unwrap();
+        vandal.join("counter/flooded").unwrap();
         if let MaybeTlsStream::Rustls(stream) = vandal.socket.get_ref() {
             stream.sock.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
         }

@@ -1,5 +1,6 @@
 //! All connections of a node, and whose turn it is.
 
+mod admission;
 #[cfg(linux)]
 pub(super) mod moving;
 
@@ -10,7 +11,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use decant_core::ids::ConnectionId;
+use decant_core::{
+    api::{access::Refused, strangers::Strangers},
+    ids::ConnectionId,
+};
 use mio::{Interest, Registry, Token, net::TcpStream};
 
 use super::{Connection, End, Flow, Reader, Stage, Unread, stream::Stream};
@@ -55,6 +59,10 @@ pub(crate) struct Table {
     reader: Reader,
     slots: Vec<Slot>,
     free: Vec<usize>,
+    /// The connections without a tag, but for those that are moving.
+    strangers: Strangers<ConnectionId>,
+    /// When many newcomers last waited for a turn.
+    behind_at: Option<Instant>,
     /// Waiting for a turn to read: those with a tag, and those without.
     players: VecDeque<ConnectionId>,
     newcomers: VecDeque<ConnectionId>,
@@ -72,6 +80,7 @@ pub(crate) struct Table {
     closing_deadlines: VecDeque<(Instant, ConnectionId)>,
     last_flush: Instant,
     pub(crate) events: VecDeque<EdgeEvent>,
+    pub(crate) refusals: Vec<Refused>,
 }
 
 impl Table {
@@ -82,14 +91,22 @@ impl Table {
         proxies: Proxies,
         limits: Limits,
     ) -> Self {
-        let max_message_bytes = limits.max_message_bytes;
+        let Limits { max_message_bytes, max_hello_bytes, .. } = limits;
         Self {
             registry,
             first_token,
             limits,
-            reader: Reader { acceptor, proxies, max_message_bytes, buffer: vec![0; READ_BYTES] },
+            reader: Reader {
+                acceptor,
+                proxies,
+                max_message_bytes,
+                max_hello_bytes,
+                buffer: vec![0; READ_BYTES],
+            },
             slots: Vec::new(),
             free: Vec::new(),
+            strangers: Strangers::default(),
+            behind_at: None,
             players: VecDeque::new(),
             newcomers: VecDeque::new(),
             unfinished: Vec::new(),
@@ -103,12 +120,13 @@ impl Table {
             closing_deadlines: VecDeque::new(),
             last_flush: Instant::now(),
             events: VecDeque::new(),
+            refusals: Vec::new(),
         }
     }
 
-    /// How many more connections fit.
-    pub(crate) fn room(&self) -> usize {
-        self.limits.max_connections.saturating_sub(self.slots.len() - self.free.len())
+    /// Handshakes from now on use this certificate.
+    pub(crate) fn set_acceptor(&mut self, acceptor: Acceptor) {
+        self.reader.acceptor = Some(acceptor);
     }
 
     pub(crate) fn accept(
@@ -143,6 +161,7 @@ impl Table {
         assert!(slot.id == id && slot.connection.is_none(), "{id:?} is not reserved");
         slot.id.0 = id.0.wrapping_add(1 << 32);
         self.free.push(index(id));
+        self.strangers.remove(id);
     }
 
     fn fill(
@@ -157,10 +176,10 @@ impl Table {
             token,
             Interest::READABLE | Interest::WRITABLE,
         )?;
-        if connection.tag == 0 {
+        if self.slots[index(id)].connection.insert(connection).tag == 0 {
             self.handshake_deadlines.push_back((now + self.limits.handshake_timeout, id));
+            self.count_stranger(id);
         }
-        self.slots[index(id)].connection = Some(connection);
         Ok(())
     }
 
@@ -227,12 +246,16 @@ impl Table {
         if !connection.may_read() {
             return;
         }
-        let (tag, events) = (connection.tag, &mut self.events);
+        let (tag, origin, events) = (connection.tag, connection.origin, &mut self.events);
         let turn = connection.take_turn(&mut self.reader, |kind, payload| {
             events.push_back(EdgeEvent::Message { connection: id, tag, kind, payload });
         });
+        let is_newly_named = tag == 0 && connection.origin != origin;
         if connection.stream.unsent_bytes() > 0 {
             self.want_write(id);
+        }
+        if is_newly_named {
+            self.count_stranger(id);
         }
         match turn {
             Ok(true) => self.unfinished.push(id),
@@ -248,8 +271,11 @@ impl Table {
             tracing::debug!(connection = id.0, "a connection ended: {end}");
             self.events.push_back(EdgeEvent::Closed(id));
         }
+        if matches!(end, End::TooMuchBeforeHello) {
+            self.refusals.push(Refused::HelloTooLarge);
+        }
         match end {
-            End::Goodbye => self.close(id, NORMAL_CLOSURE),
+            End::Goodbye | End::TooMuchBeforeHello => self.close(id, NORMAL_CLOSURE),
             _ => self.remove(id),
         }
     }
@@ -291,6 +317,7 @@ impl Table {
     pub(crate) fn set_tag(&mut self, id: ConnectionId, tag: u32) {
         if let Some(connection) = find(&mut self.slots, id) {
             connection.tag = tag;
+            self.strangers.remove(id);
         }
     }
 
@@ -307,6 +334,7 @@ impl Table {
         let was_busy = mem::replace(&mut self.newcomers_waited, !self.newcomers.is_empty());
         let share = if was_busy { pass / 4 } else { Duration::ZERO };
         self.newcomer_time_left = share.clamp(NEWCOMER_TIME.0, NEWCOMER_TIME.1);
+        self.note_newcomers(now);
         self.expire(now);
         while let Some(id) = self.to_write.pop() {
             self.write(id);
@@ -356,9 +384,7 @@ impl Table {
             self.want_write(id);
         }
         while let Some(id) = due(&mut self.handshake_deadlines) {
-            if self.tag(id) == Some(0) {
-                self.end(id, &End::Hangup);
-            }
+            self.enforce_deadline(id, now);
         }
         while let Some(id) = due(&mut self.closing_deadlines) {
             self.remove(id);

@@ -88,6 +88,7 @@ impl Table {
     pub(crate) fn still(&mut self, id: ConnectionId) {
         if let Some(connection) = find(&mut self.slots, id) {
             connection.stage = Stage::Still;
+            self.strangers.remove(id);
         }
     }
 

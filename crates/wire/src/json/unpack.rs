@@ -1,17 +1,9 @@
-//! Bodies: plain JSON on a JSON connection, MessagePack everywhere else.
+//! From MessagePack to JSON, for a client that speaks JSON.
 
-use bytes::Bytes;
 use rmpv::Value as Packed;
 use serde_json::Value;
 
-use crate::{DecodeError, MAX_DEPTH};
-
-pub(super) fn pack(body: &Value) -> Result<Bytes, DecodeError> {
-    if nests_deeper(body, MAX_DEPTH) {
-        return Err(DecodeError::TooDeep);
-    }
-    Ok(rmp_serde::to_vec(body).expect("MessagePack holds every JSON value").into())
-}
+use crate::MAX_DEPTH;
 
 fn nests_deeper(value: &Value, levels: usize) -> bool {
     match value {

@@ -1,0 +1,129 @@
+//! The connections to the admin port. Those that show no token can't keep an operator or a health
+//! check out, and can't use up the node's files.
+
+use std::{
+    collections::HashMap,
+    net::IpAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use axum::Router;
+use decant_core::api::{access::Refused, strangers::Strangers};
+use hyper::{
+    Request,
+    body::Incoming,
+    header::AUTHORIZATION,
+    server::conn::http1,
+    service::{Service, service_fn},
+};
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+    task::{AbortHandle, Id, JoinSet},
+    time::timeout,
+};
+use tokio_rustls::TlsAcceptor;
+
+use super::IDLE_TIMEOUT;
+use crate::{AdminToken, Metrics};
+
+/// The largest head of a request. Anybody can make a connection hold this much.
+const HEAD_BYTES: usize = 64 << 10;
+
+/// What a connection is served with.
+#[derive(Clone)]
+pub(super) struct Site {
+    pub(super) token: AdminToken,
+    pub(super) tls: Option<TlsAcceptor>,
+    pub(super) router: Router,
+}
+
+/// Whether a connection has shown the token.
+type Trust = Arc<AtomicBool>;
+
+pub(super) struct Connections {
+    most: usize,
+    tasks: JoinSet<()>,
+    open: HashMap<Id, (AbortHandle, Trust)>,
+    /// One that has shown the token since is only taken out when its turn to go comes.
+    strangers: Strangers<Id>,
+    metrics: Metrics,
+}
+
+impl Connections {
+    pub(super) fn new(most: usize, metrics: Metrics) -> Self {
+        let (tasks, open, strangers) = Default::default();
+        Self { most, tasks, open, strangers, metrics }
+    }
+
+    /// There is room for one too many, which makes a stranger go.
+    pub(super) fn has_room(&self) -> bool {
+        self.tasks.len() <= self.most
+    }
+
+    pub(super) fn add(&mut self, stream: TcpStream, from: IpAddr, site: Site) {
+        if self.tasks.len() >= self.most {
+            self.evict();
+        }
+        let trust = Trust::default();
+        let task = self.tasks.spawn(greet(stream, site, trust.clone()));
+        self.strangers.insert(task.id(), from);
+        self.open.insert(task.id(), (task, trust));
+    }
+
+    fn evict(&mut self) {
+        while let Some((task, trust)) = self.strangers.pop().map(|id| &self.open[&id]) {
+            if !trust.load(Relaxed) {
+                task.abort();
+                return self.metrics.count_refusal(Refused::AdminEvicted);
+            }
+        }
+    }
+
+    /// Waits for a connection to end, and for ever if there is none.
+    pub(super) async fn forget_next_ended(&mut self) {
+        let Some(ended) = self.tasks.join_next_with_id().await else {
+            return std::future::pending().await;
+        };
+        let id = ended.map_or_else(|error| error.id(), |(id, ())| id);
+        self.open.remove(&id);
+        self.strangers.remove(id);
+    }
+
+    pub(super) fn close_all(&mut self) {
+        self.tasks.abort_all();
+    }
+}
+
+async fn greet(stream: TcpStream, site: Site, trust: Trust) {
+    let _ = stream.set_nodelay(true);
+    let Some(tls) = &site.tls else { return serve(stream, site, trust).await };
+    if let Ok(Ok(stream)) = timeout(IDLE_TIMEOUT, tls.accept(stream)).await {
+        serve(stream, site, trust).await;
+    }
+}
+
+async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, site: Site, trust: Trust) {
+    let (router, token) = (TowerToHyperService::new(site.router), site.token);
+    let service = service_fn(move |request: Request<Incoming>| {
+        if request.headers().get(AUTHORIZATION).is_some_and(|given| token.admits(given)) {
+            trust.store(true, Relaxed);
+        }
+        router.call(request)
+    });
+    let served = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .max_buf_size(HEAD_BYTES)
+        .serve_connection(TokioIo::new(stream), service);
+    if let Err(error) = served.await {
+        tracing::debug!(%error, "an admin connection ended");
+    }
+}

@@ -1,0 +1,80 @@
+//! `ban`, `unban` and `bans`.
+
+use std::time::{Duration, SystemTime};
+
+use clap::Args;
+use decant_admin::{BanOutcome, BanRequest, Banned};
+use decant_core::time::WallTime;
+
+use crate::{
+    cluster::Cluster,
+    failure::{Failure, Kind},
+    output::Output,
+};
+
+#[derive(Args)]
+pub(crate) struct Ban {
+    /// The `sub` of its tokens
+    subject: String,
+    /// How long, such as 10m or 7d. Without it, until `decant unban`
+    #[arg(long = "for", value_name = "TIME")]
+    time: Option<humantime::Duration>,
+    /// What the subject is told
+    #[arg(long)]
+    reason: Option<String>,
+}
+
+impl Ban {
+    pub(crate) async fn run(self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
+        let Self { subject, time, reason } = self;
+        let done = format!("{subject} is disconnected from every node, and kept out.");
+        let request = BanRequest { subject, seconds: time.map(|time| time.as_secs()), reason };
+        report(&cluster.entry.ban(&request).await?, done, output)
+    }
+}
+
+#[derive(Args)]
+pub(crate) struct Unban {
+    /// The `sub` of its tokens
+    subject: String,
+}
+
+impl Unban {
+    pub(crate) async fn run(self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
+        let Self { subject } = self;
+        if !cluster.entry.bans().await?.iter().any(|it| it.subject == subject) {
+            return Err(Kind::Usage.because(format!("{subject} is not banned; see `decant bans`")));
+        }
+        let outcome = cluster.entry.lift_ban(&subject).await?;
+        report(&outcome, format!("{subject} may connect again."), output)
+    }
+}
+
+fn report(outcome: &BanOutcome, done: String, output: Output) -> Result<(), Failure> {
+    if !outcome.unconfirmed.is_empty() {
+        return Err(Kind::TimedOut.because(format!(
+            "the order is stored, but {} didn't confirm it; a node obeys once it reaches the directory",
+            outcome.unconfirmed.join(", ")
+        )));
+    }
+    output.result(outcome, || done);
+    Ok(())
+}
+
+pub(crate) async fn list(cluster: &Cluster, output: Output) -> Result<(), Failure> {
+    let bans = cluster.entry.bans().await?;
+    let line = |Banned { subject, ban }: &Banned| {
+        let until = ban.until.map_or("it is lifted".into(), date);
+        format!("{subject}\tsince {}\tuntil {until}\t{}", date(ban.since), ban.reason)
+    };
+    let text = bans.iter().map(line).reduce(|all, line| all + "\n" + &line);
+    output.result(&bans, || text.unwrap_or_else(|| "Nobody is banned.".into()));
+    Ok(())
+}
+
+fn date(time: WallTime) -> String {
+    /// The format ends with the year 9999.
+    const LAST: Duration = Duration::from_secs(253_402_300_799);
+    let time = SystemTime::UNIX_EPOCH + time.since(WallTime::default()).min(LAST);
+    humantime::format_rfc3339_seconds(time).to_string()
+}

@@ -1,0 +1,194 @@
+//! The keys that check tokens, in the forms in which they come.
+//!
+//! A key alone decides which algorithms it checks. If a token could, or if any text were taken for a
+//! secret, then everybody who knows a public key could sign with it.
+
+use jsonwebtoken::{
+    Algorithm, AlgorithmFamily, DecodingKey, Header, Validation,
+    errors::ErrorKind,
+    jwk::{Jwk, PublicKeyUse},
+};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+
+use crate::BadToken;
+
+/// How every secret begins that `decant credentials` makes. It is part of the secret.
+pub const SECRET_PREFIX: &str = "decant-secret-";
+/// A shorter secret could be guessed from any one token.
+const MIN_SECRET_BYTES: usize = 32;
+/// Allows for a clock that is behind the issuer's.
+const LEEWAY_SECONDS: u64 = 5;
+
+/// Why a file or a download can't check tokens. It never quotes a key.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum BadKey {
+    #[error("this is a private key; give nodes only its public key")]
+    Private,
+    #[error("it holds no public key for signatures (RSA, P-256, P-384 or Ed25519)")]
+    NoPublicKey,
+    #[error("this looks like a public key, which anybody could sign with; give it as PEM or JWK")]
+    PublicAsSecret,
+    #[error("a secret needs {MIN_SECRET_BYTES} bytes or more")]
+    ShortSecret,
+    #[error(
+        "this is no public key in PEM or JWK form, and no secret of `decant credentials`; \
+         if it is a secret of your own, set credentials.token_key_is_secret = true"
+    )]
+    Unknown,
+}
+
+/// One or more keys, any of which may have signed a token.
+#[derive(Clone)]
+pub struct Keys(Vec<Key>);
+
+#[derive(Clone)]
+struct Key {
+    /// Its `kid`, if it has one.
+    id: Option<String>,
+    key: DecodingKey,
+}
+
+impl Keys {
+    /// Reads PEM public keys, a JWK, a JWKS, or secrets of `decant credentials`, one on each line.
+    pub fn parse(file: impl AsRef<[u8]>) -> Result<Self, BadKey> {
+        let text = String::from_utf8_lossy(file.as_ref());
+        let text = text.trim_start_matches('\u{feff}').trim();
+        let lines = || text.lines().map(str::trim).filter(|line| !line.is_empty());
+        if text.contains("PRIVATE KEY-----") {
+            Err(BadKey::Private)
+        } else if text.contains("-----BEGIN") {
+            let starts = text.match_indices("-----BEGIN").map(|(start, _)| start);
+            starts.map(|start| pem_key(&text[start..])).collect::<Result<_, _>>().map(Self)
+        } else if text.starts_with('{') {
+            Self::from_jwks(text.as_bytes())
+        } else if !text.is_empty() && lines().all(|line| line.starts_with(SECRET_PREFIX)) {
+            let secrets = lines().map(|line| secret_key(line.as_bytes(), SECRET_PREFIX.len()));
+            secrets.collect::<Result<_, _>>().map(Self)
+        } else if looks_public(file.as_ref()) {
+            Err(BadKey::PublicAsSecret)
+        } else {
+            Err(BadKey::Unknown)
+        }
+    }
+
+    /// Takes the whole file for one HS256 secret, but for white space around it.
+    pub fn secret(file: impl AsRef<[u8]>) -> Result<Self, BadKey> {
+        let secret = file.as_ref().trim_ascii();
+        if looks_public(secret) {
+            return Err(BadKey::PublicAsSecret);
+        }
+        Ok(Self(vec![secret_key(secret, 0)?]))
+    }
+
+    /// Reads a JWKS or one JWK. Keys that can't check signatures are skipped, as are secrets.
+    pub fn from_jwks(json: &[u8]) -> Result<Self, BadKey> {
+        let document: Value = serde_json::from_slice(json).map_err(|_| BadKey::NoPublicKey)?;
+        let all =
+            document["keys"].as_array().map_or(std::slice::from_ref(&document), Vec::as_slice);
+        if all.iter().any(|key| key.get("d").is_some()) {
+            return Err(BadKey::Private);
+        }
+        let keys: Vec<_> = all.iter().filter_map(jwk_key).collect();
+        if keys.is_empty() { Err(BadKey::NoPublicKey) } else { Ok(Self(keys)) }
+    }
+
+    /// Whether a key has this `kid`.
+    pub(crate) fn has(&self, id: &str) -> bool {
+        self.0.iter().any(|key| key.id.as_deref() == Some(id))
+    }
+
+    /// The token's claims, if one of the keys signed it, it is not for the future, and it is for
+    /// one of `audiences`. With none, it must name no audience. It may have expired.
+    pub(crate) fn open<T: DeserializeOwned>(
+        &self,
+        token: &str,
+        header: &Header,
+        audiences: &[String],
+    ) -> Result<T, BadToken> {
+        let mut validation = Validation::new(header.alg);
+        (validation.validate_exp, validation.validate_nbf) = (false, true);
+        validation.leeway = LEEWAY_SECONDS;
+        if !audiences.is_empty() {
+            validation.set_audience(audiences);
+            validation.set_required_spec_claims(&["exp", "aud"]);
+        }
+        for Key { key, .. } in self.0.iter().filter(|key| key.fits(header)) {
+            match jsonwebtoken::decode(token, key, &validation).map_err(|why| why.into_kind()) {
+                Ok(token) => return Ok(token.claims),
+                Err(ErrorKind::InvalidAudience) => return Err(BadToken::Audience),
+                Err(ErrorKind::MissingRequiredClaim(claim)) if claim == "aud" => {
+                    return Err(BadToken::Audience);
+                }
+                Err(ErrorKind::ImmatureSignature) => return Err(BadToken::NotYetValid),
+                Err(ErrorKind::Json(_) | ErrorKind::MissingRequiredClaim(_)) => {
+                    return Err(BadToken::Malformed);
+                }
+                Err(_) => {}
+            }
+        }
+        Err(BadToken::Signature)
+    }
+}
+
+impl Key {
+    fn fits(&self, header: &Header) -> bool {
+        let family = self.key.family();
+        let algorithms =
+            if family == AlgorithmFamily::Hmac { &[Algorithm::HS256] } else { family.algorithms() };
+        let is_named = self.id.is_none() || header.kid.is_none() || self.id == header.kid;
+        is_named && algorithms.contains(&header.alg)
+    }
+}
+
+/// Reads the first block of the text.
+fn pem_key(text: &str) -> Result<Key, BadKey> {
+    let pem = text.as_bytes();
+    let key = (DecodingKey::from_ed_pem(pem))
+        .or_else(|_| DecodingKey::from_ec_pem(pem))
+        .or_else(|_| DecodingKey::from_rsa_pem(pem));
+    Ok(Key { id: None, key: key.map_err(|_| BadKey::NoPublicKey)? })
+}
+
+fn jwk_key(json: &Value) -> Option<Key> {
+    let jwk: Jwk = serde_json::from_value(json.clone()).ok()?;
+    let signs = jwk.common.public_key_use.as_ref().is_none_or(|it| *it == PublicKeyUse::Signature);
+    let key = DecodingKey::from_jwk(&jwk).ok()?;
+    (signs && key.family() != AlgorithmFamily::Hmac).then_some(Key { id: jwk.common.key_id, key })
+}
+
+/// The first `known` bytes of the secret are the same for everybody.
+fn secret_key(secret: &[u8], known: usize) -> Result<Key, BadKey> {
+    let key = DecodingKey::from_secret(secret).ok();
+    let key = key.filter(|_| secret.len() >= known + MIN_SECRET_BYTES);
+    Ok(Key { id: None, key: key.ok_or(BadKey::ShortSecret)? })
+}
+
+/// Whether this is a public key, or the address of one, in any usual form.
+fn looks_public(file: &[u8]) -> bool {
+    // PEM, SSH and XML; a JWK; and an address.
+    const MARKS: [&str; 7] = [
+        "-----BEGIN",
+        "- BEGIN SSH2",
+        "ssh-rsa ",
+        "ssh-ed25519 ",
+        "<RSAKeyValue>",
+        "\"kty\"",
+        "://",
+    ];
+    // DER in base64, as Keycloak shows it: RSA and certificates, P-256, P-384 and Ed25519.
+    const STARTS: [&str; 6] = ["MII", "MIGf", "MFkw", "MHYw", "MCow", "ecdsa-sha2-"];
+    let text = String::from_utf8_lossy(file.trim_ascii());
+    // A DER sequence that holds a sequence, and whose length is that of the file.
+    let is_der = match file {
+        [0x30, 0x82, high, low, 0x30 | 0x02, ..] => {
+            usize::from(u16::from_be_bytes([*high, *low])) == file.len() - 4
+        }
+        [0x30, length, 0x30, _, 0x06, ..] => usize::from(*length) == file.len() - 2,
+        _ => false,
+    };
+    is_der
+        || MARKS.iter().any(|mark| text.contains(mark))
+        || STARTS.iter().any(|start| text.starts_with(start))
+}

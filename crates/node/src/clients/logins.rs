@@ -1,0 +1,144 @@
+//! Checking tokens, and holding those back whose key has yet to be fetched.
+//!
+//! Some providers sign with a new key at once. The first client that brings such a token waits for
+//! one fetch, and sees only a delay.
+
+use std::{sync::Arc, time::Instant};
+
+use bytes::Bytes;
+use decant_core::{
+    api::{access::Refused, client::Grant},
+    ids::ConnectionId,
+    time::WallTime,
+};
+use decant_credentials::{BadToken, Claims, Keys, Verifier};
+use decant_edge::Kind;
+use decant_wire::{Code, Failure};
+use serde_json::Value;
+use tokio::sync::Notify;
+
+/// The size of a stranger's token bounds what checking it costs.
+const MAX_TOKEN_BYTES: usize = 8 << 10;
+/// The message with the hello has room for a few more frames.
+pub(crate) const MAX_HELLO_BYTES: usize = MAX_TOKEN_BYTES + (2 << 10);
+/// Beyond this, clients are told to try again.
+const MOST_WAITING: usize = 256;
+
+/// Why a client is refused: for the metric, and for the client.
+pub(super) type Refusal = (Refused, Failure);
+
+/// What came of one try to fetch a provider's keys.
+pub(crate) struct Fetched {
+    pub(crate) provider: usize,
+    pub(crate) asked_at: Instant,
+    /// `None` if it failed.
+    pub(crate) keys: Option<Keys>,
+}
+
+pub(super) enum Verdict {
+    Granted(Grant),
+    Refused(Refusal),
+    /// The keys of this provider must be fetched first.
+    Undecided(usize),
+}
+
+/// What a client sent with a token that can't be checked yet.
+pub(super) enum Request {
+    /// The whole message that begins with the hello.
+    Hello(Kind, Bytes),
+    Renewal,
+}
+
+pub(super) struct Waiting {
+    pub(super) connection: ConnectionId,
+    pub(super) request: Request,
+    pub(super) token: String,
+    pub(super) provider: usize,
+    pub(super) since: Instant,
+}
+
+pub(crate) struct Logins {
+    verifier: Verifier,
+    /// Each asks for a fetch from the provider in the same place.
+    wishes: Vec<Arc<Notify>>,
+    waiting: Vec<Waiting>,
+    /// Those that waited, and what was decided.
+    decided: Vec<(Waiting, Result<Grant, Refusal>)>,
+}
+
+impl Logins {
+    pub(crate) fn new(verifier: Verifier, wishes: Vec<Arc<Notify>>) -> Self {
+        Self { verifier, wishes, waiting: Vec::new(), decided: Vec::new() }
+    }
+
+    pub(super) fn check(&self, token: &str) -> Verdict {
+        if token.len() > MAX_TOKEN_BYTES {
+            let reason = format!("a token may have at most {MAX_TOKEN_BYTES} bytes");
+            return Verdict::Refused((Refused::BadToken, Failure::new(Code::TooLarge, reason)));
+        }
+        match self.verifier.verify(token) {
+            Ok(claims) => Verdict::Granted(grant(claims)),
+            Err(BadToken::UnknownKey { provider }) => Verdict::Undecided(provider),
+            Err(why) => Verdict::Refused(denied(&why)),
+        }
+    }
+
+    /// Has the provider's keys fetched. [`Self::next_decided`] gives the request back afterwards.
+    pub(super) fn wait(&mut self, waiting: Waiting) -> Result<(), Refusal> {
+        self.wishes[waiting.provider].notify_one();
+        if self.waiting.len() >= MOST_WAITING {
+            return Err(keys_unavailable());
+        }
+        self.waiting.push(waiting);
+        Ok(())
+    }
+
+    /// Drops what waits for a connection that is no longer here.
+    pub(super) fn forget(&mut self, connection: ConnectionId) {
+        self.waiting.retain(|it| it.connection != connection);
+        self.decided.retain(|(it, _)| it.connection != connection);
+    }
+
+    pub(super) fn next_decided(&mut self) -> Option<(Waiting, Result<Grant, Refusal>)> {
+        self.decided.pop()
+    }
+
+    pub(super) fn set_own_keys(&mut self, keys: Option<Keys>) {
+        self.verifier.own = keys;
+    }
+
+    pub(super) fn take_keys(&mut self, Fetched { provider, asked_at, keys }: Fetched) {
+        let unknown = match keys {
+            Some(keys) => {
+                self.verifier.providers[provider].1 = Some(keys);
+                denied(&BadToken::UnknownKey { provider })
+            }
+            // The token may be good, so the client must not take this for final.
+            None => keys_unavailable(),
+        };
+        let concerned: Vec<_> = self.waiting.extract_if(.., |it| it.provider == provider).collect();
+        for waiting in concerned {
+            match self.check(&waiting.token) {
+                Verdict::Granted(grant) => self.decided.push((waiting, Ok(grant))),
+                Verdict::Refused(refusal) => self.decided.push((waiting, Err(refusal))),
+                // Its key may be newer than this fetch. It has asked for the next one.
+                Verdict::Undecided(_) if waiting.since > asked_at => self.waiting.push(waiting),
+                Verdict::Undecided(_) => self.decided.push((waiting, Err(unknown.clone()))),
+            }
+        }
+    }
+}
+
+fn grant(Claims { subject, expires, actors, backend, others }: Claims) -> Grant {
+    let claims = if others.is_empty() { String::new() } else { Value::Object(others).to_string() };
+    Grant { subject, actors, backend, expires: WallTime(expires.saturating_mul(1_000_000)), claims }
+}
+
+fn denied(why: &BadToken) -> Refusal {
+    (Refused::BadToken, Failure::new(Code::Denied, why.to_string()))
+}
+
+fn keys_unavailable() -> Refusal {
+    let reason = "this node can't get the keys of the token's issuer just now; try again";
+    (Refused::KeysUnavailable, Failure::new(Code::Unavailable, reason))
+}

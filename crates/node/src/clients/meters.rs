@@ -1,0 +1,140 @@
+//! What each subject sends, and how often it has a token checked.
+//!
+//! Both are counted here, on the clients' thread, because that is where they cost time. A subject
+//! that sends too fast loses nothing: its connections are not read until it has paid off its debt.
+
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
+
+use decant_core::{
+    api::access::{AccessLimits, Buckets, Rate, Refused, SubjectId},
+    ids::ConnectionId,
+    time,
+};
+use decant_wire::{Code, Failure};
+use rustc_hash::FxHashMap;
+
+use super::logins::Refusal;
+
+/// A subject that has been quiet may send this many seconds' worth at once.
+const BURST_SECONDS: u64 = 2;
+/// In this time a subject may show as many tokens as would replace all its connections four times.
+const LOGIN_PERIOD: Duration = Duration::from_secs(5);
+const LOGINS_PER_CONNECTION: u64 = 4;
+
+/// Whose budget a connection uses.
+#[derive(Clone, Copy)]
+pub(super) struct Payer {
+    pub(super) subject: SubjectId,
+    pub(super) backend: bool,
+}
+
+struct Meter {
+    payer: Payer,
+    /// The two reasons for not reading it: the gateway's window, and its subject's debt.
+    held_by_gateway: bool,
+    slowed_until: Option<Instant>,
+}
+
+pub(crate) struct Meters {
+    limits: AccessLimits,
+    most_connections: usize,
+    /// One for each connection that is logged in.
+    meters: FxHashMap<ConnectionId, Meter>,
+    bytes: Buckets,
+    logins: Buckets,
+    slowed: BTreeSet<(Instant, ConnectionId)>,
+    /// The buckets count time from here.
+    start: Instant,
+}
+
+impl Meters {
+    pub(crate) fn new(limits: AccessLimits, most_connections: usize) -> Self {
+        let (meters, bytes, logins, slowed) = Default::default();
+        Self { limits, most_connections, meters, bytes, logins, slowed, start: Instant::now() }
+    }
+
+    /// Decides on a hello with a genuine token.
+    pub(super) fn admit(&mut self, id: ConnectionId, payer: Payer) -> Result<(), Refusal> {
+        if self.meters.len() >= self.most_connections {
+            let reason = "this node has all the connections that it can hold; try another door";
+            return Err((Refused::NodeFull, Failure::new(Code::Unavailable, reason)));
+        }
+        self.count_login(payer).map(|()| self.add(id, payer))
+    }
+
+    /// Decides whether the token of a `Renew` is checked at all.
+    pub(super) fn admit_renewal(&mut self, id: ConnectionId) -> Result<(), Refusal> {
+        self.meters.get(&id).map(|it| it.payer).map_or(Ok(()), |payer| self.count_login(payer))
+    }
+
+    fn count_login(&mut self, Payer { subject, backend }: Payer) -> Result<(), Refusal> {
+        let amount =
+            LOGINS_PER_CONNECTION.saturating_mul(self.limits.of(backend).connections as u64);
+        let (rate, now) = (Rate { amount, per: LOGIN_PERIOD }, self.since_start(Instant::now()));
+        if self.logins.try_take(subject, 1, rate, now) {
+            return Ok(());
+        }
+        let reason = format!("a subject may log in or renew {amount} times in {LOGIN_PERIOD:?}");
+        Err((Refused::Logins, Failure::new(Code::Limited, reason)))
+    }
+
+    pub(super) fn add(&mut self, id: ConnectionId, payer: Payer) {
+        self.remove(id);
+        self.meters.insert(id, Meter { payer, held_by_gateway: false, slowed_until: None });
+    }
+
+    pub(super) fn remove(&mut self, id: ConnectionId) {
+        if let Some(until) = self.meters.remove(&id).and_then(|meter| meter.slowed_until) {
+            self.slowed.remove(&(until, id));
+        }
+    }
+
+    /// Counts what a connection sent, and says whether it must now be left unread.
+    pub(super) fn charge(&mut self, id: ConnectionId, bytes: usize, now: Instant) -> bool {
+        let time = self.since_start(now);
+        let Some(meter) = self.meters.get_mut(&id) else { return false };
+        let Payer { subject, backend } = meter.payer;
+        let amount = self.limits.of(backend).bytes_per_second.saturating_mul(BURST_SECONDS);
+        let rate = Rate { amount, per: Duration::from_secs(BURST_SECONDS) };
+        let debt = self.bytes.take(subject, bytes as u64, rate, time);
+        if debt.is_zero() {
+            return false;
+        }
+        if let Some(earlier) = meter.slowed_until.replace(now + debt) {
+            self.slowed.remove(&(earlier, id));
+        }
+        self.slowed.insert((now + debt, id));
+        true
+    }
+
+    /// Notes the gateway's wish, and says whether the connection may be read.
+    pub(super) fn hold(&mut self, id: ConnectionId, held: bool) -> bool {
+        let Some(meter) = self.meters.get_mut(&id) else { return !held };
+        meter.held_by_gateway = held;
+        !held && meter.slowed_until.is_none()
+    }
+
+    /// The next connection that may be read again.
+    pub(super) fn next_released(&mut self, now: Instant) -> Option<ConnectionId> {
+        while self.deadline()? <= now {
+            let (_, id) = self.slowed.pop_first()?;
+            let meter = self.meters.get_mut(&id)?;
+            meter.slowed_until = None;
+            if !meter.held_by_gateway {
+                return Some(id);
+            }
+        }
+        None
+    }
+
+    pub(super) fn deadline(&self) -> Option<Instant> {
+        self.slowed.first().map(|(until, _)| *until)
+    }
+
+    fn since_start(&self, now: Instant) -> time::Instant {
+        time::Instant::default() + now.saturating_duration_since(self.start)
+    }
+}

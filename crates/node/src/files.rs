@@ -1,0 +1,31 @@
+//! How the process's limit on open files is shared out.
+//!
+//! Anybody can connect to the clients', the peers' and the admin port. So each has a bound, and
+//! together they leave files for the links, the log, the directory and the game's effects.
+
+use crate::process;
+
+/// What clients may never use, unless that is over half of the limit.
+const RESERVED: usize = 2048;
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct FileBudget {
+    /// No client is taken while the process has this many files open.
+    pub(crate) clients: usize,
+    /// Connections to or from peers that are not links yet.
+    pub(crate) peer_handshakes: usize,
+    pub(crate) admin_connections: usize,
+}
+
+impl FileBudget {
+    /// Raises the limit as far as is allowed, and shares it out.
+    pub(crate) fn claim() -> Self {
+        let limit = usize::try_from(process::raise_file_limit()).unwrap_or(usize::MAX);
+        let reserved = RESERVED.min(limit / 2);
+        Self {
+            clients: limit - reserved,
+            peer_handshakes: reserved / 2,
+            admin_connections: reserved / 8,
+        }
+    }
+}
