@@ -86,3 +86,25 @@ impl Doors {
         DoorPool { doors: self.addresses.iter().map(door).collect(), tls, public_names }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn url_with(public_name: &str) -> Result<String, ConfigError> {
+        let table = "interface = 'eth0'\nport = 443\naddresses = ['10.0.8.1']\n[public_names]";
+        let doors: Doors = toml::from_str(&format!("{table}\n{public_name}")).unwrap();
+        doors.check("10.0.1.1:7442".parse().unwrap())?;
+        let pool = doors.pool(true);
+        Ok(pool.url(pool.doors[0]))
+    }
+
+    #[test]
+    fn a_public_name_is_a_host_with_or_without_a_port_and_belongs_to_a_door() {
+        assert_eq!(url_with("").unwrap(), "wss://10.0.8.1:443/");
+        assert_eq!(url_with("'10.0.8.1' = 'a.example'").unwrap(), "wss://a.example:443/");
+        assert_eq!(url_with("'10.0.8.1' = '203.0.113.1:8443'").unwrap(), "wss://203.0.113.1:8443/");
+        assert!(url_with("'10.0.8.1' = 'wss://a.example/'").is_err());
+        assert!(url_with("'10.0.8.2' = 'a.example'").is_err());
+    }
+}

@@ -131,6 +131,20 @@ fn a_drain_waits_for_a_hook_that_takes_a_minute() -> Result<()> {
     drain_waits_for_a_slow_provider("", Duration::from_secs(60), "has not taken the address")
 }
 
+#[test]
+fn all_doors_wait_for_the_network_side_by_side_also_while_other_nodes_drain() -> Result<()> {
+    let never_moves = Plan { nodes: 5, ..routed("", &["true"]) };
+    let Some(cluster) = start(never_moves)? else { return Ok(()) };
+    for node in ["n1", "n2"] {
+        cluster.command(node, Command::Drain)??;
+    }
+    eventually(|| {
+        let moves = cluster.statuses().into_iter().flat_map(|status| status.moves);
+        let waiting = moves.filter(|it| it.step.ends_with("confirming")).count();
+        check!(waiting == 8, "only {waiting} of 8 doors have got that far")
+    })
+}
+
 /// Nodes that each run BIRD with the files of `deploy/bgp`, and have a `/run` of their own.
 fn bgp_nodes(router_as: &str, folder: &Path) -> Result<Plan> {
     let changes =
