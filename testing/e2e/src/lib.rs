@@ -2,12 +2,15 @@
 
 #![allow(missing_docs, reason = "the fields of messages are described with their types")]
 
+pub mod hazards;
 pub mod puppet;
 pub mod troublemaker;
 pub mod upgrade;
 
 use decant::Game;
 use decant_harness::ledger::Ledger;
+
+use self::hazards::purse::{NEW_PRICE, OLD_PRICE};
 
 /// The game that a node's first argument names.
 pub fn game(name: &str) -> Option<Game> {
@@ -16,6 +19,8 @@ pub fn game(name: &str) -> Option<Game> {
         "arcade-1" => arcade::game(),
         "arcade-2" => arcade_2.actor::<upgrade::Player<true>>(),
         "arcade-2-botched" => arcade_2.actor::<upgrade::Player<false>>(),
+        "hazards-1" => return Some(hazards::game::<OLD_PRICE>(1)),
+        "hazards-2" => return Some(hazards::game::<NEW_PRICE>(2)),
         _ => return None,
     };
     let game = troublemaker::add_to(game);

@@ -1,0 +1,84 @@
+//! A room with dear turns. What its handlers do to its state is deterministic.
+
+use std::{
+    path::PathBuf,
+    thread,
+    time::{Duration, Instant},
+};
+
+use decant::{Actor, Context, Handle, Inbox, message};
+use serde::{Deserialize, Serialize};
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Arena<const R: bool> {
+    map: String,
+    /// Every run of a step appends one byte to this file.
+    trace: PathBuf,
+    steps: u64,
+}
+
+/// Is answered with the number of steps so far.
+#[derive(Serialize, Deserialize)]
+pub enum Play {
+    Show,
+    Load {
+        map_bytes: usize,
+        trace: PathBuf,
+    },
+    /// Computes for a millisecond.
+    Step,
+    /// Spoils the state, and panics.
+    Panic,
+    /// Counts a step. If the file `trigger` exists, the mishap comes first.
+    Generate {
+        trigger: PathBuf,
+        mishap: Mishap,
+    },
+}
+message!(Play, "play" => u64);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Mishap {
+    /// Takes 1.3 s, which is over the default limit for a turn.
+    Slow,
+    Abort,
+}
+
+impl<const R: bool> Actor for Arena<R> {
+    const KIND: &str = if R { "replayed-arena" } else { "saved-arena" };
+    const REPLAY: bool = R;
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.public::<Play>();
+    }
+}
+
+impl<const R: bool> Handle<Play> for Arena<R> {
+    fn handle(&mut self, play: Play, _: &mut Context<Self>) -> u64 {
+        match play {
+            Play::Show => {}
+            Play::Load { map_bytes, trace } => {
+                (self.map, self.trace) = ("x".repeat(map_bytes), trace)
+            }
+            Play::Step => {
+                let start = Instant::now();
+                super::append(&self.trace, ".");
+                while start.elapsed() < Duration::from_millis(1) {}
+                self.steps += 1;
+            }
+            Play::Panic => {
+                self.steps += 1_000_000;
+                panic!("as ordered");
+            }
+            Play::Generate { trigger, mishap } => {
+                match trigger.exists().then_some(mishap) {
+                    Some(Mishap::Slow) => thread::sleep(Duration::from_millis(1300)),
+                    Some(Mishap::Abort) => std::process::abort(),
+                    None => {}
+                }
+                self.steps += 1;
+            }
+        }
+        self.steps
+    }
+}

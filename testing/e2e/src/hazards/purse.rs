@@ -1,0 +1,53 @@
+//! A purse whose handler charges another price in the next version. Its state keeps its shape.
+
+use std::time::Duration;
+
+use decant::{Actor, Context, Handle, Inbox, message};
+use serde::{Deserialize, Serialize};
+
+pub const OLD_PRICE: u64 = 10;
+pub const NEW_PRICE: u64 = 30;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Purse<const R: bool, const PRICE: u64 = OLD_PRICE> {
+    spent: u64,
+}
+
+/// Its answer is the same in every version, so comparing outputs can't tell them apart.
+#[derive(Serialize, Deserialize)]
+pub enum Use {
+    Buy,
+    /// Starts a fast timer, so that there are always turns since the last snapshot.
+    KeepBusy,
+    Tick,
+}
+message!(Use, "use");
+
+#[derive(Serialize, Deserialize)]
+pub struct Spent;
+message!(Spent, "spent" => u64);
+
+impl<const R: bool, const PRICE: u64> Actor for Purse<R, PRICE> {
+    const KIND: &str = if R { "replayed-purse" } else { "saved-purse" };
+    const REPLAY: bool = R;
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.public::<Use>().public::<Spent>();
+    }
+}
+
+impl<const R: bool, const PRICE: u64> Handle<Use> for Purse<R, PRICE> {
+    fn handle(&mut self, message: Use, cx: &mut Context<Self>) {
+        match message {
+            Use::Buy => self.spent += PRICE,
+            Use::KeepBusy => _ = cx.every(Duration::from_millis(2), Use::Tick),
+            Use::Tick => {}
+        }
+    }
+}
+
+impl<const R: bool, const PRICE: u64> Handle<Spent> for Purse<R, PRICE> {
+    fn handle(&mut self, _: Spent, _: &mut Context<Self>) -> u64 {
+        self.spent
+    }
+}
