@@ -151,7 +151,7 @@ fn gauges(node: &NodeStatus, cluster: &ClusterStatus) -> Vec<Figure<f64>> {
             cluster.directory_reachable.into(),
         ),
         ("actors", "Actors on this node", node.actors as f64),
-        ("remnants", "Ended actors that still keep their counters", node.remnants as f64),
+        ("tombstones", "Ended actors that still keep their counters", node.tombstones as f64),
         ("shards", "Shards that this node owns", me.map_or(0, |me| me.shards) as f64),
         ("state_bytes", "The size of the actors' last snapshots", node.state_bytes as f64),
         ("connections", "Client connections on this node", node.connections as f64),

@@ -54,8 +54,6 @@ pub enum Order {
         echoes: u64,
         ballast: String,
     },
-    /// Broadcasts something that no other process would.
-    Cheat,
 }
 message!(Order, "order" => Puppet);
 
@@ -152,9 +150,6 @@ impl Handle<Order> for Puppet {
                     cx.tell(&other, Order::Echo { other: Self::at(cx.key()), echoes, ballast })
                         .expect("the receiver keeps up");
                 }
-            }
-            Order::Cheat => {
-                cx.broadcast(&Noise { number: std::process::id().into(), text: String::new() });
             }
         }
         self.clone()

@@ -11,8 +11,11 @@ use std::{
 use decant::{Actor, Context, Game, Handle, Inbox, Job, message};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::Error};
 
+/// It is replayed if `R` is true, and else saved after each turn.
 #[derive(Default)]
-pub struct Counter(u64);
+pub struct CounterOf<const R: bool>(u64);
+pub type Counter = CounterOf<false>;
+pub type ReplayedCounter = CounterOf<true>;
 
 /// Values at which the code around the handlers goes wrong.
 const SAVE_FAILS: u64 = 1 << 40;
@@ -21,7 +24,7 @@ const LOAD_HANGS: u64 = 1 << 42;
 
 const HOUR: Duration = Duration::from_secs(3600);
 
-impl Serialize for Counter {
+impl<const R: bool> Serialize for CounterOf<R> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self.0 {
             SAVE_FAILS => Err(S::Error::custom("as requested")),
@@ -31,7 +34,7 @@ impl Serialize for Counter {
     }
 }
 
-impl<'de> Deserialize<'de> for Counter {
+impl<'de, const R: bool> Deserialize<'de> for CounterOf<R> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         match u64::deserialize(deserializer)? {
             LOAD_HANGS => hang(),
@@ -48,7 +51,7 @@ macro_rules! messages {
             pub struct $type(pub $body);
             message!($type, $name => u64);
 
-            impl Handle<$type> for Counter {
+            impl<const R: bool> Handle<$type> for CounterOf<R> {
                 fn handle(&mut self, message: $type, cx: &mut Context<Self>) -> u64 {
                     let turn: fn(&mut u64, $body, &mut Context<Self>) =
                         |$counter, $value, $cx| $turn;
@@ -58,8 +61,9 @@ macro_rules! messages {
             }
         )*
 
-        impl Actor for Counter {
-            const KIND: &str = "counter";
+        impl<const R: bool> Actor for CounterOf<R> {
+            const KIND: &str = if R { "replayed-counter" } else { "counter" };
+            const REPLAY: bool = R;
 
             fn register(inbox: &mut Inbox<Self>) {
                 $(inbox.public::<$type>();)*
@@ -82,15 +86,29 @@ messages! {
         hint::spin_loop();
     };
     Hang "hang" (()) |_, (), _| hang();
+    // Counts, and then hangs if it is the first to make the file that the body names.
+    HangOnce "hang_once" (PathBuf) |count, marker, _| {
+        *count += 1;
+        if fs::File::create_new(marker).is_ok() {
+            hang();
+        }
+    };
     Overflow "overflow" (()) |count, (), _| *count = descend(0);
     Abort "abort" (()) |_, (), _| std::process::abort();
+    // Gives the counter a value that no other process would.
+    Cheat "cheat" (()) |count, (), _| *count = std::process::id().into();
+    // Broadcasts such a value every millisecond, and leaves the counter as it is.
+    Gossip "gossip" (bool) |_, has_begun, cx| match has_begun {
+        false => _ = cx.every(Duration::from_millis(1), Gossip(true)),
+        true => cx.broadcast(&Add(Some(std::process::id().to_string()))),
+    };
     FailToSave "fail_to_save" (()) |count, (), _| *count = SAVE_FAILS;
     HangInSave "hang_in_save" (()) |count, (), _| *count = SAVE_HANGS;
     HangInLoad "hang_in_load" (()) |count, (), _| *count = LOAD_HANGS;
     // A letter that no link can carry.
     Bloat "bloat" (()) |count, (), cx| {
         *count += 1000;
-        cx.tell(&Counter::at(cx.key()), padded_add(65 << 20)).expect("the receiver keeps up");
+        cx.tell(&Self::at(cx.key()), padded_add(65 << 20)).expect("the receiver keeps up");
     };
     // Takes 32 MB in timers, each just under the size limit of a message.
     Grow "grow" (()) |_, (), cx| for _ in 0..8 {
@@ -101,7 +119,7 @@ messages! {
         if pid != std::process::id() {
             thread::sleep(Duration::from_millis(10));
         }
-        cx.tell(&Counter::at(cx.key()), Toil((pid, padding))).expect("the receiver keeps up");
+        cx.tell(&Self::at(cx.key()), Toil((pid, padding))).expect("the receiver keeps up");
     };
     // Half of them fire at once.
     ManyTimers "many_timers" (()) |_, (), cx| for _ in 0..100_000 {
@@ -127,7 +145,7 @@ enum Work {
 message!(Work, "work" => Add);
 
 pub(crate) fn add_to(game: Game) -> Game {
-    game.actor::<Counter>().effect(|work: Work, _: Job| async move {
+    game.actor::<Counter>().actor::<ReplayedCounter>().effect(|work: Work, _: Job| async move {
         static FAILED_BEFORE: AtomicBool = AtomicBool::new(false);
         if work == Work::Block {
             thread::sleep(HOUR);

@@ -11,7 +11,7 @@ use super::ledger::Sink;
 use super::state::{Bench, State};
 use super::turn::{Entry, Input, Setting, TurnRecord, TurnResult};
 use super::{Actor, Report, delta};
-use crate::api::game::Output;
+use crate::api::game::{Call, Output};
 use crate::encoding::encode_into;
 use crate::ids::Generation;
 use crate::mail::Outgoing;
@@ -111,6 +111,12 @@ impl Actor {
     ) -> Result<Option<Vec<u8>>, Failure> {
         if !group.iter().any(TurnRecord::ran_handler) || group.iter().any(TurnRecord::ends_actor) {
             return Ok(None);
+        }
+        // With the save itself in quarantine, no message of the actor could run any more.
+        let mut names =
+            group.iter().filter_map(|it| self.ledger.call_for(&it.input)).map(Call::name);
+        if let Some(name) = names.next().filter(|first| names.all(|name| name == *first)) {
+            run.bench.worker.blame(name);
         }
         let saved = self.state.bytes(run.bench, &self.ledger.address)?;
         let change = (saved != self.state.saved).then(|| delta::between(&self.state.saved, &saved));

@@ -190,7 +190,7 @@ pub struct NodeStatus {
     pub asleep: u64,
     /// How many more have ended, or never began, and keep their counters until no resend can come.
     #[serde(default)]
-    pub remnants: u64,
+    pub tombstones: u64,
     /// The size of the images of those that are awake.
     pub state_bytes: u64,
     /// How many client connections it holds.
@@ -224,7 +224,7 @@ pub struct DrainStatus {
     pub safe: bool,
     /// Since the order, until now or until it was safe.
     pub elapsed_ms: u64,
-    /// Actors at the order, with the remnants, which move too.
+    /// Actors at the order, with the tombstones, which move too.
     pub actors_at_start: u64,
     /// Actors still here.
     pub actors_left: u64,

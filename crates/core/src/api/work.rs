@@ -42,6 +42,10 @@ pub trait Worker {
     /// one of [`LOAD`], [`SAVE`] and [`REPLAY`].
     fn enter(&mut self, actor: &Address, task: &str);
 
+    /// Holds this handler to account if the next call never ends, because that call saves the state
+    /// that the handler left.
+    fn blame(&mut self, _handler: &str) {}
+
     /// The game's code has returned or panicked.
     fn leave(&mut self);
 }
@@ -81,7 +85,7 @@ pub struct Done {
 pub struct Hung {
     /// The job.
     pub id: JobId,
-    /// The actor and the task that were last given to [`Worker::enter`].
+    /// The actor and the task that were last given to [`Worker::enter`], or to [`Worker::blame`].
     pub actor: Address,
     /// See `actor`.
     pub task: String,

@@ -387,6 +387,11 @@ impl Host {
         self.stopped.iter().map(|(id, it)| (*id, it)).filter(|(id, _)| self.shards.runs(*id))
     }
 
+    /// For each actor in quarantine, the task that it may not run.
+    pub(crate) fn quarantined(&self) -> &BTreeMap<Address, String> {
+        &self.setup.quarantined
+    }
+
     /// How many actors wait for the object store to give their images.
     pub(crate) fn waking(&self) -> usize {
         self.fetcher.waiting()

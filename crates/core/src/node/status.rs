@@ -26,7 +26,7 @@ impl Node {
             address_key: cx.view.address_key(),
             actors,
             asleep,
-            remnants: tombstones,
+            tombstones,
             all_saved: host.has_saved_all(&self.log),
             state_bytes: host.census.state_bytes,
             connections: self.gateway.connection_count(),
@@ -52,14 +52,24 @@ impl Node {
     }
 
     /// Each node tells of its own actors, or all would have the problem.
-    fn quarantined(&self) -> impl Iterator<Item = String> {
+    fn quarantined(&self) -> Vec<String> {
         let Self { cx, .. } = self;
         let is_mine =
             |actor| cx.view.shard(cx.view.id_of(actor)).is_some_and(|it| it.owner == cx.me.id);
-        let mine = cx.view.quarantined().iter().filter(move |(actor, _)| is_mine(actor));
-        mine.map(|(actor, name)| {
-            format!("quarantined {actor}: {name:?} once never ended, and now fails")
-        })
+        let mine = self.host.quarantined().iter().filter(|(actor, _)| is_mine(actor));
+        let describe = |(actor, name)| {
+            format!(
+                "quarantined {actor}: {name:?} once never ended, and now fails; fix it, and then \
+                 run `decant quarantine lift {actor}`"
+            )
+        };
+        let mut named: Vec<_> = mine.clone().take(ACTORS_NAMED).map(describe).collect();
+        let more = mine.count() - named.len();
+        named.extend(
+            (more > 0)
+                .then(|| format!("{more} more actors are quarantined; see `decant quarantine`")),
+        );
+        named
     }
 
     fn stopped_actors(&self) -> Vec<String> {
@@ -92,7 +102,7 @@ impl Node {
     fn problems(&self) -> Vec<String> {
         let halted = self.stopped_actors().into_iter().chain(self.store_problems());
         let mut problems: Vec<_> = self.recovery.problems().chain(halted).collect();
-        problems.extend(self.quarantined().take(ACTORS_NAMED));
+        problems.extend(self.quarantined());
         problems.extend(self.disk_failure.clone().into_iter().chain(self.doors.problems(&self.cx)));
         if self.membership.is_joined() && self.log.is_open() && self.log.is_stuck(&self.cx) {
             problems.push(

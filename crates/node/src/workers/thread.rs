@@ -9,7 +9,7 @@ use std::{
 };
 
 use decant_core::{
-    api::work::{JobId, Lane, Worker},
+    api::work::{JobId, Lane, SAVE, Worker},
     time::Instant,
 };
 use decant_wire::Address;
@@ -28,8 +28,17 @@ pub(super) struct Call {
     /// Absent between calls.
     pub(super) within: Option<(JobId, Address)>,
     pub(super) task: String,
+    /// The handler that goes into quarantine in the task's place, or else empty.
+    blamed: String,
     /// The watchdog has given the job up, so its result must not be handed in.
     pub(super) is_abandoned: bool,
+}
+
+impl Call {
+    /// What must not run again if this call never ends.
+    pub(super) fn culprit(&self) -> String {
+        if self.task == SAVE && !self.blamed.is_empty() { &self.blamed } else { &self.task }.clone()
+    }
 }
 
 /// What the watchdog knows of a thread.
@@ -73,9 +82,15 @@ impl Worker for Running {
         IN_TURN.set(true);
     }
 
+    fn blame(&mut self, handler: &str) {
+        handler.clone_into(&mut self.notes.call().blamed);
+    }
+
     fn leave(&mut self) {
         IN_TURN.set(false);
-        self.notes.call().within = None;
+        let mut call = self.notes.call();
+        call.within = None;
+        call.blamed.clear();
     }
 }
 

@@ -103,7 +103,7 @@ impl Watchdog {
         if now.number == call.number && now.within.is_some() {
             now.is_abandoned = true;
             notes.thread.lower_priority(LOWEST_PRIORITY);
-            self.inbox.post(Input::Event(Event::Hung(Hung { id, actor, task: call.task })));
+            self.inbox.post(Input::Event(Event::Hung(Hung { id, actor, task: now.culprit() })));
         }
     }
 
@@ -119,7 +119,7 @@ impl Watchdog {
     /// The thread may have stopped inside the allocator, so the process can't go on.
     async fn handle_abort(&mut self, notes: &Notes) -> String {
         let call = notes.call().clone();
-        let (Some((_, actor)), task) = (call.within, call.task) else {
+        let (task, Some((_, actor))) = (call.culprit(), call.within) else {
             return "the game's code has aborted".into();
         };
         let text = format!(

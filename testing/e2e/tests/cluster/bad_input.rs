@@ -4,6 +4,7 @@ use anyhow::{Result, bail};
 use decant::{Actor, Code, Ref, message};
 use decant_client::Error;
 use decant_e2e::puppet::{ChoreDone, Noise, Order, Puppet};
+use decant_e2e::troublemaker::{Cheat, Counter, Read, ReplayedCounter};
 use decant_harness::cluster::Plan;
 use decant_harness::ledger::{Account, Audit};
 use decant_wire::{Delivery, DoorFrame, typed};
@@ -143,20 +144,34 @@ fn two_actors_that_flood_each_other_both_finish() -> Result<()> {
 }
 
 #[test]
-fn a_handler_that_is_not_deterministic_is_caught_on_replay_and_named() -> Result<()> {
+fn a_replayed_handler_that_is_not_deterministic_is_caught_and_named() -> Result<()> {
     let stage = Stage::start(plan(4, &[]))?;
     let crowd = Crowd::start(&stage)?;
-    let puppet = Puppet::at("cheat");
-    let line = stage.player("ann", &puppet)?;
-    line.ask(Order::Cheat)?;
+    let counter = ReplayedCounter::at("sly");
+    let line = stage.player("ann", &counter)?;
+    line.ask(Cheat(()))?;
 
-    stage.kill(&stage.location(&puppet)?.node)?;
+    stage.kill(&stage.location(&counter)?.node)?;
     eventually(|| {
         let problems = stage.problems()?;
-        let names_it = |text: &String| text.contains("puppet/cheat") && text.contains("order");
+        let names_it = |text: &String| text.contains("counter/sly") && text.contains("cheat");
         check!(problems.iter().any(names_it), "{problems:?}")
     })?;
-    let error = line.ask(Order::Show).unwrap_err().downcast()?;
+    let error = line.ask(Read(None)).unwrap_err().downcast()?;
     assert!(matches!(&error, Error::Closed(why) if why.code == Code::Halted), "{error}");
+    crowd.finish().map(drop)
+}
+
+#[test]
+fn a_saved_actor_keeps_what_a_handler_that_is_not_deterministic_made_of_it() -> Result<()> {
+    let stage = Stage::start(plan(4, &[]))?;
+    let crowd = Crowd::start(&stage)?;
+    let counter = Counter::at("sly");
+    let line = stage.player("ann", &counter)?;
+    let acknowledged = line.ask(Cheat(()))?;
+
+    stage.crash_owner(&counter)?;
+    assert_eq!(line.ask(Read(None))?, acknowledged);
+    assert_eq!(stage.problems()?, [""; 0]);
     crowd.finish().map(drop)
 }

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use decant::Actor;
 use decant_core::api::operator::{Command, Phase, Refusal, Standing};
 use decant_e2e::puppet::{Order, Puppet};
+use decant_e2e::troublemaker::{Add, Counter, Gossip, ReplayedCounter};
 use decant_harness::cluster::{Cut, Disk};
 
 use crate::support::{Crowd, Stage, eventually, plan};
@@ -80,7 +81,7 @@ fn a_draining_node_is_never_a_target() -> Result<()> {
     assert!(matches!(refusal, Err(Refusal::BadTarget(_))), "{refusal:?}");
     for node in ["n1", "n2"] {
         let status = stage.status(node)?;
-        assert_eq!((status.actors, status.remnants), (0, 0));
+        assert_eq!((status.actors, status.tombstones), (0, 0));
         stage.switch_off(node, Disk::Empty)?;
     }
     crowd.finish_undisturbed()
@@ -127,15 +128,20 @@ fn nodes_that_join_take_their_share() -> Result<()> {
 fn a_busy_handler_that_is_not_deterministic_does_not_hang_a_drain() -> Result<()> {
     let stage = Stage::start(plan(4, &[]))?;
     let crowd = Crowd::start(&stage)?;
-    let puppet = Puppet::at("cheat");
-    let line = stage.player("ann", &puppet)?;
-    line.ask(Order::Every(1, Order::Cheat.into()))?;
-    let before = line.ask(Order::Count)?;
+    let (saved, replayed) = (Counter::at("sly"), ReplayedCounter::at("sly"));
+    let node = stage.location(&replayed)?.node;
+    stage.move_actor(saved.address(), &node, Duration::ZERO)?;
+    let lines = [stage.player("ann", &saved)?, stage.player("bob", &replayed)?];
+    for line in &lines {
+        line.ask(Gossip(false))?;
+        assert_eq!(line.ask(Add(None))?, 1);
+    }
 
-    let node = stage.location(&puppet)?.node;
     stage.drain(&node)?;
     stage.switch_off(&node, Disk::Empty)?;
-    assert_eq!(line.ask(Order::Show)?, before);
+    for line in &lines {
+        assert_eq!(line.ask(Add(None))?, 2);
+    }
     crowd.finish_undisturbed()
 }
 

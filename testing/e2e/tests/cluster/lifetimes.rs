@@ -22,15 +22,15 @@ fn await_ends(ledger: &Line, count: u64) -> Result<()> {
     })
 }
 
-/// Waits until the nodes together have so many actors and remnants.
+/// Waits until the nodes together have so many actors and tombstones.
 fn await_counts(stage: &Stage, expected: (u64, u64)) -> Result<()> {
     eventually(|| {
         let mut counts = (0, 0);
         for node in stage.running() {
             let status = stage.status(&node)?;
-            counts = (counts.0 + status.actors, counts.1 + status.remnants);
+            counts = (counts.0 + status.actors, counts.1 + status.tombstones);
         }
-        check!(counts == expected, "there are {counts:?} actors and remnants, not {expected:?}")
+        check!(counts == expected, "there are {counts:?} actors and tombstones, not {expected:?}")
     })
 }
 
@@ -197,7 +197,7 @@ fn an_ended_actor_whose_sender_expired_leaves_nothing_behind() -> Result<()> {
 }
 
 #[test]
-fn an_ended_actor_is_counted_as_a_remnant_wherever_it_goes_until_it_lives_again() -> Result<()> {
+fn an_ended_actor_is_counted_as_a_tombstone_wherever_it_goes_until_it_lives_again() -> Result<()> {
     let stage = Stage::start(Plan { tls: false, ..plan(4, &[]) })?;
     let ledger = stage.backend(&Ledger::at("ends"))?;
     let puppet = Puppet::at("mayfly");

@@ -9,6 +9,7 @@ use arcade::room::{Board, Direction, Step};
 use arcade::{Lobby, Player, Room};
 use decant::{Actor, Ref};
 use decant_core::api::operator::{Command, Refusal};
+use decant_e2e::troublemaker::{Add, ReplayedCounter};
 use decant_e2e::upgrade::{BOTCHED, GIFT};
 use decant_harness::cluster::Disk;
 
@@ -148,8 +149,7 @@ fn a_drain_finishes_around_a_target_that_cannot_load_its_states() -> Result<()> 
 }
 
 #[test]
-fn turns_that_only_the_old_version_can_replay_wait_for_it_when_its_last_node_crashes() -> Result<()>
-{
+fn only_replayed_turns_wait_for_the_old_version_when_its_last_node_crashes() -> Result<()> {
     let stage = Stage::start(plan(4, &[]))?;
     for node in ["n1", "n2", "n3"] {
         replace(&stage, node, "arcade-2")?;
@@ -162,17 +162,26 @@ fn turns_that_only_the_old_version_can_replay_wait_for_it_when_its_last_node_cra
     let own = stage.player(player.key(), &player)?;
     // Version 2 answers this turn with other coins.
     assert_eq!(own.ask(GetProfile {})?.coins, 0);
+    let mut counters = (0..200).map(ReplayedCounter::at);
+    let counter = counters.find(|it| stage.location(it).is_ok_and(|at| at.node == "n4"));
+    let counter = counter.context("n4 has no share")?;
+    let line = stage.player("ann", &counter)?;
+    assert_eq!(line.ask(Add(None))?, 1);
 
     stage.kill("n4")?;
+    assert_eq!(own.ask(GetProfile {})?.coins, GIFT, "a saved state is migrated at once");
+    let address = counter.address().to_string();
     eventually(|| {
         let problems = stage.problems()?;
-        check!(problems.iter().any(|text| text.contains("version 1")), "{problems:?}")
+        let names_it = |text: &String| text.contains(&address) && text.contains("version 1");
+        check!(problems.iter().any(names_it), "{problems:?}")
     })?;
     stage.restart("n4")?;
-    own.ask(GetProfile {})?;
+    assert_eq!(line.ask(Add(None))?, 2);
     stage.wait_settled()?;
     replace(&stage, "n4", "arcade-2")?;
-    assert_eq!(own.ask(GetProfile {})?.coins, GIFT);
+    assert_eq!((own.ask(GetProfile {})?.coins, line.ask(Add(None))?), (GIFT, 3));
+    assert_eq!(stage.problems()?, [""; 0]);
     crowd.finish().map(drop)
 }
 

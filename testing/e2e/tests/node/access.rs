@@ -45,7 +45,7 @@ fn only_a_good_token_opens_a_connection() {
         Code::Denied
     );
     let status = cluster.status("n1").unwrap();
-    assert_eq!((status.actors, status.remnants), (0, 0));
+    assert_eq!((status.actors, status.tombstones), (0, 0));
     RawClient::stranger(&cluster, "n1")
         .hello(&cluster.credentials().mint(&claims()), None)
         .unwrap();

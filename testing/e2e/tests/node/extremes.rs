@@ -5,12 +5,16 @@ use std::time::Duration;
 use decant_harness::raw::RawClient;
 use decant_wire::{Channel, ClientFrame, Code, DoorFrame};
 
-use crate::{actor_on, eventually, start, stuck_turns::restarts};
+use crate::{REPLAYED, actor_of_kind_on, actor_on, eventually, start, stuck_turns::restarts};
 
-#[test]
-fn a_turn_with_a_huge_output_fails_and_is_undone() {
+for_both_kinds!(
+    a_turn_with_a_huge_output_fails_and_is_undone,
+    an_actor_that_runs_faster_than_it_is_replayed_can_be_moved,
+);
+
+fn a_turn_with_a_huge_output_fails_and_is_undone(kind: &str) {
     let cluster = start(3, &[]);
-    let mut player = RawClient::joined(&cluster, "n1", &actor_on(&cluster, "n2"));
+    let mut player = RawClient::joined(&cluster, "n1", &actor_of_kind_on(&cluster, kind, "n2"));
     assert_eq!(player.ask("add"), Ok(1));
     assert_eq!(player.ask("bloat").unwrap_err().code, Code::TooLarge);
     assert_eq!(player.ask("add"), Ok(2));
@@ -25,24 +29,39 @@ fn an_actor_may_have_very_many_timers() {
 }
 
 #[test]
-fn an_actor_that_cannot_be_saved_goes_on_for_a_while_and_then_halts() {
-    let cluster = start(3, &[]);
+fn a_turn_that_leaves_a_state_that_cannot_be_saved_fails_and_is_undone() {
+    let cluster = start(4, &[]);
     let mut player = RawClient::joined(&cluster, "n1", &actor_on(&cluster, "n2"));
-    player.ask("fail_to_save").unwrap();
+    assert_eq!(player.ask("add"), Ok(1));
+    let why = player.ask("fail_to_save").unwrap_err();
+    assert!(why.code == Code::Panicked && why.reason.contains("can't be saved"), "{why}");
+    assert_eq!(player.ask("add"), Ok(2));
+    assert_eq!(restarts(&cluster), 0);
+    cluster.kill("n2").unwrap();
+    assert_eq!(player.ask("add"), Ok(3));
+}
+
+#[test]
+fn a_replayed_actor_that_cannot_be_saved_halts_before_its_turns_pile_up() {
+    let cluster = start(3, &[]);
+    let actor = actor_of_kind_on(&cluster, REPLAYED, "n2");
+    let mut player = RawClient::joined(&cluster, "n1", &actor);
+    let value = player.ask("fail_to_save").unwrap();
+    assert_eq!(player.ask("read"), Ok(value));
     let mut read = || {
         player.post(None, "read", "x".repeat(512 << 10));
         player.answer()
     };
-    assert!((0..20).all(|_| read().is_ok()));
     let why = (0..20).find_map(|_| read().err()).expect("its turns pile up without end");
     assert!(why.code == Code::Halted && why.reason.contains("can't be saved"), "{why}");
+    let problems = cluster.problems().unwrap();
+    assert!(problems.iter().any(|text| text.contains(&actor)), "{problems:?}");
     assert_eq!(restarts(&cluster), 0);
 }
 
-#[test]
-fn an_actor_that_runs_faster_than_it_is_replayed_can_be_moved() {
+fn an_actor_that_runs_faster_than_it_is_replayed_can_be_moved(kind: &str) {
     let cluster = start(3, &[]);
-    let actor = actor_on(&cluster, "n2");
+    let actor = actor_of_kind_on(&cluster, kind, "n2");
     let mut player = RawClient::joined(&cluster, "n1", &actor);
     player.ask("grow").unwrap();
     player.post(None, "toil", (cluster.pid("n2").unwrap(), "x".repeat(16 << 10)));

@@ -1,6 +1,6 @@
 //! Game code that doesn't return.
 
-use std::{sync::Arc, thread, time::Duration};
+use std::{fs, sync::Arc, thread, time::Duration};
 
 use decant_admin::Quarantined;
 use decant_harness::{cluster::Cluster, raw::RawClient};
@@ -8,7 +8,21 @@ use decant_wire::{Code, Failure};
 use rustix::process::{Resource, Rlimit, Signal, kill_process, prlimit};
 use rustix::thread::{CpuSet, Pid, sched_getcpu, sched_setaffinity};
 
-use crate::{actor_on, eventually, start};
+use crate::{REPLAYED, SAVED, actor_of_kind_on, actor_on, eventually};
+
+for_both_kinds!(
+    a_turn_that_spins_is_quarantined,
+    a_turn_that_blocks_is_quarantined,
+    a_turn_that_overflows_its_stack_is_quarantined,
+    a_turn_that_aborts_is_quarantined,
+    a_turn_that_hangs_holds_up_neither_a_neighbour_nor_a_drain,
+    a_load_that_hangs_is_quarantined_and_halts_the_actor,
+);
+
+/// A turn gets a second here, and so a save or a load gets six.
+fn start(nodes: usize, settings: &[&str]) -> Cluster {
+    crate::start(nodes, &[&["limits.stuck_turn_ms=1000"], settings].concat())
+}
 
 pub(crate) fn restarts(cluster: &Cluster) -> usize {
     let starts = |node: &String| cluster.log(node).matches(" started ").count();
@@ -19,43 +33,61 @@ fn quarantined(cluster: &Cluster) -> Vec<Quarantined> {
     cluster.tasks().block_on(cluster.admin("n1").quarantined()).unwrap()
 }
 
-fn costs_one_restart_and_is_named(cluster: &Cluster, message: &str) {
-    let (actor, pid) = (actor_on(cluster, "n2"), cluster.pid("n2").unwrap());
+/// A node doesn't wait for the directory before it refuses a handler that has hung.
+fn await_quarantine(cluster: &Cluster, actor: &str, message: &str) {
+    let listed =
+        eventually("it is listed", || Some(quarantined(cluster)).filter(|all| !all.is_empty()));
+    assert_eq!(listed, [Quarantined { actor: actor.into(), message: message.into() }]);
+    eventually("a status names it", || {
+        cluster.problems().ok()?.into_iter().find(|it| it.contains(&format!("quarantined {actor}")))
+    });
+}
+
+/// Sends a message that never returns. Each time it must restart this many nodes, 0 or 1.
+fn fails_and_is_named(cluster: &Cluster, kind: &str, message: &str, cost: usize) {
+    let (actor, pid) = (actor_of_kind_on(cluster, kind, "n2"), cluster.pid("n2").unwrap());
     // This player's gateway survives, and so sends the message again to the next owner.
     let mut player = RawClient::joined(cluster, "n1", &actor);
     assert_eq!(player.ask("add"), Ok(1));
     assert_eq!(player.ask(message).unwrap_err().code, Code::Halted);
     assert_eq!(player.ask("add"), Ok(2));
 
-    let listed = quarantined(cluster);
-    assert_eq!(listed, [Quarantined { actor: actor.clone(), message: message.into() }]);
-    assert!(cluster.log("n2").contains(&format!("a turn of {actor} for the message {message:?}")));
-    eventually("n2 is back", || cluster.status("n2").ok().filter(|status| status.ready));
-    assert_eq!((restarts(cluster), cluster.pid("n2").unwrap()), (1, pid));
+    await_quarantine(cluster, &actor, message);
+    let advice = format!("decant quarantine lift {actor}");
+    let times_named = || {
+        let log = cluster.log("n2");
+        log.lines().filter(|line| line.contains(&advice) && line.contains(message)).count()
+    };
+    eventually("n2 is ready", || cluster.status("n2").ok().filter(|status| status.ready));
+    assert_eq!((times_named(), restarts(cluster), cluster.pid("n2").unwrap()), (1, cost, pid));
     cluster.check_processes().unwrap();
 
-    // The handler is as bad as before, so lifting the quarantine lets it stop a node again.
+    // The handler is as bad as before, so lifting the quarantine lets it do the same again.
     cluster.wait_settled().unwrap();
     let (admin, address) = (cluster.admin("n1"), actor.parse().unwrap());
     cluster.move_actor(&address, "n2", Duration::ZERO).unwrap();
     cluster.tasks().block_on(admin.lift_quarantine(&address)).unwrap();
     eventually("the message runs again", || {
         assert_eq!(player.ask(message).unwrap_err().code, Code::Halted);
-        (restarts(cluster) == 2).then_some(())
+        (times_named() == 2 && restarts(cluster) == 2 * cost).then_some(())
     });
+    assert_eq!(player.ask("add"), Ok(3));
+}
+
+fn a_turn_that_spins_is_quarantined(kind: &str) {
+    fails_and_is_named(&start(4, &[]), kind, "spin", 0);
 }
 
 #[test]
-fn a_turn_that_spins_is_quarantined() {
-    costs_one_restart_and_is_named(&start(4, &[]), "spin");
-}
-
-#[test]
-fn a_turn_that_spins_on_a_third_of_a_core_stops_no_second_node() {
+fn a_turn_that_spins_on_a_third_of_a_core_stops_no_node() {
     let (cluster, test) = (start(4, &[]), Arc::new(()));
     let mut core = CpuSet::new();
     core.set(sched_getcpu());
-    sched_setaffinity(Pid::from_raw(cluster.pid("n2").unwrap() as i32), &core).unwrap();
+    let threads = fs::read_dir(format!("/proc/{}/task", cluster.pid("n2").unwrap())).unwrap();
+    for id in threads.flatten().flat_map(|it| it.file_name().to_string_lossy().parse()) {
+        // A thread may have ended since it was listed.
+        let _ = sched_setaffinity(Pid::from_raw(id), &core);
+    }
     for _ in 0..2 {
         let test = Arc::downgrade(&test);
         thread::spawn(move || {
@@ -63,22 +95,37 @@ fn a_turn_that_spins_on_a_third_of_a_core_stops_no_second_node() {
             while test.strong_count() > 0 {}
         });
     }
-    costs_one_restart_and_is_named(&cluster, "spin");
+    fails_and_is_named(&cluster, SAVED, "spin", 0);
 }
 
-#[test]
-fn a_turn_that_blocks_is_quarantined() {
-    costs_one_restart_and_is_named(&start(4, &[]), "hang");
+fn a_turn_that_blocks_is_quarantined(kind: &str) {
+    fails_and_is_named(&start(4, &[]), kind, "hang", 0);
 }
 
-#[test]
-fn a_turn_that_overflows_its_stack_is_quarantined() {
-    costs_one_restart_and_is_named(&start(4, &[]), "overflow");
+fn a_turn_that_overflows_its_stack_is_quarantined(kind: &str) {
+    fails_and_is_named(&start(4, &[]), kind, "overflow", 1);
 }
 
-#[test]
-fn a_turn_that_aborts_is_quarantined() {
-    costs_one_restart_and_is_named(&start(4, &[]), "abort");
+fn a_turn_that_aborts_is_quarantined(kind: &str) {
+    fails_and_is_named(&start(4, &[]), kind, "abort", 1);
+}
+
+fn a_turn_that_hangs_holds_up_neither_a_neighbour_nor_a_drain(kind: &str) {
+    // The watchdog never steps in, so whatever waited for the turn would wait for ever.
+    let cluster = crate::start(4, &["limits.stuck_turn_ms=3600000"]);
+    let other_kind = if kind == SAVED { REPLAYED } else { SAVED };
+    let [mut player, mut neighbour] = [kind, other_kind]
+        .map(|kind| RawClient::joined(&cluster, "n1", &actor_of_kind_on(&cluster, kind, "n2")));
+    assert_eq!(player.ask("add"), Ok(1));
+    let marker = cluster.data_dir("n2").with_file_name("in-turn");
+    player.post(None, "hang_once", &marker);
+    eventually("the turn runs", || marker.exists().then_some(()));
+    assert_eq!(neighbour.ask("add"), Ok(1));
+
+    cluster.drain("n2").unwrap();
+    assert_eq!(player.answer(), Ok(2), "the turn counts once, at the new owner");
+    assert_eq!(neighbour.ask("add"), Ok(2));
+    assert_eq!(restarts(&cluster), 0);
 }
 
 #[test]
@@ -98,12 +145,28 @@ fn an_abort_from_outside_ends_the_process_in_mid_turn_and_quarantines_nobody() {
 }
 
 #[test]
-fn a_stuck_turn_is_reported_while_the_directory_is_down_and_quarantined_afterwards() {
+fn a_hung_turn_fails_and_is_reported_while_the_directory_is_down() {
     let cluster = start(1, &[]);
     let mut player = RawClient::joined(&cluster, "n1", "counter/1");
     assert_eq!(player.ask("add"), Ok(1));
     cluster.directory().kill_all().unwrap();
-    player.post(None, "hang", ());
+    assert_eq!(player.ask("hang").unwrap_err().code, Code::Halted);
+    assert_eq!(player.ask("add"), Ok(2));
+    let problems = cluster.problems().unwrap();
+    assert!(problems.iter().any(|text| text.contains("quarantined counter/1")), "{problems:?}");
+
+    cluster.directory().start_all().unwrap();
+    await_quarantine(&cluster, "counter/1", "hang");
+    assert_eq!(restarts(&cluster), 0);
+}
+
+#[test]
+fn an_abort_is_reported_while_the_directory_is_down_and_quarantined_afterwards() {
+    let cluster = start(1, &[]);
+    let mut player = RawClient::joined(&cluster, "n1", "counter/1");
+    assert_eq!(player.ask("add"), Ok(1));
+    cluster.directory().kill_all().unwrap();
+    player.post(None, "abort", ());
     eventually("the status names the turn", || {
         cluster.status("n1").err().filter(|why| format!("{why:#}").contains("a turn of counter/1"))
     });
@@ -111,7 +174,7 @@ fn a_stuck_turn_is_reported_while_the_directory_is_down_and_quarantined_afterwar
     cluster.directory().start_all().unwrap();
     eventually("n1 is back", || cluster.status("n1").ok().filter(|status| status.ready));
     let mut player = RawClient::joined(&cluster, "n1", "counter/1");
-    assert_eq!(player.ask("hang").unwrap_err().code, Code::Halted);
+    assert_eq!(player.ask("abort").unwrap_err().code, Code::Halted);
     assert_eq!(player.ask("add"), Ok(2));
 }
 
@@ -154,34 +217,47 @@ fn an_effect_that_panics_runs_again_and_ones_that_block_stall_no_move() {
     assert_eq!(player.ask("add"), Ok(2));
 }
 
-/// Enough to make a checkpoint due.
+/// Enough to make a replayed actor due a snapshot.
 fn fill_the_log(player: &mut RawClient) -> Result<u64, Failure> {
     player.post(None, "read", "x".repeat(64 << 10));
     player.answer()
 }
 
 #[test]
-fn a_save_that_hangs_is_quarantined_and_the_actor_goes_on() {
+fn a_turn_whose_save_hangs_is_quarantined_and_the_actor_goes_on() {
     let cluster = start(4, &[]);
     let actor = actor_on(&cluster, "n2");
     let mut player = RawClient::joined(&cluster, "n1", &actor);
-    let value = player.ask("hang_in_save").unwrap();
-    assert_eq!(fill_the_log(&mut player), Ok(value));
-    assert_eq!(player.ask("add"), Ok(value + 1));
-    assert_eq!(quarantined(&cluster), [Quarantined { actor, message: "(save)".into() }]);
-    assert_eq!(restarts(&cluster), 1);
+    assert_eq!(player.ask("add"), Ok(1));
+    assert_eq!(player.ask("hang_in_save").unwrap_err().code, Code::Halted);
+    assert_eq!(player.ask("add"), Ok(2));
+    await_quarantine(&cluster, &actor, "hang_in_save");
+    assert_eq!(restarts(&cluster), 0);
 }
 
 #[test]
-fn a_load_that_hangs_is_quarantined_and_halts_the_actor() {
+fn a_save_of_a_replayed_actor_that_hangs_is_quarantined_and_halts_it() {
     let cluster = start(4, &[]);
-    let actor = actor_on(&cluster, "n2");
+    let actor = actor_of_kind_on(&cluster, REPLAYED, "n2");
+    let mut player = RawClient::joined(&cluster, "n1", &actor);
+    let value = player.ask("hang_in_save").unwrap();
+    assert_eq!(fill_the_log(&mut player), Ok(value));
+    await_quarantine(&cluster, &actor, "(save)");
+    // Without snapshots, its replay would grow without end.
+    let why = eventually("it halts", || fill_the_log(&mut player).err());
+    assert!(why.code == Code::Halted && why.reason.contains("can't be saved"), "{why}");
+    assert_eq!(restarts(&cluster), 0);
+}
+
+fn a_load_that_hangs_is_quarantined_and_halts_the_actor(kind: &str) {
+    let cluster = start(4, &[]);
+    let actor = actor_of_kind_on(&cluster, kind, "n2");
     let mut player = RawClient::joined(&cluster, "n1", &actor);
     player.ask("hang_in_load").unwrap();
     fill_the_log(&mut player).unwrap();
-    // This drops the state, so the next turn loads the checkpoint.
+    // This drops the instance, so the next turn loads the saved state.
     assert_eq!(player.ask("panic").unwrap_err().code, Code::Panicked);
     assert_eq!(player.ask("add").unwrap_err().code, Code::Halted);
-    assert_eq!(quarantined(&cluster), [Quarantined { actor, message: "(load)".into() }]);
-    assert_eq!(restarts(&cluster), 1);
+    await_quarantine(&cluster, &actor, "(load)");
+    assert_eq!(restarts(&cluster), 0);
 }

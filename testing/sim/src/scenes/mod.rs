@@ -60,7 +60,7 @@ fn an_actor_that_has_been_handed_on_counts_only_at_its_target() {
         world.run_for(SECOND)?;
         world.unrest()?;
         let total = |world: &World| -> u64 {
-            world.operator.statuses.values().map(|it| it.actors + it.remnants).sum()
+            world.operator.statuses.values().map(|it| it.actors + it.tombstones).sum()
         };
         let before = total(world);
         world.order(0, Command::Where(vec![address(0)]));
