@@ -18,7 +18,7 @@ use crate::ids::ConnectionId;
 /// How many clients a drain asks in a tick, so that their handshakes don't come at once.
 const HANDOVERS_PER_TICK: usize = 200;
 /// The same where all of those handshakes go through one load balancer.
-const HANDOVERS_PER_TICK_BEHIND_BALANCER: usize = 50;
+const HANDOVERS_PER_TICK_BEHIND_BALANCER: usize = 100;
 /// A node with many clients goes faster, so that all are asked within this time.
 const ASK_ALL_WITHIN: Duration = Duration::from_secs(15);
 /// The same for the clients that are cut, whose time has run out.
