@@ -31,7 +31,8 @@ login, while a stranger who finished 20 half-open connections one by one kept a 
 | **Ask the kernel for half-open sockets, and give all handshakes one deadline of 5 s** | Nobody waits when there are none. |
 
 **This misses the goal that a stranger can't lengthen a drain at all.** Until its hello, a stranger's stalled handshake looks like a
-player's, and we chose the player. What is left is bounded: under a flood of SYNs and stalled TLS, a drain of 200 players took 5.9 s.
+player's, and we chose the player. What is left is bounded: under a flood of SYNs and stalled TLS, a drain of 200 players took 5.9 s,
+and 6.9 s with the machine at a load of 50.
 
 5 s covers the loss of the same packet twice (1 s and 2 s) and then TLS. At 200 ms with 1.5% loss, 0 of 8,064 logins failed in 40 drains;
 with the old code 1 of 771 did in 3. A SYN cookie leaves no socket to see, but cookies are only sent while many others are half open.
