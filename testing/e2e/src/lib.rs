@@ -2,6 +2,7 @@
 
 #![allow(missing_docs, reason = "the fields of messages are described with their types")]
 
+pub mod guest;
 pub mod hazards;
 pub mod puppet;
 pub mod troublemaker;
@@ -23,6 +24,6 @@ pub fn game(name: &str) -> Option<Game> {
         "hazards-2" => return Some(hazards::game::<NEW_PRICE>(2)),
         _ => return None,
     };
-    let game = troublemaker::add_to(game);
+    let game = troublemaker::add_to(game).actor::<guest::Guest>();
     Some(game.actor::<Ledger>().actor::<puppet::Puppet>().effect(puppet::do_chore))
 }

@@ -10,6 +10,7 @@ mod arriving;
 mod checkpoints;
 mod garbage;
 mod leaving;
+mod new_actors;
 mod scheduler;
 mod shard;
 mod sleep;
@@ -60,6 +61,7 @@ pub(crate) struct Host {
     /// Actors that are ready, while the log lets no turn start.
     paused: BTreeSet<ActorId>,
     agenda: Agenda,
+    new_actors: new_actors::NewActors,
     writes: Writes,
     checkpoints: Checkpoints,
     references: References,
@@ -130,6 +132,7 @@ impl Host {
             scheduler: Scheduler::default(),
             paused: BTreeSet::new(),
             agenda: Agenda::default(),
+            new_actors: Default::default(),
             writes: Writes::default(),
             checkpoints: Checkpoints::default(),
             references: References::default(),
@@ -187,6 +190,12 @@ impl Host {
             Mail::LettersRan { .. } | Mail::EffectDone { .. } => return false,
             _ if self.wake(id) => {}
             Mail::Join { actor: address, .. } | Mail::Letter { to: address, .. } => {
+                if let Some(refusal) = self.new_actors.refusal(cx, envelope) {
+                    // A deposed node doesn't know of newer actors, and must not call them new.
+                    let proof = log.next_batch();
+                    log.hold(cx, proof, &mut vec![refusal]);
+                    return false;
+                }
                 self.create(log, id, address.clone());
             }
             Mail::Session(..) => {

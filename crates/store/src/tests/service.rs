@@ -140,3 +140,21 @@ fn a_folder_that_was_copied_while_in_use_opens() {
         }
     }
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_long_log_keeps_only_a_few_files_open() {
+    let folder = tempdir().unwrap();
+    let open_files = || {
+        let targets = fs::read_dir("/proc/self/fd").unwrap().flatten();
+        let targets = targets.filter_map(|descriptor| fs::read_link(descriptor.path()).ok());
+        targets.filter(|target| target.starts_with(folder.path())).count()
+    };
+    let mut disk = Disk::open(folder.path());
+    (FIRST..FIRST + 100).for_each(|index| assert!(disk.write(1, index, 40_000)));
+    assert!(files(folder.path()).len() > 50 && open_files() < 10, "{} are open", open_files());
+    drop(disk);
+    let mut disk = Disk::open(folder.path());
+    assert_eq!(disk.verify(1, FIRST), FIRST + 100);
+    assert!(open_files() < 10, "{} are open after a restart", open_files());
+}

@@ -1,0 +1,142 @@
+//! Keys and certificates change under a running cluster.
+
+use std::{
+    fs,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Result, ensure};
+use decant_credentials::{Claims, Credentials, Minter, file};
+use decant_harness::{
+    check,
+    cluster::{Cluster, Disk},
+    crowd::Crowd,
+    eventually,
+    raw::{RawClient, dial},
+};
+use decant_wire::Code;
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use tungstenite::Connector;
+
+use crate::{
+    admin_get,
+    command::{Exits, decant, has},
+    is_refused, log_in, player_token, start,
+};
+
+const DAY: Duration = Duration::from_secs(86_400);
+
+/// Replaces some files, and waits until every node has taken them into use.
+fn install(cluster: &Cluster, files: &[(&str, &str)]) -> Result<()> {
+    let reloads = |node: &String| cluster.log(node).matches("reloaded the credentials").count();
+    let before: Vec<_> =
+        cluster.running().iter().map(|node| (node.clone(), reloads(node))).collect();
+    for (name, text) in files {
+        let draft = cluster.credentials_dir().join("draft");
+        fs::write(&draft, text)?;
+        fs::rename(draft, cluster.credentials_dir().join(name))?;
+    }
+    eventually(|| check!(before.iter().all(|(node, count)| reloads(node) > *count), "no reload"))
+}
+
+/// Whether a client that trusts only this authority can open a WebSocket to `n1`.
+fn is_trusted_by(cluster: &Cluster, ca: &str) -> Result<bool> {
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(ca.as_bytes())?)?;
+    let tls = rustls::ClientConfig::builder_with_provider(
+        rustls::crypto::aws_lc_rs::default_provider().into(),
+    );
+    let tls = tls.with_safe_default_protocol_versions()?.with_root_certificates(roots);
+    let (url, tls) =
+        (cluster.client_url("n1"), Connector::Rustls(Arc::new(tls.with_no_client_auth())));
+    Ok(tungstenite::client_tls_with_config(&url, dial(&url), None, Some(tls)).is_ok())
+}
+
+#[test]
+fn token_keys_and_the_admin_token_change_and_no_connection_notices() -> Result<()> {
+    let cluster = start(1, &[])?;
+    let (old, new) = (cluster.credentials(), Credentials::generate(&[])?);
+    let claims = Claims::new("ada", ["*"], DAY);
+    let mut early = RawClient::joined(&cluster, "n1", "counter/1");
+    is_refused(log_in(&cluster, "n1", &new.mint(&claims)), Code::Denied, "not signed")?;
+
+    install(&cluster, &[(file::TOKEN_KEY, &format!("{}\n{}\n", new.token_key, old.token_key))])?;
+    log_in(&cluster, "n1", &old.mint(&claims))?;
+    log_in(&cluster, "n1", decant(&cluster, "token ada *").exits_with(0)?.lines().next().unwrap())?;
+    install(&cluster, &[(file::TOKEN_KEY, &new.token_key)])?;
+    is_refused(log_in(&cluster, "n1", &old.mint(&claims)), Code::Denied, "not signed")?;
+    log_in(&cluster, "n1", &new.mint(&claims))?;
+
+    cluster.status("n1")?;
+    install(&cluster, &[(file::ADMIN_TOKEN, &new.admin_token)])?;
+    ensure!(cluster.status("n1").is_err(), "the old token still works on an open connection");
+    has(&admin_get(&cluster, "n1", "/v1/status", &new.admin_token)?, "200 OK")?;
+    check!(early.ask("add")? == 1, "the connection was lost")
+}
+
+#[test]
+fn a_public_key_in_place_of_the_secret_signs_no_token() -> Result<()> {
+    let cluster = start(1, &[])?;
+    let jwk = r#"{"kty":"OKP","crv":"Ed25519","x":"11qYAYKxCrfVS_7TyWQHOg7hcvPapiMlrwIaaPcHURo"}"#;
+    fs::write(cluster.credentials_dir().join(file::TOKEN_KEY), jwk)?;
+    cluster.switch_off("n1", Disk::Kept)?;
+    cluster.restart("n1")?;
+    cluster.wait_settled()?;
+    let forged = Minter::new(jwk)?.mint(&Claims::new("anybody", ["*"], DAY).backend());
+    is_refused(log_in(&cluster, "n1", &forged), Code::Denied, "not signed")?;
+    has(&decant(&cluster, "token ada *").exits_with(2)?, "public key")
+}
+
+#[test]
+fn running_nodes_take_a_new_authority_and_link_with_a_node_that_has_only_that() -> Result<()> {
+    let cluster = start(3, &[])?;
+    let crowd = Crowd::start(&cluster)?;
+    let new = Credentials::generate(&[])?;
+    install(&cluster, &[(file::CA, &(cluster.credentials().ca.clone() + &new.ca))])?;
+    install(
+        &cluster,
+        &[(file::PEER_CERTIFICATE, &new.peer_certificate), (file::PEER_KEY, &new.peer_key)],
+    )?;
+    install(&cluster, &[(file::CA, &new.ca)])?;
+
+    // The command reads the new authority from the folder, and asks every node through the first.
+    cluster.add(1)?;
+    eventually(|| {
+        let status = decant(&cluster, "status --json").json(0)?;
+        check!(status["nodes"]["active"] == 4 && status["settled"] == true, "it says {status}")
+    })?;
+    crowd.finish_undisturbed()
+}
+
+#[test]
+fn a_new_door_certificate_is_shown_and_a_broken_or_fading_one_is_reported() -> Result<()> {
+    let cluster = start(1, &[])?;
+    let mut early = RawClient::joined(&cluster, "n1", "counter/1");
+    let host = cluster.door_addresses()[0].ip().to_string();
+    let new = Credentials::generate(std::slice::from_ref(&host))?;
+    let status = |code| decant(&cluster, "status").exits_with(code);
+
+    fs::write(cluster.credentials_dir().join(file::DOOR_CERTIFICATE), &new.door_certificate)?;
+    eventually(|| has(&status(0)?, "n1: it keeps its old credentials"))?;
+    log_in(&cluster, "n1", &player_token(&cluster, "ada"))?;
+    install(&cluster, &[(file::DOOR_KEY, &new.door_key)])?;
+    ensure!(
+        is_trusted_by(&cluster, &new.ca)? && !is_trusted_by(&cluster, &cluster.credentials().ca)?
+    );
+
+    let install_one_that_ends = |end: SystemTime| {
+        let mut fading = rcgen::CertificateParams::new([host.clone()])?;
+        (fading.not_before, fading.not_after) = ((end - DAY * 90).into(), end.into());
+        let certificate = fading.self_signed(&rcgen::KeyPair::from_pem(&new.door_key)?)?;
+        install(&cluster, &[(file::DOOR_CERTIFICATE, &certificate.pem())])
+    };
+    ensure!(!status(0)?.contains("certificate"));
+    install_one_that_ends(SystemTime::now() + DAY * 10)?;
+    eventually(|| {
+        has(&status(0)?, "n1: the certificate of credentials.door_certificate expires at")
+    })?;
+    install_one_that_ends(SystemTime::now() - DAY)?;
+    eventually(|| has(&status(6)?, "credentials.door_certificate expired at"))?;
+    check!(early.ask("add")? == 1, "the connection was lost")
+}
