@@ -92,7 +92,9 @@ impl Listener {
         if self.due.is_none_or(|due| due > now) {
             return;
         }
-        for _ in 0..ACCEPTS_PER_PASS {
+        // While the edge is behind, the rest wait in the kernel. There they take no file, push no
+        // older login out, and use up none of their time for a hello.
+        for _ in 0..if table.is_behind() { 1 } else { ACCEPTS_PER_PASS } {
             let result = self.socket.accept().and_then(|(socket, client)| {
                 if table.make_room(1) { admit(table, socket, client) } else { Ok(()) }
             });

@@ -162,6 +162,10 @@ impl Connection {
             self.read(&mut reader.buffer)?;
             return Ok(self.unread != Unread::Nothing);
         }
+        // In a crowd many dials are given up while they wait, and none of those is worth a signature.
+        if self.unread == Unread::End && reader.acceptor.is_some() && self.stream.tls.is_none() {
+            return Err(End::Hangup);
+        }
         let (is_stranger, mut has_read) = (self.tag == 0, false);
         let (max_message_bytes, read_bytes) = if is_stranger {
             (reader.max_hello_bytes.min(reader.max_message_bytes), STRANGER_READ_BYTES)

@@ -2,7 +2,7 @@
 
 use std::{io::Write, net::TcpStream, sync::Arc};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use decant_client::{Client, Config};
 use decant_harness::{
     check,
@@ -11,7 +11,10 @@ use decant_harness::{
     eventually,
     raw::{RawClient, dial, trusting},
 };
+use decant_wire::{ClientFrame, json};
+use futures_util::{SinkExt, StreamExt};
 use tokio::{net::TcpSocket, task::JoinSet};
+use tokio_rustls::TlsConnector;
 use tungstenite::{
     Message, client::IntoClientRequest, protocol::frame::coding::CloseCode, stream::MaybeTlsStream,
 };
@@ -96,6 +99,32 @@ fn a_stranger_has_a_few_kilobytes_and_a_few_seconds() -> Result<()> {
 }
 
 #[test]
+fn five_thousand_plain_clients_of_one_address_log_in_at_once_and_at_the_first_try() -> Result<()> {
+    let Some(_files) = many_files() else { return Ok(()) };
+    let cluster = start(1, &[])?;
+    let tls = TlsConnector::from(Arc::new(trusting(&cluster).with_no_client_auth()));
+    let (node, url) = (cluster.door_addresses()[0], cluster.client_url("n1"));
+    let (runtime, mut logins) = (tokio::runtime::Runtime::new()?, JoinSet::new());
+    for number in 0..5000 {
+        let token = player_token(&cluster, &number.to_string());
+        let hello = json::encode_client(&ClientFrame::Hello { token, session: None, epoch: 0 });
+        let (tls, url) = (tls.clone(), url.clone());
+        let login = async move {
+            let stream = tls.connect(node.ip().into(), tokio::net::TcpStream::connect(node).await?);
+            let (mut socket, _) = tokio_tungstenite::client_async(url, stream.await?).await?;
+            socket.send(hello.into()).await?;
+            let answer = socket.next().await.context("no answer")??;
+            check!(answer.to_text()?.contains("welcome"), "{answer}").map(|()| socket)
+        };
+        logins.spawn_on(login, runtime.handle());
+    }
+    let _open: Vec<_> = runtime.block_on(logins.join_all()).into_iter().collect::<Result<_>>()?;
+    ensure!(refusals(&cluster, "n1", "evicted")? + refusals(&cluster, "n1", "hello_late")? == 0);
+    Ok(())
+}
+
+/// The library dials up to three times while it waits, so some of its spare dials may be evicted.
+#[test]
 fn five_thousand_clients_of_one_address_log_in_at_once_and_hand_over() -> Result<()> {
     let Some(_files) = many_files() else { return Ok(()) };
     let cluster = start(4, &[])?;
@@ -109,7 +138,6 @@ fn five_thousand_clients_of_one_address_log_in_at_once_and_hand_over() -> Result
     }
     let clients: Result<Vec<_>, _> = runtime.block_on(logins.join_all()).into_iter().collect();
     let clients = clients?;
-    ensure!(refusals(&cluster, "n1", "evicted")? + refusals(&cluster, "n1", "hello_late")? == 0);
 
     cluster.drain("n1")?;
     let has_left =

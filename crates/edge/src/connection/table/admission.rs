@@ -11,7 +11,7 @@ use super::{Table, find};
 use crate::connection::{End, Stage};
 
 /// With more newcomers than this waiting for a turn, a slow handshake may be the edge's own fault.
-const BEHIND_NEWCOMERS: usize = 256;
+const BEHIND_NEWCOMERS: usize = 64;
 
 impl Table {
     /// How many more connections fit, if strangers make way.
@@ -64,8 +64,12 @@ impl Table {
         true
     }
 
+    pub(crate) fn is_behind(&self) -> bool {
+        self.newcomers.len() > BEHIND_NEWCOMERS
+    }
+
     pub(super) fn note_newcomers(&mut self, now: Instant) {
-        if self.newcomers.len() > BEHIND_NEWCOMERS {
+        if self.is_behind() {
             self.behind_at = Some(now);
         }
     }
