@@ -11,7 +11,12 @@ use std::{
 use decant_admin::Metrics;
 use decant_core::{
     Node,
-    api::{Action, Event, PeerMessage, disk::DiskRequest, operator::Ticket, work::Done},
+    api::{
+        Action, Event, PeerMessage,
+        disk::{DiskEvent, DiskRequest},
+        operator::{Notice, Reply, Ticket},
+        work::Done,
+    },
     ids::NodeId,
 };
 use decant_directory::Directory;
@@ -28,6 +33,7 @@ use crate::{
     logging,
     peers::{Lane, PeerEvent, Peers},
     sleeper::Sleeper,
+    stalls::{self, Stopwatch},
     workers::Workers,
 };
 
@@ -68,6 +74,7 @@ pub(crate) struct Pending {
     results: Vec<Done>,
     repliers: FxHashMap<Ticket, Replier>,
     tickets: u64,
+    unsynced_since: Option<Instant>,
     beat: Option<Instant>,
     budget: Budget,
     ending: Option<Ending>,
@@ -75,18 +82,21 @@ pub(crate) struct Pending {
 
 impl EventLoop {
     pub(crate) fn run(&mut self) -> io::Result<Ending> {
+        let (mut stopwatch, mut deadline) = (Stopwatch::new("the loop"), Instant::now());
         loop {
-            self.read(Instant::now())?;
-            self.work(Instant::now())?;
-            self.write(Instant::now())?;
+            self.read(stopwatch.wake(deadline))?;
+            self.work(stopwatch.lap("took events in"))?;
+            self.write(stopwatch.lap("did its own work"))?;
+            stopwatch.lap("wrote to peers");
             if let Some(ending) = self.pending.ending.take() {
                 return Ok(ending);
             }
-            self.wait()?;
+            deadline = self.wait()?;
         }
     }
 
-    fn wait(&mut self) -> io::Result<()> {
+    /// Returns when it was to end at the latest.
+    fn wait(&mut self) -> io::Result<Instant> {
         let now = Instant::now();
         let deadlines = [
             self.clock.instant_of(self.node.deadline()),
@@ -99,7 +109,7 @@ impl EventLoop {
             thread::sleep(rest);
         }
         self.sleeper.wait(deadline)?.for_each(|event| self.peers.note(event));
-        Ok(())
+        Ok(deadline.max(now + rest))
     }
 
     /// How long the loop stays asleep whatever comes. Waking costs more than most messages do.
@@ -114,7 +124,14 @@ impl EventLoop {
         self.sleeper.queue.collect(&mut self.pending.inputs);
         for input in self.pending.inputs.drain(..) {
             match input {
-                Input::Event(event) => self.node.handle(time, event),
+                Input::Event(event) => {
+                    if let Event::Disk(DiskEvent::Synced(_)) = event
+                        && let Some(since) = self.pending.unsynced_since.take()
+                    {
+                        stalls::note(now - since, || "the disk synced".into());
+                    }
+                    self.node.handle(time, event);
+                }
                 Input::Command(command, replier) => {
                     self.pending.tickets += 1;
                     let ticket = Ticket(self.pending.tickets);
@@ -156,6 +173,9 @@ impl EventLoop {
     /// The disk goes first, since its sync is the longest step of a commit.
     fn write(&mut self, now: Instant) -> io::Result<()> {
         if !self.pending.disk.is_empty() {
+            if self.pending.disk.iter().any(|it| matches!(it, DiskRequest::Append { .. })) {
+                self.pending.unsynced_since.get_or_insert(now);
+            }
             self.store.submit(mem::take(&mut self.pending.disk));
         }
         self.workers.flush(now)?;
@@ -186,13 +206,21 @@ impl EventLoop {
                 Action::RunEffect { actor, address, effect, work } => {
                     self.effects.start(actor, address, effect, work)?;
                 }
-                Action::Reply(ticket, reply) => {
+                Action::Reply(ticket, mut reply) => {
+                    if let Ok(Reply::Status(status)) = &mut reply {
+                        status.stalls = stalls::recent();
+                    }
                     if let Some(replier) = self.pending.repliers.remove(&ticket) {
                         // The operator may have stopped waiting.
                         let _ = replier.send(reply);
                     }
                 }
                 Action::Notice(notice) => {
+                    match notice {
+                        Notice::Commit(took) => stalls::note(took, || "a batch committed".into()),
+                        Notice::Pause(took) => stalls::note(took, || "a shard was fenced".into()),
+                        _ => {}
+                    }
                     self.metrics.observe(&notice);
                     logging::log(&notice);
                 }

@@ -34,6 +34,7 @@ mod process;
 mod services;
 mod shutdown;
 mod sleeper;
+mod stalls;
 mod start;
 mod workers;
 

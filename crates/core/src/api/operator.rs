@@ -213,8 +213,24 @@ pub struct NodeStatus {
     /// What will need an operator soon, though nothing has failed yet.
     #[serde(default)]
     pub warnings: Vec<String>,
+    /// What has held it up in the last 15 s. The driver fills this in.
+    #[serde(default)]
+    pub stalls: Vec<Stall>,
     /// Totals since the node started.
     pub counters: Counters,
+}
+
+/// Something that took over 10 ms, while players may have waited for it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stall {
+    /// Counts the node's stalls.
+    pub number: u64,
+    /// How long ago it ended.
+    pub ago_ms: u64,
+    /// How long it took.
+    pub ms: u64,
+    /// What it was.
+    pub cause: String,
 }
 
 /// How far a drain has come.

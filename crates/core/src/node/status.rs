@@ -42,6 +42,7 @@ impl Node {
             hottest: host.census.hottest.clone(),
             problems: self.problems(),
             warnings: Vec::new(),
+            stalls: Vec::new(),
             counters: cx.counters.clone(),
         }
     }

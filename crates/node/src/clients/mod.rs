@@ -44,6 +44,7 @@ use crate::{
     clock::Clock,
     inbox::{Inbox, Input, Queue},
     sleeper::Sleeper,
+    stalls::Stopwatch,
 };
 
 pub(crate) const SOCKET_TOKENS: Range<usize> = 0..1 << 32;
@@ -147,9 +148,10 @@ impl ClientLoop {
     }
 
     fn run(&mut self, mut translator: Translator, inbox: &Inbox) -> io::Result<()> {
-        let mut orders = Vec::new();
+        let (mut orders, mut deadline) = (Vec::new(), Instant::now());
+        let mut stopwatch = Stopwatch::new("the clients' thread");
         loop {
-            translator.acks_by = Instant::now() + self.ack_delay;
+            translator.acks_by = stopwatch.wake(deadline) + self.ack_delay;
             self.sleeper.queue.collect(&mut orders);
             for order in orders.drain(..) {
                 match order {
@@ -169,13 +171,15 @@ impl ClientLoop {
                     }
                 }
             }
+            stopwatch.lap("took orders in");
             if self.untaken.load(Relaxed) < UNTAKEN_BYTES {
                 self.read(&mut translator, inbox);
             } else {
                 thread::sleep(UNTAKEN_WAIT);
             }
-            translator.flush(Instant::now());
-            self.wait(&mut translator)?;
+            translator.flush(stopwatch.lap("read"));
+            stopwatch.lap("wrote");
+            deadline = self.wait(&mut translator)?;
         }
     }
 
@@ -197,21 +201,22 @@ impl ClientLoop {
         }
     }
 
-    fn wait(&mut self, translator: &mut Translator) -> io::Result<()> {
+    /// Returns when it was to end at the latest.
+    fn wait(&mut self, translator: &mut Translator) -> io::Result<Instant> {
         let now = Instant::now();
         let mut deadline =
             if self.sleeper.has_more() { now } else { now + translator.timeout(now) };
         if let Some(read) = self.reading.next().filter(|_| !self.sleeper.has_more()) {
             self.sleeper.queue.rest(deadline.min(read));
             if Instant::now() < read {
-                return Ok(());
+                return Ok(read);
             }
             deadline = read;
         }
         let sockets = self.sleeper.wait(deadline)?.map(|event| translator.edge.note(event)).count();
         let now = Instant::now();
         self.reading.note(sockets, now, self.clock.read(now).wall);
-        Ok(())
+        Ok(deadline)
     }
 }
 

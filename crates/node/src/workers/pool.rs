@@ -16,6 +16,7 @@ use super::thread::{self, Roster};
 use crate::{
     clock::Clock,
     inbox::{Inbox, Input},
+    stalls,
 };
 
 /// This much waiting work is worth another thread, and a result waits no longer for company.
@@ -126,9 +127,14 @@ impl Pool {
             }
         }
         loop {
-            if let Some((_, job)) = state.jobs.pop_front() {
+            if let Some((queued_at, job)) = state.jobs.pop_front() {
+                let now = Instant::now();
                 state.queued -= job.expected;
-                state.busy.insert(number, Some(Instant::now()));
+                state.busy.insert(number, Some(now));
+                drop(state);
+                if self.lane == Lane::Quick {
+                    stalls::note(now - queued_at, || "a turn waited for a worker".into());
+                }
                 return Some(job);
             }
             state.busy.remove(&number);

@@ -38,6 +38,8 @@ pub struct Report {
     pub error_examples: BTreeMap<Check, Vec<String>>,
     pub node_problems: Vec<String>,
     pub slowest: Vec<Slow>,
+    /// The longest stalls that the nodes recorded while the run was timed, in the order of time.
+    pub stalls: Vec<StallReport>,
     pub marks: Vec<MarkReport>,
     pub delay_over_time: Vec<Moment>,
     pub use_over_time: Vec<Use>,
@@ -196,6 +198,14 @@ pub struct Slow {
     pub via_player: bool,
     pub broadcast: bool,
     pub affected_by: Vec<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct StallReport {
+    pub node: String,
+    pub ended_s: f64,
+    pub ms: u64,
+    pub cause: String,
 }
 
 #[derive(Debug, Serialize)]

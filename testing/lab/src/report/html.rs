@@ -20,6 +20,10 @@ impl Report {
             .collect();
         let complaints = escape(&self.complaints().collect::<Vec<_>>().join("\n"));
         let slowest: String = self.slowest.iter().map(row).collect();
+        let stall_row = |it: &super::fields::StallReport| {
+            format!("<tr><td>{}<td>{} s<td>{}<td>{}", it.ms, it.ended_s, it.node, escape(&it.cause))
+        };
+        let stalls: String = self.stalls.iter().map(stall_row).collect();
         let (delays, cores, megabytes) =
             (self.delay_chart(), self.core_chart(), self.memory_chart());
         format!(
@@ -31,6 +35,8 @@ impl Report {
 <h2>Memory and disk in megabytes</h2>{megabytes}
 <h2>The slowest players, affected and not</h2>
 <table><tr><th>ms<th>due at<th>block<th>kind<th>joined<th>stream on<th>affected by{slowest}</table>
+<h2>The longest stalls, as the nodes recorded them</h2>
+<table><tr><th>ms<th>ended at<th>node<th>cause{stalls}</table>
 </html>
 "#
         )

@@ -88,6 +88,7 @@ impl Report {
             error_examples: findings.examples.clone(),
             node_problems: death_notes.chain(watch.problems.iter().cloned()).collect(),
             slowest: delays.slowest(),
+            stalls: stalls(&outcome),
             marks: marks.collect(),
             delay_over_time: delays.over_time(),
             use_over_time: use_over_time(&outcome),
@@ -234,6 +235,22 @@ fn cost(Outcome { records, watch, timed: (zero, end), .. }: &Outcome) -> Cost {
         generators: first.map_or(0, |reading| reading.generators.len()),
         cores,
     }
+}
+
+fn stalls(Outcome { watch, timed: (zero, end), .. }: &Outcome) -> Vec<StallReport> {
+    const MOST: usize = 300;
+    let timed = watch.stalls.iter().filter(|stall| (*zero..=*end).contains(&stall.ended));
+    let mut longest: Vec<_> = timed.collect();
+    longest.sort_by_key(|stall| std::cmp::Reverse(stall.ms));
+    longest.truncate(MOST);
+    longest.sort_by_key(|stall| stall.ended);
+    let report = |it: &crate::run::watch::SeenStall| StallReport {
+        node: it.node.clone(),
+        ended_s: seconds_from(*zero, it.ended),
+        ms: it.ms,
+        cause: it.cause.clone(),
+    };
+    longest.into_iter().map(report).collect()
 }
 
 fn use_over_time(Outcome { watch, timed, .. }: &Outcome) -> Vec<Use> {

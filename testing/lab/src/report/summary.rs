@@ -21,6 +21,10 @@ impl Report {
         if wakes > 0 {
             lines.push(("waking", format!("p99 {wake_p99_ms:.1} ms; {wakes} players returned")));
         }
+        if let Some(worst) = self.stalls.iter().max_by_key(|stall| stall.ms) {
+            let (ms, node, cause, at_s) = (worst.ms, &worst.node, &worst.cause, worst.ended_s);
+            lines.push(("worst stall", format!("{ms} ms on {node} at {at_s} s: {cause}")));
+        }
         let Faults { count, worst_delay_max_ms, false_deaths } = self.faults;
         if count > 0 || false_deaths > 0 {
             let delay = format!("worst delay {worst_delay_max_ms:.0} ms");

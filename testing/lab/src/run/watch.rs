@@ -33,7 +33,20 @@ pub(crate) struct Watch {
     /// The turns that each node ran between the last two readings.
     pub(super) recent_turns: HashMap<String, u64>,
     pub(crate) problems: Vec<String>,
+    pub(crate) stalls: Vec<SeenStall>,
+    /// Where each stall is in `stalls`, by its node and its number there.
+    #[serde(skip)]
+    stall_places: HashMap<(NodeId, u64), usize>,
     doors: Vec<String>,
+}
+
+/// Something that held a node up, in its own words.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SeenStall {
+    pub(crate) node: String,
+    pub(crate) ended: Time,
+    pub(crate) ms: u64,
+    pub(crate) cause: String,
 }
 
 /// What the processes have used so far.
@@ -134,6 +147,16 @@ impl Watch {
             self.incarnations.see(node as u32, status.id, asked, clock::now());
         }
         self.counters.insert(status.id, status.counters.clone());
+        for stall in &status.stalls {
+            let new = self.stalls.len();
+            let place = *self.stall_places.entry((status.id, stall.number)).or_insert(new);
+            if place == new {
+                let ended = Time(asked.0.saturating_sub(stall.ago_ms * 1000));
+                let (node, cause) = (status.name.clone(), stall.cause.clone());
+                self.stalls.push(SeenStall { node, ended, ms: 0, cause });
+            }
+            self.stalls[place].ms = stall.ms;
+        }
         for problem in status.problems.iter().map(|problem| format!("{}: {problem}", status.name)) {
             if self.problems.len() < MOST_PROBLEMS && !self.problems.contains(&problem) {
                 self.problems.push(problem);

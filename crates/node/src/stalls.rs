@@ -1,0 +1,89 @@
+//! Recording why the node stood still: any pass, sync or queue that took over 10 ms.
+
+use std::{
+    collections::VecDeque,
+    sync::{Mutex, PoisonError},
+    time::{Duration, Instant},
+};
+
+use decant_core::api::operator::Stall;
+
+const SHORTEST: Duration = Duration::from_millis(10);
+/// A status has the stalls of this last while, and no more than so many.
+const KEPT_FOR: Duration = Duration::from_secs(15);
+const MOST_KEPT: usize = 128;
+/// Stalls of one cause that end this close together are kept as one, the longest.
+const MERGED_WITHIN: Duration = Duration::from_millis(250);
+
+/// The process's stalls, each with when it ended. Any thread may add one.
+static RECENT: Mutex<VecDeque<(Instant, Stall)>> = Mutex::new(VecDeque::new());
+
+/// Records that something has just taken this long, if that is a stall.
+pub(crate) fn note(took: Duration, cause: impl FnOnce() -> String) {
+    if took <= SHORTEST {
+        return;
+    }
+    let (now, cause, ms) = (Instant::now(), cause(), took.as_millis() as u64);
+    tracing::debug!(ms, cause, "stalled");
+    let mut recent = RECENT.lock().unwrap_or_else(PoisonError::into_inner);
+    let number = recent.back().map_or(0, |(_, last)| last.number + 1);
+    let mut latest = recent.iter_mut().rev().take_while(|(at, _)| now - *at < MERGED_WITHIN);
+    match latest.find(|(_, stall)| stall.cause == cause) {
+        Some((_, stall)) => stall.ms = stall.ms.max(ms),
+        None => recent.push_back((now, Stall { number, ago_ms: 0, ms, cause })),
+    }
+    if recent.len() > MOST_KEPT {
+        recent.pop_front();
+    }
+}
+
+pub(crate) fn recent() -> Vec<Stall> {
+    let recent = RECENT.lock().unwrap_or_else(PoisonError::into_inner);
+    let kept = recent.iter().filter(|(at, _)| at.elapsed() < KEPT_FOR);
+    kept.map(|(at, it)| Stall { ago_ms: at.elapsed().as_millis() as u64, ..it.clone() }).collect()
+}
+
+/// Times the steps of one thread's loop.
+pub(crate) struct Stopwatch {
+    thread: &'static str,
+    lap_began: Instant,
+    /// The thread's CPU time at a recent moment. Reading it is a system call, so that is rare.
+    cpu: (Instant, Duration),
+}
+
+impl Stopwatch {
+    pub(crate) fn new(thread: &'static str) -> Self {
+        let now = Instant::now();
+        Self { thread, lap_began: now, cpu: (now, cpu_time().unwrap_or_default()) }
+    }
+
+    /// Ends a step, and returns the time.
+    pub(crate) fn lap(&mut self, step: &str) -> Instant {
+        let now = Instant::now();
+        let took = now - std::mem::replace(&mut self.lap_began, now);
+        if now - self.cpu.0 > SHORTEST / 2 {
+            let cpu = cpu_time();
+            let waited = cpu.is_some_and(|cpu| cpu.saturating_sub(self.cpu.1) < took / 2);
+            let how = if waited { ", mostly without a core" } else { "" };
+            note(took, || format!("{} {step}{how}", self.thread));
+            self.cpu = (now, cpu.unwrap_or_default());
+        }
+        now
+    }
+
+    /// Ends a sleep that was to last until `deadline` at most.
+    pub(crate) fn wake(&mut self, deadline: Instant) -> Instant {
+        self.lap_began = self.lap_began.max(deadline.min(Instant::now()));
+        self.lap("woke late")
+    }
+}
+
+#[cfg(linux)]
+fn cpu_time() -> Option<Duration> {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().ok()
+}
+
+#[cfg(not(linux))]
+fn cpu_time() -> Option<Duration> {
+    None
+}
