@@ -3,8 +3,36 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub(crate) fn encode_into(out: &mut Vec<u8>, value: &impl Serialize) {
-    postcard::to_io(value, out).expect("plain data always fits in a vector");
+/// Appends a value to `out`.
+pub fn encode_into(out: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::serialize_with_flavor(value, Appending(out))
+        .expect("plain data can always be encoded");
+}
+
+/// Most of what is encoded is single bytes. Through `io::Write` each would be a call of `memmove`.
+struct Appending<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appending<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {

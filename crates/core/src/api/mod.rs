@@ -23,6 +23,7 @@ pub mod work;
 
 use decant_wire::{Address, Message};
 
+pub use crate::encoding::encode_into;
 use crate::ids::{ActorId, ConnectionId, EffectId, NodeId};
 pub use crate::peer::{PEER_VERSIONS, PeerMessage};
 

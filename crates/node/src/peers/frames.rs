@@ -43,9 +43,9 @@ impl Frames {
     pub(super) fn push(&mut self, value: &impl Serialize) -> io::Result<()> {
         let start = self.buffer.len();
         self.buffer.extend_from_slice(&[0; HEADER_BYTES]);
-        let encoded = postcard::to_io(value, &mut self.buffer).map(drop).map_err(io::Error::other);
+        decant_core::api::encode_into(&mut self.buffer, value);
         let length = self.buffer.len() - start - HEADER_BYTES;
-        let result = encoded.and_then(|()| check_length(length, MAX_FRAME_BYTES));
+        let result = check_length(length, MAX_FRAME_BYTES);
         match result {
             Ok(()) => {
                 self.buffer[start..][..HEADER_BYTES].copy_from_slice(&(length as u32).to_le_bytes())
