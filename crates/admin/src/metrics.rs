@@ -179,6 +179,12 @@ fn counters(node: &NodeStatus) -> Vec<Figure<u64>> {
         ("claims_in_doubt", "Claims whose outcome stayed unknown", all.claims_in_doubt),
         ("redirects", "Redirects received", all.redirects),
         ("lookups", "Questions to peers about a silent owner", all.lookups),
+        ("sleeps", "Actors that left memory to sleep", all.sleeps),
+        ("fetches", "Actors read from the object store", all.fetches),
+        ("compactions", "Actors uploaded again out of sparse objects", all.compactions),
+        ("backfills", "Logs copied to new replicas without a checkpoint", all.backfills),
+        ("twin_saves", "Snapshots made by a twin of the actor", all.twin_saves),
+        ("exports", "States saved for the target of a move", all.exports),
         ("directory_writes", "Transactions sent to the directory", all.directory_writes),
     ]
 }

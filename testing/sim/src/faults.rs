@@ -6,7 +6,7 @@ use decant_core::ids::NodeId;
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::Verdict;
 use crate::plan::pick;
-use crate::world::{Death, Disk, Happening, Host, Process, World};
+use crate::world::{Death, Disk, Happening, Host, World};
 
 /// The most machines that a run grows to.
 const MOST_MACHINES: usize = 9;
@@ -68,6 +68,22 @@ pub enum Fault {
     ClockJump,
     /// A player loses its connection, vanishes or stops reading.
     PlayerTrouble,
+    /// The object store takes seconds to answer.
+    StoreSlow,
+    /// Nobody reaches the object store.
+    StoreOutage,
+    /// One node doesn't reach the object store.
+    StoreCut,
+    /// The object store fails requests, and applies some of them all the same, or late.
+    StoreFlaky,
+    /// An object is damaged or missing, until the storm ends.
+    DamageObject,
+    /// A machine's jobs take up to seconds to start and to end.
+    SlowWorkers,
+    /// A handler never returns.
+    Hang,
+    /// A node saves every actor, stops, and comes back with a newer game, as do all that start later.
+    CleanUpgrade,
 }
 
 impl Fault {
@@ -96,6 +112,24 @@ impl Fault {
         Self::ClockJump,
         Self::PlayerTrouble,
     ];
+
+    /// Those of the object store, the workers and releases, which a plan draws apart from the rest.
+    pub(crate) const OF_STATE: &[Self] = &[
+        Self::StoreSlow,
+        Self::StoreOutage,
+        Self::StoreCut,
+        Self::StoreFlaky,
+        Self::DamageObject,
+        Self::SlowWorkers,
+        Self::Hang,
+        Self::CleanUpgrade,
+    ];
+
+    /// Whether it makes the object store slow or unavailable.
+    pub(crate) fn is_of_store(self) -> bool {
+        use Fault::*;
+        matches!(self, StoreSlow | StoreOutage | StoreCut | StoreFlaky)
+    }
 
     pub(crate) fn is_of_directory(self) -> bool {
         use Fault::*;
@@ -195,6 +229,21 @@ impl World {
             Fault::PlayerTrouble => {
                 let player = self.rng.usize(..self.players.len());
                 self.trouble_player(player, span)?;
+            }
+            Fault::StoreSlow => self.objects.slow_until = until,
+            Fault::StoreOutage => self.objects.down_until = until + span,
+            Fault::StoreCut => self.machines[host].no_store_until = until + span,
+            Fault::StoreFlaky => self.objects.flaky_until = until,
+            Fault::DamageObject => {
+                if let Some(key) = self.rng.choice(self.objects.stored.keys()).cloned() {
+                    self.objects.damage(&key, &mut self.rng);
+                }
+            }
+            Fault::SlowWorkers => self.machines[host].slow_workers_until = until,
+            Fault::Hang => self.players.next_hangs = true,
+            Fault::CleanUpgrade => {
+                self.operator.upgraded = true;
+                self.stop_cleanly(host);
             }
         }
         Ok(())
@@ -297,18 +346,19 @@ impl World {
         self.storming = false;
         self.network.heal();
         self.directory.flaky_until = 0;
+        self.objects.heal();
         for host in 0..self.machines.len() {
             let machine = &mut self.machines[host];
             (machine.no_directory_until, machine.watch_lags_until) = (0, 0);
             (machine.slow_disk_until, machine.doors_fail_until, machine.wall_offset) = (0, 0, 0);
-            let outdated = |process: &Process| process.upgraded != self.operator.upgraded;
-            if machine.disk.failing || machine.process.as_ref().is_some_and(outdated) {
+            (machine.slow_workers_until, machine.no_store_until) = (0, 0);
+            if machine.disk.failing {
                 self.stop(host, Death::Killed)?;
             }
             // The disks of machines that are down are mended too.
             self.machines[host].disk.failing = false;
             self.agenda.after(SECOND / 10, Happening::Start(host));
         }
-        Ok(())
+        self.restart_old_nodes()
     }
 }

@@ -2,8 +2,11 @@
 //!
 //! Each turn is reported to the [`History`], and all that it sends carries its id. So the judge
 //! can tell which turns the world has seen, without asking the runtime.
+//!
+//! Actors with an even number choose replay. The others are not deterministic, and each version of
+//! the game names its messages differently, so a handler that wrongly runs again gives itself away.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,6 +14,7 @@ use decant_core::api::game::{Call, Game, Instance, Output, Sender, Turn};
 use decant_core::ids::{EffectId, NodeId, SessionId, TimerId};
 use decant_wire::{Address, Code, Failure, Message};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::check::{History, Input, Record, TurnId};
 
@@ -26,6 +30,10 @@ pub(crate) fn registrar() -> Address {
 pub(crate) fn address(number: u32) -> Address {
     let kind = if number % 3 == 2 { "match" } else { "room" };
     Address::new(kind, &number.to_string()).expect("the address is short")
+}
+
+pub(crate) fn chooses_replay(actor: &Address) -> bool {
+    actor.key().ends_with(['0', '2', '4', '6', '8'])
 }
 
 /// Where a message comes from, which makes it unique.
@@ -52,6 +60,7 @@ pub(crate) enum Deed {
     },
     CancelTimer,
     Effect,
+    /// Replaces the state's ballast by this many new bytes.
     Resize(u32),
     /// Does nothing, at length.
     Bulk(Bytes),
@@ -61,6 +70,8 @@ pub(crate) enum Deed {
     End,
     Refuse,
     Panic,
+    /// Never returns. It has a handler of its own, which is then quarantined.
+    Hang,
 }
 
 impl Deed {
@@ -69,7 +80,7 @@ impl Deed {
     }
 
     pub(crate) fn fails(&self) -> bool {
-        matches!(self, Self::Refuse | Self::Panic)
+        matches!(self, Self::Refuse | Self::Panic | Self::Hang)
     }
 }
 
@@ -87,7 +98,8 @@ impl Note {
 
     pub(crate) fn message(&self) -> Message {
         let body = postcard::to_stdvec(self).expect("a note can be encoded");
-        Message { name: "note".into(), body: body.into() }
+        let name = if self.deed == Deed::Hang { "hang" } else { "note" };
+        Message { name: name.into(), body: body.into() }
     }
 }
 
@@ -95,20 +107,33 @@ impl Note {
 #[derive(Clone)]
 pub(crate) struct Witness {
     pub(crate) node: NodeId,
+    pub(crate) version: u32,
     pub(crate) history: Arc<Mutex<History>>,
+}
+
+impl Witness {
+    fn history(&self) -> MutexGuard<'_, History> {
+        self.history.lock().expect("the history never panics")
+    }
 }
 
 impl Game for Witness {
     fn replays(&self, address: &Address) -> bool {
-        address.key().ends_with(['0', '2', '4', '6', '8'])
+        chooses_replay(address)
     }
 
     fn create(&self, _: &Address) -> Result<Box<dyn Instance>, Failure> {
-        Ok(Box::new(Actor { witness: self.clone(), state: State::default() }))
+        let state = State { checksum: xxh3_64(&[]), ..State::default() };
+        Ok(Box::new(Actor { witness: self.clone(), state }))
     }
 
     fn load(&self, _: &Address, state: &[u8]) -> Result<Box<dyn Instance>, String> {
-        let state = postcard::from_bytes(state).map_err(|error| error.to_string())?;
+        let state: State = postcard::from_bytes(state).map_err(|error| error.to_string())?;
+        if state.version > self.version {
+            return Err(format!("version {} saved it", state.version));
+        } else if xxh3_64(&state.ballast) != state.checksum {
+            return Err("its bytes are not those that were saved".into());
+        }
         Ok(Box::new(Actor { witness: self.clone(), state }))
     }
 }
@@ -118,8 +143,11 @@ struct State {
     last: Option<TurnId>,
     /// Each timer, with how often it is still to fire.
     timers: Vec<(TimerId, u8)>,
-    /// How many bytes to add to a snapshot.
-    ballast: u32,
+    /// The version of the game that ran the last turn. An older one can't load the state.
+    version: u32,
+    /// Random bytes that give the state its size, and their checksum.
+    ballast: Bytes,
+    checksum: u64,
 }
 
 struct Actor {
@@ -138,9 +166,14 @@ impl Instance for Actor {
             self.state.last = Some(TurnId(0));
             std::panic::resume_unwind(Box::new("panicked as asked"));
         }
-        let parent = self.state.last;
-        let id = TurnId::of(parent, &input, turn);
-        self.state.last = Some(id);
+        if deed == Deed::Hang {
+            self.witness.history().hangs = true;
+            return Err(Failure::new(Code::Denied, "nobody should ever see this"));
+        }
+        let (parent, Witness { node, version, .. }) = (self.state.last, &self.witness);
+        let by_input = TurnId::of(parent, &input, turn);
+        let id = self.witness.history().begin(by_input, turn.address, (*node, *version));
+        (self.state.last, self.state.version) = (Some(id), *version);
         let session = match input {
             Input::Client { session, .. } => Some(session),
             _ => None,
@@ -149,15 +182,13 @@ impl Instance for Actor {
             self.count_firing(timer, turn);
         }
         self.act(&deed, id, session, turn);
-        let mut history = self.witness.history.lock().expect("the history never panics");
-        history.ran(id, self.witness.node, || Record::new(parent, input, turn));
+        self.witness.history().ran(id, self.witness.node, || Record::new(parent, input, turn));
         let asked = matches!(call, Call::Message { ask: true, .. });
         Ok(asked.then(|| Note { stamp: Stamp::Turn(id, 0), deed: Deed::Nothing }.message().body))
     }
 
     fn save(&self, out: &mut Vec<u8>) -> Result<(), String> {
         out.extend(postcard::to_stdvec(&self.state).map_err(|error| error.to_string())?);
-        out.resize(out.len() + self.state.ballast as usize, 0);
         Ok(())
     }
 }
@@ -201,8 +232,18 @@ impl Actor {
 
     fn act(&mut self, deed: &Deed, id: TurnId, session: Option<SessionId>, turn: &mut Turn<'_>) {
         let stamp = Stamp::Turn(id, turn.outputs.len() as u8);
-        let note = |deed: &Deed| Note { stamp, deed: deed.clone() }.message();
+        let version = self.witness.version;
+        let note = |deed: &Deed| {
+            let message = Note { stamp, deed: deed.clone() }.message();
+            let is_renamed = version > 1 && *deed != Deed::Hang;
+            if is_renamed { Message { name: "memo".into(), ..message } } else { message }
+        };
         let output = match (deed, session) {
+            (Deed::Tell(to, _) | Deed::Ask(to, _), _)
+                if turn.backlogged.contains(&address(*to)) =>
+            {
+                return self.witness.history().backlogged += 1;
+            }
             (Deed::Push, Some(session)) => Output::Push { session, message: note(&Deed::Nothing) },
             (Deed::Kick, Some(session)) => Output::Close { session, reason: "kicked".into() },
             (Deed::Broadcast, _) => Output::Broadcast(note(&Deed::Nothing)),
@@ -231,7 +272,12 @@ impl Actor {
             (Deed::Effect, _) => {
                 Output::Effect { id: EffectId(turn.random.u128(..)), work: note(&Deed::Nothing) }
             }
-            (Deed::Resize(bytes), _) => return self.state.ballast = *bytes,
+            (Deed::Resize(bytes), _) => {
+                let mut ballast = vec![0; *bytes as usize];
+                turn.random.fill(&mut ballast);
+                (self.state.checksum, self.state.ballast) = (xxh3_64(&ballast), ballast.into());
+                return;
+            }
             (Deed::End, _) if turn.address.kind() == "match" => {
                 turn.outputs.push(Output::Tell { to: registrar(), message: note(&Deed::Nothing) });
                 Output::End

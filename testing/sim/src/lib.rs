@@ -14,6 +14,7 @@ mod game;
 mod operator;
 mod plan;
 mod players;
+mod release;
 mod report;
 mod scale;
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! The operator: gives orders, and switches a machine off the moment that its node says it may.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use decant_core::api::Event;
 use decant_core::api::operator::{
@@ -39,6 +39,15 @@ pub(crate) struct Operator {
     pub(crate) restarted: bool,
     /// Whether nodes start with the newer game.
     pub(crate) upgraded: bool,
+    /// The nodes that are to stop once they have saved every actor, and since when.
+    pub(crate) stopping: BTreeMap<NodeId, Micros>,
+    /// The nodes that have just said that any version of the game could do without them.
+    pub(crate) saved: BTreeSet<NodeId>,
+    /// Whether a node of the old game has stopped without saying so.
+    pub(crate) left_turns: bool,
+    /// Whether actors that wait for the old game are replayed by the new one, and when one last waited.
+    pub(crate) accepts_replays: bool,
+    pub(crate) last_waiting: Micros,
 }
 
 impl World {
@@ -107,7 +116,8 @@ impl World {
     pub(crate) fn poll_drain(&mut self, host: Host) -> Verdict {
         let Some(&since) = self.operator.drains.get(&host) else { return Ok(()) };
         if self.plan.is_gentle() {
-            ensure!(self.now() - since < DRAIN_LIMIT, Progress, "n{host}'s drain is overdue");
+            let drain = self.operator.statuses.get(&host).map(|status| &status.drain);
+            ensure!(self.now() - since < DRAIN_LIMIT, Progress, "n{host} is overdue: {drain:?}");
         }
         if !self.is_paused(host) {
             self.order(host, Command::Status);
@@ -158,6 +168,9 @@ impl World {
             Routes,
             "{redirects} redirects for a move"
         );
+        if self.operator.stopping.contains_key(&status.id) && status.all_saved {
+            return self.finish_clean_stop(host, status.id);
+        }
         match (self.operator.drains.contains_key(&host), &status.drain) {
             (true, Some(drain)) if drain.safe => return self.switch_off(host),
             // The order was refused, or the node has restarted since.
@@ -172,6 +185,7 @@ impl World {
     fn switch_off(&mut self, host: Host) -> Verdict {
         self.note(|| format!("n{host} is safe to switch off"));
         self.tally.drains += 1;
+        self.operator.saved.extend(self.node_on(host));
         self.retire(host)?;
         if self.rng.bool() {
             self.machines[host].disk = Disk::empty(&mut self.rng);
@@ -196,8 +210,7 @@ impl World {
         }
     }
 
-    /// Asks the nodes, and says what keeps the cluster from being at rest.
-    pub(crate) fn unrest(&mut self) -> Result<Option<String>, Violation> {
+    pub(crate) fn ask_for_statuses(&mut self) -> Verdict {
         self.operator.statuses.clear();
         self.operator.doubts.clear();
         for (number, host) in self.running().into_iter().enumerate() {
@@ -206,7 +219,12 @@ impl World {
                 self.order(host, Command::Cluster);
             }
         }
-        self.run_for(MILLISECOND)?;
+        self.run_for(MILLISECOND)
+    }
+
+    /// Asks the nodes, and says what keeps the cluster from being at rest.
+    pub(crate) fn unrest(&mut self) -> Result<Option<String>, Violation> {
+        self.ask_for_statuses()?;
         let Operator { drains, statuses, doubts, .. } = &self.operator;
         if let Some(host) = drains.keys().next() {
             return Ok(Some(format!("n{host} is still draining: {:?}", statuses.get(host))));

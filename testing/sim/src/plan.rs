@@ -81,6 +81,7 @@ impl Plan {
         };
         plan.early = !plan.is_gentle() && rng.u8(..8) == 0;
         plan.config = with_object_store(plan.config, &mut Rng::with_seed(seed ^ 0x7374_6f72));
+        plan.add_faults_of_state(&mut Rng::with_seed(seed ^ 0x7374_6174));
         if !plan.is_ruinous() && rng.u8(..25) == 0 {
             (plan.config.copies, plan.nodes) = (1, plan.nodes - 2);
             plan.faults.retain(|fault| !matches!(fault, Fault::LoseDisk | Fault::Destroy));
@@ -90,9 +91,32 @@ impl Plan {
         plan
     }
 
-    /// Whether nothing in the plan excuses a failover, a reconnect or a long wait.
+    fn add_faults_of_state(&mut self, rng: &mut Rng) {
+        let (all, is_gentle) = (Fault::OF_STATE.iter().copied(), self.is_gentle());
+        match rng.u8(..8) {
+            0..3 => {}
+            _ if is_gentle => self.faults.extend(all.filter(|it| it.is_of_store() && rng.bool())),
+            3 => self.faults.extend(all),
+            4 => self.faults.extend([pick(rng, Fault::OF_STATE); 2]),
+            5 if !self.early => {
+                self.faults.retain(|fault| Fault::ORDERS.contains(fault));
+                self.faults.extend((0..2).map(|_| pick(rng, Fault::OF_STATE)));
+            }
+            _ => self.faults.extend(all.filter(|_| rng.u8(..3) == 0)),
+        }
+    }
+
+    /// Whether nothing in the plan excuses a failover or a reconnect.
     pub(crate) fn is_gentle(&self) -> bool {
-        self.faults.iter().all(|fault| Fault::ORDERS.contains(fault) || fault.is_of_directory())
+        let is_of_service = |fault: &Fault| fault.is_of_directory() || fault.is_of_store();
+        self.faults.iter().all(|fault| Fault::ORDERS.contains(fault) || is_of_service(fault))
+    }
+
+    /// Whether nothing excuses a long wait either. An actor that `is_awake` needs no object store,
+    /// as long as the log has room.
+    pub(crate) fn is_prompt(&self, is_awake: bool) -> bool {
+        let needs_no_store = is_awake && self.config.log_limit_bytes > 1 << 30;
+        self.is_gentle() && (needs_no_store || !self.faults.iter().any(|it| it.is_of_store()))
     }
 
     /// Whether every connection must outlast the run, even that of a client with no library.
@@ -131,6 +155,9 @@ fn with_object_store(config: Config, rng: &mut Rng) -> Config {
         sleep_after: Duration::from_millis(pick(rng, &[200, 1_000, 30_000])),
         checkpoint_interval: Duration::from_millis(pick(rng, &[50, 500, 4_000])),
         garbage_interval: Duration::from_millis(pick(rng, &[200, 2_000, 20_000])),
+        log_limit_bytes: pick(rng, &[64 << 10, 2 << 30, 2 << 30, 2 << 30]),
+        letter_backlog_bytes: pick(rng, &[300, 4 << 10, 16 << 20]),
+        actor_backlog_bytes: pick(rng, &[3 << 10, 64 << 20, 64 << 20, 64 << 20]),
         ..config
     }
 }

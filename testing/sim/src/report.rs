@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 use decant_core::api::game::catching;
+use decant_core::api::operator::Counters;
 
 use crate::world::World;
 use crate::{Fault, Plan, Promise, Trace, Violation};
@@ -30,9 +31,24 @@ pub struct Tally {
     pub faults: BTreeMap<Fault, u64>,
     /// How often a move reached each step, which shows what the seeds cover.
     pub move_steps: BTreeMap<&'static str, u64>,
+    /// How often other rare things happened, for the same reason.
+    pub covered: BTreeMap<&'static str, u64>,
 }
 
 impl Tally {
+    pub(crate) fn count(&mut self, what: &'static str, count: u64) {
+        *self.covered.entry(what).or_default() += count;
+    }
+
+    pub(crate) fn add_counters(&mut self, counters: &Counters) {
+        self.count("sleeps", counters.sleeps);
+        self.count("fetches", counters.fetches);
+        self.count("compactions", counters.compactions);
+        self.count("backfills", counters.backfills);
+        self.count("twin saves", counters.twin_saves);
+        self.count("exports", counters.exports);
+    }
+
     fn add(&mut self, other: Self) {
         self.seeds += other.seeds;
         self.steps += other.steps;
@@ -48,6 +64,7 @@ impl Tally {
         for (fault, count) in other.faults {
             *self.faults.entry(fault).or_default() += count;
         }
+        other.covered.into_iter().for_each(|(what, count)| self.count(what, count));
         for (step, count) in other.move_steps {
             *self.move_steps.entry(step).or_default() += count;
         }

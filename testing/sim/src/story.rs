@@ -1,12 +1,10 @@
 //! The course of a run: founding, storm, healing, rest, and the verdict.
 
-use decant_core::api::operator::Command;
-
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, Violation, check_actors, check_channels, ensure};
 use crate::faults::Fault;
 use crate::game::{REPEATS, address, registrar};
-use crate::world::{Happening, World};
+use crate::world::{Death, Happening, World};
 
 /// How long a healed cluster has to come to rest, drains included.
 const PATIENCE: Micros = 90 * SECOND;
@@ -21,6 +19,7 @@ impl World {
     pub(crate) fn tell_story(&mut self) -> Verdict {
         self.found()?;
         self.storm()?;
+        self.drain_without_the_store()?;
         self.heal()?;
         if self.plan.is_ruinous() {
             self.run_for(AFTERMATH)?;
@@ -30,11 +29,86 @@ impl World {
         }
         self.wait_until("the players can't finish", Self::players_left)?;
         self.wait_until("the cluster doesn't come to rest", Self::unrest)?;
+        self.finish_release()?;
         self.wait_until("the actors don't come to rest", Self::actors_busy)?;
         self.empty_limbo()?;
-        self.ask_all((0..self.plan.actors).map(address).chain([registrar()]))?;
-        self.wait_until("the actors don't answer", Self::players_left)?;
+        self.objects.empty_limbo();
+        self.collect_garbage()?;
+        if !self.plan.is_gentle() && self.rng.u8(..4) == 0 {
+            self.lose_all_memory()?;
+        }
+        self.hear_from_every_actor()?;
         self.judge(true)
+    }
+
+    pub(crate) fn hear_from_every_actor(&mut self) -> Verdict {
+        // By now no actor has an excuse for being halted.
+        self.objects.was_damaged = false;
+        self.ask_all((0..self.plan.actors).map(address).chain([registrar()]))?;
+        self.wait_until("the actors don't answer", Self::players_left)
+    }
+
+    /// A drain needs no object store. If that is all that failed, it stays away until one has ended.
+    fn drain_without_the_store(&mut self) -> Verdict {
+        if !self.plan.is_gentle() || !self.plan.faults.contains(&Fault::StoreOutage) {
+            return Ok(());
+        }
+        self.note(|| "the store stays away".into());
+        self.plan.faults = vec![Fault::Move, Fault::StoreCut];
+        self.objects.down_until = Micros::MAX;
+        let host = self.rng.choice(self.staying()).expect("some node stays");
+        self.drain(host);
+        // Players go on for a while, but not for as long as a slow drain may take.
+        self.run_for(2 * SECOND)?;
+        self.storming = false;
+        self.close_plain_clients()?;
+        self.tally.count("drains without the store", self.operator.drains.len().min(1) as u64);
+        self.wait_until("a drain waits for the store", |world| {
+            Ok(world
+                .operator
+                .drains
+                .keys()
+                .next()
+                .map(|host| format!("{:?}", world.operator.statuses.get(host))))
+        })
+    }
+
+    /// Demands that the store comes to hold little more than is needed, if rounds are frequent
+    /// enough to wait for that.
+    fn collect_garbage(&mut self) -> Verdict {
+        let round = self.plan.config.garbage_interval.as_micros() as Micros;
+        if round > 2 * SECOND {
+            return Ok(());
+        }
+        let is_at_rest = self.frees_sessions();
+        self.wait_until("the object store doesn't level off", |world| {
+            let quiet_for = world.now() - world.objects.last_put;
+            let is_busy = is_at_rest && quiet_for < 2 * SECOND + 2 * round;
+            Ok(world.surplus_objects().or_else(|| is_busy.then(|| "uploads go on".into())))
+        })
+    }
+
+    /// Each actor is in a few packs at most, and only a running node has an index.
+    fn surplus_objects(&self) -> Option<String> {
+        let (indexes, packs): (Vec<_>, Vec<_>) =
+            self.objects.stored.keys().partition(|key| key.ends_with("-0"));
+        let nodes = self.running().into_iter().filter_map(|host| self.node_on(host));
+        let nodes: Vec<_> = nodes.map(|node| node.to_string()).collect();
+        if let Some(index) = indexes.iter().find(|key| !nodes.iter().any(|it| key.contains(it))) {
+            return Some(format!("{index} has outlived its node"));
+        }
+        let most = 4 * (self.plan.actors as usize + 1);
+        (packs.len() > most || indexes.len() > 33 * nodes.len())
+            .then(|| format!("it has {} packs and {} indexes", packs.len(), indexes.len()))
+    }
+
+    /// Restarts every node, so that each actor has to come back from the logs and the store.
+    pub(crate) fn lose_all_memory(&mut self) -> Verdict {
+        self.note(|| "every node loses power".into());
+        let running = self.running();
+        running.iter().try_for_each(|&host| self.stop(host, Death::PowerLoss))?;
+        running.into_iter().for_each(|host| self.start(host));
+        self.wait_until("the cluster doesn't come back", Self::unrest)
     }
 
     pub(crate) fn found(&mut self) -> Verdict {
@@ -72,19 +146,12 @@ impl World {
         let since = self.now();
         while let Some(obstacle) = obstacle(self)? {
             self.replace_destroyed_machine();
-            self.accept_replays();
+            self.attend_to_waiting_actors()?;
             let waited = self.now() - since;
             ensure!(waited < PATIENCE, Progress, "{complaint}: {obstacle}");
             self.run_for(100 * MILLISECOND + waited / 10)?;
         }
         Ok(())
-    }
-
-    /// No node of the old version is left after the storm, so its last turns would wait for ever.
-    fn accept_replays(&mut self) {
-        if self.operator.upgraded {
-            self.running().into_iter().for_each(|host| self.order(host, Command::AcceptReplay(1)));
-        }
     }
 
     pub(crate) fn players_left(&mut self) -> Result<Option<String>, Violation> {
@@ -97,7 +164,6 @@ impl World {
 
     /// Waits for timers, effects and letters, and for sessions that nobody will resume.
     fn actors_busy(&mut self) -> Result<Option<String>, Violation> {
-        self.accept_replays();
         let turns = self.history().len();
         let timeout = self.plan.config.session_timeout.as_micros() as Micros;
         let wait = if self.frees_sessions() { timeout + timeout / 2 } else { 0 };
@@ -113,12 +179,19 @@ impl World {
         self.plan.config.session_timeout.as_secs() < 10
     }
 
-    fn judge(&mut self, at_rest: bool) -> Verdict {
+    pub(crate) fn judge(&mut self, at_rest: bool) -> Verdict {
+        self.running().into_iter().for_each(|host| self.collect_counters(host));
         let history = self.history();
         let letters = check_actors(&history, at_rest, self.frees_sessions())?;
         let messages = check_channels(&history, &self.players.logs, at_rest)?;
         let turns = history.len();
+        let covered = [
+            ("replays", history.replays),
+            ("accepted replays", history.accepted_replays),
+            ("letters held back", history.backlogged),
+        ];
         drop(history);
+        covered.into_iter().for_each(|(what, count)| self.tally.count(what, count));
         self.tally.turns = turns as u64;
         self.tally.messages_checked = (letters + messages) as u64;
         self.tally.simulated_seconds = self.now() / SECOND;

@@ -284,6 +284,7 @@ pub struct Parked {
 
 /// Totals since a node started.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Counters {
     /// Turns run, replays aside.
     pub turns: u64,
@@ -307,6 +308,18 @@ pub struct Counters {
     pub lookups: u64,
     /// Transactions sent to the directory.
     pub directory_writes: u64,
+    /// Actors that left memory to sleep.
+    pub sleeps: u64,
+    /// Actors that were read from the object store.
+    pub fetches: u64,
+    /// Actors that were uploaded again, because their objects were mostly garbage.
+    pub compactions: u64,
+    /// Logs that were copied to new replicas, because no checkpoint came in time.
+    pub backfills: u64,
+    /// Snapshots that a twin of the actor made.
+    pub twin_saves: u64,
+    /// States that were saved for the target of a move, so that it replays nothing.
+    pub exports: u64,
 }
 
 /// Something for the logs and the metrics.

@@ -135,6 +135,7 @@ impl Host {
         let it = &mut self.checkpoints;
         let has_changes = !it.dirty.is_empty() || !it.changes.is_empty();
         let is_due = it.is_urgent
+            || log.nears_its_limit(cx)
             || wanted_from.is_some_and(|first| log.checkpoint() < first)
             || (cx.is_past(it.last_cut + cx.config.checkpoint_interval)
                 && (has_changes || self.references.any_needed_from(log.checkpoint())));

@@ -86,6 +86,7 @@ impl Host {
                 continue;
             }
             slot.status = Status::Idle;
+            cx.counters.fetches += 1;
             self.stopped.remove(&id);
             if slot.sleeps_until.is_some() {
                 self.upload_anew(id);
@@ -118,6 +119,7 @@ impl Host {
             }
             self.remove_slots(cx, Range::only(id));
             self.log_place(log, id, place);
+            cx.counters.sleeps += 1;
         } else if slot.wake_if_asleep(cx).is_some()
             && let Some(actor) = &slot.actor
             && !(actor.has_bare_image() && slot.image.is_new())
@@ -157,6 +159,7 @@ impl Host {
                     continue;
                 }
                 self.compaction.bytes += u64::from(place.first.len);
+                cx.counters.compactions += 1;
                 if self.slots.get(id).is_some() {
                     self.upload_anew(id);
                 } else if self.wake(id) {

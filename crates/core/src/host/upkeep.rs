@@ -136,7 +136,11 @@ impl Host {
         let sweeps_to_sleep =
             if is_crowded { 1 } else { sweeps_in(&cx.config, cx.config.sleep_after) };
         let Some(slot) = self.slots.get_mut(id) else { return };
-        let is_idle = slot.usage.idle_sweeps > sweeps_to_sleep || slot.sleeps_until.is_some();
+        let is_idle = match slot.sleeps_until {
+            // It is here to be uploaded anew, which can't happen before it is fetched.
+            Some(_) => slot.image.is_loaded(),
+            None => slot.usage.idle_sweeps > sweeps_to_sleep,
+        };
         if slot.status == Status::Lost {
             self.unfetched.insert(id);
         } else if self.shards.is_at_home(id) {

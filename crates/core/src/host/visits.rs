@@ -178,6 +178,7 @@ impl Host {
             log.hold(cx, slot.last_batch.max(shard.hold), &mut report.outputs);
             if let Some(copier) = shard.copier.as_mut().filter(|_| !report.exported.is_empty()) {
                 copier.follow(id, &report.exported);
+                cx.counters.exports += 1;
             }
         }
 
@@ -271,6 +272,7 @@ impl Host {
         slot.twin = if state.is_ok() { Twin::None } else { Twin::Failed };
         match state {
             Ok(state) if self.shards.is_at_home(id) => {
+                cx.counters.twin_saves += 1;
                 self.rebase(cx, id, Snapshot { ledger, state }, covered)
             }
             Ok(state) => cx.discard(state),

@@ -114,6 +114,7 @@ impl Chain {
                 return;
             }
             segments.insert(0, backfill.record.clone());
+            cx.counters.backfills += 1;
         }
         self.backfill = None;
         self.submit(cx, MemberRecord { log_start, segments, ..self.record.clone() }, Vec::new());

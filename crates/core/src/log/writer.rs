@@ -115,6 +115,11 @@ impl Log {
         self.bytes - self.bytes_before_checkpoint > cx.config.log_limit_bytes
     }
 
+    /// Whether it should have a checkpoint now, so that it never reaches that limit.
+    pub(crate) fn nears_its_limit(&self, cx: &Context) -> bool {
+        self.bytes - self.bytes_before_checkpoint > cx.config.log_limit_bytes / 2
+    }
+
     /// Adds a record, and says which batch it is in.
     pub(crate) fn append(&mut self, record: &Record) -> Index {
         match *record {

@@ -46,6 +46,11 @@ pub(crate) fn check_actors(
         let mut ended = true;
         for &(id, turn) in &turns {
             ensure!(ended || !turn.starts() || !at_rest, NothingLost, "{actor} restarted: {id:?}");
+            for output in &turn.outputs {
+                let Output::Effect { id: effect, .. } = output else { continue };
+                let has_run = history.effects.contains(effect);
+                ensure!(has_run || !at_rest, NothingLost, "{actor}'s effect of {id:?} never ran");
+            }
             if turn.starts() {
                 pending = Pending::default();
             }

@@ -3,7 +3,7 @@
 //! An actor's turns form a tree, because a crash may undo those that were not committed. The turns
 //! that were seen must lie on one branch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use decant_core::api::game::{Output, Turn};
@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Verdict, Violation, ensure};
-use crate::game::Stamp;
+use crate::game::{Stamp, chooses_replay};
 
 /// A hash of a turn and of all before it. A faithful replay gives the same one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -23,8 +23,9 @@ pub(crate) struct TurnId(pub(crate) u64);
 impl TurnId {
     pub(crate) fn of(parent: Option<Self>, input: &Input, turn: &mut Turn<'_>) -> Self {
         let random = turn.random.u64(..);
-        let all = (parent, input, turn.address, turn.time, turn.node, turn.generation, random);
-        let mut buffer = [0; 256];
+        let Turn { address, time, node, generation, backlogged, .. } = *turn;
+        let all = (parent, input, address, time, node, generation, backlogged, random);
+        let mut buffer = [0; 512];
         let bytes = postcard::to_slice(&all, &mut buffer).expect("the game's names are short");
         Self(xxhash_rust::xxh3::xxh3_64(bytes))
     }
@@ -104,6 +105,19 @@ pub(crate) struct History {
     pub(crate) fresh: Vec<TurnId>,
     /// A handler can't report this itself: the runtime would take it for the game's failure.
     pub(crate) violation: Option<Violation>,
+    /// The version that first ran each turn, by the hash of all that the turn could see.
+    versions: FxHashMap<TurnId, u32>,
+    /// The nodes that an operator has told to replay an older version's turns.
+    pub(crate) may_replay_others: BTreeSet<NodeId>,
+    /// The effects that have run to their end.
+    pub(crate) effects: BTreeSet<EffectId>,
+    /// Set by a handler that never returns, for its worker to see.
+    pub(crate) hangs: bool,
+    /// How many turns were replayed, and how many of those by another version.
+    pub(crate) replays: u64,
+    pub(crate) accepted_replays: u64,
+    /// How many letters were not sent, because their receiver was backlogged.
+    pub(crate) backlogged: u64,
 }
 
 impl History {
@@ -113,6 +127,33 @@ impl History {
 
     pub(crate) fn get(&self, id: TurnId) -> &Record {
         &self.turns[&id]
+    }
+
+    /// Checks that the handler may run, and gives the turn its id. `by_input` is the hash of all
+    /// that the turn can see, which is the id only if its kind promises determinism.
+    pub(crate) fn begin(&mut self, by_input: TurnId, actor: &Address, by: (NodeId, u32)) -> TurnId {
+        if let Err(violation) = self.check_rerun(by_input, actor, by) {
+            self.violation.get_or_insert(violation);
+        }
+        let noise = if chooses_replay(actor) { 0 } else { self.turns.len() as u64 };
+        TurnId(by_input.0 ^ noise)
+    }
+
+    fn check_rerun(&mut self, id: TurnId, actor: &Address, by: (NodeId, u32)) -> Verdict {
+        let (node, version) = by;
+        let Some(&first) = self.versions.get(&id) else {
+            self.versions.insert(id, version);
+            return Ok(());
+        };
+        ensure!(chooses_replay(actor), NoRerun, "{actor} is saved, yet {id:?} ran again on {node}");
+        ensure!(
+            first == version || self.may_replay_others.contains(&node),
+            NoRerun,
+            "version {version} on {node} replayed {actor}'s {id:?} of version {first} unasked"
+        );
+        self.replays += 1;
+        self.accepted_replays += u64::from(first != version);
+        Ok(())
     }
 
     /// Notes a turn, unless it is a replay.

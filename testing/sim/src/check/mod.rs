@@ -17,6 +17,13 @@ pub enum Promise {
     NothingLost,
     /// Each message runs or arrives once, and in its sender's order.
     OnceInOrder,
+    /// A handler runs again only if its kind chose replay, and only in the version of the game that
+    /// first ran it, unless an operator accepts another.
+    NoRerun,
+    /// The object store keeps all that is needed, and in the end little else.
+    Garbage,
+    /// No actor halts, except for want of its version of the game or of a damaged object.
+    Contained,
     /// Only one copy of a socket ever sends, and never what another has sent.
     OneSender,
     /// A timer fires as often as it was set to, and never early.

@@ -18,7 +18,7 @@ use crate::check::{ChannelLog, Heard, Verdict, ensure};
 use crate::game::Note;
 use crate::world::{BALANCER, FlowId, Happening, Trace, World};
 
-/// The longest that a message may wait when only the directory fails.
+/// The longest that a message may wait when nothing that it needs fails.
 const GENTLE_WAIT: Micros = 3 * SECOND;
 
 pub(crate) struct Players {
@@ -27,6 +27,8 @@ pub(crate) struct Players {
     pub(crate) logs: Vec<ChannelLog>,
     /// The library's clock at the start. Only differences from it matter.
     origin: Instant,
+    /// Whether the next message is one whose handler never returns.
+    pub(crate) next_hangs: bool,
 }
 
 struct Player {
@@ -43,13 +45,13 @@ struct Open {
     log: usize,
     asked_last: bool,
     leaving: bool,
-    /// When each unacknowledged message was sent.
-    waiting: VecDeque<Micros>,
+    /// When each unacknowledged message was sent, and whether its actor was known to be awake.
+    waiting: VecDeque<(Micros, bool)>,
 }
 
 impl Players {
     pub(crate) fn new() -> Self {
-        Self { all: Vec::new(), logs: Vec::new(), origin: Instant::now() }
+        Self { all: Vec::new(), logs: Vec::new(), origin: Instant::now(), next_hangs: false }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -184,13 +186,15 @@ impl World {
                 let excused = match why.code {
                     Code::Left => open.leaving,
                     Code::Ended => true,
-                    Code::TooSlow => config.session_backlog_bytes < 1 << 20,
+                    Code::TooSlow => {
+                        config.session_backlog_bytes.min(config.actor_backlog_bytes) < 1 << 20
+                    }
+                    Code::Halted => self.objects.was_damaged || self.plan.is_ruinous(),
                     Code::Expired => {
                         config.session_timeout.as_secs() < 60 && !self.plan.is_gentle()
                     }
                     _ => false,
                 };
-                let excused = excused || (why.code == Code::Halted && self.plan.is_ruinous());
                 ensure!(excused, Undisturbed, "p{number}'s {channel:?} was closed: {why}");
                 self.players.logs[open.log].closed = Some(why.code);
             }
@@ -202,13 +206,16 @@ impl World {
     }
 
     fn on_ack(&mut self, number: usize, channel: Channel, ack: u64) -> Verdict {
-        let (now, gentle) = (self.now(), self.plan.is_gentle());
+        let now = self.now();
         let Some(open) = self.players.all[number].channels.get_mut(&channel) else { return Ok(()) };
         let log = &mut self.players.logs[open.log];
         ensure!(ack <= log.sent.len() as u64, OnceInOrder, "p{number} got ack {ack} too early");
-        for sent_at in open.waiting.drain(..ack.saturating_sub(log.acknowledged) as usize) {
+        for (sent_at, was_awake) in
+            open.waiting.drain(..ack.saturating_sub(log.acknowledged) as usize)
+        {
             let waited = now - sent_at;
-            ensure!(!gentle || waited < GENTLE_WAIT, Undisturbed, "p{number} waited {waited} us");
+            let is_in_time = waited < GENTLE_WAIT || !self.plan.is_prompt(was_awake);
+            ensure!(is_in_time, Undisturbed, "p{number} waited {waited} us for {}", log.actor);
         }
         log.acknowledged = log.acknowledged.max(ack);
         Ok(())

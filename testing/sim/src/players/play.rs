@@ -18,13 +18,26 @@ const CHANNEL_NUMBERS: u64 = 1_000_000;
 /// A player doesn't pile up more than this on a channel.
 const MOST_WAITING: usize = 200;
 
+/// More than a piece of the log, or more than a node loads without a thread of its own.
+fn large_size(rng: &mut Rng, plan: &Plan) -> u32 {
+    let has_fast_moves = plan.config.bulk_bytes_per_second > 1 << 20;
+    pick(rng, &[70_000, 300_000, if has_fast_moves { 1_200_000 } else { 70_000 }])
+}
+
 fn deed(rng: &mut Rng, plan: &Plan, depth: u8) -> Deed {
     let actors = plan.actors;
     let next = |rng: &mut Rng| Box::new(deed(rng, plan, depth + 1));
     match rng.u8(..if depth < 3 { 100 } else { 60 }) {
         0 if plan.heavy => Deed::bulk(),
         1 if plan.heavy && rng.u8(..4) == 0 => Deed::Flood(rng.u32(..actors)),
-        2 if plan.heavy => Deed::Resize(300_000),
+        2 if plan.heavy => Deed::Resize(large_size(rng, plan)),
+        // Several large payloads are then on their way to a log at once.
+        3 if plan.heavy && rng.bool() => {
+            let mut resize = || {
+                Box::new(Deed::Tell(rng.u32(..actors), Deed::Resize(large_size(rng, plan)).into()))
+            };
+            Deed::Both(resize(), resize())
+        }
         0..25 => Deed::Nothing,
         25..32 => Deed::Push,
         32..42 => Deed::Broadcast,
@@ -35,7 +48,8 @@ fn deed(rng: &mut Rng, plan: &Plan, depth: u8) -> Deed {
         55 => Deed::Kick,
         // Then no actor has an excuse for starting empty.
         56 | 57 if plan.is_ruinous() => Deed::Nothing,
-        56 | 57 => Deed::End,
+        56 => Deed::End,
+        57 => Deed::Both(Deed::Effect.into(), Deed::End.into()),
         58 => Deed::Refuse,
         59 => Deed::Panic,
         60..78 => Deed::Tell(rng.u32(..actors), next(rng)),
@@ -65,7 +79,12 @@ impl World {
             self.join(number, actor, subscribe);
         } else if let Some(&channel) = self.rng.choice(&usable) {
             for _ in 0..pick(&mut self.rng, &[1, 1, 1, 1, 1, 2, 3, 12]) {
-                let (deed, ask) = (deed(&mut self.rng, &self.plan, 0), self.rng.bool());
+                let deed = match (std::mem::take(&mut self.players.next_hangs), self.rng.bool()) {
+                    (true, true) => Deed::Hang,
+                    (true, false) => Deed::Tell(self.rng.u32(..actors), Deed::Hang.into()),
+                    (false, _) => deed(&mut self.rng, &self.plan, 0),
+                };
+                let ask = self.rng.bool();
                 self.say(number, channel, deed, ask);
             }
             if self.rng.u8(..40) == 0 {
@@ -82,6 +101,16 @@ impl World {
         let done = !self.storming && player.channels.is_empty();
         if connection.copied().is_some_and(|id| done || self.is_dead(id)) {
             return self.player_lost(number, plain::LINK);
+        }
+        Ok(())
+    }
+
+    /// Without doors, a drain waits for the clients that can't hand over to leave by themselves.
+    pub(crate) fn close_plain_clients(&mut self) -> Verdict {
+        for number in 0..self.players.len() {
+            if self.players.all[number].session.is_none() {
+                self.player_lost(number, plain::LINK)?;
+            }
         }
         Ok(())
     }
@@ -109,7 +138,7 @@ impl World {
         let (now, player) = (self.now(), &mut self.players.all[number]);
         let open = player.channels.get_mut(&channel).expect("the channel is open");
         let log = &mut self.players.logs[open.log];
-        open.waiting.push_back(now);
+        open.waiting.push_back((now, log.acknowledged > 0));
         log.sent.push(deed.clone());
         let stamp = Stamp::Client(log.base + log.sent.len() as u64);
         player.client.send(channel, Note { stamp, deed }.message(), ask);

@@ -25,6 +25,14 @@ pub(crate) struct Directory {
     pub(crate) flaky_until: Micros,
 }
 
+impl Directory {
+    /// Whether the node is no longer a live member.
+    pub(crate) fn has_given_up(&self, node: NodeId) -> bool {
+        let node = node.to_string();
+        !self.keys.iter().any(|(key, value)| key.starts_with("live/") && value.contains(&node))
+    }
+}
+
 /// One process's watch.
 #[derive(Default)]
 pub(crate) struct Watch {

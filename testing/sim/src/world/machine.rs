@@ -7,7 +7,7 @@ use decant_core::Node;
 use decant_core::api::config::Identity;
 use decant_core::api::disk::DiskEvent;
 use decant_core::api::door::DoorAction::{Freeze, Release, Restore, Wake, Yield};
-use decant_core::api::operator::Notice;
+use decant_core::api::operator::{Command, Notice, Reply, Ticket};
 use decant_core::api::{Action, Event};
 use decant_core::ids::NodeId;
 use decant_core::time::{Instant, Now, WallTime};
@@ -34,6 +34,8 @@ pub(crate) struct Machine {
     pub(crate) no_directory_until: Micros,
     pub(crate) watch_lags_until: Micros,
     pub(crate) doors_fail_until: Micros,
+    pub(crate) slow_workers_until: Micros,
+    pub(crate) no_store_until: Micros,
 }
 
 pub(crate) struct Process {
@@ -72,6 +74,8 @@ impl World {
             no_directory_until: 0,
             watch_lags_until: 0,
             doors_fail_until: 0,
+            slow_workers_until: 0,
+            no_store_until: 0,
         });
         self.machines.len() - 1
     }
@@ -82,12 +86,16 @@ impl World {
     }
 
     pub(crate) fn start(&mut self, host: Host) {
+        self.start_version(host, self.operator.upgraded);
+    }
+
+    pub(crate) fn start_version(&mut self, host: Host, upgraded: bool) {
         if self.machines[host].process.is_some() || self.machines[host].retired {
             return;
         }
         // The last digits name the machine, for those who read traces.
         let id = NodeId(self.rng.u64(..) << 8 | host as u64 & 0xff);
-        let (disk, upgraded) = (&self.machines[host].disk, self.operator.upgraded);
+        let (disk, version) = (&self.machines[host].disk, 1 + u32::from(upgraded));
         let identity = Identity {
             id,
             name: name(host),
@@ -97,11 +105,11 @@ impl World {
             admin_address: name(host),
             client_url: name(host),
             max_actors: 1_000_000,
-            game_version: 1 + u32::from(upgraded),
+            game_version: version,
             takes_doors: !self.plan.config.doors.doors.is_empty(),
             terms: (&self.plan.config).into(),
         };
-        let game = Arc::new(Witness { node: id, history: self.history.clone() });
+        let game = Arc::new(Witness { node: id, version, history: self.history.clone() });
         let uptime = pick(&mut self.rng, &[0, 1000 * SECOND]);
         let (config, now) = (self.plan.config.clone(), self.clocks(host, uptime));
         let node = Node::new(config, identity, game, disk.inventory(), self.rng.u64(..), now);
@@ -123,8 +131,11 @@ impl World {
     }
 
     pub(crate) fn stop(&mut self, host: Host, death: Death) -> Verdict {
+        self.collect_counters(host);
         let machine = &mut self.machines[host];
         let Some(process) = machine.process.take() else { return Ok(()) };
+        let was_saved = self.operator.saved.remove(&process.id);
+        self.operator.left_turns |= !process.upgraded && !was_saved;
         machine.paused_until = 0;
         self.operator.restarted |= !machine.retired;
         machine.disk.interrupt(&mut self.rng)?;
@@ -132,6 +143,19 @@ impl World {
         self.drop_links(process.id, death == Death::Killed);
         self.drop_connections(host, death);
         Ok(())
+    }
+
+    /// Adds a node's counters to the tally. It is the last thing that the node does.
+    pub(crate) fn collect_counters(&mut self, host: Host) {
+        let Some(uptime) = self.machines[host].process.as_ref().map(|it| it.uptime) else { return };
+        let now = self.clocks(host, uptime);
+        let node = &mut self.machines[host].process.as_mut().expect("it is running").node;
+        node.handle(now, Event::Command(Ticket(0), Command::Status));
+        while let Some(action) = node.poll_action() {
+            if let Action::Reply(Ticket(0), Ok(Reply::Status(status))) = action {
+                self.tally.add_counters(&status.counters);
+            }
+        }
     }
 
     pub(crate) fn is_paused(&self, host: Host) -> bool {
@@ -227,12 +251,15 @@ impl World {
                 self.history().see(Note::read(&work.body).stamp)?;
                 let delay = self.rng.u64(..SECOND) >> self.rng.u8(..8);
                 let done = Event::EffectDone { actor, effect, result: work };
-                self.agenda.after(delay, Happening::Post(id, done));
+                self.agenda.after(delay, Happening::EffectEnds(id, effect, done));
             }
             Action::Reply(ticket, reply) => self.hear_reply(host, ticket, reply)?,
             Action::Notice(Notice::Commit(_) | Notice::Pause(_)) => {}
             Action::Notice(notice) => {
                 self.note(|| format!("n{host} {notice:?}"));
+                if let Notice::Warning(warning) = &notice {
+                    self.hear_warning(host, warning)?;
+                }
                 let Notice::Move { step, peer, .. } = notice else {
                     return self.ambush(host, None);
                 };
@@ -253,6 +280,24 @@ impl World {
                 self.stop(host, Death::Killed)?;
                 self.agenda.after(10 * MILLISECOND, Happening::Start(host));
             }
+        }
+        Ok(())
+    }
+
+    /// An actor may halt only for a reason that the run has given it.
+    fn hear_warning(&mut self, host: Host, warning: &str) -> Verdict {
+        if warning.contains("it waits for version") {
+            self.tally.count("actors that waited for a version", 1);
+            ensure!(self.operator.left_turns, Contained, "after clean stops, n{host}: {warning}");
+        } else if warning.starts_with("halted the actor") && warning.contains("the store") {
+            // What only a deposed node points to is garbage.
+            let id = self.node_on(host).expect("it is running");
+            let is_deposed = self.directory.has_given_up(id);
+            self.tally.count("actors without their object", u64::from(!is_deposed));
+            ensure!(is_deposed || self.objects.was_damaged, Garbage, "n{host}: {warning}");
+        } else {
+            let halts = warning.starts_with("halted") || warning.starts_with("a crash would halt");
+            ensure!(!halts, Contained, "n{host}: {warning}");
         }
         Ok(())
     }

@@ -17,7 +17,7 @@ use decant_core::api::door::Ownership;
 use decant_core::api::objects::{ObjectRequest, RequestId};
 use decant_core::api::operator::Command;
 use decant_core::api::work::Job;
-use decant_core::ids::NodeId;
+use decant_core::ids::{EffectId, NodeId};
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
 
@@ -55,8 +55,10 @@ pub(crate) enum Happening {
     Post(NodeId, Event),
     Sync(NodeId),
     Work(NodeId, Job),
-    /// A request reaches the object store.
-    Request(NodeId, RequestId, ObjectRequest),
+    /// A request reaches the object store, and someone may still wait for its reply.
+    Request(Option<(NodeId, RequestId)>, ObjectRequest),
+    /// An effect is about to end, unless its node has stopped.
+    EffectEnds(NodeId, EffectId, Event),
     Dial(NodeId, NodeId),
     Arrive(NodeId, NodeId),
     /// A transaction reaches the directory, and someone may still wait for its outcome.
@@ -71,6 +73,7 @@ pub(crate) enum Happening {
     Fault,
     Unpark(Host),
     PollDrain(Host),
+    PollStop(NodeId),
 }
 
 pub(crate) struct World {
@@ -170,7 +173,13 @@ impl World {
             }
             Happening::Sync(node) => self.sync(node)?,
             Happening::Work(node, job) => self.work(node, job)?,
-            Happening::Request(node, id, request) => self.serve_request(node, id, request),
+            Happening::Request(asker, request) => self.serve_request(asker, request)?,
+            Happening::EffectEnds(node, effect, done) => {
+                if let Some(host) = self.host_of(node) {
+                    self.history().effects.insert(effect);
+                    self.post(host, done);
+                }
+            }
             Happening::Dial(from, to) => self.dial(from, to),
             Happening::Arrive(from, to) => self.arrive(from, to),
             Happening::Land(asker, txn) => self.land(asker, txn)?,
@@ -184,6 +193,7 @@ impl World {
             Happening::Fault => self.next_fault()?,
             Happening::Unpark(host) => self.order(host, Command::Unpark),
             Happening::PollDrain(host) => self.poll_drain(host)?,
+            Happening::PollStop(node) => self.poll_stop(node),
         }
         Ok(())
     }

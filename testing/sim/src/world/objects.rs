@@ -1,4 +1,4 @@
-//! The object store.
+//! The object store: slow, away, or unsure whether it did what it was asked.
 
 use std::collections::BTreeMap;
 
@@ -8,15 +8,50 @@ use decant_core::api::objects::{ObjectError, ObjectReply, ObjectRequest, Request
 use decant_core::ids::NodeId;
 
 use super::{Happening, World};
-use crate::agenda::MILLISECOND;
+use crate::agenda::{MILLISECOND, Micros, SECOND};
+use crate::check::{Verdict, ensure};
 use crate::plan::pick;
 
 #[derive(Default)]
 pub(crate) struct Objects {
-    stored: BTreeMap<String, Bytes>,
+    pub(crate) stored: BTreeMap<String, Bytes>,
+    /// The objects that are damaged or missing, as they were.
+    pub(crate) damaged: BTreeMap<String, Bytes>,
+    pub(crate) was_damaged: bool,
+    /// Puts and deletes that land only when the cluster has long forgotten them.
+    limbo: Vec<ObjectRequest>,
+    pub(crate) last_put: Micros,
+    pub(crate) down_until: Micros,
+    pub(crate) slow_until: Micros,
+    /// Until when requests fail now and then, and are applied all the same, or late.
+    pub(crate) flaky_until: Micros,
 }
 
 impl Objects {
+    /// Ends every fault. The operator restores the damaged objects from a copy.
+    pub(crate) fn heal(&mut self) {
+        (self.down_until, self.slow_until, self.flaky_until) = (0, 0, 0);
+        self.stored.append(&mut self.damaged);
+    }
+
+    pub(crate) fn empty_limbo(&mut self) {
+        std::mem::take(&mut self.limbo).into_iter().for_each(|request| _ = self.serve(request));
+    }
+
+    /// Changes a byte of an object, cuts it short, or removes it.
+    pub(crate) fn damage(&mut self, key: &str, random: &mut fastrand::Rng) {
+        let Some(object) = self.stored.remove(key) else { return };
+        let (mut bytes, at) = (object.to_vec(), random.usize(..object.len().max(1)));
+        self.damaged.entry(key.into()).or_insert(object);
+        self.was_damaged = true;
+        match random.u8(..3) {
+            0 => return,
+            1 => bytes.truncate(at),
+            _ => bytes.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= 1),
+        }
+        self.stored.insert(key.into(), bytes.into());
+    }
+
     fn serve(&mut self, request: ObjectRequest) -> Result<ObjectReply, ObjectError> {
         Ok(match request {
             ObjectRequest::Put { key, parts } => {
@@ -45,15 +80,57 @@ impl Objects {
 
 impl World {
     pub(super) fn request(&mut self, node: NodeId, id: RequestId, request: ObjectRequest) {
-        let longest = pick(&mut self.rng, &[1, 10, 10, 50]) * MILLISECOND;
-        let delay = self.rng.u64(..longest);
-        self.agenda.after(delay, Happening::Request(node, id, request));
+        let delay = self.store_delay();
+        let Objects { down_until, flaky_until, .. } = self.objects;
+        let is_down = down_until.max(self.machines[self.hosts[&node]].no_store_until) > self.now();
+        if !is_down && (flaky_until <= self.now() || self.rng.bool()) {
+            return self.agenda.after(delay, Happening::Request(Some((node, id)), request));
+        }
+        self.tally.count("failed requests to the store", 1);
+        match self.rng.u8(..4) {
+            _ if is_down => {}
+            0 => self.objects.limbo.push(request),
+            1 => {}
+            _ => {
+                let late = self.rng.u64(..6 * SECOND) >> self.rng.u8(..8);
+                self.agenda.after(late, Happening::Request(None, request));
+            }
+        }
+        let timeout = pick(&mut self.rng, &[delay, delay, SECOND, 6 * SECOND]);
+        let failure = Err(ObjectError::Unavailable("it gave no answer".into()));
+        self.agenda.after(timeout, Happening::Post(node, Event::Object(id, failure)));
     }
 
-    /// A request is served even if its node has died since.
-    pub(super) fn serve_request(&mut self, node: NodeId, id: RequestId, request: ObjectRequest) {
+    fn store_delay(&mut self) -> Micros {
+        let longest = pick(&mut self.rng, &[1, 10, 10, 50]) * MILLISECOND;
+        self.rng.u64(..longest + self.objects.slow_until.saturating_sub(self.now()))
+    }
+
+    /// A request is served even if its node has died since, or has been told that it failed.
+    pub(super) fn serve_request(
+        &mut self,
+        asker: Option<(NodeId, RequestId)>,
+        request: ObjectRequest,
+    ) -> Verdict {
+        match &request {
+            ObjectRequest::Put { key, parts } => {
+                let old = self.objects.damaged.get(key).or(self.objects.stored.get(key));
+                let is_same = old.is_none_or(|old| *old == parts.concat());
+                ensure!(is_same, Contract, "the object {key} was written twice, differently");
+                self.objects.last_put = self.now();
+                self.tally.count("objects put", 1);
+            }
+            ObjectRequest::Delete { keys } => {
+                self.note(|| format!("store: deletes {keys:?}"));
+                self.tally.count("objects deleted", keys.len() as u64);
+            }
+            ObjectRequest::Get { .. } | ObjectRequest::List { .. } => {}
+        }
         let reply = self.objects.serve(request);
-        let delay = self.rng.u64(..5 * MILLISECOND);
-        self.agenda.after(delay, Happening::Post(node, Event::Object(id, reply)));
+        if let Some((node, id)) = asker {
+            let delay = self.store_delay() / 8;
+            self.agenda.after(delay, Happening::Post(node, Event::Object(id, reply)));
+        }
+        Ok(())
     }
 }

@@ -1,39 +1,57 @@
 //! A node's workers. Jobs start after any delay, so they finish in any order.
 
+use std::sync::{Arc, Mutex};
+
 use decant_core::api::Event;
-use decant_core::api::work::{Job, Worker};
+use decant_core::api::game::catching;
+use decant_core::api::work::{Hung, Job, Worker};
 use decant_core::ids::NodeId;
 use decant_core::time::Instant;
 use decant_wire::Address;
 
 use super::{Happening, World};
-use crate::agenda::Micros;
-use crate::check::Verdict;
+use crate::agenda::{MILLISECOND, Micros, SECOND};
+use crate::check::{History, Verdict, ensure};
 use crate::plan::pick;
 
-/// A clock by which each call of the game's code takes the same time.
-struct Stopwatch {
+/// A worker on which each call of the game's code takes the same time.
+struct Thread {
     now: Micros,
     per_call: Micros,
+    history: Arc<Mutex<History>>,
+    /// The actor and the task of the call under way.
+    inside: Option<(Address, String)>,
 }
 
-impl Worker for Stopwatch {
+impl Worker for Thread {
     fn now(&mut self) -> Instant {
         Instant(self.now)
     }
 
-    fn enter(&mut self, _: &Address, _: &str) {}
+    fn enter(&mut self, actor: &Address, task: &str) {
+        self.inside = Some((actor.clone(), task.into()));
+    }
 
     fn leave(&mut self) {
-        self.now += self.per_call;
+        if std::mem::take(&mut self.history.lock().expect("the history never panics").hangs) {
+            // Unwinding stands in for a thread that never gets any further.
+            std::panic::resume_unwind(Box::new("the handler hangs"));
+        }
+        (self.now, self.inside) = (self.now + self.per_call, None);
     }
 }
 
 impl World {
     pub(super) fn queue_job(&mut self, node: NodeId, job: Job) {
         let longest = pick(&mut self.rng, &[50, 50, 50, 500, 5_000]);
-        let delay = self.rng.u64(..longest);
+        let delay = self.rng.u64(..longest) + self.slowness(node);
         self.agenda.after(delay, Happening::Work(node, job));
+    }
+
+    /// While a machine's workers are slow, some of their steps take up to seconds.
+    fn slowness(&mut self, node: NodeId) -> Micros {
+        let left = self.machines[self.hosts[&node]].slow_workers_until.saturating_sub(self.now());
+        if left > 0 && self.rng.u8(..4) == 0 { self.rng.u64(..left.min(2 * SECOND)) } else { 0 }
     }
 
     pub(super) fn work(&mut self, node: NodeId, job: Job) -> Verdict {
@@ -43,10 +61,21 @@ impl World {
             return Ok(());
         }
         let uptime = self.machines[host].process.as_ref().map_or(0, |process| process.uptime);
-        let (began, per_call) = (self.now() + uptime, pick(&mut self.rng, &[1, 1, 20, 400, 3_000]));
-        let mut stopwatch = Stopwatch { now: began, per_call };
-        let done = job.run(&mut stopwatch);
-        self.agenda.after(stopwatch.now - began, Happening::Post(node, Event::Done(done)));
+        let per_call = pick(&mut self.rng, &[1, 1, 20, 400, 3_000]);
+        let (id, began, history) = (job.id, self.now() + uptime, self.history.clone());
+        let mut thread = Thread { now: began, per_call, history, inside: None };
+        let (event, delay) = match (catching(|| job.run(&mut thread)), thread.inside) {
+            (Ok(done), _) => (Event::Done(done), self.slowness(node)),
+            (Err(_), Some((actor, task))) => {
+                self.tally.count("hung jobs", 1);
+                (Event::Hung(Hung { id, actor, task }), self.rng.u64(200..3_000) * MILLISECOND)
+            }
+            (Err(panic), None) => {
+                ensure!(false, Contract, "a job panicked on n{host}: {panic}");
+                return Ok(());
+            }
+        };
+        self.agenda.after(thread.now - began + delay, Happening::Post(node, event));
         self.judge_turns(host)
     }
 }
