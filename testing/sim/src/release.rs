@@ -95,9 +95,8 @@ impl World {
         if !self.operator.upgraded {
             return Ok(());
         }
-        // A recovered actor shows what it waits for only once its image has been fetched, and a
-        // request to the store may take seconds to fail.
-        self.run_for(7 * SECOND)?;
+        // A recovered actor shows what it waits for only once its image has been fetched.
+        self.run_for(SECOND)?;
         self.wait_until("the release doesn't end", |world| {
             let unrest = world.unrest()?;
             let waiting = world.waiting_actors().pop().map(|(_, problem)| problem);

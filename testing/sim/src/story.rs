@@ -12,6 +12,9 @@ const PATIENCE: Micros = 90 * SECOND;
 /// How long a cluster that has lost too much is watched for wrongdoing.
 const AFTERMATH: Micros = 15 * SECOND;
 
+/// An actor that can't run drops its letters, and their senders try again this often.
+const LONGEST_RESEND: Micros = 4 * SECOND;
+
 /// No timer of the game is further off than this.
 const LONGEST_TIMER: Micros = REPEATS as u64 * SECOND;
 
@@ -29,7 +32,9 @@ impl World {
         }
         self.wait_until("the players can't finish", Self::players_left)?;
         self.wait_until("the cluster doesn't come to rest", Self::unrest)?;
+        self.run_for(self.lingers_until.saturating_sub(self.now()))?;
         self.finish_release()?;
+        self.run_for((self.last_stall() + LONGEST_RESEND).saturating_sub(self.now()))?;
         self.wait_until("the actors don't come to rest", Self::actors_busy)?;
         self.empty_limbo()?;
         self.objects.empty_limbo();
@@ -39,6 +44,11 @@ impl World {
         }
         self.hear_from_every_actor()?;
         self.judge(true)
+    }
+
+    /// When an actor was last kept from running by its worker, its object or its version.
+    fn last_stall(&self) -> Micros {
+        self.lingers_until.max(self.operator.last_waiting)
     }
 
     pub(crate) fn hear_from_every_actor(&mut self) -> Verdict {
@@ -80,16 +90,19 @@ impl World {
         if round > 2 * SECOND {
             return Ok(());
         }
+        // Sessions that are away are aged in the log, so uploads go on until they have expired.
         let is_at_rest = self.frees_sessions();
         self.wait_until("the object store doesn't level off", |world| {
             let quiet_for = world.now() - world.objects.last_put;
             let is_busy = is_at_rest && quiet_for < 2 * SECOND + 2 * round;
-            Ok(world.surplus_objects().or_else(|| is_busy.then(|| "uploads go on".into())))
+            Ok(world
+                .surplus_objects(is_at_rest)
+                .or_else(|| is_busy.then(|| "uploads go on".into())))
         })
     }
 
-    /// Each actor is in a few packs at most, and only a running node has an index.
-    fn surplus_objects(&self) -> Option<String> {
+    /// Only a running node has an index, and at rest each actor is in a few packs at most.
+    fn surplus_objects(&self, is_at_rest: bool) -> Option<String> {
         let (indexes, packs): (Vec<_>, Vec<_>) =
             self.objects.stored.keys().partition(|key| key.ends_with("-0"));
         let nodes = self.running().into_iter().filter_map(|host| self.node_on(host));
@@ -98,7 +111,7 @@ impl World {
             return Some(format!("{index} has outlived its node"));
         }
         let most = 4 * (self.plan.actors as usize + 1);
-        (packs.len() > most || indexes.len() > 33 * nodes.len())
+        (is_at_rest && (packs.len() > most || indexes.len() > 33 * nodes.len()))
             .then(|| format!("it has {} packs and {} indexes", packs.len(), indexes.len()))
     }
 

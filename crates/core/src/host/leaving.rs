@@ -15,6 +15,7 @@ use crate::cluster::records::ShardRecord;
 use crate::context::Context;
 use crate::ids::{ActorId, NodeId, Range};
 use crate::log::{Copier, Log};
+use crate::mail::Envelope;
 use crate::peer::Traffic;
 use crate::snapshots::Parcel;
 
@@ -124,7 +125,8 @@ impl Host {
             taken.chain(slot.mail.envelopes().iter().cloned())
         });
         for envelope in at_actors.chain(queue.envelopes().iter().cloned()) {
-            cx.send(target, Traffic::ToActor(envelope));
+            // Mail can wait here through several moves, and each one's redirects count apart.
+            cx.send(target, Traffic::ToActor(Envelope { generation, ..envelope }));
         }
         (*forward_to, shard.copier) = (Some(target), None);
     }

@@ -174,7 +174,7 @@ impl Host {
         }
         let slot = self.slots.get_mut(id)?;
         if slot.status == Status::Lost {
-            cx.release(self.stopped.get(&id)?.refusal(&envelope)?);
+            refuse(cx, log, self.stopped.get(&id)?.refusal(&envelope).into_iter().collect());
         } else {
             slot.mail.push(envelope);
             self.make_ready(id);
@@ -199,9 +199,7 @@ impl Host {
                 self.create(log, id, address.clone());
             }
             Mail::Session(..) => {
-                // A deposed node doesn't know of newer sessions, and must not call them expired.
-                let proof = log.next_batch();
-                log.hold(cx, proof, &mut envelope.refusal(0, expired()).into_iter().collect());
+                refuse(cx, log, envelope.refusal(0, expired()).into_iter().collect());
                 return false;
             }
         }
@@ -262,6 +260,7 @@ impl Host {
             let slot = self.slots.get_mut(id).expect("it was just listed");
             slot.chores.resend |= slot.actor.as_ref().is_none_or(|it| it.has_unfinished_outputs());
             slot.chores.export = false;
+            slot.chores.load |= self.setup.saves_all && !slot.is_logged;
             if slot.sleeps_until.is_none() {
                 self.look_ahead(cx, id);
             }
@@ -344,6 +343,15 @@ impl Host {
                 self.make_ready(id);
             }
         }
+    }
+}
+
+/// Sends refusals once a commit has proved that this node still owns their actor. A deposed node
+/// knows nothing of newer sessions, and the objects that it points to may have been deleted.
+fn refuse(cx: &mut Context, log: &mut Log, mut refusals: Vec<Outgoing>) {
+    if !refusals.is_empty() {
+        let proof = log.next_batch();
+        log.hold(cx, proof, &mut refusals);
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::slot::{Slot, Status};
-use super::{Host, Stopped};
+use super::{Host, Stopped, refuse};
 use crate::actor::Halt;
 use crate::api::operator::Notice;
 use crate::context::{Budget, Context};
@@ -76,13 +76,13 @@ impl Host {
         self.fetcher.advance(cx);
     }
 
-    pub(super) fn take_fetched(&mut self, cx: &mut Context, fetched: Fetched) {
+    pub(super) fn take_fetched(&mut self, cx: &mut Context, log: &mut Log, fetched: Fetched) {
         for (id, extents) in self.fetcher.gather(fetched) {
             let Some(slot) = self.slots.get_mut(id).filter(|it| !it.image.is_loaded()) else {
                 continue;
             };
             if let Err(why) = extents.and_then(|extents| slot.image.fill(extents)) {
-                self.lose(cx, id, why);
+                self.lose(cx, log, id, why);
                 continue;
             }
             slot.status = Status::Idle;
@@ -97,12 +97,12 @@ impl Host {
     }
 
     /// Stops an actor whose image is missing or unreadable. It is never started empty.
-    pub(super) fn lose(&mut self, cx: &mut Context, id: ActorId, why: String) {
+    pub(super) fn lose(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, why: String) {
         let Some(slot) = self.slots.get_mut(id) else { return };
         slot.status = Status::Lost;
         let stopped = Stopped { address: None, why: Halt::Broken(why) };
         let refusals = slot.mail.take().into_iter().filter_map(|it| stopped.refusal(&it));
-        refusals.collect::<Vec<_>>().into_iter().for_each(|refusal| cx.release(refusal));
+        refuse(cx, log, refusals.collect());
         self.arriving.of(id).into_iter().for_each(|arrival| arrival.forget(id));
         if !self.stopped.contains_key(&id) {
             cx.notice(Notice::Warning(stopped.describe(id)));

@@ -125,7 +125,9 @@ impl Host {
             return;
         };
         let Err(done) = done.take().map(|saved| self.take_twin(cx, job, *saved)) else { return };
-        let Err(done) = done.take().map(|fetched| self.take_fetched(cx, *fetched)) else { return };
+        let Err(done) = done.take().map(|fetched| self.take_fetched(cx, log, *fetched)) else {
+            return;
+        };
         _ = done.take().map(|packed| self.checkpoints.take_packed(*packed));
     }
 
@@ -164,7 +166,7 @@ impl Host {
     ) {
         let slot = self.slots.get_mut(id).expect("it is visited");
         let Some(actor) = report.actor.take() else {
-            return self.lose(cx, id, std::mem::take(&mut report.unreadable));
+            return self.lose(cx, log, id, std::mem::take(&mut report.unreadable));
         };
         slot.address.get_or_insert_with(|| actor.address().clone());
         (slot.usage.save_time, slot.is_logged) = (actor.save_time(), actor.is_logged());

@@ -149,11 +149,15 @@ impl Reassignments {
         }
         // Only the same version may replay turns. On another, the actors that have such turns wait.
         let version = self.game_version;
-        let same = cx.view.active().any(|member| member.identity().game_version == version);
+        // A source keeps its own copy until the record lets it go, so it would refuse.
+        let is_free = |it: &Identity| Some(it.id) != shard.source;
+        let is_same = |it: &Identity| it.game_version == version && is_free(it);
+        let same = cx.view.active().any(|member| is_same(member.identity()));
         let fits = |other: u32| if same { other == version } else { other > version };
-        if !cx.view.active().any(|member| fits(member.identity().game_version)) {
+        let able = |it: &Identity| fits(it.game_version) && is_free(it);
+        if !cx.view.active().any(|member| able(member.identity())) {
             return Err(format!(
-                "no active node runs version {version} of the game, or a newer one"
+                "no active node that could take them runs version {version} of the game, or a newer one"
             ));
         }
         let sending =
@@ -161,8 +165,6 @@ impl Reassignments {
                 Reassignment::Sending { transfer, .. } => Some((transfer.target, shard.range)),
                 _ => None,
             });
-        // A source keeps its own copy until the record lets it go, so it would refuse.
-        let able = |it: &Identity| fits(it.game_version) && Some(it.id) != shard.source;
         let Some(target) = self.targets.pick(cx, sending, able) else {
             return Ok(None);
         };

@@ -26,7 +26,7 @@ use self::connections::{Flow, Socket};
 pub(crate) use self::disk::Disk;
 use self::machine::Machine;
 pub(crate) use self::machine::{Death, Process, name};
-use crate::agenda::{Agenda, Micros};
+use crate::agenda::{Agenda, Micros, SECOND};
 use crate::check::{History, Verdict};
 use crate::operator::Operator;
 use crate::players::Players;
@@ -87,6 +87,8 @@ pub(crate) struct World {
     pub(crate) players: Players,
     pub(crate) operator: Operator,
     pub(crate) storming: bool,
+    /// When the last slow job or request to the store ends, which may be after the storm.
+    pub(crate) lingers_until: Micros,
     pub(crate) tally: Tally,
     pub(crate) trace: Trace,
     flows: Vec<Flow>,
@@ -110,6 +112,7 @@ impl World {
             players: Players::new(),
             operator: Operator::default(),
             storming: false,
+            lingers_until: 0,
             tally: Tally::default(),
             trace,
             flows: Vec::new(),
@@ -151,6 +154,14 @@ impl World {
         if self.trace >= Trace::All {
             self.note(line);
         }
+    }
+
+    /// Puts something on the agenda that a fault may have delayed beyond the storm.
+    fn linger(&mut self, delay: Micros, happening: Happening) {
+        if delay > SECOND / 10 {
+            self.lingers_until = self.lingers_until.max(self.now() + delay);
+        }
+        self.agenda.after(delay, happening);
     }
 
     pub(crate) fn run_for(&mut self, span: Micros) -> Verdict {

@@ -84,7 +84,7 @@ impl World {
         let Objects { down_until, flaky_until, .. } = self.objects;
         let is_down = down_until.max(self.machines[self.hosts[&node]].no_store_until) > self.now();
         if !is_down && (flaky_until <= self.now() || self.rng.bool()) {
-            return self.agenda.after(delay, Happening::Request(Some((node, id)), request));
+            return self.linger(delay, Happening::Request(Some((node, id)), request));
         }
         self.tally.count("failed requests to the store", 1);
         match self.rng.u8(..4) {
@@ -93,12 +93,12 @@ impl World {
             1 => {}
             _ => {
                 let late = self.rng.u64(..6 * SECOND) >> self.rng.u8(..8);
-                self.agenda.after(late, Happening::Request(None, request));
+                self.linger(late, Happening::Request(None, request));
             }
         }
         let timeout = pick(&mut self.rng, &[delay, delay, SECOND, 6 * SECOND]);
         let failure = Err(ObjectError::Unavailable("it gave no answer".into()));
-        self.agenda.after(timeout, Happening::Post(node, Event::Object(id, failure)));
+        self.linger(timeout, Happening::Post(node, Event::Object(id, failure)));
     }
 
     fn store_delay(&mut self) -> Micros {
@@ -129,7 +129,7 @@ impl World {
         let reply = self.objects.serve(request);
         if let Some((node, id)) = asker {
             let delay = self.store_delay() / 8;
-            self.agenda.after(delay, Happening::Post(node, Event::Object(id, reply)));
+            self.linger(delay, Happening::Post(node, Event::Object(id, reply)));
         }
         Ok(())
     }

@@ -45,7 +45,7 @@ impl World {
     pub(super) fn queue_job(&mut self, node: NodeId, job: Job) {
         let longest = pick(&mut self.rng, &[50, 50, 50, 500, 5_000]);
         let delay = self.rng.u64(..longest) + self.slowness(node);
-        self.agenda.after(delay, Happening::Work(node, job));
+        self.linger(delay, Happening::Work(node, job));
     }
 
     /// While a machine's workers are slow, some of their steps take up to seconds.
@@ -75,7 +75,7 @@ impl World {
                 return Ok(());
             }
         };
-        self.agenda.after(thread.now - began + delay, Happening::Post(node, event));
+        self.linger(thread.now - began + delay, Happening::Post(node, event));
         self.judge_turns(host)
     }
 }
