@@ -16,10 +16,10 @@ use crate::cluster::exodus::Exodus;
 use crate::cluster::liveness::Vitals;
 use crate::cluster::records;
 use crate::cluster::routes::{Route, Routes};
-use crate::cluster::strain::Strain;
 use crate::cluster::view::View;
 use crate::cluster::writes::{Write, Writes};
 use crate::ids::{ActorId, MoveId, NodeId};
+use crate::load::{Pace, Pressure, Urgency};
 use crate::mail::resend::Ration;
 use crate::mail::{Envelope, Mail, Outgoing};
 use crate::peer::{PeerMessage, Traffic};
@@ -68,9 +68,8 @@ pub(crate) struct Context {
     pub(crate) emptying: bool,
     pub(crate) exodus: Exodus,
     pub(crate) restarting: bool,
-    /// Until when the targets of moves get more time, since a live one has missed a deadline.
-    pub(crate) patient_until: Instant,
-    pub(crate) strain: Strain,
+    pub(crate) pressure: Pressure,
+    pub(crate) pace: Pace,
     pub(crate) ration: Ration,
     lookups_left: u32,
     jobs: u64,
@@ -81,6 +80,7 @@ impl Context {
         Self {
             now,
             me,
+            pace: Pace::new(config.bulk_bytes_per_second),
             config,
             random: fastrand::Rng::with_seed(seed),
             view: View::default(),
@@ -102,8 +102,7 @@ impl Context {
             emptying: false,
             exodus: Exodus::default(),
             restarting: false,
-            patient_until: Instant::default(),
-            strain: Strain::default(),
+            pressure: Pressure::default(),
             ration: Ration::default(),
             lookups_left: 0,
         }
@@ -173,6 +172,11 @@ impl Context {
 
     pub(crate) fn wake_at(&mut self, when: Instant) {
         self.wake = self.wake.min(when);
+    }
+
+    /// Whether another piece of bulk work may go now. If not, the node wakes when one may.
+    pub(crate) fn may_do_bulk(&mut self, urgency: Urgency) -> bool {
+        self.pace.allows(self.now.instant, urgency).inspect_err(|when| self.wake_at(*when)).is_ok()
     }
 
     pub(crate) fn wake_now(&mut self) {

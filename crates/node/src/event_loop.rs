@@ -25,7 +25,6 @@ use decant_store::Store;
 use rustc_hash::FxHashMap;
 
 use crate::{
-    budget::Budget,
     clients::{Clients, Order},
     clock::Clock,
     effects::Effects,
@@ -37,6 +36,8 @@ use crate::{
     workers::Workers,
 };
 
+/// How long the protocol may do bulk work before the sockets are looked at again.
+const BULK_TIME: Duration = Duration::from_micros(500);
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 /// What peers send this shortly before the beat waits for it anyway, so it is read in one pass.
 const REST_BEFORE_BEAT: Duration = Duration::from_millis(1);
@@ -76,7 +77,7 @@ pub(crate) struct Pending {
     tickets: u64,
     unsynced_since: Option<Instant>,
     beat: Option<Instant>,
-    budget: Budget,
+
     ending: Option<Ending>,
 }
 
@@ -84,8 +85,10 @@ impl EventLoop {
     pub(crate) fn run(&mut self) -> io::Result<Ending> {
         let (mut stopwatch, mut deadline) = (Stopwatch::new("the loop"), Instant::now());
         loop {
-            self.read(stopwatch.wake(deadline))?;
-            self.work(stopwatch.lap("took events in"))?;
+            let woke = stopwatch.wake(deadline);
+            self.read(woke)?;
+            let now = stopwatch.lap("took events in");
+            self.work(now, now - woke)?;
             self.write(stopwatch.lap("did its own work"))?;
             stopwatch.lap("wrote to peers");
             if let Some(ending) = self.pending.ending.take() {
@@ -162,11 +165,11 @@ impl EventLoop {
         self.act(now)
     }
 
-    fn work(&mut self, now: Instant) -> io::Result<()> {
-        let until = now + self.pending.budget.span(now);
+    /// Bulk work gets its share even when `reading` events takes long, or no drain would end then.
+    fn work(&mut self, now: Instant, reading: Duration) -> io::Result<()> {
+        let until = now + BULK_TIME.max(reading / 4);
         self.node.advance(self.clock.read(now), &mut || Instant::now() < until);
-        let end = Instant::now();
-        self.pending.budget.note(end, end >= until);
+
         self.act(now)
     }
 

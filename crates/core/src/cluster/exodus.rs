@@ -18,9 +18,7 @@ const LULL: Duration = Duration::from_millis(100);
 const LULL_BEATS: u32 = 10;
 const LONGEST_BURST: Duration = Duration::from_secs(2);
 const LONGEST_SPREAD: Duration = Duration::from_secs(45);
-/// From this many drains on, they can overload the rest of the cluster.
-const CROWD: usize = 8;
-const MOST_SLOWDOWN: f64 = 2.0;
+
 /// The first steps are all writes to the directory, so they are dealt over this part of the spread.
 const STAGGERED: f64 = 0.15;
 /// Balancing waits for a roll, but not for a drain that is stuck, nor for long after the last.
@@ -37,8 +35,6 @@ pub(crate) struct Exodus {
     /// How long after that this node starts. Its id, which is random, gives it a place among all.
     stagger: Duration,
     goes_on_until: Instant,
-    /// What overload adds to the spread, as a multiple of it.
-    slowdown: f64,
 }
 
 impl Exodus {
@@ -62,19 +58,8 @@ impl Exodus {
             let lull = LULL + config.commit_interval * LULL_BEATS;
             self.burst = (began, (now + lull).min(began + LONGEST_BURST));
         }
-        let was_crowd = self.is_crowd();
-        self.peak = self.peak.max(draining).min(2 * draining);
-        if self.is_crowd() && !was_crowd {
-            // By the time that commits show an overload, players have felt it.
-            self.slowdown = MOST_SLOWDOWN;
-        }
-    }
 
-    /// Once a tick. The spread may be too short for a cluster that was full to begin with, and an
-    /// overloaded one does less and less; so it stretches quickly, and shrinks back slowly.
-    pub(crate) fn note_load(&mut self, overloaded: bool) {
-        let step = if overloaded && self.is_crowd() { 0.1 } else { -0.02 };
-        self.slowdown = (self.slowdown + step).clamp(0.0, MOST_SLOWDOWN);
+        self.peak = self.peak.max(draining).min(2 * draining);
     }
 
     /// Whether more nodes may be about to drain, or it isn't yet this node's turn to act on that.
@@ -89,8 +74,8 @@ impl Exodus {
     }
 
     /// The least time that moving a whole node's load should take just now.
-    pub(crate) fn spread(&self, config: &Config) -> Duration {
-        self.least_spread(config).mul_f64(1.0 + self.slowdown).min(LONGEST_SPREAD)
+    pub(crate) fn spread(&self, config: &Config, slowdown: f64) -> Duration {
+        self.least_spread(config).mul_f64(slowdown).min(LONGEST_SPREAD)
     }
 
     /// It grows with the root of the rivals, because some of what they share grows with the
@@ -98,11 +83,6 @@ impl Exodus {
     fn least_spread(&self, config: &Config) -> Duration {
         let rivals = self.peak.saturating_sub(1) as f64;
         config.drain_spread.min(LONGEST_SPREAD).mul_f64(rivals.sqrt()).min(LONGEST_SPREAD)
-    }
-
-    /// Whether enough nodes drain to overload the others.
-    pub(crate) fn is_crowd(&self) -> bool {
-        self.peak >= CROWD
     }
 
     /// How many nodes drain.
@@ -126,18 +106,6 @@ mod tests {
         assert!(exodus.is_gathering(at(1100)) && !exodus.is_gathering(at(1200)));
         (1..20).for_each(|nth| exodus.count(1 + nth, &config, at(1000 + 105 * nth as u64)));
         assert!(exodus.is_gathering(at(2999)) && !exodus.is_gathering(at(3000)));
-    }
-
-    #[test]
-    fn overload_stretches_the_spread_up_to_a_limit_and_only_while_it_lasts() {
-        let (mut exodus, config) = (Exodus::default(), Config::default());
-        exodus.count(26, &config, at(0));
-        assert_eq!(exodus.spread(&config).as_secs(), 30);
-        let mut spread_after = |overloaded| {
-            (0..200).for_each(|_| exodus.note_load(overloaded));
-            exodus.spread(&config).as_secs()
-        };
-        assert_eq!([false, true, false].map(&mut spread_after), [10, 30, 10]);
     }
 
     #[test]

@@ -31,9 +31,6 @@ const TIMEOUTS_ALONE: u32 = 5;
 const TIMEOUTS_BUSY: u32 = 6;
 /// How many timeouts a node gets to make its first links.
 const TIMEOUTS_STARTING: u32 = 4;
-/// How many it gets if it or its watcher is strained. A mere burst strains a node for a while, so
-/// this must still leave time to recover it within 5 s.
-const TIMEOUTS_STRAINED: u32 = 2;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum LivenessMessage {
@@ -48,7 +45,8 @@ pub(crate) enum LivenessMessage {
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Vitals {
     pub(crate) turns_per_second: u64,
-    strained: bool,
+    /// See [`Pressure::peak`](crate::load::Pressure::peak).
+    longest_wait: Duration,
     /// If not, it learns of no death.
     pub(crate) reaches_directory: bool,
 }
@@ -79,7 +77,7 @@ impl Liveness {
                 cx.watchers.insert(from, cx.now.instant);
                 let vitals = Vitals {
                     turns_per_second: cx.turns_per_second,
-                    strained: cx.strain.is_felt(cx.now.instant),
+                    longest_wait: cx.pressure.peak(),
                     reaches_directory: cx.view.reachable,
                 };
                 cx.send(from, Traffic::Liveness(LivenessMessage::Pong(vitals)));
@@ -148,14 +146,11 @@ impl Watch {
     fn judge(&mut self, cx: &mut Context, node: NodeId) {
         let Some(member) = cx.view.member(node) else { return };
         let starting = member.record.next_segment == 0;
-        let strained = cx.neighbours.get(&node).is_some_and(|it| it.strained)
-            || cx.strain.is_felt(cx.now.instant);
-        let timeouts = match (starting, strained) {
-            (true, _) => TIMEOUTS_STARTING,
-            (false, true) => TIMEOUTS_STRAINED,
-            (false, false) => 1,
+        let its_wait = cx.neighbours.get(&node).map_or(Duration::ZERO, |it| it.longest_wait);
+        let timeout = match starting {
+            true => cx.config.failure_timeout * TIMEOUTS_STARTING,
+            false => cx.pressure.stretch(cx.config.failure_timeout, its_wait),
         };
-        let timeout = cx.config.failure_timeout * timeouts;
         let silence = TICK * self.silent_ticks();
         if silence < timeout {
             return;

@@ -5,6 +5,6 @@ pub(crate) mod liveness;
 pub(crate) mod membership;
 pub(crate) mod records;
 pub(crate) mod routes;
-pub(crate) mod strain;
+
 pub(crate) mod view;
 pub(crate) mod writes;

@@ -12,7 +12,8 @@ use crate::cluster::writes::{Verdict, Write};
 use crate::context::{Context, TICK};
 use crate::host::{Host, Shard};
 use crate::ids::{ActorId, MoveId, NodeId, Range};
-use crate::log::{Copier, Urgency};
+use crate::load::Urgency;
+use crate::log::Copier;
 
 use crate::time::Instant;
 
@@ -166,7 +167,7 @@ impl Departure {
     }
 
     /// Step 1: sends the images at the node's pace, and every new turn at once.
-    fn prepare(&mut self, Parts { cx, log, host }: &mut Parts) {
+    fn prepare(&mut self, Parts { cx, host, .. }: &mut Parts) {
         let range = self.before.range;
         let Some(copier) = host.copier(range).filter(|_| self.transfer.is_accepted()) else {
             return;
@@ -176,12 +177,12 @@ impl Departure {
         let mut bytes = 0;
         if !copier.has_all()
             && self.transfer.unlogged_bytes() < WINDOW_BYTES
-            && (players_wait || log.pace.allows(cx, urgency))
+            && (players_wait || cx.may_do_bulk(urgency))
         {
             // An actor that goes as a pointer would wait for the store, and no new version reads it.
             let early_sleep = !self.sends_states && cx.store.trouble(cx.now.instant).is_none();
             bytes = host.copy(cx, range, early_sleep);
-            log.pace.spend(bytes);
+            cx.pace.spend(bytes);
             self.copied_at = cx.now.instant;
             cx.wake_now();
         }

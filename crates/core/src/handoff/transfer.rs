@@ -15,10 +15,6 @@ use crate::time::Instant;
 
 /// The deadline on each step before the fence: a target that is silent for this long is given up.
 const SILENCE: Duration = Duration::from_secs(2);
-/// If it was alive, the cluster may be overloaded, and starting again and again would keep it so.
-/// For a while after that, and while this node is overloaded itself, targets get longer.
-const LONG_SILENCE: Duration = Duration::from_secs(8);
-const PATIENCE_LASTS: Duration = Duration::from_secs(20);
 
 pub(crate) struct Transfer {
     pub(crate) id: MoveId,
@@ -90,17 +86,9 @@ impl Transfer {
         self.unfollowed.front().map_or(Duration::ZERO, |(_, sent)| cx.now.instant.since(*sent))
     }
 
-    pub(crate) fn is_lost(&self, cx: &mut Context) -> bool {
-        if cx.view.is_dead(self.target) {
-            return true;
-        }
-        let is_patient = !cx.is_past(cx.patient_until) || cx.strain.is_felt(cx.now.instant);
-        let silence = if is_patient { LONG_SILENCE } else { SILENCE };
-        let silent = cx.is_past(self.heard + silence);
-        if silent {
-            cx.patient_until = cx.after(PATIENCE_LASTS);
-        }
-        silent
+    pub(crate) fn is_lost(&self, cx: &Context) -> bool {
+        let silence = cx.pressure.stretch(SILENCE, Duration::ZERO);
+        cx.view.is_dead(self.target) || cx.is_past(self.heard + silence)
     }
 
     pub(crate) fn notice(&self, cx: &mut Context, step: &'static str) {

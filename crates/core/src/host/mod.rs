@@ -414,11 +414,6 @@ impl Host {
         self.fetcher.waiting()
     }
 
-    /// Whether actors wait for a worker.
-    pub(crate) fn is_behind(&self) -> bool {
-        self.scheduler.is_behind()
-    }
-
     /// Whether more turns will be logged within a moment.
     pub(crate) fn expects_turns(&self) -> bool {
         self.scheduler.expects_results()

@@ -93,11 +93,6 @@ impl Scheduler {
         inside.map(|(job, running)| (*job, *running))
     }
 
-    /// Whether actors wait for a worker.
-    pub(super) fn is_behind(&self) -> bool {
-        !self.lanes[Lane::Quick as usize].ready.is_empty()
-    }
-
     /// Whether results are due within a moment.
     pub(super) fn expects_results(&self) -> bool {
         !self.lanes[Lane::Quick as usize].handed_out.is_zero()

@@ -50,7 +50,7 @@ impl Host {
         if self.sweep.cursor.is_some() || cx.is_past(self.sweep.began + period) {
             self.sweep.owed = self.sweep.owed.max(self.slots.len() / ticks + 1);
         }
-        log.pace.state_bytes = self.census.state_bytes;
+
         self.retire_released(log);
         if let Some(me) = cx.view.member(cx.me.id) {
             // The pointers that a move has sent are safe only once its target has them.

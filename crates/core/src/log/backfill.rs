@@ -6,10 +6,10 @@
 
 use super::reader::{Reader, Source};
 use super::writer::Segment;
-use super::{Pace, Urgency};
 use crate::cluster::records::SegmentRecord;
 use crate::context::Context;
 use crate::ids::{Index, SegmentId};
+use crate::load::Urgency;
 
 /// What may be on its way to the slowest replica.
 const WINDOW_BYTES: usize = 1 << 20;
@@ -48,18 +48,13 @@ impl Backfill {
     }
 
     /// Returns whether every live replica has it all, and those are a majority.
-    pub(super) fn advance(
-        &mut self,
-        cx: &mut Context,
-        pace: &mut Pace,
-        urgency: Urgency,
-    ) -> Result<bool, String> {
+    pub(super) fn advance(&mut self, cx: &mut Context, urgency: Urgency) -> Result<bool, String> {
         while self.segment.leader.retained_bytes() < WINDOW_BYTES
             && !self.reader.is_done()
-            && pace.allows(cx, urgency)
+            && cx.may_do_bulk(urgency)
             && let Some(batch) = self.reader.poll(cx)?
         {
-            pace.spend(batch.len());
+            cx.pace.spend(batch.len());
             self.proposed = self.proposed.next();
             self.segment.propose(cx, self.proposed, batch);
         }

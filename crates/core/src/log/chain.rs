@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::backfill::Backfill;
 use super::choice::{self, Choice, Score, Shunned};
 use super::replication::Leader;
-use super::{Log, Page, ProxyMessage, Urgency};
+use super::{Log, Page, ProxyMessage};
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{Notice, Standing};
 use crate::cluster::liveness::LivenessMessage;
@@ -19,6 +19,7 @@ use crate::cluster::records::{LogStart, MemberRecord, ReplicaRecord, SegmentReco
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::ids::{Index, NodeId, SegmentId};
+use crate::load::Urgency;
 use crate::peer::Traffic;
 use crate::time::{Instant, Spell};
 
@@ -84,7 +85,7 @@ impl Chain {
     pub(crate) fn trim(
         &mut self,
         cx: &mut Context,
-        log: &mut Log,
+        log: &Log,
         frees_objects: impl FnOnce(Index) -> bool,
     ) {
         let Some(first) = log.segment.as_ref().map(|segment| segment.first) else { return };
@@ -110,7 +111,7 @@ impl Chain {
             }
             let begin = || Backfill::new(cx, old, log_start.batch, (newest, first));
             let backfill = self.backfill.get_or_insert_with(begin);
-            if backfill.advance(cx, &mut log.pace, self.urgency) != Ok(true) {
+            if backfill.advance(cx, self.urgency) != Ok(true) {
                 return;
             }
             segments.insert(0, backfill.record.clone());

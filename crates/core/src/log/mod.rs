@@ -12,7 +12,7 @@ mod backfill;
 mod chain;
 mod choice;
 mod copier;
-mod pace;
+
 mod proxy;
 mod reader;
 mod record;
@@ -22,7 +22,7 @@ mod writer;
 
 pub(crate) use chain::Chain;
 pub(crate) use copier::Copier;
-pub(crate) use pace::{Pace, Urgency};
+
 pub(crate) use proxy::{Proxy, ProxyMessage};
 pub(crate) use reader::{Page, Reader, Source};
 pub(crate) use record::{Assembly, INDEX_SEAL, PIECE_BYTES, Payload, Piece, Pieces, Record};

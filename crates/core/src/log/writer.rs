@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::ToReplica;
-use super::pace::Pace;
+
 use super::record::{PIECE_BYTES, Pieces, Record};
 use super::replication::{Leader, ToLeader};
 use crate::api::Action;
@@ -66,7 +66,7 @@ pub(crate) struct Log {
     lease_until: Instant,
     /// Outputs, by the batch that they wait for, and since when they do.
     held: BTreeMap<Index, (Instant, Vec<Outgoing>)>,
-    pub(crate) pace: Pace,
+
     /// What its records come to, for a checkpoint to repeat.
     holds: RangeMap<Generation>,
     /// The last batch at which a recovery may start, or 0.
@@ -246,8 +246,6 @@ impl Log {
     }
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {
-        self.pace.tick(cx.config.commit_interval, !cx.exodus.is_crowd());
-        cx.exodus.note_load(self.pace.overloaded);
         self.drive(cx, None, Leader::tick);
     }
 
@@ -266,7 +264,7 @@ impl Log {
         while let Some(proposal) = self.in_flight.front().filter(|it| it.index <= self.committed) {
             self.lease_until = proposal.sent + cx.config.lease;
             let took = cx.now.instant.since(proposal.sent);
-            self.pace.note_commit(took);
+            cx.pressure.note_commit(took);
             cx.notice(Notice::Commit(took));
             let (since, outputs) = self.held.remove(&proposal.index).unwrap_or_default();
             release(cx, since, outputs);

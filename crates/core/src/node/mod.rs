@@ -146,7 +146,8 @@ impl Node {
     /// no.
     pub fn advance(&mut self, now: Now, has_time: &mut dyn FnMut() -> bool) {
         self.cx.now = now;
-        self.cx.wake = Instant::NEVER;
+        let due = std::mem::replace(&mut self.cx.wake, Instant::NEVER);
+        self.cx.pressure.note_pass(now.instant.since(due));
         if self.cx.restarting {
             return;
         }
@@ -158,11 +159,11 @@ impl Node {
 
         self.doors.advance(&mut self.cx, &mut self.gateway, self.log.lease_until());
         self.host.run(&mut self.cx, &mut self.log);
-        self.log.pace.turns_waiting.note(now.instant, self.host.is_behind());
+
         self.advance_bulk(has_time);
         // A move may have opened a shard, whose players wait.
         self.host.run(&mut self.cx, &mut self.log);
-        self.cx.strain.note_pass(now.instant, !has_time());
+
         self.log.flush(&mut self.cx, self.host.expects_turns());
         let wanted_from = self.chain.trimmable_from(&self.log);
         self.host.cut_checkpoint(&mut self.cx, &mut self.log, wanted_from);
@@ -181,7 +182,9 @@ impl Node {
 
     fn tick(&mut self) {
         let cx = &mut self.cx;
-        cx.strain.note_tick(cx.now.instant, self.next_tick);
+        cx.pressure.tick();
+        let spread = cx.cordoned.then(|| cx.exodus.spread(&cx.config, cx.pace.slowdown()));
+        cx.pace.tick(&cx.pressure, self.host.census.state_bytes, spread);
         self.next_tick = cx.after(TICK);
         // Planning looks at every member, so a node with no news does it only now and then.
         if cx.cordoned || cx.view.updates != self.planned.0 || cx.is_past(self.planned.1 + REPLAN) {
@@ -201,7 +204,7 @@ impl Node {
         let drains = Drains {
             own_is_waiting: cx.cordoned && !cx.emptying,
             count: cx.exodus.size(),
-            spread: cx.exodus.spread(&cx.config),
+            spread: cx.exodus.spread(&cx.config, cx.pace.slowdown()),
             may_go_on: cx.exodus.may_go_on(cx.now.instant),
         };
         self.doors.tick(cx, drains);

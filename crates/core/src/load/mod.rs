@@ -1,0 +1,42 @@
+//! One measure of how loaded the node is, and one budget for all its bulk work.
+//!
+//! `pressure` is how long the node's own work has lately had to wait. Deadlines on peers stretch
+//! with it, and the `pace` of bulk work backs off when it rises. Their constants are all here.
+
+mod pace;
+mod pressure;
+
+use std::time::Duration;
+
+pub(crate) use pace::{Pace, Urgency};
+pub(crate) use pressure::Pressure;
+
+/// Work may wait this much longer than usual before bulk work backs off.
+const TOLERANCE: Duration = Duration::from_millis(3);
+/// A slow commit says that this node is loaded only up to here. Beyond it, a replica is in trouble.
+const SLOWEST_COMMIT: Duration = Duration::from_millis(50);
+/// The longest wait is forgotten by one part in this many at each tick.
+const PEAK_DECAY: u32 = 32;
+/// A deadline is longer by this many times the longest recent wait, but never over four times as long.
+const PEAKS_PER_DEADLINE: u32 = 5;
+const MOST_STRETCH: u32 = 4;
+
+/// Bulk work begins at the top pace halved this many times.
+const FIRST_HALVINGS: u32 = 2;
+/// What nobody waits for never goes faster than this.
+const ROUTINE_HALVINGS: u32 = 3;
+const MOST_HALVINGS: u32 = 6;
+/// Whatever the pressure, copying all of a node's awake actors takes no longer than this, unless
+/// many drains have spread their work over more.
+const LONGEST_COPY: Duration = Duration::from_secs(12);
+const LEAST_BYTES_PER_SECOND: u64 = 256 << 10;
+/// How far the budget may be saved up, and overdrawn.
+const BURST_BYTES: i64 = 128 << 10;
+
+const _: () = {
+    assert!(FIRST_HALVINGS <= ROUTINE_HALVINGS && ROUTINE_HALVINGS < MOST_HALVINGS);
+    assert!(TOLERANCE.as_millis() * 4 < SLOWEST_COMMIT.as_millis(), "a slow commit must count");
+    // Slow commits alone must not delay the recovery of a dead node noticeably.
+    assert!(SLOWEST_COMMIT.as_millis() * PEAKS_PER_DEADLINE as u128 <= 250);
+    assert!(LONGEST_COPY.as_secs() * 4 < 90, "a drain must end in time at the least pace");
+};
