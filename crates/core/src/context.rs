@@ -13,14 +13,14 @@ use crate::api::objects::{ObjectRequest, RequestId};
 use crate::api::operator::{Counters, Location, Notice, Parked, Phase, Reply, Standing};
 use crate::api::work::{Job, JobId, Lane, Worker};
 use crate::cluster::exodus::Exodus;
-use crate::cluster::liveness::Vitals;
 use crate::cluster::records;
 use crate::cluster::routes::{Route, Routes};
 use crate::cluster::view::View;
 use crate::cluster::writes::{Write, Writes};
 use crate::ids::{ActorId, MoveId, NodeId};
+use crate::liveness::Vitals;
 use crate::load::{Pace, Pressure, Urgency};
-use crate::mail::resend::Ration;
+use crate::mail::resend::{self, ResendLimiter};
 use crate::mail::{Envelope, Mail, Outgoing};
 use crate::peer::{PeerMessage, Traffic};
 use crate::requests::Requests;
@@ -70,7 +70,7 @@ pub(crate) struct Context {
     pub(crate) restarting: bool,
     pub(crate) pressure: Pressure,
     pub(crate) pace: Pace,
-    pub(crate) ration: Ration,
+    resend_limiter: ResendLimiter,
     lookups_left: u32,
     jobs: u64,
 }
@@ -103,7 +103,7 @@ impl Context {
             exodus: Exodus::default(),
             restarting: false,
             pressure: Pressure::default(),
-            ration: Ration::default(),
+            resend_limiter: ResendLimiter::default(),
             lookups_left: 0,
         }
     }
@@ -111,7 +111,7 @@ impl Context {
     pub(crate) fn tick(&mut self) {
         self.lookups_left =
             if self.view.reachable { LOOKUPS_PER_TICK } else { LOOKUPS_PER_TICK_IF_CUT_OFF };
-        self.ration.tick();
+        self.resend_limiter.tick();
         let listed = self.view.member(self.me.id).is_some_and(|it| it.standing != Standing::Active);
         self.emptying = self.cordoned
             && (self.emptying || (listed && !self.exodus.is_gathering(self.now.instant)));
@@ -233,8 +233,18 @@ impl Context {
         }
     }
 
+    /// Whether to send again to `actor`, which has not answered for this many ticks. A peer is also
+    /// asked where the actor is, in case it has moved and this node's view is behind.
+    pub(crate) fn should_resend(&mut self, actor: ActorId, silent_ticks: u32) -> bool {
+        if !resend::is_due(silent_ticks) {
+            return false;
+        }
+        self.look_up(actor);
+        self.resend_limiter.grants(&mut self.random)
+    }
+
     /// Asks some peer about an actor whose owner doesn't answer: it may be switched off.
-    pub(crate) fn look_up(&mut self, actor: ActorId) {
+    fn look_up(&mut self, actor: ActorId) {
         // An old view can't tell which peers are still on, but those that ping this node are.
         let peer = self.random.choice(self.watchers.keys());
         if let Some(&peer) = peer.filter(|_| self.lookups_left > 0) {

@@ -19,6 +19,7 @@ mod formats;
 mod gateway;
 mod handoff;
 mod host;
+mod liveness;
 mod load;
 mod log;
 mod mail;

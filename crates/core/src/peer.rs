@@ -3,11 +3,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::api::door::Ownership;
-use crate::cluster::liveness::LivenessMessage;
 use crate::cluster::routes::Route;
 use crate::doors::DoorMessage;
 use crate::handoff::{ToSource, ToTarget};
 use crate::ids::{ActorId, MoveId, NodeId, SegmentId};
+use crate::liveness::LivenessMessage;
 use crate::log::replication::ToLeader;
 use crate::log::{Page, ProxyMessage, SealResponse, ToReplica};
 use crate::mail::{Dispatch, Envelope, Mail, SessionMail};

@@ -17,7 +17,7 @@ pub(crate) const FOUNDED: &str = "founded";
 pub(crate) const STANDING: &str = "standing/";
 /// `shard/FIRST` holds a [`ShardRecord`].
 pub(crate) const SHARD: &str = "shard/";
-/// `door/IP:PORT` holds a [`DoorRecord`](crate::doors::DoorRecord).
+/// `door/IP:PORT` holds a [`DoorRecord`](super::door_record::DoorRecord).
 pub(crate) const DOOR: &str = "door/";
 
 /// The key that holds the last buried run of the nodes whose names hash alike, and its entry now.
@@ -76,6 +76,12 @@ pub(crate) fn member_key(node: NodeId) -> String {
 }
 
 impl MemberRecord {
+    /// A node's record before it has a log.
+    pub(crate) fn first(identity: Identity) -> Self {
+        let log_start = LogStart::empty(Index(1));
+        Self { identity, log_start, segments: Vec::new(), next_segment: 0 }
+    }
+
     pub(crate) fn entry(&self) -> Entry {
         entry(member_key(self.identity.id), self)
     }

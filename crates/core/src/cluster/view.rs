@@ -9,12 +9,12 @@ use std::ops::Bound::{Excluded, Unbounded};
 use decant_wire::Address;
 use serde::de::DeserializeOwned;
 
+use super::door_record::DoorRecord;
 use super::records::{self, MemberRecord, SegmentRecord, ShardRecord, StandingRecord};
 use crate::api::config::Identity;
 use crate::api::directory::{BAN, Entry, LIVE, QUARANTINE};
 use crate::api::door::DoorId;
 use crate::api::operator::Standing;
-use crate::doors::DoorRecord;
 use crate::ids::{ActorId, AddressKey, NodeId};
 
 /// A node that the directory lists.

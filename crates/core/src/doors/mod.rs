@@ -13,7 +13,6 @@ mod message;
 mod pace;
 mod plan;
 mod planner;
-mod record;
 #[cfg(test)]
 mod tests;
 
@@ -25,12 +24,11 @@ use self::arrival::Arrival;
 use self::departure::{Departure, Ending};
 pub(crate) use self::message::DoorMessage;
 use self::planner::Planner;
-pub(crate) use self::planner::{are_settled, some_urls, status};
-pub(crate) use self::record::DoorRecord;
-use self::record::is_gone;
+pub(crate) use self::planner::{are_settled, status};
 use crate::api::Action;
 use crate::api::door::{DoorAction, DoorEvent, DoorId, Ownership};
 use crate::api::operator::{MoveStatus, Notice};
+use crate::cluster::door_record::{DoorRecord, is_gone};
 use crate::cluster::records;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;

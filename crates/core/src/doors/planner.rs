@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::plan::{self, Assignment, Place};
-use super::record::{DoorRecord, is_gone};
 use crate::api::door::DoorId;
 use crate::api::operator::DoorStatus;
+use crate::cluster::door_record::{DoorRecord, is_gone};
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::time::Instant;
@@ -56,17 +56,6 @@ pub(crate) fn status(cx: &Context) -> Vec<DoorStatus> {
         }
     };
     cx.config.doors.doors.iter().map(describe).collect()
-}
-
-/// Up to `count` doors of other nodes, picked at random.
-pub(crate) fn some_urls(cx: &mut Context, count: usize) -> Vec<String> {
-    let pool = &cx.config.doors;
-    let (before, after) = pool.doors.split_at(cx.random.usize(..=pool.doors.len()));
-    let is_elsewhere =
-        |record: DoorRecord| record.owner != cx.me.id && !is_gone(&cx.view, record.owner);
-    let doors =
-        after.iter().chain(before).filter(|&&door| cx.view.door(door).is_some_and(is_elsewhere));
-    doors.take(count).map(|&door| pool.url(door)).collect()
 }
 
 #[derive(Debug, Default)]

@@ -12,7 +12,6 @@ use crate::api::client::{ClientAction, Grant};
 use crate::api::game::Client;
 use crate::context::Context;
 use crate::ids::{ConnectionId, SessionId};
-use crate::mail::resend;
 use crate::mail::{Epoch, News, Receipt, SessionMail, delivery_weight, message_weight};
 use crate::time::{Instant, WallTime};
 
@@ -292,7 +291,7 @@ impl Connection {
         state.report_received(cx);
         state.watched = state.is_waiting();
         state.silent_ticks += 1;
-        if state.watched && resend::is_due(cx, state.actor, state.silent_ticks) {
+        if state.watched && cx.should_resend(state.actor, state.silent_ticks) {
             state.attach(cx, self.epoch);
             state.probing = true;
         }

@@ -22,6 +22,7 @@ use self::subjects::Subjects;
 use crate::api::Action;
 use crate::api::access::{Buckets, SubjectId};
 use crate::api::client::{ClientAction, ClientEvent, Grant};
+use crate::cluster::door_record::{DoorRecord, is_gone};
 use crate::context::{Context, TICK};
 use crate::encoding::encode_into;
 use crate::ids::{ActorId, ConnectionId, Range, SessionId};
@@ -221,7 +222,7 @@ fn other_doors(cx: &mut Context) -> Vec<String> {
     if let Some(balancer) = &cx.config.balancer {
         return vec![balancer.url.clone()];
     }
-    let doors = crate::doors::some_urls(cx, DOORS_NAMED);
+    let doors = some_door_urls(cx, DOORS_NAMED);
     if !doors.is_empty() {
         return doors;
     }
@@ -245,4 +246,15 @@ pub(crate) fn refuse(cx: &mut Context, id: ConnectionId, why: Failure) {
 
 fn superseded() -> Failure {
     Failure::new(Code::Superseded, "the session went on over a newer connection")
+}
+
+/// Up to `count` doors of other nodes, picked at random.
+fn some_door_urls(cx: &mut Context, count: usize) -> Vec<String> {
+    let pool = &cx.config.doors;
+    let (before, after) = pool.doors.split_at(cx.random.usize(..=pool.doors.len()));
+    let is_elsewhere =
+        |record: DoorRecord| record.owner != cx.me.id && !is_gone(&cx.view, record.owner);
+    let doors =
+        after.iter().chain(before).filter(|&&door| cx.view.door(door).is_some_and(is_elsewhere));
+    doors.take(count).map(|&door| pool.url(door)).collect()
 }

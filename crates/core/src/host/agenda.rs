@@ -6,7 +6,6 @@ use super::Host;
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::log::Log;
-use crate::mail::resend;
 use crate::time::{Instant, WallTime};
 
 /// An entry may be stale: it is checked when its time comes.
@@ -104,7 +103,7 @@ impl Host {
                     Resend::To(range) => range.contains(receiver),
                     Resend::Tick => {
                         *silent_ticks += 1;
-                        resend::is_due(cx, receiver, *silent_ticks)
+                        cx.should_resend(receiver, *silent_ticks)
                     }
                 },
             );

@@ -13,12 +13,11 @@ use super::replication::Leader;
 use super::{Log, Page, ProxyMessage};
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{Notice, Standing};
-use crate::cluster::liveness::LivenessMessage;
-use crate::cluster::membership;
 use crate::cluster::records::{LogStart, MemberRecord, ReplicaRecord, SegmentRecord};
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::ids::{Index, NodeId, SegmentId};
+use crate::liveness::LivenessMessage;
 use crate::load::Urgency;
 use crate::peer::Traffic;
 use crate::time::{Instant, Spell};
@@ -61,7 +60,7 @@ pub(crate) struct Chain {
 impl Chain {
     pub(crate) fn new(cx: &Context) -> Self {
         Self {
-            record: membership::first_record(cx),
+            record: MemberRecord::first(cx.me.clone()),
             pending: None,
             mark: (cx.now.instant, Index(0)),
             shunned: Shunned::new(),

@@ -195,7 +195,7 @@ fn is_dropped(cx: &Context, segment: SegmentId) -> bool {
 mod tests {
     use super::*;
     use crate::api::config::{Config, Identity, Terms};
-    use crate::cluster::membership::first_record;
+    use crate::cluster::records::MemberRecord;
     use crate::time::{Now, WallTime};
 
     #[test]
@@ -204,7 +204,7 @@ mod tests {
         let now = Now { instant: Instant(0), wall: WallTime(0) };
         let terms = Terms { lease_ms: 5000, ..Terms::default() };
         let identity = Identity { terms, ..Identity::for_test(writer) };
-        let record = first_record(&Context::new(Config::default(), identity, 0, now));
+        let record = MemberRecord::first(identity);
         let cx = &mut Context::new(Config::default(), Identity::for_test(me), 0, now);
         cx.view.apply([record.entry()]);
         let mut replica = Replica::new(Inventory::default(), now.instant);

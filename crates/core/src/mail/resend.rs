@@ -1,10 +1,7 @@
-//! When a sender that hears nothing sends again.
+//! Decides when a sender that gets no answer sends again.
 //!
 //! This is the last resort. A new route or a new link makes senders resend at once, so silence
 //! mostly means overload, which resending must not feed.
-
-use crate::context::Context;
-use crate::ids::ActorId;
 
 const FIRST_TICKS: u32 = 5;
 const MOST_TICKS: u32 = 40;
@@ -14,35 +11,30 @@ const PER_TICK: u32 = 16;
 /// Keeps the cost of resending the same however many senders wait. When too many are due, chance
 /// picks among them, so that those who wait in vain can't crowd out one whose mail was lost.
 #[derive(Debug, Default)]
-pub(crate) struct Ration {
+pub(crate) struct ResendLimiter {
     due_now: u32,
     /// A falling maximum, since senders that fell silent together are due together.
     due_lately: u32,
 }
 
-impl Ration {
+impl ResendLimiter {
     pub(crate) fn tick(&mut self) {
         self.due_lately = self.due_now.max(self.due_lately - self.due_lately.div_ceil(8));
         self.due_now = 0;
     }
 
-    fn grants(&mut self, random: &mut fastrand::Rng) -> bool {
+    pub(crate) fn grants(&mut self, random: &mut fastrand::Rng) -> bool {
         self.due_now += 1;
         let rivals = self.due_now.max(self.due_lately);
         rivals <= PER_TICK || random.u32(..rivals) < PER_TICK
     }
 }
 
-/// Whether it is time, after this many ticks of silence from `actor`. If so, peers are also asked
-/// where it is, in case it has moved and this node's watch is behind.
-pub(crate) fn is_due(cx: &mut Context, actor: ActorId, silent_ticks: u32) -> bool {
+/// Whether it is time to send again after this many ticks of silence. The waits double, up to a limit.
+pub(crate) fn is_due(silent_ticks: u32) -> bool {
     let doubled =
         silent_ticks.is_multiple_of(FIRST_TICKS) && (silent_ticks / FIRST_TICKS).is_power_of_two();
-    if !doubled && !silent_ticks.is_multiple_of(MOST_TICKS) {
-        return false;
-    }
-    cx.look_up(actor);
-    cx.ration.grants(&mut cx.random)
+    doubled || silent_ticks.is_multiple_of(MOST_TICKS)
 }
 
 #[cfg(test)]
@@ -50,12 +42,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_crowd_resends_little_and_each_gets_a_turn() {
-        let (mut ration, mut random) = (Ration::default(), fastrand::Rng::with_seed(1));
+    fn many_senders_resend_little_and_each_gets_a_turn() {
+        let (mut resend_limiter, mut random) =
+            (ResendLimiter::default(), fastrand::Rng::with_seed(1));
         let mut grants = [0; 1000];
         for _ in 0..1000 {
-            ration.tick();
-            grants.iter_mut().for_each(|count| *count += u32::from(ration.grants(&mut random)));
+            resend_limiter.tick();
+            grants
+                .iter_mut()
+                .for_each(|count| *count += u32::from(resend_limiter.grants(&mut random)));
         }
         assert!(grants.iter().sum::<u32>() < 2 * PER_TICK * 1000);
         assert!(grants.iter().all(|count| *count > 0));

@@ -2,11 +2,13 @@
 
 mod clients;
 mod commands;
+mod membership;
 mod quarantine;
 mod status;
 
 use std::{sync::Arc, time::Duration};
 
+use self::membership::Membership;
 use self::quarantine::Quarantines;
 use crate::api::config::{Config, Identity};
 use crate::api::directory::DirectoryEvent;
@@ -14,8 +16,6 @@ use crate::api::disk::{DiskEvent, Inventory};
 use crate::api::game::{Game, MAX_BODY_BYTES};
 use crate::api::operator::Notice;
 use crate::api::{Action, Event};
-use crate::cluster::liveness::Liveness;
-use crate::cluster::membership::Membership;
 use crate::cluster::view::Changes;
 use crate::context::{Budget, Context, TICK};
 use crate::doors::{Doors, Drains};
@@ -23,6 +23,7 @@ use crate::gateway::Gateway;
 use crate::handoff::{Handoffs, Parts};
 use crate::host::Host;
 use crate::ids::NodeId;
+use crate::liveness::Liveness;
 use crate::log::{Chain, Log, Proxy, ProxyMessage, Replica};
 use crate::mail::Mail;
 use crate::peer::Traffic;

@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::records;
-use super::view::Member;
-use super::writes::Write;
 use crate::api::config::PING_INTERVAL;
 use crate::api::directory::Txn;
 use crate::api::operator::Notice;
+use crate::cluster::records;
+use crate::cluster::view::Member;
+use crate::cluster::writes::Write;
 use crate::context::{Context, TICK};
 use crate::ids::NodeId;
 use crate::peer::Traffic;

@@ -1,8 +1,8 @@
 //! Joining the cluster, and founding it if there is none.
 
-use super::records::{self, LogStart, MemberRecord, ShardRecord};
-use super::writes::{Verdict, Write};
 use crate::api::directory::Txn;
+use crate::cluster::records::{self, MemberRecord, ShardRecord};
+use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::host::{Host, Queue};
 use crate::ids::{Generation, Index, Range};
@@ -20,17 +20,6 @@ pub(crate) enum Membership {
     Founding(Write),
     Founded,
     Joined,
-}
-
-/// A node's record before it has a log.
-pub(crate) fn first_record(cx: &Context) -> MemberRecord {
-    let identity = cx.me.clone();
-    MemberRecord {
-        identity,
-        log_start: LogStart::empty(Index(1)),
-        segments: Vec::new(),
-        next_segment: 0,
-    }
 }
 
 impl Membership {
@@ -90,7 +79,7 @@ impl Membership {
 }
 
 fn join(cx: &mut Context) -> Write {
-    let (member, live) = (first_record(cx).entry(), cx.guard());
+    let (member, live) = (MemberRecord::first(cx.me.clone()).entry(), cx.guard());
     let last_run = match cx.view.live_id(&cx.me.name) {
         Some(id) => records::live(&cx.me.name, id),
         None => (live.0.clone(), None),

@@ -2,11 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::records;
+use super::view::View;
 use crate::api::directory::{Entry, Txn};
 use crate::api::door::{DoorId, Ownership};
 use crate::api::operator::Standing;
-use crate::cluster::records;
-use crate::cluster::view::View;
 use crate::ids::{Generation, NodeId};
 
 /// Who has a door. While the source of a move lives, nobody else writes this; otherwise only the
@@ -22,7 +22,7 @@ pub(crate) struct DoorRecord {
 
 impl DoorRecord {
     /// The record that follows `last`.
-    pub(super) fn after(
+    pub(crate) fn after(
         door: DoorId,
         last: Option<Self>,
         owner: NodeId,
@@ -32,21 +32,21 @@ impl DoorRecord {
         Self { door, owner, generation, source }
     }
 
-    pub(super) fn ownership(&self) -> Ownership {
+    pub(crate) fn ownership(&self) -> Ownership {
         Ownership { door: self.door, generation: self.generation }
     }
 
-    pub(super) fn names(&self, node: NodeId) -> bool {
+    pub(crate) fn names(&self, node: NodeId) -> bool {
         self.owner == node || self.source == Some(node)
     }
 
     /// Whether every node that it names is dead.
-    pub(super) fn has_no_live_node(&self, view: &View) -> bool {
+    pub(crate) fn has_no_live_node(&self, view: &View) -> bool {
         is_gone(view, self.owner) && self.source.is_none_or(|source| is_gone(view, source))
     }
 
     /// The transaction that puts this record in the place of `last`.
-    pub(super) fn replacing(&self, last: Option<Self>) -> Txn {
+    pub(crate) fn replacing(&self, last: Option<Self>) -> Txn {
         let expected = last.map_or((self.key(), None), |last| last.entry());
         Txn { expect: vec![expected], write: vec![self.entry()] }
     }
@@ -62,6 +62,6 @@ impl DoorRecord {
 
 /// A record names only nodes that had joined before it was written, so one that the view doesn't
 /// list is long dead.
-pub(super) fn is_gone(view: &View, node: NodeId) -> bool {
+pub(crate) fn is_gone(view: &View, node: NodeId) -> bool {
     view.member(node).is_none_or(|member| member.standing == Standing::Dead)
 }
