@@ -12,6 +12,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [Replication](replication.md): why plain quorum appends replaced raft-rs.
 - [The envoy](envoy.md): a drain that ends though a writer has lost the directory.
 - [Balancing](balancing.md): moving hot rooms by load, without a rush or a bounce.
+- [Backups](backups.md): a consistent cut that nobody waits for, and going on when a log is lost.
 - [The baseline](baseline.md): the first commit that did the whole job, and its figures.
 - [The beat](beat.md): each step from the baseline to an invisible drain, and the wrong guesses.
 - [Stalls](stalls.md): the four causes of the rare bad drain.

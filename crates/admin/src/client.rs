@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use decant_core::api::backup::Manifest;
 use decant_core::api::{
     access::Ban,
     operator::{ClusterStatus, Command, Location, NodeStatus, Reply},
@@ -22,8 +23,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{
     AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Error, Fleet, Quarantined,
     messages::{
-        CommandRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, SubjectRequest,
-        WhereRequest,
+        CloseBackupRequest, CommandRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport,
+        SubjectRequest, WhereRequest,
     },
     server::{IDLE_TIMEOUT, move_time},
     tls,
@@ -167,6 +168,13 @@ impl Client {
     /// The subject's ban, as this very node knows it.
     pub(crate) async fn ban_of(&self, subject: &str) -> Answer<Option<Ban>> {
         self.post("/v1/bans/show", &SubjectRequest { subject: subject.into() }).await
+    }
+
+    /// Checks that a new backup may go to `url`. With a manifest, also checks that the backup has
+    /// every part, and completes it.
+    pub async fn close_backup(&self, url: &str, manifest: Option<&Manifest>) -> Answer<()> {
+        let request = CloseBackupRequest { url: url.into(), manifest: manifest.cloned() };
+        self.allowing(Duration::from_secs(60)).post("/v1/backup/close", &request).await
     }
 
     /// What this node remembers of the directory.

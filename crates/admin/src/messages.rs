@@ -1,5 +1,6 @@
 //! The bodies of requests and answers, beyond those that the protocol defines.
 
+use decant_core::api::backup::Manifest;
 use decant_core::api::{
     access::Ban,
     operator::{ClusterStatus, Command, NodeStatus, Phase},
@@ -168,4 +169,10 @@ pub(crate) struct ParkRequest {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LiftRequest {
     pub(crate) actor: Address,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CloseBackupRequest {
+    pub(crate) url: String,
+    pub(crate) manifest: Option<Manifest>,
 }

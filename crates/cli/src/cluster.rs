@@ -84,13 +84,25 @@ impl Cluster {
 
     /// The fleet as it is now, from any node that has joined, since the first may have been rolled.
     pub(crate) async fn fleet(&self) -> Result<Fleet, ClientError> {
+        Ok(self.ask_any(async |node| node.fleet().await).await?.1)
+    }
+
+    /// Any node that has joined, and answers now.
+    pub(crate) async fn ready_node(&self) -> Result<Client, ClientError> {
+        Ok(self.ask_any(async |_| Ok(())).await?.0)
+    }
+
+    async fn ask_any<T>(
+        &self,
+        ask: impl AsyncFn(&Client) -> Result<T, ClientError>,
+    ) -> Result<(Client, T), ClientError> {
         let mut addresses = vec![self.entry.address().to_owned()];
         addresses.extend(self.live().map(|member| member.identity.admin_address.clone()));
         let ask = async |node: &Client| match node.ready().await? {
-            true => node.fleet().await,
+            true => ask(node).await,
             false => Err(Refusal::NotReady.into()),
         };
-        Ok(first_answer(&self.entry, &addresses, ask).await?.1)
+        first_answer(&self.entry, &addresses, ask).await
     }
 }
 

@@ -11,7 +11,9 @@ use clap::{Parser, Subcommand};
 
 use crate::{
     cluster::Access,
-    commands::{actors, bans, credentials, directory, doctor, drain, roll, status},
+    commands::{
+        actors, backup, bans, credentials, directory, doctor, drain, roll, salvage, status,
+    },
     failure::{EXIT_CODES, Failure},
     output::Output,
 };
@@ -55,6 +57,10 @@ enum Command {
     Unban(bans::Unban),
     /// List the subjects that are kept out
     Bans,
+    /// Write one consistent cut of the running cluster to a bucket or a folder
+    Backup(backup::Backup),
+    /// Let a dead node's actors go on without their last turns, when its log is lost for good
+    Salvage(salvage::Salvage),
     /// Make the keys and certificates of a new cluster
     Credentials(credentials::Generate),
     /// Make a token with which a client can connect
@@ -89,6 +95,8 @@ async fn run(command: Command, access: &Access, output: Output) -> Result<(), Fa
         Command::Ban(it) => it.run(&access.connect().await?, output).await,
         Command::Unban(it) => it.run(&access.connect().await?, output).await,
         Command::Bans => bans::list(&access.connect().await?, output).await,
+        Command::Backup(it) => it.run(&access.connect().await?, output).await,
+        Command::Salvage(it) => it.run(&access.connect().await?, output).await,
         Command::Credentials(it) => it.run(output),
         Command::Token(it) => it.run(access, output),
         Command::Directory(it) => it.run(access, output).await,

@@ -1,7 +1,11 @@
 //! Results go to standard output, for people or as JSON. Progress goes to standard error.
 
-use std::io::{self, Write};
+use std::{
+    io::{self, Write},
+    time::{Duration, UNIX_EPOCH},
+};
 
+use decant_core::time::WallTime;
 use serde::Serialize;
 use tabwriter::TabWriter;
 
@@ -29,4 +33,9 @@ pub(crate) fn printable(text: &str) -> String {
 /// Writes 1234567 as 1,234,567.
 pub(crate) fn count(number: u64) -> String {
     indicatif::HumanCount(number).to_string()
+}
+
+/// Writes a time as 2027-01-04T21:10:46Z.
+pub(crate) fn time(time: WallTime) -> String {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(time.0)).to_string()
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use decant_wire::Address;
 
 use crate::api::Action;
+use crate::api::backup::CutNumber;
 use crate::api::config::{Config, Identity};
 use crate::api::directory::{Entry, Txn, TxnId};
 use crate::api::game::catching;
@@ -71,6 +72,8 @@ pub(crate) struct Context {
     pub(crate) pressure: Pressure,
     pub(crate) pace: Pace,
     resend_limiter: ResendLimiter,
+    /// The last cut that it took for a backup. Every message that it sends tells of that.
+    pub(crate) last_cut: CutNumber,
     lookups_left: u32,
     jobs: u64,
 }
@@ -104,6 +107,7 @@ impl Context {
             restarting: false,
             pressure: Pressure::default(),
             resend_limiter: ResendLimiter::default(),
+            last_cut: CutNumber::default(),
             lookups_left: 0,
         }
     }
@@ -196,7 +200,7 @@ impl Context {
         if to == self.me.id {
             self.loopback.push_back(traffic);
         } else {
-            self.act(Action::Send { to, message: PeerMessage(traffic) });
+            self.act(Action::Send { to, message: PeerMessage(traffic, self.last_cut) });
         }
     }
 

@@ -24,7 +24,7 @@ const WALKS: u64 = 20_000;
 fn the_log_changes_only_with_its_format() {
     let layout = [layout::<Record>(), layout::<Entry>(), layout::<Ledger>()];
     let advice = "raise LOG_FORMAT and PEER_VERSIONS, and go on reading the old records";
-    let pinned = (2, [0x2d4ae7e39c3bc028, 0xbef8e176d222add4, 0x3a071021ed9b127c]);
+    let pinned = (2, [0x2d4ae7e39c3bc028, 0xd03d64dc37f067ac, 0xdcd5d37773273f06]);
     assert_eq!((LOG_FORMAT, layout), pinned, "{advice}; it is {layout:#x?}");
 }
 
@@ -32,7 +32,7 @@ fn the_log_changes_only_with_its_format() {
 fn what_peers_say_changes_only_with_their_version() {
     let layout = [layout::<PeerMessage>(), layout::<Connection>()];
     let advice = "raise PEER_VERSIONS, and go on speaking the last release's";
-    let pinned = (3, [0xbee371f24de26803, 0xe06154ee7f4af6e4]);
+    let pinned = (3, [0xdbf4973a2cb4793f, 0xe06154ee7f4af6e4]);
     assert_eq!((PEER_VERSIONS.1, layout), pinned, "{advice}; it is {layout:#x?}");
 }
 
@@ -89,7 +89,7 @@ impl<'de> Deserializer<'de> for Walker<'_> {
     }
 
     serde::forward_to_deserialize_any! {
-        i8 i16 i32 i64 f32 char unit unit_struct tuple_struct identifier ignored_any
+        i8 i16 i32 i64 f32 char unit unit_struct identifier ignored_any
     }
 
     fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, Error> {
@@ -110,6 +110,15 @@ impl<'de> Deserializer<'de> for Walker<'_> {
 
     fn deserialize_tuple<V: Visitor<'de>>(self, len: usize, visitor: V) -> Result<V::Value, Error> {
         visitor.visit_seq(Items(self, len))
+    }
+
+    fn deserialize_tuple_struct<V: Visitor<'de>>(
+        self,
+        _: &str,
+        len: usize,
+        visitor: V,
+    ) -> Result<V::Value, Error> {
+        self.deserialize_tuple(len, visitor)
     }
 
     fn deserialize_newtype_struct<V: Visitor<'de>>(

@@ -10,6 +10,7 @@ pub mod ids;
 pub mod time;
 
 mod actor;
+mod backup;
 mod cluster;
 mod context;
 mod doors;

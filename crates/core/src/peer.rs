@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::api::backup::CutNumber;
 use crate::api::door::Ownership;
 use crate::cluster::routes::Route;
 use crate::doors::DoorMessage;
@@ -17,9 +18,10 @@ use crate::snapshots::GarbageMessage;
 /// changes it must speak the last release's as well, so that a cluster can be rolled.
 pub const PEER_VERSIONS: (u16, u16) = (3, 3);
 
-/// A message between nodes. The driver only encodes it, with serde.
+/// A message between nodes. The driver only encodes it, with serde. It also tells of its sender's
+/// last cut for a backup.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct PeerMessage(pub(crate) Traffic);
+pub struct PeerMessage(pub(crate) Traffic, pub(crate) CutNumber);
 
 impl PeerMessage {
     /// Whether it is to or from an actor. Mail must stay in order, and so must all else; but all

@@ -25,6 +25,7 @@ use decant_store::Store;
 use rustc_hash::FxHashMap;
 
 use crate::{
+    backups::Backups,
     clients::{Clients, Order},
     clock::Clock,
     effects::Effects,
@@ -60,6 +61,7 @@ pub(crate) struct EventLoop {
     pub(crate) clients: Clients,
     pub(crate) store: Store,
     pub(crate) objects: Objects,
+    pub(crate) backups: Backups,
     pub(crate) directory: Directory,
     pub(crate) workers: Workers,
     pub(crate) effects: Effects,
@@ -199,6 +201,7 @@ impl EventLoop {
                 Action::ReloadDirectory => self.directory.reload(),
                 Action::Disk(request) => self.pending.disk.push(request),
                 Action::Object(id, request) => self.objects.submit(id, request),
+                Action::Export(export) => self.backups.export(export),
                 Action::Work(job) => self.workers.submit(job),
                 Action::Client(connection, action) => {
                     self.clients.order(Order::Client(connection, action))

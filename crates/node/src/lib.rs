@@ -16,7 +16,7 @@
 mod admission;
 #[cfg(all(feature = "jemalloc", target_os = "linux"))]
 mod allocator;
-
+mod backups;
 mod checkup;
 mod clients;
 mod clock;

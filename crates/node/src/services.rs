@@ -14,6 +14,7 @@ use std::{
 };
 
 use decant_admin::{Checkup, Metrics, NodeHandle, Reloader};
+use decant_core::api::backup::Manifest;
 use decant_core::api::{
     directory::{DirectoryEvent, Outcome},
     operator::{Command, Refusal, Reply},
@@ -28,6 +29,7 @@ use tokio::{
 use crate::{
     Config, ConfigError, Error, Mode,
     admission::{Admission, Gate, SnapshotStore},
+    backups::Backups,
     checkup::Examiner,
     config::Secrets,
     credentials::Findings,
@@ -46,6 +48,7 @@ use crate::{
 pub(crate) struct Services {
     pub(crate) directory: Directory,
     pub(crate) objects: Objects,
+    pub(crate) backups: Backups,
     pub(crate) metrics: Metrics,
     pub(crate) admin_address: SocketAddr,
     pub(crate) admin: Reloader,
@@ -95,7 +98,9 @@ impl Services {
             let (objects, gate) = (store.objects.clone(), Gate::closed(inbox.clone()));
             let (directory, outcomes) = start_directory(config, mode, gate.clone()).await?;
             let (findings, in_use) = (Findings::default(), watch::Sender::new(secrets.clone()));
+            let backups = Backups::new(config, objects.clone(), inbox.clone());
             let handle = Admin {
+                backups: backups.clone(),
                 findings: findings.clone(),
                 inbox: inbox.clone(),
                 report: report.clone(),
@@ -105,8 +110,13 @@ impl Services {
             };
             let (admin_address, admin) =
                 start_admin(config, secrets, files, handle, metrics.clone()).await?;
-            let admission =
-                Admission { gate, directory: directory.clone(), store, health: health.clone() };
+            let admission = Admission {
+                gate,
+                directory: directory.clone(),
+                store,
+                backups: backups.clone(),
+                health: health.clone(),
+            };
 
             let leave = Leave::default();
             let watchdog = Watchdog {
@@ -124,6 +134,7 @@ impl Services {
             let services = Self {
                 directory,
                 objects,
+                backups,
                 metrics,
                 admin_address,
                 admin,
@@ -217,6 +228,7 @@ async fn obey_signals(mut signals: Signals, mode: Mode, inbox: Inbox, leave: Lea
 
 /// The node, as the admin API sees it.
 struct Admin {
+    backups: Backups,
     findings: Findings,
     inbox: Inbox,
     report: Report,
@@ -240,6 +252,14 @@ impl NodeHandle for Admin {
 
     fn checkup(&self) -> Pin<Box<dyn Future<Output = Checkup> + Send>> {
         Box::pin(self.examiner.clone().run())
+    }
+
+    fn close_backup(
+        &self,
+        url: String,
+        manifest: Option<Manifest>,
+    ) -> Pin<Box<dyn Future<Output = Result<(), String>> + Send>> {
+        Box::pin(self.backups.clone().close(url, manifest))
     }
 
     fn directory(&self) -> Option<Directory> {

@@ -94,6 +94,7 @@ impl Started {
             peers,
             store,
             objects: services.objects.clone(),
+            backups: services.backups.clone(),
             directory: services.directory.clone(),
             metrics: services.metrics.clone(),
             pending: Pending::default(),

@@ -5,6 +5,7 @@
 //! cluster's store from an empty mount point, an emptied bucket or another cluster's prefix.
 
 mod backend;
+mod backup;
 mod bucket;
 mod error;
 mod folder;

@@ -8,7 +8,7 @@ use std::{fmt, str::FromStr};
 
 use crate::{Error, Objects, backend::Backend, folder, lanes::promptly};
 
-const MARKERS: &str = "_cluster/";
+pub(crate) const MARKERS: &str = "_cluster/";
 const TEXT: &str = "A Decant cluster keeps its actors here. Don't delete or change anything.\n";
 
 /// Names a marker.

@@ -26,7 +26,7 @@ const BYTES_FOR_A_DELETE: u64 = LEAST_BYTES_PER_SECOND / 1000;
 pub(crate) struct Service {
     pub(crate) backend: Backend,
     pub(crate) marker: OnceLock<Marker>,
-    lanes: Lanes,
+    pub(crate) lanes: Lanes,
 }
 
 enum Read {

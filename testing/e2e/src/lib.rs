@@ -5,6 +5,7 @@
 pub mod guest;
 pub mod hazards;
 pub mod puppet;
+pub mod trader;
 pub mod troublemaker;
 pub mod upgrade;
 
@@ -12,6 +13,7 @@ use decant::Game;
 use decant_harness::ledger::Ledger;
 
 use self::hazards::purse::{NEW_PRICE, OLD_PRICE};
+use self::trader::Trader;
 
 /// The game that a node's first argument names.
 pub fn game(name: &str) -> Option<Game> {
@@ -25,5 +27,6 @@ pub fn game(name: &str) -> Option<Game> {
         _ => return None,
     };
     let game = troublemaker::add_to(game).actor::<guest::Guest>();
+    let game = game.actor::<Trader<false>>().actor::<Trader<true>>();
     Some(game.actor::<Ledger>().actor::<puppet::Puppet>().effect(puppet::do_chore))
 }

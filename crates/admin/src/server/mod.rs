@@ -8,6 +8,7 @@ mod routes;
 
 use std::{net::SocketAddr, pin::Pin, sync::Arc, time::Duration};
 
+use decant_core::api::backup::Manifest;
 use decant_core::api::operator::{Command, Refusal, Reply};
 use decant_directory::Directory;
 use tokio::{
@@ -46,6 +47,15 @@ pub trait NodeHandle: Send + Sync + 'static {
     /// Runs the node's trials for `decant doctor`.
     fn checkup(&self) -> Pin<Box<dyn Future<Output = Checkup> + Send>> {
         Box::pin(async { Checkup::default() })
+    }
+
+    /// Checks that a new backup may go to `url`. With a manifest, also completes that backup.
+    fn close_backup(
+        &self,
+        _url: String,
+        _manifest: Option<Manifest>,
+    ) -> Pin<Box<dyn Future<Output = Result<(), String>> + Send>> {
+        Box::pin(async { Err("this node takes no backups".into()) })
     }
 
     /// The directory that the node uses now.

@@ -12,6 +12,7 @@ use std::{
 use decant_core::api::operator::{
     ClusterStatus, Command, Location, MemberStatus, NodeStatus, Refusal, Reply, Standing,
 };
+use decant_core::api::{backup::Manifest, directory::BAN};
 use decant_directory::Directory;
 use decant_wire::Address;
 use futures_util::future::join_all;
@@ -23,7 +24,7 @@ use tokio::{
 use super::{NodeHandle, move_time};
 use crate::{
     Checkup, Client, ClientError, Delay, Fleet, Metrics, Problem, Report,
-    messages::{CommandRequest, MoveRequest, OwnReport},
+    messages::{CloseBackupRequest, CommandRequest, MoveRequest, OwnReport},
     warnings::warnings,
 };
 
@@ -71,6 +72,13 @@ impl Node {
     pub(super) async fn checkup(&self) -> Checkup {
         let unprobed_ms = self.age_ms().saturating_sub(self.probed_ms.load(Relaxed));
         Checkup { unprobed_ms, ..self.handle.checkup().await }
+    }
+
+    pub(super) async fn close_backup(&self, request: CloseBackupRequest) -> Answer<()> {
+        let bans = self.directory()?.entries(BAN);
+        let manifest = request.manifest.map(|manifest| Manifest { bans, ..manifest });
+        let closed = self.handle.close_backup(request.url, manifest).await;
+        Ok(closed.map_err(Refusal::BadBackup)?)
     }
 
     pub(super) fn check_loop(&self) -> Answer<()> {

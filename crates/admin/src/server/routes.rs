@@ -25,8 +25,8 @@ use super::{
 use crate::{
     AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Fleet, Quarantined,
     messages::{
-        CommandRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest,
-        SubjectRequest, WhereRequest,
+        CloseBackupRequest, CommandRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport,
+        ParkRequest, SubjectRequest, WhereRequest,
     },
 };
 
@@ -49,6 +49,7 @@ pub(super) fn router(node: Node, token: AdminToken) -> Router {
         .route("/v1/nodes/{name}/uncordon", post(|here, name| order(here, name, Command::Uncordon)))
         .route("/v1/nodes/{name}/park", post(park))
         .route("/v1/nodes/{name}/unpark", post(|here, name| order(here, name, Command::Unpark)))
+        .route("/v1/backup/close", post(close_backup))
         .route("/v1/quarantine", get(quarantined))
         .route("/v1/quarantine/lift", post(lift))
         .route("/v1/bans", get(bans).post(ban))
@@ -158,6 +159,10 @@ async fn order(State(node): Here, Path(name): Path<String>, command: Command) ->
 
 async fn park(here: Here, name: Path<String>, Body(body): Body<ParkRequest>) -> Answer<Json<()>> {
     order(here, name, Command::Park(body.phase)).await
+}
+
+async fn close_backup(State(node): Here, Body(body): Body<CloseBackupRequest>) -> Answer<Json<()>> {
+    node.close_backup(body).await.map(Json)
 }
 
 async fn quarantined(State(node): Here) -> Answer<Json<Vec<Quarantined>>> {

@@ -1,10 +1,12 @@
 //! The subcommands, each with its arguments.
 
 pub(crate) mod actors;
+pub(crate) mod backup;
 pub(crate) mod bans;
 pub(crate) mod credentials;
 pub(crate) mod directory;
 pub(crate) mod doctor;
 pub(crate) mod drain;
 pub(crate) mod roll;
+pub(crate) mod salvage;
 pub(crate) mod status;

@@ -49,6 +49,8 @@ pub(crate) struct Ledger {
     /// The timers, in the order of firing.
     schedule: BTreeSet<(WallTime, TimerId)>,
     pub(super) effects: BTreeMap<EffectId, Effect>,
+    /// Whether it has gone back to this state, and is yet to go on from it.
+    pub(super) is_interrupted: bool,
 }
 
 /// Where a turn's outputs go.
@@ -70,6 +72,7 @@ impl Ledger {
             timers: BTreeMap::new(),
             schedule: BTreeSet::new(),
             effects: BTreeMap::new(),
+            is_interrupted: false,
         }
     }
 
@@ -232,6 +235,14 @@ impl Ledger {
     ) {
         let (letters, mut post) = self.post(sink.key, sink.out);
         letters.write(&mut post, to, content, random);
+    }
+
+    /// Has each repeating timer that is overdue fire once, and not for every period since.
+    pub(super) fn skip_missed_firings(&mut self, now: WallTime) {
+        for timer in self.timers.values_mut().filter(|timer| timer.every.is_some()) {
+            timer.due = timer.due.max(now);
+        }
+        self.schedule = self.timers.iter().map(|(id, timer)| (timer.due, *id)).collect();
     }
 
     fn set_timer(&mut self, id: TimerId, timer: Box<Timer>) {

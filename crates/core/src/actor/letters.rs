@@ -52,6 +52,9 @@ struct Outlet {
     unacked_bytes: usize,
     closed: bool,
     idle_sweeps: u32,
+    /// Where the numbers jump: after so many of `unacked`, to this one. The letters after a jump wait
+    /// until those before it are acknowledged.
+    skips: Vec<(usize, u64)>,
     /// How many of `unacked` are on their way, and their weight.
     #[serde(skip)]
     in_flight: (usize, usize),
@@ -127,6 +130,15 @@ impl Letters {
         self.unacked_bytes += outlet.push(post, id, content);
     }
 
+    /// Numbers all letters that are yet to be written from above `number`. The receivers may have run
+    /// letters of turns that are lost, and would take new ones with the same numbers for repeats.
+    pub(super) fn skip_to(&mut self, number: u64) {
+        for outlet in self.outlets.values_mut().filter(|outlet| !outlet.closed) {
+            outlet.skips.push((outlet.unacked.len(), number));
+            outlet.skip_if_due();
+        }
+    }
+
     pub(super) fn close(&mut self, post: &mut Post, receiver: ActorId) {
         let Some(id) = self.open_stream(receiver) else { return };
         // All were acknowledged when this was logged, though a restored actor hasn't heard so.
@@ -147,6 +159,8 @@ impl Letters {
             (outlet.acked, outlet.stalled_ticks) = (outlet.acked + 1, 0);
             outlet.unacked_bytes -= weight;
             self.unacked_bytes -= weight;
+            outlet.skips.iter_mut().for_each(|(before, _)| *before -= 1);
+            outlet.skip_if_due();
         }
         outlet.send(post, id);
         if outlet.closed && outlet.unacked.is_empty() {
@@ -205,8 +219,15 @@ impl Outlet {
             unacked_bytes: 0,
             closed: false,
             idle_sweeps: 0,
+            skips: Vec::new(),
             in_flight: (0, 0),
             stalled_ticks: 0,
+        }
+    }
+
+    fn skip_if_due(&mut self) {
+        for (_, number) in self.skips.extract_if(.., |(before, _)| *before == 0) {
+            self.acked = self.acked.max(number);
         }
     }
 
@@ -222,6 +243,7 @@ impl Outlet {
     /// Sends as many waiting letters as the window takes.
     fn send(&mut self, post: &mut Post, (receiver, stream): OutletId) {
         while self.in_flight.1 < WINDOW_BYTES
+            && self.skips.first().is_none_or(|(before, _)| self.in_flight.0 < *before)
             && let Some(content) = self.unacked.get(self.in_flight.0)
         {
             self.in_flight = (self.in_flight.0 + 1, self.in_flight.1 + content.weight());
@@ -238,5 +260,69 @@ impl Post<'_> {
     fn acknowledge(&mut self, letter: &Letter, upto: u64) {
         let mail = Mail::LettersRan { by: self.key.id_of(self.me), stream: letter.stream, upto };
         self.out.push(Outgoing::ToActor(self.key.id_of(&letter.from), mail));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use decant_wire::Message;
+
+    use super::*;
+
+    /// Writes letters with these names, and delivers all mail. Returns the names of those that ran.
+    fn exchange(sender: &mut Letters, receiver: &mut Letters, names: &[&str]) -> Vec<String> {
+        let (me, out) = (&"room/1".parse().unwrap(), &mut Vec::new());
+        let (post, mut ran) = (&mut Post { me, key: AddressKey(0), out }, Vec::new());
+        sender.resend(post, |_, _| true);
+        for &name in names {
+            let content = Content::Tell(Message { name: name.into(), body: Default::default() });
+            sender.write(post, me.clone(), content, &mut fastrand::Rng::with_seed(1));
+        }
+        while !post.out.is_empty() {
+            match post.out.remove(0) {
+                Outgoing::ToActor(_, Mail::LettersRan { by, stream, upto }) => {
+                    sender.acknowledge(post, (by, stream), upto);
+                }
+                Outgoing::ToActor(_, Mail::Letter { letter, .. })
+                    if receiver.admit(post, &letter) =>
+                {
+                    receiver.ran(post, &letter);
+                    let Content::Tell(message) = letter.content else { continue };
+                    ran.push(message.name);
+                }
+                _ => {}
+            }
+        }
+        ran
+    }
+
+    /// A sender with two letters that nobody has acknowledged.
+    fn sender() -> Letters {
+        let (me, out, mut sender) =
+            (&"room/1".parse().unwrap(), &mut Vec::new(), Letters::default());
+        for name in ["a", "b"] {
+            let content = Content::Tell(Message { name: name.into(), body: Default::default() });
+            let post = &mut Post { me, key: AddressKey(0), out };
+            sender.write(post, me.clone(), content, &mut fastrand::Rng::with_seed(1));
+        }
+        sender
+    }
+
+    #[test]
+    fn new_letters_of_a_sender_that_went_back_are_not_taken_for_repeats() {
+        let receiver = &mut Letters::default();
+        assert_eq!(exchange(&mut sender(), receiver, &["lost"]), ["a", "b", "lost"]);
+        let mut went_back = sender();
+        went_back.skip_to(1000);
+        assert_eq!(exchange(&mut went_back, receiver, &["c", "d"]), ["c", "d"]);
+        assert_eq!(went_back.unacked_bytes, 0);
+    }
+
+    #[test]
+    fn they_do_not_overtake_its_old_letters() {
+        let mut went_back = sender();
+        went_back.skip_to(1000);
+        went_back.skip_to(2000);
+        assert_eq!(exchange(&mut went_back, &mut Letters::default(), &["c"]), ["a", "b", "c"]);
     }
 }

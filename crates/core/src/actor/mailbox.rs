@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use decant_wire::{Code, Failure};
 
+use super::interruption::{VOID, went_back};
 use super::session::Holder;
 use super::sessions::expired;
 use super::turn::{Entry, Input, TurnRecord};
@@ -82,7 +83,10 @@ impl Actor {
         let why = match self.halt() {
             Some(Halt::WaitsForVersion(_)) => return false,
             Some(halt) => Failure::new(Code::Halted, format!("{}: {halt}", self.ledger.address)),
-            None if binding.is_some() && known.is_none() => expired(),
+            None if binding.is_some() && known.is_none() => match self.ledger.sessions.get(id) {
+                Some(session) if session.binding == VOID => went_back(),
+                _ => expired(),
+            },
             None => return true,
         };
         report.refusals.extend(envelope.refusal(known.map_or(0, |session| session.ran), why));

@@ -6,6 +6,7 @@
 mod clock;
 mod delta;
 mod feed;
+mod interruption;
 mod ledger;
 mod letters;
 mod mailbox;
@@ -25,6 +26,7 @@ use bytes::Bytes;
 use decant_wire::Address;
 
 use self::clock::Clock;
+pub(crate) use self::interruption::{interruption, time_of};
 pub(crate) use self::ledger::Ledger;
 use self::mailbox::Mailbox;
 pub(crate) use self::restore::Replay;
@@ -167,9 +169,9 @@ impl Actor {
         self.ledger.letters.unacked_bytes > 0
     }
 
-    /// Whether a new owner has anything to send again.
+    /// Whether a new owner has anything to send again, or an interruption to end.
     pub(crate) fn has_unfinished_outputs(&self) -> bool {
-        self.has_unacked_letters() || !self.ledger.effects.is_empty()
+        self.has_unacked_letters() || !self.ledger.effects.is_empty() || self.ledger.is_interrupted
     }
 
     /// Sends again the letters of each stream that `wanted` picks, given its receiver and its count

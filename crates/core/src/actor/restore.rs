@@ -61,6 +61,8 @@ impl Actor {
                     self.ledger.sessions.with(id, |it, _| it.holder = holder)
                 }
                 Entry::Aged => _ = self.ledger.sessions.age_absent(),
+                Entry::Interrupted => self.ledger.interrupt(),
+                Entry::Resumed(time) => self.ledger.resume(time),
             }
             unseen.clear();
         }

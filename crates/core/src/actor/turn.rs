@@ -57,6 +57,10 @@ pub(crate) enum Entry<'a> {
     Holder(SessionId, Holder),
     /// The sessions that are away have been so for one more sweep.
     Aged,
+    /// Later entries may have been lost, though others have seen their outputs.
+    Interrupted,
+    /// The actor went on at this time, after it was interrupted.
+    Resumed(WallTime),
 }
 
 /// A turn with all its outputs, so that the ledger can be rebuilt without the game.

@@ -53,6 +53,8 @@ pub(crate) struct Chores {
     pub(crate) load: bool,
     /// Try a halted actor again.
     pub(crate) retry: bool,
+    /// Go on as an actor does whose last turns were lost.
+    pub(crate) interrupt: bool,
     pub(crate) end: bool,
     pub(crate) snapshot: bool,
     /// Only the ledger's half of a snapshot. A twin makes the other.
@@ -136,6 +138,10 @@ impl Visit {
         let slice_end = bench.worker.now() + SLICE;
         let random = fastrand::Rng::with_seed(self.seed);
         let run = &mut Run { bench, report, time, generation, random, deadline };
+        if chores.interrupt {
+            actor.interrupt(run);
+        }
+        actor.resume(run);
         if chores.end {
             actor.end(run);
         }
@@ -252,17 +258,19 @@ impl Actor {
     }
 }
 
-/// The state that an image comes to, saved. A *twin* of the actor is built for that, so the actor
-/// itself never stops.
+/// The snapshot that an image comes to. A *twin* of the actor is built for that, so the actor itself
+/// never stops.
 pub(crate) fn save_twin(
     setup: &Setup,
     worker: &mut dyn Worker,
     (snapshot, entries): &(Snapshot, Rope),
-) -> Result<Bytes, String> {
+) -> Result<Snapshot, String> {
     let bench = &mut Bench { setup, worker };
     let mut twin = Actor::restore(bench, snapshot, &entries.joined(), Replay::OwnVersion)?;
-    if let Some(halt) = twin.halt() {
-        return Err(halt.to_string());
-    }
-    twin.state.bytes(bench, &twin.ledger.address).map_err(|why| why.reason)
+    let state = match twin.halt() {
+        Some(halt) => Err(halt.to_string()),
+        None => twin.state.bytes(bench, &twin.ledger.address).map_err(|why| why.reason),
+    };
+    let state = state.map_err(|why| format!("{}: {why}", twin.address()))?;
+    Ok(Snapshot { ledger: twin.encode_ledger(), state })
 }

@@ -11,6 +11,12 @@ pub const QUARANTINE: &str = "quarantine/";
 /// `ban/SUBJECT` holds a [`Ban`](super::access::Ban), which keeps that subject off every node.
 pub const BAN: &str = "ban/";
 
+/// Holds the cluster's [`AddressKey`](crate::ids::AddressKey), once the first shard was made.
+pub const FOUNDED: &str = "founded";
+/// Holds the [`Manifest`](super::backup::Manifest) of the backup that the cluster is founded from,
+/// once the store has that backup's objects.
+pub const RESTORED: &str = "restored";
+
 /// A key and its value; `None` means that the key is absent. Values are JSON, for operators' sake.
 pub type Entry = (String, Option<String>);
 

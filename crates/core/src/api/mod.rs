@@ -10,6 +10,7 @@
 //! 4. After [`Action::Restart`] the node is dropped, and a new one starts with a new id.
 
 pub mod access;
+pub mod backup;
 pub mod client;
 pub mod config;
 pub mod directory;
@@ -41,6 +42,8 @@ pub enum Event {
     Disk(disk::DiskEvent),
     /// The object store answered.
     Object(objects::RequestId, Result<objects::ObjectReply, objects::ObjectError>),
+    /// The last [`Action::Export`] for this backup is durable, or has failed for this reason.
+    Exported(backup::CutNumber, Result<(), String>),
     /// A worker has finished a job.
     Done(work::Done),
     /// A worker never will.
@@ -73,6 +76,8 @@ pub enum Action {
     Disk(disk::DiskRequest),
     /// Use the object store. Exactly one [`Event::Object`] will carry the same id.
     Object(objects::RequestId, objects::ObjectRequest),
+    /// Store an object in a backup.
+    Export(backup::Export),
     /// Run a job on a worker.
     Work(work::Job),
     /// Use a client connection.

@@ -6,9 +6,11 @@ use decant_wire::Address;
 use serde::{Deserialize, Serialize};
 
 use super::access::Refused;
+use super::backup::{BackupOrder, BackupStatus};
 use super::config::Identity;
 use super::door::DoorId;
 use crate::ids::{AddressKey, Generation, MoveId, NodeId, Range};
+use crate::time::WallTime;
 
 /// Matches a reply with its command.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -38,6 +40,12 @@ pub enum Command {
     /// Moves one actor of this node to the node named `to`, and replies with its new [`Location`].
     /// `hold_ms` keeps it fenced for that much longer.
     Move { actor: Address, to: String, hold_ms: u64 },
+    /// Does this node's part of a backup, and replies with its [`BackupStatus`].
+    Backup(BackupOrder),
+    /// If this node recovers the `dead` one, and too much of that one's log is lost: lets its actors
+    /// go on from what is left. With `start_empty`, even those of which nothing is left. It replies
+    /// with the [`Loss`] once that is known, so repeat it.
+    Salvage { dead: NodeId, start_empty: bool },
     /// For tests: parks the next move that reaches this phase here. See [`NodeStatus::parked`].
     Park(Phase),
     /// For tests: lets a parked move go on, and parks no other.
@@ -71,6 +79,8 @@ pub enum Reply {
     Status(Box<NodeStatus>),
     Cluster(ClusterStatus),
     Locations(Vec<Location>),
+    Backup(BackupStatus),
+    Loss(Loss),
 }
 
 /// Why a [`Command`] was not carried out.
@@ -92,6 +102,8 @@ pub enum Refusal {
     NotReady,
     #[error("this node's disk has failed; mend it and restart the node")]
     DiskFailed,
+    #[error("{0}")]
+    BadBackup(String),
     #[error("hold points are for tests; set hold_points = true to use them")]
     HoldPointsOff,
 }
@@ -105,6 +117,23 @@ pub struct Location {
     pub node: String,
     /// The owner's generation.
     pub generation: Generation,
+}
+
+/// What a dead node's actors may have lost by [`Command::Salvage`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The name of the dead node.
+    pub node: String,
+    /// The ids of the actors that go on from an earlier state.
+    pub ranges: Vec<Range>,
+    /// How many actors those are. Any that were made after `since` are gone.
+    pub actors: u64,
+    /// Their turns up to this time are kept. It is unknown if nothing that is left tells a time.
+    pub since: Option<WallTime>,
+    /// Whether they go on from the object store alone.
+    pub from_store: bool,
+    /// The ids that came to the node after `since`, so that their actors can only start empty.
+    pub empty: Vec<Range>,
 }
 
 /// What a node is doing, as far as placement cares.

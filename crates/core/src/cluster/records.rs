@@ -6,13 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use super::view::View;
 use crate::api::config::Identity;
-pub(crate) use crate::api::directory::MEMBER;
 use crate::api::directory::{Entry, LIVE, Txn};
+pub(crate) use crate::api::directory::{FOUNDED, MEMBER};
 use crate::api::operator::Standing;
 use crate::ids::{DiskId, Generation, Index, NodeId, Range};
 
-/// Holds the cluster's [`AddressKey`](crate::ids::AddressKey), once the first shard was made.
-pub(crate) const FOUNDED: &str = "founded";
 /// `standing/ID` holds a [`StandingRecord`]. A node without one is active.
 pub(crate) const STANDING: &str = "standing/";
 /// `shard/FIRST` holds a [`ShardRecord`].
@@ -30,6 +28,12 @@ pub(crate) fn grave(view: &View, name: &str) -> Entry {
         Some(last) => entry(key, &last),
         None => (key, None),
     }
+}
+
+/// The key that exists if this dead node has handed a shard back that it may have run, because what
+/// was left of its log lacked the shard.
+pub(crate) fn salvaged(node: NodeId) -> String {
+    format!("salvaged/{node}")
 }
 
 /// The entry that gives `key` this value.

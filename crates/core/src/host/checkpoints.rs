@@ -8,7 +8,8 @@
 //! 5. *Note* each actor's new place in the catalog.
 //!
 //! An index is a list of the log's own records. It usually holds only what has changed since the
-//! last one, and all of the catalog once those have grown many.
+//! last one, and all of the catalog once those have grown many. It begins with a copy of its
+//! `Checkpoint` record, so that it can be used even if the log is lost.
 
 use std::time::Duration;
 
@@ -48,6 +49,8 @@ pub(super) struct Checkpoints {
 
 struct UnderWay {
     batch: Index,
+    /// Its `Checkpoint` record.
+    record: Vec<u8>,
     index: ObjectId,
     /// Whether its index stands alone.
     is_whole: bool,
@@ -153,7 +156,7 @@ impl Host {
         let index = ObjectId { written, writer: cx.me.id, checkpoint: it.number, part: 0 };
         let is_whole = has_changes && it.is_time_for_whole_index();
         let kept = it.index.iter().filter(|_| !is_whole).map(|(object, _)| *object);
-        let batch = log.cut(kept.chain(has_changes.then_some(index)).collect());
+        let (batch, record) = log.cut(kept.chain(has_changes.then_some(index)).collect());
         let (left, changes) = (std::mem::take(&mut it.dirty), std::mem::take(&mut it.changes));
         let step = match (has_changes, is_whole) {
             (false, _) => Step::Uploading(Upload::new(Vec::new()), Vec::new()),
@@ -167,7 +170,7 @@ impl Host {
             },
         };
         it.number += 1;
-        it.under_way = Some(UnderWay { batch, index, is_whole, objects: Vec::new(), step });
+        it.under_way = Some(UnderWay { batch, record, index, is_whole, objects: Vec::new(), step });
         cx.wake_now();
     }
 
@@ -195,8 +198,8 @@ impl Host {
             Step::Capturing { items, base, .. } => {
                 let (items, base) =
                     (std::mem::take(items), std::mem::replace(base, Base::Changes(Vec::new())));
-                let index = under_way.index;
-                cx.spawn(Lane::Bulk, move |_| pack(index, items, base));
+                let (index, record) = (under_way.index, std::mem::take(&mut under_way.record));
+                cx.spawn(Lane::Bulk, move |_| pack(index, record, items, base));
                 under_way.step = Step::Packing;
             }
             Step::Packing => return false,
@@ -239,10 +242,9 @@ impl Host {
     }
 }
 
-fn pack(index: ObjectId, mut items: Vec<Item>, base: Base) -> Packed {
-    let mut records = Vec::new();
+fn pack(index: ObjectId, mut records: Vec<u8>, mut items: Vec<Item>, base: Base) -> Packed {
     match base {
-        Base::Changes(changes) => records = changes,
+        Base::Changes(changes) => records.extend(changes),
         Base::Whole(catalog) => {
             let stored = catalog.within(Range::ALL).map(|(id, place)| Record::Stored(id, place));
             stored.for_each(|record| encode_into(&mut records, &record));

@@ -137,6 +137,13 @@ impl Host {
         queue.unwrap_or_default().redirect(cx);
     }
 
+    /// Tells the actors of a shard that is handed back that the target may have run turns of theirs.
+    pub(crate) fn interrupt(&mut self, range: Range) {
+        for id in self.slots.ids(range).collect::<Vec<_>>() {
+            self.slots.get_mut(id).expect("it was just listed").chores.interrupt = true;
+        }
+    }
+
     /// Goes on with a shard whose move was undone, under `record`.
     pub(crate) fn reopen(&mut self, cx: &mut Context, log: &mut Log, record: ShardRecord) {
         if let Some(shard) = self.shards.of(record.range.first) {
@@ -147,7 +154,8 @@ impl Host {
 
     /// Forgets a shard that is safe elsewhere.
     pub(crate) fn let_go(&mut self, cx: &mut Context, log: &mut Log, range: Range) {
-        if self.shards.0.remove(&range.first).is_some() {
+        if let Some(shard) = self.shards.0.remove(&range.first) {
+            self.departed.insert(range, shard.record.generation);
             cx.counters.actors_moved += self.count_in(range);
             self.clear(cx, log, range);
         }

@@ -7,6 +7,7 @@
 
 mod agenda;
 mod arriving;
+mod backup;
 mod checkpoints;
 mod garbage;
 mod leaving;
@@ -40,16 +41,19 @@ use crate::api::game::Game;
 use crate::cluster::records::ShardRecord;
 use crate::context::{Budget, Context};
 use crate::encoding::Rope;
-use crate::ids::{ActorId, Index, Range};
+use crate::ids::{ActorId, Generation, Index, Range};
 use crate::log::{Log, Payload, Piece, Record};
 use crate::mail::{Envelope, Mail, Outgoing};
 use crate::peer::Traffic;
+use crate::range_map::RangeMap;
 use crate::snapshots::{Catalog, Fetcher, Image, References};
 
 pub(crate) struct Host {
     setup: Arc<Setup>,
     shards: Shards,
     arriving: Arriving,
+    /// The last generation at which it had each range that it has let go.
+    departed: RangeMap<Generation>,
     slots: Slots,
     catalog: Catalog,
     /// How many actors have both a slot and a row of the catalog.
@@ -124,6 +128,7 @@ impl Host {
             setup: Arc::new(setup),
             shards: Shards::default(),
             arriving: Arriving::default(),
+            departed: RangeMap::default(),
             slots: Slots::default(),
             catalog: Catalog::default(),
             awake_in_catalog: 0,

@@ -132,7 +132,7 @@ impl Host {
         self.agenda.wake_sleeper(id, cx.after(due.since(cx.now.wall).saturating_sub(WAKE_EARLY)));
     }
 
-    pub(super) fn log_place(&mut self, log: &mut Log, id: ActorId, place: Place) {
+    pub(crate) fn log_place(&mut self, log: &mut Log, id: ActorId, place: Place) {
         self.checkpoints.log_change(log, &Record::Stored(id, place.clone()));
         self.catalog.insert(id, place);
     }

@@ -251,7 +251,7 @@ impl Host {
                 actor: id,
                 ledger,
                 covered,
-                state: save_twin(&setup, worker, &image),
+                state: save_twin(&setup, worker, &image).map(|it| it.state),
             }));
         } else if let Some(actor) = slot.actor.as_ref().filter(|it| it.halt().is_none())
             && !matches!(slot.twin, Twin::Saving(_))

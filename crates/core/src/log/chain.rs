@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::backfill::Backfill;
 use super::choice::{self, Choice, Score, Shunned};
 use super::replication::Leader;
-use super::{Log, Page, ProxyMessage};
+use super::{Log, Page, ProxyMessage, Source};
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{Notice, Standing};
 use crate::cluster::records::{LogStart, MemberRecord, ReplicaRecord, SegmentRecord};
@@ -77,6 +77,16 @@ impl Chain {
     pub(crate) fn trimmable_from(&self, log: &Log) -> Option<Index> {
         let wanted = self.record.segments.len() > 1 && self.pending.is_none();
         log.segment.as_ref().filter(|_| wanted).map(|segment| segment.first)
+    }
+
+    /// Where to begin, and whom to ask, in order to read all that the log has committed.
+    pub(crate) fn committed_copies(&self, log: &Log) -> (LogStart, Vec<Source>) {
+        let (writer, end) = (self.record.identity.id, log.committed());
+        let copies = self.record.segments.iter().flat_map(|listed| {
+            let segment = SegmentId { writer, number: listed.number };
+            listed.replicas.iter().map(move |it| Source { replica: it.id, segment, end })
+        });
+        (self.record.log_start.max(LogStart::checkpoint(log.checkpoint())), copies.collect())
     }
 
     /// Drops the segments that are no longer needed. `frees_objects` says whether starting at a

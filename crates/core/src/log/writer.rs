@@ -146,11 +146,13 @@ impl Log {
         self.is_open() && self.open.is_empty()
     }
 
-    /// Begins the next batch with a checkpoint, whose `index` is yet to be uploaded.
-    pub(crate) fn cut(&mut self, index: Vec<ObjectId>) -> Index {
+    /// Begins the next batch with a checkpoint, whose `index` is yet to be uploaded. Returns that
+    /// batch, and the record.
+    pub(crate) fn cut(&mut self, index: Vec<ObjectId>) -> (Index, Vec<u8>) {
         assert!(self.can_cut(), "a checkpoint must begin its batch");
         self.bytes_before_cut = self.bytes;
-        self.append(&Record::Checkpoint { index, holds: self.holds.iter().collect() })
+        let batch = self.append(&Record::Checkpoint { index, holds: self.holds.iter().collect() });
+        (batch, self.open.clone())
     }
 
     /// Notes that the last cut is committed, and that the object store has all that it names.

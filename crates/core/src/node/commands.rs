@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::{Node, status};
 use crate::api::Action;
+use crate::api::backup::BackupOrder;
 use crate::api::operator::{Command, Refusal, Reply, Ticket};
 use crate::placement::Drain;
 
@@ -27,6 +28,16 @@ impl Node {
             Command::Where(actors) => return Ok(Some(cx.locate(actors))),
             Command::AcceptReplay(version) => self.host.accept_replay(version),
             Command::SaveAll => self.host.save_all(),
+            Command::Backup(order) => {
+                if let BackupOrder::Cut(number) = order {
+                    self.backup.cut(cx, (&self.log, &self.chain, &self.host), number);
+                }
+                return Ok(Some(Reply::Backup(self.backup.obey(cx, order))));
+            }
+            Command::Salvage { dead, start_empty } => {
+                let loss = self.recovery.salvage(cx, dead, start_empty);
+                return Ok(Some(loss.map_or(Reply::Done, Reply::Loss)));
+            }
             Command::Drain if cx.cordoned => {}
             Command::Drain => {
                 if let Some(refusal) = Drain::refusal(cx, self.host.awake_count()) {

@@ -1,11 +1,14 @@
-//! Joining the cluster, and founding it if there is none.
+//! Joining the cluster, and founding it if there is none: empty, or from a backup.
 
-use crate::api::directory::Txn;
+use crate::api::backup::Manifest;
+use crate::api::directory::{RESTORED, Txn};
+use crate::api::operator::Notice;
+use crate::backup::Restore;
 use crate::cluster::records::{self, MemberRecord, ShardRecord};
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::host::{Host, Queue};
-use crate::ids::{Generation, Index, Range};
+use crate::ids::{AddressKey, Generation, Index, Range};
 use crate::log::{Log, Record};
 
 #[derive(Debug)]
@@ -15,11 +18,50 @@ pub(crate) enum Membership {
     Joining(Write),
     /// A member of a cluster that has no shards yet.
     Waiting,
+    Restoring(Box<Restore>, Origin),
+    /// The backup can't be read, for this reason.
+    Unrestorable(String),
     /// The log must hold the first shard before the directory may say so.
-    Logging(Index),
-    Founding(Write),
+    Logging(Index, Origin),
+    Founding(Write, Origin),
     Founded,
     Joined,
+}
+
+/// What a cluster begins with.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Origin {
+    key: AddressKey,
+    generation: Generation,
+    is_backup: bool,
+}
+
+impl Origin {
+    fn empty(cx: &Context) -> Self {
+        Self { key: cx.config.fresh_address_key, generation: Generation(1), is_backup: false }
+    }
+
+    /// The old cluster may have run on after the backup, and so may another restore of it. None has
+    /// added a generation in every microsecond, so the time is above all of theirs.
+    fn restored(cx: &Context, backup: &Manifest) -> Self {
+        let generation =
+            Generation(cx.now.wall.max(backup.time).0).max(backup.generation.recovered());
+        Self { key: backup.address_key, generation, is_backup: true }
+    }
+
+    fn shard(self, cx: &Context) -> ShardRecord {
+        ShardRecord {
+            range: Range::ALL,
+            owner: cx.me.id,
+            generation: self.generation,
+            source: None,
+        }
+    }
+
+    fn log(self, log: &mut Log) -> Membership {
+        let hold = Record::Hold { range: Range::ALL, generation: self.generation };
+        Membership::Logging(log.append(&hold), self)
+    }
 }
 
 impl Membership {
@@ -28,16 +70,15 @@ impl Membership {
     }
 
     pub(crate) fn is_founding(&self) -> bool {
-        matches!(self, Self::Logging(_) | Self::Founding(_))
+        matches!(self, Self::Restoring(..) | Self::Logging(..) | Self::Founding(..))
+    }
+
+    pub(crate) fn problem(&self) -> Option<String> {
+        let Self::Unrestorable(why) = self else { return None };
+        Some(format!("the backup can't be restored: {why}"))
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context, log: &mut Log, host: &mut Host) {
-        let first_shard = ShardRecord {
-            range: Range::ALL,
-            owner: cx.me.id,
-            generation: Generation(1),
-            source: None,
-        };
         *self = match *self {
             Self::Outside if cx.view.snapshots > 0 => Self::Joining(join(cx)),
             Self::Joining(write) => match cx.writes.verdict(write) {
@@ -51,25 +92,45 @@ impl Membership {
             Self::Waiting if cx.view.is_founded() => Self::Joined,
             // A node whose disk has failed is draining, and may be closing its log already.
             Self::Waiting if is_founder(cx) && log.is_open() && !cx.cordoned => {
-                let hold = Record::Hold { range: Range::ALL, generation: first_shard.generation };
-                Self::Logging(log.append(&hold))
-            }
-            Self::Logging(index) if log.committed() >= index => {
-                let founded = records::entry(records::FOUNDED.into(), &cx.config.fresh_address_key);
-                let expect = vec![(records::FOUNDED.into(), None)];
-                Self::Founding(cx.submit(Txn { expect, write: vec![founded, first_shard.entry()] }))
-            }
-            Self::Founding(write) => {
-                match cx.writes.verdict(write) {
-                    None => return,
-                    Some(Verdict::Won) => {
-                        host.change_setup(|setup| setup.key = cx.config.fresh_address_key);
-                        host.open(cx, log, (first_shard, log.committed()), Queue::default());
+                match cx.view.value::<Manifest>(RESTORED) {
+                    Some(it) => {
+                        Self::Restoring(Box::new(Restore::new(&it)), Origin::restored(cx, &it))
                     }
-                    Some(Verdict::Lost(_)) => _ = log.append(&Record::Clear(Range::ALL)),
+                    None => Origin::empty(cx).log(log),
                 }
-                Self::Founded
             }
+            Self::Restoring(ref mut restore, origin) => match restore.advance(cx, log, host) {
+                Ok(false) => return,
+                Ok(true) => origin.log(log),
+                // Another node was quicker, and the indexes have been collected since.
+                Err(_) if cx.view.is_founded() => {
+                    host.turn_away(cx, log, Range::ALL);
+                    Self::Waiting
+                }
+                Err(why) => {
+                    cx.notice(Notice::Warning(format!("the backup can't be restored: {why}")));
+                    Self::Unrestorable(why)
+                }
+            },
+            Self::Logging(index, origin) if log.committed() >= index => {
+                let founded = records::entry(records::FOUNDED.into(), &origin.key);
+                let mut expect = vec![(records::FOUNDED.into(), None)];
+                expect.extend((!origin.is_backup).then(|| (RESTORED.into(), None)));
+                let write = vec![founded, origin.shard(cx).entry()];
+                Self::Founding(cx.submit(Txn { expect, write }), origin)
+            }
+            Self::Founding(write, origin) => match cx.writes.verdict(write) {
+                None => return,
+                Some(Verdict::Won) => {
+                    host.change_setup(|setup| setup.key = origin.key);
+                    host.open(cx, log, (origin.shard(cx), log.committed()), Queue::default());
+                    Self::Founded
+                }
+                Some(Verdict::Lost(_)) => {
+                    host.turn_away(cx, log, Range::ALL);
+                    Self::Waiting
+                }
+            },
             // Until its view has the key of the hash, it can't tell where an address belongs.
             Self::Founded if cx.view.is_founded() => Self::Joined,
             _ => return,

@@ -16,6 +16,7 @@ use crate::api::disk::{DiskEvent, Inventory};
 use crate::api::game::{Game, MAX_BODY_BYTES};
 use crate::api::operator::Notice;
 use crate::api::{Action, Event};
+use crate::backup::Backup;
 use crate::cluster::view::Changes;
 use crate::context::{Budget, Context, TICK};
 use crate::doors::{Doors, Drains};
@@ -60,6 +61,7 @@ pub struct Node {
     /// How many updates the view had at the last tick that planned, and when that was.
     planned: (u64, Instant),
     collector: Collector,
+    backup: Backup,
     quarantines: Quarantines,
     disk_failure: Option<String>,
     /// When it last took a client.
@@ -94,6 +96,7 @@ impl Node {
             replan: false,
             planned: (0, now.instant),
             collector: Collector::default(),
+            backup: Backup::default(),
             quarantines: Quarantines::default(),
             disk_failure: None,
             last_login: Instant::default(),
@@ -110,6 +113,7 @@ impl Node {
             Event::Peer { from, .. } | Event::LinkUp(from) if cx.view.is_dead(from) => {}
             Event::Peer { from, message } => {
                 self.liveness.hear(from);
+                self.backup.cut(cx, (&self.log, &self.chain, &self.host), message.1);
                 self.handle_traffic(from, message.0);
             }
             Event::LinkUp(node) => {
@@ -120,8 +124,14 @@ impl Node {
             Event::Directory(event) => self.handle_directory(event),
             Event::Disk(event) => self.handle_disk(event),
             Event::Object(id, reply) => cx.store.handle(id, reply, now.instant),
-            Event::Done(done) => self.host.handle_done(cx, &mut self.log, done),
+            Event::Exported(number, result) => self.backup.take_exported(cx, number, result),
+            Event::Done(done) => {
+                if let Some(done) = self.backup.take_done(cx, done) {
+                    self.host.handle_done(cx, &mut self.log, done);
+                }
+            }
             Event::Hung(hung) => {
+                self.backup.take_hung(cx, hung.id);
                 self.host.handle_hung(cx, &hung);
                 self.quarantines.declare(cx, hung);
                 self.host.change_setup(|setup| setup.quarantined = self.quarantines.all(cx));
@@ -198,6 +208,8 @@ impl Node {
         self.replica.tick(cx);
         self.collector.tick(cx);
         self.proxy.tick(cx);
+        self.backup.tick(cx);
+        self.host.keep_objects(self.backup.needs_objects());
         self.host.tick(cx, &mut self.log);
         self.gateway.tick(cx);
         self.handoffs.tick(cx);
@@ -242,7 +254,10 @@ impl Node {
     fn advance_upkeep(&mut self, budget: Budget) {
         let Self { cx, log, host, .. } = self;
         host.advance_upkeep(cx, log, budget);
-        self.chain.trim(cx, log, |start| host.frees_objects_at(start));
+        self.backup.advance(cx, host, budget);
+        if !self.backup.needs_log() {
+            self.chain.trim(cx, log, |start| host.frees_objects_at(start));
+        }
     }
 
     /// Handles what the node sent to itself, and resends along the routes that have changed.
@@ -290,6 +305,7 @@ impl Node {
                 self.recovery.take_seal_response(cx, from, writer, response)
             }
             Traffic::Page(page) if page.segment.writer == cx.me.id => {
+                self.backup.take_page(from, &page);
                 self.chain.take_page(from, page)
             }
             Traffic::Page(page) => self.recovery.take_page(from, page),
@@ -405,6 +421,7 @@ impl Node {
             || !self.placement.is_idle()
             || self.doors.must_move(&self.cx)
             || self.membership.is_founding()
+            || self.backup.needs_log()
             || self.cx.view.names(self.cx.me.id)
     }
 

@@ -103,6 +103,7 @@ impl Node {
     fn problems(&self) -> Vec<String> {
         let halted = self.stopped_actors().into_iter().chain(self.store_problems());
         let mut problems: Vec<_> = self.recovery.problems().chain(halted).collect();
+        problems.extend(self.membership.problem());
         problems.extend(self.quarantined());
         problems.extend(self.disk_failure.clone().into_iter().chain(self.doors.problems(&self.cx)));
         if self.membership.is_joined() && self.log.is_open() && self.log.is_stuck(&self.cx) {

@@ -7,32 +7,38 @@
 //! 2. `state`: reads the longest copy from its last checkpoint on.
 //! 3. `reassign`: hands each shard to a live node, by the ordinary handoff.
 //!
+//! If too many copies are lost it stops at the first stage, until an operator lets it `salvage` what
+//! is left.
+//!
 //! Last, it removes the node's record, which frees the copies. A coordinator keeps nothing durable
 //! and decides nothing alone: if it dies the next begins afresh, and two at once only waste work.
 
 mod reassign;
+mod salvage;
 mod seal;
 mod state;
 
 use std::collections::BTreeMap;
 
-use self::reassign::Reassignments;
+use self::reassign::{LACKS_A_SHARD, Reassignments};
+use self::salvage::Salvage;
 use self::seal::Sealing;
-use self::state::Reading;
+pub(crate) use self::state::{Reading, RecoveredState, check_index};
 use crate::api::Action;
 use crate::api::directory::Txn;
-use crate::api::operator::{Notice, Standing};
+use crate::api::operator::{Loss, Notice, Standing};
 use crate::cluster::records::{self, MemberRecord};
 use crate::cluster::view::Member;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::{Budget, Context};
 use crate::handoff::ToSource;
-use crate::ids::{MoveId, NodeId};
+use crate::ids::{MoveId, NodeId, Range};
 use crate::log::{Page, SealResponse};
 
 enum Stage {
     Sealing(Sealing),
     Reading(Box<Reading>),
+    Salvaging(Box<Salvage>),
     Reassigning(Box<Reassignments>),
     /// No shard names the node. The watch may have lost events, so a snapshot has to confirm it.
     Confirming {
@@ -46,11 +52,22 @@ struct Case {
     stage: Stage,
     /// What keeps it from going on.
     problem: Option<String>,
+    consent: Option<Consent>,
+    loss: Option<Loss>,
+}
+
+/// What an operator has accepted.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Consent {
+    LostTurns,
+    LostActors,
 }
 
 #[derive(Default)]
 pub(crate) struct Recovery {
     cases: BTreeMap<NodeId, Case>,
+    /// Those of the cases that have ended, for an operator who is yet to hear of them.
+    losses: BTreeMap<NodeId, Loss>,
 }
 
 impl Recovery {
@@ -64,11 +81,15 @@ impl Recovery {
             let goes_on = cx.view.member(node).is_some() && (begun || mine.contains(&case.dead));
             if !goes_on {
                 case.stop(cx);
+                self.losses.extend(case.loss.take().map(|loss| (node, loss)));
             }
             goes_on
         });
         for dead in mine {
-            let open = |dead| Case { dead, stage: Stage::Sealing(Sealing::new(cx)), problem: None };
+            let open = |dead| {
+                let stage = Stage::Sealing(Sealing::new(cx));
+                Case { dead, stage, problem: None, consent: None, loss: None }
+            };
             self.cases.entry(dead.identity.id).or_insert_with(|| open(dead));
         }
         self.cases.values_mut().for_each(|case| case.tick(cx));
@@ -81,19 +102,39 @@ impl Recovery {
         writer: NodeId,
         response: SealResponse,
     ) {
-        let Some(Case { dead, stage, .. }) = self.cases.get_mut(&writer) else { return };
+        let Some(Case { dead, stage, consent, .. }) = self.cases.get_mut(&writer) else { return };
         let Stage::Sealing(sealing) = stage else { return };
         sealing.hear(cx, replica, response);
-        if let Ok(sources) = sealing.verdict(dead) {
+        if let (Ok(sources), None) = (sealing.verdict(dead), consent) {
             *stage = Stage::Reading(Box::new(Reading::new(cx, sealing.start(dead), sources)));
         }
     }
 
     pub(crate) fn take_page(&mut self, replica: NodeId, page: Page) {
         let stage = self.cases.get_mut(&page.segment.writer).map(|case| &mut case.stage);
-        if let Some(Stage::Reading(reading)) = stage {
+        if let Some(reading) = stage.and_then(Stage::reading) {
             reading.log.take_page(replica, page);
         }
+    }
+
+    /// Lets a recovery that is stuck on its log go on with what is left. Returns what that loses, once
+    /// it is known.
+    pub(crate) fn salvage(
+        &mut self,
+        cx: &mut Context,
+        dead: NodeId,
+        start_empty: bool,
+    ) -> Option<Loss> {
+        let Some(case) = self.cases.get_mut(&dead) else { return self.losses.get(&dead).cloned() };
+        let consent = Some(if start_empty { Consent::LostActors } else { Consent::LostTurns });
+        if case.lacks_copies() && consent > case.consent {
+            if !matches!(case.stage, Stage::Sealing(_)) {
+                case.stop(cx);
+                case.stage = Stage::Sealing(Sealing::new(cx));
+            }
+            (case.consent, case.loss) = (consent, None);
+        }
+        case.loss.clone()
     }
 
     pub(crate) fn handle_at_source(&mut self, cx: &mut Context, id: MoveId, message: &ToSource) {
@@ -111,12 +152,37 @@ impl Recovery {
     pub(crate) fn problems(&self) -> impl Iterator<Item = String> {
         self.cases.values().filter_map(|case| {
             let (name, problem) = (&case.dead.identity.name, case.problem.as_ref()?);
-            Some(format!("the actors of the dead node {name} are stopped: {problem}"))
+            let way_out = match case.consent {
+                _ if !case.lacks_copies() => String::new(),
+                None => format!(
+                    ". If that can't be done, `decant salvage {name}` lets them go on without their last turns"
+                ),
+                Some(_) => format!(". Or give those actors up: `decant salvage {name} --start-empty`"),
+            };
+            Some(format!("the actors of the dead node {name} are stopped: {problem}{way_out}"))
         })
     }
 }
 
+impl Stage {
+    fn reading(&mut self) -> Option<&mut Reading> {
+        match self {
+            Self::Reading(reading) => Some(reading),
+            Self::Salvaging(salvage) => salvage.reading(),
+            _ => None,
+        }
+    }
+}
+
 impl Case {
+    /// Whether it is stuck for want of part of the log, or of an index.
+    fn lacks_copies(&self) -> bool {
+        match self.stage {
+            Stage::Sealing(_) => self.problem.is_some(),
+            _ => self.problem.as_deref() == Some(LACKS_A_SHARD),
+        }
+    }
+
     fn tick(&mut self, cx: &mut Context) {
         let named = cx.view.names(self.dead.identity.id);
         match &mut self.stage {
@@ -132,6 +198,17 @@ impl Case {
             Stage::Sealing(sealing) => {
                 let problem = sealing.ask(cx, &self.dead);
                 self.problem = problem.or(self.problem.take());
+                if self.consent.is_some() && sealing.is_overdue(cx) {
+                    let log =
+                        Reading::new(cx, sealing.start(&self.dead), sealing.copies(&self.dead));
+                    let salvage = Salvage::new(self.dead.identity.id, log);
+                    (self.stage, self.problem) = (Stage::Salvaging(Box::new(salvage)), None);
+                }
+            }
+            Stage::Salvaging(salvage) => {
+                salvage.reading().into_iter().for_each(|reading| reading.log.tick(cx));
+                let trouble = cx.store.trouble(cx.now.instant);
+                self.problem = trouble.map(|_| "its recovery waits for the object store".into());
             }
             Stage::Reading(reading) => {
                 reading.log.tick(cx);
@@ -148,23 +225,19 @@ impl Case {
         match &mut self.stage {
             Stage::Reading(reading) => match reading.advance(cx, budget) {
                 Ok(None) => {}
-                Ok(Some(state)) => {
-                    let (name, actors) = (&self.dead.identity.name, state.actor_count());
-                    cx.notice(Notice::Info(format!(
-                        "recovering {actors} actors of the dead node {name}"
-                    )));
-                    self.stage = Stage::Reassigning(Box::new(Reassignments::new(
-                        &self.dead.identity,
-                        state,
-                    )));
-                    cx.wake_now();
-                }
+                Ok(Some(state)) => self.reassign(cx, state),
                 Err(problem) => {
                     reading.stop(cx);
                     self.problem = Some(problem);
                     self.stage = Stage::Sealing(Sealing::after_a_pause(cx));
                 }
             },
+            Stage::Salvaging(salvage) => {
+                if let Some(mut state) = salvage.advance(cx, budget) {
+                    self.loss = Some(self.accept_loss(cx, &mut state));
+                    self.reassign(cx, state);
+                }
+            }
             Stage::Reassigning(reassignments) => reassignments.advance(cx, budget),
             Stage::Confirming { snapshots }
                 if cx.view.snapshots > *snapshots
@@ -186,8 +259,37 @@ impl Case {
         }
     }
 
+    fn reassign(&mut self, cx: &mut Context, state: RecoveredState) {
+        let (name, actors) = (&self.dead.identity.name, state.count_in(Range::ALL));
+        cx.notice(Notice::Info(format!("recovering {actors} actors of the dead node {name}")));
+        self.stage = Stage::Reassigning(Box::new(Reassignments::new(&self.dead.identity, state)));
+        cx.wake_now();
+    }
+
+    fn accept_loss(&self, cx: &mut Context, state: &mut RecoveredState) -> Loss {
+        let (mut ranges, mut empty) = (Vec::new(), Vec::new());
+        for shard in cx.view.shards().filter(|shard| shard.owner == self.dead.identity.id) {
+            // The source of a move that never settled still has the shard.
+            if state.holds(shard) || shard.source.is_some() {
+                ranges.push(shard.range);
+                continue;
+            }
+            empty.push(shard.range);
+            if self.consent == Some(Consent::LostActors) {
+                state.hold(shard);
+            }
+        }
+        state.is_salvaged = true;
+        let actors = ranges.iter().map(|range| state.count_in(*range) as u64).sum();
+        let (node, since) = (self.dead.identity.name.clone(), state.time());
+        let loss = Loss { node, ranges, actors, since, from_store: state.is_from_store, empty };
+        cx.notice(Notice::Warning(format!("an operator has accepted a loss: {loss:?}")));
+        loss
+    }
+
     fn stop(&mut self, cx: &mut Context) {
         match &mut self.stage {
+            Stage::Salvaging(salvage) => salvage.stop(cx),
             Stage::Burying(write) => cx.writes.abandon(*write),
             Stage::Reading(reading) => reading.stop(cx),
             Stage::Reassigning(reassignments) => reassignments.stop(cx),

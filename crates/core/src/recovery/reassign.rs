@@ -20,6 +20,9 @@ const AT_ONCE: usize = 32;
 /// How long a shard that was opened is left alone, for the view to show that.
 const VIEW_LAG: Duration = Duration::from_secs(1);
 
+pub(super) const LACKS_A_SHARD: &str =
+    "what is left of its log lacks a shard that the directory says it owns; bring back its disks";
+
 /// What is under way for one of the dead node's shards.
 enum Reassignment {
     /// The record is being split, or handed back to its source.
@@ -138,10 +141,13 @@ impl Reassignments {
         shard: ShardRecord,
     ) -> Result<Option<Reassignment>, String> {
         if !self.state.holds(&shard) {
-            // It died between its claim and its log, so nothing that it ran was seen.
-            let lacking = "its log lacks a shard that the directory says it owns; more than one of its disks went back in time";
-            let back = shard.handed_back().ok_or(lacking)?;
-            return Ok(Some(Reassignment::Writing(cx.submit(records::swap(&[shard], &[back])))));
+            // It died between its claim and its log, so nothing that it ran was seen. Or else that
+            // part of its log is lost, which the source must know.
+            let back = shard.handed_back().ok_or(LACKS_A_SHARD)?;
+            let mut txn = records::swap(&[shard], &[back]);
+            let warning = records::entry(records::salvaged(self.dead), &true);
+            txn.write.extend(self.state.is_salvaged.then_some(warning));
+            return Ok(Some(Reassignment::Writing(cx.submit(txn))));
         }
         let parts = shard.split(shard.range.parts(targets::grain(&cx.view)));
         if parts.len() > 1 && shard.source.is_none() {

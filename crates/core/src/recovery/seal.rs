@@ -42,7 +42,11 @@ impl Sealing {
         for node in nodes {
             cx.send(node, Traffic::ToReplica(ToReplica::Seal(dead.identity.id)));
         }
-        self.verdict(dead).err().filter(|_| cx.is_past(self.begins + PATIENCE))
+        self.verdict(dead).err().filter(|_| self.is_overdue(cx))
+    }
+
+    pub(super) fn is_overdue(&self, cx: &Context) -> bool {
+        cx.is_past(self.begins + PATIENCE)
     }
 
     pub(super) fn hear(&mut self, cx: &Context, replica: NodeId, response: SealResponse) {
@@ -57,9 +61,14 @@ impl Sealing {
 
     /// The copies to read, if between them they must have every committed batch.
     pub(super) fn verdict(&self, dead: &MemberRecord) -> Result<Vec<Source>, String> {
+        dead.segments.iter().try_for_each(|segment| self.judge(segment))?;
+        Ok(self.copies(dead))
+    }
+
+    /// The copies of the replicas that have responded.
+    pub(super) fn copies(&self, dead: &MemberRecord) -> Vec<Source> {
         let mut copies = Vec::new();
         for segment in &dead.segments {
-            self.judge(segment)?;
             let id = SegmentId { writer: dead.identity.id, number: segment.number };
             for (replica, response) in
                 segment.replicas.iter().filter_map(|it| self.heard.get(&it.name))
@@ -68,7 +77,7 @@ impl Sealing {
                 copies.extend(end.map(|&end| Source { replica: *replica, segment: id, end }));
             }
         }
-        Ok(copies)
+        copies
     }
 
     /// A committed batch is on a majority of the disks, so some replicas may lack it, and no more

@@ -7,33 +7,38 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::{Buf, Bytes};
 
+use crate::actor::{interruption, time_of};
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::cluster::records::{LogStart, ShardRecord};
 use crate::context::{Budget, Context};
 use crate::encoding::take;
-use crate::ids::{ActorId, Generation, Range};
+use crate::ids::{ActorId, Generation, Index, Range};
 use crate::log::{Assembly, INDEX_SEAL, Payload, Piece, Reader, Record, Source};
 use crate::range_map::RangeMap;
-use crate::snapshots::{Catalog, Image, ObjectId, Parcel, unseal};
+use crate::snapshots::{Catalog, Image, ObjectId, Parcel, Wake, unseal};
+use crate::time::WallTime;
 
 /// How many records are read between two looks at the clock.
 const RECORDS_PER_LOOK: usize = 256;
 
 /// What a log comes to.
 #[derive(Default)]
-pub(super) struct RecoveredState {
+pub(crate) struct RecoveredState {
     catalog: Catalog,
     /// The actors that the store lacks something of.
     images: BTreeMap<ActorId, Image>,
     holds: RangeMap<Generation>,
     assembly: Assembly,
+    /// The newest index that the log names, and its last entries. They tell how far it goes.
+    pub(super) last_index: Option<ObjectId>,
+    last_entries: Bytes,
+    /// Whether it comes from an index alone.
+    pub(super) is_from_store: bool,
+    /// Whether turns may be missing that others have seen.
+    pub(super) is_salvaged: bool,
 }
 
 impl RecoveredState {
-    pub(super) fn actor_count(&self) -> usize {
-        self.catalog.len() + self.images.keys().filter(|id| !self.catalog.contains(**id)).count()
-    }
-
     /// Whether the log has the shard. If the claim never settled, a hold from an earlier stay of
     /// the same range doesn't count.
     pub(super) fn holds(&self, shard: &ShardRecord) -> bool {
@@ -44,7 +49,36 @@ impl RecoveredState {
         held.map(|(range, _)| width(range)).reduce(u128::wrapping_add) == Some(width(shard.range))
     }
 
-    pub(super) fn first_in(&mut self, range: Range) -> Option<Parcel> {
+    /// Counts the shard as held, with whatever the log has of it.
+    pub(super) fn hold(&mut self, shard: &ShardRecord) {
+        self.holds.insert(shard.range, shard.generation);
+    }
+
+    pub(super) fn count_in(&self, range: Range) -> usize {
+        let new = self.images.range(range.ids()).filter(|(id, _)| !self.catalog.contains(**id));
+        self.catalog.count(range) + new.count()
+    }
+
+    pub(super) fn objects(&self) -> impl Iterator<Item = ObjectId> {
+        self.catalog.objects().map(|(object, _)| object)
+    }
+
+    /// A time up to which it has every turn.
+    pub(super) fn time(&self) -> Option<WallTime> {
+        let cut = self.last_index.map(|index| WallTime(u64::from(index.written) * 1_000_000));
+        cut.max(time_of(&self.last_entries))
+    }
+
+    pub(crate) fn first_in(&mut self, range: Range) -> Option<Parcel> {
+        let mut parcel = self.first_as_logged(range)?;
+        // One that sleeps has no session and no stream of its own, so none of its numbers is in use.
+        if self.is_salvaged && parcel.place.as_ref().is_none_or(|it| it.wake == Wake::Now) {
+            parcel.entries.push(interruption());
+        }
+        Some(parcel)
+    }
+
+    fn first_as_logged(&mut self, range: Range) -> Option<Parcel> {
         let stored = self.catalog.within(range).next();
         let is_first = |id: &ActorId| stored.as_ref().is_none_or(|(other, _)| id <= other);
         match self.images.range_mut(range.ids()).next().filter(|(id, _)| is_first(id)) {
@@ -67,7 +101,7 @@ impl RecoveredState {
                 self.holds.remove(range);
             }
             // It may never have been uploaded, and the records before it say the same.
-            Record::Checkpoint { .. } => {}
+            Record::Checkpoint { index, .. } => self.last_index = index.last().copied(),
         }
         Ok(())
     }
@@ -83,6 +117,7 @@ impl RecoveredState {
             self.images.insert(actor, Image::at(place));
         }
         self.images.get_mut(&actor).into_iter().for_each(|image| image.append(&bytes));
+        self.last_entries = bytes;
         Ok(())
     }
 
@@ -95,23 +130,40 @@ impl RecoveredState {
 /// Records that are yet to be applied.
 enum Unapplied {
     Index(ObjectId, RequestId),
+    /// An index that stands in for the log, and whose first record names the others.
+    Checkpoint(ObjectId, RequestId),
     Records(Bytes),
     Holds(Vec<(Range, Generation)>),
 }
 
 /// Applies the index of the first checkpoint, and then the log's batches.
-pub(super) struct Reading {
-    pub(super) log: Reader,
+pub(crate) struct Reading {
+    pub(crate) log: Reader,
     expects_checkpoint: bool,
     queue: VecDeque<Unapplied>,
     state: RecoveredState,
 }
 
 impl Reading {
-    pub(super) fn new(cx: &Context, start: LogStart, sources: Vec<Source>) -> Self {
+    pub(crate) fn new(cx: &Context, start: LogStart, sources: Vec<Source>) -> Self {
         let log = Reader::new(cx, start.batch, sources);
         let (queue, state) = Default::default();
         Self { log, expects_checkpoint: start.is_checkpoint, queue, state }
+    }
+
+    /// Reads the checkpoint that this is the last index of, and no log.
+    pub(super) fn of_index(cx: &mut Context, index: ObjectId) -> Self {
+        let mut reading = Self::new(cx, LogStart::checkpoint(Index(0)), Vec::new());
+        let get = cx.request(ObjectRequest::Get { key: index.key(), range: None });
+        reading.queue.push_back(Unapplied::Checkpoint(index, get));
+        reading.state.is_from_store = true;
+        reading
+    }
+
+    /// After a failure, what the batches before it came to. Part of an index is worth nothing.
+    pub(super) fn give_up(&mut self, cx: &mut Context) -> RecoveredState {
+        self.stop(cx);
+        if self.queue.is_empty() { std::mem::take(&mut self.state) } else { Default::default() }
     }
 
     pub(super) fn waits_for_store(&self) -> bool {
@@ -119,7 +171,7 @@ impl Reading {
     }
 
     /// Returns the state once the log is read.
-    pub(super) fn advance(
+    pub(crate) fn advance(
         &mut self,
         cx: &mut Context,
         budget: Budget,
@@ -131,7 +183,14 @@ impl Reading {
                         self.queue.push_front(Unapplied::Index(object, get));
                         return Ok(None);
                     };
-                    self.queue.push_front(Unapplied::Records(check_index(object, reply)?));
+                    self.queue.push_front(Unapplied::Records(check_index(&object.key(), reply)?));
+                }
+                Some(Unapplied::Checkpoint(object, get)) => {
+                    let Some(reply) = cx.store.reply(get) else {
+                        self.queue.push_front(Unapplied::Checkpoint(object, get));
+                        return Ok(None);
+                    };
+                    self.begin(cx, &check_index(&object.key(), reply)?)?;
                 }
                 Some(Unapplied::Records(records)) => self.apply_some(records)?,
                 Some(Unapplied::Holds(holds)) => {
@@ -139,7 +198,10 @@ impl Reading {
                     holds.into_iter().for_each(|(range, it)| self.state.holds.insert(range, it));
                 }
                 None if !self.log.is_done() => match self.log.poll(cx)? {
-                    Some(batch) => self.take_batch(cx, batch)?,
+                    Some(batch) => {
+                        self.begin(cx, &batch)?;
+                        self.queue.push_back(Unapplied::Records(batch));
+                    }
                     None => return Ok(None),
                 },
                 None if self.expects_checkpoint => return Err("no copy has its checkpoint".into()),
@@ -152,7 +214,8 @@ impl Reading {
         }
     }
 
-    fn take_batch(&mut self, cx: &mut Context, batch: Bytes) -> Result<(), String> {
+    /// Asks for the indexes of the checkpoint that `batch` begins with, if it is the first.
+    fn begin(&mut self, cx: &mut Context, batch: &[u8]) -> Result<(), String> {
         if std::mem::take(&mut self.expects_checkpoint) {
             let Record::Checkpoint { index, holds } = take(&mut &batch[..])? else {
                 return Err("its log doesn't begin with a checkpoint".into());
@@ -163,7 +226,6 @@ impl Reading {
             }
             self.queue.push_back(Unapplied::Holds(holds));
         }
-        self.queue.push_back(Unapplied::Records(batch));
         Ok(())
     }
 
@@ -180,17 +242,16 @@ impl Reading {
         Ok(())
     }
 
-    pub(super) fn stop(&self, cx: &mut Context) {
+    pub(crate) fn stop(&self, cx: &mut Context) {
         for unapplied in &self.queue {
-            if let Unapplied::Index(_, get) = unapplied {
+            if let Unapplied::Index(_, get) | Unapplied::Checkpoint(_, get) = unapplied {
                 cx.store.abandon(*get);
             }
         }
     }
 }
 
-fn check_index(object: ObjectId, reply: Option<ObjectReply>) -> Result<Bytes, String> {
-    let key = object.key();
+pub(crate) fn check_index(key: &str, reply: Option<ObjectReply>) -> Result<Bytes, String> {
     let Some(ObjectReply::Data(bytes)) = reply else {
         return Err(format!(
             "its index {key} is missing from the object store; restore that object"

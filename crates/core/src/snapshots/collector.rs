@@ -82,7 +82,9 @@ impl Collector {
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         self.deleting.take_if(|delete| cx.store.reply(*delete).is_some());
         let due = *self.next_round.get_or_insert(cx.after(cx.config.garbage_interval));
-        let is_first = cx.view.active().next().is_some_and(|it| it.id() == cx.me.id);
+        // Until a cluster is founded, nobody refers to the objects that it is restored from.
+        let is_first =
+            cx.view.is_founded() && cx.view.active().next().is_some_and(|it| it.id() == cx.me.id);
         if let Some(round) = &mut self.round {
             if !round.advance(cx, &mut self.deleting) {
                 (self.round, self.next_round) = (None, None);

@@ -51,12 +51,25 @@ impl Fetcher {
         self.gathering.remove(&actor);
     }
 
+    pub(crate) fn stop(&self, cx: &mut Context) {
+        self.getting.keys().for_each(|get| cx.store.abandon(*get));
+    }
+
     pub(crate) fn advance(&mut self, cx: &mut Context) {
+        self.advance_wrapping(cx, std::convert::identity);
+    }
+
+    /// The same, with workers that return what `wrap` makes of their results.
+    pub(crate) fn advance_wrapping<T: Send + 'static>(
+        &mut self,
+        cx: &mut Context,
+        wrap: fn(Fetched) -> T,
+    ) {
         if cx.store.has_replies() {
             self.getting.retain(|&get, wanted| {
                 let Some(reply) = cx.store.reply(get) else { return true };
                 let (wanted, lane) = (std::mem::take(wanted), lane_for(&reply));
-                cx.spawn(lane, move |_| check(wanted, reply));
+                cx.spawn(lane, move |_| wrap(check(wanted, reply)));
                 false
             });
         }

@@ -58,10 +58,14 @@ impl Object {
         Extent { object: self.id, offset: offset as u32, len: len as u32 }
     }
 
-    fn into_request(mut self) -> ObjectRequest {
+    pub(crate) fn into_parts(mut self) -> Vec<Bytes> {
         self.parts.push(self.newest.into());
         self.parts.retain(|part| !part.is_empty());
-        ObjectRequest::Put { key: self.id.key(), parts: self.parts }
+        self.parts
+    }
+
+    fn into_request(self) -> ObjectRequest {
+        ObjectRequest::Put { key: self.id.key(), parts: self.into_parts() }
     }
 }
 

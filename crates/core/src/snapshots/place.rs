@@ -6,7 +6,7 @@ use crate::ids::NodeId;
 use crate::time::WallTime;
 
 /// The prefix of every object's key.
-pub(super) const PREFIX: &str = "snapshots/";
+pub(crate) const PREFIX: &str = "snapshots/";
 
 /// The name of an object. It is never used twice, since a node's id is new at every start.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -27,7 +27,7 @@ impl ObjectId {
     }
 
     /// The object with this key, if it is one of ours.
-    pub(super) fn of(key: &str) -> Option<Self> {
+    pub(crate) fn of(key: &str) -> Option<Self> {
         let mut fields = key.strip_prefix(PREFIX)?.split('-');
         let writer = fields.next()?.parse().ok()?;
         let mut number = || fields.next()?.parse().ok();

@@ -16,6 +16,8 @@ pub(crate) struct References {
     retired: BTreeMap<ObjectId, Index>,
     /// The collector's round for which nothing may be forgotten, and until when.
     pinned: Option<(u64, Instant)>,
+    /// Whether a backup is being read from them, so that none may be forgotten either.
+    pub(crate) are_backed_up: bool,
 }
 
 impl References {
@@ -36,7 +38,7 @@ impl References {
     /// Forgets what only the log before `log_start` referred to.
     pub(crate) fn forget_before(&mut self, log_start: Index, now: Instant) {
         self.pinned.take_if(|(_, until)| now >= *until);
-        if self.pinned.is_none() {
+        if self.pinned.is_none() && !self.are_backed_up {
             self.retired.retain(|_, batch| *batch >= log_start);
         }
     }

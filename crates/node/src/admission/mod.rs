@@ -19,6 +19,7 @@ use tokio::{sync::Notify, time::sleep};
 pub(crate) use self::snapshots::SnapshotStore;
 use crate::{
     Error,
+    backups::Backups,
     health::Health,
     inbox::{Inbox, Input},
 };
@@ -68,6 +69,7 @@ pub(crate) struct Admission {
     pub(crate) gate: Gate,
     pub(crate) directory: Directory,
     pub(crate) store: SnapshotStore,
+    pub(crate) backups: Backups,
     pub(crate) health: Health,
 }
 
@@ -92,11 +94,12 @@ impl Admission {
         };
         members::require_enough_copies(directory, me)?;
         store.recognise(directory, cluster).await?;
+        self.backups.restore(directory, me).await?;
         Ok(members::require_free_name(directory, me, health.last_run).await?)
     }
 }
 
 /// The value of a key, as of the directory's last event.
-fn value(directory: &Directory, key: &str) -> Option<String> {
+pub(crate) fn value(directory: &Directory, key: &str) -> Option<String> {
     directory.entries(key).into_iter().find(|entry| entry.0 == key).map(|entry| entry.1)
 }

@@ -65,6 +65,9 @@ pub struct Config {
     pub(crate) directory: Directory,
     #[serde(default)]
     pub(crate) snapshots: Snapshots,
+    /// How the buckets of backups are reached, if not as that of the snapshots is.
+    pub(crate) backups: Option<Snapshots>,
+    pub(crate) restore_from: Option<String>,
     pub(crate) credentials: secrets::Files,
     #[serde(default)]
     pub(crate) oidc: Vec<Oidc>,
@@ -201,6 +204,8 @@ impl Config {
         let optional =
             [ca, certificate, key, secret].into_iter().chain(self.credentials.paths_mut());
         let optional = optional.chain(self.oidc.iter_mut().map(|provider| &mut provider.ca));
+        let optional =
+            optional.chain(self.backups.iter_mut().map(|it| &mut it.secret_access_key_file));
         for path in optional.flatten().chain([&mut self.data_dir]) {
             *path = folder.join(&path);
         }

@@ -1,4 +1,4 @@
-//! The `[snapshots]` table.
+//! The `[snapshots]` table. `[backups]` has the same keys, but needs no `url`.
 
 use std::{fs, path::PathBuf};
 
@@ -28,14 +28,24 @@ impl Snapshots {
         let required = "this key is required: s3://BUCKET/PREFIX, or file:///PATH for a folder \
                         that all nodes share";
         let url = self.url.as_ref().ok_or_else(|| bad("url", required))?;
-        let mut options = Options::from_url(url).map_err(|why| bad("url", why))?;
-        match &mut options {
-            Options::Folder(_) => self.refuse_keys_of_buckets()?,
-            Options::Bucket(bucket) => {
-                bucket.endpoint = self.endpoint()?;
-                bucket.region = self.region.clone();
-                bucket.access_key = self.access_key()?;
-            }
+        let options = Options::from_url(url).map_err(|why| bad("url", why))?;
+        if matches!(options, Options::Folder(_)) {
+            self.refuse_keys_of_buckets()?;
+        }
+        self.complete(options)
+    }
+
+    /// The place at another URL, reached in the same way.
+    pub(crate) fn options_at(&self, url: &str) -> Result<Options, String> {
+        let options = Options::from_url(url).map_err(|why| why.to_string())?;
+        self.complete(options).map_err(|why| why.to_string().replace("snapshots.", ""))
+    }
+
+    fn complete(&self, mut options: Options) -> Result<Options, ConfigError> {
+        if let Options::Bucket(bucket) = &mut options {
+            bucket.endpoint = self.endpoint()?;
+            bucket.region = self.region.clone();
+            bucket.access_key = self.access_key()?;
         }
         Ok(options)
     }

@@ -1,10 +1,13 @@
 //! The `decant` command, against real node processes and a real etcd, with players at play.
 
+mod backups;
 mod command;
 mod daily;
 mod doctor;
+mod market;
 mod recovery;
 mod roll;
+mod salvage;
 mod status;
 
 use decant_harness::cluster::Plan;

@@ -37,6 +37,11 @@ fn commit_interval_us(nodes: usize) -> i64 {
 }
 
 impl Cluster {
+    /// Adds settings, as [`Plan::with`](super::Plan::with) does, for the nodes that start from now on.
+    pub fn change_settings(&mut self, settings: &[&str]) {
+        self.plan = self.plan.clone().with(settings);
+    }
+
     /// Writes the file for this node, and returns its path.
     pub(super) fn configure(&self, number: usize) -> Result<PathBuf> {
         let (name, host) = (name(number), self.site.network.node(number));

@@ -238,6 +238,7 @@ impl World {
                 }
             }
             Action::Object(number, request) => self.request(id, number, request),
+            Action::Export(_) => unreachable!("no operator here takes a backup"),
             Action::Work(job) => self.queue_job(id, job),
             Action::Client(connection, action) => self.serve(connection, action)?,
             Action::Door(ownership, action) => {

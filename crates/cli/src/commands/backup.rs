@@ -1,0 +1,194 @@
+//! `backup`. The command only gives orders; the nodes write the backup themselves.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use clap::Args;
+use decant_admin::{Client, ClientError};
+use decant_core::{
+    api::{
+        backup::{BackupOrder, BackupStatus, BackupStep, Cut, CutNumber, Manifest, Part, divide},
+        config::Identity,
+        disk::LOG_FORMAT,
+        operator::{Command, Reply, Standing},
+    },
+    ids::{NodeId, Range},
+};
+use futures_util::future::{join_all, try_join_all};
+use indicatif::HumanBytes;
+use tokio::time::sleep;
+
+use crate::{
+    cluster::Cluster,
+    failure::{Failure, Kind, interruptible},
+    output::{Output, count, printable, time},
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Long enough that a few attempts outlast the recovery of a node.
+const PAUSE: Duration = Duration::from_secs(1);
+const LINE_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Args)]
+pub(crate) struct Backup {
+    /// An empty place that every node can write to: s3://BUCKET/PREFIX or file:///PATH
+    url: String,
+    /// How often to try, since a node that dies, joins or leaves may make an attempt fail
+    #[arg(long, default_value_t = 20, value_name = "N")]
+    attempts: u32,
+}
+
+impl Backup {
+    pub(crate) async fn run(self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
+        cluster.entry.close_backup(&self.url, None).await?;
+        let manifest = interruptible(self.keep_trying(cluster)).await?;
+        output.result(&manifest, || describe(&self.url, &manifest));
+        Ok(())
+    }
+
+    async fn keep_trying(&self, cluster: &Cluster) -> Result<Manifest, Failure> {
+        let mut ours = None;
+        for attempt in 1..=self.attempts {
+            match self.attempt(cluster, &mut ours).await {
+                Ok(manifest) => return Ok(manifest),
+                Err(failure) if failure.kind == Kind::Refused => return Err(failure),
+                Err(failure) => {
+                    let why = printable(&failure.error.unwrap_or_default());
+                    eprintln!("Attempt {attempt} of {} failed: {why}", self.attempts);
+                }
+            }
+            sleep(PAUSE).await;
+        }
+        Err(Kind::Failed.because(format!("every attempt failed, so {} is no backup", self.url)))
+    }
+
+    /// `ours` is the last cut that this command has ordered.
+    async fn attempt(
+        &self,
+        cluster: &Cluster,
+        ours: &mut Option<CutNumber>,
+    ) -> Result<Manifest, Failure> {
+        let nodes = Node::all(cluster).await?;
+        let statuses = try_join_all(nodes.iter().map(|node| node.obey(BackupOrder::Look))).await?;
+        let is_busy = |it: &BackupStatus| matches!(it.step, BackupStep::Writing(_));
+        if statuses.iter().any(|it| is_busy(it) && Some(it.number) > *ours) {
+            return Err(Kind::Refused.because("another backup is under way; try again after it"));
+        }
+        let number = CutNumber(statuses.iter().map(|it| it.number.0).max().unwrap_or(0) + 1);
+        *ours = Some(number);
+        let written = self.write(&nodes, number).await;
+        join_all(nodes.iter().map(|node| node.obey(BackupOrder::End(number)))).await;
+        let manifest = written?;
+        cluster
+            .ready_node()
+            .await
+            .map_err(Failure::from)?
+            .close_backup(&self.url, Some(&manifest))
+            .await?;
+        Ok(manifest)
+    }
+
+    async fn write(&self, nodes: &[Node], number: CutNumber) -> Result<Manifest, Failure> {
+        let cuts = try_join_all(nodes.iter().map(|node| node.cut(number))).await?;
+        let cuts: BTreeMap<_, _> = cuts.into_iter().collect();
+        let ranges = divide(&cuts).map_err(|why| Kind::Failed.because(why))?;
+        let write = |node| Node::write(node, number, &self.url, &ranges[&node.identity.id]);
+        let mut parts = try_join_all(nodes.iter().map(write)).await?;
+        parts.retain(|part| part.objects > 0);
+        let first = cuts.values().min_by_key(|cut| cut.time).expect("some node has the shards");
+        let shards = cuts.values().flat_map(|cut| &cut.shards);
+        Ok(Manifest {
+            format: LOG_FORMAT,
+            time: first.time,
+            game_version: nodes.iter().map(|node| node.identity.game_version).max().unwrap_or(0),
+            address_key: first.address_key,
+            generation: shards.map(|(_, generation)| *generation).max().unwrap_or_default(),
+            parts,
+            bans: Vec::new(),
+        })
+    }
+}
+
+struct Node {
+    identity: Identity,
+    admin: Client,
+}
+
+impl Node {
+    /// Those that may have actors.
+    async fn all(cluster: &Cluster) -> Result<Vec<Self>, Failure> {
+        let status = async { cluster.ready_node().await?.cluster().await }.await;
+        let mut nodes = Vec::new();
+        for member in status.map_err(|why| Kind::Failed.because(why))?.members {
+            let (identity, name) = (member.identity.clone(), member.identity.name);
+            match member.standing {
+                Standing::Dead => {
+                    return Err(
+                        Kind::Failed.because(format!("{name} is dead, and not yet recovered"))
+                    );
+                }
+                Standing::Drained => {}
+                _ => {
+                    nodes.push(Self { admin: cluster.entry.at(&identity.admin_address), identity })
+                }
+            }
+        }
+        Ok(nodes)
+    }
+
+    fn failure(&self, why: impl std::fmt::Display) -> Failure {
+        Kind::Failed.because(format!("{}: {why}", self.identity.name))
+    }
+
+    async fn obey(&self, order: BackupOrder) -> Result<BackupStatus, Failure> {
+        match self.admin.command(Command::Backup(order)).await {
+            Ok(Reply::Backup(status)) if status.node == self.identity.id => Ok(status),
+            Ok(_) => Err(self.failure("it has restarted")),
+            Err(ClientError::BadRequest(_)) => Err(self.failure("its release takes no backups")),
+            Err(why) => Err(self.failure(why)),
+        }
+    }
+
+    /// Gives an order about the cut `number`, and says what has become of that.
+    async fn follow(&self, number: CutNumber, order: BackupOrder) -> Result<BackupStep, Failure> {
+        let status = self.obey(order).await?;
+        match status.step {
+            _ if status.number != number => Err(self.failure("another backup has begun")),
+            BackupStep::Failed(why) => Err(self.failure(why)),
+            step => Ok(step),
+        }
+    }
+
+    async fn cut(&self, number: CutNumber) -> Result<(NodeId, Cut), Failure> {
+        match self.follow(number, BackupOrder::Cut(number)).await? {
+            BackupStep::Cut(cut) => Ok((self.identity.id, cut)),
+            _ => Err(self.failure("it no longer has its cut")),
+        }
+    }
+
+    async fn write(&self, number: CutNumber, url: &str, ranges: &[Range]) -> Result<Part, Failure> {
+        let order = BackupOrder::Write { number, url: url.into(), ranges: ranges.into() };
+        let mut last_line = Instant::now();
+        loop {
+            match self.follow(number, order.clone()).await? {
+                BackupStep::Written(part) => return Ok(part),
+                BackupStep::Writing(actors) if last_line.elapsed() > LINE_INTERVAL => {
+                    eprintln!("{} has written {} actors.", self.identity.name, count(actors));
+                    last_line = Instant::now();
+                }
+                BackupStep::Writing(_) => sleep(POLL_INTERVAL).await,
+                _ => return Err(self.failure("it no longer has its cut")),
+            }
+        }
+    }
+}
+
+fn describe(url: &str, manifest: &Manifest) -> String {
+    let total = |figure: fn(&Part) -> u64| manifest.parts.iter().map(figure).sum();
+    let (actors, bytes) = (count(total(|it| it.actors)), HumanBytes(total(|it| it.bytes)));
+    let done = format!("{url} has {actors} actors in {bytes}, as of {}.", time(manifest.time));
+    let halted = manifest.parts.iter().flat_map(|part| &part.halted);
+    halted.fold(done, |text, why| format!("{text}\nwarning\tkept with turns to replay: {why}"))
+}

@@ -1,0 +1,72 @@
+//! What an actor does when it goes on from an earlier state: after a restore, or after an operator
+//! has given up its last turns.
+//!
+//! Its clients and its receivers may have seen turns that it no longer has, so no number that it has
+//! counted can be trusted. Whoever hands such an image on ends it with an [`Entry::Interrupted`].
+
+use bytes::Bytes;
+use decant_wire::{Binding, Code, Failure};
+
+use super::Actor;
+use super::ledger::Ledger;
+use super::run::Run;
+use super::turn::{Entry, Input};
+use crate::encoding::{encode, encode_into, take};
+use crate::time::WallTime;
+
+/// The binding of a session from before an interruption. No client has it, so none gets in.
+pub(super) const VOID: Binding = Binding(0);
+/// So long that the next sweep ends the session, should its first leave be lost in a crash.
+const AWAY_FOR_GOOD: u32 = u32::MAX / 2;
+
+/// The entry that ends the image of an actor that goes on from an earlier state.
+pub(crate) fn interruption() -> Bytes {
+    encode(&Entry::Interrupted)
+}
+
+/// When these entries' first turn ran, if they begin with one.
+pub(crate) fn time_of(mut entries: &[u8]) -> Option<WallTime> {
+    let Ok(Entry::Turn(turn)) = take(&mut entries) else { return None };
+    Some(turn.time)
+}
+
+pub(super) fn went_back() -> Failure {
+    let reason = "the actor went back to an earlier state, and may lack its last turns; join again";
+    Failure::new(Code::Expired, reason)
+}
+
+impl Ledger {
+    pub(super) fn interrupt(&mut self) {
+        self.is_interrupted = true;
+        for session in self.sessions.all.values_mut() {
+            session.binding = VOID;
+            session.away = session.is_open().then_some(AWAY_FOR_GOOD);
+        }
+    }
+
+    pub(super) fn resume(&mut self, time: WallTime) {
+        self.is_interrupted = false;
+        // No stream carries a letter in every microsecond, so it has never had this number.
+        self.letters.skip_to(time.0);
+        self.skip_missed_firings(time);
+    }
+}
+
+impl Actor {
+    pub(super) fn interrupt(&mut self, run: &mut Run) {
+        encode_into(&mut run.report.entries, &Entry::Interrupted);
+        self.ledger.interrupt();
+    }
+
+    /// Ends the interruption, if there is one, and has the old sessions leave before a new one joins.
+    pub(super) fn resume(&mut self, run: &mut Run) {
+        if !self.ledger.is_interrupted {
+            return;
+        }
+        encode_into(&mut run.report.entries, &Entry::Resumed(run.time));
+        self.ledger.resume(run.time);
+        for &session in self.ledger.sessions.all.keys() {
+            self.mailbox.put_back(Input::Leave { session, why: went_back() });
+        }
+    }
+}

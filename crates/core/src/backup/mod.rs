@@ -1,0 +1,191 @@
+//! A node's part in a backup: one consistent cut of the whole cluster.
+//!
+//! A node's *cut* is the last batch that its log has committed, so taking it costs nothing and holds
+//! nothing up. All that the node has let out so far came from the batches up to there. Every message
+//! between nodes carries the number of its sender's last cut, and a node that sees a higher number
+//! takes its own cut before it looks at the message. So no cut contains the effect of a turn that
+//! another cut lacks (Lai and Yang, 1987). A letter that was on its way is still in its sender's
+//! ledger, and is sent again after a restore.
+//!
+//! `decant backup` collects the cuts, and divides the actors among the nodes. Each then reads its own
+//! log as a recovery would, and its `writer` packs those actors into objects of the backup's own.
+//! `restore` founds a cluster from them.
+
+mod restore;
+mod writer;
+
+use std::time::Duration;
+
+pub(crate) use self::restore::Restore;
+use self::writer::Writer;
+use crate::api::backup::{BackupOrder, BackupStatus, BackupStep, Cut, CutNumber, Part};
+use crate::api::operator::{Notice, Standing};
+use crate::api::work::{Done, JobId};
+use crate::cluster::records::LogStart;
+use crate::context::{Budget, Context};
+use crate::host::Host;
+use crate::ids::{NodeId, Range};
+use crate::log::{Chain, Log, Page, Source};
+use crate::recovery::Reading;
+use crate::time::Instant;
+
+/// A backup that nobody has asked after for this long is given up.
+const ABANDONED_AFTER: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+enum Step {
+    #[default]
+    Idle,
+    Cut(Cut, LogStart, Vec<Source>),
+    Reading(Box<Reading>, String, Vec<Range>),
+    Writing(Box<Writer>),
+    Written(Part),
+    Failed(String),
+}
+
+#[derive(Default)]
+pub(crate) struct Backup {
+    step: Step,
+    asked_at: Instant,
+}
+
+impl Backup {
+    /// Takes the cut with this number, unless it was taken already.
+    pub(crate) fn cut(
+        &mut self,
+        cx: &mut Context,
+        (log, chain, host): (&Log, &Chain, &Host),
+        number: CutNumber,
+    ) {
+        if number <= cx.last_cut {
+            return;
+        }
+        let is_in_use = |standing| matches!(standing, Standing::Active | Standing::Draining);
+        let cut = Cut {
+            time: cx.now.wall,
+            members: cx
+                .view
+                .members()
+                .filter(|it| is_in_use(it.standing))
+                .map(|it| it.id())
+                .collect(),
+            shards: host.committed_shards(cx, log).collect(),
+            departed: host.departed().collect(),
+            address_key: cx.view.address_key(),
+        };
+        let (start, sources) = chain.committed_copies(log);
+        self.go_to(cx, Step::Cut(cut, start, sources));
+        (cx.last_cut, self.asked_at) = (number, cx.now.instant);
+    }
+
+    /// Carries out any order but the one to [`cut`](Self::cut).
+    pub(crate) fn obey(&mut self, cx: &mut Context, order: BackupOrder) -> BackupStatus {
+        match order {
+            BackupOrder::Write { number, url, ranges } if number == cx.last_cut => {
+                self.asked_at = cx.now.instant;
+                if let Step::Cut(_, start, sources) = &mut self.step {
+                    let reading = Reading::new(cx, *start, std::mem::take(sources));
+                    self.step = match ranges.is_empty() {
+                        true => Step::Written(Part::default()),
+                        false => Step::Reading(Box::new(reading), url, ranges),
+                    };
+                }
+            }
+            BackupOrder::End(number) if number == cx.last_cut => self.go_to(cx, Step::Idle),
+            _ => {}
+        }
+        let step = match &self.step {
+            Step::Idle => BackupStep::Idle,
+            Step::Cut(cut, ..) => BackupStep::Cut(cut.clone()),
+            Step::Reading(..) => BackupStep::Writing(0),
+            Step::Writing(writer) => BackupStep::Writing(writer.actors()),
+            Step::Written(part) => BackupStep::Written(part.clone()),
+            Step::Failed(why) => BackupStep::Failed(why.clone()),
+        };
+        BackupStatus { node: cx.me.id, number: cx.last_cut, step }
+    }
+
+    /// Whether the log must be kept as it was at the cut.
+    pub(crate) fn needs_log(&self) -> bool {
+        match &self.step {
+            Step::Cut(cut, ..) => !cut.shards.is_empty(),
+            step => matches!(step, Step::Reading(..)),
+        }
+    }
+
+    /// Whether the objects that the log named at the cut must be kept from the collector.
+    pub(crate) fn needs_objects(&self) -> bool {
+        self.needs_log() || matches!(self.step, Step::Writing(_))
+    }
+
+    pub(crate) fn tick(&mut self, cx: &mut Context) {
+        if cx.is_past(self.asked_at + ABANDONED_AFTER) {
+            self.go_to(cx, Step::Idle);
+        } else if let Step::Reading(reading, ..) = &mut self.step {
+            reading.log.tick(cx);
+        }
+    }
+
+    pub(crate) fn advance(&mut self, cx: &mut Context, host: &Host, budget: Budget) {
+        let next = match &mut self.step {
+            Step::Reading(reading, url, ranges) => reading.advance(cx, budget).map(|state| {
+                let writer = Writer::new(cx, state?, url.clone(), ranges.clone());
+                Some(Step::Writing(Box::new(writer)))
+            }),
+            Step::Writing(writer) => {
+                Ok(writer.advance(cx, host.setup(), budget).map(Step::Written))
+            }
+            _ => return,
+        };
+        if let Some(next) = next.unwrap_or_else(|why| Some(Step::Failed(why))) {
+            self.go_to(cx, next);
+            cx.wake_now();
+        }
+    }
+
+    pub(crate) fn take_page(&mut self, replica: NodeId, page: &Page) {
+        if let Step::Reading(reading, ..) = &mut self.step {
+            reading.log.take_page(replica, page.clone());
+        }
+    }
+
+    /// Gives back the result of a job that isn't the backup's.
+    pub(crate) fn take_done(&mut self, cx: &mut Context, done: Done) -> Option<Done> {
+        let Step::Writing(writer) = &mut self.step else { return Some(done) };
+        writer.take_done(done).unwrap_or_else(|why| {
+            self.go_to(cx, Step::Failed(why));
+            None
+        })
+    }
+
+    pub(crate) fn take_hung(&mut self, cx: &mut Context, job: JobId) {
+        if matches!(&self.step, Step::Writing(writer) if writer.waits_for(job)) {
+            self.go_to(cx, Step::Failed("the replay of an actor never ended".into()));
+        }
+    }
+
+    pub(crate) fn take_exported(
+        &mut self,
+        cx: &mut Context,
+        number: CutNumber,
+        result: Result<(), String>,
+    ) {
+        match (&mut self.step, result) {
+            _ if number != cx.last_cut => {}
+            (Step::Writing(writer), Ok(())) => writer.note_exported(),
+            (Step::Writing(_), Err(why)) => self.go_to(cx, Step::Failed(why)),
+            _ => {}
+        }
+    }
+
+    fn go_to(&mut self, cx: &mut Context, next: Step) {
+        if let Step::Failed(why) = &next {
+            cx.notice(Notice::Warning(format!("its part of a backup failed: {why}")));
+        }
+        match std::mem::replace(&mut self.step, next) {
+            Step::Reading(reading, ..) => reading.stop(cx),
+            Step::Writing(writer) => writer.stop(cx),
+            _ => {}
+        }
+    }
+}

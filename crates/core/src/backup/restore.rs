@@ -1,0 +1,69 @@
+//! Founding a cluster from a backup, whose objects the driver has copied into the store.
+//!
+//! The founder logs only where each actor is. Balancing then hands those pointers to the others.
+
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+
+use crate::api::backup::Manifest;
+use crate::api::objects::{ObjectRequest, RequestId};
+use crate::context::Context;
+use crate::encoding::take;
+use crate::host::Host;
+use crate::log::{Log, Record};
+use crate::recovery::check_index;
+use crate::snapshots::Wake;
+
+/// The actors that were awake wake this far apart, unless mail comes for them sooner. Otherwise all
+/// of a large cluster's would be loaded by the founder, before it could hand any on.
+const WAKE_GAP: Duration = Duration::from_micros(200);
+
+#[derive(Debug)]
+pub(crate) struct Restore {
+    /// The keys of the indexes that are yet to be read.
+    indexes: Vec<String>,
+    get: Option<RequestId>,
+    records: Bytes,
+    /// When the next actor that was awake is to wake, counted from now.
+    wakes_in: Duration,
+}
+
+impl Restore {
+    pub(crate) fn new(manifest: &Manifest) -> Self {
+        let indexes = manifest.parts.iter().filter_map(|part| part.keys().next()).collect();
+        Self { indexes, get: None, records: Bytes::new(), wakes_in: Duration::ZERO }
+    }
+
+    /// Returns whether the log has every actor.
+    pub(crate) fn advance(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        host: &mut Host,
+    ) -> Result<bool, String> {
+        let mut rest = &self.records[..];
+        while !rest.is_empty() && log.has_room_for_bulk() {
+            let Record::Stored(actor, mut place) = take(&mut rest)? else {
+                return Err("an index of the backup has an unknown record".into());
+            };
+            if place.wake == Wake::Now {
+                self.wakes_in += WAKE_GAP;
+                place.wake = Wake::At(cx.now.wall + self.wakes_in);
+            }
+            host.log_place(log, actor, place);
+        }
+        self.records.advance(self.records.len() - rest.len());
+        let Some(key) = self.indexes.last().filter(|_| self.records.is_empty()) else {
+            return Ok(self.records.is_empty());
+        };
+        let request = || cx.request(ObjectRequest::Get { key: key.clone(), range: None });
+        let get = *self.get.get_or_insert_with(request);
+        if let Some(reply) = cx.store.reply(get) {
+            (self.records, self.get) = (check_index(key, reply)?, None);
+            self.indexes.pop();
+            cx.wake_now();
+        }
+        Ok(false)
+    }
+}

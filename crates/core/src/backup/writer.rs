@@ -1,0 +1,193 @@
+//! Writing a node's actors to a backup, one batch after another: gather, fetch, pack and export.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::actor::{Setup, interruption, save_twin};
+use crate::api::Action;
+use crate::api::backup::{Export, Part};
+use crate::api::work::{Done, JobId, Lane, Worker};
+use crate::context::{Budget, Context};
+use crate::encoding::{Rope, encode_into};
+use crate::ids::{self, ActorId, Range};
+use crate::log::{INDEX_SEAL, Record};
+use crate::recovery::RecoveredState;
+use crate::snapshots::{Fetched, Fetcher, Image, Item, Object, ObjectId, Packer, Parcel, Wake};
+
+/// A batch ends at either of these, which bounds the memory that a backup takes.
+const BATCH_BYTES: usize = 16 << 20;
+const BATCH_ACTORS: usize = 4096;
+const HALTED_NAMED: usize = 10;
+
+/// Tells the backup's fetches from the host's.
+struct FetchedForBackup(Fetched);
+
+/// What has been packed so far. It goes to the worker with each batch.
+struct Packed {
+    index: ObjectId,
+    records: Vec<u8>,
+    packer: Packer,
+    part: Part,
+}
+
+pub(super) struct Writer {
+    url: String,
+    state: RecoveredState,
+    /// The ids that are yet to be gathered.
+    left: Vec<Range>,
+    batch: BTreeMap<ActorId, Parcel>,
+    batch_bytes: usize,
+    fetcher: Fetcher,
+    /// Absent while the `job` has it.
+    packed: Option<Packed>,
+    job: Option<JobId>,
+    is_last_batch: bool,
+    is_exporting: bool,
+    actors: u64,
+}
+
+impl Writer {
+    pub(super) fn new(cx: &Context, state: RecoveredState, url: String, left: Vec<Range>) -> Self {
+        let written = (cx.now.wall.0 / 1_000_000) as u32;
+        let index = ObjectId { written, writer: cx.me.id, checkpoint: cx.last_cut.0, part: 0 };
+        let key = index.key();
+        let part = Part { prefix: key[..key.len() - 1].into(), ..Part::default() };
+        Self {
+            url,
+            state,
+            left,
+            batch: BTreeMap::new(),
+            batch_bytes: 0,
+            fetcher: Fetcher::default(),
+            packed: Some(Packed { index, records: Vec::new(), packer: Packer::after(index), part }),
+            job: None,
+            is_last_batch: false,
+            is_exporting: false,
+            actors: 0,
+        }
+    }
+
+    pub(super) fn actors(&self) -> u64 {
+        self.actors
+    }
+
+    /// Returns the part once the backup has all of it.
+    pub(super) fn advance(
+        &mut self,
+        cx: &mut Context,
+        setup: &Arc<Setup>,
+        budget: Budget,
+    ) -> Option<Part> {
+        if !self.gather(budget) {
+            cx.wake_now();
+            return None;
+        }
+        self.fetcher.advance_wrapping(cx, FetchedForBackup);
+        let packed = self.packed.as_mut().filter(|_| !self.is_exporting)?;
+        if let Some(object) = packed.packer.objects.pop() {
+            packed.part.objects += 1;
+            packed.part.bytes += object.len as u64;
+            let (number, url, key) = (cx.last_cut, self.url.clone(), object.id.key());
+            cx.act(Action::Export(Export { number, url, key, parts: object.into_parts() }));
+            self.is_exporting = true;
+        } else if self.is_last_batch {
+            return Some(packed.part.clone());
+        } else if self.fetcher.waiting() == 0 {
+            (self.is_last_batch, self.batch_bytes) = (self.left.is_empty(), 0);
+            let (packed, batch) = (self.packed.take()?, std::mem::take(&mut self.batch));
+            let (setup, is_last) = (setup.clone(), self.is_last_batch);
+            let pack = move |worker: &mut dyn Worker| packed.add(&setup, worker, batch, is_last);
+            self.job = Some(cx.spawn(Lane::Bulk, pack));
+            cx.wake_now();
+        }
+        None
+    }
+
+    /// Returns whether the batch is complete.
+    fn gather(&mut self, budget: Budget) -> bool {
+        while self.batch.len() < BATCH_ACTORS
+            && self.batch_bytes < BATCH_BYTES
+            && let Some(range) = self.left.pop()
+        {
+            let Some(parcel) = self.state.first_in(range) else { continue };
+            self.left.extend(ids::after(range, Some(parcel.actor)));
+            self.batch_bytes += parcel.entries.len() + parcel.image.as_ref().map_or(0, Rope::len);
+            if let Some(place) = &parcel.place {
+                self.batch_bytes += place.extents().map(|it| it.len as usize).sum::<usize>();
+                self.fetcher.fetch(parcel.actor, place.extents().collect());
+            }
+            self.batch.insert(parcel.actor, parcel);
+            if self.batch.len().is_multiple_of(64) && !budget() {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Gives back the result of a job that isn't the writer's.
+    pub(super) fn take_done(&mut self, done: Done) -> Result<Option<Done>, String> {
+        if self.job.take_if(|job| *job == done.id).is_some() {
+            let packed = *done.take::<Result<Packed, String>>().expect("the job packs");
+            self.actors = self.packed.insert(packed?).part.actors;
+            return Ok(None);
+        }
+        let fetched = match done.take::<FetchedForBackup>() {
+            Ok(fetched) => fetched.0,
+            Err(done) => return Ok(Some(done)),
+        };
+        for (actor, extents) in self.fetcher.gather(fetched) {
+            let mut image = Rope::default();
+            extents?.into_iter().for_each(|extent| image.push(extent));
+            self.batch.get_mut(&actor).expect("it was fetched for the batch").image = Some(image);
+        }
+        Ok(None)
+    }
+
+    pub(super) fn waits_for(&self, job: JobId) -> bool {
+        self.job == Some(job)
+    }
+
+    pub(super) fn note_exported(&mut self) {
+        self.is_exporting = false;
+    }
+
+    pub(super) fn stop(self: Box<Self>, cx: &mut Context) {
+        self.fetcher.stop(cx);
+        cx.discard(self);
+    }
+}
+
+impl Packed {
+    fn add(
+        mut self,
+        setup: &Setup,
+        worker: &mut dyn Worker,
+        batch: BTreeMap<ActorId, Parcel>,
+        is_last: bool,
+    ) -> Result<Self, String> {
+        for Parcel { actor, place, image, entries } in batch.into_values() {
+            let (mut bytes, wake) =
+                (image.unwrap_or_default(), place.map_or(Wake::Now, |it| it.wake));
+            bytes.append(entries);
+            // One that sleeps is a bare snapshot already, and has no session.
+            if wake == Wake::Now {
+                let image = Image::decode(bytes.joined())?.contents().expect("it is in memory");
+                match save_twin(setup, worker, &image) {
+                    Ok(snapshot) => bytes = snapshot.encode(Rope::default()),
+                    Err(why) if self.part.halted.len() < HALTED_NAMED => self.part.halted.push(why),
+                    Err(_) => {}
+                }
+                bytes.push(interruption());
+            }
+            let place = self.packer.add(Item { actor, kept: None, bytes, wake });
+            encode_into(&mut self.records, &Record::Stored(actor, place));
+            self.part.actors += 1;
+        }
+        if is_last {
+            let mut index = Object::new(self.index);
+            index.seal(INDEX_SEAL, &bytes::Bytes::from(std::mem::take(&mut self.records)).into());
+            self.packer.objects.push(index);
+        }
+        Ok(self)
+    }
+}

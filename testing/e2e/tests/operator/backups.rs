@@ -1,0 +1,215 @@
+//! `decant backup`, and a new cluster that starts from what it wrote.
+
+use std::{collections::BTreeMap, fs, path::PathBuf, thread::sleep, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use decant::Code;
+use decant_client::Error;
+use decant_core::api::{
+    backup::{BackupOrder, BackupStatus, BackupStep, CutNumber, divide},
+    operator::{Command, Phase, Reply},
+};
+use decant_e2e::trader::{Books, Mint, Show};
+use decant_harness::{
+    check,
+    cluster::{Cluster, Disk, Plan, StoreKind},
+    eventually,
+};
+
+use crate::{
+    command::{Exits, PATIENCE, decant, has},
+    market::{self, ASLEEP, AWAKE, COINS_EACH, Market, ask_each, plan, total},
+};
+
+const NEVER: Duration = Duration::from_secs(3600);
+
+/// A folder that goes when the cluster does.
+fn folder(cluster: &Cluster, name: &str) -> PathBuf {
+    cluster.credentials_dir().with_file_name(name)
+}
+
+fn url(cluster: &Cluster, name: &str) -> String {
+    format!("file://{}", folder(cluster, name).display())
+}
+
+fn obey(cluster: &Cluster, node: &str, order: BackupOrder) -> Result<BackupStatus> {
+    match cluster.command(node, Command::Backup(order))?? {
+        Reply::Backup(status) => Ok(status),
+        other => bail!("{node} replied {other:?}"),
+    }
+}
+
+/// Destroys every node, every disk and the directory, and starts anew with another store.
+fn start_anew(cluster: &mut Cluster, store: &str, backup: &str) -> Result<()> {
+    let nodes = cluster.running();
+    cluster.kill_together(&nodes)?;
+    cluster.directory().destroy()?;
+    cluster.directory().start_all()?;
+    if let Some(path) = store.strip_prefix("file://") {
+        fs::create_dir_all(path)?;
+        fs::remove_dir_all(cluster.snapshots_dir()).ok();
+    }
+    cluster
+        .change_settings(&[&format!("snapshots.url={store}"), &format!("restore_from={backup}")]);
+    nodes.iter().try_for_each(|node| cluster.set_disk(node, Disk::Empty))?;
+    nodes.iter().try_for_each(|node| cluster.restart(node))
+}
+
+/// Checks that every payment has arrived once and in order, and that every old player has left.
+fn count_coins(cluster: &Cluster, coins_each: i64) -> Result<Vec<Books>> {
+    let books = market::books_at_rest(cluster)?;
+    ensure!(total(&books, |it| it.sent) > 1000, "there was hardly any trade: {books:?}");
+    ensure!(total(&books, |it| it.coins) == coins_each * AWAKE.len() as i64, "{books:?}");
+    ensure!(total(&books, |it| it.sent) == total(&books, |it| it.received), "{books:?}");
+    ensure!(books.iter().all(|it| it.out_of_turn == 0 && it.present == ["auditor"]), "{books:?}");
+    Ok(books)
+}
+
+/// Restores the backup while the old players are still at it, and checks all that is promised.
+fn restore(
+    cluster: &mut Cluster,
+    market: Market,
+    (store, backup): (&str, &str),
+    coins_each: i64,
+) -> Result<()> {
+    let old = ask_each(cluster, AWAKE, |_| Show)?;
+    start_anew(cluster, store, backup)?;
+    cluster.wait_settled()?;
+    for outcome in market.close(cluster)? {
+        let is_refused =
+            matches!(&outcome.failure, Some(Error::Closed(it)) if it.code == Code::Expired);
+        ensure!(is_refused, "an old session went on: {outcome:?}");
+    }
+    let newest = old.iter().map(|it| it.generation).max();
+    for books in count_coins(cluster, coins_each)? {
+        ensure!(Some(books.generation) > newest, "{books:?} is not above {newest:?}");
+    }
+    market::check_that_trade_goes_on(cluster)
+}
+
+#[test]
+fn a_new_cluster_starts_from_a_backup_with_every_coin() -> Result<()> {
+    let mut cluster = Cluster::start(plan(4))?;
+    let market = Market::open(&cluster, Duration::from_secs(15))?;
+    let (backup, store) = (url(&cluster, "backup"), url(&cluster, "new-store"));
+    let own_store = format!("backup file://{}", cluster.snapshots_dir().display());
+    has(&decant(&cluster, &own_store).exits_with(5)?, "a cluster keeps its actors there")?;
+
+    decant(&cluster, "ban eve").exits_with(0)?;
+    // What was acknowledged before the command is in the backup, and what came after it is not.
+    ask_each(&cluster, AWAKE, |_| Mint(1))?;
+    has(&decant(&cluster, &format!("backup {backup}")).exits_with(0)?, "has 120 actors")?;
+    ask_each(&cluster, AWAKE, |_| Mint(500))?;
+    has(&decant(&cluster, &format!("backup {backup}")).exits_with(5)?, "there already")?;
+    restore(&mut cluster, market, (&store, &backup), COINS_EACH + 1)?;
+    has(&decant(&cluster, "bans").exits_with(0)?, "eve")?;
+    eventually(|| {
+        let rings = total(&ask_each(&cluster, ASLEEP, |_| Show)?, |it| it.rings);
+        check!(rings == ASLEEP.len() as u64, "{rings} timers have fired")
+    })?;
+
+    // The new cluster no longer needs the backup, though its nodes still name it.
+    fs::remove_dir_all(folder(&cluster, "backup"))?;
+    cluster.kill("n2")?;
+    cluster.restart("n2")?;
+    cluster.wait_settled()?;
+    market::check_that_trade_goes_on(&cluster)
+}
+
+#[test]
+fn a_backup_in_a_bucket_is_right_though_a_drain_is_under_way() -> Result<()> {
+    let plan = Plan { store: StoreKind::S3, ..plan(5) }.with(&["protocol.hold_points=true"]);
+    let mut cluster = Cluster::start(plan)?;
+    let market = Market::open(&cluster, NEVER)?;
+    cluster.arm(Phase::Claimed)?;
+    decant(&cluster, "drain n2 --no-wait").exits_with(0)?;
+    cluster.park(Phase::Claimed, PATIENCE)?;
+    decant(&cluster, "backup s3://decant/backup").exits_with(0)?;
+    cluster.unpark()?;
+    restore(&mut cluster, market, ("s3://decant/new-store", "s3://decant/backup"), COINS_EACH)
+}
+
+#[test]
+fn every_backup_is_right_while_shards_move_at_full_speed() -> Result<()> {
+    let mut cluster = Cluster::start(plan(5))?;
+    let market = Market::open(&cluster, NEVER)?;
+    let backups: Vec<_> = (0..4).map(|number| url(&cluster, &format!("backup-{number}"))).collect();
+    for (backup, order) in backups.iter().zip(["drain n2 --no-wait", "uncordon n2"].iter().cycle())
+    {
+        decant(&cluster, order).exits_with(0)?;
+        eventually(|| {
+            check!(cluster.statuses().iter().any(|it| !it.moves.is_empty()), "nothing moves")
+        })?;
+        decant(&cluster, &format!("backup {backup}")).exits_with(0)?;
+        cluster.wait_settled()?;
+    }
+    ensure!(market.close(&cluster)?.iter().all(|outcome| outcome.failure.is_none()));
+    for backup in backups {
+        start_anew(&mut cluster, &format!("{backup}-store"), &backup)?;
+        cluster.wait_settled()?;
+        count_coins(&cluster, COINS_EACH).context(backup)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_backup_begins_again_when_a_node_dies_in_it() -> Result<()> {
+    let mut cluster = Cluster::start(Plan { store: StoreKind::S3, ..plan(5) })?;
+    let market = Market::open(&cluster, NEVER)?;
+    let backup = url(&cluster, "backup");
+    // Without the store no node can finish its part.
+    cluster.store().pause()?;
+    let command = decant(&cluster, &format!("backup {backup}")).spawn()?;
+    eventually(|| match obey(&cluster, "n3", BackupOrder::Look)?.step {
+        BackupStep::Writing(_) => Ok(()),
+        step => bail!("n3 is at {step:?}"),
+    })?;
+    cluster.kill("n3")?;
+    ensure!(!folder(&cluster, "backup").join("manifest.json").exists());
+    cluster.store().resume()?;
+    has(&command.exits_with(0)?, "Attempt 1 of 20 failed: n3")?;
+    restore(&mut cluster, market, ("s3://decant/new-store", &backup), COINS_EACH)
+}
+
+#[test]
+fn a_cut_spreads_by_itself_and_outlasts_the_collector() -> Result<()> {
+    let cluster = Cluster::start(plan(4))?;
+    let market = Market::open(&cluster, NEVER)?;
+    let (number, nodes) = (CutNumber(1), cluster.running());
+    obey(&cluster, "n1", BackupOrder::Cut(number))?;
+    sleep(Duration::from_secs(5));
+    let mut cuts = BTreeMap::new();
+    for node in &nodes {
+        let status = obey(&cluster, node, BackupOrder::Look)?;
+        let BackupStep::Cut(cut) = status.step else { bail!("{node} says {status:?}") };
+        cuts.insert(status.node, cut);
+    }
+    let ranges = divide(&cuts).map_err(anyhow::Error::msg)?;
+    for node in &nodes {
+        let (url, ranges) = (url(&cluster, "backup"), ranges[&cluster.status(node)?.id].clone());
+        let order = BackupOrder::Write { number, url, ranges };
+        let step = eventually(|| match obey(&cluster, node, order.clone())?.step {
+            BackupStep::Writing(_) => bail!("{node} still writes"),
+            step => Ok(step),
+        })?;
+        ensure!(matches!(step, BackupStep::Written(_)), "{node} says {step:?}");
+    }
+    // A player that had waited for the backup would have waited for as long as it was held.
+    for outcome in market.close(&cluster)? {
+        let was_served = outcome.longest_wait < Duration::from_secs(4);
+        ensure!(was_served && outcome.failure.is_none(), "{outcome:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_backup_that_lacks_an_object_is_refused() -> Result<()> {
+    let mut cluster = Cluster::start(plan(3))?;
+    ask_each(&cluster, AWAKE, |_| Mint(1))?;
+    let (backup, store) = (url(&cluster, "backup"), url(&cluster, "new-store"));
+    decant(&cluster, &format!("backup {backup}")).exits_with(0)?;
+    let mut objects = fs::read_dir(folder(&cluster, "backup").join("data/snapshots"))?;
+    fs::remove_file(objects.next().context("the backup is empty")??.path())?;
+    start_anew(&mut cluster, &store, &backup)?;
+    eventually(|| has(&cluster.log("n1"), "is missing or has the wrong size"))
+}

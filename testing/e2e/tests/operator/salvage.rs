@@ -1,0 +1,140 @@
+//! `decant salvage`, after more disks of a log are gone than it can bear.
+
+use std::{process::Command, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use decant::{Actor, Code};
+use decant_client::Error;
+use decant_core::api::operator::{Command as Order, Loss, Phase};
+use decant_e2e::trader::{Books, Mint, Show, Trader};
+use decant_harness::{cluster::Cluster, eventually};
+
+use crate::{
+    command::{Exits, PATIENCE, decant, has},
+    market::{self, AWAKE, Market, ask_each, plan, total},
+};
+
+/// The nodes that keep this node's log, itself first.
+fn replicas_of(cluster: &Cluster, node: &str) -> Result<Vec<String>> {
+    let mut members = cluster.overview()?.members.into_iter();
+    Ok(members.find(|it| it.identity.name == node).context("no such node")?.replicas)
+}
+
+/// Kills these nodes for good, and salvages those that `decant status` names.
+fn kill_and_salvage(cluster: &Cluster, lost: &[String], code: i32) -> Result<Vec<Loss>> {
+    cluster.kill_together(lost)?;
+    has(
+        &run(cluster, &format!("salvage {}", cluster.running()[0])).exits_with(2)?,
+        "no dead node",
+    )?;
+    let stuck = eventually(|| {
+        let (status, members) =
+            (run(cluster, "status").exits_with(6)?, cluster.overview()?.members);
+        let listed = members.into_iter().map(|it| it.identity.name).filter(|it| lost.contains(it));
+        let named = listed.map(|it| has(&status, &format!("`decant salvage {it}`")).map(|()| it));
+        named.collect::<Result<Vec<_>>>()
+    })?;
+    let losses = run(cluster, &format!("salvage --json {}", stuck.join(" "))).json(code)?;
+    Ok(serde_json::from_value(losses)?)
+}
+
+fn run(cluster: &Cluster, line: &str) -> Command {
+    decant(cluster, &format!("{line} --admin {}", cluster.admin_address(&cluster.running()[0])))
+}
+
+/// Kills a node for good, with as many more replicas of its log as make `disks`, and salvages.
+/// Returns its loss, and the traders' books once they are at rest.
+fn lose(disks: usize) -> Result<(Loss, Vec<Books>)> {
+    let cluster = Cluster::start(plan(6))?;
+    let market = Market::open(&cluster, Duration::from_secs(3600))?;
+    let before = ask_each(&cluster, AWAKE, |_| Show)?;
+    let owner = cluster.locate(&[market::address(0)])?.remove(0).node;
+    let losses = kill_and_salvage(&cluster, &replicas_of(&cluster, &owner)?[..disks], 0)?;
+    cluster.wait_settled()?;
+
+    let key = cluster.statuses()[0].address_key;
+    let went_back = |trader| {
+        let id = key.id_of(&market::address(trader));
+        losses.iter().flat_map(|loss| &loss.ranges).any(|range| range.contains(id))
+    };
+    ensure!(went_back(0), "{losses:?}");
+    for (trader, outcome) in AWAKE.zip(market.close(&cluster)?) {
+        let is_right = match &outcome.failure {
+            None => !went_back(trader),
+            Some(Error::Closed(why)) => went_back(trader) && why.code == Code::Expired,
+            Some(_) => false,
+        };
+        ensure!(is_right, "the player of trader {trader} had {outcome:?}");
+    }
+    let books = market::books_at_rest(&cluster)?;
+    for ((trader, before), after) in AWAKE.zip(before).zip(&books) {
+        let is_right = after.generation > before.generation && after.present == ["auditor"];
+        ensure!(is_right || !went_back(trader), "{before:?} became {after:?}");
+    }
+    market::check_that_trade_goes_on(&cluster)?;
+    let loss = losses.into_iter().find(|loss| loss.node == owner).context("no loss")?;
+    ensure!(loss.actors > 0 && loss.since.is_some() && loss.empty.is_empty(), "{loss:?}");
+    Ok((loss, books))
+}
+
+#[test]
+fn actors_go_on_from_the_one_replica_that_is_left() -> Result<()> {
+    let (loss, books) = lose(2)?;
+    ensure!(total(&books, |it| it.sent) > 1000, "there was hardly any trade: {books:?}");
+    ensure!(!loss.from_store, "{loss:?}");
+    Ok(())
+}
+
+#[test]
+fn actors_go_on_from_the_store_alone() -> Result<()> {
+    let (loss, _) = lose(3)?;
+    ensure!(loss.from_store, "{loss:?}");
+    Ok(())
+}
+
+#[test]
+fn actors_of_which_nothing_is_left_start_empty_only_if_that_is_asked_for() -> Result<()> {
+    // No checkpoint is due before the loss.
+    let cluster = Cluster::start(crate::plan(6).with(&["protocol.checkpoint_interval_ms=600000"]))?;
+    let trader = Trader::<false>::at(0);
+    cluster.player("ann", &trader)?.ask(Mint(5))?;
+    cluster.displace(&trader)?;
+    cluster.wait_settled()?;
+    let owner = cluster.location(&trader)?.node;
+    let losses = kill_and_salvage(&cluster, &replicas_of(&cluster, &owner)?, 6)?;
+    let id = cluster.statuses()[0].address_key.id_of(trader.address());
+    ensure!(losses.iter().flat_map(|it| &it.empty).any(|range| range.contains(id)), "{losses:?}");
+    let advice = format!("`decant salvage {owner} --start-empty`");
+    eventually(|| has(&run(&cluster, "status").exits_with(6)?, &advice))?;
+
+    let stuck = losses.iter().filter(|it| !it.empty.is_empty()).map(|it| it.node.as_str());
+    let line = format!("salvage --start-empty {}", stuck.collect::<Vec<_>>().join(" "));
+    has(&run(&cluster, &line).exits_with(0)?, "which start empty")?;
+    ensure!(cluster.player("ann", &trader)?.ask(Show)?.coins == 0);
+    Ok(())
+}
+
+#[test]
+fn an_actor_that_was_on_its_way_to_the_lost_node_goes_on_at_its_source() -> Result<()> {
+    let settings = ["protocol.hold_points=true", "protocol.checkpoint_interval_ms=600000"];
+    let cluster = Cluster::start(crate::plan(7).with(&settings))?;
+    let trader = Trader::<false>::at(0);
+    let line = cluster.player("ann", &trader)?;
+    line.ask(Mint(5))?;
+    let source = cluster.location(&trader)?.node;
+    let logs = cluster.overview()?.members.into_iter().map(|member| member.replicas);
+    let lost = logs.into_iter().find(|it| !it.contains(&source)).context("it keeps every log")?;
+    cluster.arm(Phase::Claimed)?;
+    let order = Order::Move { actor: trader.address().clone(), to: lost[0].clone(), hold_ms: 0 };
+    let admin = cluster.admin(&source);
+    cluster.tasks().spawn(async move { admin.command(order).await });
+    cluster.park(Phase::Claimed, PATIENCE)?;
+    kill_and_salvage(&cluster, &lost, 6)?;
+
+    // The source can't know whether the target had answered anybody.
+    let why = line.ask(Show).err().context("the old session went on")?.to_string();
+    has(&why, "went back to an earlier state")?;
+    let books = cluster.player("bob", &trader)?.ask(Show)?;
+    ensure!(books.coins == 5 && books.present == ["bob"], "{books:?}");
+    Ok(())
+}
