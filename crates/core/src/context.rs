@@ -11,14 +11,14 @@ use crate::api::config::{Config, Identity};
 use crate::api::directory::{Entry, Txn, TxnId};
 use crate::api::game::catching;
 use crate::api::objects::{ObjectRequest, RequestId};
-use crate::api::operator::{Counters, Location, Notice, Parked, Phase, Reply, Standing};
+use crate::api::operator::{Counters, Location, Notice, Reply, Standing};
 use crate::api::work::{Job, JobId, Lane, Worker};
 use crate::cluster::exodus::Exodus;
 use crate::cluster::records;
 use crate::cluster::routes::{Route, Routes};
 use crate::cluster::view::View;
 use crate::cluster::writes::{Write, Writes};
-use crate::ids::{ActorId, MoveId, NodeId};
+use crate::ids::{ActorId, NodeId};
 use crate::liveness::Vitals;
 use crate::load::{Pace, Pressure, Urgency};
 use crate::mail::resend::{self, ResendLimiter};
@@ -60,9 +60,6 @@ pub(crate) struct Context {
     pub(crate) loopback: VecDeque<Traffic>,
     /// When the node next has something to do.
     pub(crate) wake: Instant,
-    /// The phase at which a test wants the next move parked.
-    pub(crate) park_at: Option<Phase>,
-    pub(crate) parked: Option<(MoveId, Parked)>,
     /// Whether the node is being drained, whatever the directory says yet.
     pub(crate) cordoned: bool,
     /// Whether its drain has begun to move things.
@@ -99,8 +96,6 @@ impl Context {
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
             wake: now.instant,
-            park_at: None,
-            parked: None,
             cordoned: false,
             emptying: false,
             exodus: Exodus::default(),
@@ -287,20 +282,5 @@ impl Context {
     fn run_txn(&mut self, id: TxnId, txn: Txn) {
         self.counters.directory_writes += 1;
         self.act(Action::Directory(id, txn));
-    }
-
-    /// A hold point: whether a test wants this move to wait here.
-    pub(crate) fn parks(
-        &mut self,
-        id: MoveId,
-        phase: Phase,
-        source: NodeId,
-        target: NodeId,
-    ) -> bool {
-        if self.park_at != Some(phase) {
-            return false;
-        }
-        let (source, target) = (self.view.name(source), self.view.name(target));
-        self.parked.get_or_insert((id, Parked { phase, source, target })).0 == id
     }
 }

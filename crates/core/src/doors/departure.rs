@@ -18,6 +18,7 @@ use crate::api::door::{DoorAction, DoorEvent, Ownership};
 use crate::api::operator::{Notice, Phase};
 use crate::context::{Context, TICK};
 use crate::gateway::Gateway;
+use crate::hold_points::HoldPoints;
 use crate::ids::{ConnectionId, NodeId};
 use crate::peer::Traffic;
 use crate::time::Instant;
@@ -66,6 +67,7 @@ pub(super) struct Departure {
     ownership: Ownership,
     pub(super) target: NodeId,
     stage: Stage,
+    is_parked: bool,
     since: Instant,
     /// The target's last `Ready` in this wait: when it came, and the room that it named.
     ready: Option<(Instant, usize)>,
@@ -93,6 +95,7 @@ impl Departure {
             ownership,
             target,
             stage: Stage::Waiting,
+            is_parked: false,
             since: cx.now.instant,
             ready: None,
             diverted: false,
@@ -184,6 +187,13 @@ impl Departure {
         cx.send(self.target, Traffic::Door(self.ownership, message));
     }
 
+    /// Parks a batch that is on its way to the target, if a test wants that.
+    pub(super) fn check_hold_point(&mut self, cx: &Context, holds: &mut HoldPoints) {
+        self.is_parked = matches!(self.stage, Stage::Sent { .. })
+            && !self.batch.is_empty()
+            && holds.parks(cx, move_id(self.ownership), Phase::Sockets, (cx.me.id, self.target));
+    }
+
     /// `may_start` is false while another door of this node is busy.
     pub(super) fn advance(&mut self, cx: &mut Context, gateway: &mut Gateway, may_start: bool) {
         if cx.is_past(self.remind_at) && self.ending().is_none() {
@@ -204,7 +214,7 @@ impl Departure {
                 );
             }
             Stage::Resting(until) => cx.wake_at(until),
-            Stage::Sent { restored } => self.watch_batch(cx, gateway, restored),
+            Stage::Sent { restored } if !self.is_parked => self.watch_batch(cx, gateway, restored),
             Stage::Confirming(_) => self.confirm(cx),
             _ => {}
         }
@@ -249,15 +259,7 @@ impl Departure {
         cx.wake_at(cx.after(span));
     }
 
-    fn is_parked(&self, cx: &mut Context) -> bool {
-        !self.batch.is_empty()
-            && cx.parks(move_id(self.ownership), Phase::Sockets, cx.me.id, self.target)
-    }
-
     fn watch_batch(&mut self, cx: &mut Context, gateway: &mut Gateway, restored: bool) {
-        if self.is_parked(cx) {
-            return;
-        }
         let deadline =
             self.since + self.pace.batch_timeout(self.retries, cx.config.commit_interval);
         if cx.is_past(deadline) {
@@ -321,7 +323,7 @@ impl Departure {
             (Answer::Restored(number), Stage::Sent { .. }) if number == self.number => {
                 self.stage = Stage::Sent { restored: true };
                 // However late this is, the players' quickest way is now forward.
-                if !self.is_parked(cx) {
+                if !self.is_parked {
                     self.release(cx);
                 }
             }

@@ -33,6 +33,7 @@ use crate::cluster::records;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::gateway::Gateway;
+use crate::hold_points::HoldPoints;
 use crate::ids::{MoveId, NodeId};
 use crate::time::Instant;
 
@@ -80,6 +81,7 @@ pub(crate) struct Doors {
     /// Doors whose last write lost. They wait for a tick, by which the view may say why.
     lost: BTreeSet<DoorId>,
     planner: Planner,
+    pub(crate) holds: HoldPoints,
     /// [`Drains::spread`], as of the last tick.
     spread: Duration,
 }
@@ -152,7 +154,7 @@ impl Doors {
         }
         let (ownership, old) = (record.ownership(), self.here.remove(&id));
         if let Some(old) = &old {
-            cx.parked.take_if(|(parked, _)| *parked == move_id(old.record.ownership()));
+            self.holds.forget(move_id(old.record.ownership()));
         }
         if !record.names(cx.me.id) {
             return old.into_iter().for_each(|old| old.close(cx, gateway));
@@ -227,6 +229,7 @@ impl Doors {
             (Role::Leaving(departure), DoorMessage::ToSource(answer))
                 if from == departure.target =>
             {
+                departure.check_hold_point(cx, &mut self.holds);
                 departure.hear(cx, gateway, answer);
             }
             (Role::Arriving(arrival), DoorMessage::ToTarget { released, request })
@@ -287,6 +290,7 @@ impl Doors {
         for door in self.here.values_mut() {
             if let Role::Leaving(departure) = &mut door.role {
                 departure.spread = self.spread;
+                departure.check_hold_point(cx, &mut self.holds);
             }
             door.address.advance(cx, door.record.ownership(), lease_until);
             endings.extend(door.advance(cx, gateway, may_start).map(|owner| (door.record, owner)));

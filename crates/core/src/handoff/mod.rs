@@ -48,6 +48,7 @@ pub(crate) use self::transfer::Transfer;
 use crate::api::operator::MoveStatus;
 use crate::cluster::records::ShardRecord;
 use crate::context::{Budget, Context};
+use crate::hold_points::HoldPoints;
 use crate::host::Host;
 use crate::ids::{ActorId, MoveId, NodeId, Range};
 use crate::log::Log;
@@ -162,6 +163,7 @@ pub(crate) struct Handoffs {
     arrivals: BTreeMap<MoveId, Arrival>,
     renounced: BTreeMap<MoveId, (Instant, Objection)>,
     ended: Vec<Ended>,
+    pub(crate) holds: HoldPoints,
     /// Until when this node looks idler to its neighbours than it is, since a hot actor came.
     underrated_until: Instant,
 }
@@ -261,7 +263,7 @@ impl Handoffs {
 
     pub(crate) fn advance(&mut self, parts: &mut Parts, budget: Budget) {
         self.arrivals.retain(|&id, arrival| {
-            let goes_on = arrival.advance(parts, budget);
+            let goes_on = arrival.advance(parts, &mut self.holds, budget);
             if arrival.offer().purpose == Purpose::Relief {
                 self.underrated_until = parts.cx.after(MEASURED_AFTER);
             }
@@ -276,7 +278,8 @@ impl Handoffs {
             self.departures.iter().map(|(&id, it)| (it.copied_at, id)).collect();
         order.sort_unstable();
         for (_, id) in order {
-            if self.departures.get_mut(&id).is_some_and(|it| !it.advance(parts, &mut self.ended)) {
+            let departure = self.departures.get_mut(&id).expect("it was just listed");
+            if !departure.advance(parts, &mut self.holds, &mut self.ended) {
                 self.departures.remove(&id);
             }
         }

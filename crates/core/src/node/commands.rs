@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{Node, status};
 use crate::api::Action;
 use crate::api::backup::BackupOrder;
-use crate::api::operator::{Command, Refusal, Reply, Ticket};
+use crate::api::operator::{Command, Phase, Refusal, Reply, Ticket};
 use crate::placement::Drain;
 
 impl Node {
@@ -15,6 +15,11 @@ impl Node {
         }
     }
 
+    fn set_hold_point(&mut self, phase: Option<Phase>) {
+        self.handoffs.holds.set(phase);
+        self.doors.holds.set(phase);
+    }
+
     /// `None` means that the reply comes later.
     fn run_command(&mut self, ticket: Ticket, command: Command) -> Result<Option<Reply>, Refusal> {
         let cx = &mut self.cx;
@@ -22,8 +27,8 @@ impl Node {
             Command::Status => return Ok(Some(Reply::Status(Box::new(self.status())))),
             Command::Cluster => return Ok(Some(Reply::Cluster(status::cluster(cx)))),
             Command::Park(_) if !cx.config.hold_points => return Err(Refusal::HoldPointsOff),
-            Command::Park(phase) => cx.park_at = Some(phase),
-            Command::Unpark => (cx.park_at, cx.parked) = (None, None),
+            Command::Park(phase) => self.set_hold_point(Some(phase)),
+            Command::Unpark => self.set_hold_point(None),
             _ if !self.membership.is_joined() => return Err(Refusal::NotReady),
             Command::Where(actors) => return Ok(Some(cx.locate(actors))),
             Command::AcceptReplay(version) => self.host.accept_replay(version),

@@ -16,7 +16,8 @@ impl Node {
     pub(super) fn status(&self) -> NodeStatus {
         let Self { cx, host, .. } = self;
         let moves: Vec<_> = self.handoffs.status(cx).chain(self.doors.moves(cx)).collect();
-        let parked = cx.parked.as_ref().filter(|(id, _)| moves.iter().any(|it| it.id == *id));
+        let parked = |id| self.handoffs.holds.parked(id).or(self.doors.holds.parked(id));
+        let parked = moves.iter().find_map(|it| parked(it.id)).cloned();
         let HeadCount { actors, asleep, tombstones } = host.head_count();
         NodeStatus {
             name: cx.me.name.clone(),
@@ -38,7 +39,7 @@ impl Node {
                 self.drain_obstacle(),
             ),
             moves,
-            parked: parked.map(|(_, parked)| parked.clone()),
+            parked,
             hottest: host.census.hottest.clone(),
             problems: self.problems(),
             warnings: Vec::new(),

@@ -1,4 +1,6 @@
-//! The source's side of a handoff.
+//! The source's side of a handoff, step by step. `undo` has the ways back.
+
+mod undo;
 
 use std::time::Duration;
 
@@ -8,13 +10,13 @@ use super::repair::Repair;
 use super::{Objection, Offer, Parts, Purpose, ToSource, ToTarget, Transfer};
 use crate::api::operator::{MoveStatus, Notice, Phase};
 use crate::cluster::records::{self, ShardRecord};
-use crate::cluster::writes::{Verdict, Write};
+use crate::cluster::writes::Write;
 use crate::context::{Context, TICK};
-use crate::host::{Host, Shard};
+use crate::hold_points::HoldPoints;
+use crate::host::Host;
 use crate::ids::{ActorId, MoveId, NodeId, Range};
 use crate::load::Urgency;
 use crate::log::Copier;
-
 use crate::time::Instant;
 
 /// The images that may be on their way to the target, and so in front of other messages on the link.
@@ -24,9 +26,6 @@ const WINDOW_BYTES: usize = 1 << 20;
 const FENCE_LAG: Duration = Duration::from_millis(3);
 /// The longer the target takes to catch up, the more lag will do: one part in this many of that time.
 const LAG_PER_WAIT: u32 = 50;
-/// A target that is still behind after this long can't replay as fast as the actors run. The move
-/// begins again, and sends their states instead.
-const CATCH_UP: Duration = Duration::from_secs(4);
 /// A source that has nothing to send tells the target this often that the move goes on.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
 /// How long the source waits for the outcome of the claim before it races it.
@@ -136,34 +135,37 @@ impl Departure {
     }
 
     /// Takes every step that can be taken now. Returns whether there are more.
-    pub(super) fn advance(&mut self, parts: &mut Parts, ended: &mut Vec<Ended>) -> bool {
-        self.watch_the_target(parts, ended);
+    ///
+    /// Only this function knows of hold points. It skips a parked move's next step and deadlines.
+    pub(super) fn advance(
+        &mut self,
+        parts: &mut Parts,
+        holds: &mut HoldPoints,
+        ended: &mut Vec<Ended>,
+    ) -> bool {
+        let (id, nodes) = (self.transfer.id, (parts.cx.me.id, self.transfer.target));
+        let has_deadlines = holds.parked(id).is_none();
+        if has_deadlines {
+            self.call_off_if_unreachable(parts, ended);
+        }
         self.prepare(parts);
-        self.fence(parts, ended);
-        self.transfer(parts);
-        self.race_the_claim(parts, ended);
+        if self.has_target_caught_up(parts) {
+            if !holds.parks(parts.cx, id, Phase::Prepared, nodes) {
+                self.fence(parts);
+            }
+        } else if has_deadlines {
+            self.call_off_if_replay_is_slow(parts, ended);
+        }
+        if self.send_last_turns(parts) && !holds.parks(parts.cx, id, Phase::Fenced, nodes) {
+            self.transfer(parts);
+        }
+        if !holds.parks_at_target() {
+            self.race_the_claim(parts.cx);
+        }
+        self.resume_if_race_is_won(parts, ended);
         self.follow_the_record(parts, ended);
-        if let Step::Repairing(repair) = &mut self.step
-            && repair.is_done(parts.cx)
-        {
-            self.step = Step::Over;
-            parts.host.shard_mut(self.before.range.first).into_iter().for_each(Shard::release);
-        }
+        self.finish_repair(parts);
         !matches!(self.step, Step::Over)
-    }
-
-    /// Calls the move off if it can't go on, while that needs nobody's consent.
-    fn watch_the_target(&mut self, parts: &mut Parts, ended: &mut Vec<Ended>) {
-        if !matches!(self.step, Step::Copying { .. } | Step::Fenced { .. })
-            || self.is_parked(parts.cx)
-        {
-            return;
-        }
-        if self.transfer.is_lost(parts.cx) {
-            self.call_off(parts, Objection::silence(), ended);
-        } else if !parts.cx.view.reachable && self.fenced_at.is_none() {
-            self.call_off(parts, Objection::Failed("the directory is unreachable".into()), ended);
-        }
     }
 
     /// Step 1: sends the images at the node's pace, and every new turn at once.
@@ -195,84 +197,81 @@ impl Departure {
         }
     }
 
-    /// Step 2: stops the shard, once the target has caught up.
-    fn fence(&mut self, parts: &mut Parts, ended: &mut Vec<Ended>) {
-        let (Parts { cx, host, .. }, range) = (&mut *parts, self.before.range);
-        let Step::Copying { caught_up_on_images } = &mut self.step else { return };
-        if host.copier(range).is_some_and(Copier::has_all)
+    /// Whether the target has every image, and is so close behind that the pause would be short.
+    fn has_target_caught_up(&mut self, Parts { cx, host, .. }: &mut Parts) -> bool {
+        let Step::Copying { caught_up_on_images } = &mut self.step else { return false };
+        if host.copier(self.before.range).is_some_and(Copier::has_all)
             && self.transfer.has_followed(self.last_image)
         {
             caught_up_on_images.get_or_insert(cx.now.instant);
         }
-        let Some(waited) = caught_up_on_images.map(|since| cx.now.instant.since(since)) else {
-            return;
-        };
-        let is_close =
-            self.transfer.lag(cx) < cx.config.commit_interval + FENCE_LAG + waited / LAG_PER_WAIT;
-        if !is_close && waited > CATCH_UP && !self.sends_states && !self.is_parked(cx) {
-            let why = "it can't replay as fast as the actors run";
-            self.call_off(parts, Objection::Unfit(why.into()), ended);
-        } else if is_close && !self.parks(cx, Phase::Prepared) && host.close(cx, range) {
-            host.fence(range);
+        caught_up_on_images.is_some_and(|since| {
+            let allowance = cx.now.instant.since(since) / LAG_PER_WAIT;
+            self.transfer.lag(cx) < cx.config.commit_interval + FENCE_LAG + allowance
+        })
+    }
+
+    /// Step 2: stops the shard, as soon as none of its actors is in a slow turn.
+    fn fence(&mut self, Parts { cx, host, .. }: &mut Parts) {
+        if host.close(cx, self.before.range) {
+            host.fence(self.before.range);
             self.fenced_at = Some(cx.now.instant);
             self.transfer.notice(cx, "fenced");
             self.step = Step::Fenced { until: cx.after(self.hold), exporting: None };
         }
     }
 
-    /// Step 3: once the last turns have ended, tells the target that it has them all, and sends it
-    /// the mail that waits.
-    fn transfer(&mut self, parts: &mut Parts) {
+    /// Sends what the shard's last turns did. Returns whether the target has all that is slow to
+    /// load, which must be so before the deadline of its claim starts to run.
+    fn send_last_turns(&mut self, parts: &mut Parts) -> bool {
         let range = self.before.range;
-        let Step::Fenced { until, exporting } = &mut self.step else { return };
+        let Step::Fenced { until, exporting } = &mut self.step else { return false };
         if !parts.cx.is_past(*until) {
-            return parts.cx.wake_at(*until);
+            parts.cx.wake_at(*until);
+            return false;
         }
         if exporting.is_none() && parts.host.is_still(parts.cx, range) {
             *exporting =
                 Some(if self.sends_states { parts.host.export_states(range) } else { Vec::new() });
             parts.cx.wake_now();
         }
-        let Some(exporting) = exporting else { return };
+        let Some(exporting) = exporting else { return false };
         exporting.retain(|actor| !parts.host.has_exported(*actor));
         if !exporting.is_empty() {
-            return;
+            return false;
         }
         self.prepare(parts);
-        let Parts { cx, host, .. } = parts;
-        // The claim has a deadline, so whatever may take the target long comes before it.
-        let has_all = host.copier(range).is_some_and(Copier::has_all);
-        if !has_all || !self.transfer.has_followed(self.last_image) || self.parks(cx, Phase::Fenced)
-        {
-            return;
-        }
+        parts.host.copier(range).is_some_and(Copier::has_all)
+            && self.transfer.has_followed(self.last_image)
+    }
+
+    /// Step 3: tells the target that it has every turn, and sends it the mail that waits.
+    fn transfer(&mut self, Parts { cx, host, .. }: &mut Parts) {
+        let range = self.before.range;
         let last_chunk = self.transfer.flush(cx, None, 0);
         self.transfer.send(cx, ToTarget::Fence(last_chunk));
         host.forward(cx, range, self.transfer.target);
         self.step = Step::Transferred { deadline: cx.after(CLAIM_DEADLINE), undo: None };
     }
 
-    /// Step 4 is the target's. If nothing is heard of it, asks it to renounce and races its claim.
-    fn race_the_claim(&mut self, parts: &mut Parts, ended: &mut Vec<Ended>) {
+    /// Step 4, the claim, is the target's. If it is late, the source asks the target to renounce,
+    /// and races it with a write of its own.
+    fn race_the_claim(&mut self, cx: &mut Context) {
         let restored = self.restored();
         let Step::Transferred { deadline, undo } = &mut self.step else { return };
-        let cx = &mut *parts.cx;
-        // A test that parks moves at their targets must find them there, however slow it is.
-        let is_held =
-            matches!(cx.park_at, Some(Phase::Transferred | Phase::Claiming | Phase::Claimed));
-        if cx.is_past(*deadline) && !is_held {
+        if cx.is_past(*deadline) {
             *deadline = cx.after(TICK);
             undo.get_or_insert_with(|| cx.submit(records::swap(&[self.before], &[restored])));
             self.transfer.send(cx, ToTarget::Abort);
-        }
-        // A loss means that the claim won. What became of that shows in the record.
-        if let Some(Verdict::Won) = undo.and_then(|write| cx.writes.verdict(write)) {
-            self.resume(parts, Objection::Failed("the target didn't claim in time".into()), ended);
         }
     }
 
     /// Step 5: the target runs the shard.
     fn hand(&mut self, parts: &mut Parts, ended: &mut Vec<Ended>) {
+        assert!(
+            matches!(self.step, Step::Transferred { .. }),
+            "only a transferred shard is handed"
+        );
         self.decide(parts.cx, Ok(()), ended);
         parts.cx.routes.learn(self.claim.into());
         self.step = Step::Handed;
@@ -297,30 +296,6 @@ impl Departure {
             self.transfer.notice(parts.cx, "let go");
             self.step = Step::Over;
         }
-    }
-
-    /// Undoes a move whose target was never told of the fence, and so can't have claimed.
-    fn call_off(&mut self, parts: &mut Parts, why: Objection, ended: &mut Vec<Ended>) {
-        self.transfer.send(parts.cx, ToTarget::Abort);
-        self.go_on(parts, self.before, &why);
-        parts.host.shard_mut(self.before.range.first).into_iter().for_each(Shard::release);
-        self.decide(parts.cx, Err(why), ended);
-        self.step = Step::Over;
-    }
-
-    /// Undoes a move whose claim may have been made, at the generation reserved above that.
-    fn resume(&mut self, parts: &mut Parts, why: Objection, ended: &mut Vec<Ended>) {
-        self.go_on(parts, self.restored(), &why);
-        self.decide(parts.cx, Err(why), ended);
-        self.step =
-            Step::Repairing(Repair::new(parts.cx, self.before, self.claim, self.restored()));
-    }
-
-    fn go_on(&self, Parts { cx, log, host }: &mut Parts, record: ShardRecord, why: &Objection) {
-        if let Objection::Unfit(_) = why {
-            host.shard_mut(record.range.first).into_iter().for_each(Shard::note_failed_replay);
-        }
-        host.reopen(cx, log, record);
     }
 
     fn decide(&mut self, cx: &mut Context, result: Result<(), Objection>, ended: &mut Vec<Ended>) {
@@ -348,14 +323,6 @@ impl Departure {
 
     fn restored(&self) -> ShardRecord {
         ShardRecord { generation: self.claim.generation.reserved(), ..self.before }
-    }
-
-    fn parks(&self, cx: &mut Context, phase: Phase) -> bool {
-        cx.parks(self.transfer.id, phase, cx.me.id, self.transfer.target)
-    }
-
-    fn is_parked(&self, cx: &Context) -> bool {
-        cx.parked.as_ref().is_some_and(|(id, _)| *id == self.transfer.id)
     }
 
     pub(super) fn is_undecided(&self) -> bool {

@@ -1,14 +1,17 @@
-//! The target's side of a handoff.
+//! The target's side of a handoff, step by step.
+
+mod parking;
 
 use std::time::Duration;
 
 use super::intake::Intake;
 use super::repair::Repair;
 use super::{Objection, Offer, Parts, Progress, Purpose, ToSource, ToTarget};
-use crate::api::operator::{MoveStatus, Notice, Phase};
+use crate::api::operator::{MoveStatus, Notice};
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::{Budget, Context};
+use crate::hold_points::HoldPoints;
 use crate::host::{Queue, Shard};
 use crate::ids::{Index, MoveId, NodeId};
 use crate::log::{Log, Record};
@@ -27,12 +30,10 @@ enum Step {
     Receiving,
     /// Everything is here, and this batch logs the `Hold`.
     Complete(Index),
-    /// With `unheard`, a test has parked the move, and the answer to this write counts as lost.
     Claiming {
         hold: Index,
         write: Write,
         deadline: Instant,
-        unheard: bool,
     },
     Claimed(Index),
     /// The shard runs. Its record is settled once the `Hold` is committed.
@@ -57,12 +58,13 @@ pub(super) struct Arrival {
     began: Instant,
     heard: Instant,
     next_sign: Instant,
-
     intake: Intake,
     /// A reason to renounce at the next step.
     doomed: Option<Objection>,
     queue: Queue,
     step: Step,
+    /// Whether a test parked the move while its claim was under way.
+    missed_verdict: bool,
 }
 
 impl Arrival {
@@ -84,12 +86,12 @@ impl Arrival {
             began: cx.now.instant,
             heard: cx.now.instant,
             next_sign: cx.after(SIGN_OF_LIFE),
-
             offer,
             intake: Intake::default(),
             doomed: None,
             queue: Queue::default(),
             step: Step::Receiving,
+            missed_verdict: false,
         };
         arrival.send(cx, ToSource::Progress(Progress::default()));
         arrival.notice(cx, "accepted");
@@ -113,11 +115,16 @@ impl Arrival {
     }
 
     /// Takes every step that can be taken now. Returns whether there are more.
-    pub(super) fn advance(&mut self, parts: &mut Parts, budget: Budget) -> bool {
+    pub(super) fn advance(
+        &mut self,
+        parts: &mut Parts,
+        holds: &mut HoldPoints,
+        budget: Budget,
+    ) -> bool {
         self.prepare(parts, budget);
-        self.claim(parts);
-        self.await_verdict(parts);
-        self.open(parts);
+        self.unless_parked(parts, holds, Self::claim);
+        self.unless_parked(parts, holds, Self::await_verdict);
+        self.unless_parked(parts, holds, Self::open);
         self.settle(parts);
         self.finish_renouncing(parts.cx, parts.log);
         !matches!(self.step, Step::Renounced(_) | Step::Settled)
@@ -167,31 +174,19 @@ impl Arrival {
     fn claim(&mut self, parts: &mut Parts) {
         let Parts { cx, log, .. } = parts;
         let Step::Complete(hold) = self.step else { return };
-        if self.parks(cx, Phase::Transferred) {
-            return;
-        }
         if let Some(why) = self.doomed.take() {
             self.renounce(parts, why, false);
         } else if !self.is_recovery() || log.committed() >= hold {
             let write = cx.submit(records::swap(&[self.offer.record], &[self.claim]));
-            self.step =
-                Step::Claiming { hold, write, deadline: cx.after(CLAIM_DEADLINE), unheard: false };
+            self.step = Step::Claiming { hold, write, deadline: cx.after(CLAIM_DEADLINE) };
             self.notice(cx, "claiming");
         }
     }
 
+    /// Waits for the directory's answer to the claim. Without one, the target renounces.
     fn await_verdict(&mut self, parts: &mut Parts) {
         let cx = &mut *parts.cx;
-        let Step::Claiming { hold, mut write, deadline, unheard } = self.step else { return };
-        let parked = self.parks(cx, Phase::Claiming);
-        if unheard && !parked {
-            cx.writes.abandon(write);
-            write = cx.submit(records::swap(&[self.offer.record], &[self.claim]));
-        }
-        self.step = Step::Claiming { hold, write, deadline, unheard: parked };
-        if parked {
-            return;
-        }
+        let Step::Claiming { hold, write, deadline } = self.step else { return };
         match cx.writes.verdict(write) {
             Some(Verdict::Won) => self.step = Step::Claimed(hold),
             Some(Verdict::Lost(_)) => {
@@ -214,9 +209,6 @@ impl Arrival {
     /// Step 5: runs the shard. Its outputs wait for the `Hold`, like any turn's for its record.
     fn open(&mut self, Parts { cx, log, host }: &mut Parts) {
         let Step::Claimed(hold) = self.step else { return };
-        if self.parks(cx, Phase::Claimed) {
-            return;
-        }
         host.open(cx, log, (self.claim, hold), std::mem::take(&mut self.queue));
         host.shard_mut(self.claim.range.first).into_iter().for_each(Shard::reserve);
         log.hurry(cx);
@@ -244,6 +236,7 @@ impl Arrival {
     }
 
     fn renounce(&mut self, Parts { cx, log, host }: &mut Parts, why: Objection, in_doubt: bool) {
+        assert!(self.is_incoming(), "a shard that has run here can't be renounced");
         self.intake.discard();
         host.turn_away(cx, log, self.claim.range);
         let batch = log.next_batch();
@@ -286,10 +279,6 @@ impl Arrival {
 
     fn is_recovery(&self) -> bool {
         self.offer.purpose == Purpose::Recovery
-    }
-
-    fn parks(&self, cx: &mut Context, phase: Phase) -> bool {
-        !self.is_recovery() && cx.parks(self.id, phase, self.source, cx.me.id)
     }
 
     fn send(&self, cx: &mut Context, message: ToSource) {

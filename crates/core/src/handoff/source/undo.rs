@@ -1,0 +1,87 @@
+//! How the source takes a shard back when its move fails.
+//!
+//! Before the transfer it *calls the move off*, and goes on at the same generation. After the
+//! transfer it *resumes* at a higher one, and only with proof that the target will never run.
+
+use std::time::Duration;
+
+use super::{Departure, Ended, Step};
+use crate::cluster::records::ShardRecord;
+use crate::cluster::writes::Verdict;
+use crate::handoff::repair::Repair;
+use crate::handoff::{Objection, Parts, ToTarget};
+use crate::host::Shard;
+
+/// A target that is still behind after this long can't replay as fast as the actors run. The move
+/// begins again, and sends their states instead.
+const CATCH_UP: Duration = Duration::from_secs(4);
+
+impl Departure {
+    /// Calls the move off if the target or the directory is out of reach, unless it is too late.
+    pub(super) fn call_off_if_unreachable(&mut self, parts: &mut Parts, ended: &mut Vec<Ended>) {
+        if !matches!(self.step, Step::Copying { .. } | Step::Fenced { .. }) {
+            return;
+        }
+        if self.transfer.is_lost(parts.cx) {
+            self.call_off(parts, Objection::silence(), ended);
+        } else if !parts.cx.view.reachable && self.fenced_at.is_none() {
+            self.call_off(parts, Objection::Failed("the directory is unreachable".into()), ended);
+        }
+    }
+
+    /// Calls the move off if the target can't keep up with the running actors.
+    pub(super) fn call_off_if_replay_is_slow(&mut self, parts: &mut Parts, ended: &mut Vec<Ended>) {
+        let Step::Copying { caught_up_on_images: Some(since) } = self.step else { return };
+        if parts.cx.now.instant.since(since) > CATCH_UP && !self.sends_states {
+            let why = "it can't replay as fast as the actors run";
+            self.call_off(parts, Objection::Unfit(why.into()), ended);
+        }
+    }
+
+    /// Runs the shard here again if this node's write beat the target's claim. If the write lost,
+    /// the claim won, and the directory's record will show what became of it.
+    pub(super) fn resume_if_race_is_won(&mut self, parts: &mut Parts, ended: &mut Vec<Ended>) {
+        let Step::Transferred { undo: Some(write), .. } = self.step else { return };
+        if let Some(Verdict::Won) = parts.cx.writes.verdict(write) {
+            self.resume(parts, Objection::Failed("the target didn't claim in time".into()), ended);
+        }
+    }
+
+    /// Frees the shard for another move, once the directory agrees that it is back here.
+    pub(super) fn finish_repair(&mut self, parts: &mut Parts) {
+        if let Step::Repairing(repair) = &mut self.step
+            && repair.is_done(parts.cx)
+        {
+            self.step = Step::Over;
+            parts.host.shard_mut(self.before.range.first).into_iter().for_each(Shard::release);
+        }
+    }
+
+    /// Undoes a move whose target was never told of the fence, and so can't have claimed.
+    pub(super) fn call_off(&mut self, parts: &mut Parts, why: Objection, ended: &mut Vec<Ended>) {
+        assert!(
+            matches!(self.step, Step::Copying { .. } | Step::Fenced { .. }),
+            "a move can't be called off once its target may claim"
+        );
+        self.transfer.send(parts.cx, ToTarget::Abort);
+        self.go_on(parts, self.before, &why);
+        parts.host.shard_mut(self.before.range.first).into_iter().for_each(Shard::release);
+        self.decide(parts.cx, Err(why), ended);
+        self.step = Step::Over;
+    }
+
+    /// Undoes a move whose claim may have been made, at the generation reserved above that.
+    pub(super) fn resume(&mut self, parts: &mut Parts, why: Objection, ended: &mut Vec<Ended>) {
+        self.go_on(parts, self.restored(), &why);
+        self.decide(parts.cx, Err(why), ended);
+        self.step =
+            Step::Repairing(Repair::new(parts.cx, self.before, self.claim, self.restored()));
+    }
+
+    fn go_on(&self, Parts { cx, log, host }: &mut Parts, record: ShardRecord, why: &Objection) {
+        if let Objection::Unfit(_) = why {
+            host.shard_mut(record.range.first).into_iter().for_each(Shard::note_failed_replay);
+        }
+        host.reopen(cx, log, record);
+    }
+}
