@@ -1,5 +1,6 @@
 // Signs in, asks the node for the whole fleet once a second, and draws it.
 
+import { wireActor } from "./actor.js";
 import { WINDOW_SECONDS, drawChart } from "./chart.js";
 import { drawNodes, wireDetails } from "./nodes.js";
 import { drawPanels } from "./panels.js";
@@ -8,15 +9,22 @@ import { byId, element, pill } from "./view.js";
 
 const INTERVAL_MS = 1000;
 const TIMEOUT_MS = 8000;
+const ACTOR_TIMEOUT_MS = 30000;
 const main = document.querySelector("main");
 const delays = new Map();
 let nodes = [];
 let polledAt = -Infinity;
 
-async function call(method, path) {
+/** A state may hold 64-bit numbers, which a JavaScript number would round. */
+function keepDigits(_, value, context) {
+  const isRounded = Number.isInteger(value) && !Number.isSafeInteger(value);
+  return isRounded && context?.source ? JSON.rawJSON(context.source) : value;
+}
+
+async function call(method, path, request, timeoutMs = TIMEOUT_MS) {
   const headers = { authorization: `Bearer ${sessionStorage.token}` };
-  const response = await fetch(`v1/${path}`, { method, headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
-  const body = await response.json();
+  const response = await fetch(`v1/${path}`, { method, headers, body: JSON.stringify(request), signal: AbortSignal.timeout(timeoutMs) });
+  const body = JSON.parse(await response.text(), request && keepDigits);
   if (response.status === 401) signOut(body.error);
   if (!response.ok) throw new Error(body.error);
   return body;
@@ -70,6 +78,7 @@ function otherDashboards() {
 }
 
 wireDetails((name, verb) => call("POST", `nodes/${encodeURIComponent(name)}/${verb}`));
+wireActor((actor) => call("POST", "actors/show", { actor }, ACTOR_TIMEOUT_MS));
 byId("login").onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.token = byId("token").value.trim();

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use decant_core::api::actors::{ActorDetails, ActorName, ActorPage, ListRequest};
 use decant_core::api::backup::Manifest;
 use decant_core::api::{
     access::Ban,
@@ -23,10 +24,10 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{
     AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Error, Fleet, Quarantined,
     messages::{
-        CloseBackupRequest, CommandRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport,
-        SubjectRequest, WhereRequest,
+        AcceptReplayRequest, Accepted, ActorRequest, CloseBackupRequest, CommandRequest,
+        LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, SubjectRequest, WhereRequest,
     },
-    server::{IDLE_TIMEOUT, move_time},
+    server::{ACTOR_TIME, IDLE_TIMEOUT, extra_time, move_time},
     tls,
 };
 
@@ -130,6 +131,43 @@ impl Client {
         self.allowing(move_time(hold_ms)).post("/v1/move", &request).await
     }
 
+    /// One page of the cluster's actors.
+    pub async fn list_actors(&self, request: ListRequest) -> Answer<ActorPage> {
+        self.allowing(ACTOR_TIME).post("/v1/actors/list", &request).await
+    }
+
+    /// An actor's state. Looking neither creates nor wakes it.
+    pub async fn show_actor(&self, actor: &ActorName) -> Answer<ActorDetails> {
+        self.about_actor("show", actor).await
+    }
+
+    /// Lets a halted actor go on, even if a replay gives other outputs than its turns did.
+    pub async fn resume_actor(&self, actor: &ActorName) -> Answer<()> {
+        self.about_actor("resume", actor).await
+    }
+
+    /// Drops an actor's state, so that its next message starts it anew.
+    pub async fn reset_actor(&self, actor: &ActorName) -> Answer<()> {
+        self.about_actor("reset", actor).await
+    }
+
+    /// The same, and also drops what its clients haven't read.
+    pub async fn delete_actor(&self, actor: &ActorName) -> Answer<()> {
+        self.about_actor("delete", actor).await
+    }
+
+    /// Lets the actors that wait for this version of the game be replayed by another, and says how
+    /// many run again.
+    pub async fn accept_replay(&self, version: u32) -> Answer<u64> {
+        let (client, request) = (self.allowing(ACTOR_TIME), AcceptReplayRequest { version });
+        Ok(client.post::<Accepted>("/v1/actors/accept-replay", &request).await?.resumed)
+    }
+
+    async fn about_actor<T: DeserializeOwned>(&self, verb: &str, actor: &ActorName) -> Answer<T> {
+        let request = ActorRequest { actor: actor.clone() };
+        self.allowing(ACTOR_TIME).post(&format!("/v1/actors/{verb}"), &request).await
+    }
+
     /// Starts a drain. Follow it with [`node_status`](Self::node_status).
     pub async fn drain(&self, node: &str) -> Answer<()> {
         self.post(&node_path(node, "drain"), &()).await
@@ -188,11 +226,7 @@ impl Client {
     }
 
     pub(crate) async fn send_command(&self, request: CommandRequest) -> Answer<Reply> {
-        let extra = match request.command {
-            Command::Move { hold_ms, .. } => move_time(hold_ms),
-            _ => Duration::ZERO,
-        };
-        self.allowing(extra).post("/v1/command", &request).await
+        self.allowing(extra_time(&request.command)).post("/v1/command", &request).await
     }
 
     pub(crate) async fn own_report(&self, seconds: u64) -> Answer<OwnReport> {

@@ -1,5 +1,6 @@
 //! The bodies of requests and answers, beyond those that the protocol defines.
 
+use decant_core::api::actors::ActorName;
 use decant_core::api::backup::Manifest;
 use decant_core::api::{
     access::Ban,
@@ -175,4 +176,19 @@ pub(crate) struct LiftRequest {
 pub(crate) struct CloseBackupRequest {
     pub(crate) url: String,
     pub(crate) manifest: Option<Manifest>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ActorRequest {
+    pub(crate) actor: ActorName,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AcceptReplayRequest {
+    pub(crate) version: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Accepted {
+    pub(crate) resumed: u64,
 }

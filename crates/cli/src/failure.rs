@@ -3,6 +3,7 @@
 use std::{fmt::Display, process::ExitCode};
 
 use decant_admin::ClientError;
+use decant_core::api::operator::Refusal;
 use serde::Serialize;
 
 use crate::output::Output;
@@ -11,7 +12,7 @@ pub(crate) const EXIT_CODES: &str = "\
 Exit codes:
   0    done
   1    failed for another reason
-  2    bad arguments, a missing file, or no such node
+  2    bad arguments, a missing file, or no such node or actor
   3    no answer from the node
   4    the admin token is wrong
   5    refused, or undone
@@ -64,6 +65,8 @@ impl Failure {
 impl From<ClientError> for Failure {
     fn from(error: ClientError) -> Self {
         let kind = match error {
+            ClientError::Refused(Refusal::NoSuchActor) => Kind::Usage,
+            ClientError::Refused(Refusal::TimedOut(_)) => Kind::TimedOut,
             ClientError::Refused(_) => Kind::Refused,
             ClientError::Unauthorized => Kind::Unauthorized,
             ClientError::UnknownNode(_) | ClientError::BadRequest(_) => Kind::Usage,

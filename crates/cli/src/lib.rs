@@ -12,7 +12,7 @@ use clap::{Parser, Subcommand};
 use crate::{
     cluster::Access,
     commands::{
-        actors, backup, bans, credentials, directory, doctor, drain, roll, salvage, status,
+        actor, actors, backup, bans, credentials, directory, doctor, drain, roll, salvage, status,
     },
     failure::{EXIT_CODES, Failure},
     output::Output,
@@ -39,6 +39,9 @@ enum Command {
     Doctor(doctor::Doctor),
     /// List the nodes and their load
     Nodes,
+    /// List actors, show one's state, or resume, reset or delete it
+    #[command(subcommand)]
+    Actor(actor::Command),
     /// Show which node runs an actor
     Where(actors::Where),
     /// Move one actor to one node
@@ -86,6 +89,7 @@ async fn run(command: Command, access: &Access, output: Output) -> Result<(), Fa
         Command::Status => status::summary(&access.connect().await?, output).await,
         Command::Doctor(it) => it.run(access, output).await,
         Command::Nodes => status::nodes(&access.connect().await?, output).await,
+        Command::Actor(it) => it.run(&access.connect().await?, output).await,
         Command::Where(it) => it.run(&access.connect().await?, output).await,
         Command::Move(it) => it.run(&access.connect().await?, output).await,
         Command::Drain(it) => it.run(&access.connect().await?, output).await,

@@ -19,10 +19,23 @@ impl Output {
     pub(crate) fn result(self, value: &impl Serialize, text: impl FnOnce() -> String) {
         let text =
             if self.json { serde_json::to_string(value).expect("plain data") } else { text() };
-        let mut columns = TabWriter::new(io::stdout());
         // A reader that has seen enough, such as `head`, is no failure.
-        let _ = writeln!(columns, "{}", printable(&text)).and_then(|()| columns.flush());
+        let _ = print(&text);
     }
+
+    /// Prints a part of a long result, with a line for each row. Returns whether anyone still reads.
+    pub(crate) fn rows<T: Serialize>(self, rows: &[T], text: impl Fn(&T) -> String) -> bool {
+        let line = |row| match self.json {
+            true => serde_json::to_string(row).expect("plain data"),
+            false => text(row),
+        };
+        rows.is_empty() || print(&rows.iter().map(line).collect::<Vec<_>>().join("\n")).is_ok()
+    }
+}
+
+fn print(text: &str) -> io::Result<()> {
+    let mut columns = TabWriter::new(io::stdout());
+    writeln!(columns, "{}", printable(text)).and_then(|()| columns.flush())
 }
 
 /// Players choose actors' names, and must not steer an operator's terminal with them.

@@ -7,6 +7,7 @@ use decant_node::{App, Config};
 
 use crate::effect::Effects;
 use crate::instance::Kind;
+use crate::state::HEADER_BYTES;
 use crate::{Actor, Address, Code, Failure, Inbox, Job, Message, NodeError};
 
 /// Everything that a node runs. Build it in `main`, or hand it to a
@@ -119,6 +120,10 @@ impl Kinds {
 impl protocol::Game for Kinds {
     fn replays(&self, address: &Address) -> bool {
         self.0.get(address.kind()).is_some_and(|kind| kind.replays())
+    }
+
+    fn fields<'a>(&self, state: &'a [u8]) -> &'a [u8] {
+        state.get(HEADER_BYTES..).unwrap_or_default()
     }
 
     fn create(&self, address: &Address) -> Result<Box<dyn Instance>, Failure> {

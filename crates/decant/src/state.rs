@@ -4,6 +4,9 @@ use serde::de::DeserializeOwned;
 
 use crate::{Actor, Context};
 
+/// The version, and whether it has started.
+pub(crate) const HEADER_BYTES: usize = 5;
+
 /// A state that an older version of the game saved, for [`Actor::migrate`].
 #[derive(Debug, Clone, Copy)]
 pub struct Saved<'a> {
@@ -49,7 +52,8 @@ impl<A: Actor> State<A> {
     }
 
     pub(crate) fn load(bytes: &[u8]) -> Result<Self, String> {
-        let Some((&[a, b, c, d, started], fields)) = bytes.split_first_chunk() else {
+        let Some((&[a, b, c, d, started], fields)) = bytes.split_first_chunk::<HEADER_BYTES>()
+        else {
             return Err(format!("the state of a {} is cut short", A::KIND));
         };
         let saved = Saved { version: u32::from_le_bytes([a, b, c, d]), fields };

@@ -49,7 +49,8 @@ impl Started {
 
         let from_disk = inbox.clone();
         let report = move |event| from_disk.post(Input::Event(Event::Disk(event)));
-        let (store, disk, inventory) = Store::open(&config.data_dir, report)
+        let file_life = config.protocol.settings().file_life();
+        let (store, disk, inventory) = Store::open(&config.data_dir, file_life, report)
             .map_err(|why| ConfigError::key("data_dir", why))?;
         let peers = listen_for_peers(config, &secrets, files, id, sleeper.registry())?;
         let client_loop = ClientLoop::new(config)?;

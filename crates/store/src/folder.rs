@@ -6,6 +6,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::{Duration, SystemTime},
 };
 
 use decant_core::ids::{NodeId, SegmentId};
@@ -112,7 +113,10 @@ impl Folder {
     fn open(&self, id: FileId, create: bool) -> io::Result<Arc<LogFile>> {
         let path = self.path.join(id.to_string());
         let handle = Mutex::new(Some(Arc::new(disk::open(&path, create)?)));
-        Ok(Arc::new(LogFile { id, path, handle }))
+        // Where the file system doesn't keep that time, a file that was there counts as old.
+        let known = fs::metadata(&path)?.created().unwrap_or(SystemTime::UNIX_EPOCH);
+        let made = if create { SystemTime::now() } else { known };
+        Ok(Arc::new(LogFile { id, path, made, handle }))
     }
 }
 
@@ -148,10 +152,15 @@ fn make_durably(folder: &Path) -> io::Result<()> {
 pub(crate) struct LogFile {
     pub(crate) id: FileId,
     pub(crate) path: PathBuf,
+    made: SystemTime,
     handle: Mutex<Option<Arc<File>>>,
 }
 
 impl LogFile {
+    pub(crate) fn age(&self) -> Duration {
+        self.made.elapsed().unwrap_or_default()
+    }
+
     /// Keeps the file open from now on. If that fails, each use tries by itself.
     pub(crate) fn keep_open(&self) {
         let handle = self.handle().ok();

@@ -38,6 +38,7 @@ use std::{
         mpsc,
     },
     thread::{self, JoinHandle},
+    time::Duration,
 };
 
 use decant_core::{
@@ -98,13 +99,17 @@ pub struct Store {
 impl Store {
     /// Makes or locks the folder at `path`, and reads all of it.
     ///
+    /// A file that is older than `file_life` gets no more batches, and is deleted once no copy needs
+    /// it. Until then it may hold any batch that was ever written to it.
+    ///
     /// `on_event` is called from the store's threads, and must not block. A disk that is already
     /// full opens for reading, and reports [`DiskEvent::Failed`] before this returns.
     pub fn open(
         path: &Path,
+        file_life: Duration,
         on_event: impl Fn(DiskEvent) + Send + Sync + 'static,
     ) -> Result<(Self, DiskId, Inventory), OpenError> {
-        Self::open_with(path, Limits::default(), Box::new(on_event))
+        Self::open_with(path, Limits { file_life, ..Limits::default() }, Box::new(on_event))
     }
 
     fn open_with(

@@ -8,6 +8,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     io,
     sync::{Arc, mpsc::Sender},
+    time::Duration,
 };
 
 use crate::{
@@ -26,11 +27,18 @@ pub(crate) struct Limits {
     pub(crate) spare_files: usize,
     /// Waste that is never worth a rewrite.
     pub(crate) slack_bytes: usize,
+    /// An older file is not written again, so that what is no longer needed in it gets erased.
+    pub(crate) file_life: Duration,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { file_bytes: 8 << 20, spare_files: 32, slack_bytes: 64 << 20 }
+        Self {
+            file_bytes: 8 << 20,
+            spare_files: 32,
+            slack_bytes: 64 << 20,
+            file_life: Duration::MAX,
+        }
     }
 }
 
@@ -52,6 +60,7 @@ struct Head {
     slot: Slot,
     used: usize,
     spare_ordered: bool,
+    is_too_old: bool,
 }
 
 pub(crate) struct Space {
@@ -91,7 +100,7 @@ impl Space {
         bytes: usize,
         folder: &Folder,
     ) -> io::Result<(Arc<LogFile>, usize)> {
-        if let Some(head) = &self.head {
+        if let Some(head) = self.head.as_ref().filter(|head| !head.is_too_old) {
             let grows_to = if self.spare.is_empty() { self.limits.file_bytes } else { 0 };
             if head.used + bytes <= head.slot.size.max(grows_to) {
                 return Ok((head.slot.file.clone(), head.used));
@@ -102,7 +111,9 @@ impl Space {
             None => Slot::new(folder.create(self.new_id())?, 0),
         };
         let file = slot.file.clone();
-        if let Some(old) = self.head.replace(Head { slot, used: 0, spare_ordered: false }) {
+        if let Some(old) =
+            self.head.replace(Head { slot, used: 0, spare_ordered: false, is_too_old: false })
+        {
             old.slot.file.close();
             self.filled.insert(old.slot.file.id, old.slot);
         }
@@ -141,7 +152,10 @@ impl Space {
         };
         for (id, slot) in self.filled.extract_if(.., unneeded).collect::<Vec<_>>() {
             let usual = self.limits.file_bytes / 2..=self.limits.file_bytes * 2;
-            if usual.contains(&slot.size) && self.spare.len() < self.limits.spare_files {
+            if usual.contains(&slot.size)
+                && self.spare.len() < self.limits.spare_files
+                && slot.file.age() < self.limits.file_life
+            {
                 slot.file.keep_open();
                 self.spare.push_back(Slot::new(slot.file, slot.size));
             } else {
@@ -149,6 +163,25 @@ impl Space {
                 self.order(Chore::Delete(id));
             }
         }
+    }
+
+    /// How often [`Self::retire_old_files`] should be called.
+    pub(crate) fn retirement_gap(&self) -> Duration {
+        (self.limits.file_life / 8).min(Duration::from_secs(60))
+    }
+
+    /// Deletes the spare files that are too old. Returns whether the head is, so that the next frame
+    /// begins another file.
+    pub(crate) fn retire_old_files(&mut self) -> bool {
+        let life = self.limits.file_life;
+        let spare = std::mem::take(&mut self.spare).into_iter();
+        let (old, young): (VecDeque<_>, _) = spare.partition(|slot| slot.file.age() >= life);
+        self.spare = young;
+        old.into_iter().map(|slot| slot.file.id).for_each(|id| self.order(Chore::Delete(id)));
+        self.head.as_mut().is_some_and(|head| {
+            head.is_too_old = head.slot.file.age() >= life;
+            head.is_too_old
+        })
     }
 
     /// Has the emptiest file rewritten, if the filled ones waste too much.

@@ -5,8 +5,9 @@ use std::{
     io,
     sync::{
         Arc,
-        mpsc::{Receiver, Sender},
+        mpsc::{Receiver, RecvTimeoutError, Sender},
     },
+    time::Instant,
 };
 
 use bytes::Bytes;
@@ -118,9 +119,17 @@ impl Writer {
     pub(crate) fn run(mut self, inputs: &Receiver<Input>) {
         let mut queue = VecDeque::new();
         let mut group = Vec::new();
-        let mut open = true;
+        let (mut open, mut last_retirement) = (true, Instant::now());
         while open || !queue.is_empty() {
-            let awaited = queue.is_empty().then(|| inputs.recv().unwrap_or(Input::Close));
+            let gap = self.space.retirement_gap();
+            if last_retirement.elapsed() >= gap {
+                last_retirement = Instant::now();
+                self.retire_old_files();
+            }
+            let awaited = match queue.is_empty().then(|| inputs.recv_timeout(gap)) {
+                Some(Err(RecvTimeoutError::Timeout)) => continue,
+                awaited => awaited.map(|input| input.unwrap_or(Input::Close)),
+            };
             for input in awaited.into_iter().chain(inputs.try_iter()) {
                 open &= self.accept(input, &mut queue);
             }
@@ -136,6 +145,15 @@ impl Writer {
             self.tidy();
             self.shared.wait.end();
         }
+    }
+
+    /// An idle disk must begin a new file too, or its last one would never be free.
+    fn retire_old_files(&mut self) {
+        if self.space.retire_old_files() && !self.failed {
+            self.write(&[]);
+        }
+        self.untidy = true;
+        self.tidy();
     }
 
     /// Returns false if the store is closing.

@@ -48,6 +48,11 @@ pub enum Order {
         width: u64,
         echoes: u64,
     },
+    /// Starts this many puppets, whose keys are numbers.
+    Found {
+        first: u64,
+        count: u64,
+    },
     /// Counts, and goes back to `other` this many more times.
     Echo {
         other: Ref<Puppet>,
@@ -144,6 +149,8 @@ impl Handle<Order> for Puppet {
                 (0..width)
                     .for_each(|_| cx.tell(&other, echo.clone()).expect("the receiver keeps up"));
             }
+            Order::Found { first, count } => (first..first + count)
+                .for_each(|key| cx.tell(&Self::at(key), Order::Count).expect("it is new")),
             Order::Echo { other, echoes, ballast } => {
                 self.count += 1;
                 if let Some(echoes) = echoes.checked_sub(1) {

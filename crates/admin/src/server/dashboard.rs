@@ -5,10 +5,11 @@ use axum::{Router, http::header, routing::get};
 const HTML: &str = "text/html; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 8] = [
+const FILES: [(&str, &str, &str); 9] = [
     ("/", HTML, include_str!("../../dashboard/index.html")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../../dashboard/style.css")),
     ("/main.js", SCRIPT, include_str!("../../dashboard/main.js")),
+    ("/actor.js", SCRIPT, include_str!("../../dashboard/actor.js")),
     ("/chart.js", SCRIPT, include_str!("../../dashboard/chart.js")),
     ("/nodes.js", SCRIPT, include_str!("../../dashboard/nodes.js")),
     ("/panels.js", SCRIPT, include_str!("../../dashboard/panels.js")),

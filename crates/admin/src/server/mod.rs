@@ -1,5 +1,6 @@
 //! The listener, and what the server needs of its node.
 
+mod actors;
 mod bans;
 mod connections;
 mod dashboard;
@@ -8,8 +9,11 @@ mod routes;
 
 use std::{net::SocketAddr, pin::Pin, sync::Arc, time::Duration};
 
-use decant_core::api::backup::Manifest;
-use decant_core::api::operator::{Command, Refusal, Reply};
+use decant_core::api::{
+    actors::PATIENCE,
+    backup::Manifest,
+    operator::{Command, Refusal, Reply},
+};
 use decant_directory::Directory;
 use tokio::{
     net::TcpListener,
@@ -29,6 +33,21 @@ pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a move may take.
 pub(crate) fn move_time(hold_ms: u64) -> Duration {
     Duration::from_secs(30) + Duration::from_millis(hold_ms)
+}
+
+/// How long a command about actors may take: its work, and then the commit of that.
+pub(crate) const ACTOR_TIME: Duration = PATIENCE.saturating_mul(3).checked_div(2).unwrap();
+
+/// How much longer than others this command may take.
+pub(crate) fn extra_time(command: &Command) -> Duration {
+    match *command {
+        Command::Move { hold_ms, .. } => move_time(hold_ms),
+        Command::AcceptReplay(_)
+        | Command::ListActors(_)
+        | Command::ShowActor(_)
+        | Command::Treat(..) => ACTOR_TIME,
+        _ => Duration::ZERO,
+    }
 }
 
 /// The way into a node's event loop. No method may block.

@@ -21,7 +21,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::{NodeHandle, move_time};
+use super::{NodeHandle, extra_time};
 use crate::{
     Checkup, Client, ClientError, Delay, Fleet, Metrics, Problem, Report,
     messages::{CloseBackupRequest, CommandRequest, MoveRequest, OwnReport},
@@ -92,10 +92,7 @@ impl Node {
     /// Runs a command here. A loop known to be stuck gets none, or it would obey long afterwards.
     pub(super) async fn ask(&self, command: Command) -> Answer<Reply> {
         self.check_loop()?;
-        let limit = match command {
-            Command::Move { hold_ms, .. } => move_time(hold_ms),
-            _ => COMMAND_TIME,
-        };
+        let limit = extra_time(&command).max(COMMAND_TIME);
         let (started, mut reply) = (Instant::now(), self.handle.submit(command));
         while started.elapsed() < limit {
             match timeout(STUCK_CHECK_INTERVAL, &mut reply).await {
@@ -239,6 +236,6 @@ fn only(mut locations: Vec<Location>) -> Answer<Location> {
     locations.pop().ok_or(Refusal::NotReady.into())
 }
 
-fn unexpected(reply: &Reply) -> ClientError {
+pub(super) fn unexpected(reply: &Reply) -> ClientError {
     ClientError::BadAnswer(format!("the node replied {reply:?}"))
 }

@@ -12,7 +12,8 @@ use axum::{
 };
 use decant_core::api::{
     access::Ban,
-    directory::{Outcome, QUARANTINE, Txn},
+    actors::{ActorDetails, ActorPage, ListRequest, Remedy},
+    directory::QUARANTINE,
     operator::{ClusterStatus, Command, Location, NodeStatus, Refusal, Reply},
 };
 use decant_directory::Memory;
@@ -25,8 +26,9 @@ use super::{
 use crate::{
     AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Fleet, Quarantined,
     messages::{
-        CloseBackupRequest, CommandRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport,
-        ParkRequest, SubjectRequest, WhereRequest,
+        AcceptReplayRequest, Accepted, ActorRequest, CloseBackupRequest, CommandRequest,
+        LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, SubjectRequest,
+        WhereRequest,
     },
 };
 
@@ -43,6 +45,12 @@ pub(super) fn router(node: Node, token: AdminToken) -> Router {
         .route("/v1/clock", get(clock))
         .route("/v1/where", post(locate))
         .route("/v1/move", post(move_actor))
+        .route("/v1/actors/list", post(list_actors))
+        .route("/v1/actors/show", post(show_actor))
+        .route("/v1/actors/resume", post(|here, body| treat(here, body, Remedy::Resume)))
+        .route("/v1/actors/reset", post(|here, body| treat(here, body, Remedy::Reset)))
+        .route("/v1/actors/delete", post(|here, body| treat(here, body, Remedy::Delete)))
+        .route("/v1/actors/accept-replay", post(accept_replay))
         .route("/v1/command", post(command))
         .route("/v1/nodes/{name}/status", get(node_status))
         .route("/v1/nodes/{name}/drain", post(|here, name| order(here, name, Command::Drain)))
@@ -176,11 +184,36 @@ async fn quarantined(State(node): Here) -> Answer<Json<Vec<Quarantined>>> {
 
 async fn lift(State(node): Here, Body(body): Body<LiftRequest>) -> Answer<Json<()>> {
     tracing::info!(actor = %body.actor, "an operator lifted a quarantine");
-    let write = vec![(format!("{QUARANTINE}{}", body.actor), None)];
-    match node.directory()?.transact(Txn { expect: Vec::new(), write }).await {
-        Outcome::Won => Ok(Json(())),
-        Outcome::Lost(_) | Outcome::Unknown => Err(Refusal::DirectoryUnreachable.into()),
-    }
+    node.lift_quarantine(&body.actor).await.map(Json)
+}
+
+async fn list_actors(State(node): Here, Body(body): Body<ListRequest>) -> Answer<Json<ActorPage>> {
+    node.list_actors(body).await.map(Json)
+}
+
+async fn show_actor(
+    State(node): Here,
+    Body(body): Body<ActorRequest>,
+) -> Answer<Json<ActorDetails>> {
+    tracing::info!(actor = %body.actor, "an operator looked at an actor");
+    node.show_actor(body.actor).await.map(Json)
+}
+
+async fn treat(
+    State(node): Here,
+    Body(body): Body<ActorRequest>,
+    remedy: Remedy,
+) -> Answer<Json<()>> {
+    tracing::info!(actor = %body.actor, ?remedy, "an operator gave an order");
+    node.treat_actor(body.actor, remedy).await.map(Json)
+}
+
+async fn accept_replay(
+    State(node): Here,
+    Body(body): Body<AcceptReplayRequest>,
+) -> Answer<Json<Accepted>> {
+    tracing::info!(body.version, "an operator accepted that another version replays its turns");
+    Ok(Json(Accepted { resumed: node.accept_replay(body.version).await? }))
 }
 
 async fn bans(State(node): Here) -> Answer<Json<Vec<Banned>>> {
@@ -227,6 +260,7 @@ impl IntoResponse for ClientError {
             typed: ClientError,
         }
         let status = match self {
+            Self::Refused(Refusal::NoSuchActor) => StatusCode::NOT_FOUND,
             Self::Refused(_) => StatusCode::CONFLICT,
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
             Self::UnknownNode(_) => StatusCode::NOT_FOUND,

@@ -122,3 +122,26 @@ async fn a_node_that_is_switched_off_keeps_its_place_and_is_no_problem() {
     assert_eq!(page.evaluate("document.querySelector('.node.trouble')").await, json!(null));
     page.close().await;
 }
+
+#[tokio::test]
+async fn an_operator_looks_at_an_actor_of_another_node() {
+    let fleet = Scripted::start(5, false).await;
+    fleet.world().owners.insert("player/ann".parse().unwrap(), 3);
+    let token = &fleet.credentials.admin_token;
+    let mut page = Browser::open(&format!("http://{}/#token={token}", fleet.addresses[0])).await;
+    page.shows("#find", "Look at an actor").await;
+    for (typed, selector, text) in
+        [("player/an", "#actor-error", "no such actor"), ("n", "#actor-facts", "node-4")]
+    {
+        page.evaluate("document.querySelector('#actor').close()").await;
+        page.evaluate("document.querySelector('#find-name').focus()").await;
+        page.call("Input.insertText", json!({ "text": typed })).await;
+        page.click("#find button").await;
+        page.shows(selector, text).await;
+    }
+    page.shows("#actor-condition", "halted").await;
+    page.shows("#actor-state", &u64::MAX.to_string()).await;
+    page.shows("#actor-state", "<img src=x").await;
+    page.photograph("dashboard-actor", "light").await;
+    page.close().await;
+}

@@ -6,6 +6,8 @@ use std::{
 };
 
 use decant_admin::{AdminToken, Client, Metrics, NodeHandle, Options, Server, Tls};
+use decant_core::api::actors::{ActorContents, ActorDetails, ActorName, ActorSummary, Condition};
+use decant_core::ids::ActorId;
 use decant_core::{
     api::operator::{
         ClusterStatus, Command, DrainStatus, Location, NodeStatus, Refusal, Reply, Standing,
@@ -15,6 +17,7 @@ use decant_core::{
 use decant_credentials::Credentials;
 use decant_directory::Directory;
 use decant_wire::Address;
+use serde_json::json;
 use tokio::{sync::oneshot, task::JoinHandle};
 
 pub(crate) struct Scripted {
@@ -36,6 +39,20 @@ pub(crate) struct World {
     pub(crate) directory: Option<Directory>,
 }
 
+fn halted(actor: Address, node: &str) -> ActorDetails {
+    let summary = ActorSummary {
+        actor: Some(actor),
+        id: ActorId(7),
+        node: node.into(),
+        condition: Condition::Halted,
+        why: Some("its state can't be loaded: missing field `guild`".into()),
+        bytes: 230,
+    };
+    let state = json!({ "coins": u64::MAX, "items": ["sword", "<img src=x onerror=alert(1)>"] });
+    let contents = ActorContents { state, sessions: 1, ..ActorContents::default() };
+    ActorDetails { summary, quarantined: None, contents: Some(contents) }
+}
+
 impl World {
     fn obey(&mut self, me: usize, command: Command) -> Result<Reply, Refusal> {
         let locate =
@@ -49,6 +66,13 @@ impl World {
             Command::Move { actor, to, .. } => match self.owners[&actor] {
                 owner if owner == me => Ok(Reply::Locations(vec![locate(actor, &to)])),
                 owner => Err(Refusal::NotOwner(self.nodes[owner].name.clone())),
+            },
+            Command::ShowActor(ActorName::Address(actor)) => match self.owners.get(&actor) {
+                Some(&owner) if owner == me => {
+                    Ok(Reply::Actor(halted(actor, &self.nodes[me].name).into()))
+                }
+                Some(&owner) => Err(Refusal::NotOwner(self.nodes[owner].name.clone())),
+                None => Err(Refusal::NoSuchActor),
             },
             Command::Drain if !self.cluster.directory_reachable => {
                 Err(Refusal::DirectoryUnreachable)

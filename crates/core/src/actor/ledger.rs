@@ -39,6 +39,7 @@ pub(super) struct Effect {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Ledger {
+    /// This comes first, so that a list of sleepers can read it without the rest.
     pub(super) address: Address,
     /// Whether the game's state exists: from the first handler that ran, until the actor ends.
     pub(super) started: bool,
@@ -51,6 +52,9 @@ pub(crate) struct Ledger {
     pub(super) effects: BTreeMap<EffectId, Effect>,
     /// Whether it has gone back to this state, and is yet to go on from it.
     pub(super) is_interrupted: bool,
+    /// Whether the actor has ended since its image's snapshot.
+    #[serde(skip)]
+    pub(super) has_past_life: bool,
 }
 
 /// Where a turn's outputs go.
@@ -73,6 +77,7 @@ impl Ledger {
             schedule: BTreeSet::new(),
             effects: BTreeMap::new(),
             is_interrupted: false,
+            has_past_life: false,
         }
     }
 
@@ -160,7 +165,8 @@ impl Ledger {
                 let (letters, mut post) = self.post(sink.key, out);
                 letters.close(&mut post, to);
             }
-            Input::End => {}
+            Input::Reset => {}
+            Input::Delete => sessions.erase_all(out),
         }
     }
 
@@ -189,7 +195,7 @@ impl Ledger {
                 sink.out.push(Outgoing::Effect { address: self.address.clone(), effect, work });
             }
             Output::End => {
-                self.started = false;
+                (self.started, self.has_past_life) = (false, true);
                 (self.timers, self.schedule) = Default::default();
                 self.effects.values_mut().for_each(|effect| effect.is_awaited = false);
                 self.sessions.close_all(&Failure::new(Code::Ended, "the actor ended"), sink.out);

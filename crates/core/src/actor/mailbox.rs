@@ -208,7 +208,7 @@ impl Actor {
             Input::Back(session) => open(session).is_some_and(|it| it.away.is_some()),
             Input::EffectDone { effect, .. } => self.ledger.effects.contains_key(&effect),
             Input::CloseStream(receiver) => self.ledger.letters.can_close(receiver),
-            Input::Letter(_) | Input::Timer(_) | Input::End => true,
+            Input::Letter(_) | Input::Timer(_) | Input::Reset | Input::Delete => true,
         }
     }
 

@@ -6,6 +6,7 @@
 mod clock;
 mod delta;
 mod feed;
+mod inspection;
 mod interruption;
 mod ledger;
 mod letters;
@@ -26,6 +27,7 @@ use bytes::Bytes;
 use decant_wire::Address;
 
 use self::clock::Clock;
+pub(crate) use self::inspection::{ADDRESS_BYTES, address_in, inspect};
 pub(crate) use self::interruption::{interruption, time_of};
 pub(crate) use self::ledger::Ledger;
 use self::mailbox::Mailbox;
@@ -109,6 +111,16 @@ impl Actor {
         self.state.is_ahead = true;
     }
 
+    /// Whether its image still holds a life that has ended, which only a new snapshot erases.
+    pub(crate) fn has_past_life(&self) -> bool {
+        self.ledger.has_past_life
+    }
+
+    /// Notes that its last snapshot has replaced all of its image.
+    pub(crate) fn forget_past_life(&mut self) {
+        self.ledger.has_past_life = false;
+    }
+
     /// Whether its next visit needs its image, to rebuild the state from.
     pub(crate) fn needs_replay(&self) -> bool {
         self.state.needs_replay()
@@ -160,9 +172,10 @@ impl Actor {
             && !sessions.any_open()
     }
 
-    /// Whether its image is fit to sleep in: waking needs no replay, and repeats no goodbye.
+    /// Whether its image is fit to sleep in: waking needs no replay, and repeats no goodbye, and
+    /// no ended life is kept with it.
     pub(crate) fn has_bare_image(&self) -> bool {
-        !self.is_ahead() && !self.ledger.letters.ended_a_stream
+        !self.is_ahead() && !self.ledger.letters.ended_a_stream && !self.has_past_life()
     }
 
     pub(crate) fn has_unacked_letters(&self) -> bool {

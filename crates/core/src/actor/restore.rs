@@ -18,7 +18,9 @@ pub(crate) enum Replay {
     Nothing,
     #[default]
     OwnVersion,
-    /// An operator has accepted that the state may come out otherwise than it was.
+    /// The same, but an operator has accepted that the state may come out otherwise than it was.
+    Unchecked,
+    /// An operator has accepted that for the turns of other versions too.
     Anything,
 }
 
@@ -76,7 +78,7 @@ impl Actor {
         };
         if replay == Replay::Nothing {
             state.unload();
-        } else if replay == Replay::OwnVersion && setting.game_version != bench.setup.game_version {
+        } else if replay != Replay::Anything && setting.game_version != bench.setup.game_version {
             state.stop(Halt::WaitsForVersion(setting.game_version));
         } else {
             state.load(bench, &ledger.address);
@@ -87,7 +89,7 @@ impl Actor {
             let name = call.name();
             match result {
                 _ if result == turn.result => {}
-                _ if replay == Replay::Anything && state.is_loaded() => {}
+                _ if replay != Replay::OwnVersion && state.is_loaded() => {}
                 Err(why) => state.stop(Halt::Broken(format!("replaying {name} failed: {why}"))),
                 Ok(_) => state.stop(Halt::Broken(format!(
                     "its handler of {name} is not deterministic: a replay gave other outputs. \

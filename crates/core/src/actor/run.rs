@@ -173,10 +173,10 @@ impl Actor {
     }
 
     /// Ends the actor as `cx.end()` would, whatever has become of its state.
-    pub(super) fn end(&mut self, run: &mut Run) {
+    pub(super) fn end(&mut self, run: &mut Run, input: Input) {
         let result = Ok(TurnResult { outputs: vec![Output::End], ..TurnResult::default() });
         let (time, seed) = (run.time.max(self.ledger.time), run.random.u64(..));
-        self.book(run, TurnRecord { time, seed, input: Input::End, result, replay: None });
+        self.book(run, TurnRecord { time, seed, input, result, replay: None });
     }
 }
 

@@ -9,6 +9,7 @@ use super::Setup;
 use super::feed::Feed;
 use super::session::Session;
 use super::turn::Input;
+use crate::api::game::Client;
 use crate::ids::{NodeId, SessionId};
 use crate::mail::{Dispatch, News, Outgoing, Receipt, delivery_weight, message_weight};
 
@@ -69,6 +70,14 @@ impl Sessions {
 
     pub(super) fn close_all(&mut self, why: &Failure, out: &mut Vec<Outgoing>) {
         self.all.values_mut().for_each(|session| session.close(&self.feed, why.clone(), out));
+    }
+
+    /// Closes every session, and keeps nothing of it but its counters.
+    pub(super) fn erase_all(&mut self, out: &mut Vec<Outgoing>) {
+        for session in self.all.values_mut() {
+            session.abandon(&self.feed, Failure::new(Code::Ended, "the actor was deleted"), out);
+            session.client = Client::default();
+        }
     }
 
     /// Forgets the broadcasts that every session has.

@@ -43,7 +43,9 @@ pub(crate) enum Input {
     /// The stream to this actor is idle and wholly acknowledged, so its counters can go.
     CloseStream(ActorId),
     /// An operator ends the actor. No handler runs.
-    End,
+    Reset,
+    /// The same, and nothing is kept for its clients.
+    Delete,
 }
 
 /// One change to an actor, as the log keeps it. An actor is its snapshot and the entries since.
@@ -164,7 +166,7 @@ impl Ledger {
                 Content::Undelivered { name, why } => Call::Undelivered { to: from, name, why },
                 Content::Goodbye => return None,
             },
-            Input::CloseStream(_) | Input::End => return None,
+            Input::CloseStream(_) | Input::Reset | Input::Delete => return None,
         })
     }
 }

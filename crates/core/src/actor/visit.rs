@@ -12,6 +12,7 @@ use super::sessions::Sessions;
 use super::state::{Bench, Halt};
 use super::turn::{Entry, Input};
 use super::{Actor, Setup, delta};
+use crate::api::actors::Remedy;
 use crate::api::work::Worker;
 use crate::encoding::{Rope, encode, encode_into};
 use crate::ids::Generation;
@@ -36,6 +37,7 @@ pub(crate) struct Visit {
     /// The generation at which turns may start, and until when.
     pub(crate) lease: Option<(Generation, Instant)>,
     pub(crate) chores: Chores,
+    pub(crate) remedy: Option<Remedy>,
 }
 
 /// What a visit does besides turns.
@@ -51,11 +53,8 @@ pub(crate) struct Chores {
     pub(crate) rest: bool,
     /// Load the state now, to see whether this version of the game can.
     pub(crate) load: bool,
-    /// Try a halted actor again.
-    pub(crate) retry: bool,
     /// Go on as an actor does whose last turns were lost.
     pub(crate) interrupt: bool,
-    pub(crate) end: bool,
     pub(crate) snapshot: bool,
     /// Only the ledger's half of a snapshot. A twin makes the other.
     pub(crate) ledger: bool,
@@ -80,6 +79,8 @@ pub(crate) struct Report {
     /// Entries for the target of a move only.
     pub(crate) exported: Vec<u8>,
     pub(crate) unreadable: String,
+    /// Whether the visit had a remedy to apply.
+    pub(crate) was_treated: bool,
     pub(crate) turns: u32,
     pub(crate) handlers: u32,
     pub(crate) took: Duration,
@@ -109,24 +110,34 @@ impl Visit {
 
     /// Brings the actor up to date with its image.
     fn prepare(&mut self, bench: &mut Bench) -> Result<Box<Actor>, String> {
+        let replay = match self.remedy {
+            None => self.replay,
+            Some(Remedy::Resume) => Replay::Unchecked,
+            Some(Remedy::AcceptReplay) => Replay::Anything,
+            Some(Remedy::Reset | Remedy::Delete) => Replay::Nothing,
+        };
         let restore = |bench: &mut Bench| {
             let (snapshot, entries) = self.image.as_ref().ok_or("its image is missing")?;
-            Actor::restore(bench, snapshot, &entries.joined(), self.replay)
+            Actor::restore(bench, snapshot, &entries.joined(), replay)
         };
         let mut actor = match self.actor.take() {
             None => Box::new(restore(bench)?),
             Some(mut actor) => {
-                actor.follow(bench, &self.followed, self.replay)?;
-                if self.chores.retry || (actor.needs_replay() && self.image.is_some()) {
+                actor.follow(bench, &self.followed, replay)?;
+                if self.resumes() || (actor.needs_replay() && self.image.is_some()) {
                     actor.state = restore(bench)?.state;
                 }
                 actor
             }
         };
-        if self.chores.load {
+        if self.chores.load || self.resumes() {
             actor.state.load(bench, &actor.ledger.address);
         }
         Ok(actor)
+    }
+
+    fn resumes(&self) -> bool {
+        self.remedy.is_some_and(|remedy| !remedy.ends_actor())
     }
 
     fn serve(&mut self, actor: &mut Actor, bench: &mut Bench, report: &mut Report) {
@@ -142,16 +153,19 @@ impl Visit {
             actor.interrupt(run);
         }
         actor.resume(run);
-        if chores.end {
-            actor.end(run);
+        run.report.was_treated = self.remedy.is_some();
+        match self.remedy {
+            Some(Remedy::Reset) => actor.end(run, Input::Reset),
+            Some(Remedy::Delete) => actor.end(run, Input::Delete),
+            _ => {}
         }
-        if self.replay == Replay::Anything || (setup.saves_all && !actor.state_is_logged) {
+        if self.resumes() || (setup.saves_all && !actor.state_is_logged) {
             actor.log_whole_state(run);
         }
-        if chores.resend {
+        if chores.resend || self.resumes() {
             actor.ledger.resend(setup.key, &mut run.report.outputs);
         }
-        if chores.reattach {
+        if chores.reattach || self.resumes() {
             actor.ask_gateways_to_reattach(run.report);
         }
         let was_halted = actor.halt().is_some();

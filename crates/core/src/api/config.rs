@@ -106,6 +106,8 @@ pub struct Config {
     pub checkpoint_interval: Duration,
     /// How often the cluster deletes the objects that nothing refers to.
     pub garbage_interval: Duration,
+    /// How long after an actor has ended its state may still be on a disk or in the object store.
+    pub erase_within: Duration,
     /// The size of a log that can't be trimmed, at which its node stops running turns.
     pub log_limit_bytes: u64,
     /// The top pace of copying state ahead of a move.
@@ -137,6 +139,31 @@ pub struct Balancer {
     pub notice: Duration,
 }
 
+/// How [`Config::erase_within`] is kept. A batch stays on a disk for two segments' lives at most,
+/// which leaves time for a checkpoint, and then for the rest of its file's life.
+impl Config {
+    /// However small a segment is, it is replaced at this age.
+    pub(crate) fn segment_life(&self) -> Duration {
+        (self.erase_within / 4).min(Duration::from_secs(60 * 60))
+    }
+
+    /// A file of the log's store is not written again from this age on, but deleted once it is free.
+    pub fn file_life(&self) -> Duration {
+        self.erase_within / 4
+    }
+
+    /// An object with any garbage is compacted at this age. That leaves time to upload the rest of
+    /// it anew, to trim the logs that name it, and to delete it.
+    pub(crate) fn garbage_life(&self) -> Duration {
+        self.erase_within.saturating_sub(self.least_erase_within().max(self.erase_within / 24))
+    }
+
+    /// The shortest time that uploads and the collector's rounds allow.
+    pub fn least_erase_within(&self) -> Duration {
+        (self.garbage_interval + self.checkpoint_interval) * 10
+    }
+}
+
 impl Default for Config {
     fn default() -> Self {
         Self {
@@ -153,6 +180,7 @@ impl Default for Config {
             sleep_after: Duration::from_secs(30),
             checkpoint_interval: Duration::from_secs(4),
             garbage_interval: Duration::from_secs(20),
+            erase_within: Duration::from_secs(24 * 60 * 60),
             log_limit_bytes: 2 << 30,
             bulk_bytes_per_second: 96 << 20,
             drain_spread: Duration::from_millis(2000),

@@ -32,6 +32,12 @@ pub trait Game {
     /// Whether the actor's kind is recovered by running its turns again. If not, its state is saved
     /// after each turn, and no handler ever runs twice.
     fn replays(&self, address: &Address) -> bool;
+
+    /// The MessagePack within a state that [`Instance::save`] wrote, to show to an operator. It must
+    /// also work on a state that can't be loaded.
+    fn fields<'a>(&self, state: &'a [u8]) -> &'a [u8] {
+        state
+    }
 }
 
 /// The state and the handlers of one actor.

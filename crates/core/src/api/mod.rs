@@ -10,6 +10,7 @@
 //! 4. After [`Action::Restart`] the node is dropped, and a new one starts with a new id.
 
 pub mod access;
+pub mod actors;
 pub mod backup;
 pub mod client;
 pub mod config;

@@ -6,6 +6,7 @@ use decant_wire::Address;
 use serde::{Deserialize, Serialize};
 
 use super::access::Refused;
+use super::actors::{ActorDetails, ActorName, ActorPage, ListRequest, Remedy};
 use super::backup::{BackupOrder, BackupStatus};
 use super::config::Identity;
 use super::door::DoorId;
@@ -33,8 +34,15 @@ pub enum Command {
     /// node can stop without a drain. See [`NodeStatus::all_saved`].
     SaveAll,
     /// Lets this node's version of the game replay the turns that its actors wait for this other
-    /// version to replay. Their states may come out otherwise than they were.
+    /// version to replay. Their states may come out otherwise than they were. Replies with
+    /// [`Reply::Resumed`], once that is committed.
     AcceptReplay(u32),
+    /// Replies with an [`ActorPage`] of one shard. If that is another node's, the page names it.
+    ListActors(ListRequest),
+    /// Replies with [`ActorDetails`]. It neither creates nor wakes the actor.
+    ShowActor(ActorName),
+    /// Applies a remedy to an actor of this node, and replies once that is committed.
+    Treat(ActorName, Remedy),
     /// Cancels or ends a drain, so that the node takes its share again.
     Uncordon,
     /// Moves one actor of this node to the node named `to`, and replies with its new [`Location`].
@@ -81,6 +89,10 @@ pub enum Reply {
     Locations(Vec<Location>),
     Backup(BackupStatus),
     Loss(Loss),
+    Actors(ActorPage),
+    Actor(Box<ActorDetails>),
+    /// So many actors that waited run again.
+    Resumed(u64),
 }
 
 /// Why a [`Command`] was not carried out.
@@ -94,6 +106,14 @@ pub enum Refusal {
     NoRoom(String),
     #[error("this node doesn't own that actor; ask {0}")]
     NotOwner(String),
+    #[error("there is no such actor: it has never had a message, or it has ended")]
+    NoSuchActor,
+    #[error("the actor is not halted")]
+    NotHalted,
+    #[error("still stopped: {0}")]
+    StillStopped(String),
+    #[error("not finished in time, because {0}")]
+    TimedOut(String),
     #[error("{0} is not a live node that takes actors")]
     BadTarget(String),
     #[error("the move was aborted, and the actor runs where it did: {0}")]

@@ -102,7 +102,8 @@ impl Host {
     /// Why an actor of the shard can't run here, leaving out those that couldn't at the source.
     pub(crate) fn unfit(&self, range: Range, excused: &BTreeSet<ActorId>) -> Option<String> {
         let mut stopped = self.stopped.range(range.ids()).filter(|(id, it)| {
-            it.address.is_some() && matches!(it.why, Halt::Broken(_)) && !excused.contains(id)
+            let is_readable = self.slots.get(**id).is_some_and(is_followable);
+            is_readable && matches!(it.why, Halt::Broken(_)) && !excused.contains(id)
         });
         stopped.next().map(|(id, it)| it.describe(*id))
     }

@@ -3,7 +3,8 @@
 //! An actor is *awake*, and has a `slot`, or it `sleep`s in the object store and is only a row of
 //! the catalog. Mail makes it ready; the `scheduler` picks it; `visits` sends it to a worker and
 //! takes in the result, which `writes` logs. `checkpoints` uploads what has changed. `leaving` and
-//! `arriving` are what a move does to a shard at its two ends.
+//! `arriving` are what a move does to a shard at its two ends, and `operator` lists, shows and
+//! treats actors on command.
 
 mod agenda;
 mod arriving;
@@ -12,6 +13,7 @@ mod checkpoints;
 mod garbage;
 mod leaving;
 mod new_actors;
+mod operator;
 mod scheduler;
 mod shard;
 mod sleep;
@@ -28,6 +30,7 @@ use decant_wire::{Address, Code, Failure};
 use self::agenda::Agenda;
 use self::arriving::Arriving;
 use self::checkpoints::Checkpoints;
+use self::operator::Commands;
 use self::scheduler::Scheduler;
 use self::shard::{Gate, Shards};
 pub(crate) use self::shard::{Queue, Shard};
@@ -37,6 +40,7 @@ pub(crate) use self::upkeep::Census;
 use self::upkeep::Sweep;
 use self::writes::Writes;
 use crate::actor::{Actor, Halt, Setup, expired};
+use crate::api::actors::ActorName;
 use crate::api::game::Game;
 use crate::cluster::records::ShardRecord;
 use crate::context::{Budget, Context};
@@ -74,13 +78,14 @@ pub(crate) struct Host {
     unfetched: BTreeSet<ActorId>,
     compaction: Compaction,
     sweep: Sweep,
+    commands: Commands,
     /// What the last whole sweep found.
     pub(crate) census: Census,
 }
 
 /// An actor that can't run.
 pub(crate) struct Stopped {
-    /// Unknown if its image can't be read.
+    /// If its image can't be read, this is unknown until mail names it.
     pub(crate) address: Option<Address>,
     pub(crate) why: Halt,
 }
@@ -99,6 +104,20 @@ impl Stopped {
             Some(address) => format!("halted {address}: {}", self.why),
             None => format!("halted the actor with the id {id}: {}", self.why),
         }
+    }
+
+    /// The same, and what an operator can do about it.
+    pub(crate) fn advise(&self, id: ActorId) -> String {
+        let name = self.address.clone().map_or(ActorName::Id(id), ActorName::Address);
+        let advice = match self.why {
+            Halt::WaitsForVersion(version) => format!(
+                "start a node of that version, or run `decant actor accept-replay --version {version}`"
+            ),
+            Halt::Broken(_) => {
+                format!("see `decant actor show {name}`, and then resume, reset or delete it")
+            }
+        };
+        format!("{}; {advice}", self.describe(id))
     }
 
     /// What a client that tries to join is told. One that has joined waits.
@@ -145,6 +164,7 @@ impl Host {
             unfetched: BTreeSet::new(),
             compaction: Compaction::default(),
             sweep: Sweep::default(),
+            commands: Commands::default(),
             census: Census::default(),
         }
     }
@@ -179,7 +199,7 @@ impl Host {
         }
         let slot = self.slots.get_mut(id)?;
         if slot.status == Status::Lost {
-            refuse(cx, log, self.stopped.get(&id)?.refusal(&envelope).into_iter().collect());
+            self.refuse_for_lost(cx, log, &envelope);
         } else {
             slot.mail.push(envelope);
             self.make_ready(id);
@@ -228,6 +248,7 @@ impl Host {
     /// Starts the visits that are due.
     pub(crate) fn run(&mut self, cx: &mut Context, log: &mut Log) {
         self.advance_writes(cx, log);
+        self.advance_commands(cx, log);
         self.ring_alarms(cx);
         self.dispatch(cx, log);
     }
@@ -318,6 +339,13 @@ impl Host {
         }
     }
 
+    /// Removes every trace of an actor.
+    fn forget(&mut self, cx: &mut Context, log: &mut Log, id: ActorId) {
+        self.remove_slots(cx, Range::only(id));
+        self.catalog.remove(Range::only(id));
+        self.checkpoints.log_change(log, &Record::Gone(id));
+    }
+
     /// Voids all that this node has of `range`, in memory and in the log.
     fn clear(&mut self, cx: &mut Context, log: &mut Log, range: Range) {
         cx.discard(self.writes.cancel(range));
@@ -325,17 +353,6 @@ impl Host {
         self.catalog.remove(range);
         self.agenda.forget(range);
         self.checkpoints.log_change(log, &Record::Clear(range));
-    }
-
-    /// Restores the actors that wait for `version` with this node's version of the game.
-    pub(crate) fn accept_replay(&mut self, version: u32) {
-        let waiting = self.stopped().filter(|(_, it)| it.why == Halt::WaitsForVersion(version));
-        for id in waiting.map(|(id, _)| id).collect::<Vec<_>>() {
-            let slot = self.slots.get_mut(id).expect("a stopped actor is awake");
-            slot.accepts_replay = true;
-            (slot.chores.retry, slot.chores.resend, slot.chores.reattach) = (true, true, true);
-            self.make_ready(id);
-        }
     }
 
     /// Has every replayed actor saved from now on, so that none is left with turns that only this
@@ -406,7 +423,7 @@ impl Host {
 
     /// The actors of this node's shards that can't run.
     pub(crate) fn stopped(&self) -> impl Iterator<Item = (ActorId, &Stopped)> {
-        self.stopped.iter().map(|(id, it)| (*id, it)).filter(|(id, _)| self.shards.runs(*id))
+        self.stopped.iter().map(|(id, it)| (*id, it)).filter(|(id, _)| self.shard(*id).is_some())
     }
 
     /// For each actor in quarantine, the task that it may not run.

@@ -10,6 +10,7 @@ use crate::api::operator::Notice;
 use crate::context::{Budget, Context};
 use crate::ids::{self, ActorId, Range};
 use crate::log::{Log, Record};
+use crate::mail::{Envelope, Mail};
 use crate::snapshots::{Fetched, Image, ObjectId, Place, Wake};
 use crate::time::WallTime;
 
@@ -77,6 +78,9 @@ impl Host {
     }
 
     pub(super) fn take_fetched(&mut self, cx: &mut Context, log: &mut Log, fetched: Fetched) {
+        if fetched.ticket.is_some() {
+            return self.take_fetched_for_look(cx, fetched);
+        }
         for (id, extents) in self.fetcher.gather(fetched) {
             let Some(slot) = self.slots.get_mut(id).filter(|it| !it.image.is_loaded()) else {
                 continue;
@@ -100,14 +104,27 @@ impl Host {
     pub(super) fn lose(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, why: String) {
         let Some(slot) = self.slots.get_mut(id) else { return };
         slot.status = Status::Lost;
-        let stopped = Stopped { address: None, why: Halt::Broken(why) };
-        let refusals = slot.mail.take().into_iter().filter_map(|it| stopped.refusal(&it));
-        refuse(cx, log, refusals.collect());
+        let stopped = Stopped { address: slot.address.clone(), why: Halt::Broken(why) };
+        let mail = slot.mail.take();
         self.arriving.of(id).into_iter().for_each(|arrival| arrival.forget(id));
         if !self.stopped.contains_key(&id) {
             cx.notice(Notice::Warning(stopped.describe(id)));
         }
         self.stopped.insert(id, stopped);
+        mail.iter().for_each(|envelope| self.refuse_for_lost(cx, log, envelope));
+    }
+
+    /// Drops mail for an actor whose image is lost, but learns the actor's address from it.
+    pub(super) fn refuse_for_lost(&mut self, cx: &mut Context, log: &mut Log, envelope: &Envelope) {
+        let id = envelope.to;
+        let Some((slot, stopped)) = self.slots.get_mut(id).zip(self.stopped.get_mut(&id)) else {
+            return;
+        };
+        if let Mail::Join { actor: address, .. } | Mail::Letter { to: address, .. } = &envelope.mail
+        {
+            (slot.address, stopped.address) = (Some(address.clone()), Some(address.clone()));
+        }
+        refuse(cx, log, stopped.refusal(envelope).into_iter().collect());
     }
 
     /// Takes an idle actor one step towards sleep: a bare snapshot, its upload, and out of memory.

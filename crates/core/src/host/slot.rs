@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::shard::Queue;
 use crate::actor::{Actor, Chores};
+use crate::api::actors::Remedy;
 use crate::api::work::JobId;
 use crate::ids::{ActorId, Index, Range};
 use crate::snapshots::{Image, Wake};
@@ -27,8 +28,10 @@ pub(super) struct Slot {
     pub(super) mail: Queue,
     pub(super) followed: Vec<u8>,
     pub(super) chores: Chores,
-    /// Whether an operator has let this version replay another's turns, in the next visit.
-    pub(super) accepts_replay: bool,
+    /// What an operator has ordered, until a visit has done it.
+    pub(super) remedy: Option<Remedy>,
+    /// See [`Actor::has_past_life`]. A busy actor is seldom here to be asked.
+    pub(super) has_past_life: bool,
     /// The batch with its last entries, which its outputs wait for.
     pub(super) last_batch: Index,
     /// When its next timer is due by its own clock, and when that is on the agenda.
@@ -92,7 +95,8 @@ impl Slot {
             mail: Queue::default(),
             followed: Vec::new(),
             chores: Chores::default(),
-            accepts_replay: false,
+            remedy: None,
+            has_past_life: false,
             last_batch: Index::default(),
             alarm: None,
             dirty_for: None,
@@ -114,6 +118,7 @@ impl Slot {
             |actor: &Actor| actor.halt().is_none() && (actor.waiting() > 0 || actor.needs_replay());
         !self.mail.envelopes().is_empty()
             || !self.followed.is_empty()
+            || self.remedy.is_some()
             || self.chores != Chores::default()
             || self.actor.as_deref().map_or(self.sleeps_until.is_none(), of_actor)
     }

@@ -11,7 +11,7 @@ use crate::api::config::Config;
 use crate::api::operator::Notice;
 use crate::context::{Budget, Context, TICK};
 use crate::ids::{self, ActorId, Range};
-use crate::log::{Log, Record};
+use crate::log::Log;
 use crate::time::Instant;
 
 /// Every actor is looked at once in a sweep, and sessions expire after so many sweeps.
@@ -145,9 +145,7 @@ impl Host {
             self.unfetched.insert(id);
         } else if self.shards.is_at_home(id) {
             if slot.idle_actor().is_some_and(|actor| actor.is_blank()) && !slot.has_work() {
-                self.remove_slots(cx, Range::only(id));
-                self.catalog.remove(Range::only(id));
-                return self.checkpoints.log_change(log, &Record::Gone(id));
+                return self.forget(cx, log, id);
             } else if is_idle {
                 self.put_to_sleep(cx, log, id);
             }
@@ -157,6 +155,7 @@ impl Host {
         };
         let actor = slot.actor.as_deref();
         slot.chores.sweep |= actor.is_none_or(|it| it.has_anything_to_age());
+        slot.chores.snapshot |= self.shards.is_at_home(id) && slot.has_past_life;
         slot.chores.rest |=
             is_idle && (slot.chores.sweep || actor.is_some_and(|it| it.is_loaded()));
         self.look_ahead(cx, id);

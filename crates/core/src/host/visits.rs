@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::operator::Inspected;
 use super::scheduler::expected_cost;
 use super::slot::{Slot, Status, Twin};
 use super::writes::Then;
@@ -92,6 +93,7 @@ impl Host {
             replay: Replay::OwnVersion,
             mail: Vec::new(),
             chores: Chores { export: std::mem::take(&mut slot.chores.export), ..Chores::default() },
+            remedy: None,
             actor,
             followed,
             lease,
@@ -104,11 +106,9 @@ impl Host {
             arrival.note_visit(id);
         } else if lease.is_some() {
             (visit.mail, visit.chores) = (slot.mail.take(), std::mem::take(&mut slot.chores));
-            if std::mem::take(&mut slot.accepts_replay) {
-                visit.replay = Replay::Anything;
-            }
+            visit.remedy = slot.remedy;
             rebuilds =
-                visit.chores.retry || visit.actor.as_ref().is_some_and(|it| it.needs_replay());
+                visit.remedy.is_some() || visit.actor.as_ref().is_some_and(|it| it.needs_replay());
         }
         if rebuilds || visit.actor.is_none() {
             visit.image = slot.image.contents();
@@ -126,6 +126,9 @@ impl Host {
         };
         let Err(done) = done.take().map(|saved| self.take_twin(cx, job, *saved)) else { return };
         let Err(done) = done.take().map(|fetched| self.take_fetched(cx, log, *fetched)) else {
+            return;
+        };
+        let Err(done) = done.take::<Inspected>().map(|it| self.take_inspected(cx, *it)) else {
             return;
         };
         _ = done.take().map(|packed| self.checkpoints.take_packed(*packed));
@@ -170,7 +173,12 @@ impl Host {
         };
         slot.address.get_or_insert_with(|| actor.address().clone());
         (slot.usage.save_time, slot.is_logged) = (actor.save_time(), actor.is_logged());
+        slot.has_past_life = actor.has_past_life() && actor.halt().is_none();
         (slot.actor, slot.status) = (Some(actor), Status::Idle);
+        if report.was_treated {
+            // The turns that halted it must not be replayed again by whoever restores it next.
+            (slot.remedy, slot.chores.snapshot) = (None, true);
+        }
         if !report.refusals.is_empty() {
             // A deposed node doesn't know of newer sessions, and must not call them expired.
             slot.last_batch = log.next_batch();
@@ -240,7 +248,8 @@ impl Host {
         let covered = slot.image.entry_bytes();
         if let Some(snapshot) = snapshot {
             slot.twin = if slot.twin == Twin::Failed { Twin::Failed } else { Twin::None };
-            slot.usage.restore_time = Duration::ZERO;
+            (slot.usage.restore_time, slot.has_past_life) = (Duration::ZERO, false);
+            slot.actor.iter_mut().for_each(|actor| actor.forget_past_life());
             self.rebase(cx, id, snapshot, covered);
         } else if let Some((ledger, image)) =
             ledger.and_then(|it| Some((it, slot.image.contents()?)))
@@ -322,8 +331,8 @@ impl Host {
 
 fn lane_for(slot: &Slot) -> Lane {
     let actor = slot.actor.as_deref();
-    let Chores { snapshot, export, retry, .. } = slot.chores;
-    let restores = retry || actor.is_none_or(|it| it.needs_replay());
+    let Chores { snapshot, export, .. } = slot.chores;
+    let restores = slot.remedy.is_some() || actor.is_none_or(|it| it.needs_replay());
     let saves = export || (snapshot && actor.is_some_and(|it| it.is_ahead()));
     let loads = restores || actor.is_some_and(|it| !it.is_loaded());
     let is_dear = actor.is_some_and(|it| it.save_time() > LONGEST_OWN_SAVE);

@@ -31,8 +31,6 @@ const DRAIN_PATIENCE: Duration = Duration::from_secs(20);
 const LINKS_PATIENCE: Duration = Duration::from_millis(500);
 /// A new segment waits this long for a checkpoint, before the old batches are copied to it instead.
 const CHECKPOINT_PATIENCE: Duration = Duration::from_millis(700);
-/// However small a segment is, it is replaced at this age, so that deleted data leaves the disks.
-const OLDEST_SEGMENT: Duration = Duration::from_secs(60 * 60);
 /// Every node hears of every write to the directory, so each node that there is adds this much to
 /// the time between two trims that only free objects.
 const TRIM_GAP_PER_NODE: Duration = Duration::from_millis(200);
@@ -242,7 +240,7 @@ impl Chain {
         let choice = choice::best(cx, &cx.me, &self.shunned, |it| cx.linked.contains(&it.id()));
         let best = &choice.replicas;
         let oversized = log.segment.as_ref().is_some_and(|segment| {
-            let is_old = cx.is_past(self.opened_at + OLDEST_SEGMENT);
+            let is_old = cx.is_past(self.opened_at + cx.config.segment_life());
             ((segment.bytes > cx.config.log_trim_bytes || is_old)
                 && self.record.segments.len() == 1)
                 || segment.leader.retained_bytes() > RETAINED_BYTES

@@ -31,7 +31,22 @@ impl Node {
             Command::Unpark => self.set_hold_point(None),
             _ if !self.membership.is_joined() => return Err(Refusal::NotReady),
             Command::Where(actors) => return Ok(Some(cx.locate(actors))),
-            Command::AcceptReplay(version) => self.host.accept_replay(version),
+            Command::AcceptReplay(version) => {
+                self.host.accept_replay(cx, ticket, version);
+                return Ok(None);
+            }
+            Command::ListActors(request) => {
+                self.host.list(cx, ticket, request);
+                return Ok(None);
+            }
+            Command::ShowActor(actor) => {
+                self.host.show(cx, ticket, &actor);
+                return Ok(None);
+            }
+            Command::Treat(actor, remedy) => {
+                self.host.treat(cx, ticket, &actor, remedy);
+                return Ok(None);
+            }
             Command::SaveAll => self.host.save_all(),
             Command::Backup(order) => {
                 if let BackupOrder::Cut(number) = order {

@@ -1,12 +1,11 @@
 //! What a node tells operators about itself and the cluster.
 
 use super::Node;
-use crate::actor::Halt;
 use crate::api::operator::{ClusterStatus, MemberStatus, NodeStatus, Standing};
 use crate::cluster::records::SegmentRecord;
 use crate::cluster::view::Member;
 use crate::context::Context;
-use crate::host::HeadCount;
+use crate::host::{HeadCount, Stopped};
 use crate::{doors, placement};
 
 /// How many halted actors a status names, and how many in quarantine.
@@ -75,17 +74,13 @@ impl Node {
     }
 
     fn stopped_actors(&self) -> Vec<String> {
-        let describe = |(id, stopped): (_, &crate::host::Stopped)| match stopped.why {
-            Halt::WaitsForVersion(version) => format!(
-                "{}; start a node of that version, or run `decant actor accept-replay --version {version}`",
-                stopped.describe(id)
-            ),
-            Halt::Broken(_) => format!("{}; see `decant actor --help`", stopped.describe(id)),
-        };
+        let describe = |(id, stopped): (_, &Stopped)| stopped.advise(id);
         let mut named: Vec<_> = self.host.stopped().take(ACTORS_NAMED).map(describe).collect();
         let more = self.host.stopped().count() - named.len();
         named.extend(
-            (more > 0).then(|| format!("{more} more actors are halted; see `decant actor list`")),
+            (more > 0).then(|| {
+                format!("{more} more actors are halted; see `decant actor list --stopped`")
+            }),
         );
         named
     }

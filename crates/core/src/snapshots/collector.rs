@@ -34,8 +34,6 @@ const ANSWERS_WITHIN: Duration = Duration::from_secs(10);
 /// Younger objects than this many rounds aren't compacted: most of what they hold is about to be
 /// replaced anyway.
 const ROUNDS_TO_SETTLE: u32 = 3;
-/// An object with any garbage is compacted at this age, so that deleted data really goes.
-const GARBAGE_KEPT: Duration = Duration::from_secs(23 * 60 * 60);
 /// Objects under this size are merged, once there are more than this many for each node.
 const SMALL_BYTES: u64 = 1 << 20;
 const SMALL_PER_NODE: usize = 64;
@@ -196,7 +194,7 @@ impl Round {
         let merges = small > SMALL_PER_NODE * self.members.len();
         let is_worth_it = |&(object, len, bytes): &(ObjectId, u64, u64)| {
             bytes < len / 2
-                || (bytes < len && age(object) > GARBAGE_KEPT)
+                || (bytes < len && age(object) > cx.config.garbage_life())
                 || (merges && len < SMALL_BYTES)
         };
         used.filter(is_worth_it).map(|(object, ..)| object).collect()

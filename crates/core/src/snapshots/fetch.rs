@@ -7,8 +7,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
+use super::pack::CHECKSUM_BYTES;
 use super::{Extent, unseal};
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
+use crate::api::operator::Ticket;
 use crate::api::work::Lane;
 use crate::context::Context;
 use crate::ids::ActorId;
@@ -23,10 +25,17 @@ const JOINED_BYTES: u64 = 4 << 20;
 type Wanted = Vec<(Extent, ActorId)>;
 
 /// Checked extents, as a worker returns them.
-pub(crate) struct Fetched(Vec<(Extent, ActorId, Result<Bytes, String>)>);
+pub(crate) struct Fetched {
+    /// The operator's command that they were fetched for, if any.
+    pub(crate) ticket: Option<Ticket>,
+    extents: Vec<(Extent, ActorId, Result<Bytes, String>)>,
+}
 
 #[derive(Default)]
 pub(crate) struct Fetcher {
+    ticket: Option<Ticket>,
+    /// Whether it gets only the beginnings of extents, which their checksums can't vouch for.
+    peeks: bool,
     unasked: Wanted,
     getting: BTreeMap<RequestId, Wanted>,
     /// For each actor, its extents and those of them that have come.
@@ -34,6 +43,17 @@ pub(crate) struct Fetcher {
 }
 
 impl Fetcher {
+    pub(crate) fn for_command(ticket: Ticket) -> Self {
+        Self { ticket: Some(ticket), ..Self::default() }
+    }
+
+    /// Gets no more than the first `bytes` of an extent. A fetcher that does so does nothing else.
+    pub(crate) fn peek(&mut self, actor: ActorId, extent: Extent, bytes: usize) {
+        self.peeks = true;
+        let len = extent.len.min((CHECKSUM_BYTES + bytes) as u32);
+        self.fetch(actor, vec![Extent { len, ..extent }]);
+    }
+
     pub(crate) fn is_fetching(&self, actor: ActorId) -> bool {
         self.gathering.contains_key(&actor)
     }
@@ -69,7 +89,10 @@ impl Fetcher {
             self.getting.retain(|&get, wanted| {
                 let Some(reply) = cx.store.reply(get) else { return true };
                 let (wanted, lane) = (std::mem::take(wanted), lane_for(&reply));
-                cx.spawn(lane, move |_| wrap(check(wanted, reply)));
+                let (ticket, peeks) = (self.ticket, self.peeks);
+                cx.spawn(lane, move |_| {
+                    wrap(Fetched { ticket, extents: check(wanted, reply, peeks) })
+                });
                 false
             });
         }
@@ -105,7 +128,7 @@ impl Fetcher {
         fetched: Fetched,
     ) -> Vec<(ActorId, Result<Vec<Bytes>, String>)> {
         let mut ended = Vec::new();
-        for (extent, actor, bytes) in fetched.0 {
+        for (extent, actor, bytes) in fetched.extents {
             let Some(extents) = self.gathering.get_mut(&actor) else { continue };
             let Some((_, found)) = extents.iter_mut().find(|(it, _)| *it == extent) else {
                 continue;
@@ -135,7 +158,11 @@ fn lane_for(reply: &Option<ObjectReply>) -> Lane {
     if is_large { Lane::Bulk } else { Lane::Quick }
 }
 
-fn check(wanted: Wanted, reply: Option<ObjectReply>) -> Fetched {
+fn check(
+    wanted: Wanted,
+    reply: Option<ObjectReply>,
+    peeks: bool,
+) -> Vec<(Extent, ActorId, Result<Bytes, String>)> {
     let (start, is_alone) = (wanted[0].0.offset, wanted.len() == 1);
     let cut = |extent: Extent, actor| {
         let key = extent.object.key();
@@ -146,7 +173,10 @@ fn check(wanted: Wanted, reply: Option<ObjectReply>) -> Fetched {
         let bytes = data.get(from..from + extent.len as usize).unwrap_or_default();
         // A slice would keep its neighbours' bytes in memory for as long as it lives.
         let bytes = if is_alone { data.slice_ref(bytes) } else { Bytes::copy_from_slice(bytes) };
+        if peeks {
+            return Ok(bytes.slice(CHECKSUM_BYTES.min(bytes.len())..));
+        }
         unseal(actor, bytes).ok_or_else(|| format!("the object {key} in the store is damaged"))
     };
-    Fetched(wanted.into_iter().map(|(extent, actor)| (extent, actor, cut(extent, actor))).collect())
+    wanted.into_iter().map(|(extent, actor)| (extent, actor, cut(extent, actor))).collect()
 }

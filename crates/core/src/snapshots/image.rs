@@ -60,7 +60,7 @@ impl Parcel {
 impl Snapshot {
     /// The lengths of its two parts, the parts, and then `entries`.
     pub(crate) fn encode(&self, entries: Rope) -> Rope {
-        let mut header = Vec::with_capacity(8);
+        let mut header = Vec::with_capacity(Self::LEDGER_OFFSET);
         header.put_u32_le(self.ledger.len() as u32);
         header.put_u32_le(self.state.len() as u32);
         let mut rope = Rope::from(Bytes::from(header));
@@ -69,6 +69,9 @@ impl Snapshot {
         rope.append(entries);
         rope
     }
+
+    /// Where the ledger begins in an encoded image.
+    pub(crate) const LEDGER_OFFSET: usize = 8;
 
     /// Leaves the entries in `bytes`.
     fn decode(bytes: &mut Bytes) -> Option<Self> {
@@ -98,6 +101,10 @@ impl Image {
 
     pub(crate) fn is_loaded(&self) -> bool {
         self.snapshot.is_some()
+    }
+
+    pub(crate) fn ledger(&self) -> Option<&Bytes> {
+        self.snapshot.as_ref().map(|snapshot| &snapshot.ledger)
     }
 
     pub(crate) fn snapshot_bytes(&self) -> usize {

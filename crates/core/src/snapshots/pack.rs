@@ -15,7 +15,7 @@ use crate::ids::ActorId;
 const OBJECT_BYTES: usize = 32 << 20;
 /// Larger buffers are uploaded as they are, and smaller ones are copied together.
 const COPIED_BYTES: usize = 64 << 10;
-const CHECKSUM_BYTES: usize = 8;
+pub(super) const CHECKSUM_BYTES: usize = 8;
 const PUTS_AT_ONCE: usize = 2;
 
 /// What one actor adds to the store.

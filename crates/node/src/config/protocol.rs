@@ -24,6 +24,7 @@ pub(crate) struct Protocol {
     sleep_after_ms: Option<u64>,
     checkpoint_interval_ms: Option<u64>,
     garbage_interval_ms: Option<u64>,
+    erase_within_ms: Option<u64>,
     log_limit_bytes: Option<u64>,
     bulk_bytes_per_second: Option<u64>,
     drain_spread_ms: Option<u64>,
@@ -70,6 +71,7 @@ impl Protocol {
             self.checkpoint_interval_ms.map(Duration::from_millis),
         );
         set(&mut config.garbage_interval, self.garbage_interval_ms.map(Duration::from_millis));
+        set(&mut config.erase_within, self.erase_within_ms.map(Duration::from_millis));
         set(&mut config.log_limit_bytes, self.log_limit_bytes);
         set(&mut config.bulk_bytes_per_second, self.bulk_bytes_per_second);
         set(&mut config.drain_spread, self.drain_spread_ms.map(Duration::from_millis));

@@ -20,7 +20,11 @@ impl Config {
     pub(super) fn check_relations(&self) -> Result<(), ConfigError> {
         self.check_lease()?;
         self.check_failure_timeout()?;
-        self.check_session_timeout()
+        self.check_session_timeout()?;
+        let protocol = self.protocol.settings();
+        let why = "which is ten times protocol.garbage_interval_ms and \
+                   protocol.checkpoint_interval_ms together, or deleted data stays for longer";
+        at_least("erase_within_ms", protocol.erase_within, protocol.least_erase_within(), why)
     }
 
     fn check_lease(&self) -> Result<(), ConfigError> {

@@ -19,7 +19,12 @@ use decant_core::{
 use crate::{OpenError, Store, space::Limits};
 
 /// Small enough for a test to go through many files.
-const SMALL: Limits = Limits { file_bytes: 64 << 10, spare_files: 4, slack_bytes: 256 << 10 };
+const SMALL: Limits = Limits {
+    file_bytes: 64 << 10,
+    spare_files: 4,
+    slack_bytes: 256 << 10,
+    file_life: Duration::MAX,
+};
 const PATIENCE: Duration = Duration::from_secs(60);
 const FIRST: u64 = 100;
 

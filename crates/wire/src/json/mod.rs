@@ -41,6 +41,11 @@ pub fn decode_door(text: &str) -> Result<DoorFrame, DecodeError> {
     read::<door::Object>(text)?.try_into()
 }
 
+/// Any MessagePack value, as a JSON connection would show it.
+pub fn from_message_pack(bytes: &[u8]) -> serde_json::Value {
+    unpack::unpack(bytes)
+}
+
 fn write(object: &impl Serialize) -> String {
     serde_json::to_string(object).expect("frames have only string keys")
 }

@@ -1,9 +1,11 @@
 //! The `decant` command, against real node processes and a real etcd, with players at play.
 
+mod actors;
 mod backups;
 mod command;
 mod daily;
 mod doctor;
+mod erasure;
 mod market;
 mod recovery;
 mod roll;
@@ -11,6 +13,13 @@ mod salvage;
 mod status;
 
 use decant_harness::cluster::Plan;
+
+/// Actors sleep, and the object store is tidied, within a second or so.
+const HASTE: [&str; 3] = [
+    "protocol.sleep_after_ms=300",
+    "protocol.checkpoint_interval_ms=200",
+    "protocol.garbage_interval_ms=300",
+];
 
 fn plan(nodes: usize) -> Plan {
     Plan { nodes, ..Plan::new(env!("CARGO_BIN_EXE_scenario-node")) }

@@ -38,7 +38,7 @@ impl LogCopy {
     /// A sync wakes the poll with [`DISK`].
     pub(super) fn open(folder: &Path, registry: &Registry) -> Result<Self> {
         let (waker, (sender, events)) = (Arc::new(Waker::new(registry, DISK)?), mpsc::channel());
-        let (store, ..) = Store::open(folder, move |event| {
+        let (store, ..) = Store::open(folder, std::time::Duration::MAX, move |event| {
             let _ = (sender.send(event), waker.wake());
         })?;
         Ok(Self { store, events, appended: Index(0), synced: Index(0) })

@@ -1,0 +1,115 @@
+//! Listing, showing and treating actors, whichever nodes own them.
+
+use std::time::Duration;
+
+use decant_core::api::{
+    actors::{ActorDetails, ActorName, ActorPage, ListRequest, Remedy},
+    directory::{Outcome, QUARANTINE, Txn},
+    operator::{Command, Refusal, Reply, Standing},
+};
+use decant_wire::Address;
+use futures_util::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use super::node::{Answer, Node, unexpected};
+use crate::ClientError;
+
+/// A page takes in no further shard once it has this many actors, or has taken this long.
+const PAGE_ACTORS: usize = 500;
+const PAGE_TIME: Duration = Duration::from_secs(1);
+/// How many nodes are asked in turn, while the actor keeps moving ahead of the command.
+const MOST_HOPS: u32 = 6;
+/// Nodes hear of a move at different times, and may name each other until all have.
+const PAUSE_PER_HOP: Duration = Duration::from_millis(20);
+
+impl Node {
+    pub(super) async fn list_actors(&self, mut request: ListRequest) -> Answer<ActorPage> {
+        let (mut page, began) = (ActorPage::default(), Instant::now());
+        loop {
+            let part = self.list_shard(request, &page.missing).await?;
+            page.actors.extend(part.actors);
+            page.missing.extend(part.missing);
+            page.missing.sort();
+            page.missing.dedup();
+            page.next = part.next;
+            let has_room = page.actors.len() < PAGE_ACTORS && began.elapsed() < PAGE_TIME;
+            let Some(next) = page.next.filter(|_| has_room) else { return Ok(page) };
+            request.from = next;
+        }
+    }
+
+    /// A node that is down must not hide the actors of the others, so the page only names it.
+    async fn list_shard(&self, request: ListRequest, silent: &[String]) -> Answer<ActorPage> {
+        let as_page = |reply| match reply {
+            Reply::Actors(page) => Ok(page),
+            other => Err(unexpected(&other)),
+        };
+        let mut page = as_page(self.ask(Command::ListActors(request)).await?)?;
+        for hop in 0..MOST_HOPS {
+            let Some(owner) = page.missing.first().filter(|it| !silent.contains(it)) else { break };
+            sleep_before(hop).await;
+            match self.ask_node(owner, Command::ListActors(request)).await {
+                Ok(reply) => page = as_page(reply)?,
+                Err(refused @ ClientError::Refused(Refusal::TimedOut(_))) => return Err(refused),
+                Err(_) => break,
+            }
+        }
+        Ok(page)
+    }
+
+    pub(super) async fn show_actor(&self, actor: ActorName) -> Answer<ActorDetails> {
+        match self.ask_owner(Command::ShowActor(actor)).await? {
+            Reply::Actor(details) => Ok(*details),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    pub(super) async fn treat_actor(&self, actor: ActorName, remedy: Remedy) -> Answer<()> {
+        self.ask_owner(Command::Treat(actor.clone(), remedy)).await?;
+        // The quarantine belongs to the life that has ended.
+        if let (ActorName::Address(actor), Remedy::Reset | Remedy::Delete) = (actor, remedy) {
+            let key = format!("{QUARANTINE}{actor}");
+            if self.directory()?.entries(&key).iter().any(|(found, _)| *found == key) {
+                self.lift_quarantine(&actor).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn lift_quarantine(&self, actor: &Address) -> Answer<()> {
+        let write = vec![(format!("{QUARANTINE}{actor}"), None)];
+        match self.directory()?.transact(Txn { expect: Vec::new(), write }).await {
+            Outcome::Won => Ok(()),
+            Outcome::Lost(_) | Outcome::Unknown => Err(Refusal::DirectoryUnreachable.into()),
+        }
+    }
+
+    /// Returns how many actors run again. If one node fails, the others have still done their part.
+    pub(super) async fn accept_replay(&self, version: u32) -> Answer<u64> {
+        let members = self.cluster().await?.members;
+        let owners = members.iter().filter(|it| it.standing != Standing::Dead && it.shards > 0);
+        let ask = |name| self.ask_node(name, Command::AcceptReplay(version));
+        let replies = join_all(owners.map(|member| ask(&member.identity.name))).await;
+        let count = |reply: Answer<Reply>| match reply? {
+            Reply::Resumed(actors) => Ok(actors),
+            other => Err(unexpected(&other)),
+        };
+        replies.into_iter().map(count).sum()
+    }
+
+    async fn ask_owner(&self, command: Command) -> Answer<Reply> {
+        let mut answer = self.ask(command.clone()).await;
+        for hop in 0..MOST_HOPS {
+            let Err(ClientError::Refused(Refusal::NotOwner(owner))) = answer else { break };
+            sleep_before(hop).await;
+            answer = self.ask_node(&owner, command.clone()).await;
+        }
+        answer
+    }
+}
+
+async fn sleep_before(hop: u32) {
+    if hop > 0 {
+        sleep(PAUSE_PER_HOP * hop).await;
+    }
+}

@@ -1,0 +1,165 @@
+//! `decant actor`: listing and showing actors, and what to do about one that has stopped.
+
+use std::collections::BTreeSet;
+
+use clap::{Args, Subcommand};
+use decant_admin::{Client, ClientError};
+use decant_core::api::{
+    actors::{ActorDetails, ActorName, ActorSummary, ListRequest},
+    operator::Refusal,
+};
+use indicatif::HumanBytes;
+use serde_json::json;
+
+use crate::{
+    cluster::Cluster,
+    failure::{Failure, Kind},
+    output::{Output, count},
+};
+
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    /// List the actors, those that sleep too
+    List(List),
+    /// Show an actor's state, without creating or waking it
+    Show(One),
+    /// Let a halted actor go on, with the state that `show` gives
+    Resume(One),
+    /// Drop an actor's state and close its sessions; its next message starts it anew
+    Reset(One),
+    /// The same, and also erase what its clients haven't read
+    Delete(One),
+    /// Let the running version of the game replay the turns for which actors wait. Their states may
+    /// come out otherwise than players were told
+    AcceptReplay {
+        /// The version of the game that they wait for
+        #[arg(long, value_name = "N")]
+        version: u32,
+    },
+}
+
+#[derive(Args)]
+pub(crate) struct One {
+    /// Such as room/7, or the id that `list` gives for an actor whose image is lost
+    actor: ActorName,
+}
+
+#[derive(Args)]
+pub(crate) struct List {
+    /// Only those that are halted, or wait for a version of the game
+    #[arg(long)]
+    stopped: bool,
+    /// Only those of this kind, such as room
+    #[arg(long)]
+    kind: Option<String>,
+}
+
+impl Command {
+    pub(crate) async fn run(self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
+        let node = &cluster.entry;
+        let (done, changed, actor) = match self {
+            Self::List(list) => return list.run(node, output).await,
+            Self::Show(One { actor }) => {
+                let details = node.show_actor(&actor).await?;
+                output.result(&details, || describe(&details));
+                return Ok(());
+            }
+            Self::AcceptReplay { version } => {
+                let resumed = node.accept_replay(version).await.map_err(|error| {
+                    Failure::from(error)
+                        .and("Other actors may run again; it is safe to repeat this.")
+                })?;
+                output.result(&json!({ "resumed": resumed }), || {
+                    format!(
+                        "Actors that waited for version {version}, and run again: {}.",
+                        count(resumed)
+                    )
+                });
+                return Ok(());
+            }
+            Self::Resume(One { actor }) => ("resumed", node.resume_actor(&actor).await, actor),
+            Self::Reset(One { actor }) => ("reset", node.reset_actor(&actor).await, actor),
+            Self::Delete(One { actor }) => ("deleted", node.delete_actor(&actor).await, actor),
+        };
+        changed.map_err(|error| explain(error, &actor, done))?;
+        output.result(&json!({ done: actor }), || format!("{actor} was {done}."));
+        Ok(())
+    }
+}
+
+fn explain(error: ClientError, actor: &ActorName, done: &str) -> Failure {
+    let advice = match &error {
+        ClientError::Refused(Refusal::DirectoryUnreachable) => {
+            return Kind::Refused.because(format!(
+                "{actor} was {done}, but the directory is unreachable, so it is still in \
+                 quarantine; run `decant quarantine lift {actor}` later"
+            ));
+        }
+        ClientError::Stuck(_) | ClientError::Unreachable { .. } => {
+            format!("It may have been {done}; `decant actor show {actor}` will tell.")
+        }
+        _ => return error.into(),
+    };
+    Failure::from(error).and(advice)
+}
+
+impl List {
+    /// Prints each page as it comes, since there may be millions of actors.
+    async fn run(self, node: &Client, output: Output) -> Result<(), Failure> {
+        let mut request = ListRequest { stopped: self.stopped, ..ListRequest::default() };
+        let (mut missing, mut is_empty) = (BTreeSet::new(), true);
+        loop {
+            let page = node.list_actors(request).await?;
+            let wanted: Vec<_> = page.actors.iter().filter(|it| self.wants(it)).collect();
+            is_empty &= wanted.is_empty();
+            if !output.rows(&wanted, |it| line(it)) {
+                return Ok(());
+            }
+            missing.extend(page.missing);
+            let Some(next) = page.next else { break };
+            request.from = next;
+        }
+        if !missing.is_empty() {
+            let nodes = Vec::from_iter(missing).join(", ");
+            return Err(Kind::Unreachable.because(format!(
+                "the list lacks actors of {nodes}, which gave no answer; see `decant status`"
+            )));
+        }
+        if is_empty && !output.json {
+            eprintln!("There are no such actors.");
+        }
+        Ok(())
+    }
+
+    fn wants(&self, it: &ActorSummary) -> bool {
+        // One whose image can't be read may be of any kind.
+        self.kind.as_ref().zip(it.actor.as_ref()).is_none_or(|(kind, it)| it.kind() == kind)
+    }
+}
+
+fn condition(actor: &ActorSummary) -> String {
+    let word = format!("{:?}", actor.condition).to_lowercase();
+    actor.why.iter().fold(word, |word, why| format!("{word}: {}", why.replace('\n', " ")))
+}
+
+fn line(it: &ActorSummary) -> String {
+    format!("{}\ton {}\t{}\t{}", it.name(), it.node, HumanBytes(it.bytes), condition(it))
+}
+
+fn describe(ActorDetails { summary, quarantined, contents }: &ActorDetails) -> String {
+    let mut lines = vec![
+        format!("actor\t{}", summary.name()),
+        format!("node\t{}", summary.node),
+        format!("condition\t{}", condition(summary)),
+    ];
+    lines.extend(quarantined.iter().map(|task| format!("quarantined\t{task}")));
+    if let Some(it) = contents {
+        lines.push(format!("sessions\t{}", it.sessions));
+        lines.push(format!("timers\t{}", it.timers));
+        lines.push(format!("effects\t{}", it.effects));
+        lines.extend(it.caveat.iter().map(|caveat| format!("caveat\t{caveat}")));
+        lines.push(format!("state\t{}", HumanBytes(it.state_bytes as u64)));
+        lines.extend((!it.state.is_null()).then(|| format!("{:#}", it.state)));
+    }
+    lines.join("\n")
+}

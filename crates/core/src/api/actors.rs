@@ -1,0 +1,155 @@
+//! What operators can see of single actors, and do to them.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use decant_wire::{Address, AddressError};
+use serde::{Deserialize, Serialize};
+
+use crate::ids::ActorId;
+
+/// A node gives a command about actors up after this long.
+pub const PATIENCE: Duration = Duration::from_secs(15);
+
+/// A larger state is not turned into JSON, which can take a hundred times its memory.
+pub const MAX_SHOWN_BYTES: usize = 4 << 20;
+
+/// Names an actor. Only its image says what its address is, so one whose image is lost goes by its
+/// id.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "an actor's address, such as room/7, or its id")]
+#[allow(missing_docs, reason = "each variant is named after what it holds")]
+pub enum ActorName {
+    Address(Address),
+    Id(ActorId),
+}
+
+impl FromStr for ActorName {
+    type Err = AddressError;
+
+    fn from_str(text: &str) -> Result<Self, AddressError> {
+        let id = text.parse().ok().filter(|id: &ActorId| id.to_string() == text);
+        id.map_or_else(|| text.parse().map(Self::Address), |id| Ok(Self::Id(id)))
+    }
+}
+
+impl fmt::Display for ActorName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Address(address) => address.fmt(f),
+            Self::Id(id) => id.fmt(f),
+        }
+    }
+}
+
+/// What an operator can do to an actor. None of these runs a handler on a new message.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Remedy {
+    /// Rebuilds a halted actor, even if a replay gives other outputs than its turns did.
+    Resume,
+    /// Lets this version of the game replay the turns for which an actor waits.
+    AcceptReplay,
+    /// Ends the actor as `cx.end()` would, so that its next message starts it anew.
+    Reset,
+    /// The same, and also drops what its clients haven't read, and who they were.
+    Delete,
+}
+
+impl Remedy {
+    pub(crate) fn ends_actor(self) -> bool {
+        matches!(self, Self::Reset | Self::Delete)
+    }
+}
+
+/// Whether an actor runs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    /// It is in memory.
+    Awake,
+    /// It is only in the object store.
+    Asleep,
+    /// It is a tombstone: it has no state, and keeps its counters until no resend can come.
+    Ended,
+    /// It has turns that only another version of the game may replay.
+    Waiting,
+    /// It runs no turn until an operator steps in.
+    Halted,
+}
+
+/// One actor in a list.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ActorSummary {
+    /// Its address, unless its image can't be read.
+    pub actor: Option<Address>,
+    /// Its id.
+    pub id: ActorId,
+    /// The name of its owner.
+    pub node: String,
+    /// Whether it runs.
+    pub condition: Condition,
+    /// Why it doesn't run, or why its image can't be read.
+    pub why: Option<String>,
+    /// The size of its image.
+    pub bytes: u64,
+}
+
+impl ActorSummary {
+    /// What commands can call it.
+    pub fn name(&self) -> ActorName {
+        self.actor.clone().map_or(ActorName::Id(self.id), ActorName::Address)
+    }
+}
+
+/// Asks for some actors, in the order of their ids. So a list has each actor once, however they
+/// move meanwhile.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ListRequest {
+    /// The first id that may be listed.
+    pub from: ActorId,
+    /// Whether only those that are halted or waiting are wanted.
+    pub stopped: bool,
+}
+
+/// A part of the list of all actors, which leaves tombstones out.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ActorPage {
+    /// There may be none, though more follow.
+    pub actors: Vec<ActorSummary>,
+    /// Where the next page begins, if there is one.
+    pub next: Option<ActorId>,
+    /// The names of the nodes whose actors belong on this page, but are missing from it.
+    pub missing: Vec<String>,
+}
+
+/// One actor, as of a committed turn.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ActorDetails {
+    /// What a list says of it.
+    #[serde(flatten)]
+    pub summary: ActorSummary,
+    /// The task that it may not run.
+    pub quarantined: Option<String>,
+    /// Absent if its image can't be read.
+    pub contents: Option<ActorContents>,
+}
+
+/// What an actor's image holds.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ActorContents {
+    /// The game's state, or null if there is none to show.
+    pub state: serde_json::Value,
+    /// Why `state` is missing, or may differ from what the last turn left.
+    pub caveat: Option<String>,
+    /// The size of the state, as saved.
+    pub state_bytes: usize,
+    /// How many sessions are open.
+    pub sessions: usize,
+    /// How many timers are set.
+    pub timers: usize,
+    /// How many effects haven't returned.
+    pub effects: usize,
+}

@@ -1,0 +1,241 @@
+//! Listing and showing actors. Both read images, and so create and wake no actor.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use decant_wire::Address;
+
+use super::Outcome;
+use crate::actor::{ADDRESS_BYTES, Halt, address_in, inspect};
+use crate::api::Action;
+use crate::api::actors::{
+    ActorContents, ActorDetails, ActorName, ActorPage, ActorSummary, Condition, ListRequest,
+    PATIENCE,
+};
+use crate::api::operator::{Refusal, Reply, Ticket};
+use crate::api::work::Lane;
+use crate::context::Context;
+use crate::encoding::Rope;
+use crate::host::Host;
+use crate::host::slot::Status;
+use crate::ids::{self, ActorId, Range};
+use crate::log::Log;
+use crate::snapshots::{Fetched, Fetcher, Image, Place, Snapshot};
+use crate::time::Instant;
+
+/// A page is made in one pass of the loop, for which turns wait.
+const PAGE_ACTORS: usize = 500;
+
+pub(super) struct Look {
+    ticket: Ticket,
+    deadline: Instant,
+    /// The actor, or where the page begins.
+    id: ActorId,
+    fetcher: Fetcher,
+    step: Step,
+}
+
+enum Step {
+    ToList {
+        stopped: bool,
+    },
+    /// The addresses of the sleepers are being fetched.
+    Listing(BTreeMap<ActorId, ActorSummary>, Option<ActorId>),
+    ToShow,
+    /// A sleeper's image is being fetched.
+    Fetching(ActorSummary, Box<Image>),
+    /// A worker reads the image.
+    Reading(ActorSummary),
+    Done(Outcome),
+}
+
+/// What that worker returns.
+pub(in crate::host) struct Inspected(Ticket, Result<(Address, ActorContents), String>);
+
+impl Host {
+    pub(crate) fn list(&mut self, cx: &mut Context, ticket: Ticket, request: ListRequest) {
+        self.begin_look(cx, ticket, request.from, Step::ToList { stopped: request.stopped });
+    }
+
+    pub(crate) fn show(&mut self, cx: &mut Context, ticket: Ticket, actor: &ActorName) {
+        self.begin_look(cx, ticket, self.id_of(actor), Step::ToShow);
+    }
+
+    fn begin_look(&mut self, cx: &Context, ticket: Ticket, id: ActorId, step: Step) {
+        let (deadline, fetcher) = (cx.after(PATIENCE), Fetcher::for_command(ticket));
+        self.commands.looks.push(Look { ticket, deadline, id, fetcher, step });
+    }
+
+    pub(super) fn advance_looks(&mut self, cx: &mut Context, log: &mut Log) {
+        for mut look in std::mem::take(&mut self.commands.looks) {
+            match (&look.step, self.runs_here(cx, look.id)) {
+                (&Step::ToList { stopped }, Ok(true)) => self.make_page(cx, &mut look, stopped),
+                (Step::ToList { .. }, Err(Refusal::NotOwner(owner))) => {
+                    let page = Reply::Actors(page_of_another(cx, look.id, owner));
+                    cx.act(Action::Reply(look.ticket, Ok(page)));
+                    continue;
+                }
+                (Step::ToShow, Ok(true)) => self.find_image(cx, &mut look),
+                (Step::ToShow, Err(refusal)) => look.step = Step::Done(Err(refusal)),
+                _ => {}
+            }
+            look.fetcher.advance(cx);
+            let outcome = match look.step {
+                Step::Done(outcome) => outcome,
+                Step::Listing(actors, next) if look.fetcher.waiting() == 0 => {
+                    let actors = actors.into_values().collect();
+                    Ok(Reply::Actors(ActorPage { actors, next, missing: Vec::new() }))
+                }
+                _ if cx.is_past(look.deadline) => Err(self.delay(look.id)),
+                _ => {
+                    self.commands.looks.push(look);
+                    continue;
+                }
+            };
+            look.fetcher.stop(cx);
+            self.commands.reply(cx, log, look.ticket, outcome);
+        }
+    }
+
+    fn make_page(&self, cx: &Context, look: &mut Look, stopped_only: bool) {
+        let shard = self.shards.get(look.id).expect("it runs here").record.range;
+        let range = Range { first: look.id, ..shard };
+        let mut found: Vec<_> = if stopped_only {
+            self.stopped.range(range.ids()).map(|(id, _)| *id).take(PAGE_ACTORS).collect()
+        } else {
+            let stored = self.catalog.within(range).map(|(id, _)| id).take(PAGE_ACTORS);
+            stored.chain(self.slots.ids(range).take(PAGE_ACTORS)).collect()
+        };
+        found.sort_unstable();
+        found.dedup();
+        let last = found.get(PAGE_ACTORS - 1).copied().unwrap_or(range.last);
+        let mut actors = BTreeMap::new();
+        for id in found.into_iter().take(PAGE_ACTORS) {
+            let summary = self.summary(cx, id);
+            if let Some(place) = self.catalog.get(id).filter(|_| summary.actor.is_none()) {
+                look.fetcher.peek(id, place.first, Snapshot::LEDGER_OFFSET + ADDRESS_BYTES);
+            }
+            actors.extend((summary.condition != Condition::Ended).then_some((id, summary)));
+        }
+        look.step = Step::Listing(actors, id_after(last));
+    }
+
+    fn summary(&self, cx: &Context, id: ActorId) -> ActorSummary {
+        let (slot, stopped) = (self.slots.get(id), self.stopped.get(&id));
+        let condition = match (stopped.map(|it| &it.why), slot) {
+            (Some(Halt::WaitsForVersion(_)), _) => Condition::Waiting,
+            (Some(Halt::Broken(_)), _) => Condition::Halted,
+            _ if self.tombstones.contains(&id) => Condition::Ended,
+            (None, Some(slot)) if slot.sleeps_until.is_none() => Condition::Awake,
+            _ => Condition::Asleep,
+        };
+        let in_image = || address_in(slot?.image.ledger()?).ok();
+        let stored_bytes = |place: Place| place.extents().map(|it| u64::from(it.len)).sum();
+        let bytes = match slot.filter(|slot| slot.image.is_loaded()) {
+            Some(slot) => slot.image.bytes() as u64,
+            None => self.catalog.get(id).map_or(0, stored_bytes),
+        };
+        ActorSummary {
+            actor: slot.and_then(|slot| slot.address.clone()).or_else(in_image),
+            id,
+            node: cx.me.name.clone(),
+            condition,
+            why: stopped.map(|it| it.why.to_string()),
+            bytes,
+        }
+    }
+
+    fn find_image(&mut self, cx: &mut Context, look: &mut Look) {
+        let summary = self.summary(cx, look.id);
+        look.step = match (self.slots.get_mut(look.id), self.catalog.get(look.id)) {
+            (Some(slot), _) if slot.status == Status::Lost => self.details(summary, None),
+            (Some(slot), _) => match slot.image.contents() {
+                Some(image) => self.read(cx, look.ticket, summary, image),
+                // It is waking.
+                None => return,
+            },
+            (None, Some(place)) => {
+                look.fetcher.fetch(look.id, place.extents().collect());
+                Step::Fetching(summary, Box::new(Image::at(place)))
+            }
+            (None, None) => Step::Done(Err(Refusal::NoSuchActor)),
+        };
+    }
+
+    fn read(
+        &self,
+        cx: &mut Context,
+        ticket: Ticket,
+        summary: ActorSummary,
+        image: (Snapshot, Rope),
+    ) -> Step {
+        let setup = self.setup.clone();
+        cx.spawn(Lane::Bulk, move |worker| Inspected(ticket, inspect(&setup, worker, &image)));
+        Step::Reading(summary)
+    }
+
+    fn details(&self, summary: ActorSummary, contents: Option<ActorContents>) -> Step {
+        let quarantined = summary.actor.as_ref().and_then(|it| self.setup.quarantined.get(it));
+        let details = ActorDetails { quarantined: quarantined.cloned(), summary, contents };
+        Step::Done(Ok(Reply::Actor(Box::new(details))))
+    }
+
+    pub(in crate::host) fn take_fetched_for_look(&mut self, cx: &mut Context, fetched: Fetched) {
+        let Some(mut look) = self.take_look(fetched.ticket) else { return cx.discard(fetched) };
+        for (id, extents) in look.fetcher.gather(fetched) {
+            match &mut look.step {
+                Step::Listing(actors, _) => {
+                    actors.entry(id).and_modify(|summary| note_address(summary, extents));
+                }
+                Step::Fetching(summary, image) => {
+                    let (summary, filled) =
+                        (summary.clone(), extents.and_then(|it| image.fill(it)));
+                    look.step = match image.contents() {
+                        Some(image) => self.read(cx, look.ticket, summary, image),
+                        None => self.details(ActorSummary { why: filled.err(), ..summary }, None),
+                    };
+                }
+                _ => {}
+            }
+        }
+        self.commands.looks.push(look);
+    }
+
+    pub(in crate::host) fn take_inspected(&mut self, cx: &mut Context, inspected: Inspected) {
+        let Some(mut look) = self.take_look(Some(inspected.0)) else {
+            return cx.discard(inspected);
+        };
+        if let Step::Reading(summary) = look.step {
+            look.step = match inspected.1 {
+                Ok((actor, contents)) => {
+                    self.details(ActorSummary { actor: Some(actor), ..summary }, Some(contents))
+                }
+                Err(why) => self.details(ActorSummary { why: Some(why), ..summary }, None),
+            };
+        }
+        self.commands.looks.push(look);
+    }
+
+    fn take_look(&mut self, ticket: Option<Ticket>) -> Option<Look> {
+        self.commands.looks.extract_if(.., |look| Some(look.ticket) == ticket).next()
+    }
+}
+
+fn note_address(summary: &mut ActorSummary, beginning: Result<Vec<Bytes>, String>) {
+    let read =
+        |it: Vec<Bytes>| address_in(it.concat().get(Snapshot::LEDGER_OFFSET..).unwrap_or_default());
+    match beginning.and_then(read) {
+        Ok(address) => summary.actor = Some(address),
+        Err(why) => summary.why = Some(why),
+    }
+}
+
+/// Says whom to ask for the page, and where to go on if that node doesn't answer.
+fn page_of_another(cx: &Context, from: ActorId, owner: String) -> ActorPage {
+    let last = cx.view.shard(from).map_or(Range::ALL.last, |shard| shard.range.last);
+    ActorPage { actors: Vec::new(), next: id_after(last), missing: vec![owner] }
+}
+
+fn id_after(id: ActorId) -> Option<ActorId> {
+    ids::after(Range::ALL, Some(id)).map(|rest| rest.first)
+}

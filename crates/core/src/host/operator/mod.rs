@@ -1,0 +1,86 @@
+//! An operator's commands about single actors: `looks` at them, and `treatments` that change them.
+//!
+//! A reply waits for the log's next batch. So what it tells is committed, and no deposed node
+//! answers for an actor.
+
+mod looks;
+mod treatments;
+
+pub(super) use self::looks::Inspected;
+use self::looks::Look;
+use self::treatments::Treatment;
+use super::{Gate, Host};
+use crate::api::Action;
+use crate::api::actors::{ActorName, PATIENCE};
+use crate::api::operator::{Refusal, Reply, Ticket};
+use crate::context::Context;
+use crate::ids::{ActorId, Index};
+use crate::log::Log;
+use crate::time::Instant;
+
+type Outcome = Result<Reply, Refusal>;
+
+/// The commands under way.
+#[derive(Default)]
+pub(super) struct Commands {
+    looks: Vec<Look>,
+    treatments: Vec<Treatment>,
+    /// Each with the batch that it waits for, and for how long it does.
+    replies: Vec<(Index, Instant, Ticket, Outcome)>,
+}
+
+impl Commands {
+    fn reply(&mut self, cx: &mut Context, log: &mut Log, ticket: Ticket, outcome: Outcome) {
+        if matches!(outcome, Err(Refusal::NotOwner(_) | Refusal::TimedOut(_))) || !log.is_open() {
+            return cx.act(Action::Reply(ticket, outcome));
+        }
+        self.replies.push((log.next_batch(), cx.after(PATIENCE / 3), ticket, outcome));
+    }
+}
+
+impl Host {
+    pub(super) fn advance_commands(&mut self, cx: &mut Context, log: &mut Log) {
+        self.advance_treatments(cx, log);
+        self.advance_looks(cx, log);
+        let (committed, now) = (log.committed(), cx.now.instant);
+        let due = self.commands.replies.extract_if(.., |it| it.0 <= committed || it.1 <= now);
+        for (batch, _, ticket, outcome) in due {
+            let why = "the node's log doesn't commit; a change may still take effect";
+            let late = || Err(Refusal::TimedOut(why.into()));
+            cx.act(Action::Reply(ticket, if batch <= committed { outcome } else { late() }));
+        }
+    }
+
+    fn id_of(&self, actor: &ActorName) -> ActorId {
+        match actor {
+            ActorName::Address(address) => self.setup.key.id_of(address),
+            ActorName::Id(id) => *id,
+        }
+    }
+
+    /// Whether the actor's shard runs here. If that is only in doubt, a move will soon decide it.
+    fn runs_here(&self, cx: &Context, id: ActorId) -> Result<bool, Refusal> {
+        let shard = self.shards.get(id).filter(|shard| !matches!(shard.gate, Gate::Handed));
+        let owner = cx.routes.get(id).map(|route| route.owner).filter(|it| *it != cx.me.id);
+        match (shard, owner) {
+            (None, Some(owner)) => Err(Refusal::NotOwner(cx.view.name(owner))),
+            _ => Ok(self.shards.runs(id)),
+        }
+    }
+
+    fn has(&self, id: ActorId) -> bool {
+        self.slots.get(id).is_some() || self.catalog.contains(id)
+    }
+
+    /// Why a command about this actor has taken too long.
+    fn delay(&self, id: ActorId) -> Refusal {
+        let why = if !self.shards.is_at_home(id) {
+            "the actor is in a move that doesn't end"
+        } else if self.slots.get(id).is_some_and(|slot| slot.image.is_loaded()) {
+            "the actor is busy, or its node runs no turns"
+        } else {
+            "the object store doesn't answer"
+        };
+        Refusal::TimedOut(format!("{why}; see `decant status`, and try again"))
+    }
+}

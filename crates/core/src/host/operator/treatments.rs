@@ -1,0 +1,166 @@
+//! Resuming, resetting and deleting actors.
+//!
+//! A remedy stays in its actor's slot until a visit has applied it and is logged, so it outlasts a
+//! visit that is given up.
+
+use super::Outcome;
+use crate::actor::Halt;
+use crate::api::actors::{ActorName, PATIENCE, Remedy};
+use crate::api::operator::{Notice, Refusal, Reply, Ticket};
+use crate::context::Context;
+use crate::host::Host;
+use crate::host::slot::Status;
+use crate::ids::ActorId;
+use crate::log::Log;
+use crate::time::Instant;
+
+/// One command has so many actors under way at most, since each pass of the loop looks at them.
+const AT_ONCE: usize = 64;
+
+pub(super) struct Treatment {
+    ticket: Ticket,
+    remedy: Remedy,
+    deadline: Instant,
+    left: Vec<ActorId>,
+    /// Those whose slots were given the remedy.
+    under_way: Vec<ActorId>,
+    done: u64,
+    refusal: Option<Refusal>,
+}
+
+/// What has become of one actor's remedy, unless that is still open.
+type Progress = Option<Result<(), Refusal>>;
+
+impl Treatment {
+    /// Returns whether the actor is still to be waited for.
+    fn note(&mut self, progress: Progress) -> bool {
+        match progress {
+            None => return true,
+            Some(Ok(())) => self.done += 1,
+            // It went to a node of the version that it waited for, or another command was faster.
+            Some(Err(Refusal::NotHalted | Refusal::NoSuchActor))
+                if self.remedy == Remedy::AcceptReplay => {}
+            Some(Err(refusal)) => self.refusal = Some(refusal),
+        }
+        false
+    }
+
+    fn outcome(self) -> Outcome {
+        match (self.refusal, self.remedy) {
+            (Some(refusal), _) => Err(refusal),
+            (None, Remedy::AcceptReplay) => Ok(Reply::Resumed(self.done)),
+            (None, _) => Ok(Reply::Done),
+        }
+    }
+}
+
+impl Host {
+    pub(crate) fn treat(
+        &mut self,
+        cx: &Context,
+        ticket: Ticket,
+        actor: &ActorName,
+        remedy: Remedy,
+    ) {
+        self.begin_treatment(cx, ticket, remedy, vec![self.id_of(actor)]);
+    }
+
+    /// Restores the actors that wait for `version` with this node's version of the game.
+    pub(crate) fn accept_replay(&mut self, cx: &Context, ticket: Ticket, version: u32) {
+        let waiting = self.stopped().filter(|(_, it)| it.why == Halt::WaitsForVersion(version));
+        let waiting = waiting.map(|(id, _)| id).collect();
+        self.begin_treatment(cx, ticket, Remedy::AcceptReplay, waiting);
+    }
+
+    fn begin_treatment(
+        &mut self,
+        cx: &Context,
+        ticket: Ticket,
+        remedy: Remedy,
+        left: Vec<ActorId>,
+    ) {
+        let (deadline, under_way) = (cx.after(PATIENCE), Vec::new());
+        let treatment =
+            Treatment { ticket, remedy, deadline, left, under_way, done: 0, refusal: None };
+        self.commands.treatments.push(treatment);
+    }
+
+    pub(super) fn advance_treatments(&mut self, cx: &mut Context, log: &mut Log) {
+        let mut all = std::mem::take(&mut self.commands.treatments);
+        // Each must see that its remedy has left a slot, before another puts one there.
+        for it in &mut all {
+            let (mut actors, is_late) =
+                (std::mem::take(&mut it.under_way), cx.is_past(it.deadline));
+            actors.retain(|&id| it.note(self.follow_remedy(cx, log, id, is_late)));
+            it.under_way = actors;
+        }
+        for mut it in all {
+            while it.under_way.len() < AT_ONCE
+                && let Some(&id) = it.left.last()
+            {
+                match self.give_remedy(cx, id, it.remedy) {
+                    Ok(true) => it.under_way.push(id),
+                    Ok(false) if !cx.is_past(it.deadline) => break,
+                    Ok(false) => _ = it.note(Some(Err(self.delay(id)))),
+                    Err(refusal) => _ = it.note(Some(Err(refusal))),
+                }
+                it.left.pop();
+            }
+            if it.left.is_empty() && it.under_way.is_empty() {
+                self.commands.reply(cx, log, it.ticket, it.outcome());
+            } else {
+                self.commands.treatments.push(it);
+            }
+        }
+    }
+
+    /// Returns false if it is too early for that.
+    fn give_remedy(&mut self, cx: &Context, id: ActorId, remedy: Remedy) -> Result<bool, Refusal> {
+        if !self.runs_here(cx, id)? || self.slots.get(id).is_some_and(|it| it.remedy.is_some()) {
+            return Ok(false);
+        }
+        match (remedy, self.stopped.get(&id)) {
+            _ if !self.has(id) => return Err(Refusal::NoSuchActor),
+            (Remedy::Resume | Remedy::AcceptReplay, None) => return Err(Refusal::NotHalted),
+            (Remedy::Resume, Some(it)) if matches!(it.why, Halt::WaitsForVersion(_)) => {
+                return Err(Refusal::StillStopped(it.advise(id)));
+            }
+            _ => {}
+        }
+        if self.slots.get(id).is_none() {
+            self.wake(id);
+        }
+        self.slots.get_mut(id).expect("it is awake now").remedy = Some(remedy);
+        self.make_ready(id);
+        Ok(true)
+    }
+
+    fn follow_remedy(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        id: ActorId,
+        is_late: bool,
+    ) -> Progress {
+        let Some(slot) = self.slots.get_mut(id) else {
+            // It has left before its visit. Its new owner must be asked.
+            return Some(self.runs_here(cx, id).and_then(|_| Err(self.delay(id))));
+        };
+        let still_stopped = self.stopped.get(&id).map(|it| Refusal::StillStopped(it.describe(id)));
+        let Some(remedy) = slot.remedy else { return Some(still_stopped.map_or(Ok(()), Err)) };
+        if slot.status == Status::Lost && !remedy.ends_actor() {
+            slot.remedy = None;
+            still_stopped.map(Err)
+        } else if slot.status == Status::Lost && self.shards.is_at_home(id) {
+            // Its counters are lost too. Senders go on from what was acknowledged to them.
+            cx.notice(Notice::Info(format!("an operator gave up the lost image of actor {id}")));
+            self.forget(cx, log, id);
+            Some(Ok(()))
+        } else if is_late && !matches!(slot.status, Status::Visited | Status::Writing) {
+            slot.remedy = None;
+            Some(Err(self.delay(id)))
+        } else {
+            None
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! An actor's size never stops its node's log, or a drain.
+
+use anyhow::Result;
+use decant::Actor;
+use decant_e2e::hazards::{
+    board::{Board, ENTRY_BYTES, Enrol},
+    guild::{Member, Prompt},
+};
+use decant_harness::{cluster::Disk, crowd::Crowd, eventually};
+
+use crate::support::{
+    await_no_problems, drain, halt, replicas_of, start, status_names, without_restarts,
+};
+
+#[test]
+fn a_halted_actor_of_over_64_mib_stops_neither_its_nodes_log_nor_a_drain() -> Result<()> {
+    let stage = start(6)?;
+    let crowd = Crowd::start(&stage)?;
+    let giant = Member::at("giant");
+    let line = stage.backend(&giant)?;
+    (0..70).try_for_each(|_| line.ask(Prompt::Grow(1 << 20)).map(drop))?;
+    // A move makes a snapshot of that size.
+    stage.displace(&giant)?;
+    halt(&stage, &giant)?;
+
+    // The first drain gives its node's log a new replica, and the second moves it.
+    let owner = stage.location(&giant)?.node;
+    for node in [&replicas_of(&stage, &owner)?[0], &owner] {
+        drain(&stage, node)?;
+        stage.switch_off(node, Disk::Empty)?;
+    }
+    eventually(|| status_names(&stage, &giant))?;
+    without_restarts(&stage, || crowd.finish_undisturbed())
+}
+
+fn a_leaderboard_drains<const R: bool>(megabytes: u32) -> Result<()> {
+    let stage = start(5)?;
+    let crowd = Crowd::start(&stage)?;
+    let board = Board::<R>::at("all-time");
+    let line = stage.player("ann", &board)?;
+    let entries = megabytes * 1_000_000 / ENTRY_BYTES;
+    let before = without_restarts(&stage, || line.ask(Enrol(entries)))?;
+
+    let owner = stage.location(&board)?.node;
+    drain(&stage, &owner)?;
+    stage.switch_off(&owner, Disk::Empty)?;
+    assert_eq!(without_restarts(&stage, || line.ask(Enrol(0)))?, before);
+    await_no_problems(&stage)?;
+    without_restarts(&stage, || crowd.finish_undisturbed())
+}
+
+#[test]
+fn a_saved_leaderboard_of_120_mb_drains() -> Result<()> {
+    a_leaderboard_drains::<false>(120)
+}
+
+#[test]
+fn a_replayed_leaderboard_of_250_mb_drains() -> Result<()> {
+    a_leaderboard_drains::<true>(250)
+}

@@ -1,0 +1,162 @@
+//! A receiver that is halted, lost or slow holds up only what is sent to it.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use decant::Ref;
+use decant_e2e::hazards::guild::{Guild, Letters, Member, Profile, Prompt, Say};
+use decant_harness::{
+    check,
+    cluster::{Cluster, Disk},
+    eventually,
+    ledger::Account,
+};
+
+use crate::{
+    command::{Exits, has},
+    support::{
+        actor_on, actors_on, await_no_problems, check_restarts, decant, halt, replicas_of, start,
+        status_names,
+    },
+};
+
+for_both_kinds!(
+    a_guild_serves_on_while_a_member_is_halted_and_no_letter_is_dropped,
+    a_guild_serves_on_while_the_log_of_a_member_is_lost,
+    a_guild_serves_on_while_a_member_is_slow,
+);
+
+const LETTER_BYTES: usize = 128 << 10;
+/// 128 MiB in all, which is far more than any one receiver should be owed.
+const MOST_LETTERS: u64 = 1024;
+/// Enough for all of them, unless the guild goes at the pace of a slow member.
+const TIME_TO_WRITE: Duration = Duration::from_secs(25);
+
+/// Has the guild write to a member that is stuck and to one that is well, until it learns that the
+/// first can take no more. Checks that it served everybody else all along.
+fn write_until_refused<const R: bool>(
+    cluster: &Cluster,
+    guild: &Ref<Guild<R>>,
+    [stuck, well]: [&Ref<Member>; 2],
+) -> Result<Letters> {
+    let line = cluster.backend(guild)?;
+    let (mut lines, mut to_stuck) = (0, Letters::default());
+    let start = Instant::now();
+    while to_stuck.refused < 10 {
+        lines += 1;
+        ensure!(lines <= MOST_LETTERS, "the guild was never told to stop: {to_stuck:?}");
+        ensure!(start.elapsed() < TIME_TO_WRITE, "the guild is held up: it wrote {lines} lines");
+        let say = Say(vec![(stuck.clone(), LETTER_BYTES), (well.clone(), 100)]);
+        let outbox = line.ask_within(Duration::from_secs(10), say);
+        let outbox = outbox.with_context(|| format!("the guild froze at line {lines}"))?;
+        assert_eq!(outbox[well.key()], Letters { sent: lines, ..Letters::default() });
+        to_stuck = outbox[stuck.key()];
+    }
+    assert!(to_stuck.sent > 0 && to_stuck.undelivered == 0, "{to_stuck:?}");
+    await_heard(cluster, well, lines)?;
+    cluster.player("newcomer", guild)?.ask(Say(Vec::new()))?;
+    Ok(to_stuck)
+}
+
+/// Waits until the member has had so many letters, each once and in order.
+fn await_heard(cluster: &Cluster, member: &Ref<Member>, letters: u64) -> Result<()> {
+    let line = eventually(|| cluster.backend(member))?;
+    eventually(|| {
+        let heard = line.ask(Prompt::Show)?.heard;
+        check!(heard == Account::clean(letters), "{letters} letters left {heard:?} at {member:?}")
+    })
+}
+
+fn a_guild_serves_on_while_a_member_is_halted_and_no_letter_is_dropped<const R: bool>() -> Result<()>
+{
+    let stage = start(4)?;
+    let (guild, halted) = (actor_on::<Guild<R>>(&stage, "n1")?, actor_on(&stage, "n2")?);
+    halt(&stage, &halted)?;
+    let letters = write_until_refused(&stage, &guild, [&halted, &actor_on(&stage, "n3")?])?;
+    eventually(|| status_names(&stage, &halted))?;
+
+    // The letters outlive the guild's node, and a replay meets the same refusals.
+    stage.crash_owner(&guild)?;
+    let line = stage.backend(&guild)?;
+    assert_eq!(line.ask(Say(Vec::new()))?[halted.key()], letters);
+
+    decant(&stage, &format!("actor resume {}", halted.address())).exits_with(0)?;
+    await_heard(&stage, &halted, letters.sent)?;
+    eventually(|| {
+        let sent = line.ask(Say(vec![(halted.clone(), LETTER_BYTES)]))?[halted.key()].sent;
+        check!(sent > letters.sent, "letters to the member are still refused")
+    })?;
+    await_heard(&stage, &halted, letters.sent + 1)?;
+    await_no_problems(&stage)?;
+    check_restarts(&stage, 1)
+}
+
+fn a_guild_serves_on_while_the_log_of_a_member_is_lost<const R: bool>() -> Result<()> {
+    let stage = start(6)?;
+    let (guild, well) = (actor_on::<Guild<R>>(&stage, "n1")?, actor_on(&stage, "n1")?);
+    // The member's node and one of its replicas go, and the guild's own log keeps its quorum.
+    let needed = [replicas_of(&stage, "n1")?, vec!["n1".into()]].concat();
+    let owner = stage.running().into_iter().find(|node| !needed.contains(node));
+    let owner = owner.context("every node has the guild's log")?;
+    let replica = replicas_of(&stage, &owner)?.into_iter().find(|node| node != "n1");
+    let destroyed = [owner.clone(), replica.context("the log has no second replica")?];
+    let lost: Ref<Member> = actor_on(&stage, &owner)?;
+    stage.backend(&lost)?.ask(Prompt::SetMotto("here today".into()))?;
+
+    stage.kill_together(&destroyed)?;
+    destroyed.iter().try_for_each(|node| stage.switch_off(node, Disk::Empty))?;
+    eventually(|| has(&decant(&stage, "status --json").json(6)?["problems"].to_string(), &owner))?;
+    eventually(|| stage.backend(&guild)?.ask(Say(Vec::new())))?;
+
+    write_until_refused(&stage, &guild, [&lost, &well])?;
+    decant(&stage, "status").exits_with(6)?;
+    check_restarts(&stage, 0)
+}
+
+fn a_guild_serves_on_while_a_member_is_slow<const R: bool>() -> Result<()> {
+    let stage = start(3)?;
+    let (guild, slow) = (actor_on::<Guild<R>>(&stage, "n1")?, actor_on(&stage, "n2")?);
+    let slowness = tempfile::NamedTempFile::new()?;
+    stage.backend(&slow)?.ask(Prompt::SlowWhile(slowness.path().into()))?;
+
+    // A guild that waited for this member would never get far enough ahead to be refused.
+    let letters = write_until_refused(&stage, &guild, [&slow, &actor_on(&stage, "n3")?])?;
+    drop(slowness);
+    await_heard(&stage, &slow, letters.sent)?;
+    check_restarts(&stage, 0)
+}
+
+#[test]
+fn an_operator_can_see_a_halted_actor_and_let_it_go_on_reset_it_or_delete_it() -> Result<()> {
+    const MOTTO: &str = "never give up";
+    let stage = start(3)?;
+    let members = actors_on::<Member>(&stage, "n2", 3)?;
+    for member in &members {
+        stage.backend(member)?.ask(Prompt::SetMotto(MOTTO.into()))?;
+        halt(&stage, member)?;
+    }
+
+    let as_before = Profile { motto: MOTTO.into(), ..Profile::default() };
+    let cures =
+        [("resume", as_before), ("reset", Profile::default()), ("delete", Profile::default())];
+    for (member, (cure, expected)) in members.iter().zip(cures) {
+        let address = member.address().to_string();
+        eventually(|| status_names(&stage, member))?;
+        has(&decant(&stage, "actor list").exits_with(0)?, &address)?;
+        has(&decant(&stage, &format!("actor show {address}")).exits_with(0)?, MOTTO)?;
+
+        decant(&stage, &format!("actor {cure} {address}")).exits_with(0)?;
+        let profile = eventually(|| stage.backend(member)?.ask(Prompt::Show))?;
+        assert_eq!(profile, expected, "after `decant actor {cure}`");
+    }
+    await_no_problems(&stage)?;
+
+    // The cures are committed like any turn.
+    stage.kill("n2")?;
+    stage.restart("n2")?;
+    stage.wait_settled()?;
+    for (member, motto) in members.iter().zip([MOTTO, "", ""]) {
+        assert_eq!(stage.backend(member)?.ask(Prompt::Show)?.motto, motto);
+    }
+    await_no_problems(&stage)
+}

@@ -1,0 +1,160 @@
+//! Version 2 raises a price. What players paid under version 1 must stay as it was.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use decant::{Actor, Ref};
+use decant_e2e::hazards::purse::{NEW_PRICE, OLD_PRICE, Purse, Spent, Use};
+use decant_harness::{
+    check,
+    cluster::{Cluster, Disk, retry},
+    crowd::Crowd,
+    eventually,
+    stage::{Line, Stage},
+};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::{
+    command::{Exits, has},
+    support::{NODE, actor_on, actors_on, await_no_problems, decant, start, status_names},
+};
+
+const PURCHASES: u64 = 3;
+const PAID: u64 = PURCHASES * OLD_PRICE;
+
+/// A cluster in which only `n4` still runs version 1.
+fn nearly_upgraded() -> Result<Stage> {
+    let stage = start(4)?;
+    for node in ["n1", "n2", "n3"] {
+        // It is refused until the node has seen the one before it return.
+        eventually(|| stage.drain(node))?;
+        stage.switch_off(node, Disk::Kept)?;
+        stage.restart_with(node, NODE, &["hazards-2"])?;
+        eventually(|| check!(stage.status(node)?.ready, "{node} is not ready"))?;
+    }
+    stage.wait_settled()?;
+    Ok(stage)
+}
+
+fn shop<const R: bool>(cluster: &Cluster, purse: &Ref<Purse<R>>) -> Result<Line> {
+    let line = cluster.player(purse.key(), purse)?;
+    (0..PURCHASES).try_for_each(|_| line.ask(Use::Buy))?;
+    Ok(line)
+}
+
+/// Checks that the old purchases kept their price, and that version 2 runs the purse now.
+fn check_upgraded(line: &Line) -> Result<()> {
+    let spent = line.ask_within(Duration::from_secs(15), Spent)?;
+    ensure!(spent == PAID, "a player who had paid {PAID} coins has now paid {spent}");
+    line.ask(Use::Buy)?;
+    assert_eq!(line.ask(Spent)?, PAID + NEW_PRICE);
+    Ok(())
+}
+
+fn saved_purses_outlive_their_version(
+    before_the_crash: impl Fn(&Line) -> Result<()>,
+) -> Result<()> {
+    let stage = nearly_upgraded()?;
+    let crowd = Crowd::start(&stage)?;
+    let purses = actors_on::<Purse<false>>(&stage, "n4", 10)?;
+    let lines = purses.iter().map(|purse| shop(&stage, purse)).collect::<Result<Vec<_>>>()?;
+    lines.iter().try_for_each(before_the_crash)?;
+
+    stage.kill("n4")?;
+    lines.iter().try_for_each(check_upgraded).with_context(|| format!("{:?}", stage.problems()))?;
+    await_no_problems(&stage)?;
+    crowd.finish().map(drop)
+}
+
+#[test]
+fn saved_actors_keep_their_state_when_the_last_node_of_a_version_crashes() -> Result<()> {
+    saved_purses_outlive_their_version(|_| Ok(()))
+}
+
+#[test]
+fn saved_actors_do_not_wait_though_the_new_version_would_have_answered_otherwise() -> Result<()> {
+    saved_purses_outlive_their_version(|line| line.ask(Spent).map(drop))
+}
+
+/// Crashes the last node of version 1 under a busy replayed purse, and checks that this purse, and
+/// no other actor, waits.
+fn strand_a_replayed_purse(stage: &Stage) -> Result<Ref<Purse<true>>> {
+    let mut purses = actors_on::<Purse<true>>(stage, "n4", 21)?;
+    let purse = purses.remove(0);
+    let crowd = Crowd::start(stage)?;
+    let line = shop(stage, &purse)?;
+    line.ask(Use::KeepBusy)?;
+    line.ask(Use::Tick)?;
+
+    stage.kill("n4")?;
+    let read = || line.ask_within(Duration::from_secs(1), Spent).ok();
+    let answer = eventually(|| match read() {
+        None => status_names(stage, &purse).map(|()| read()),
+        answer => Ok(answer),
+    })?;
+    if let Some(spent) = answer {
+        bail!("version 2 replayed turns of version 1: {PAID} coins were paid, and it says {spent}");
+    }
+    has(&decant(stage, "actor list").exits_with(0)?, &purse.address().to_string())?;
+
+    // Actors that have no such turns run, though they are of the same kind and the same shards.
+    for neighbour in &purses {
+        assert_eq!(stage.backend(neighbour)?.ask(Spent)?, 0);
+    }
+    crowd.finish()?;
+    Ok(purse)
+}
+
+#[test]
+fn a_replayed_actor_alone_waits_for_its_version_and_goes_on_when_that_is_started() -> Result<()> {
+    let stage = nearly_upgraded()?;
+    let purse = strand_a_replayed_purse(&stage)?;
+
+    stage.restart("n4")?;
+    assert_eq!(eventually(|| stage.backend(&purse)?.ask(Spent))?, PAID);
+    await_no_problems(&stage)
+}
+
+#[test]
+fn an_operator_can_accept_that_the_new_version_replays_the_turns_of_the_old() -> Result<()> {
+    let stage = nearly_upgraded()?;
+    let purse = strand_a_replayed_purse(&stage)?;
+
+    decant(&stage, "actor accept-replay --version 1").exits_with(0)?;
+    let spent = eventually(|| stage.backend(&purse)?.ask(Spent))?;
+    // A snapshot may hold some of the purchases. Each of the others is replayed once.
+    let mut possible = (0..=PURCHASES).map(|replayed| PAID + replayed * (NEW_PRICE - OLD_PRICE));
+    assert!(possible.any(|sum| sum == spent), "{PURCHASES} purchases can't cost {spent}");
+    await_no_problems(&stage)
+}
+
+/// Sends every node SIGTERM at once. The last ones can't drain, so they get a second one.
+fn stop_every_node(cluster: &Cluster) -> Result<()> {
+    let nodes = cluster.running();
+    for node in &nodes {
+        let pid = Pid::from_raw(cluster.pid(node)? as i32).context("no process id")?;
+        kill_process(pid, Signal::TERM)?;
+    }
+    // This waits for up to three seconds, or until the first node has exited.
+    let _ = retry(Duration::from_secs(3), || cluster.check_processes().err().context("all run"));
+    nodes.iter().try_for_each(|node| cluster.terminate(node).map(drop))
+}
+
+#[test]
+fn after_a_clean_stop_of_every_node_the_next_version_starts_with_nothing_changed_or_waiting()
+-> Result<()> {
+    let stage = start(4)?;
+    let (nodes, saved) = (stage.running(), (0..10).map(Purse::<false>::at));
+    let replayed = nodes.iter().map(|node| actor_on::<Purse<true>>(&stage, node));
+    let replayed = replayed.collect::<Result<Vec<_>>>()?;
+    saved.clone().try_for_each(|purse| shop(&stage, &purse).map(drop))?;
+    replayed.iter().try_for_each(|purse| shop(&stage, purse)?.ask(Use::KeepBusy))?;
+
+    stop_every_node(&stage)?;
+    nodes.iter().try_for_each(|node| stage.restart_with(node, NODE, &["hazards-2"]))?;
+    stage.wait_settled()?;
+
+    saved.clone().try_for_each(|purse| check_upgraded(&stage.backend(&purse)?))?;
+    replayed.iter().try_for_each(|purse| check_upgraded(&stage.backend(purse)?))?;
+    await_no_problems(&stage)
+}
