@@ -107,11 +107,27 @@ fn the_kit_catches_a_field_that_is_not_saved() {
 #[should_panic(expected = "thing/1 reached another state when \"poke\" was replayed")]
 fn the_kit_catches_a_handler_that_looks_outside_even_if_it_sends_nothing_of_it() {
     static OUTSIDE: AtomicU64 = AtomicU64::new(0);
+    thing!(
+        Nosy { seen: u64 },
+        |this| {
+            this.seen = OUTSIDE.fetch_add(1, Ordering::Relaxed);
+            0
+        },
+        {
+            const REPLAY: bool = true;
+        }
+    );
+    poked::<Nosy>(1);
+}
+
+#[test]
+fn the_kit_lets_a_saved_kind_look_outside() {
+    static OUTSIDE: AtomicU64 = AtomicU64::new(0);
     thing!(Nosy { seen: u64 }, |this| {
         this.seen = OUTSIDE.fetch_add(1, Ordering::Relaxed);
-        0
+        this.seen
     });
-    poked::<Nosy>(1);
+    poked::<Nosy>(3);
 }
 
 #[test]

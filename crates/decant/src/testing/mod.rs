@@ -1,9 +1,12 @@
 //! Unit tests for actors, with no cluster and a clock that the test turns.
 //!
 //! A [`World`] runs every turn twice: on the actor, and on a copy that was saved and loaded as a
-//! move or a recovery would. If the two differ in what they send or in the state that they reach,
-//! the test fails and names the handler. So it catches a state that doesn't survive serialization
-//! and a handler that isn't deterministic, with no assertion of the test's own.
+//! move or a recovery would. So it catches a state that doesn't survive serialization, with no
+//! assertion of the test's own.
+//!
+//! For a kind with [`REPLAY`](crate::Actor::REPLAY), the test also fails if the two runs differ in
+//! what they send or in the state that they reach, and names the handler. On Linux with glibc it
+//! fails as soon as such a handler reads the system's time of day.
 //!
 //! ```
 //! # use std::time::Duration;
@@ -41,7 +44,17 @@
 //! ```
 
 mod runtime;
+#[cfg(all(feature = "linux", target_os = "linux", target_env = "gnu"))]
+mod system_clock;
 mod twin;
+
+/// Elsewhere, only a difference between the two runs gives the clock away.
+#[cfg(not(all(feature = "linux", target_os = "linux", target_env = "gnu")))]
+mod system_clock {
+    pub(super) fn is_read_by<T>(code: impl FnOnce() -> T) -> (T, bool) {
+        (code(), false)
+    }
+}
 
 use std::time::Duration;
 

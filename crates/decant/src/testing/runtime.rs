@@ -27,7 +27,14 @@ pub(super) struct Runtime {
     letters: VecDeque<Letter>,
     /// In the order that they were set, which breaks ties.
     timers: Vec<Timer>,
-    effects: Vec<(Job, Message)>,
+    effects: Vec<Effect>,
+}
+
+struct Effect {
+    job: Job,
+    work: Message,
+    /// False once its actor has ended. It still runs, and its result is dropped.
+    is_awaited: bool,
 }
 
 pub(super) struct Session {
@@ -131,17 +138,19 @@ impl Runtime {
 
     #[track_caller]
     pub(super) fn run_effects(&mut self) {
-        let waiting: Vec<EffectId> = self.effects.iter().map(|(job, _)| job.id).collect();
+        let waiting: Vec<EffectId> = self.effects.iter().map(|it| it.job.id).collect();
         for id in waiting {
-            // An earlier result may have ended the actor, and its effects with it.
-            let Some(at) = self.effects.iter().position(|(job, _)| job.id == id) else { continue };
-            let (job, work) = self.effects.remove(at);
+            let Some(at) = self.effects.iter().position(|it| it.job.id == id) else { continue };
+            let Effect { job, work, is_awaited } = self.effects.remove(at);
             let attempt = || self.game.effects.attempt(job.clone(), work.clone());
             let (first, second) = (attempt(), attempt());
             let result = block_on(async {
                 first.await;
                 second.await
             });
+            if !is_awaited {
+                continue;
+            }
             let from = Sender::Effect(id);
             self.unwatched_turn(&job.actor, Call::Message { from, message: &result, ask: false });
             self.settle();
@@ -254,7 +263,8 @@ impl Runtime {
                 self.timers.retain(|timer| (&timer.actor, timer.id) != (actor, id));
             }
             Output::Effect { id, work } => {
-                self.effects.push((Job { actor: actor.clone(), id }, work));
+                let job = Job { actor: actor.clone(), id };
+                self.effects.push(Effect { job, work, is_awaited: true });
             }
             Output::End => self.end(actor),
         }
@@ -263,7 +273,7 @@ impl Runtime {
     fn end(&mut self, actor: &Address) {
         self.actors.remove(actor);
         self.timers.retain(|timer| timer.actor != *actor);
-        self.effects.retain(|(job, _)| job.actor != *actor);
+        self.effects.iter_mut().for_each(|it| it.is_awaited &= it.job.actor != *actor);
         for (_, open) in self.sessions_of(actor) {
             open.closed = Some(Failure::new(Code::Ended, "the actor ended"));
         }

@@ -3,13 +3,19 @@
 use bytes::Bytes;
 use decant_core::api::game::{Call, Game, Instance, Output, Turn, catching, check_size};
 
+use super::system_clock;
 use crate::{Address, Code, Failure};
 
 const ADVICE: &str = "Keep all of the state in serialized fields, take time and randomness from \
                       the context, and use BTreeMap and BTreeSet rather than their hashed kin.";
+const SAVE_ALL: &str = "Keep all of the state in serialized fields.";
+/// A handler with a rare outcome is then blamed in at most about one turn of 27,000.
+const RUNS_TO_RULE_OUT_CHANCE: usize = 10_000;
 
 /// What a turn answered and did.
 pub(super) type Outcome = Result<(Option<Bytes>, Vec<Output>), Failure>;
+/// The same with the state that it saved, unless it failed.
+type Run = (Outcome, Option<Vec<u8>>);
 
 pub(super) struct Twin {
     /// Stays in memory, as on a node that it never leaves, so it keeps what saving would lose.
@@ -36,27 +42,53 @@ impl Twin {
         turn: impl Fn() -> Turn<'a>,
     ) -> Outcome {
         let address = turn().address;
-        let mut copy = load(game, address, &self.saved);
+        let (name, replays) = (describe(call), game.replays(address));
+        let before = self.saved.clone();
+        let run_on_copy = || {
+            let mut copy = load(game, address, &before);
+            let outcome = run(&mut *copy, call, turn());
+            let state = outcome.is_ok().then(|| save(&*copy));
+            (outcome, state)
+        };
         let outcome = run(&mut *self.resident, call, turn());
-        let replayed = run(&mut *copy, call, turn());
-        let name = describe(call);
-        assert!(
-            outcome == replayed,
-            "{address} did something else when {name} was replayed on its saved state. {ADVICE}\n \
-             first: {outcome:?}\nreplay: {replayed:?}"
-        );
-        if outcome.is_err() {
-            self.resident = load(game, address, &self.saved);
-            return outcome;
+        let first = (outcome.clone(), outcome.is_ok().then(|| save(&*self.resident)));
+        if replays {
+            let (replay, read_clock) = system_clock::is_read_by(run_on_copy);
+            assert!(!read_clock, "{address} read the system's clock in {name}. {ADVICE}");
+            compare(&first, &replay, address, &name, ADVICE);
+        } else {
+            // Its handlers may be random. But copies that always agree lack something of the actor.
+            let (replay, read_clock) = system_clock::is_read_by(run_on_copy);
+            let is_sure = || (0..RUNS_TO_RULE_OUT_CHANCE).all(|_| run_on_copy() == replay);
+            if replay != first && !read_clock && is_sure() {
+                compare(&first, &replay, address, &name, SAVE_ALL);
+            }
         }
-        self.saved = save(&*self.resident);
-        assert!(
-            self.saved == save(&*copy),
-            "{address} reached another state when {name} was replayed on its saved state. {ADVICE}"
-        );
-        load(game, address, &self.saved);
+        match first.1 {
+            Some(saved) => {
+                load(game, address, &saved);
+                self.saved = saved;
+            }
+            None => self.resident = load(game, address, &self.saved),
+        }
         outcome
     }
+}
+
+/// Fails if two runs of a turn differ in what they did, or in the state that they saved.
+#[track_caller]
+fn compare(first: &Run, replay: &Run, address: &Address, name: &str, advice: &str) {
+    assert!(
+        first.0 == replay.0,
+        "{address} did something else when {name} was replayed on its saved state. {advice}\n \
+         first: {:?}\nreplay: {:?}",
+        first.0,
+        replay.0
+    );
+    assert!(
+        first.1 == replay.1,
+        "{address} reached another state when {name} was replayed on its saved state. {advice}"
+    );
 }
 
 fn run(instance: &mut dyn Instance, call: Call, mut turn: Turn) -> Outcome {

@@ -39,7 +39,7 @@ message!(Play, "play" => u64);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Mishap {
-    /// Takes 1.3 s, which is over the default limit for a turn.
+    /// Takes 11 s, which is over the default limit for a replayed turn.
     Slow,
     Abort,
 }
@@ -72,7 +72,7 @@ impl<const R: bool> Handle<Play> for Arena<R> {
             }
             Play::Generate { trigger, mishap } => {
                 match trigger.exists().then_some(mishap) {
-                    Some(Mishap::Slow) => thread::sleep(Duration::from_millis(1300)),
+                    Some(Mishap::Slow) => thread::sleep(Duration::from_secs(11)),
                     Some(Mishap::Abort) => std::process::abort(),
                     None => {}
                 }

@@ -73,8 +73,9 @@ fn a_recovery_after_many_dear_turns_replays_few_of_them<const R: bool>() -> Resu
 
 /// Commits a turn, crashes its node, and makes every further run of that turn go wrong.
 fn crash_before_a_bad_replay<const R: bool>(mishap: Mishap, restarts: usize) -> Result<()> {
-    /// Long enough for the actor to have reached its third owner, if it takes nodes down.
-    const WATCH: Duration = Duration::from_secs(10);
+    /// Long enough for the watchdog to have given a replay up, or for an actor that takes nodes down
+    /// at once to have reached its third owner.
+    const WATCH: Duration = Duration::from_secs(15);
     let (stage, folder) = (start(6)?, tempfile::tempdir()?);
     let crowd = Crowd::start(&stage)?;
     let (arena, trigger) = (Arena::<R>::at(1), folder.path().join("trigger"));
