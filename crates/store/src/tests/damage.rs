@@ -106,13 +106,13 @@ fn a_page_ends_before_a_batch_that_has_rotted() {
 fn a_file_in_another_format_is_refused_and_left_alone() {
     let folder = written(1);
     let (file, mut contents, _) = find(folder.path(), FIRST);
-    contents[20] = 2;
+    contents[20] = 200;
     // The first frame is empty, unless a spare file was ready in time for the batch.
     let length = u32::from_le_bytes(contents[16..20].try_into().unwrap());
     frame::seal(&mut contents[..length as usize]);
     fs::write(&file, &contents).unwrap();
     let opened = Disk::open_with(folder.path(), SMALL);
-    assert!(matches!(opened, Err(OpenError::Version { found: 2, .. })), "{:?}", opened.err());
+    assert!(matches!(opened, Err(OpenError::Version { found: 200, .. })), "{:?}", opened.err());
     assert!(fs::read(file).unwrap() == contents);
 }
 
