@@ -127,7 +127,10 @@ impl Cluster {
     pub fn terminate(&self, node: &str) -> Result<ExitStatus> {
         let machine = self.machine(node)?;
         let mut process = machine.lock().runs.current.take().context("it is not running")?;
-        process.signal(Signal::SIGTERM)?;
+        // An earlier signal may have ended it, and then its id may be another process's.
+        if process.exit_status().is_none() {
+            process.signal(Signal::SIGTERM)?;
+        }
         retry(Duration::from_secs(100), || process.exit_status().context("it didn't exit"))
     }
 
