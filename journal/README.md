@@ -28,6 +28,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [The directory](directory.md): trusting etcd as little as possible.
 - [Doors](doors.md): moving TCP, TLS and WebSocket without dropping a packet.
 - [Doors on real networks](doors-on-real-networks.md): handshakes, strangers, path MTUs, and knowing that an address has moved.
+- [Behind a load balancer](load-balancers.md): handovers through one URL, slow health checks, and the doctor.
 - [The node](node.md): the event loop, the links and the watchdog.
 - [Reconnects](client-reconnects.md): how a client notices a dead door, and finds another.
 - [The typed API](typed-api.md): the shape of the library that a game links.

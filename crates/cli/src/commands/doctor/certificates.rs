@@ -20,8 +20,7 @@ pub(super) fn check_expiry(at: &str, title: &str, der: &[u8], findings: &mut Fin
     let Ok((_, certificate)) = x509_parser::parse_x509_certificate(der) else { return };
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().cast_signed();
     let left = certificate.validity().not_after.timestamp() - now;
-    let advice =
-        "Replace it, and restart what uses it. No new connection works once it has expired.";
+    let advice = "Renew it. No new connection works once it has expired.";
     if left < 0 {
         findings.fault(Area::Certificates, at, format!("{title} has expired"), advice);
     } else if left < WARN_WITHIN_DAYS * DAY_S {
