@@ -137,7 +137,7 @@ fn it_finds_wrong_clocks_and_limits_that_are_too_low() -> Result<()> {
     Findings::of(&stage, 6)?
         .expect("fault clocks at n2: its clock is …s ahead of…NTP")?
         .expect("warning clocks at n3: its clock is …s behind")?
-        .expect("warning limits at n4: its limit on open files allows 300 connections, not 400")?
+        .expect("warning limits at n4: its limit on open files allows 150 connections, not 400")?
         .and_nothing_else()
 }
 
@@ -178,8 +178,14 @@ fn it_finds_what_is_wrong_with_etcd_and_the_object_store() -> Result<()> {
 fn it_finds_bad_certificates_and_keys() -> Result<()> {
     let (network, directory) = (NetworkKind::Loopback, DirectoryKind::Embedded);
     let stage = Stage::start(Plan { network, directory, ..plan(3) }.with(&[FEW_CONNECTIONS]))?;
+    // Nodes reload their files, so the command gets a folder of its own.
+    let own = tempfile::tempdir()?;
+    let folder = own.path();
+    stage.credentials().write(folder)?;
     let doctor = |variables: &[(&str, String)], exit_code| {
-        Findings::by(decant(&stage, "doctor --json").envs(variables.iter().cloned()), exit_code)?
+        let mut doctor = decant(&stage, "doctor --json");
+        doctor.env("DECANT_CREDENTIALS", folder).envs(variables.iter().cloned());
+        Findings::by(&mut doctor, exit_code)?
             .expect("warning etcd at n1 n2 n3: it uses the embedded directory")?
             .expect("warning limits …with 3 active nodes, none can be drained")
     };
@@ -190,9 +196,7 @@ fn it_finds_bad_certificates_and_keys() -> Result<()> {
         .expect("warning certificates at wss://…its certificate expires")?
         .and_nothing_else()?;
 
-    // Nodes have read their files, so only the command and restarted nodes see these changes.
-    let (folder, other) = (stage.credentials_dir(), Credentials::generate(&[])?);
-    fs::write(folder.join(file::TOKEN_KEY), &other.token_key)?;
+    fs::write(folder.join(file::TOKEN_KEY), Credentials::generate(&[])?.token_key)?;
     doctor(&[], 6)?.expect("fault clients …a login fails…key")?.and_nothing_else()?;
     let token = [("DECANT_TOKEN", stage.token("operator", &[], false))];
     doctor(&token, 0)?.and_nothing_else()?;
@@ -204,10 +208,15 @@ fn it_finds_bad_certificates_and_keys() -> Result<()> {
     expired.not_after = (SystemTime::now() - Duration::from_secs(60)).into();
     fs::write(folder.join(file::DOOR_CERTIFICATE), expired.self_signed(&key)?.pem())?;
     fs::write(folder.join(file::DOOR_KEY), key.serialize_pem())?;
-    restart_after(&stage, "n2", "")?;
+    restart_after(
+        &stage,
+        "n2",
+        &format!(r#"sed -i 's|^dir = .*|dir = "{}"|' "$1""#, folder.display()),
+    )?;
     let without_tls = format!(r#"tls = false\nurl = "{}""#, stage.client_url("n3"));
     restart_after(&stage, "n3", &format!(r#"sed -i 's|^\[clients]|&\n{without_tls}|' "$1""#))?;
     doctor(&[], 6)?
+        .expect("fault nodes at n2: …credentials.door_certificate expired")?
         .expect("fault certificates at n2: credentials.door_certificate has expired")?
         .expect(&format!("fault clients at {}: clients refuse its", stage.client_url("n2")))?
         .expect(&format!("fault clients at {}: the TLS handshake fails", stage.client_url("n3")))?
