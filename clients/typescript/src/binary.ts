@@ -102,6 +102,8 @@ function readFrame(input: Reader): DoorFrame {
       return { type: "renew_failed", ...input.failure() };
     case 0x8e:
       return { type: "expiring", seconds: input.number() };
+    case 0x8f:
+      return { type: "skip", channel: input.channel(), seq: input.number() };
     default:
       throw new RangeError(`no frame from a door starts with the byte ${tag}`);
   }

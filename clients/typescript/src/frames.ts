@@ -63,6 +63,7 @@ export type DoorFrame =
   | { type: "welcome"; node: string; doors: string[]; window: number }
   | { type: "joined"; channel: number; binding: number }
   | { type: "ack"; channel: number; ack: number }
+  | { type: "skip"; channel: number; seq: number }
   | Delivery
   | ({ type: "closed"; channel: number; ack: number } & Failure)
   | { type: "moved"; node: string }

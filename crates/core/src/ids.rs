@@ -84,6 +84,10 @@ opaque_id! {
     TimerId(u64)
 }
 opaque_id! {
+    /// An ask that its actor has yet to answer.
+    AskId(u64)
+}
+opaque_id! {
     /// A piece of outside work, and its idempotency key.
     EffectId(u128)
 }

@@ -35,6 +35,13 @@ pub trait Actor: Default + Serialize + DeserializeOwned + Send + 'static {
     /// turn replays it.
     const REPLAY: bool = false;
 
+    /// Whether [`on_away`](Self::on_away) is also called for a client that falls silent with its
+    /// connection still open, as one does whose phone has lost its signal.
+    ///
+    /// Its node then pings a client that has been quiet for a second or two, which every WebSocket
+    /// answers by itself, and reports it after four to five seconds (`limits.silence_ms`).
+    const PRESENCE: bool = false;
+
     /// Lists the messages that it handles, and who may send each.
     fn register(inbox: &mut Inbox<Self>);
 
@@ -97,9 +104,13 @@ pub trait Actor: Default + Serialize + DeserializeOwned + Send + 'static {
 
     /// A client has dropped out without leaving. Its session stays open for `session_timeout`, and
     /// keeps what is sent to it.
+    ///
+    /// It is called when the connection of a client that can resume breaks, or its node dies. With
+    /// [`PRESENCE`](Self::PRESENCE) it is also called when any client falls silent. A drain doesn't
+    /// cause it.
     fn on_away(&mut self, session: SessionId, client: &Client, cx: &mut Context<Self>) {}
 
-    /// A client that was [away](Self::on_away) has resumed its session.
+    /// A client that was [away](Self::on_away) has resumed its session, or is heard again.
     fn on_back(&mut self, session: SessionId, client: &Client, cx: &mut Context<Self>) {}
 
     /// A client left, stayed away too long or read too slowly; `why` says which.
@@ -123,6 +134,8 @@ pub trait Actor: Default + Serialize + DeserializeOwned + Send + 'static {
 }
 
 /// An actor's handler for one type of message. List it in [`Actor::register`] too.
+///
+/// To answer in a later turn, implement [`HandleLater`](crate::HandleLater) instead.
 #[diagnostic::on_unimplemented(
     message = "`{Self}` has no handler for `{M}`",
     note = "implement `Handle<{M}>` for `{Self}`, and list `{M}` in its `Actor::register`"

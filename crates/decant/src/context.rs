@@ -1,16 +1,24 @@
 //! What a turn can know and do.
 
+use std::fmt::Display;
 use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
 use decant_core::api::game::{Output, Turn};
+use decant_core::ids::AskId;
 use decant_core::time::WallTime;
 use decant_wire::typed;
 use serde::Serialize;
 
 use crate::{
-    Actor, Address, Client, EffectId, Handle, HandleAnswer, Inbox, Message, Ref, Rng, Sender,
-    SessionId, TimerId,
+    Actor, Address, Asker, Client, EffectId, HandleAnswer, HandleLater, Inbox, Message, Ref, Rng,
+    Sender, SessionId, TimerId,
 };
+
+/// The longest key of a message of which only the newest matters.
+const MAX_KEY_BYTES: usize = 255;
+/// A longer patience is cut to this, so that its deadline is a time that clocks can hold.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 /// All that a turn of the actor `A` may know of the world, and all that it may do to it.
 ///
@@ -31,6 +39,9 @@ pub struct Context<'a, A: Actor> {
     random: &'a mut Rng,
     outputs: &'a mut Vec<Output>,
     inbox: &'a Inbox<A>,
+    /// The ask that this turn is about, until it is answered.
+    open_ask: Option<AskId>,
+    answer: Option<Bytes>,
 }
 
 /// A message was not sent, because its receiver has left too much of this actor's mail waiting:
@@ -63,7 +74,22 @@ impl<'a, A: Actor> Context<'a, A> {
             random: &mut turn.random,
             outputs: &mut turn.outputs,
             inbox,
+            open_ask: None,
+            answer: None,
         }
+    }
+
+    /// Names the sender of the turn's message, which waits for an answer if it `asks`.
+    pub(crate) fn begin_ask<M>(&mut self, asks: bool) -> Asker<M> {
+        self.open_ask = asks.then(|| AskId(self.random.u64(..)));
+        Asker::new(self.open_ask)
+    }
+
+    /// The answer to the turn's ask. If the handler gave none, the ask is deferred.
+    pub(crate) fn finish_ask(&mut self, patience: Duration) -> Option<Bytes> {
+        let patience = patience.min(LONGEST_PATIENCE);
+        self.outputs.extend(self.open_ask.map(|ask| Output::Defer { ask, patience }));
+        self.answer.take()
     }
 
     /// This actor's address, such as `room/7`.
@@ -128,7 +154,7 @@ impl<A: Actor> Context<'_, A> {
     /// If the receiver is halted or far behind, so that too much that this actor sent it is still
     /// waiting. The message is then not sent.
     #[track_caller]
-    pub fn tell<B: Handle<M>, M: Message>(
+    pub fn tell<B: HandleLater<M>, M: Message>(
         &mut self,
         to: &Ref<B>,
         message: M,
@@ -180,7 +206,7 @@ impl<A: Actor> Context<'_, A> {
     /// }
     /// ```
     #[track_caller]
-    pub fn ask<B: Handle<M>, M: Message>(
+    pub fn ask<B: HandleLater<M>, M: Message>(
         &mut self,
         to: &Ref<B>,
         message: M,
@@ -212,6 +238,47 @@ impl<A: Actor> Context<'_, A> {
         self.outputs.push(Output::Broadcast(pack(message)));
     }
 
+    /// Like [`push`](Self::push), for a message of which only the newest matters. See
+    /// [`broadcast_newest`](Self::broadcast_newest). A push replaces only pushes.
+    #[track_caller]
+    pub fn push_newest<M: Message>(&mut self, session: SessionId, key: impl Display, message: &M) {
+        self.send_newest(Some(session), key, message);
+    }
+
+    /// Like [`broadcast`](Self::broadcast), for a message of which only the newest matters, such as
+    /// the position of the player that `key` names.
+    ///
+    /// It replaces the last `M` with the same key, for each client that is slow or away and has yet
+    /// to be sent that. Such a client gets the newest alone, at the place where that was sent, and
+    /// all else in order. A client that keeps up gets every one. These messages don't count towards
+    /// a session's `session_backlog_bytes`.
+    ///
+    /// # Panics
+    ///
+    /// If the key is longer than 255 bytes.
+    #[track_caller]
+    pub fn broadcast_newest<M: Message>(&mut self, key: impl Display, message: &M) {
+        self.send_newest(None, key, message);
+    }
+
+    /// Answers an ask that a [`HandleLater`] took, in that turn or a later one.
+    ///
+    /// It does nothing if the message was only told, if the ask has an answer or has failed
+    /// already, or if the client has left.
+    #[track_caller]
+    pub fn answer<M: Message>(&mut self, asker: Asker<M>, reply: M::Reply) {
+        let Some(ask) = asker.ask else { return };
+        let body = match typed::encode(&reply) {
+            Ok(body) => body,
+            // The handler has run, and only a panic takes that back.
+            Err(error) => panic!("the reply to {:?} can't be serialized: {error}", M::NAME),
+        };
+        match self.open_ask.take_if(|open| *open == ask) {
+            Some(_) => self.answer = Some(body),
+            None => self.outputs.push(Output::Answer { ask, body }),
+        }
+    }
+
     /// Closes a session, once it has all that was sent to it. The client is told the reason.
     pub fn close(&mut self, session: SessionId, reason: impl Into<String>) {
         self.outputs.push(Output::Close { session, reason: reason.into() });
@@ -221,7 +288,7 @@ impl<A: Actor> Context<'_, A> {
     #[track_caller]
     pub fn after<M: Message>(&mut self, delay: Duration, message: M) -> TimerId
     where
-        A: Handle<M>,
+        A: HandleLater<M>,
     {
         self.set_timer(delay, None, &message)
     }
@@ -235,7 +302,7 @@ impl<A: Actor> Context<'_, A> {
     #[track_caller]
     pub fn every<M: Message>(&mut self, period: Duration, message: M) -> TimerId
     where
-        A: Handle<M>,
+        A: HandleLater<M>,
     {
         assert!(period >= Duration::from_millis(1), "a timer's period must be at least 1 ms");
         self.set_timer(period, Some(period), &message)
@@ -255,7 +322,7 @@ impl<A: Actor> Context<'_, A> {
     #[track_caller]
     pub fn effect<E: Message<Reply: Message>>(&mut self, work: E) -> EffectId
     where
-        A: Handle<E::Reply>,
+        A: HandleLater<E::Reply>,
     {
         self.expect::<E::Reply>();
         // The generator has only 64 bits of state, too few for a key that must never repeat.
@@ -264,9 +331,9 @@ impl<A: Actor> Context<'_, A> {
         id
     }
 
-    /// Ends this actor after the turn. Its state and timers are dropped, and its sessions closed.
-    /// What it sent is still delivered, and its effects still run, though their results are dropped.
-    /// A later message starts it anew.
+    /// Ends this actor after the turn. Its state and timers are dropped, its sessions closed, and
+    /// the asks that it has yet to answer fail. What it sent is still delivered, and its effects
+    /// still run, though their results are dropped. A later message starts it anew.
     pub fn end(&mut self) {
         self.outputs.push(Output::End);
     }
@@ -282,6 +349,18 @@ impl<A: Actor> Context<'_, A> {
         let id = TimerId(self.random.u64(..));
         self.outputs.push(Output::SetTimer { id, after, every, message: pack(message) });
         id
+    }
+
+    #[track_caller]
+    fn send_newest<M: Message>(&mut self, to: Option<SessionId>, key: impl Display, message: &M) {
+        let key = key.to_string();
+        assert!(
+            key.len() <= MAX_KEY_BYTES,
+            "the key of a {:?} has {} bytes; use one of {MAX_KEY_BYTES} at most, such as an id",
+            M::NAME,
+            key.len()
+        );
+        self.outputs.push(Output::Newest { session: to, key, message: pack(message) });
     }
 
     fn receiver<B>(&self, to: &Ref<B>) -> Result<Address, Backlogged> {

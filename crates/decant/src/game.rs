@@ -126,6 +126,10 @@ impl protocol::Game for Kinds {
         state.get(HEADER_BYTES..).unwrap_or_default()
     }
 
+    fn watches_presence(&self, address: &Address) -> bool {
+        self.0.get(address.kind()).is_some_and(|kind| kind.watches_presence())
+    }
+
     fn create(&self, address: &Address) -> Result<Box<dyn Instance>, Failure> {
         Ok(self.of(address).map_err(|reason| Failure::new(Code::Unknown, reason))?.create())
     }

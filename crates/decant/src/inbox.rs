@@ -4,7 +4,7 @@ use bytes::Bytes;
 use decant_wire::typed;
 
 use crate::state::State;
-use crate::{Actor, Code, Context, Failure, Handle, HandleAnswer, Message, Sender};
+use crate::{Actor, Code, Context, Failure, HandleAnswer, HandleLater, Message, Sender};
 
 /// The messages that the actors of one kind take, filled in by [`Actor::register`].
 ///
@@ -40,7 +40,7 @@ impl<A: Actor> Inbox<A> {
     #[track_caller]
     pub fn public<M: Message>(&mut self) -> &mut Self
     where
-        A: Handle<M>,
+        A: HandleLater<M>,
     {
         self.add::<M>(Audience::Clients)
     }
@@ -49,7 +49,7 @@ impl<A: Actor> Inbox<A> {
     #[track_caller]
     pub fn backend<M: Message>(&mut self) -> &mut Self
     where
-        A: Handle<M>,
+        A: HandleLater<M>,
     {
         self.add::<M>(Audience::Backends)
     }
@@ -58,7 +58,7 @@ impl<A: Actor> Inbox<A> {
     #[track_caller]
     pub fn internal<M: Message>(&mut self) -> &mut Self
     where
-        A: Handle<M>,
+        A: HandleLater<M>,
     {
         self.add::<M>(Audience::Actors)
     }
@@ -77,7 +77,7 @@ impl<A: Actor> Inbox<A> {
     #[track_caller]
     fn add<M: Message>(&mut self, audience: Audience) -> &mut Self
     where
-        A: Handle<M>,
+        A: HandleLater<M>,
     {
         assert!(!self.takes(M::NAME), "{} lists two messages named {:?}", A::KIND, M::NAME);
         self.handlers.push(Handler { name: M::NAME, audience, run: run::<A, M> });
@@ -125,7 +125,7 @@ impl<A: Actor> Inbox<A> {
     }
 }
 
-fn run<A: Handle<M>, M: Message>(
+fn run<A: HandleLater<M>, M: Message>(
     state: &mut State<A>,
     body: &[u8],
     ask: bool,
@@ -133,12 +133,10 @@ fn run<A: Handle<M>, M: Message>(
 ) -> Result<Option<Bytes>, Failure> {
     // An error promises an untouched state, so the body is read before the actor starts.
     let message = typed::decode(body).map_err(|error| malformed("body of", M::NAME, error))?;
-    let reply = state.start(cx).handle(message, cx);
-    Ok(ask.then(|| match typed::encode(&reply) {
-        Ok(body) => body,
-        // The handler has run, and only a panic takes that back.
-        Err(error) => panic!("the reply to {:?} can't be serialized: {error}", M::NAME),
-    }))
+    let actor = state.start(cx);
+    let asker = cx.begin_ask(ask);
+    actor.handle_later(message, asker, cx);
+    Ok(cx.finish_ask(<A as HandleLater<M>>::PATIENCE))
 }
 
 fn run_answer<A: HandleAnswer<M>, M: Message>(

@@ -14,11 +14,16 @@ pub(crate) trait Kind: Send + Sync {
     fn load(self: Arc<Self>, state: &[u8]) -> Result<Box<dyn Instance>, String>;
 
     fn replays(&self) -> bool;
+    fn watches_presence(&self) -> bool;
 }
 
 impl<A: Actor> Kind for Inbox<A> {
     fn replays(&self) -> bool {
         A::REPLAY
+    }
+
+    fn watches_presence(&self) -> bool {
+        A::PRESENCE
     }
 
     fn create(self: Arc<Self>) -> Box<dyn Instance> {

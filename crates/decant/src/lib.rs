@@ -12,21 +12,22 @@
 //! message runs exactly once and in its sender's order, however often the actor moves. What a turn
 //! sends leaves only when the turn is in the replicated log.
 //!
-//! # The rule for handlers
+//! # What a handler may do
 //!
-//! A node rebuilds an actor from its saved state by running its later turns again. So a handler
-//! must depend on nothing but its state, its message and its [`Context`], and do nothing but
-//! through them.
+//! An actor's state is saved after each turn, and a move or a recovery runs no handler again. So any
+//! Rust is safe in a handler, as long as all of the state is in serialized fields. A turn holds up
+//! its actor, so it should not wait:
 //!
 //! | instead of | use |
 //! | --- | --- |
-//! | the system's clock or randomness | [`Context::now`], [`Context::random`] |
-//! | `HashMap` and `HashSet`, whose order differs between runs | `BTreeMap` and `BTreeSet` |
 //! | sleeping | [`Context::after`], [`Context::every`] |
 //! | a database, a file or an HTTP call | [`Context::effect`] |
 //! | waiting for another actor | [`Context::ask`] |
+//! | waiting for any of these before it answers | [`HandleLater`] |
 //!
-//! The [`testing`] module checks the rule on every turn of a unit test.
+//! A kind whose state is too large or too busy to save that often can choose
+//! [`REPLAY`](Actor::REPLAY), and its handlers must then be deterministic. The [`testing`] module
+//! checks each kind's rule on every turn of a unit test.
 //!
 //! A handler that panics fails that one message. Its sender is told, nothing that it sent leaves,
 //! and the state is as before it. A refusal that the game expects is better off as a `Result` in
@@ -38,6 +39,7 @@ mod effect;
 mod game;
 mod inbox;
 mod instance;
+mod later;
 mod reference;
 mod state;
 pub mod testing;
@@ -53,5 +55,6 @@ pub use effect::Job;
 pub use fastrand::Rng;
 pub use game::Game;
 pub use inbox::Inbox;
+pub use later::{Asker, HandleLater};
 pub use reference::Ref;
 pub use state::Saved;

@@ -259,6 +259,34 @@ fn on_leave_is_for_sessions_that_the_actor_did_not_close() {
     assert_eq!(lines(&world), ["start", "ann Left"]);
 }
 
+#[test]
+fn a_sender_learns_at_once_that_its_receiver_is_backlogged() {
+    let (mut world, ann) = start(game());
+    let relay = || Do::Relay(Diary::at("b"), note("hello"));
+    world.set_backlogged(&Diary::at("b"), true);
+    assert!(world.ask(&ann, relay()).unwrap_err().reason.contains("Backlogged"));
+    assert!(world.state(&Diary::at("b")).is_none());
+    world.set_backlogged(&Diary::at("b"), false);
+    world.ask(&ann, relay()).unwrap();
+    assert_eq!(world.state(&Diary::at("b")).unwrap().lines, ["start", "hello"]);
+}
+
+#[test]
+fn the_effect_of_an_actor_that_ended_runs_and_its_result_is_dropped() {
+    let runs = Arc::new(Mutex::new(0));
+    let counted = runs.clone();
+    let (mut world, ann) = start(game().effect(move |Fetch, _| {
+        *counted.lock().unwrap() += 1;
+        async { note("late") }
+    }));
+    world.ask(&ann, Do::Fetch).unwrap();
+    world.ask(&ann, Do::End).unwrap();
+    world.ask_as_actor(&Diary::at("a"), note("again")).unwrap();
+    world.run_effects();
+    assert_eq!(*runs.lock().unwrap(), 2);
+    assert_eq!(lines(&world), ["start", "again"]);
+}
+
 // A test may be async, as this one is.
 #[tokio::test]
 async fn an_effect_may_run_twice_under_its_id_but_its_result_comes_once() {

@@ -1,6 +1,8 @@
 //! States across versions, and the mistakes that the test kit must catch.
 
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Instant, SystemTime};
 
 use decant::testing::World;
 use decant::{Actor, Context, Game, Handle, Inbox, Saved, message};
@@ -92,13 +94,16 @@ fn a_kind_cannot_be_added_twice() {
 
 #[test]
 #[should_panic(expected = "thing/1 did something else when \"poke\" was replayed")]
-fn the_kit_catches_a_field_that_is_not_saved() {
+fn the_kit_catches_a_field_of_a_replayed_kind_that_is_not_saved() {
     thing!(
         Forgetful {
             #[serde(skip)]
             count: u64
         },
-        |this| bump(&mut this.count)
+        |this| bump(&mut this.count),
+        {
+            const REPLAY: bool = true;
+        }
     );
     poked::<Forgetful>(2);
 }
@@ -120,14 +125,92 @@ fn the_kit_catches_a_handler_that_looks_outside_even_if_it_sends_nothing_of_it()
     poked::<Nosy>(1);
 }
 
+fn since_1970() -> std::time::Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap()
+}
+
 #[test]
-fn the_kit_lets_a_saved_kind_look_outside() {
-    static OUTSIDE: AtomicU64 = AtomicU64::new(0);
-    thing!(Nosy { seen: u64 }, |this| {
-        this.seen = OUTSIDE.fetch_add(1, Ordering::Relaxed);
-        this.seen
+#[should_panic(expected = "thing/1")]
+fn the_kit_catches_a_replayed_handler_that_reads_milliseconds() {
+    thing!(Hasty {}, |_this| since_1970().as_millis() as u64, {
+        const REPLAY: bool = true;
     });
-    poked::<Nosy>(3);
+    poked::<Hasty>(1);
+}
+
+#[test]
+#[cfg(all(target_os = "linux", feature = "linux"))]
+#[should_panic(expected = "thing/1 read the system's clock in \"poke\"")]
+fn the_kit_catches_a_replayed_handler_that_reads_only_the_day() {
+    thing!(Daily {}, |_this| since_1970().as_secs() / 86_400, {
+        const REPLAY: bool = true;
+    });
+    poked::<Daily>(1);
+}
+
+#[test]
+#[cfg(all(target_os = "linux", feature = "linux"))]
+#[should_panic(expected = "thing/1 read the system's clock in \"poke\"")]
+fn the_kit_catches_a_replayed_handler_that_times_itself() {
+    thing!(Timed {}, |_this| Instant::now().elapsed().as_secs(), {
+        const REPLAY: bool = true;
+    });
+    poked::<Timed>(1);
+}
+
+#[test]
+fn the_kit_does_not_blame_a_replayed_handler_for_the_clock_of_the_allocator() {
+    thing!(
+        Hungry {},
+        |_this| {
+            let lists: Vec<Vec<u8>> = (0..3000).map(|size| vec![1; size * 10]).collect();
+            std::hint::black_box(lists).len() as u64
+        },
+        {
+            const REPLAY: bool = true;
+        }
+    );
+    poked::<Hungry>(20);
+}
+
+#[test]
+fn a_saved_kind_may_use_any_rust_and_runs_each_turn_once() {
+    static TURNS: AtomicU64 = AtomicU64::new(0);
+    thing!(Free { times: HashMap<u64, u64>, turns: HashSet<u64> }, |this| {
+        let turn = TURNS.fetch_add(1, Ordering::Relaxed);
+        this.times.insert(turn, (since_1970() + Instant::now().elapsed()).as_nanos() as u64);
+        this.turns.insert(turn);
+        *this.times.values().next().unwrap()
+    });
+    let world = poked::<Free>(50);
+    assert_eq!(world.state(&Free::at(1)).unwrap().turns, (0..50).collect());
+}
+
+#[test]
+fn a_saved_kind_loses_a_field_that_is_not_saved_at_once() {
+    thing!(
+        Forgetful {
+            #[serde(skip)]
+            count: u64
+        },
+        |this| bump(&mut this.count)
+    );
+    assert_eq!(poked::<Forgetful>(2).ask_as_actor(&Forgetful::at(1), Poke), Ok(1));
+}
+
+#[test]
+#[should_panic(
+    expected = "the state of thing/1 after \"poke\" changed when it was saved and loaded"
+)]
+fn the_kit_catches_a_state_that_loads_as_another() {
+    thing!(
+        Leaky {
+            #[serde(skip_deserializing)]
+            count: u64
+        },
+        |this| bump(&mut this.count)
+    );
+    poked::<Leaky>(1);
 }
 
 #[test]

@@ -50,6 +50,8 @@ pub struct Limits {
     /// How long a connection may take from being accepted until it has a tag. It gets as long
     /// again if the edge itself is behind with newcomers.
     pub handshake_timeout: Duration,
+    /// How long a watched connection may be quiet before it is reported as silent.
+    pub silence: Duration,
 }
 
 impl Default for Limits {
@@ -62,6 +64,7 @@ impl Default for Limits {
             max_message_bytes: 1 << 20,
             max_hello_bytes: 10 << 10,
             handshake_timeout: Duration::from_secs(5),
+            silence: Duration::from_secs(4),
         }
     }
 }

@@ -41,6 +41,11 @@ pub enum EdgeEvent {
     Congested(ConnectionId),
     /// The output of a congested connection is gone.
     Writable(ConnectionId),
+    /// Nothing has come from a [watched](Edge::watch) connection for
+    /// [`Limits::silence`](crate::Limits::silence), though it was pinged.
+    Silent(ConnectionId),
+    /// Something has come from a connection that was silent.
+    Heard(ConnectionId),
     /// The connection broke, or the client closed it. It may never have sent a message.
     Closed(ConnectionId),
     /// A door reports on an [`Edge::act`].
@@ -191,6 +196,17 @@ impl Edge {
         self.table.set_paused(connection, false);
     }
 
+    /// Reports from now on when the connection falls silent, or is heard if it is silent already.
+    /// This doesn't move with its socket.
+    pub fn watch(&mut self, connection: ConnectionId, is_silent: bool) {
+        self.table.watch(connection, is_silent);
+    }
+
+    /// Stops that.
+    pub fn unwatch(&mut self, connection: ConnectionId) {
+        self.table.unwatch(connection);
+    }
+
     /// Writes what is queued, and closes. No more events come for this connection.
     pub fn close(&mut self, connection: ConnectionId) {
         self.close_with(connection, NORMAL_CLOSURE);
@@ -207,6 +223,8 @@ impl Edge {
             EdgeEvent::Message { connection: other, .. }
             | EdgeEvent::Congested(other)
             | EdgeEvent::Writable(other)
+            | EdgeEvent::Silent(other)
+            | EdgeEvent::Heard(other)
             | EdgeEvent::Closed(other) => other != connection,
             EdgeEvent::Door(..) => true,
         });

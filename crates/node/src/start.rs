@@ -182,6 +182,7 @@ fn listen_for_clients(
             max_message_bytes: decant_wire::MAX_MESSAGE_BYTES,
             max_hello_bytes: MAX_HELLO_BYTES,
             handshake_timeout: Duration::from_millis(config.limits.hello_ms),
+            silence: Duration::from_millis(config.limits.silence_ms),
         },
     };
     Edge::new(edge, registry, SOCKET_TOKENS).map_err(|why| match why {

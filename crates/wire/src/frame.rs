@@ -86,6 +86,8 @@ pub enum DoorFrame {
     /// The token expires in this many seconds, or has expired if that is 0. The connection and its
     /// channels outlive it, but it then opens no new channel.
     Expiring { seconds: u32 },
+    /// Newer messages have replaced the deliveries up to `seq`, which count as received.
+    Skip { channel: Channel, seq: u64 },
 }
 
 /// What an actor sends to a client.

@@ -1,4 +1,7 @@
 //! A player's record, which outlives matches and connections.
+//!
+//! It needs no code for that. Half a minute after its last client and its last message it sleeps in
+//! the object store, where it costs no memory, and the next message wakes it.
 
 use std::collections::BTreeSet;
 

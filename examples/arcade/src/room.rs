@@ -3,11 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use decant::{Actor, Address, Client, Context, Failure, Handle, Inbox, Ref, SessionId, message};
+use decant::{
+    Actor, Address, Asker, Client, Context, Failure, Handle, HandleAnswer, HandleLater, Inbox, Ref,
+    SessionId, message,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::chat::{self, Say};
-use crate::player::Award;
+use crate::player::{Award, GetProfile, Profile};
 use crate::{At, Player};
 
 pub const WIDTH: u8 = 16;
@@ -19,6 +22,8 @@ const MOST_COINS: usize = 8;
 #[derive(Default, Serialize, Deserialize)]
 pub struct Room {
     sessions: BTreeMap<SessionId, Ref<Player>>,
+    /// The sessions whose clients have dropped out, and may yet come back.
+    away: BTreeSet<SessionId>,
     pieces: BTreeMap<Ref<Player>, Piece>,
     coins: BTreeSet<Cell>,
     seconds_left: u32,
@@ -37,6 +42,8 @@ pub struct Piece {
     #[serde(flatten)]
     pub cell: Cell,
     pub score: u64,
+    /// Whether its player has dropped out on every device.
+    pub away: bool,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -80,7 +87,13 @@ pub struct Board {
 }
 message!(Board, "board");
 
-/// Broadcast when a player arrives or steps. A coin in its cell is gone.
+/// Asks for the sender's totals from earlier matches, which the room fetches from its [`Player`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Career {}
+message!(Career, "career" => Option<Profile>);
+
+/// Broadcast when a player arrives, steps, drops out or is back. Only the newest for each player
+/// matters, so a client that has fallen behind skips the rest.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Stepped {
     pub player: Ref<Player>,
@@ -88,6 +101,13 @@ pub struct Stepped {
     pub piece: Piece,
 }
 message!(Stepped, "stepped");
+
+/// Broadcast when a coin is picked up. A client needs every one of these.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Taken {
+    pub coin: Cell,
+}
+message!(Taken, "taken");
 
 /// Broadcast when a player leaves, and so gives up its score.
 #[derive(Debug, Serialize, Deserialize)]
@@ -118,10 +138,13 @@ message!(Second, "second");
 
 impl Actor for Room {
     const KIND: &str = "room";
+    // A room takes many small turns, and `clippy.toml` helps to keep them deterministic.
     const REPLAY: bool = true;
+    const PRESENCE: bool = true;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Step>().public::<Look>().public::<Say>().internal::<Second>();
+        inbox.public::<Career>().answer::<GetProfile>();
     }
 
     fn on_start(&mut self, cx: &mut Context<Self>) {
@@ -139,16 +162,29 @@ impl Actor for Room {
             return cx.push(session, &self.board(cx));
         }
         let player = Player::at(&client.subject);
-        let newcomer = Piece { cell: Cell::random(cx), score: 0 };
+        let newcomer = Piece { cell: Cell::random(cx), score: 0, away: false };
         self.pieces.entry(player.clone()).or_insert(newcomer);
         self.sessions.insert(session, player.clone());
         cx.push(session, &self.board(cx));
         self.walk(player, |cell| cell, cx);
     }
 
+    fn on_away(&mut self, session: SessionId, _: &Client, cx: &mut Context<Self>) {
+        self.away.insert(session);
+        self.show_presence(session, cx);
+    }
+
+    fn on_back(&mut self, session: SessionId, _: &Client, cx: &mut Context<Self>) {
+        self.away.remove(&session);
+        self.show_presence(session, cx);
+    }
+
     fn on_leave(&mut self, session: SessionId, _: &Client, _: &Failure, cx: &mut Context<Self>) {
+        self.away.remove(&session);
         let Some(player) = self.sessions.remove(&session) else { return };
-        if !self.sessions.values().any(|other| *other == player) {
+        if self.sessions.values().any(|other| *other == player) {
+            self.walk(player, |cell| cell, cx);
+        } else {
             self.pieces.remove(&player);
             cx.broadcast(&Left { player });
         }
@@ -166,6 +202,29 @@ impl Handle<Step> for Room {
 impl Handle<Look> for Room {
     fn handle(&mut self, _: Look, cx: &mut Context<Self>) -> Board {
         self.board(cx)
+    }
+}
+
+impl HandleLater<Career> for Room {
+    fn handle_later(&mut self, _: Career, asker: Asker<Career>, cx: &mut Context<Self>) {
+        let player = cx.session().and_then(|session| self.sessions.get(&session));
+        // The player's actor may be asleep in the object store. This ask wakes it.
+        if player.is_none_or(|player| cx.ask(player, GetProfile {}, asker).is_err()) {
+            cx.answer(asker, None);
+        }
+    }
+}
+
+impl HandleAnswer<GetProfile> for Room {
+    type Then = Asker<Career>;
+
+    fn handle_answer(
+        &mut self,
+        profile: Result<Profile, Failure>,
+        asker: Asker<Career>,
+        cx: &mut Context<Self>,
+    ) {
+        cx.answer(asker, profile.ok());
     }
 }
 
@@ -208,9 +267,19 @@ impl Room {
     ) -> Option<Piece> {
         let piece = self.pieces.get_mut(&player)?;
         piece.cell = to(piece.cell);
-        piece.score += u64::from(self.coins.remove(&piece.cell));
-        cx.broadcast(&Stepped { player, piece: *piece });
+        piece.away = self.sessions.iter().all(|(id, it)| *it != player || self.away.contains(id));
+        if !piece.away && self.coins.remove(&piece.cell) {
+            piece.score += 1;
+            cx.broadcast(&Taken { coin: piece.cell });
+        }
+        cx.broadcast_newest(player.key(), &Stepped { player: player.clone(), piece: *piece });
         Some(*piece)
+    }
+
+    fn show_presence(&mut self, session: SessionId, cx: &mut Context<Self>) {
+        if let Some(player) = self.sessions.get(&session) {
+            self.walk(player.clone(), |cell| cell, cx);
+        }
     }
 
     fn finish(&self, cx: &mut Context<Self>) {
@@ -219,7 +288,8 @@ impl Room {
         let best = scores.values().copied().max();
         for (player, &coins) in &scores {
             let award = Award { coins, won: coins > 0 && Some(coins) == best };
-            cx.tell(player, award).expect("a room sends a player only this, so nothing else waits");
+            // One player whose actor is halted must not keep the match from ending.
+            _ = cx.tell(player, award);
         }
         cx.broadcast(&Over { scores });
         cx.end();

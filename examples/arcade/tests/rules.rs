@@ -1,11 +1,13 @@
-//! The game's rules, on the test kit, which also saves, loads and replays the actor at every turn.
+//! The game's rules, on the test kit, which also saves and loads the actor at every turn.
 
 use std::{cmp::Ordering, time::Duration};
 
 use arcade::chat::{LONGEST_LINE, Said, Say};
 use arcade::lobby::{FULL_MATCH, LONGEST_WAIT};
 use arcade::player::{Award, GetProfile, Matched, Play, Profile};
-use arcade::room::{Board, Cell, Direction, Left, Look, MATCH_SECONDS, Over, Step};
+use arcade::room::{
+    Board, Career, Cell, Direction, Left, Look, MATCH_SECONDS, Over, Step, Stepped, Taken,
+};
 use arcade::{Lobby, Player, Room};
 use decant::testing::{Session, World};
 use decant::{Actor, Code};
@@ -59,12 +61,35 @@ fn coins_from_a_match_reach_the_player_and_the_room_ends() {
     let coins = board.coins.len() as u64;
     assert!(coins > 0);
     assert_eq!(piece.score, coins);
+    assert_eq!(world.received::<Taken>(&seat).len() as u64, coins);
 
     world.advance(Duration::from_secs(MATCH_SECONDS.into()));
     assert_eq!(world.received::<Over>(&seat)[0].scores[&Player::at("ann")], coins);
     assert!(world.state(&room).is_none());
     let profile = world.received::<Profile>(&ann).remove(0);
     assert_eq!((profile.coins, profile.matches, profile.wins, profile.room), (coins, 1, 1, None));
+
+    let next_seat = world.join(&Room::at("next"), "ann").unwrap();
+    assert_eq!(world.ask(&next_seat, Career {}).unwrap().unwrap().coins, coins);
+}
+
+#[test]
+fn a_player_who_drops_out_is_shown_as_away_and_comes_back_to_the_newest_positions() {
+    let mut world = World::new(arcade::game());
+    let [ann, bob] = ["ann", "bob"].map(|name| world.join(&Room::at(1), name).unwrap());
+    let seen_by = |world: &mut World, session| -> Vec<_> {
+        let steps = world.received::<Stepped>(session).into_iter();
+        steps.map(|it| (it.player.key().to_owned(), it.piece.away)).collect()
+    };
+    seen_by(&mut world, &ann);
+    world.drop_out(&ann);
+    assert_eq!(seen_by(&mut world, &bob).pop(), Some(("ann".into(), true)));
+    for direction in [Direction::Left, Direction::Right].repeat(158) {
+        world.ask(&bob, Step { direction }).unwrap();
+    }
+    world.come_back(&ann);
+    let expected = [("ann".into(), true), ("bob".into(), false), ("ann".into(), false)];
+    assert_eq!(seen_by(&mut world, &ann), expected);
 }
 
 #[test]

@@ -24,15 +24,19 @@ export class Board {
     this.#coins.set(`${cell.x},${cell.y}`, place(create("coin"), cell));
   }
 
-  step({ player, x, y, score }) {
+  takeCoin({ x, y }) {
+    this.#coins.get(`${x},${y}`)?.remove();
+  }
+
+  step({ player, x, y, score, away }) {
     let node = this.#pieces.get(player)?.node;
     if (!node) {
       node = create(player === this.me ? "piece me" : "piece");
       node.textContent = player[0].toUpperCase();
       node.style.setProperty("--colour", colour(player));
     }
-    this.#pieces.set(player, { node: place(node, { x, y }), score });
-    this.#coins.get(`${x},${y}`)?.remove();
+    this.#pieces.set(player, { node: place(node, { x, y }), score, away });
+    node.classList.toggle("away", away);
     this.#showScores();
   }
 
@@ -53,9 +57,9 @@ export class Board {
 
   #showScores() {
     const ranked = [...this.#pieces].sort(([, a], [, b]) => b.score - a.score);
-    const labels = ranked.map(([player, { score }]) => {
+    const labels = ranked.map(([player, { score, away }]) => {
       const label = document.createElement("span");
-      label.textContent = `${player === this.me ? "You" : player} ${score}`;
+      label.textContent = `${player === this.me ? "You" : player} ${score}${away ? " (away)" : ""}`;
       label.style.setProperty("--colour", colour(player));
       return label;
     });

@@ -22,7 +22,8 @@ export class Connection {
       if (frame.type === "error") reason = frame.reason;
       if (frame.channel !== this.#channel) return;
       if ("seq" in frame) {
-        on.delivery({ inOrder: frame.seq === this.#received + 1 });
+        // A `skip` stands for positions that newer ones have replaced.
+        if (frame.type !== "skip") on.delivery({ inOrder: frame.seq === this.#received + 1 });
         this.#received = frame.seq;
       }
       if (frame.type === "push") on.push(frame.name, frame.body);

@@ -44,17 +44,23 @@ function showClock({ seconds_left: seconds, at }) {
   panel.showPlace("room", at.node);
 }
 
+function showCareer(profile) {
+  if (profile?.matches) panel.log(`So far: ${profile.coins} coins, ${profile.wins} wins`);
+}
+
 const pushes = {
   board(whole) {
     banner("");
     board.reset(whole);
     showClock(whole);
+    connection.ask("career", {}, showCareer);
   },
   tick(tick) {
     if (tick.coin) board.addCoin(tick.coin);
     showClock(tick);
   },
   stepped: (step) => board.step(step),
+  taken: ({ coin }) => board.takeCoin(coin),
   left: ({ player }) => board.remove(player),
   said: ({ from, text }) => panel.log(`${from}: ${text}`),
   over({ scores }) {

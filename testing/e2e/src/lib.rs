@@ -4,6 +4,7 @@
 
 pub mod guest;
 pub mod hazards;
+pub mod pitch;
 pub mod puppet;
 pub mod trader;
 pub mod troublemaker;
@@ -28,5 +29,6 @@ pub fn game(name: &str) -> Option<Game> {
     };
     let game = troublemaker::add_to(game).actor::<guest::Guest>();
     let game = game.actor::<Trader<false>>().actor::<Trader<true>>();
+    let game = game.actor::<pitch::Pitch>().effect(pitch::wait_for_gate);
     Some(game.actor::<Ledger>().actor::<puppet::Puppet>().effect(puppet::do_chore))
 }

@@ -41,7 +41,9 @@ namespace Decant.Protocol
         /// <summary>By their numbers, which run from the one after Ack to LastSeq.</summary>
         readonly Dictionary<long, ClientFrame.Message> unacknowledged = new Dictionary<long, ClientFrame.Message>();
         Leaving leaving;
-        long lastAsk, lastAnswered, reported, unreportedBytes;
+        /// <summary>The asks that have no answer yet. An actor may answer them in any order.</summary>
+        readonly HashSet<long> unanswered = new HashSet<long>();
+        long reported, unreportedBytes;
 
         public ChannelState(long channel, string actor, bool subscribe)
         {
@@ -61,7 +63,7 @@ namespace Decant.Protocol
 
         /// <summary>Whether the door owes this channel a frame.</summary>
         public bool IsExpecting =>
-            Binding == null || leaving != Leaving.No || unacknowledged.Count > 0 || lastAnswered < lastAsk;
+            Binding == null || leaving != Leaving.No || unacknowledged.Count > 0 || unanswered.Count > 0;
 
         /// <summary>Whether the acknowledgement shouldn't wait for a message to carry it.</summary>
         public bool IsAckUrgent => Received - reported >= AckDeliveries || unreportedBytes >= AckBytes;
@@ -85,7 +87,7 @@ namespace Decant.Protocol
             message.Channel = Channel;
             message.Seq = LastSeq + 1;
             unacknowledged.Add(message.Seq, message);
-            if (message is ClientFrame.Ask) lastAsk = message.Seq;
+            if (message is ClientFrame.Ask) unanswered.Add(message.Seq);
             return true;
         }
 
@@ -100,7 +102,7 @@ namespace Decant.Protocol
             if (Binding == null) return null;
             if (NextMessage != null) return Amount.Of(NextMessage);
             // The actor drops what a client that leaves hasn't read, answers included.
-            return leaving == Leaving.Wanted && lastAnswered >= lastAsk ? new Amount() : (Amount?)null;
+            return leaving == Leaving.Wanted && unanswered.Count == 0 ? new Amount() : (Amount?)null;
         }
 
         /// <summary>The frame that <see cref="NextAmount"/> announced.</summary>
@@ -133,8 +135,11 @@ namespace Decant.Protocol
         {
             Received++;
             unreportedBytes += delivery.Bytes;
-            if (delivery is DoorFrame.Outcome outcome) lastAnswered = Math.Max(lastAnswered, outcome.To);
+            if (delivery is DoorFrame.Outcome outcome) unanswered.Remove(outcome.To);
         }
+
+        /// <summary>Counts the deliveries that newer ones have replaced.</summary>
+        public void Skip(long seq) => Received = Math.Max(Received, seq);
 
         public ClientFrame AckFrame() => new ClientFrame.BareAck { Channel = Channel, Received = Report() };
 

@@ -62,6 +62,7 @@ namespace Decant.Protocol
             var state = channels.Find(frame.Channel);
             if (state == null) return;
             if (frame is DoorFrame.Acknowledging acknowledging) Advance(now, state, acknowledging);
+            else if (frame is DoorFrame.Skip skip) channels.Change(state, () => state.Skip(skip.Seq));
             else if (frame is DoorFrame.Joined joined && state.Binding == null)
             {
                 channels.Change(state, () => state.Binding = joined.Binding);

@@ -20,6 +20,12 @@ namespace Decant.Wire
             public long Binding;
         }
 
+        /// <summary>Newer messages have replaced the deliveries up to <see cref="Seq"/>.</summary>
+        public sealed class Skip : OfChannel
+        {
+            public long Seq;
+        }
+
         /// <summary>A frame that says how far the client's messages are committed.</summary>
         public abstract class Acknowledging : OfChannel
         {

@@ -65,6 +65,8 @@ namespace Decant.Wire
                     return new DoorFrame.RenewFailed { Code = ReadCode(), Reason = Text() };
                 case 0x8e:
                     return new DoorFrame.Expiring { Seconds = Small() };
+                case 0x8f:
+                    return new DoorFrame.Skip { Channel = Small(), Seq = Number() };
                 default:
                     throw new FormatException($"no frame from a door starts with the byte {tag}");
             }

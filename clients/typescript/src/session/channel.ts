@@ -34,8 +34,8 @@ export class ChannelState {
   inFlight: Amount = { messages: 0, bytes: 0 };
   readonly #unacknowledged = new Queue<Outgoing>();
   #leave: "no" | "wanted" | "sent" = "no";
-  #lastAsk = 0;
-  #lastAnswered = 0;
+  /** The asks that have no answer yet. An actor may answer them in any order. */
+  readonly #unanswered = new Set<number>();
   #reported = 0;
   #unreportedBytes = 0;
 
@@ -51,7 +51,7 @@ export class ChannelState {
       this.binding === undefined ||
       this.#leave !== "no" ||
       this.#unacknowledged.length > 0 ||
-      this.#lastAnswered < this.#lastAsk
+      this.#unanswered.size > 0
     );
   }
 
@@ -81,7 +81,7 @@ export class ChannelState {
   push(message: Outgoing): number | undefined {
     if (this.#leave !== "no") return undefined;
     this.#unacknowledged.push(message);
-    if (message.type === "ask") this.#lastAsk = this.lastSeq;
+    if (message.type === "ask") this.#unanswered.add(this.lastSeq);
     return this.lastSeq;
   }
 
@@ -95,7 +95,7 @@ export class ChannelState {
     const next = this.#unacknowledged.at(this.inFlight.messages);
     if (next) return { messages: 1, bytes: next.bytes };
     // The actor drops what a client that leaves hasn't read, answers included.
-    if (this.#lastAnswered < this.#lastAsk) return undefined;
+    if (this.#unanswered.size > 0) return undefined;
     return this.#leave === "wanted" ? { messages: 0, bytes: 0 } : undefined;
   }
 
@@ -129,7 +129,7 @@ export class ChannelState {
   receive(delivery: Delivery): void {
     this.received += 1;
     this.#unreportedBytes += (delivery.type === "failed" ? delivery.reason : delivery.body).length;
-    if (delivery.type !== "push") this.#lastAnswered = Math.max(this.#lastAnswered, delivery.to);
+    if (delivery.type !== "push") this.#unanswered.delete(delivery.to);
   }
 
   ackFrame(): ClientFrame {

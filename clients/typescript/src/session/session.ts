@@ -205,6 +205,10 @@ export class Session {
       this.#channels.update(state, () => (state.binding = frame.binding));
       return this.events.push({ type: "joined", channel });
     }
+    if (frame.type === "skip") {
+      this.#channels.update(state, () => (state.received = Math.max(state.received, frame.seq)));
+      return;
+    }
     const isGap = "seq" in frame && frame.seq > state.received + 1;
     if (isGap || frame.ack > state.lastSeq) return this.#hangUp(now, link);
     if ("seq" in frame && frame.seq > state.received) this.#deliver(now, state, frame);

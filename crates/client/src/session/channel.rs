@@ -1,7 +1,7 @@
 //! One channel's counters and unacknowledged messages.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     ops::{AddAssign, SubAssign},
 };
 
@@ -63,8 +63,8 @@ pub(super) struct ChannelState {
     pub(super) ack: u64,
     /// The front part of `unacknowledged`, which went out on the present connection.
     pub(super) in_flight: Amount,
-    last_ask: u64,
-    last_answered: u64,
+    /// The asks that have no answer yet. An actor may answer them in any order.
+    unanswered: BTreeSet<u64>,
     pub(super) received: u64,
     reported: u64,
     unreported_bytes: usize,
@@ -83,8 +83,7 @@ impl ChannelState {
             unacknowledged: VecDeque::new(),
             ack: 0,
             in_flight: Amount::default(),
-            last_ask: 0,
-            last_answered: 0,
+            unanswered: BTreeSet::new(),
             received: 0,
             reported: 0,
             unreported_bytes: 0,
@@ -97,7 +96,7 @@ impl ChannelState {
         self.binding.is_none()
             || self.leave != Leave::No
             || !self.unacknowledged.is_empty()
-            || self.last_answered < self.last_ask
+            || !self.unanswered.is_empty()
     }
 
     pub(super) fn last_seq(&self) -> u64 {
@@ -134,7 +133,7 @@ impl ChannelState {
         }
         self.unacknowledged.push_back((message, ask));
         if ask {
-            self.last_ask = self.last_seq();
+            self.unanswered.insert(self.last_seq());
         }
         Some(self.last_seq())
     }
@@ -151,7 +150,7 @@ impl ChannelState {
         match self.unacknowledged.get(self.in_flight.messages) {
             Some((message, _)) => Some(Amount::of(message)),
             // The actor drops what a client that leaves hasn't read, answers included.
-            None if self.last_answered < self.last_ask => None,
+            None if !self.unanswered.is_empty() => None,
             None => (self.leave == Leave::Wanted).then(Amount::default),
         }
     }
@@ -190,7 +189,7 @@ impl ChannelState {
             Delivery::Push(message) => Amount::of(message).bytes,
         };
         if let Delivery::Answer { to, .. } | Delivery::Failed { to, .. } = delivery {
-            self.last_answered = self.last_answered.max(*to);
+            self.unanswered.remove(to);
         }
     }
 

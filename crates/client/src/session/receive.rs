@@ -30,6 +30,9 @@ impl Session {
                 self.deliver(now, link, channel, seq, delivery);
                 self.acknowledge(channel, ack);
             }
+            DoorFrame::Skip { channel, seq } => {
+                self.channels.update(channel, |state| state.received = state.received.max(seq));
+            }
             DoorFrame::Closed { channel, ack, why } => {
                 self.acknowledge(channel, ack);
                 let known = self.channels.remove(channel).map(|state| state.ack);

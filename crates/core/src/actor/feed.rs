@@ -1,52 +1,87 @@
 //! An actor's broadcasts, each stored once. A session reads them through a cursor.
+//!
+//! Every broadcast has a position. One that a newer one has replaced leaves its position empty.
 
 use std::collections::VecDeque;
 
 use decant_wire::Message;
 use serde::{Deserialize, Serialize};
 
+use super::newest::Newest;
 use crate::mail::message_weight;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Feed {
-    /// The position of the oldest broadcast that is kept.
-    first: u64,
-    /// Each with the weight of all broadcasts before it.
-    kept: VecDeque<(u64, Message)>,
-    total_bytes: u64,
+    /// The position of the next broadcast.
+    end: u64,
+    /// The broadcasts that nothing replaces, oldest first.
+    lasting: VecDeque<Lasting>,
+    /// The weight of all of those that there ever were.
+    lasting_bytes: u64,
+    newest: Newest,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Lasting {
+    position: u64,
+    /// The weight of all lasting broadcasts before it.
+    bytes_before: u64,
+    message: Message,
 }
 
 impl Feed {
-    /// The position of the next broadcast.
     pub(super) fn end(&self) -> u64 {
-        self.first + self.kept.len() as u64
+        self.end
     }
 
-    pub(super) fn push(&mut self, message: Message) {
-        let before = self.total_bytes;
-        self.total_bytes += message_weight(&message) as u64;
-        self.kept.push_back((before, message));
+    /// Adds a broadcast. With a key, it replaces the last one of that name and key.
+    pub(super) fn push(&mut self, key: Option<String>, message: Message) {
+        let (position, bytes_before) = (self.end, self.lasting_bytes);
+        self.end += 1;
+        if let Some(key) = key {
+            self.newest.insert(position, key, message);
+        } else {
+            self.lasting_bytes += message_weight(&message) as u64;
+            self.lasting.push_back(Lasting { position, bytes_before, message });
+        }
     }
 
-    pub(super) fn get(&self, position: u64) -> Option<&Message> {
-        self.entry(position).map(|(_, message)| message)
+    /// The first broadcast that is kept from `from` up to `until`, with its position.
+    pub(super) fn first_between(&self, from: u64, until: u64) -> Option<(u64, &Message)> {
+        let lasting = self.lasting_from(from).map(|it| (it.position, &it.message));
+        let both = lasting.into_iter().chain(self.newest.first_from(from));
+        both.min_by_key(|(position, _)| *position).filter(|(position, _)| *position < until)
     }
 
-    /// The weight of the broadcasts from `from` up to `until`.
+    /// The weight of the lasting broadcasts from `from` up to `until`.
     pub(super) fn bytes_between(&self, from: u64, until: u64) -> usize {
-        let before = |position| self.entry(position).map_or(self.total_bytes, |(bytes, _)| *bytes);
-        if from < until { before(until).saturating_sub(before(from)) as usize } else { 0 }
+        let before = |at| self.lasting_from(at).map_or(self.lasting_bytes, |it| it.bytes_before);
+        if from < until { (before(until) - before(from)) as usize } else { 0 }
+    }
+
+    /// About what the feed keeps for a session that has read up to `from`.
+    pub(super) fn bytes_from(&self, from: u64) -> usize {
+        self.bytes_between(from, self.end) + self.newest_bytes_between(from, self.end)
+    }
+
+    /// An estimate for the broadcasts that newer ones replace, which takes no walk through them.
+    pub(super) fn newest_bytes_between(&self, from: u64, until: u64) -> usize {
+        let first = self.newest.first_from(from).map_or(until, |(position, _)| position);
+        self.newest.bytes_of(until.saturating_sub(first) as usize)
     }
 
     /// Forgets the broadcasts before `position`.
     pub(super) fn trim(&mut self, position: u64) {
-        let count = position.min(self.end()).saturating_sub(self.first);
-        self.kept.drain(..count as usize);
-        self.kept.shrink_to(2 * self.kept.len());
-        self.first += count;
+        self.lasting.drain(..self.count_before(position));
+        self.lasting.shrink_to(2 * self.lasting.len());
+        self.newest.forget_before(position);
     }
 
-    fn entry(&self, position: u64) -> Option<&(u64, Message)> {
-        self.kept.get(position.checked_sub(self.first)? as usize)
+    fn lasting_from(&self, position: u64) -> Option<&Lasting> {
+        self.lasting.get(self.count_before(position))
+    }
+
+    fn count_before(&self, position: u64) -> usize {
+        self.lasting.partition_point(|it| it.position < position)
     }
 }

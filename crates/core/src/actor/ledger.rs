@@ -1,4 +1,5 @@
-//! The runtime's part of an actor: counters, unacknowledged outputs, timers and effects.
+//! The runtime's part of an actor: counters, unacknowledged outputs, timers, effects and the asks
+//! that it has yet to answer.
 //!
 //! Logged entries change it, and applying them again gives the same changes. Between entries it
 //! only forgets what was acknowledged; no turn depends on that, so it needs no record.
@@ -14,8 +15,8 @@ use super::letters::{Letters, Post};
 use super::session::Session;
 use super::sessions::Sessions;
 use super::turn::{Input, TurnRecord, TurnResult};
-use crate::api::game::Output;
-use crate::ids::{AddressKey, EffectId, TimerId};
+use crate::api::game::{Output, ended_unanswered, never_answered};
+use crate::ids::{AddressKey, AskId, EffectId, SessionId, TimerId};
 use crate::mail::{Content, Letter, News, Outgoing};
 use crate::time::WallTime;
 
@@ -37,6 +38,13 @@ pub(super) struct Effect {
     pub(super) is_awaited: bool,
 }
 
+/// Who waits for the answer to an ask.
+#[derive(Debug, Serialize, Deserialize)]
+enum Asker {
+    Client { session: SessionId, binding: Binding, seq: u64 },
+    Actor { address: Address, then: Message },
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Ledger {
     /// This comes first, so that a list of sleepers can read it without the rest.
@@ -47,7 +55,8 @@ pub(crate) struct Ledger {
     pub(super) sessions: Sessions,
     pub(super) letters: Letters,
     pub(super) timers: BTreeMap<TimerId, Box<Timer>>,
-    /// The timers, in the order of firing.
+    /// The timers, in the order of firing. The deadline of a deferred ask is among them, under the
+    /// ask's number, so that it wakes the actor as a timer would.
     schedule: BTreeSet<(WallTime, TimerId)>,
     pub(super) effects: BTreeMap<EffectId, Effect>,
     /// Whether it has gone back to this state, and is yet to go on from it.
@@ -55,6 +64,11 @@ pub(crate) struct Ledger {
     /// Whether the actor has ended since its image's snapshot.
     #[serde(skip)]
     pub(super) has_past_life: bool,
+    /// The asks that a later turn is to answer, each with its deadline.
+    deferred: BTreeMap<AskId, Box<(WallTime, Asker)>>,
+    /// What the running version of the game says of this kind.
+    #[serde(skip)]
+    pub(super) watches_presence: bool,
 }
 
 /// Where a turn's outputs go.
@@ -78,6 +92,8 @@ impl Ledger {
             effects: BTreeMap::new(),
             is_interrupted: false,
             has_past_life: false,
+            deferred: BTreeMap::new(),
+            watches_presence: false,
         }
     }
 
@@ -122,19 +138,34 @@ impl Ledger {
         // The answer must go out before the session that it is for is closed.
         let closing = |it: &mut Output| matches!(it, Output::Close { .. } | Output::End);
         let last: Vec<_> = outputs.extract_if(.., closing).collect();
+        let deferral = outputs.iter().find_map(|output| match *output {
+            Output::Defer { ask, patience } => Some((ask, self.time + patience)),
+            _ => None,
+        });
         outputs.into_iter().for_each(|output| self.perform(output, random, sink));
-        self.reply(input, answer, random, sink);
+        match (self.asker_of(input), deferral) {
+            (Ok(asker), Some((ask, deadline))) => {
+                if let Asker::Client { session, .. } = asker {
+                    self.sessions.with(session, |it, feed| it.tell(feed, News::Ack, sink.out));
+                }
+                self.schedule.insert((deadline, TimerId(ask.0)));
+                self.deferred.insert(ask, Box::new((deadline, asker)));
+            }
+            (Ok(asker), None) => self.answer(asker, answer, random, sink),
+            (Err(input), _) => self.acknowledge(input, answer.err(), random, sink),
+        }
         last.into_iter().for_each(|output| self.perform(output, random, sink));
     }
 
     fn consume(&mut self, input: &Input, random: &mut fastrand::Rng, sink: &mut Sink) {
+        let watches_presence = self.watches_presence;
         let (Self { sessions, .. }, out) = (&mut *self, &mut *sink.out);
         match *input {
             Input::Join { session: id, ref client, holder } => {
                 let binding = Binding(random.u64(1..1 << 53));
                 let mut session = Session::new(id, client.clone(), binding, holder, &sessions.feed);
                 session.heard_here = sink.is_live;
-                session.tell(&sessions.feed, session.attached(), out);
+                session.tell(&sessions.feed, session.attached(watches_presence), out);
                 sessions.all.insert(id, Box::new(session));
             }
             Input::Send { session, seq, .. } => sessions.with(session, |it, _| it.ran = seq),
@@ -152,6 +183,7 @@ impl Ledger {
                 letters.ran(&mut post, letter);
             }
             Input::Timer(id) => {
+                self.answer_deferred(AskId(id.0), || Err(never_answered()), random, sink);
                 if let Some(mut timer) = self.take_timer(id)
                     && let Some(every) = timer.every
                 {
@@ -179,10 +211,16 @@ impl Ledger {
             Output::Push { session, message } => {
                 self.sessions.deliver(session, Delivery::Push(message), sink.out);
             }
-            Output::Broadcast(message) if sink.is_live => {
-                self.sessions.broadcast(message, sink.out)
+            Output::Broadcast(message) => self.sessions.broadcast(None, message, sink),
+            Output::Newest { session: None, key, message } => {
+                self.sessions.broadcast(Some(key), message, sink);
             }
-            Output::Broadcast(message) => self.sessions.keep_broadcast(message),
+            Output::Newest { session: Some(session), key, message } => {
+                self.sessions.push_newest(session, (key, message), sink);
+            }
+            // `apply` books it, because it knows who asked.
+            Output::Defer { .. } => {}
+            Output::Answer { ask, body } => self.answer_deferred(ask, || Ok(body), random, sink),
             Output::Close { session, reason } => self.sessions.with(session, |it, feed| {
                 it.close(feed, Failure::new(Code::Ended, reason), sink.out);
             }),
@@ -196,6 +234,9 @@ impl Ledger {
             }
             Output::End => {
                 (self.started, self.has_past_life) = (false, true);
+                while let Some((&ask, _)) = self.deferred.first_key_value() {
+                    self.answer_deferred(ask, || Err(ended_unanswered()), random, sink);
+                }
                 (self.timers, self.schedule) = Default::default();
                 self.effects.values_mut().for_each(|effect| effect.is_awaited = false);
                 self.sessions.close_all(&Failure::new(Code::Ended, "the actor ended"), sink.out);
@@ -203,30 +244,77 @@ impl Ledger {
         }
     }
 
-    fn reply(
+    /// Who asked, or else the input, which is no ask.
+    #[allow(clippy::result_large_err, reason = "it hands its argument back")]
+    fn asker_of(&self, input: Input) -> Result<Asker, Input> {
+        match input {
+            Input::Send { session, seq, ask: true, .. } => {
+                let binding = self.sessions.get(session).map_or(Binding(0), |it| it.binding);
+                Ok(Asker::Client { session, binding, seq })
+            }
+            Input::Letter(Letter { from: address, content: Content::Ask { then, .. }, .. }) => {
+                Ok(Asker::Actor { address, then })
+            }
+            other => Err(other),
+        }
+    }
+
+    fn answer(
         &mut self,
-        input: Input,
+        asker: Asker,
         answer: Result<Bytes, Failure>,
         random: &mut fastrand::Rng,
         sink: &mut Sink,
     ) {
-        match input {
-            Input::Send { session, seq: to, ask, .. } => match answer {
-                Err(why) => self.sessions.deliver(session, Delivery::Failed { to, why }, sink.out),
-                Ok(body) if ask => {
-                    self.sessions.deliver(session, Delivery::Answer { to, body }, sink.out);
-                }
-                Ok(_) => self.sessions.with(session, |it, feed| it.tell(feed, News::Ack, sink.out)),
-            },
-            Input::Letter(Letter { from, content, .. }) => {
-                let reply = match (content, answer) {
-                    (Content::Ask { then, .. }, answer) => Content::Answer { then, answer },
-                    (Content::Tell(sent), Err(why)) => {
-                        Content::Undelivered { name: sent.name, why }
-                    }
-                    _ => return,
+        match asker {
+            Asker::Client { session, seq: to, .. } => {
+                let delivery = match answer {
+                    Ok(body) => Delivery::Answer { to, body },
+                    Err(why) => Delivery::Failed { to, why },
                 };
-                self.write(from, reply, random, sink);
+                self.sessions.deliver(session, delivery, sink.out);
+            }
+            Asker::Actor { address, then } => {
+                self.write(address, Content::Answer { then, answer }, random, sink);
+            }
+        }
+    }
+
+    fn answer_deferred(
+        &mut self,
+        ask: AskId,
+        answer: impl FnOnce() -> Result<Bytes, Failure>,
+        random: &mut fastrand::Rng,
+        sink: &mut Sink,
+    ) {
+        let Some((deadline, asker)) = self.deferred.remove(&ask).map(|it| *it) else { return };
+        self.schedule.remove(&(deadline, TimerId(ask.0)));
+        // The session may have expired, and another may have taken its id.
+        if let Asker::Client { session, binding, .. } = asker
+            && self.sessions.get(session).is_none_or(|it| it.binding != binding)
+        {
+            return;
+        }
+        self.answer(asker, answer(), random, sink);
+    }
+
+    /// Tells the sender of a message that wants no answer what it must know.
+    fn acknowledge(
+        &mut self,
+        input: Input,
+        failure: Option<Failure>,
+        random: &mut fastrand::Rng,
+        sink: &mut Sink,
+    ) {
+        match (input, failure) {
+            (Input::Send { session, seq: to, .. }, Some(why)) => {
+                self.sessions.deliver(session, Delivery::Failed { to, why }, sink.out);
+            }
+            (Input::Send { session, .. }, None) => {
+                self.sessions.with(session, |it, feed| it.tell(feed, News::Ack, sink.out));
+            }
+            (Input::Letter(Letter { from, content: Content::Tell(sent), .. }), Some(why)) => {
+                self.write(from, Content::Undelivered { name: sent.name, why }, random, sink);
             }
             _ => {}
         }

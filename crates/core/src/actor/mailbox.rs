@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use decant_wire::{Code, Failure};
 
 use super::interruption::{VOID, went_back};
-use super::session::Holder;
+use super::session::{Attachment, Holder};
 use super::sessions::expired;
 use super::turn::{Entry, Input, TurnRecord};
 use super::{Actor, Halt, Report};
@@ -103,9 +103,10 @@ impl Actor {
         let queue = &mut self.mailbox.from_clients;
         let sessions = &mut self.ledger.sessions;
         match mail {
-            SessionMail::Attach { epoch, delivered, received } => {
+            SessionMail::Attach { epoch, delivered, received, is_silent } => {
                 sessions.with(id, |session, feed| session.hear(feed, received));
-                self.attach(id, Holder { node: via, epoch }, delivered, report);
+                let by = Holder { node: via, epoch };
+                self.attach(id, Attachment { by, delivered, is_silent }, report);
             }
             SessionMail::Send { seq, received, ask, message } => {
                 sessions.with(id, |session, feed| {
@@ -132,16 +133,21 @@ impl Actor {
         }
     }
 
-    fn attach(&mut self, id: SessionId, by: Holder, delivered: u64, report: &mut Report) {
+    fn attach(&mut self, id: SessionId, attachment: Attachment, report: &mut Report) {
+        let (by, watches_presence) = (attachment.by, self.ledger.watches_presence);
         self.ledger.sessions.with(id, |session, feed| {
             let before = session.holder;
-            if !session.attach(feed, by, delivered, &mut report.outputs) {
+            if !session.attach(feed, attachment, watches_presence, &mut report.outputs) {
                 return;
             }
             if by != before && session.is_open() {
                 encode_into(&mut report.entries, &Entry::Holder(id, by));
             }
-            if std::mem::take(&mut session.going_away) || session.away.is_some() {
+            if attachment.is_silent {
+                // A `Back` may be in the mailbox. If not, and it is away already, this is dropped.
+                session.going_away = true;
+                self.mailbox.from_clients.push_back(Input::Away(id, 0));
+            } else if std::mem::take(&mut session.going_away) || session.away.is_some() {
                 self.mailbox.from_clients.push_back(Input::Back(id));
             }
         });
@@ -194,14 +200,14 @@ impl Actor {
                     return true;
                 }
                 self.ledger.sessions.with(id, |session, feed| session.hear(feed, 0));
-                self.attach(id, holder, 0, report);
+                self.attach(id, Attachment { by: holder, delivered: 0, is_silent: false }, report);
                 false
             }
             Input::Send { session, seq, .. } => open(session).is_some_and(|it| it.ran + 1 == seq),
             Input::Leave { session, ref why } if why.code == Code::TooSlow => {
                 // A closed session that hoards deliveries must give them up too.
                 let (feed, found) = (&self.ledger.sessions.feed, self.ledger.sessions.get(session));
-                found.is_some_and(|it| it.unread_bytes(feed) > 0)
+                found.is_some_and(|it| it.unread.bytes(feed) > 0)
             }
             Input::Leave { session, .. } => open(session).is_some(),
             Input::Away(session, _) => open(session).is_some_and(|it| it.away.is_none()),

@@ -11,12 +11,14 @@ mod interruption;
 mod ledger;
 mod letters;
 mod mailbox;
+mod newest;
 mod restore;
 mod run;
 mod session;
 mod sessions;
 mod state;
 mod turn;
+mod unread;
 mod visit;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Setup;
 use super::feed::Feed;
+use super::ledger::Sink;
 use super::session::Session;
 use super::turn::Input;
 use crate::api::game::Client;
@@ -49,22 +50,28 @@ impl Sessions {
         }
     }
 
-    /// Keeps a broadcast for every subscriber, without sending it.
-    pub(super) fn keep_broadcast(&mut self, message: Message) {
-        self.bytes_since_look += message_weight(&message);
-        self.feed.push(message);
+    pub(super) fn push_newest(&mut self, id: SessionId, push: (String, Message), sink: &mut Sink) {
+        if let Some(session) = self.all.get_mut(&id).filter(|it| it.is_open()) {
+            self.bytes_since_look += message_weight(&push.1);
+            session.push_newest(&self.feed, push, sink.out);
+        }
     }
 
-    /// Keeps a broadcast, and sends it once to each node that holds a subscriber.
-    pub(super) fn broadcast(&mut self, message: Message, out: &mut Vec<Outgoing>) {
-        self.keep_broadcast(message.clone());
+    /// Keeps a broadcast, and sends it once to each node that holds a subscriber. With a key, it
+    /// replaces the last one of that name and key.
+    pub(super) fn broadcast(&mut self, key: Option<String>, message: Message, sink: &mut Sink) {
+        self.bytes_since_look += message_weight(&message);
+        if !sink.is_live {
+            return self.feed.push(key, message);
+        }
+        self.feed.push(key, message.clone());
         let mut by_holder = BTreeMap::<NodeId, Vec<Receipt>>::new();
         for session in self.all.values().filter(|it| it.is_listening()) {
             by_holder.entry(session.holder.node).or_default().push(session.receipt(&self.feed));
         }
         let news = News::Deliver(Delivery::Push(message));
         for (node, to) in by_holder {
-            out.push(Outgoing::ToGateway(node, Dispatch { to, news: news.clone() }));
+            sink.out.push(Outgoing::ToGateway(node, Dispatch { to, news: news.clone() }));
         }
     }
 
@@ -82,7 +89,7 @@ impl Sessions {
 
     /// Forgets the broadcasts that every session has.
     pub(super) fn trim_feed(&mut self) {
-        let needed = self.all.values().map(|session| session.needs(&self.feed)).min();
+        let needed = self.all.values().map(|session| session.unread.needs(&self.feed)).min();
         self.feed.trim(needed.unwrap_or(u64::MAX));
     }
 
@@ -93,36 +100,40 @@ impl Sessions {
 
     /// The leaves of the sessions that have too much unread, or that the actor as a whole has no
     /// room for. Those that are furthest behind go first.
+    ///
+    /// Messages that a newer one would replace count only for the actor as a whole, which they fill
+    /// only if the game keeps making up new keys.
     pub(super) fn too_slow(&mut self, setup: &Setup) -> Vec<Input> {
         self.bytes_since_look = 0;
         self.trim_feed();
         let Self { feed, all, .. } = self;
         let (each, total) = (setup.session_backlog_bytes, setup.actor_backlog_bytes);
-        let mut own_bytes: usize = all.values().map(|it| it.own_bytes).sum();
-        let in_feed = |from| feed.bytes_between(from, feed.end());
-        let oldest = all.values().map(|it| it.needs(feed)).min().unwrap_or(0);
+        let mut own_bytes: usize = all.values().map(|it| it.unread.own_bytes()).sum();
+        let in_feed = |from| feed.bytes_from(from);
+        let oldest = all.values().map(|it| it.unread.needs(feed)).min().unwrap_or(0);
         if own_bytes + in_feed(oldest) <= each.min(total) {
             return Vec::new();
         }
         let judged = all.iter().filter(|(_, it)| it.heard_here || it.silent_sweeps > 0);
-        let mut behind: Vec<_> = judged.map(|(id, it)| (it.unread_bytes(feed), *id)).collect();
+        let mut behind: Vec<_> = judged.map(|(id, it)| (it.unread.bytes(feed), *id)).collect();
         behind.sort_unstable();
         // The feed is as long as the session that needs most of it.
         let longest_feed = behind.iter().scan(0, |longest, (_, id)| {
-            *longest = in_feed(all[id].needs(feed)).max(*longest);
+            *longest = in_feed(all[id].unread.needs(feed)).max(*longest);
             Some(*longest)
         });
         let longest_feed: Vec<_> = longest_feed.collect();
         let mut leaves = Vec::new();
         for ((unread, session), feed_bytes) in behind.into_iter().zip(longest_feed).rev() {
-            let reason = if unread > each && all[&session].is_open() {
+            let it = &all[&session];
+            let reason = if it.unread.lasting_bytes(feed) > each && it.is_open() {
                 format!("over {each} bytes were left unread")
             } else if own_bytes + feed_bytes > total && unread > 0 {
                 format!("its actor had over {total} bytes unread, and this client the most")
             } else {
                 continue;
             };
-            own_bytes -= all[&session].own_bytes;
+            own_bytes -= it.unread.own_bytes();
             leaves.push(Input::Leave { session, why: Failure::new(Code::TooSlow, reason) });
         }
         leaves

@@ -144,6 +144,7 @@ impl Visit {
         let (setup, chores, now) = (bench.setup, self.chores, self.now);
         actor.clock.reach(actor.ledger.time, now.instant);
         let Some((generation, deadline)) = self.lease else { return };
+        actor.ledger.watches_presence = setup.game.watches_presence(actor.address());
         let time = actor.clock.read(now);
         actor.clock.reach(time, now.instant);
         let slice_end = bench.worker.now() + SLICE;

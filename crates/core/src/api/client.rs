@@ -60,6 +60,11 @@ pub enum ClientEvent {
     Congested,
     /// Its unsent output is gone again.
     Writable,
+    /// It is [watched](ClientAction::Watch), and nothing has come from it for a few seconds, not
+    /// even the answer to a ping.
+    Silent,
+    /// Something has come from it since it was silent.
+    Heard,
     /// It broke or was closed by the client. This is the last event.
     Closed,
 }
@@ -76,6 +81,10 @@ pub enum ClientAction {
     ResumeReading,
     /// Count what this connection sends against its subject. It has just moved here.
     Meter { subject: SubjectId, backend: bool },
+    /// Report when it falls silent and when it is heard again, starting from what is known.
+    Watch { is_silent: bool },
+    /// Stop that.
+    Unwatch,
     /// Flush and close. No `Closed` event is needed afterwards.
     Close,
     /// The same with WebSocket's code 1012, which tells a client to connect again.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use decant_wire::{Address, Code, Failure, Message};
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{EffectId, Generation, SessionId, TimerId};
+use crate::ids::{AskId, EffectId, Generation, SessionId, TimerId};
 use crate::time::WallTime;
 
 /// The largest body of a message that a turn or an effect may make. A turn that makes a larger one
@@ -38,11 +38,17 @@ pub trait Game {
     fn fields<'a>(&self, state: &'a [u8]) -> &'a [u8] {
         state
     }
+
+    /// Whether the actor's kind wants to know within seconds that a client has fallen silent.
+    fn watches_presence(&self, _address: &Address) -> bool {
+        false
+    }
 }
 
 /// The state and the handlers of one actor.
 pub trait Instance: Send {
-    /// Runs a turn, and returns the answer as MessagePack if the call asks for one.
+    /// Runs a turn, and returns the answer as MessagePack if the call asks for one, unless the turn
+    /// [defers](Output::Defer) it.
     ///
     /// An `Err` promises that the state is untouched. After a panic the runtime rebuilds it. Either
     /// way the turn's outputs are dropped.
@@ -100,7 +106,7 @@ pub enum Call<'a> {
     Leave { session: SessionId, client: &'a Client, why: &'a Failure },
     /// A session's client has dropped out. It may yet come back.
     Away { session: SessionId, client: &'a Client },
-    /// A client that was away has resumed.
+    /// A client that was away has resumed, or has been heard from again.
     Back { session: SessionId, client: &'a Client },
     /// The answer to an [`Output::Ask`], with the `then` given there.
     Answer { from: &'a Address, then: &'a Message, answer: Result<&'a Bytes, &'a Failure> },
@@ -153,6 +159,13 @@ pub enum Output {
     Push { session: SessionId, message: Message },
     /// A message to every subscribed session.
     Broadcast(Message),
+    /// A push to one session, or else a broadcast, that replaces the last one with the same name
+    /// and key for the clients that have yet to get that.
+    Newest { session: Option<SessionId>, key: String, message: Message },
+    /// The turn's ask gets its answer from a later turn, or else fails once `patience` is over.
+    Defer { ask: AskId, patience: Duration },
+    /// Answers a deferred ask, if it still waits.
+    Answer { ask: AskId, body: Bytes },
     /// Closes a session once it has all that was sent to it.
     Close { session: SessionId, reason: String },
     /// Sends `message` to this actor `after` a while, and then again `every` so often.
@@ -161,8 +174,8 @@ pub enum Output {
     CancelTimer(TimerId),
     /// Starts outside work.
     Effect { id: EffectId, work: Message },
-    /// Drops the state and the timers, and closes every session. What was sent is still delivered,
-    /// and effects still run. A later message starts the actor anew.
+    /// Drops the state and the timers, fails the deferred asks, and closes every session. What was
+    /// sent is still delivered, and effects still run. A later message starts the actor anew.
     End,
 }
 
@@ -173,11 +186,13 @@ pub fn check_size(answer: Option<&Bytes>, outputs: &[Output]) -> Result<(), Fail
         Output::Tell { message, .. }
         | Output::Push { message, .. }
         | Output::Broadcast(message)
+        | Output::Newest { message, .. }
         | Output::SetTimer { message, .. }
         | Output::Effect { work: message, .. } => message.body.len(),
         Output::Ask { message, then, .. } => message.body.len().max(then.body.len()),
         Output::Close { reason, .. } => reason.len(),
-        Output::CancelTimer(_) | Output::End => 0,
+        Output::Answer { body, .. } => body.len(),
+        Output::Defer { .. } | Output::CancelTimer(_) | Output::End => 0,
     });
     let mut sizes = sizes.chain(answer.map(Bytes::len));
     let Some(bytes) = sizes.find(|bytes| *bytes > MAX_BODY_BYTES) else { return Ok(()) };
@@ -185,6 +200,16 @@ pub fn check_size(answer: Option<&Bytes>, outputs: &[Output]) -> Result<(), Fail
         "the handler made a message of {bytes} bytes; send it in parts of {MAX_BODY_BYTES} at most"
     );
     Err(Failure::new(Code::TooLarge, reason))
+}
+
+/// Why a deferred ask failed, if its actor ended.
+pub fn ended_unanswered() -> Failure {
+    Failure::new(Code::Ended, "the actor took the ask, and ended before it answered")
+}
+
+/// Why a deferred ask failed, if its time ran out.
+pub fn never_answered() -> Failure {
+    Failure::new(Code::Expired, "the actor took the ask, and did not answer it in time")
 }
 
 /// Runs the game's code, and turns a panic into its message.

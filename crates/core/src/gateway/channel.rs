@@ -36,6 +36,7 @@ pub(super) struct ChannelState {
     /// The weight of what was delivered since the actor was last told of all.
     pub(super) unreported_bytes: usize,
     pub(super) leaving: bool,
+    pub(super) presence: Presence,
     /// Whether the actor has deliveries that didn't get through.
     #[serde(skip)]
     pub(super) behind: bool,
@@ -61,6 +62,16 @@ pub(super) enum Stage {
     Bound(Binding),
 }
 
+/// What the channel's actor is told of its client's silence.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Presence {
+    /// The actor doesn't want to know.
+    Ignored,
+    Present,
+    /// Deliveries wait at the actor, where newer ones can replace them.
+    Silent,
+}
+
 impl ChannelState {
     pub(super) fn new(
         session: SessionId,
@@ -81,6 +92,7 @@ impl ChannelState {
             reported: 0,
             unreported_bytes: 0,
             leaving: false,
+            presence: Presence::Ignored,
             behind: false,
             attaching: false,
             asked_after: 0,
@@ -88,6 +100,10 @@ impl ChannelState {
             watched: false,
             silent_ticks: 0,
         }
+    }
+
+    pub(super) fn is_silent(&self) -> bool {
+        self.presence == Presence::Silent
     }
 
     /// Whether the actor owes an answer.
@@ -103,10 +119,8 @@ impl ChannelState {
             let (actor, client) = (**joining).clone();
             cx.post(self.actor, Mail::Join { session: self.session, epoch, actor, client });
         }
-        self.post(
-            cx,
-            SessionMail::Attach { epoch, delivered: self.delivered, received: self.received },
-        );
+        let (delivered, received, is_silent) = (self.delivered, self.received, self.is_silent());
+        self.post(cx, SessionMail::Attach { epoch, delivered, received, is_silent });
     }
 
     /// Sends the unacknowledged messages from the one at `position` on, and then the leave.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use decant_wire::{Address, Channel, ClientFrame, Code, DoorFrame, Failure, Message};
 use serde::{Deserialize, Serialize};
 
-use super::channel::{ChannelState, Stage, Unacked};
+use super::channel::{ChannelState, Presence, Stage, Unacked};
 use super::{Indexes, send, superseded};
 use crate::api::Action;
 use crate::api::client::{ClientAction, Grant};
@@ -30,6 +30,8 @@ pub(crate) struct Connection {
     pub(super) plain: bool,
     pub(super) grant: Grant,
     pub(super) channels: BTreeMap<Channel, Box<ChannelState>>,
+    /// Whether its client is silent, or nothing if no actor wants to know.
+    pub(super) silence: Option<bool>,
     /// The count and the weight of its unacknowledged messages.
     unacked: (usize, usize),
     #[serde(skip)]
@@ -56,6 +58,7 @@ impl Connection {
             plain,
             grant,
             channels: BTreeMap::new(),
+            silence: None,
             unacked: (0, 0),
             paused: false,
             congested: false,
@@ -182,22 +185,25 @@ impl Connection {
             let (count, bytes) = state.acknowledge(cx, receipt.ack);
             self.unacked = (self.unacked.0 - count, self.unacked.1 - bytes);
         }
-        let ack = state.ack;
+        let (ack, is_held) = (state.ack, self.congested || state.is_silent());
+        let mut starts_watching = false;
         match news {
             News::Attached { epoch, .. } if epoch.connection > self.epoch.connection => {
                 return Err(superseded());
             }
-            News::Attached { epoch, taken } if *epoch == self.epoch => {
+            News::Attached { epoch, taken, watches_presence } if *epoch == self.epoch => {
                 // An attach that brought nothing is only repeated after a while. The actor may have
                 // forgotten what this connection lacks, on the word of a newer one.
-                state.attaching =
-                    receipt.seq > state.delivered && state.delivered == state.asked_after;
+                state.attaching = receipt.seq > state.delivered
+                    && state.delivered == state.asked_after
+                    && !state.is_silent();
+                starts_watching = *watches_presence && state.presence == Presence::Ignored;
                 if std::mem::take(&mut state.probing) {
                     state.send_from(cx, state.unacked.partition_point(|it| it.seq <= *taken));
                 }
             }
             News::Deliver(delivery)
-                if Some(receipt.seq) == state.delivered.checked_add(1) && !self.congested =>
+                if Some(receipt.seq) == state.delivered.checked_add(1) && !is_held =>
             {
                 (state.delivered, owes_ack) = (receipt.seq, false);
                 state.unreported_bytes += delivery_weight(delivery);
@@ -211,6 +217,13 @@ impl Connection {
                         delivery: delivery.clone(),
                     },
                 );
+                if self.plain {
+                    state.received = state.delivered;
+                }
+            }
+            News::Replaced { after } if (*after..receipt.seq).contains(&state.delivered) => {
+                state.delivered = receipt.seq;
+                send(cx, id, DoorFrame::Skip { channel, seq: receipt.seq });
                 if self.plain {
                     state.received = state.delivered;
                 }
@@ -230,11 +243,14 @@ impl Connection {
             send(cx, id, DoorFrame::Ack { channel, ack });
         }
         state.behind |= receipt.seq > state.delivered;
-        if state.behind && !state.attaching && !self.congested {
+        if state.behind && !state.attaching && !is_held {
             state.attach(cx, self.epoch);
         }
         if state.attaching || state.owes_report() {
             self.watch(id, channel, &mut indexes.watched);
+        }
+        if starts_watching {
+            self.watch_presence(cx, id, channel, indexes);
         }
         self.regulate(cx, id);
         Ok(())
@@ -251,6 +267,9 @@ impl Connection {
         indexes.by_actor.remove(&(state.actor, id, channel));
         let bytes: usize = state.unacked.iter().map(|it| message_weight(&it.message)).sum();
         self.unacked = (self.unacked.0 - state.unacked.len(), self.unacked.1 - bytes);
+        if state.presence != Presence::Ignored {
+            self.unwatch_if_needless(cx, id);
+        }
         self.regulate(cx, id);
     }
 
@@ -313,6 +332,9 @@ impl Connection {
         {
             indexes.by_actor.insert((actor, id, channel));
             self.resend(cx, id, channel, &mut indexes.watched);
+        }
+        if let Some(is_silent) = self.silence {
+            cx.act(Action::Client(id, ClientAction::Watch { is_silent }));
         }
         self.regulate(cx, id);
     }

@@ -7,6 +7,7 @@ mod admission;
 mod channel;
 mod connection;
 mod handover;
+mod presence;
 mod renewal;
 mod subjects;
 
@@ -45,6 +46,7 @@ pub(crate) struct Gateway {
     /// When each connection is next told that its token expires.
     reminders: BTreeSet<(WallTime, ConnectionId)>,
     replaced: handover::Replaced,
+    handed_over: presence::HandedOver,
     /// Where the refresh goes on. It walks by actor id, so that each tick concerns few owners.
     refreshed_upto: u128,
 }
@@ -79,6 +81,8 @@ impl Gateway {
             }
             ClientEvent::Congested => connection.congested = true,
             ClientEvent::Writable => connection.catch_up(cx, id, &mut self.indexes),
+            ClientEvent::Silent => connection.note_silence(cx, id, &mut self.indexes, true),
+            ClientEvent::Heard => connection.note_silence(cx, id, &mut self.indexes, false),
             ClientEvent::Closed => self.hang_up(cx, id),
             ClientEvent::Opened { .. } => {}
         }
@@ -133,6 +137,7 @@ impl Gateway {
         connection.hang_up(cx);
         if !connection.plain {
             self.subjects.drop_sessions(&connection, cx.after(cx.config.session_timeout));
+            self.doubt_handover(cx, connection);
         }
     }
 
@@ -167,6 +172,7 @@ impl Gateway {
         self.subjects.expire(cx.now.instant);
         self.send_reminders(cx);
         self.close_replaced(cx);
+        self.report_failed_handovers(cx);
         self.indexes.watched.retain(|&(id, channel)| {
             self.connections.get_mut(&id).is_some_and(|connection| connection.tick(cx, channel))
         });

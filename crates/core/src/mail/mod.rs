@@ -57,6 +57,8 @@ pub(crate) enum SessionMail {
         epoch: Epoch,
         delivered: u64,
         received: u64,
+        /// The client has fallen silent, so it is away, and nothing is wanted for now.
+        is_silent: bool,
     },
     Send {
         seq: u64,
@@ -71,7 +73,7 @@ pub(crate) enum SessionMail {
 }
 
 /// Orders the holders of a session: by the client's count of its connections, then by how often
-/// the newest one has moved.
+/// the newest one has moved, fallen silent or been heard again.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Epoch {
     pub(crate) connection: u32,
@@ -131,11 +133,17 @@ pub(crate) enum News {
     Attached {
         epoch: Epoch,
         taken: u64,
+        /// Whether the actor wants to be told when the client falls silent.
+        watches_presence: bool,
     },
     Ack,
     /// The actor has lost the mail that it had not run yet.
     Reattach,
     Deliver(Delivery),
+    /// Newer messages have replaced all deliveries after this one, up to the receipt's.
+    Replaced {
+        after: u64,
+    },
     /// The session is over, once the deliveries up to the receipt's are through.
     Closed(Failure),
 }

@@ -1,12 +1,13 @@
 //! Unit tests for actors, with no cluster and a clock that the test turns.
 //!
-//! A [`World`] runs every turn twice: on the actor, and on a copy that was saved and loaded as a
-//! move or a recovery would. So it catches a state that doesn't survive serialization, with no
-//! assertion of the test's own.
+//! A [`World`] checks every turn, with no assertion of the test's own:
 //!
-//! For a kind with [`REPLAY`](crate::Actor::REPLAY), the test also fails if the two runs differ in
-//! what they send or in the state that they reach, and names the handler. On Linux with glibc it
-//! fails as soon as such a handler reads the system's time of day.
+//! - An actor is saved and loaded after each turn, as if it moved every time. A state that doesn't
+//!   come back as it was fails the test, and a field that isn't saved is lost at once.
+//! - A kind that chose [`REPLAY`](Actor::REPLAY) runs each turn twice: on the actor, and on a copy
+//!   that was saved and loaded. If the two differ in what they send or in the state that they
+//!   reach, the test fails and names the handler. So it does if the handler reads the system's
+//!   clock at all. That takes Linux; elsewhere the two runs only see different milliseconds.
 //!
 //! ```
 //! # use std::time::Duration;
@@ -43,28 +44,21 @@
 //! # Ok::<(), Failure>(())
 //! ```
 
+mod checked;
+mod clock;
 mod runtime;
-#[cfg(all(feature = "linux", target_os = "linux", target_env = "gnu"))]
-mod system_clock;
-mod twin;
+mod session;
 
-/// Elsewhere, only a difference between the two runs gives the clock away.
-#[cfg(not(all(feature = "linux", target_os = "linux", target_env = "gnu")))]
-mod system_clock {
-    pub(super) fn is_read_by<T>(code: impl FnOnce() -> T) -> (T, bool) {
-        (code(), false)
-    }
-}
-
+use std::marker::PhantomData;
 use std::time::Duration;
 
-use decant_core::api::game::{Call, Sender};
+use decant_core::api::game::Sender;
 use decant_wire::typed;
 
 use self::runtime::Runtime;
 use crate::context::pack;
 use crate::state::State;
-use crate::{Actor, Client, Code, Failure, Game, Handle, Message, Ref, SessionId};
+use crate::{Actor, Client, Code, Failure, Game, HandleLater, Message, Ref, SessionId};
 
 /// A game's actors in one thread. Each call returns once all the messages that it set off have run.
 ///
@@ -81,6 +75,13 @@ pub struct World {
 pub struct Session<A> {
     id: SessionId,
     actor: Ref<A>,
+}
+
+/// An ask of an `M`, whose answer [`World::answer`] gives once there is one.
+#[derive(Debug)]
+pub struct Pending<M> {
+    number: usize,
+    message: PhantomData<fn() -> M>,
 }
 
 impl World {
@@ -116,27 +117,71 @@ impl World {
         self.runtime.leave(session.id, &Failure::new(Code::Left, "the client left"));
     }
 
-    /// Sends a message as a session's client, and returns the answer.
+    /// Has a session's client drop out, which calls [`Actor::on_away`]. It receives nothing until
+    /// it [comes back](Self::come_back), and its session expires if that takes two minutes.
     #[track_caller]
-    pub fn ask<A: Handle<M>, M: Message>(
+    pub fn drop_out<A>(&mut self, session: &Session<A>) {
+        self.runtime.drop_out(session.id);
+    }
+
+    /// Gives a client that dropped out what it has missed, but for the messages that
+    /// [newer ones replaced](crate::Context::broadcast_newest), and calls [`Actor::on_back`].
+    #[track_caller]
+    pub fn come_back<A>(&mut self, session: &Session<A>) {
+        self.runtime.come_back(session.id);
+    }
+
+    /// Makes every tell and ask to this actor fail with [`Backlogged`](crate::Backlogged), as if it
+    /// were halted or far behind, or lets it take mail again.
+    pub fn set_backlogged<A>(&mut self, actor: &Ref<A>, is_backlogged: bool) {
+        self.runtime.backlogged.retain(|other| other != actor.address());
+        self.runtime.backlogged.extend(is_backlogged.then(|| actor.address().clone()));
+    }
+
+    /// Sends a message as a session's client, and returns the answer.
+    ///
+    /// # Panics
+    ///
+    /// If the answer waits for an effect, a timer or another client. See [`begin`](Self::begin).
+    #[track_caller]
+    pub fn ask<A: HandleLater<M>, M: Message>(
         &mut self,
         session: &Session<A>,
         message: M,
     ) -> Result<M::Reply, Failure> {
+        let pending = self.begin(session, message);
+        self.expect_answer(&pending)
+    }
+
+    /// Asks as a session's client, for an answer that may come [later](HandleLater).
+    #[track_caller]
+    pub fn begin<A: HandleLater<M>, M: Message>(
+        &mut self,
+        session: &Session<A>,
+        message: M,
+    ) -> Pending<M> {
         let open = self.runtime.session(session.id);
-        let client = open.closed.clone().map_or(Ok(open.client.clone()), Err)?;
+        let (client, is_away) = (open.client.clone(), open.kept.is_some());
+        assert!(!is_away, "{} is away, and can send nothing until `come_back`", client.subject);
         self.send(&session.actor, Sender::Session(session.id, &client), &message)
+    }
+
+    /// The answer to an ask that was [begun](Self::begin), if it has come.
+    #[track_caller]
+    pub fn answer<M: Message>(&self, ask: &Pending<M>) -> Option<Result<M::Reply, Failure>> {
+        Some(self.runtime.answers[ask.number].clone()?.map(|body| read(&body)))
     }
 
     /// Sends a message as another actor would, so an internal one too, and returns the answer.
     #[track_caller]
-    pub fn ask_as_actor<A: Handle<M>, M: Message>(
+    pub fn ask_as_actor<A: HandleLater<M>, M: Message>(
         &mut self,
         actor: &Ref<A>,
         message: M,
     ) -> Result<M::Reply, Failure> {
         let from = "test/world".parse().expect("a valid address");
-        self.send(actor, Sender::Actor(&from), &message)
+        let pending = self.send(actor, Sender::Actor(&from), &message);
+        self.expect_answer(&pending)
     }
 
     /// Takes the pushes and broadcasts of type `M` that a session has received, oldest first.
@@ -166,7 +211,8 @@ impl World {
     }
 
     /// Runs the effects that wait, and hands each result to its actor. Each runs twice under one
-    /// id, as it may across a move. Effects wait until this is called.
+    /// id, as it may across a move. Effects wait until this is called. Those of an actor that
+    /// has ended run too, and their results are dropped.
     ///
     /// # Panics
     ///
@@ -184,16 +230,17 @@ impl World {
     }
 
     #[track_caller]
-    fn send<A, M: Message>(
-        &mut self,
-        to: &Ref<A>,
-        from: Sender,
-        message: &M,
-    ) -> Result<M::Reply, Failure> {
-        let call = Call::Message { from, message: &pack(message), ask: true };
-        let answer = self.runtime.turn(to.address(), call);
-        self.runtime.settle();
-        Ok(read(&answer?.unwrap_or_default()))
+    fn send<A, M: Message>(&mut self, to: &Ref<A>, from: Sender, message: &M) -> Pending<M> {
+        let number = self.runtime.ask(to.address(), from, &pack(message));
+        Pending { number, message: PhantomData }
+    }
+
+    #[track_caller]
+    fn expect_answer<M: Message>(&self, ask: &Pending<M>) -> Result<M::Reply, Failure> {
+        let Some(answer) = self.answer(ask) else {
+            panic!("{:?} has no answer yet; ask with `begin`, and later call `answer`", M::NAME);
+        };
+        answer
     }
 }
 

@@ -16,6 +16,7 @@ use self::stream::Stream;
 pub(crate) use self::table::Table;
 #[cfg(linux)]
 pub(crate) use self::table::moving::{Dormant, Movability};
+use self::table::presence::Presence;
 use crate::{
     Kind, Proxies,
     origin::{NoProxyHeader, Origin},
@@ -108,6 +109,7 @@ struct Connection {
     full: bool,
     paused: bool,
     congested: bool,
+    presence: Presence,
     /// Whether it is in a queue for a turn to read.
     awaits_turn: bool,
     /// Whether it is in the list of connections to write to.
@@ -135,6 +137,7 @@ impl Connection {
             full: false,
             paused: false,
             congested: false,
+            presence: Presence::default(),
             awaits_turn: false,
             awaits_write: false,
         }

@@ -98,6 +98,12 @@ impl WebSocket {
         }
     }
 
+    pub(crate) fn ping(&mut self) {
+        if self.stage == Stage::Open {
+            frame::put(&mut self.output, Opcode::Ping, &[]);
+        }
+    }
+
     /// The input that has not become a message yet.
     pub(crate) fn buffered_bytes(&self) -> usize {
         self.input.len() + self.unfinished.as_ref().map_or(0, |(_, bytes)| bytes.len())

@@ -76,6 +76,8 @@ impl Translator {
             }
             EdgeEvent::Congested(id) => handle(Event::Client(id, ClientEvent::Congested)),
             EdgeEvent::Writable(id) => handle(Event::Client(id, ClientEvent::Writable)),
+            EdgeEvent::Silent(id) => handle(Event::Client(id, ClientEvent::Silent)),
+            EdgeEvent::Heard(id) => handle(Event::Client(id, ClientEvent::Heard)),
             EdgeEvent::Closed(id) => {
                 self.forget(id);
                 handle(Event::Client(id, ClientEvent::Closed));
@@ -102,6 +104,8 @@ impl Translator {
                 self.edge.resume(connection);
             }
             ClientAction::Meter { .. } => {}
+            ClientAction::Watch { is_silent } => self.edge.watch(connection, is_silent),
+            ClientAction::Unwatch => self.edge.unwatch(connection),
             ClientAction::Close => {
                 self.forget(connection);
                 self.edge.close(connection);

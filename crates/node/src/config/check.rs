@@ -78,6 +78,7 @@ impl Config {
             ("limits.strangers", self.limits.strangers > 0),
             ("limits.strangers_per_address", self.limits.strangers_per_address > 0),
             ("limits.hello_ms", self.limits.hello_ms > 0),
+            ("limits.silence_ms", self.limits.silence_ms > 0),
             ("limits.stuck_turn_ms", self.limits.stuck_turn_ms > 0),
             ("protocol.session_backlog_bytes", protocol.session_backlog_bytes > 0),
             ("protocol.bulk_bytes_per_second", protocol.bulk_bytes_per_second > 0),

@@ -12,6 +12,7 @@ pub(crate) struct Limits {
     pub(crate) strangers: usize,
     pub(crate) strangers_per_address: usize,
     pub(crate) hello_ms: u64,
+    pub(crate) silence_ms: u64,
     pub(crate) stuck_turn_ms: u64,
     #[serde(deserialize_with = "player")]
     player: SubjectLimits,
@@ -27,6 +28,7 @@ impl Default for Limits {
             strangers: edge.max_strangers,
             strangers_per_address: edge.max_strangers_per_address,
             hello_ms: edge.handshake_timeout.as_millis() as u64,
+            silence_ms: edge.silence.as_millis() as u64,
             stuck_turn_ms: 5000,
             player: subjects.player,
             backend: subjects.backend,

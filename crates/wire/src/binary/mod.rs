@@ -46,6 +46,7 @@ const ERROR: u8 = 0x8b;
 const RENEWED: u8 = 0x8c;
 const RENEW_FAILED: u8 = 0x8d;
 const EXPIRING: u8 = 0x8e;
+const SKIP: u8 = 0x8f;
 
 /// Appends a client's frame.
 pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
@@ -140,6 +141,7 @@ pub fn encode_door(frame: &DoorFrame, out: &mut Vec<u8>) {
         DoorFrame::Error { why } => out.byte(ERROR).failure(why),
         DoorFrame::Renewed => out.byte(RENEWED),
         DoorFrame::RenewFailed { why } => out.byte(RENEW_FAILED).failure(why),
+        DoorFrame::Skip { channel, seq } => out.byte(SKIP).number(channel.0).number(*seq),
         DoorFrame::Expiring { seconds } => out.byte(EXPIRING).number(*seconds),
     };
 }
@@ -176,6 +178,7 @@ pub fn decode_door(input: &mut Bytes) -> Result<DoorFrame, DecodeError> {
         ERROR => DoorFrame::Error { why: input.failure()? },
         RENEWED => DoorFrame::Renewed,
         RENEW_FAILED => DoorFrame::RenewFailed { why: input.failure()? },
+        SKIP => DoorFrame::Skip { channel: input.channel()?, seq: input.number("seq")? },
         EXPIRING => DoorFrame::Expiring { seconds: input.small_number("seconds")? },
         tag => return Err(DecodeError::UnknownTag(tag)),
     })

@@ -23,6 +23,7 @@ pub(super) enum Object {
     Renewed,
     RenewFailed { code: Code, reason: String },
     Expiring { seconds: u32 },
+    Skip { channel: Channel, seq: u64 },
 }
 
 impl From<DoorFrame> for Object {
@@ -53,6 +54,7 @@ impl From<DoorFrame> for Object {
             DoorFrame::RenewFailed { why: Failure { code, reason } } => {
                 Self::RenewFailed { code, reason }
             }
+            DoorFrame::Skip { channel, seq } => Self::Skip { channel, seq },
             DoorFrame::Expiring { seconds } => Self::Expiring { seconds },
         }
     }
@@ -89,6 +91,7 @@ impl TryFrom<Object> for DoorFrame {
             Object::RenewFailed { code, reason } => {
                 Self::RenewFailed { why: Failure { code, reason } }
             }
+            Object::Skip { channel, seq } => Self::Skip { channel, seq },
             Object::Expiring { seconds } => Self::Expiring { seconds },
         })
     }

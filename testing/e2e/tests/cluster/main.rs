@@ -11,5 +11,6 @@ mod copies;
 mod drains;
 mod lifetimes;
 mod load_balancers;
+mod realtime;
 mod support;
 mod upgrades;

@@ -50,6 +50,7 @@ impl Plain {
             }
             DoorFrame::Handover { .. } | DoorFrame::Error { .. } => self.lose(),
             DoorFrame::Welcome { .. } | DoorFrame::Moved { .. } | DoorFrame::Pong => {}
+            DoorFrame::Skip { .. } => {}
             DoorFrame::Expiring { .. } | DoorFrame::Renewed | DoorFrame::RenewFailed { .. } => {}
         }
     }

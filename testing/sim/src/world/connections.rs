@@ -243,7 +243,7 @@ impl World {
             }
             ClientAction::PauseReading => self.socket(id).paused = true,
             ClientAction::ResumeReading => self.socket(id).paused = false,
-            ClientAction::Meter { .. } => {}
+            ClientAction::Meter { .. } | ClientAction::Watch { .. } | ClientAction::Unwatch => {}
             ClientAction::Close | ClientAction::Cut => {
                 self.socket(id).stage = Stage::Gone;
                 self.send_down(flow, None);

@@ -3,6 +3,7 @@
 mod admission;
 #[cfg(linux)]
 pub(super) mod moving;
+pub(super) mod presence;
 
 use std::{
     collections::VecDeque,
@@ -37,6 +38,8 @@ const CONGESTED_BYTES: usize = 64 << 10;
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(2);
 /// A write that is due goes in the next pass. If none comes by itself, one is made this much later.
 const WRITE_SLACK: Duration = Duration::from_millis(3);
+/// The same for a look at a watched connection, so that many looks share one pass.
+const LOOK_SLACK: Duration = Duration::from_millis(20);
 
 /// A place in the table. Its id has the index in the low half, and counts its uses in the high.
 struct Slot {
@@ -78,6 +81,7 @@ pub(crate) struct Table {
     write_deadlines: VecDeque<(Instant, ConnectionId)>,
     handshake_deadlines: VecDeque<(Instant, ConnectionId)>,
     closing_deadlines: VecDeque<(Instant, ConnectionId)>,
+    presence_deadlines: VecDeque<(Instant, ConnectionId)>,
     last_flush: Instant,
     pub(crate) events: VecDeque<EdgeEvent>,
     pub(crate) refusals: Vec<Refused>,
@@ -118,6 +122,7 @@ impl Table {
             write_deadlines: VecDeque::new(),
             handshake_deadlines: VecDeque::new(),
             closing_deadlines: VecDeque::new(),
+            presence_deadlines: VecDeque::new(),
             last_flush: Instant::now(),
             events: VecDeque::new(),
             refusals: Vec::new(),
@@ -198,6 +203,9 @@ impl Table {
         if over || event.is_readable() {
             connection.unread =
                 connection.unread.max(if over { Unread::End } else { Unread::Bytes });
+            if !over && connection.presence.hear() && connection.stage != Stage::Closing {
+                self.events.push_back(EdgeEvent::Heard(id));
+            }
             self.want_turn(id);
         }
         if has_room {
@@ -389,6 +397,9 @@ impl Table {
         while let Some(id) = due(&mut self.closing_deadlines) {
             self.remove(id);
         }
+        while let Some(id) = due(&mut self.presence_deadlines) {
+            self.look(id, now);
+        }
     }
 
     /// When there is next something to do, unless a socket reports first.
@@ -399,7 +410,8 @@ impl Table {
         }
         let first = |deadlines: &VecDeque<(Instant, _)>| deadlines.front().map(|&(due, _)| due);
         let write = first(&self.write_deadlines).map(|due| due + WRITE_SLACK);
-        [write, first(&self.handshake_deadlines), first(&self.closing_deadlines)]
+        let look = first(&self.presence_deadlines).map(|due| due + LOOK_SLACK);
+        [write, look, first(&self.handshake_deadlines), first(&self.closing_deadlines)]
             .into_iter()
             .flatten()
             .min()

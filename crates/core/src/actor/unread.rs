@@ -1,0 +1,238 @@
+//! The deliveries that one client isn't known to have.
+//!
+//! They are numbered from 1: the actor's broadcasts, which stay in the [`Feed`], with the session's
+//! own answers and pushes in between. A delivery that a newer one replaces is dropped, and its
+//! number stays unused. So no number ever changes its meaning, whoever holds the client and
+//! whatever is on its way.
+
+use std::collections::VecDeque;
+
+use decant_wire::{Delivery, Message};
+use serde::{Deserialize, Serialize};
+
+use super::feed::Feed;
+use super::newest::Newest;
+use crate::mail::delivery_weight;
+
+/// The marks of replaced pushes are tidied once they are this many more than half of all.
+const SPARE_MARKS: usize = 16;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Unread {
+    /// The client is known to have all up to here.
+    read: Place,
+    /// Where its part of the feed ends, if it is closed or never subscribed.
+    until: Option<u64>,
+    own: VecDeque<Own>,
+    /// The weight of the lasting deliveries in `own`.
+    own_bytes: usize,
+    /// The pushes that a newer one may replace, by their numbers.
+    newest: Newest,
+    /// How many of `own` the last tidying left.
+    #[serde(skip)]
+    tidied: usize,
+}
+
+/// A place between two deliveries.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct Place {
+    /// The number of the delivery before it.
+    seq: u64,
+    /// The position in the feed of the first broadcast after it.
+    cursor: u64,
+}
+
+/// One of the session's own deliveries. The broadcasts that follow are numbered on from it.
+#[derive(Debug, Serialize, Deserialize)]
+struct Own {
+    after: Place,
+    /// Without one, this only marks the place of a push that is in `newest`, or was.
+    lasting: Option<Delivery>,
+}
+
+impl Unread {
+    pub(super) fn new(feed: &Feed, subscribed: bool) -> Self {
+        Self::at(feed.end(), (!subscribed).then(|| feed.end()))
+    }
+
+    /// Has nothing, and gets no broadcast.
+    pub(super) fn none() -> Self {
+        Self::at(0, Some(0))
+    }
+
+    fn at(cursor: u64, until: Option<u64>) -> Self {
+        let (own, newest) = Default::default();
+        Self { read: Place { seq: 0, cursor }, until, own, own_bytes: 0, newest, tidied: 0 }
+    }
+
+    pub(super) fn is_subscribed(&self) -> bool {
+        self.until.is_none()
+    }
+
+    pub(super) fn unsubscribe(&mut self, feed: &Feed) {
+        self.until = Some(self.feed_end(feed));
+    }
+
+    fn feed_end(&self, feed: &Feed) -> u64 {
+        self.until.unwrap_or(feed.end())
+    }
+
+    /// The oldest broadcast that the feed must keep.
+    pub(super) fn needs(&self, feed: &Feed) -> u64 {
+        if self.read.cursor < self.feed_end(feed) { self.read.cursor } else { feed.end() }
+    }
+
+    /// The weight of what the actor keeps for this client alone.
+    pub(super) fn own_bytes(&self) -> usize {
+        self.own_bytes + self.newest.bytes()
+    }
+
+    /// The weight of the deliveries that nothing will replace.
+    pub(super) fn lasting_bytes(&self, feed: &Feed) -> usize {
+        self.own_bytes + feed.bytes_between(self.read.cursor, self.feed_end(feed))
+    }
+
+    /// The weight of all that is unread.
+    pub(super) fn bytes(&self, feed: &Feed) -> usize {
+        let broadcast = feed.newest_bytes_between(self.read.cursor, self.feed_end(feed));
+        self.lasting_bytes(feed) + self.newest.bytes() + broadcast
+    }
+
+    /// The number of the last delivery.
+    pub(super) fn last_seq(&self, feed: &Feed) -> u64 {
+        let last = self.own.back().map_or(self.read, |own| own.after);
+        last.seq + (self.feed_end(feed) - last.cursor)
+    }
+
+    pub(super) fn push(&mut self, feed: &Feed, delivery: Delivery) {
+        self.own_bytes += delivery_weight(&delivery);
+        self.add(feed, Some(delivery));
+    }
+
+    /// Adds a push that replaces the last one of its name and key.
+    pub(super) fn push_newest(&mut self, feed: &Feed, key: String, message: Message) {
+        let seq = self.add(feed, None);
+        self.newest.insert(seq, key, message);
+        if self.own.len() > 2 * self.tidied + SPARE_MARKS {
+            self.tidy(feed);
+        }
+    }
+
+    fn add(&mut self, feed: &Feed, lasting: Option<Delivery>) -> u64 {
+        let after = Place { seq: self.last_seq(feed) + 1, cursor: self.feed_end(feed) };
+        self.own.push_back(Own { after, lasting });
+        after.seq
+    }
+
+    /// Drops the marks of replaced pushes, but for those that a kept broadcast has its number from.
+    fn tidy(&mut self, feed: &Feed) {
+        let is_needed = |index: usize| {
+            let (own, next) = (&self.own[index], self.own.get(index + 1));
+            own.lasting.is_some()
+                || self.newest_at(own.after.seq).is_some()
+                || next.is_none_or(|next| {
+                    feed.first_between(own.after.cursor, next.after.cursor).is_some()
+                })
+        };
+        let mut needed = (0..self.own.len()).map(is_needed).collect::<Vec<_>>().into_iter();
+        self.own.retain(|_| needed.next() == Some(true));
+        self.tidied = self.own.len();
+    }
+
+    fn newest_at(&self, seq: u64) -> Option<&Message> {
+        self.newest.first_from(seq).filter(|(found, _)| *found == seq).map(|(_, message)| message)
+    }
+
+    /// The last place that isn't past the delivery `seq`, and how many of `own` come before it.
+    fn place_after(&self, feed: &Feed, seq: u64) -> (usize, Place) {
+        let index = self.own.partition_point(|own| own.after.seq <= seq);
+        let from = index.checked_sub(1).map_or(self.read, |last| self.own[last].after);
+        let broadcasts = seq.saturating_sub(from.seq).min(self.limit(feed, index) - from.cursor);
+        (index, Place { seq: from.seq + broadcasts, cursor: from.cursor + broadcasts })
+    }
+
+    /// Where the broadcasts end that come before the own delivery at `index`.
+    fn limit(&self, feed: &Feed, index: usize) -> u64 {
+        self.own.get(index).map_or(self.feed_end(feed), |own| own.after.cursor)
+    }
+
+    /// Forgets the deliveries up to `received`.
+    pub(super) fn forget(&mut self, feed: &Feed, received: u64) {
+        let (count, read) = self.place_after(feed, received);
+        self.read = read;
+        for delivery in self.own.drain(..count).filter_map(|own| own.lasting) {
+            self.own_bytes -= delivery_weight(&delivery);
+        }
+        self.newest.forget_before(read.seq + 1);
+        self.tidied = self.tidied.min(self.own.len());
+        if self.own.is_empty() {
+            self.own.shrink_to(4);
+        }
+    }
+
+    /// The last delivery that is forgotten.
+    pub(super) fn forgotten(&self) -> u64 {
+        self.read.seq
+    }
+
+    /// The deliveries after `seq` that nothing has replaced, with their numbers.
+    pub(super) fn after(&self, feed: &Feed, seq: u64) -> impl Iterator<Item = (u64, Delivery)> {
+        let (mut index, mut at) = self.place_after(feed, seq);
+        std::iter::from_fn(move || {
+            loop {
+                if let Some((position, message)) =
+                    feed.first_between(at.cursor, self.limit(feed, index))
+                {
+                    at = Place { seq: at.seq + (position + 1 - at.cursor), cursor: position + 1 };
+                    return Some((at.seq, Delivery::Push(message.clone())));
+                }
+                let own = self.own.get(index)?;
+                (index, at) = (index + 1, own.after);
+                let newest = || self.newest_at(at.seq).cloned().map(Delivery::Push);
+                if let Some(delivery) = own.lasting.clone().or_else(newest) {
+                    return Some((at.seq, delivery));
+                }
+            }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Checks against a plain list of all that was ever sent.
+    #[test]
+    fn a_client_gets_all_that_was_not_replaced_under_the_number_that_it_first_had() {
+        for seed in 0..200 {
+            let random = &mut fastrand::Rng::with_seed(seed);
+            let mut feed = Feed::default();
+            let mut unread = Unread::new(&feed, true);
+            let (mut expected, mut received) = (Vec::new(), 0);
+            let lasting_one_in = 1 << random.u8(1..10);
+            for seq in 1..400_u64 {
+                let message = Message { name: "m".into(), body: seq.to_string().into() };
+                let key = (random.u32(..lasting_one_in) > 0).then(|| random.u8(..3).to_string());
+                let slot = (random.bool(), key);
+                expected.retain(|(_, other, _)| slot.1.is_none() || *other != slot);
+                expected.push((seq, slot.clone(), Delivery::Push(message.clone())));
+                match slot {
+                    (true, key) => feed.push(key, message),
+                    (false, Some(key)) => unread.push_newest(&feed, key, message),
+                    (false, None) => unread.push(&feed, Delivery::Push(message)),
+                }
+                if random.u8(..100) == 0 {
+                    received = random.u64(received..=seq);
+                    unread.forget(&feed, received);
+                    feed.trim(unread.needs(&feed));
+                }
+                let from = random.u64(received..=seq);
+                let due = expected.iter().filter(|(seq, ..)| *seq > from);
+                let due: Vec<_> = due.map(|(seq, _, delivery)| (*seq, delivery.clone())).collect();
+                assert_eq!(unread.after(&feed, from).collect::<Vec<_>>(), due, "seed {seed}");
+                assert_eq!(unread.last_seq(&feed), seq, "seed {seed}");
+                assert!(unread.own.len() <= 2 * (expected.len() + SPARE_MARKS), "seed {seed}");
+            }
+        }
+    }
+}

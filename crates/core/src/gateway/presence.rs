@@ -1,0 +1,91 @@
+//! Telling the actors that want to know when their client falls silent, and when it is back.
+//!
+//! The driver does the listening, because only it knows whether a socket is being read. The news
+//! travels in the channel's attaches, so it is repeated until it arrives, and again for each new
+//! owner of the actor.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use decant_wire::Channel;
+
+use super::channel::Presence;
+use super::{Connection, Gateway, Indexes};
+use crate::api::Action;
+use crate::api::client::ClientAction;
+use crate::context::Context;
+use crate::ids::ConnectionId;
+use crate::mail::SessionMail;
+use crate::time::Instant;
+
+/// By this long after a handover, the actors have heard from the client's new node.
+const TIME_TO_REATTACH: Duration = Duration::from_secs(4);
+
+/// Connections that closed after they were asked to hand over, each with its deadline.
+pub(super) type HandedOver = VecDeque<(Instant, Box<Connection>)>;
+
+impl Gateway {
+    /// Keeps a closed connection whose client has either handed over or dropped out.
+    pub(super) fn doubt_handover(&mut self, cx: &Context, connection: Box<Connection>) {
+        if connection.asked > 0 && connection.silence.is_some() {
+            self.handed_over.push_back((cx.after(TIME_TO_REATTACH), connection));
+        }
+    }
+
+    /// Reports those clients as away. An actor that knows a newer connection ignores that.
+    pub(super) fn report_failed_handovers(&mut self, cx: &mut Context) {
+        let now = cx.now.instant;
+        while let Some((_, connection)) = self.handed_over.pop_front_if(|(due, _)| *due <= now) {
+            let watched =
+                connection.channels.values().filter(|it| it.presence != Presence::Ignored);
+            watched.for_each(|state| state.post(cx, SessionMail::Away(connection.epoch)));
+        }
+    }
+}
+
+impl Connection {
+    /// The actor of this channel has said that it wants to know.
+    pub(super) fn watch_presence(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        channel: Channel,
+        indexes: &mut Indexes,
+    ) {
+        let Some(state) = self.channels.get_mut(&channel) else { return };
+        state.presence = Presence::Present;
+        match self.silence {
+            None => {
+                self.silence = Some(false);
+                cx.act(Action::Client(id, ClientAction::Watch { is_silent: false }));
+            }
+            Some(true) => self.note_silence(cx, id, indexes, true),
+            Some(false) => {}
+        }
+    }
+
+    pub(super) fn unwatch_if_needless(&mut self, cx: &mut Context, id: ConnectionId) {
+        if self.channels.values().all(|it| it.presence == Presence::Ignored) {
+            self.silence = None;
+            cx.act(Action::Client(id, ClientAction::Unwatch));
+        }
+    }
+
+    pub(super) fn note_silence(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        indexes: &mut Indexes,
+        is_silent: bool,
+    ) {
+        let Some(silence) = &mut self.silence else { return };
+        *silence = is_silent;
+        // A new epoch, so that a late copy of the news before can't undo this.
+        self.epoch.hops += 1;
+        let channels: Vec<_> = self.channels.keys().copied().collect();
+        for state in self.channels.values_mut().filter(|it| it.presence != Presence::Ignored) {
+            state.presence = if is_silent { Presence::Silent } else { Presence::Present };
+        }
+        channels.into_iter().for_each(|channel| self.resend(cx, id, channel, &mut indexes.watched));
+    }
+}

@@ -1,0 +1,180 @@
+//! An actor for real-time play: it watches presence, sends positions and answers late.
+
+use std::{path::PathBuf, time::Duration};
+
+use decant::{
+    Actor, Asker, Client, Code, Context, Failure, Handle, HandleAnswer, HandleLater, Inbox, Job,
+    Ref, SessionId, message,
+};
+use serde::{Deserialize, Serialize};
+
+/// Every position whose number divides by this is followed by a [`Sent::Goal`].
+pub const POSITIONS_PER_GOAL: u64 = 100;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Pitch {
+    sessions: Vec<SessionId>,
+    /// Lines such as `ann away`.
+    news: Vec<String>,
+    positions: u64,
+    waiting: Vec<Asker<Wait>>,
+}
+
+/// Asks what has happened to the sessions.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct News;
+message!(News, "news" => Vec<String>);
+
+/// Sends the next position, as a broadcast and as a push to each session, and returns its number.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Kick {
+    pub key: String,
+    pub bytes: usize,
+}
+message!(Kick, "kick" => u64);
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sent {
+    Broadcast(u64, String),
+    Push(u64),
+    /// Nothing replaces this one.
+    Goal(u64),
+}
+message!(Sent, "sent");
+
+/// An ask whose answer waits.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Wait {
+    ForRelease,
+    /// For an effect, which finishes once this file exists.
+    ForFile(PathBuf),
+    /// For the answer of another pitch.
+    For(Ref<Pitch>, Box<Wait>),
+}
+message!(Wait, "wait" => Result<u64, Code>);
+
+/// An ask that the pitch never answers.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Forget;
+message!(Forget, "forget");
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Referee {
+    /// Answers each waiting ask twice, first with its place in the line.
+    Release,
+    Count,
+    End,
+}
+// The answer is how many asks wait for a release.
+message!(Referee, "referee" => usize);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Gate(PathBuf, Asker<Wait>);
+message!(Gate, "gate" => Opened);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Opened(Asker<Wait>);
+message!(Opened, "opened");
+
+pub(crate) async fn wait_for_gate(Gate(file, asker): Gate, _: Job) -> Opened {
+    while !file.exists() {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    Opened(asker)
+}
+
+impl Actor for Pitch {
+    const KIND: &str = "pitch";
+    const PRESENCE: bool = true;
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.public::<News>().public::<Kick>().public::<Wait>().public::<Forget>();
+        inbox.public::<Referee>().internal::<Opened>().answer::<Wait>();
+    }
+
+    fn on_join(&mut self, session: SessionId, client: &Client, _: &mut Context<Self>) {
+        self.sessions.extend((!client.backend).then_some(session));
+    }
+
+    fn on_away(&mut self, _: SessionId, client: &Client, _: &mut Context<Self>) {
+        self.news.push(format!("{} away", client.subject));
+    }
+
+    fn on_back(&mut self, _: SessionId, client: &Client, _: &mut Context<Self>) {
+        self.news.push(format!("{} back", client.subject));
+    }
+
+    fn on_leave(&mut self, _: SessionId, client: &Client, why: &Failure, _: &mut Context<Self>) {
+        self.news.push(format!("{} {:?}", client.subject, why.code));
+    }
+}
+
+impl Handle<News> for Pitch {
+    fn handle(&mut self, _: News, _: &mut Context<Self>) -> Vec<String> {
+        self.news.clone()
+    }
+}
+
+impl Handle<Kick> for Pitch {
+    fn handle(&mut self, Kick { key, bytes }: Kick, cx: &mut Context<Self>) -> u64 {
+        self.positions += 1;
+        let number = self.positions;
+        cx.broadcast_newest(&key, &Sent::Broadcast(number, "x".repeat(bytes)));
+        self.sessions.iter().for_each(|&to| cx.push_newest(to, &key, &Sent::Push(number)));
+        if number.is_multiple_of(POSITIONS_PER_GOAL) {
+            cx.broadcast(&Sent::Goal(number));
+        }
+        number
+    }
+}
+
+impl HandleLater<Wait> for Pitch {
+    fn handle_later(&mut self, wait: Wait, asker: Asker<Wait>, cx: &mut Context<Self>) {
+        match wait {
+            Wait::ForRelease => self.waiting.push(asker),
+            Wait::ForFile(file) => _ = cx.effect(Gate(file, asker)),
+            Wait::For(other, wait) => cx.ask(&other, *wait, asker).expect("the receiver keeps up"),
+        }
+    }
+}
+
+impl HandleLater<Forget> for Pitch {
+    const PATIENCE: Duration = Duration::from_secs(2);
+
+    fn handle_later(&mut self, _: Forget, _: Asker<Forget>, _: &mut Context<Self>) {}
+}
+
+impl Handle<Referee> for Pitch {
+    fn handle(&mut self, call: Referee, cx: &mut Context<Self>) -> usize {
+        match call {
+            Referee::Release => {
+                for (place, asker) in (1..).zip(self.waiting.drain(..)) {
+                    cx.answer(asker, Ok(place));
+                    cx.answer(asker, Ok(u64::MAX));
+                }
+            }
+            Referee::Count => {}
+            Referee::End => cx.end(),
+        }
+        self.waiting.len()
+    }
+}
+
+impl Handle<Opened> for Pitch {
+    fn handle(&mut self, Opened(asker): Opened, cx: &mut Context<Self>) {
+        cx.answer(asker, Ok(0));
+    }
+}
+
+impl HandleAnswer<Wait> for Pitch {
+    type Then = Asker<Wait>;
+
+    fn handle_answer(
+        &mut self,
+        answer: Result<Result<u64, Code>, Failure>,
+        asker: Asker<Wait>,
+        cx: &mut Context<Self>,
+    ) {
+        cx.answer(asker, answer.map_err(|why| why.code).flatten());
+    }
+}
