@@ -179,6 +179,7 @@ fn counters(node: &NodeStatus) -> Vec<Figure<u64>> {
         ("claims_in_doubt", "Claims whose outcome stayed unknown", all.claims_in_doubt),
         ("redirects", "Redirects received", all.redirects),
         ("lookups", "Questions to peers about a silent owner", all.lookups),
+        ("logged_bytes", "Bytes appended to the node's own log", all.logged_bytes),
         ("sleeps", "Actors that left memory to sleep", all.sleeps),
         ("fetches", "Actors read from the object store", all.fetches),
         ("compactions", "Actors uploaded again out of sparse objects", all.compactions),

@@ -357,6 +357,9 @@ pub struct Counters {
     pub lookups: u64,
     /// Transactions sent to the directory.
     pub directory_writes: u64,
+    /// Bytes appended to its own log, once for all copies.
+    #[serde(default)]
+    pub logged_bytes: u64,
     /// Actors that left memory to sleep.
     pub sleeps: u64,
     /// Actors that were read from the object store.

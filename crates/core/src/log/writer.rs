@@ -219,6 +219,7 @@ impl Log {
         (self.wanted, self.due) = (false, None);
         let batch = Bytes::copy_from_slice(&self.open);
         self.bytes += batch.len() as u64;
+        cx.counters.logged_bytes += batch.len() as u64;
         self.open.clear();
         self.open.shrink_to(1 << 20);
         let proposal = Proposal { index: self.proposed, batch, sent: cx.now.instant };
