@@ -337,6 +337,7 @@ impl Ledger {
             timer.due = timer.due.max(now);
         }
         self.schedule = self.timers.iter().map(|(id, timer)| (timer.due, *id)).collect();
+        self.schedule.extend(self.deferred.iter().map(|(ask, it)| (it.0, TimerId(ask.0))));
     }
 
     fn set_timer(&mut self, id: TimerId, timer: Box<Timer>) {

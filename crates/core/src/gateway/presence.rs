@@ -34,8 +34,8 @@ impl Gateway {
 
     /// Reports those clients as away. An actor that knows a newer connection ignores that.
     pub(super) fn report_failed_handovers(&mut self, cx: &mut Context) {
-        let now = cx.now.instant;
-        while let Some((_, connection)) = self.handed_over.pop_front_if(|(due, _)| *due <= now) {
+        let count = self.handed_over.partition_point(|(due, _)| *due <= cx.now.instant);
+        for (_, connection) in self.handed_over.drain(..count) {
             let watched =
                 connection.channels.values().filter(|it| it.presence != Presence::Ignored);
             watched.for_each(|state| state.post(cx, SessionMail::Away(connection.epoch)));
