@@ -152,7 +152,7 @@ fn no_drain_looks_like_a_drop(network: NetworkKind) -> Result<()> {
     thread::scope(|scope| {
         if let Some(listener) = &mut listener {
             // Each ping ends a read.
-            scope.spawn(|| while !is_over.load(Relaxed) && listener.socket.read().is_ok() {});
+            scope.spawn(|| while listener.socket.read().is_ok_and(|_| !is_over.load(Relaxed)) {});
         }
         let rolled = stage.running().iter().try_for_each(|node| {
             stage.drain(node)?;
