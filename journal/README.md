@@ -56,3 +56,29 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [Bugs](bugs.md): what the fault tests found, each with its regression test.
 
 [`attempts/`](attempts) keeps the designs that lost, as patches.
+
+## Old words
+
+The older entries use words that the code and the documents have since replaced.
+
+| In old entries | Today |
+| --- | --- |
+| keeper, copy (of a log); `protocol.copies` | replica; `protocol.replicas` |
+| executor | recovery coordinator |
+| inquest, testimony | seal, seal response |
+| estate, bequest, heir | recovered state, reassignment, new owner |
+| grave, remnant; to bury a node | tombstone; to remove its record |
+| envoy | directory proxy |
+| exodus | concurrent drains |
+| beat | commit interval |
+| grain | move unit |
+| strain | pressure |
+| ration | resend limiter |
+| relief | moving a hot actor off a busy node |
+| spell | `TrueSince` |
+| tally; book, books | totals; a load generator's shared records |
+| ledger | an actor's runtime state; in the lab, a conversation; in the embedded directory, the keyspace |
+| order | a move request; between threads, an edge command; in the lab, an instruction |
+| crowd (in the lab) | client pool |
+| bench; bed | `GameRunner`; an actor's place to sleep in the object store |
+| figure, matter | test actor, payload |

@@ -113,7 +113,7 @@ spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext: { runAsNonRoot: true, runAsUser: 10001, fsGroup: 10001 }
-      # This keeps two nodes, and so two copies of a log, off one machine.
+      # This keeps two nodes, and so two replicas of a log, off one machine.
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:

@@ -10,10 +10,10 @@ groups:
         expr: count(decant_directory_reachable == 0) > 0
         for: 30s
         annotations: { summary: 'Nothing can move or fail over. See "etcd is down".' }
-      - alert: DecantCopiesShort
-        expr: decant_copies_short > 0
+      - alert: DecantReplicasShort
+        expr: decant_replicas_short > 0
         for: 2m
-        annotations: { summary: 'A log lacks copies. See "Lost nodes and disks".' }
+        annotations: { summary: 'A log lacks replicas. See "Lost nodes and disks".' }
       - alert: DecantDrainLate
         expr: decant_drain_seconds > 90
         annotations: { summary: 'See "A drain that does not end".' }

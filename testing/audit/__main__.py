@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from .check import verdict
-from .client.crowd import Crowd
+from .client.crowd import Load
 from .client.load import Plan
 from .cluster import machine
 from .run import run
@@ -28,7 +28,7 @@ def drive(options):
     records.mkdir(parents=True, exist_ok=True)
     groups = [f"{prefix}w{worker}" for worker in range(options.workers)]
     doors, credentials = options.doors.split(","), str(options.credentials)
-    crowd = Crowd([Plan(doors, credentials, group, options.seed, record=f"{records}/{group}.record", **share) for group in groups])
+    crowd = Load([Plan(doors, credentials, group, options.seed, record=f"{records}/{group}.record", **share) for group in groups])
     crowd.start()
     start = time.time()
     print(f"The load runs for {options.seconds} s from {start:.1f}. Its records go to {records}.", flush=True)

@@ -9,7 +9,7 @@ import time
 from .check import verdict
 from .check.findings import Findings
 from .client import token
-from .client.crowd import Crowd
+from .client.crowd import Load
 from .client.load import Plan
 from .cluster import network
 from .cluster.launcher import Cluster, wait_for
@@ -83,7 +83,7 @@ def audit(options, cluster):
         for group in GROUPS
     ]
     plans[0].large_ledger = True
-    crowd, findings = Crowd(plans), Findings()
+    crowd, findings = Load(plans), Findings()
     crowd.start()
     time.sleep(2)
     stage = Stage(cluster, findings, [f"ledger/{key}" for plan in plans for key in plan.keys()])

@@ -13,10 +13,10 @@ export function drawPanels(fleet, nodes) {
   drawHottest(nodes);
 }
 
-function drawPills({ directory_reachable, copies, settled }) {
+function drawPills({ directory_reachable, replicas, settled }) {
   byId("pills").replaceChildren(
     settled ? pill("good", "settled") : pill("draining", "not settled"),
-    copies > 1 ? pill("good", `${copies} copies of each log`) : pill("draining", "one copy of each log"),
+    replicas > 1 ? pill("good", `${replicas} replicas of each log`) : pill("draining", "one replica of each log"),
     directory_reachable ? pill("good", "directory reachable") : pill("trouble", "directory unreachable"),
   );
 }
@@ -61,7 +61,7 @@ function describeDrain({ off, safe, blocked, actors_left, connections_left }) {
   if (blocked) return ["trouble", blocked];
   const left = [[actors_left, "actor"], [connections_left, "connection"]].filter(([number]) => number > 0);
   const words = left.map(([number, what]) => `${count(number)} ${what}${number > 1 ? "s" : ""}`);
-  return ["draining", left.length > 0 ? `${words.join(" and ")} to go` : "handing on its copies of logs"];
+  return ["draining", left.length > 0 ? `${words.join(" and ")} to go` : "handing on its replicas of logs"];
 }
 
 function drawHottest(nodes) {

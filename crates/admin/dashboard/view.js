@@ -28,6 +28,6 @@ export const seconds = (ms) => `${(ms / 1000).toFixed(1)} s`;
 export function drainedPart(drain) {
   const all = drain.actors_at_start + drain.connections_at_start;
   const left = drain.actors_left + drain.connections_left;
-  // The last tenth stands for the copies of logs.
+  // The last tenth stands for the replicas of logs.
   return drain.safe ? 1 : 0.9 * (all ? 1 - left / all : 1);
 }

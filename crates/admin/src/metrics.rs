@@ -142,7 +142,7 @@ fn gauges(node: &NodeStatus, cluster: &ClusterStatus) -> Vec<Figure<f64>> {
     let oldest_move_ms = node.moves.iter().map(|one| one.age_ms).max().unwrap_or(0);
     let drain = node.drain.as_ref();
     let drain_ms = drain.filter(|drain| !drain.safe).map_or(0, |drain| drain.elapsed_ms);
-    let copies_short = me.map_or(0, |me| me.copies_short);
+    let replicas_short = me.map_or(0, |me| me.replicas_short);
     vec![
         ("ready", "1 once the node has joined", node.ready.into()),
         (
@@ -160,7 +160,7 @@ fn gauges(node: &NodeStatus, cluster: &ClusterStatus) -> Vec<Figure<f64>> {
         ("oldest_move_seconds", "The age of the oldest of them", oldest_move_ms as f64 / 1e3),
         ("drain_seconds", "The age of an unfinished drain", drain_ms as f64 / 1e3),
         ("drained", "1 if it is safe to switch off", drain.is_some_and(|drain| drain.safe).into()),
-        ("copies_short", "How many copies this node's log lacks", copies_short as f64),
+        ("replicas_short", "How many replicas this node's log lacks", replicas_short as f64),
         ("dead_nodes", "Nodes that were given up and are not yet recovered", dead as f64),
         ("problems", "Things that need an operator", node.problems.len() as f64),
         ("warnings", "Things that will soon need one", node.warnings.len() as f64),

@@ -29,8 +29,8 @@ impl Problem {
             if member.standing != Standing::Drained && !emptied {
                 texts.extend(report.error.clone());
             }
-            if member.copies_short > 0 && member.standing == Standing::Active {
-                texts.push(format!("its log lacks {} of its copies", member.copies_short));
+            if member.replicas_short > 0 && member.standing == Standing::Active {
+                texts.push(format!("its log lacks {} of its replicas", member.replicas_short));
             }
             all.extend(texts.into_iter().map(|text| (text, &report.name)));
         }
@@ -63,7 +63,7 @@ fn nobody_serves(cluster: &ClusterStatus, reports: &[Report]) -> Option<String> 
     if active.is_empty() {
         Some("no node is active; start some, or uncordon those that are drained".into())
     } else if active.iter().all(|(_, report)| is_waiting(report)) {
-        Some(format!("no node is ready; it takes {} active nodes to begin", cluster.copies))
+        Some(format!("no node is ready; it takes {} active nodes to begin", cluster.replicas))
     } else {
         None
     }

@@ -15,7 +15,7 @@ pub(crate) fn warnings(cluster: &ClusterStatus) -> Vec<String> {
     let active: Vec<_> = active.map(|member| &member.identity).collect();
     let found = [
         too_few_zones(&active),
-        disagreement(&active, "copies", |terms| terms.copies as u64),
+        disagreement(&active, "replicas", |terms| terms.replicas as u64),
         disagreement(&active, "lease_ms", |terms| terms.lease_ms),
         disagreement(&active, "session_timeout_ms", |terms| terms.session_timeout_ms),
     ];
@@ -26,7 +26,7 @@ fn too_few_zones(nodes: &[&Identity]) -> Option<String> {
     let zones: BTreeSet<_> = nodes.iter().filter_map(|node| node.zone.as_ref()).collect();
     (nodes.len() >= LARGE_CLUSTER && zones.len() < 3).then(|| {
         format!(
-            "{} nodes name fewer than three zones, so one rack or site can hold two copies of a \
+            "{} nodes name fewer than three zones, so one rack or site can hold two replicas of a \
              log, and losing it stops actors; set `zone` to three or more",
             nodes.len()
         )

@@ -13,7 +13,7 @@ use crate::api::game::catching;
 use crate::api::objects::{ObjectRequest, RequestId};
 use crate::api::operator::{Counters, Location, Notice, Reply, Standing};
 use crate::api::work::{Job, JobId, Lane, Worker};
-use crate::cluster::exodus::Exodus;
+use crate::cluster::drains::ConcurrentDrains;
 use crate::cluster::records;
 use crate::cluster::routes::{Route, Routes};
 use crate::cluster::view::View;
@@ -64,7 +64,7 @@ pub(crate) struct Context {
     pub(crate) cordoned: bool,
     /// Whether its drain has begun to move things.
     pub(crate) emptying: bool,
-    pub(crate) exodus: Exodus,
+    pub(crate) drains: ConcurrentDrains,
     pub(crate) restarting: bool,
     pub(crate) pressure: Pressure,
     pub(crate) pace: Pace,
@@ -98,7 +98,7 @@ impl Context {
             wake: now.instant,
             cordoned: false,
             emptying: false,
-            exodus: Exodus::default(),
+            drains: ConcurrentDrains::default(),
             restarting: false,
             pressure: Pressure::default(),
             resend_limiter: ResendLimiter::default(),
@@ -113,7 +113,7 @@ impl Context {
         self.resend_limiter.tick();
         let listed = self.view.member(self.me.id).is_some_and(|it| it.standing != Standing::Active);
         self.emptying = self.cordoned
-            && (self.emptying || (listed && !self.exodus.is_gathering(self.now.instant)));
+            && (self.emptying || (listed && !self.drains.is_gathering(self.now.instant)));
         for (id, txn) in self.writes.repeats() {
             self.run_txn(id, txn);
         }

@@ -155,7 +155,7 @@ impl Index {
     }
 }
 
-/// A stretch of one node's log whose copies are kept by one fixed set of nodes.
+/// A stretch of one node's log that is stored by one fixed set of replicas.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SegmentId {
     /// Whose log it is. Nobody else ever appends to it.

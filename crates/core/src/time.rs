@@ -44,11 +44,11 @@ impl WallTime {
     }
 }
 
-/// For how long something has been so without a break.
+/// Since when a condition has held without a break.
 #[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct Spell(Option<Instant>);
+pub(crate) struct TrueSince(Option<Instant>);
 
-impl Spell {
+impl TrueSince {
     pub(crate) fn note(&mut self, now: Instant, is_so: bool) {
         self.0 = is_so.then(|| self.0.unwrap_or(now));
     }

@@ -61,7 +61,7 @@ fn settings(port: u16) -> String {
         clients.listen = "127.0.0.1:{port}"
         admin.listen = "127.0.0.1:0"
         directory.embedded = "127.0.0.1:0"
-        protocol.copies = 1
+        protocol.replicas = 1
         # All clients share the one token that is printed.
         limits.player = {{ connections = 10_000, sessions = 1_000_000, new_actors_per_hour = 1_000_000 }}
         "#
@@ -80,7 +80,7 @@ fn greeting(
     };
     let token = credentials.mint(&Claims::new("dev", ["*"], TOKEN_LIFE));
     [
-        format!("Development mode: one node, one copy of its log, and {kept}."),
+        format!("Development mode: one node, one replica of its log, and {kept}."),
         format!("  url:          {}", identity.client_url),
         format!("  token:        {token}"),
         format!(

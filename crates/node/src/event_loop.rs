@@ -26,7 +26,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     backups::Backups,
-    clients::{Clients, Order},
+    clients::{Clients, EdgeCommand},
     clock::Clock,
     effects::Effects,
     inbox::{Input, Replier},
@@ -40,8 +40,8 @@ use crate::{
 /// How long the protocol may do bulk work before the sockets are looked at again.
 const BULK_TIME: Duration = Duration::from_micros(500);
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
-/// What peers send this shortly before the beat waits for it anyway, so it is read in one pass.
-const REST_BEFORE_BEAT: Duration = Duration::from_millis(1);
+/// What peers send this shortly before the next commit waits for it anyway, so it is read in one pass.
+const REST_BEFORE_COMMIT: Duration = Duration::from_millis(1);
 
 /// Why the loop ended.
 pub(crate) enum Ending {
@@ -78,7 +78,7 @@ pub(crate) struct Pending {
     repliers: FxHashMap<Ticket, Replier>,
     tickets: u64,
     unsynced_since: Option<Instant>,
-    beat: Option<Instant>,
+    commit_at: Option<Instant>,
 
     ending: Option<Ending>,
 }
@@ -119,9 +119,13 @@ impl EventLoop {
 
     /// How long the loop stays asleep whatever comes. Waking costs more than most messages do.
     fn rest(&mut self, now: Instant) -> Duration {
-        let to_beat = self.pending.beat.take().and_then(|beat| beat.checked_duration_since(now));
+        let to_commit = self
+            .pending
+            .commit_at
+            .take()
+            .and_then(|commit_at| commit_at.checked_duration_since(now));
         let to_step = self.step.map(|step| self.clock.read(now).wall.until_multiple_of(step));
-        to_beat.filter(|span| *span < REST_BEFORE_BEAT).or(to_step).unwrap_or_default()
+        to_commit.filter(|span| *span < REST_BEFORE_COMMIT).or(to_step).unwrap_or_default()
     }
 
     fn read(&mut self, now: Instant) -> io::Result<()> {
@@ -145,7 +149,7 @@ impl EventLoop {
                 }
                 Input::Clients(mut gathered) => {
                     gathered.events.drain(..).for_each(|event| self.node.handle(time, event));
-                    self.pending.beat = gathered.beat;
+                    self.pending.commit_at = gathered.commit_at;
                 }
                 Input::Results => {}
                 Input::PeerTls(tls) => self.peers.tls = Some(tls),
@@ -204,10 +208,10 @@ impl EventLoop {
                 Action::Export(export) => self.backups.export(export),
                 Action::Work(job) => self.workers.submit(job),
                 Action::Client(connection, action) => {
-                    self.clients.order(Order::Client(connection, action))
+                    self.clients.command(EdgeCommand::Client(connection, action))
                 }
                 Action::Door(ownership, action) => {
-                    self.clients.order(Order::Door(ownership, action))
+                    self.clients.command(EdgeCommand::Door(ownership, action))
                 }
                 Action::RunEffect { actor, address, effect, work } => {
                     self.effects.start(actor, address, effect, work)?;

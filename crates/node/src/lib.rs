@@ -98,7 +98,7 @@ struct Arguments {
     /// The node's configuration
     #[arg(long, value_name = "FILE", group = "mode")]
     config: Option<PathBuf>,
-    /// Run alone on this machine, with keys of its own and one copy of the log
+    /// Run alone on this machine, with keys of its own and one replica of the log
     #[arg(long, group = "mode")]
     dev: bool,
     /// The port for clients in development mode; 0 picks a free one

@@ -60,7 +60,7 @@ impl Started {
         let (services, admission) = Services::start(config, mode, &secrets, files, &inbox, &health)
             .inspect_err(|_| health.finish())?;
         let (credentials, logins) =
-            Upkeep::start(config, &services, inbox.clone(), client_loop.orders())
+            Upkeep::start(config, &services, inbox.clone(), client_loop.commands())
                 .inspect_err(|_| health.finish())?;
         let meters = Meters::new(config.limits.access(), max_connections(config, files));
 
@@ -218,8 +218,10 @@ fn client_url(config: &Config, bound: SocketAddr) -> String {
 fn announce(config: &Config, identity: &Identity) {
     let Identity { id, name, peer_address, admin_address, client_url, game_version, .. } = identity;
     tracing::info!(name, %id, game_version, peer_address, admin_address, client_url, "started");
-    if config.protocol.settings().copies == 1 {
-        tracing::warn!("this cluster keeps one copy of each log, so a lost disk loses its actors");
+    if config.protocol.settings().replicas == 1 {
+        tracing::warn!(
+            "this cluster keeps one replica of each log, so a lost disk loses its actors"
+        );
     }
     if !config.tls && !config.peers.listen.ip().is_loopback() {
         tracing::warn!("tls is off: whoever can reach the peers' port can pose as a node");

@@ -1,4 +1,4 @@
-//! Where each batch of each copy is, and so which files are still needed.
+//! Where each batch of each replica is, and so which files are still needed.
 
 use std::collections::BTreeMap;
 
@@ -51,52 +51,56 @@ impl Kept {
     }
 }
 
-/// The synced batches of all copies that are not forgotten.
+/// The synced batches of all replicas that are not forgotten.
 #[derive(Default)]
 pub(crate) struct Catalog {
-    copies: BTreeMap<SegmentId, Kept>,
+    replicas: BTreeMap<SegmentId, Kept>,
     needed: Needed,
 }
 
 impl Catalog {
-    /// Adds a copy that was found at the start.
+    /// Adds a replica that was found at the start.
     pub(crate) fn restore(&mut self, segment: SegmentId, held: Holding, places: Vec<Place>) {
         places.iter().for_each(|place| self.needed.add(place));
         let damaged = held.damaged || (places.len() as u64) < held.count;
-        self.copies.insert(segment, Kept { first: held.first, places, damaged });
+        self.replicas.insert(segment, Kept { first: held.first, places, damaged });
     }
 
-    /// Returns false, and does nothing, unless `index` is the copy's next.
+    /// Returns false, and does nothing, unless `index` is the replica's next.
     pub(crate) fn append(&mut self, segment: SegmentId, index: Index, place: Place) -> bool {
         let new = Kept { first: index, places: Vec::new(), damaged: false };
-        let copy = self.copies.entry(segment).or_insert(new);
-        let is_next = copy.position(index) == Some(copy.places.len());
+        let replica = self.replicas.entry(segment).or_insert(new);
+        let is_next = replica.position(index) == Some(replica.places.len());
         if is_next {
-            copy.places.push(place);
+            replica.places.push(place);
             self.needed.add(&place);
         }
         is_next
     }
 
-    /// Notes a batch's new place, unless its copy has been forgotten meanwhile.
+    /// Notes a batch's new place, unless its replica has been forgotten meanwhile.
     pub(crate) fn rewrite(&mut self, segment: SegmentId, index: Index, place: Place) {
-        let Some(copy) = self.copies.get_mut(&segment) else { return };
-        let Some(old) = copy.position(index).and_then(|at| copy.places.get_mut(at)) else { return };
+        let Some(replica) = self.replicas.get_mut(&segment) else { return };
+        let Some(old) = replica.position(index).and_then(|at| replica.places.get_mut(at)) else {
+            return;
+        };
         self.needed.remove(old);
         self.needed.add(&place);
         *old = place;
     }
 
     pub(crate) fn forget(&mut self, segment: SegmentId) {
-        if let Some(copy) = self.copies.remove(&segment) {
-            copy.places.iter().for_each(|place| self.needed.remove(place));
+        if let Some(replica) = self.replicas.remove(&segment) {
+            replica.places.iter().for_each(|place| self.needed.remove(place));
         }
     }
 
     /// Consecutive batches starting at `from`: one if it exists, and then up to `max_bytes`.
     pub(crate) fn page(&self, segment: SegmentId, from: Index, max_bytes: usize) -> &[Place] {
-        let copy = self.copies.get(&segment);
-        let rest = copy.and_then(|copy| copy.places.get(copy.position(from)?..)).unwrap_or(&[]);
+        let replica = self.replicas.get(&segment);
+        let rest = replica
+            .and_then(|replica| replica.places.get(replica.position(from)?..))
+            .unwrap_or(&[]);
         let mut bytes = 0;
         let fitting = rest.iter().take_while(|place| {
             bytes += place.length;
@@ -106,17 +110,17 @@ impl Catalog {
     }
 
     pub(crate) fn holdings(&self) -> impl ExactSizeIterator<Item = (SegmentId, Holding)> {
-        self.copies.iter().map(|(&segment, copy)| {
-            let count = copy.places.len() as u64;
-            (segment, Holding { first: copy.first, count, damaged: copy.damaged })
+        self.replicas.iter().map(|(&segment, replica)| {
+            let count = replica.places.len() as u64;
+            (segment, Holding { first: replica.first, count, damaged: replica.damaged })
         })
     }
 
     /// The batches that are in `file`.
     pub(crate) fn within(&self, file: FileId) -> Vec<(SegmentId, Index, Place)> {
-        let all = self.copies.iter().flat_map(|(&segment, copy)| {
-            let index = |at| Index(copy.first.0 + at as u64);
-            copy.places.iter().enumerate().map(move |(at, &place)| (segment, index(at), place))
+        let all = self.replicas.iter().flat_map(|(&segment, replica)| {
+            let index = |at| Index(replica.first.0 + at as u64);
+            replica.places.iter().enumerate().map(move |(at, &place)| (segment, index(at), place))
         });
         all.filter(|(_, _, place)| place.file == file).collect()
     }

@@ -86,13 +86,13 @@ impl Folder {
         fs::remove_file(self.path.join(id.to_string()))
     }
 
-    /// Records that a copy is gone, in the name of an empty file, for which a full disk has room.
+    /// Records that a replica is gone, in the name of an empty file, for which a full disk has room.
     pub(crate) fn note_forgotten(&self, segment: SegmentId) -> io::Result<()> {
         File::create(self.path.join(note_name(segment)))?.sync_all()?;
         disk::sync_folder(&self.path)
     }
 
-    /// The copies that have such a note.
+    /// The replicas that have such a note.
     pub(crate) fn forgotten(&self) -> Result<Vec<SegmentId>, OpenError> {
         let refused = |source| OpenError::Io { path: self.path.clone(), source };
         let mut segments = Vec::new();

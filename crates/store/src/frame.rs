@@ -8,7 +8,7 @@
 //! from `length` to the same place. The first four fields stay as they are in every version. Frames
 //! are numbered across all files, which is how old ones in a reused file are told from new ones.
 //!
-//! The first frame of a file begins with a [`Record::Holding`] for each copy. So the newest file
+//! The first frame of a file begins with a [`Record::Holding`] for each replica. So the newest file
 //! alone says what should be on the disk, and no file is kept for anything but its batches.
 
 use decant_core::ids::{DiskId, Index, SegmentId};
@@ -24,7 +24,7 @@ pub(crate) const RECORD_BYTES: usize = 40;
 const MAGIC: &[u8; 8] = b"decantLG";
 const CHECKED_FROM: usize = 16;
 
-/// The unbroken run of batches that a copy has.
+/// The unbroken run of batches that a replica has.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Holding {
     pub(crate) first: Index,

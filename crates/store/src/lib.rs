@@ -1,6 +1,6 @@
-//! Keeps a node's copies of log segments on disk.
+//! Keeps a node's replicas of log segments on disk.
 //!
-//! All copies share one sequence of files, so that one sync serves every log that the node keeps.
+//! All replicas share one sequence of files, so that one sync serves every log that the node keeps.
 //! Whatever arrives during one write goes into the next, as one checksummed *frame*. Files are
 //! reused, because overwriting costs half of what growing a file does (`journal/store.md`).
 //!
@@ -99,7 +99,7 @@ pub struct Store {
 impl Store {
     /// Makes or locks the folder at `path`, and reads all of it.
     ///
-    /// A file that is older than `file_life` gets no more batches, and is deleted once no copy needs
+    /// A file that is older than `file_life` gets no more batches, and is deleted once no replica needs
     /// it. Until then it may hold any batch that was ever written to it.
     ///
     /// `on_event` is called from the store's threads, and must not block. A disk that is already

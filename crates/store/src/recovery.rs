@@ -22,9 +22,9 @@ pub(crate) struct Found {
     pub(crate) disk: DiskId,
     pub(crate) catalog: Catalog,
     pub(crate) next_frame: u64,
-    /// The file with the newest list of copies. It must stay until there is a newer one.
+    /// The file with the newest list of replicas. It must stay until there is a newer one.
     pub(crate) newest: Option<FileId>,
-    /// The copies that were forgotten while the disk took no writes.
+    /// The replicas that were forgotten while the disk took no writes.
     pub(crate) forgotten: Vec<SegmentId>,
     frames_lost: bool,
 }
@@ -33,7 +33,11 @@ impl Found {
     pub(crate) fn inventory(&self) -> Inventory {
         let last = |held: Holding| Index(held.first.0.saturating_add(held.count)).previous();
         Inventory {
-            copies: self.catalog.holdings().map(|(segment, held)| (segment, last(held))).collect(),
+            segments: self
+                .catalog
+                .holdings()
+                .map(|(segment, held)| (segment, last(held)))
+                .collect(),
             damaged: self.frames_lost || self.catalog.holdings().any(|(_, held)| held.damaged),
         }
     }
@@ -129,7 +133,7 @@ impl Scan {
     }
 }
 
-/// What each copy should have, going by the newest file.
+/// What each replica should have, going by the newest file.
 fn holdings(recent: &[Summary]) -> BTreeMap<SegmentId, Holding> {
     let mut holdings = BTreeMap::new();
     for (record, _) in recent.iter().flat_map(|frame| &frame.records) {

@@ -1,6 +1,6 @@
 //! Decides which file to write, and what to do with the others.
 //!
-//! A file is *spare*, then the *head*, then *filled*, and spare again once no copy needs it. The
+//! A file is *spare*, then the *head*, then *filled*, and spare again once no replica needs it. The
 //! batches of a quiet log could keep every file that a busy one has filled, so the emptiest file is
 //! rewritten when too much is wasted.
 

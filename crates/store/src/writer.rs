@@ -70,7 +70,7 @@ pub(crate) struct Writer {
     reader: Sender<Read>,
     disk: DiskId,
     next_frame: u64,
-    /// The file with the newest synced list of copies.
+    /// The file with the newest synced list of replicas.
     newest: Option<FileId>,
     catalog: Catalog,
     space: Space,
@@ -106,7 +106,7 @@ impl Writer {
         };
         writer.space.reclaim(&writer.catalog, newest);
         writer.write(&[]);
-        // The list of copies that was just written says the same as the notes.
+        // The list of replicas that was just written says the same as the notes.
         if !writer.failed && writer.shared.folder.delete_notes(&forgotten).is_err() {
             let folder = writer.shared.folder.path().display();
             writer

@@ -5,7 +5,7 @@ import multiprocessing
 from . import load
 
 
-class Crowd:
+class Load:
     def __init__(self, plans):
         context = multiprocessing.get_context("spawn")
         self.plans = plans

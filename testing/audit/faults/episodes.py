@@ -135,7 +135,7 @@ def drain_through_outage(stage):
 
 
 def drain_too_many(stage):
-    """Two nodes can't keep three copies, so some drain must be refused or say that it is blocked."""
+    """Two nodes can't keep three replicas, so some drain must be refused or say that it is blocked."""
     nodes = stage.nodes[2:]
     refused = [node for node in nodes if stage.cluster.order(node, "drain")[0] == 409]
 

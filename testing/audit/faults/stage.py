@@ -183,7 +183,7 @@ class Stage:
             return drain and drain["safe"] and drain
 
         if drain := wait_for(safe, since + DRAIN_S - time.time()):
-            if drain["actors_left"] or drain["connections_left"] or drain["copies_left"]:
+            if drain["actors_left"] or drain["connections_left"] or drain["replicas_left"]:
                 self.flag("drain", f"{node} says that it is safe, and isn't empty: {drain}")
             self.say(f"{node} is safe after {time.time() - since:.1f} s")
             self.findings.checked["drains"] += 1

@@ -1,5 +1,5 @@
 //! One segment of a log: a writer that may not know that it is dead, three replicas that restart
-//! with good, old or empty disks, and a coordinator that seals their copies.
+//! with good, old or empty disks, and a coordinator that seals their replicas.
 
 use stateright::{Model, Property};
 
@@ -68,7 +68,7 @@ pub enum Step {
     Restart(usize, u8),
     /// The replica is sealed, and answers the coordinator.
     Seal(usize),
-    /// The coordinator reads the longest copy, from this replica.
+    /// The coordinator reads the longest replica, from this replica.
     Read(usize),
 }
 

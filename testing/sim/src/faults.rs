@@ -161,7 +161,7 @@ impl World {
         if !self.storming || self.rng.u32(..100) >= self.plan.ambush_percent {
             return Ok(());
         }
-        if self.tally.faults.values().sum::<u64>() > MOST_FAULTS {
+        if self.totals.faults.values().sum::<u64>() > MOST_FAULTS {
             return Ok(());
         }
         let victim =
@@ -181,7 +181,7 @@ impl World {
         let span = self.span();
         let (until, all) = (self.now() + span, 0..self.machines.len());
         self.note(|| format!("FAULT {fault:?} on n{host} for {} ms", span / MILLISECOND));
-        *self.tally.faults.entry(fault).or_default() += 1;
+        *self.totals.faults.entry(fault).or_default() += 1;
         match fault {
             Fault::Move => self.move_actor(host),
             Fault::Drain => self.drain(host),
@@ -299,7 +299,7 @@ impl World {
     }
 
     fn destroy(&mut self, host: Host) -> Verdict {
-        if self.operator.disk_lost || self.staying().len() <= self.plan.config.copies {
+        if self.operator.disk_lost || self.staying().len() <= self.plan.config.replicas {
             return Ok(());
         }
         (self.operator.disk_lost, self.operator.destroyed) = (true, Some(host));

@@ -25,6 +25,6 @@ mod world;
 pub use check::{Promise, Violation};
 pub use faults::Fault;
 pub use plan::Plan;
-pub use report::{Failure, Tally, run, sweep};
+pub use report::{Failure, Totals, run, sweep};
 pub use scale::scale;
 pub use world::Trace;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use decant_sim::{Plan, Tally, Trace, run, scale, sweep};
+use decant_sim::{Plan, Totals, Trace, run, scale, sweep};
 
 /// Runs Decant's protocol in a simulated world.
 #[derive(Parser)]
@@ -42,7 +42,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let (tally, failures) = match Command::parse() {
+    let (totals, failures) = match Command::parse() {
         Command::Sweep { count, from, threads, failures } => {
             let cores = std::thread::available_parallelism().map_or(1, usize::from);
             sweep(from..from + count, Plan::of, threads.unwrap_or(cores), failures)
@@ -55,13 +55,13 @@ fn main() -> ExitCode {
         Command::Replay { seed, trace } => {
             println!("{:?}", Plan::of(seed));
             match run(Plan::of(seed), trace) {
-                Ok(tally) => (tally, Vec::new()),
-                Err(failure) => (Tally::default(), vec![failure]),
+                Ok(totals) => (totals, Vec::new()),
+                Err(failure) => (Totals::default(), vec![failure]),
             }
         }
     };
-    if tally.seeds > 0 {
-        println!("passed: {tally:?}");
+    if totals.seeds > 0 {
+        println!("passed: {totals:?}");
     }
     failures.iter().for_each(|failure| println!("{failure}"));
     if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -72,7 +72,7 @@ impl World {
 
     pub(crate) fn drain(&mut self, host: Host) {
         let staying = self.staying();
-        if staying.len() > self.plan.config.copies && staying.contains(&host) {
+        if staying.len() > self.plan.config.replicas && staying.contains(&host) {
             self.operator.drains.insert(host, self.now());
             self.order(host, Command::Drain);
             self.agenda.after(0, Happening::PollDrain(host));
@@ -155,7 +155,7 @@ impl World {
             }
             (Command::Where(_), Ok(Reply::Locations(found))) => self.operator.locations = found,
             (Command::Where(_), _) => {}
-            (Command::Move { .. }, Ok(_)) => self.tally.named_moves += 1,
+            (Command::Move { .. }, Ok(_)) => self.totals.named_moves += 1,
             (order, reply) => self.note(|| format!("n{host} to operator: {order:?}: {reply:?}")),
         }
         Ok(())
@@ -184,7 +184,7 @@ impl World {
 
     fn switch_off(&mut self, host: Host) -> Verdict {
         self.note(|| format!("n{host} is safe to switch off"));
-        self.tally.drains += 1;
+        self.totals.drains += 1;
         self.operator.saved.extend(self.node_on(host));
         self.retire(host)?;
         if self.rng.bool() {

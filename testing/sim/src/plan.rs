@@ -83,7 +83,7 @@ impl Plan {
         plan.config = with_object_store(plan.config, &mut Rng::with_seed(seed ^ 0x7374_6f72));
         plan.add_faults_of_state(&mut Rng::with_seed(seed ^ 0x7374_6174));
         if !plan.is_ruinous() && rng.u8(..25) == 0 {
-            (plan.config.copies, plan.nodes) = (1, plan.nodes - 2);
+            (plan.config.replicas, plan.nodes) = (1, plan.nodes - 2);
             plan.faults.retain(|fault| !matches!(fault, Fault::LoseDisk | Fault::Destroy));
             // That may have made it gentle, and a cluster that isn't up yet can't be.
             plan.early &= !plan.is_gentle();

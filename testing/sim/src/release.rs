@@ -29,7 +29,7 @@ impl World {
     }
 
     pub(crate) fn finish_clean_stop(&mut self, host: Host, node: NodeId) -> Verdict {
-        self.tally.count("clean stops", 1);
+        self.totals.count("clean stops", 1);
         self.operator.saved.insert(node);
         let pause = self.rng.u64(..SECOND);
         self.agenda.after(pause, Happening::Start(host));
@@ -70,7 +70,7 @@ impl World {
                 self.history().may_replay_others.extend(self.node_on(host));
                 self.order(host, Command::AcceptReplay(1));
             } else if self.outdated().is_empty() {
-                self.tally.count("old versions brought back", 1);
+                self.totals.count("old versions brought back", 1);
                 let host = self.add_machine();
                 self.start_version(host, false);
             }

@@ -14,7 +14,7 @@ use crate::{Fault, Plan, Promise, Trace, Violation};
 /// What runs did, in all.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the names say it")]
-pub struct Tally {
+pub struct Totals {
     pub seeds: u64,
     pub steps: u64,
     pub simulated_seconds: u64,
@@ -35,7 +35,7 @@ pub struct Tally {
     pub covered: BTreeMap<&'static str, u64>,
 }
 
-impl Tally {
+impl Totals {
     pub(crate) fn count(&mut self, what: &'static str, count: u64) {
         *self.covered.entry(what).or_default() += count;
     }
@@ -89,14 +89,14 @@ impl fmt::Display for Failure {
 }
 
 /// Runs one plan to its end.
-pub fn run(plan: Plan, trace: Trace) -> Result<Tally, Failure> {
+pub fn run(plan: Plan, trace: Trace) -> Result<Totals, Failure> {
     let seed = plan.seed;
     let mut world = World::new(plan, trace);
     let verdict = catching(|| world.tell_story()).unwrap_or_else(|panic| {
         Err(Violation { promise: Promise::Contract, detail: format!("panicked: {panic}") })
     });
     verdict.map_err(|violation| Failure { seed, violation })?;
-    Ok(Tally { seeds: 1, ..world.tally })
+    Ok(Totals { seeds: 1, ..world.totals })
 }
 
 /// Runs the plan of each seed on some threads, until `most_failures` have failed.
@@ -105,8 +105,8 @@ pub fn sweep(
     plan: fn(u64) -> Plan,
     threads: usize,
     most_failures: usize,
-) -> (Tally, Vec<Failure>) {
-    let (seeds, results) = (Mutex::new(seeds), Mutex::new((Tally::default(), Vec::new())));
+) -> (Totals, Vec<Failure>) {
+    let (seeds, results) = (Mutex::new(seeds), Mutex::new((Totals::default(), Vec::new())));
     let next_seed = || seeds.lock().expect("no thread panics").next();
     std::thread::scope(|scope| {
         for _ in 0..threads {
@@ -115,7 +115,7 @@ pub fn sweep(
                     let result = run(plan(seed), Trace::Off);
                     let (total, failures) = &mut *results.lock().expect("no thread panics");
                     match result {
-                        Ok(tally) => total.add(tally),
+                        Ok(totals) => total.add(totals),
                         Err(failure) => failures.push(failure),
                     }
                     if failures.len() >= most_failures {

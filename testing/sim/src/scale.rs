@@ -14,7 +14,7 @@ use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::game::address;
 use crate::world::World;
-use crate::{Plan, Tally, Trace, Violation};
+use crate::{Plan, Totals, Trace, Violation};
 
 const ACTORS_PER_NODE: u32 = 12_000;
 const DRAINS: usize = 50;
@@ -78,10 +78,10 @@ fn from_proc(file: &str, label: &str) -> f64 {
 impl World {
     fn measure(&mut self, part: &str, run: impl FnOnce(&mut Self) -> Verdict) -> Verdict {
         let (began, cpu) = (self.now(), from_proc("schedstat", ""));
-        self.tally = Tally::default();
+        self.totals = Totals::default();
         run(self)?;
         let keys = &self.directory.keys;
-        let Tally { peer_messages, directory_writes, watch_events, .. } = self.tally;
+        let Totals { peer_messages, directory_writes, watch_events, .. } = self.totals;
         println!(
             "| {part} | {:.1} | {:.2} | {peer_messages} | {directory_writes} | {watch_events} \
              | {} | {} | {:.0} |",

@@ -72,7 +72,7 @@ impl World {
         self.run_for(2 * SECOND)?;
         self.storming = false;
         self.close_plain_clients()?;
-        self.tally.count("drains without the store", self.operator.drains.len().min(1) as u64);
+        self.totals.count("drains without the store", self.operator.drains.len().min(1) as u64);
         self.wait_until("a drain waits for the store", |world| {
             Ok(world
                 .operator
@@ -204,10 +204,10 @@ impl World {
             ("letters held back", history.backlogged),
         ];
         drop(history);
-        covered.into_iter().for_each(|(what, count)| self.tally.count(what, count));
-        self.tally.turns = turns as u64;
-        self.tally.messages_checked = (letters + messages) as u64;
-        self.tally.simulated_seconds = self.now() / SECOND;
+        covered.into_iter().for_each(|(what, count)| self.totals.count(what, count));
+        self.totals.turns = turns as u64;
+        self.totals.messages_checked = (letters + messages) as u64;
+        self.totals.simulated_seconds = self.now() / SECOND;
         Ok(())
     }
 }

@@ -18,7 +18,7 @@ fn keeps_every_promise(seeds: u64, plan: fn(u64) -> Plan) {
 /// A short, dense storm of a few faults.
 fn family(seed: u64, faults: &[Fault]) -> Plan {
     let mut plan = Plan { storm: 3_000_000, fault_gap: 300_000, ..Plan::of(seed) };
-    (plan.nodes, plan.config.copies, plan.faults) = (5, 3, faults.to_vec());
+    (plan.nodes, plan.config.replicas, plan.faults) = (5, 3, faults.to_vec());
     Plan { early: false, heavy: false, ..plan }
 }
 
@@ -62,7 +62,7 @@ fn a_message_that_was_resent_to_a_fenced_shard_is_redirected_once() {
 }
 
 #[test]
-fn a_late_join_brings_no_buried_node_back() {
+fn a_late_join_brings_no_removed_node_back() {
     keeps_every_promise(60, |seed| {
         let faults = [Fault::Join, Fault::Drain, Fault::DirectoryFlaky];
         Plan { storm: 6_000_000, players: 1, ambush_percent: 10, ..family(seed, &faults) }

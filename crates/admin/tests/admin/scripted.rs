@@ -95,7 +95,7 @@ impl World {
             actors_left: node.actors,
             connections_at_start: 5_000,
             connections_left: node.connections,
-            copies_left: left(3.0),
+            replicas_left: left(3.0),
             ..DrainStatus::default()
         });
         self.cluster.members[index].standing = match &node.drain {
@@ -139,7 +139,7 @@ impl Scripted {
             Options { listen: ([127, 0, 0, 1], 0).into(), token, tls, most_connections: 256 };
         let cluster = ClusterStatus {
             directory_reachable: true,
-            copies: 3,
+            replicas: 3,
             settled: true,
             ..Default::default()
         };
@@ -172,7 +172,7 @@ fn add_node(world: &mut World, address: &str, count: usize) {
             "admin_address": address, "max_actors": 1_000_000, "game_version": 1, "takes_doors": false,
         },
         "standing": "active", "shards": 64, "share": 1.0 / count as f64,
-        "replicas": [name], "copies_short": 0,
+        "replicas": [name], "replicas_short": 0,
     });
     world.cluster.members.push(serde_json::from_value(member).unwrap());
     world.nodes.push(NodeStatus { name, id, ready: true, ..NodeStatus::default() });

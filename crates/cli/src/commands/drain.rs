@@ -126,7 +126,7 @@ async fn follow_one(
                     return Ok(Drained { node: name.clone(), drain });
                 }
                 heard = Instant::now();
-                // The last part of the bar stands for the copies.
+                // The last part of the bar stands for the replicas.
                 let all = drain.actors_at_start + drain.connections_at_start;
                 bar.set_length(all + all / 10 + 1);
                 bar.set_position(all.saturating_sub(drain.actors_left + drain.connections_left));
@@ -170,9 +170,9 @@ pub(crate) fn progress(drain: &DrainStatus) -> String {
         );
     }
     let (actors, connections) = (count(drain.actors_left), count(drain.connections_left));
-    let copies = drain.copies_left;
+    let replicas = drain.replicas_left;
     let left = format!(
-        "{actors} actors, {connections} connections and {copies} log copies to go after {seconds:.1} s"
+        "{actors} actors, {connections} connections and {replicas} log replicas to go after {seconds:.1} s"
     );
     match &drain.blocked {
         Some(why) => format!("blocked: {why} ({left})"),

@@ -22,7 +22,7 @@ struct Summary {
     doors: usize,
     doors_without_owner: usize,
     moves: usize,
-    copies: usize,
+    replicas: usize,
     directory_reachable: bool,
     settled: bool,
     problems: Vec<Problem>,
@@ -55,7 +55,7 @@ pub(crate) async fn summary(cluster: &Cluster, output: Output) -> Result<(), Fai
         doors: fleet.cluster.doors.len(),
         doors_without_owner: fleet.cluster.doors.iter().filter(|door| door.owner.is_none()).count(),
         moves: moves.len(),
-        copies: fleet.cluster.copies,
+        replicas: fleet.cluster.replicas,
         directory_reachable: fleet.cluster.directory_reachable,
         settled: fleet.cluster.settled,
         problems: fleet.problems.clone(),
@@ -78,9 +78,9 @@ fn describe(summary: &Summary, fleet: &Fleet) -> String {
     let mut nodes = vec![format!("{active} active")];
     let others = [(draining, "draining"), (drained, "drained"), (dead, "dead")];
     nodes.extend(others.iter().filter(|(n, _)| *n > 0).map(|(n, word)| format!("{n} {word}")));
-    let copies = match summary.copies {
-        1 => "one copy only: a lost disk loses its actors".into(),
-        copies => format!("{copies} copies"),
+    let replicas = match summary.replicas {
+        1 => "one replica only: a lost disk loses its actors".into(),
+        replicas => format!("{replicas} replicas"),
     };
     let doors = match (summary.doors, summary.doors_without_owner) {
         (0, _) => "none, so clients hand over in a drain".into(),
@@ -95,7 +95,7 @@ fn describe(summary: &Summary, fleet: &Fleet) -> String {
         format!("connections\t{}", count(summary.connections)),
         format!("doors\t{doors}"),
         format!("placement\t{placement}, {} moves under way", summary.moves),
-        format!("logs\t{copies}"),
+        format!("logs\t{replicas}"),
         format!("directory\t{directory}"),
     ];
     for node in statuses(fleet) {

@@ -2,7 +2,7 @@
 
 use decant_wire::{Address, json};
 
-use super::state::{Bench, Halt};
+use super::state::{GameRunner, Halt};
 use super::{Actor, Replay, Setup};
 use crate::api::actors::{ActorContents, MAX_SHOWN_BYTES};
 use crate::api::work::Worker;
@@ -22,14 +22,14 @@ pub(crate) fn inspect(
     worker: &mut dyn Worker,
     (snapshot, entries): &(Snapshot, Rope),
 ) -> Result<(Address, ActorContents), String> {
-    let (bench, entries) = (&mut Bench { setup, worker }, entries.joined());
-    let mut copy = Actor::restore(bench, snapshot, &entries, Replay::OwnVersion)?;
+    let (runner, entries) = (&mut GameRunner { setup, worker }, entries.joined());
+    let mut copy = Actor::restore(runner, snapshot, &entries, Replay::OwnVersion)?;
     let (address, mut caveat) = (copy.address().clone(), None);
     if matches!(copy.halt(), Some(Halt::Broken(_))) {
-        copy = Actor::restore(bench, snapshot, &entries, Replay::Unchecked)?;
+        copy = Actor::restore(runner, snapshot, &entries, Replay::Unchecked)?;
         caveat = Some("this is what a replay gives, though it differs from the first run".into());
     }
-    let saved = copy.state.bytes(bench, &address).unwrap_or_else(|failure| {
+    let saved = copy.state.bytes(runner, &address).unwrap_or_else(|failure| {
         let why = copy.halt().map_or(failure.reason, ToString::to_string);
         caveat = Some(format!("this is the last saved state, without the turns since: {why}"));
         copy.state.saved.clone()

@@ -5,7 +5,7 @@
 
 use super::Actor;
 use super::ledger::{Ledger, Sink};
-use super::state::{Bench, Halt, State};
+use super::state::{GameRunner, Halt, State};
 use super::turn::{Entry, TurnRecord};
 use crate::api::work::REPLAY;
 use crate::encoding::take;
@@ -26,21 +26,21 @@ pub(crate) enum Replay {
 
 impl Actor {
     pub(super) fn restore(
-        bench: &mut Bench,
+        runner: &mut GameRunner,
         snapshot: &Snapshot,
         entries: &[u8],
         replay: Replay,
     ) -> Result<Self, String> {
         let ledger: Ledger = take(&mut &snapshot.ledger[..])?;
         let mut actor = Self::assemble(ledger, State::from_saved(snapshot.state.clone()));
-        actor.follow(bench, entries, replay)?;
+        actor.follow(runner, entries, replay)?;
         Ok(actor)
     }
 
     /// Applies entries that were logged here or elsewhere. Nothing is sent.
     pub(super) fn follow(
         &mut self,
-        bench: &mut Bench,
+        runner: &mut GameRunner,
         mut entries: &[u8],
         replay: Replay,
     ) -> Result<(), String> {
@@ -50,9 +50,9 @@ impl Actor {
                 Entry::Turn(turn) => {
                     let ends = turn.ends_actor();
                     if turn.replay.is_some() && !ends {
-                        self.replay(bench, &turn, replay);
+                        self.replay(runner, &turn, replay);
                     }
-                    let key = bench.setup.key;
+                    let key = runner.setup.key;
                     self.ledger.apply(turn, &mut Sink { key, out: &mut unseen, is_live: false });
                     if ends {
                         self.state = State::default();
@@ -71,21 +71,21 @@ impl Actor {
         Ok(())
     }
 
-    fn replay(&mut self, bench: &mut Bench, turn: &TurnRecord, replay: Replay) {
+    fn replay(&mut self, runner: &mut GameRunner, turn: &TurnRecord, replay: Replay) {
         let Self { ledger, state, .. } = self;
         let (Some(setting), Some(call)) = (&turn.replay, ledger.call_for(&turn.input)) else {
             return;
         };
         if replay == Replay::Nothing {
             state.unload();
-        } else if replay != Replay::Anything && setting.game_version != bench.setup.game_version {
+        } else if replay != Replay::Anything && setting.game_version != runner.setup.game_version {
             state.stop(Halt::WaitsForVersion(setting.game_version));
         } else {
-            state.load(bench, &ledger.address);
+            state.load(runner, &ledger.address);
         }
         if replay != Replay::Nothing && state.halt().is_none() && !state.needs_replay() {
             let moment = (turn.time, turn.seed, setting);
-            let result = state.run_handler(bench, (&ledger.address, REPLAY), call, moment);
+            let result = state.run_handler(runner, (&ledger.address, REPLAY), call, moment);
             let name = call.name();
             match result {
                 _ if result == turn.result => {}

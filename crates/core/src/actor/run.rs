@@ -8,7 +8,7 @@ use bytes::Bytes;
 use decant_wire::Failure;
 
 use super::ledger::Sink;
-use super::state::{Bench, State};
+use super::state::{GameRunner, State};
 use super::turn::{Entry, Input, Setting, TurnRecord, TurnResult};
 use super::{Actor, Report, delta};
 use crate::api::game::{Call, Output};
@@ -19,7 +19,7 @@ use crate::time::{Instant, WallTime};
 
 /// One stretch of an actor's turns on a worker.
 pub(super) struct Run<'a, 'b> {
-    pub(super) bench: &'a mut Bench<'b>,
+    pub(super) runner: &'a mut GameRunner<'b>,
     pub(super) report: &'a mut Report,
     pub(super) time: WallTime,
     pub(super) generation: Generation,
@@ -31,8 +31,8 @@ pub(super) struct Run<'a, 'b> {
 impl Actor {
     /// Runs turns until none waits, or until `slice_end`.
     pub(super) fn run_turns(&mut self, run: &mut Run, slice_end: Instant) {
-        let replays = self.replays(run.bench.setup) && !run.bench.setup.saves_all;
-        let mut began = run.bench.worker.now();
+        let replays = self.replays(run.runner.setup) && !run.runner.setup.saves_all;
+        let mut began = run.runner.worker.now();
         while began < run.deadline
             && self.state.halt().is_none()
             && !self.state.needs_replay()
@@ -43,10 +43,10 @@ impl Actor {
             } else {
                 self.run_group(run, input)
             }
-            if self.ledger.sessions.is_due_a_look(run.bench.setup) {
-                self.shed_slow_clients(run.bench.setup);
+            if self.ledger.sessions.is_due_a_look(run.runner.setup) {
+                self.shed_slow_clients(run.runner.setup);
             }
-            let ended = run.bench.worker.now();
+            let ended = run.runner.worker.now();
             run.report.longest_turn = run.report.longest_turn.max(ended.since(began));
             run.report.restore_time +=
                 if replays { ended.since(began) } else { self.state.save_time };
@@ -71,11 +71,11 @@ impl Actor {
         let was_ahead = self.state.is_ahead;
         let Some(first) = self.run_handler(run, first) else { return };
         let mut group = vec![first];
-        let until = run.deadline.min(run.bench.worker.now() + self.state.save_time);
+        let until = run.deadline.min(run.runner.worker.now() + self.state.save_time);
         while self.ungrouped == 0
             && group.last().is_some_and(may_be_followed)
             && self.mailbox.len() > 0
-            && run.bench.worker.now() < until
+            && run.runner.worker.now() < until
             && let Some(input) = self.next_in_group(&group)
         {
             group.extend(self.run_handler(run, input));
@@ -116,9 +116,9 @@ impl Actor {
         let mut names =
             group.iter().filter_map(|it| self.ledger.call_for(&it.input)).map(Call::name);
         if let Some(name) = names.next().filter(|first| names.all(|name| name == *first)) {
-            run.bench.worker.blame(name);
+            run.runner.worker.blame(name);
         }
-        let saved = self.state.bytes(run.bench, &self.ledger.address)?;
+        let saved = self.state.bytes(run.runner, &self.ledger.address)?;
         let change = (saved != self.state.saved).then(|| delta::between(&self.state.saved, &saved));
         self.state.set_saved(if change.is_some() { saved } else { self.state.saved.clone() });
         Ok(change)
@@ -126,13 +126,13 @@ impl Actor {
 
     /// Runs the handler of an input, if it has one. Returns nothing if the state can't be loaded.
     fn run_handler(&mut self, run: &mut Run, input: Input) -> Option<TurnRecord> {
-        let (Self { ledger, state, .. }, setup) = (self, run.bench.setup);
+        let (Self { ledger, state, .. }, setup) = (self, run.runner.setup);
         let (time, seed) = (run.time.max(ledger.time), run.random.u64(..));
         let Some(call) = ledger.call_for(&input) else {
             let result = Ok(TurnResult::default());
             return Some(TurnRecord { time, seed, input, result, replay: None });
         };
-        state.load(run.bench, &ledger.address);
+        state.load(run.runner, &ledger.address);
         if state.halt().is_some() {
             return None;
         }
@@ -143,7 +143,7 @@ impl Actor {
             backlogged: ledger.letters.backlogged(setup.letter_backlog_bytes),
         };
         let task = (&ledger.address, call.name());
-        let result = state.run_handler(run.bench, task, call, (time, seed, &setting));
+        let result = state.run_handler(run.runner, task, call, (time, seed, &setting));
         state.is_ahead |= result.is_ok();
         run.report.handlers += 1;
         Some(TurnRecord { time, seed, input, result, replay: Some(setting) })
@@ -161,7 +161,7 @@ impl Actor {
             let (ends, entry) = (turn.ends_actor(), Entry::Turn(turn));
             encode_into(entries, &entry);
             let Entry::Turn(turn) = entry else { unreachable!("it was just made") };
-            self.ledger.apply(turn, &mut Sink { key: run.bench.setup.key, out, is_live: true });
+            self.ledger.apply(turn, &mut Sink { key: run.runner.setup.key, out, is_live: true });
             *turns += 1;
             if ends {
                 self.state = State::default();

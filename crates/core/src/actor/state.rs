@@ -32,12 +32,12 @@ impl fmt::Display for Halt {
 }
 
 /// A worker, and the game as this node has it.
-pub(super) struct Bench<'a> {
+pub(super) struct GameRunner<'a> {
     pub(super) setup: &'a Setup,
     pub(super) worker: &'a mut dyn Worker,
 }
 
-impl Bench<'_> {
+impl GameRunner<'_> {
     /// Runs the game's code under the watchdog, unless it is in quarantine.
     fn run<T>(
         &mut self,
@@ -97,24 +97,24 @@ impl State {
     }
 
     /// Reads the saved state, if there is one and that is yet to be done. A failure halts.
-    pub(super) fn load(&mut self, bench: &mut Bench, address: &Address) {
+    pub(super) fn load(&mut self, runner: &mut GameRunner, address: &Address) {
         if self.is_loaded() || self.saved.is_empty() || self.is_ahead || self.halt.is_some() {
             return;
         }
-        let (game, began) = (&bench.setup.game, bench.worker.now());
-        let loaded = bench.run(address, LOAD, || game.load(address, &self.saved));
+        let (game, began) = (&runner.setup.game, runner.worker.now());
+        let loaded = runner.run(address, LOAD, || game.load(address, &self.saved));
         match loaded.map_err(|why| why.reason).flatten() {
             Ok(instance) => self.instance = Some(instance),
             Err(why) => self.stop(Halt::Broken(format!("its state can't be loaded: {why}"))),
         }
-        self.save_time = bench.worker.now().since(began);
+        self.save_time = runner.worker.now().since(began);
     }
 
     /// Runs a handler on the loaded state, or on a new one. If the handler may have left the state
     /// half changed, the instance is dropped.
     pub(super) fn run_handler(
         &mut self,
-        bench: &mut Bench,
+        runner: &mut GameRunner,
         (address, task): (&Address, &str),
         call: Call,
         (time, seed, setting): (WallTime, u64, &Setting),
@@ -132,8 +132,8 @@ impl State {
             random: fastrand::Rng::with_seed(seed),
             outputs: Vec::new(),
         };
-        let game = &bench.setup.game;
-        let ran = bench.run(address, task, || match &mut self.instance {
+        let game = &runner.setup.game;
+        let ran = runner.run(address, task, || match &mut self.instance {
             Some(instance) => instance.turn(call, &mut turn),
             none => none.insert(game.create(address)?).turn(call, &mut turn),
         });
@@ -149,7 +149,11 @@ impl State {
     }
 
     /// The state as bytes. It runs the game's code only if turns have run since the last save.
-    pub(super) fn bytes(&mut self, bench: &mut Bench, address: &Address) -> Result<Bytes, Failure> {
+    pub(super) fn bytes(
+        &mut self,
+        runner: &mut GameRunner,
+        address: &Address,
+    ) -> Result<Bytes, Failure> {
         if !self.is_ahead {
             return Ok(self.saved.clone());
         }
@@ -157,9 +161,9 @@ impl State {
         let instance = self.instance.as_ref();
         let instance = instance.ok_or_else(|| unsaved(Code::Halted, "it is not loaded".into()))?;
         let mut bytes = Vec::with_capacity(self.saved.len() + self.saved.len() / 32 + 16);
-        let began = bench.worker.now();
-        let result = bench.run(address, SAVE, || instance.save(&mut bytes));
-        self.save_time = bench.worker.now().since(began);
+        let began = runner.worker.now();
+        let result = runner.run(address, SAVE, || instance.save(&mut bytes));
+        self.save_time = runner.worker.now().since(began);
         result.map_err(|why| why.reason).flatten().map_err(|why| unsaved(Code::Panicked, why))?;
         if bytes.len() > MAX_STATE_BYTES {
             let why = format!("it has {} bytes, and {MAX_STATE_BYTES} is the limit", bytes.len());

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use super::restore::Replay;
 use super::run::Run;
 use super::sessions::Sessions;
-use super::state::{Bench, Halt};
+use super::state::{GameRunner, Halt};
 use super::turn::{Entry, Input};
 use super::{Actor, Setup, delta};
 use crate::api::actors::Remedy;
@@ -92,46 +92,46 @@ pub(crate) struct Report {
 impl Visit {
     pub(crate) fn run(mut self, worker: &mut dyn Worker) -> Report {
         let (setup, began) = (self.setup.clone(), worker.now());
-        let (bench, mut report) = (&mut Bench { setup: &setup, worker }, Report::default());
-        match self.prepare(bench) {
+        let (runner, mut report) = (&mut GameRunner { setup: &setup, worker }, Report::default());
+        match self.prepare(runner) {
             Ok(mut actor) => {
                 if self.image.is_some() || !self.followed.is_empty() {
-                    report.restore_time = bench.worker.now().since(began);
+                    report.restore_time = runner.worker.now().since(began);
                 }
-                self.serve(&mut actor, bench, &mut report);
-                self.save(&mut actor, bench, &mut report);
+                self.serve(&mut actor, runner, &mut report);
+                self.save(&mut actor, runner, &mut report);
                 report.actor = Some(actor);
             }
             Err(why) => report.unreadable = why,
         }
-        report.took = bench.worker.now().since(began);
+        report.took = runner.worker.now().since(began);
         report
     }
 
     /// Brings the actor up to date with its image.
-    fn prepare(&mut self, bench: &mut Bench) -> Result<Box<Actor>, String> {
+    fn prepare(&mut self, runner: &mut GameRunner) -> Result<Box<Actor>, String> {
         let replay = match self.remedy {
             None => self.replay,
             Some(Remedy::Resume) => Replay::Unchecked,
             Some(Remedy::AcceptReplay) => Replay::Anything,
             Some(Remedy::Reset | Remedy::Delete) => Replay::Nothing,
         };
-        let restore = |bench: &mut Bench| {
+        let restore = |runner: &mut GameRunner| {
             let (snapshot, entries) = self.image.as_ref().ok_or("its image is missing")?;
-            Actor::restore(bench, snapshot, &entries.joined(), replay)
+            Actor::restore(runner, snapshot, &entries.joined(), replay)
         };
         let mut actor = match self.actor.take() {
-            None => Box::new(restore(bench)?),
+            None => Box::new(restore(runner)?),
             Some(mut actor) => {
-                actor.follow(bench, &self.followed, replay)?;
+                actor.follow(runner, &self.followed, replay)?;
                 if self.resumes() || (actor.needs_replay() && self.image.is_some()) {
-                    actor.state = restore(bench)?.state;
+                    actor.state = restore(runner)?.state;
                 }
                 actor
             }
         };
         if self.chores.load || self.resumes() {
-            actor.state.load(bench, &actor.ledger.address);
+            actor.state.load(runner, &actor.ledger.address);
         }
         Ok(actor)
     }
@@ -140,16 +140,16 @@ impl Visit {
         self.remedy.is_some_and(|remedy| !remedy.ends_actor())
     }
 
-    fn serve(&mut self, actor: &mut Actor, bench: &mut Bench, report: &mut Report) {
-        let (setup, chores, now) = (bench.setup, self.chores, self.now);
+    fn serve(&mut self, actor: &mut Actor, runner: &mut GameRunner, report: &mut Report) {
+        let (setup, chores, now) = (runner.setup, self.chores, self.now);
         actor.clock.reach(actor.ledger.time, now.instant);
         let Some((generation, deadline)) = self.lease else { return };
         actor.ledger.watches_presence = setup.game.watches_presence(actor.address());
         let time = actor.clock.read(now);
         actor.clock.reach(time, now.instant);
-        let slice_end = bench.worker.now() + SLICE;
+        let slice_end = runner.worker.now() + SLICE;
         let random = fastrand::Rng::with_seed(self.seed);
-        let run = &mut Run { bench, report, time, generation, random, deadline };
+        let run = &mut Run { runner, report, time, generation, random, deadline };
         if chores.interrupt {
             actor.interrupt(run);
         }
@@ -185,11 +185,11 @@ impl Visit {
         }
     }
 
-    fn save(&self, actor: &mut Actor, bench: &mut Bench, report: &mut Report) {
+    fn save(&self, actor: &mut Actor, runner: &mut GameRunner, report: &mut Report) {
         let (chores, address) = (self.chores, actor.ledger.address.clone());
         let mut outcome = Ok(());
         if chores.snapshot && actor.can_be_saved() {
-            outcome = actor.state.bytes(bench, &address).map(|state| {
+            outcome = actor.state.bytes(runner, &address).map(|state| {
                 report.covered_turns = actor.is_ahead();
                 actor.state.set_saved(state.clone());
                 actor.ledger.letters.ended_a_stream = false;
@@ -200,9 +200,9 @@ impl Visit {
         }
         if let Some((snapshot, entries)) = self.image.as_ref().filter(|_| chores.export)
             && actor.can_be_saved()
-            && let Ok(theirs) = Actor::restore(bench, snapshot, &entries.joined(), Replay::Nothing)
+            && let Ok(theirs) = Actor::restore(runner, snapshot, &entries.joined(), Replay::Nothing)
         {
-            outcome = actor.state.bytes(bench, &address).map(|state| {
+            outcome = actor.state.bytes(runner, &address).map(|state| {
                 let change = delta::between(&theirs.state.saved, &state);
                 encode_into(&mut report.exported, &Entry::State(&change));
             });
@@ -237,15 +237,15 @@ impl Actor {
     fn log_whole_state(&mut self, run: &mut Run) {
         if !self.can_be_saved() {
             return;
-        } else if !self.ledger.started || !(self.is_ahead() || self.replays(run.bench.setup)) {
-            self.state_is_logged = run.bench.setup.saves_all;
+        } else if !self.ledger.started || !(self.is_ahead() || self.replays(run.runner.setup)) {
+            self.state_is_logged = run.runner.setup.saves_all;
             return;
         }
-        match self.state.bytes(run.bench, &self.ledger.address) {
+        match self.state.bytes(run.runner, &self.ledger.address) {
             Ok(state) => {
                 encode_into(&mut run.report.entries, &Entry::State(&delta::between(&[], &state)));
                 self.state.set_saved(state);
-                self.state_is_logged = run.bench.setup.saves_all;
+                self.state_is_logged = run.runner.setup.saves_all;
             }
             Err(why) => self.state.stop(Halt::Broken(why.reason)),
         }
@@ -280,11 +280,11 @@ pub(crate) fn save_twin(
     worker: &mut dyn Worker,
     (snapshot, entries): &(Snapshot, Rope),
 ) -> Result<Snapshot, String> {
-    let bench = &mut Bench { setup, worker };
-    let mut twin = Actor::restore(bench, snapshot, &entries.joined(), Replay::OwnVersion)?;
+    let runner = &mut GameRunner { setup, worker };
+    let mut twin = Actor::restore(runner, snapshot, &entries.joined(), Replay::OwnVersion)?;
     let state = match twin.halt() {
         Some(halt) => Err(halt.to_string()),
-        None => twin.state.bytes(bench, &twin.ledger.address).map_err(|why| why.reason),
+        None => twin.state.bytes(runner, &twin.ledger.address).map_err(|why| why.reason),
     };
     let state = state.map_err(|why| format!("{}: {why}", twin.address()))?;
     Ok(Snapshot { ledger: twin.encode_ledger(), state })

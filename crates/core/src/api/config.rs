@@ -20,7 +20,7 @@ pub struct Identity {
     pub name: String,
     /// The data folder's id.
     pub disk: DiskId,
-    /// The failure zone. Copies of a log spread over zones.
+    /// The failure zone. Replicas of a log spread over zones.
     pub zone: Option<String>,
     /// Where peers connect.
     pub peer_address: String,
@@ -42,8 +42,8 @@ pub struct Identity {
 /// The settings on which the nodes of a cluster should agree. During a roll they may differ.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
-    /// [`Config::copies`].
-    pub copies: usize,
+    /// [`Config::replicas`].
+    pub replicas: usize,
     /// [`Config::lease`], in milliseconds.
     pub lease_ms: u64,
     /// [`Config::session_timeout`], in milliseconds.
@@ -54,7 +54,7 @@ impl From<&Config> for Terms {
     fn from(config: &Config) -> Self {
         let ms = |time: Duration| u64::try_from(time.as_millis()).unwrap_or(u64::MAX);
         let (lease_ms, session_timeout_ms) = (ms(config.lease), ms(config.session_timeout));
-        Self { copies: config.copies, lease_ms, session_timeout_ms }
+        Self { replicas: config.replicas, lease_ms, session_timeout_ms }
     }
 }
 
@@ -80,9 +80,9 @@ impl Identity {
 /// The settings of the protocol.
 #[derive(Debug, Clone)]
 pub struct Config {
-    /// How many nodes keep a copy of each log: 3, or 1 for development.
-    pub copies: usize,
-    /// The beat on which batches of the log are cut. Longer saves CPU and adds delay.
+    /// How many nodes keep a replica of each log: 3, or 1 for development.
+    pub replicas: usize,
+    /// How often a batch of the log is committed. Longer saves CPU and adds delay.
     pub commit_interval: Duration,
     /// How long a node may start turns after its last commit.
     pub lease: Duration,
@@ -167,7 +167,7 @@ impl Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
-            copies: 3,
+            replicas: 3,
             commit_interval: Duration::from_millis(2),
             lease: Duration::from_millis(1200),
             failure_timeout: Duration::from_millis(1500),

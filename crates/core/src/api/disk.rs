@@ -1,4 +1,4 @@
-//! The disk, as the protocol sees it: a place for copies of log segments.
+//! The disk, as the protocol sees it: a place for replicas of log segments.
 
 use bytes::Bytes;
 
@@ -10,8 +10,8 @@ pub const LOG_FORMAT: u32 = 2;
 /// What the disk held when the node started.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Inventory {
-    /// Each copy, with the last index of its unbroken run of good batches.
-    pub copies: Vec<(SegmentId, Index)>,
+    /// Each replica, with the last index of its unbroken run of good batches.
+    pub segments: Vec<(SegmentId, Index)>,
     /// Whether something that had been synced is known to be unreadable. A torn last write is not.
     pub damaged: bool,
 }
@@ -24,18 +24,18 @@ pub struct ReadId(pub u64);
 #[derive(Debug, Clone)]
 #[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum DiskRequest {
-    /// Add a batch to a copy. Each copy's indexes are consecutive; its first may be any.
+    /// Add a batch to a replica. Each replica's indexes are consecutive; its first may be any.
     Append { segment: SegmentId, index: Index, batch: Bytes },
     /// Read consecutive batches, starting at `from`: at least one, and then up to `max_bytes`.
     Read { id: ReadId, segment: SegmentId, from: Index, max_bytes: usize },
-    /// Free a copy. It may be listed again after a restart.
+    /// Free a replica. It may be listed again after a restart.
     Forget(SegmentId),
 }
 
 /// What the disk reports.
 #[derive(Debug, Clone)]
 pub enum DiskEvent {
-    /// These copies are durable up to these indexes. One sync serves them all.
+    /// These replicas are durable up to these indexes. One sync serves them all.
     Synced(Vec<(SegmentId, Index)>),
     /// The batches of a read; none if the first is missing or fails its checksum.
     Page(ReadId, Vec<Bytes>),

@@ -175,9 +175,9 @@ pub enum Standing {
 pub struct ClusterStatus {
     /// Whether the directory answers this node.
     pub directory_reachable: bool,
-    /// How many copies of each log are wanted.
-    pub copies: usize,
-    /// Whether every actor and door has a live owner, every log its copies, and every node its
+    /// How many replicas of each log are wanted.
+    pub replicas: usize,
+    /// Whether every actor and door has a live owner, every log its replicas, and every node its
     /// share.
     pub settled: bool,
 
@@ -215,8 +215,8 @@ pub struct MemberStatus {
     pub share: f64,
     /// The names of the nodes that keep the newest segment of its log.
     pub replicas: Vec<String>,
-    /// How many copies its worst segment lacks.
-    pub copies_short: usize,
+    /// How many replicas its worst segment lacks.
+    pub replicas_short: usize,
 }
 
 /// One node, in its own words.
@@ -302,7 +302,7 @@ pub struct DrainStatus {
     /// What is left of the time that the load balancer gets to notice. Handovers begin after it.
     pub notice_left_ms: u64,
     /// Segments of logs that still count on this node's disk.
-    pub copies_left: u64,
+    pub replicas_left: u64,
     /// Why it can't go on just now.
     pub blocked: Option<String>,
 }
@@ -357,7 +357,7 @@ pub struct Counters {
     pub lookups: u64,
     /// Transactions sent to the directory.
     pub directory_writes: u64,
-    /// Bytes appended to its own log, once for all copies.
+    /// Bytes appended to its own log, once for all replicas.
     #[serde(default)]
     pub logged_bytes: u64,
     /// Actors that left memory to sleep.

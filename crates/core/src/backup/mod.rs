@@ -73,7 +73,7 @@ impl Backup {
             departed: host.departed().collect(),
             address_key: cx.view.address_key(),
         };
-        let (start, sources) = chain.committed_copies(log);
+        let (start, sources) = chain.committed_sources(log);
         self.go_to(cx, Step::Cut(cut, start, sources));
         (cx.last_cut, self.asked_at) = (number, cx.now.instant);
     }

@@ -1,7 +1,7 @@
 //! Who is in the cluster and who owns what: the directory's records, and what a node makes of them.
 
 pub(crate) mod door_record;
-pub(crate) mod exodus;
+pub(crate) mod drains;
 pub(crate) mod records;
 pub(crate) mod routes;
 

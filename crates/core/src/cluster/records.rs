@@ -18,12 +18,13 @@ pub(crate) const SHARD: &str = "shard/";
 /// `door/IP:PORT` holds a [`DoorRecord`](super::door_record::DoorRecord).
 pub(crate) const DOOR: &str = "door/";
 
-/// The key that holds the last buried run of the nodes whose names hash alike, and its entry now.
+/// The key that names the last node that was removed among those whose names hash alike, and its
+/// present value.
 ///
-/// A burial leaves the node's other keys absent, as they were before it joined. Without this one, a
+/// A removal leaves the node's other keys absent, as they were before it joined. Without this one, a
 /// late copy of its join would bring it back to life, and its other late writes with it.
-pub(crate) fn grave(view: &View, name: &str) -> Entry {
-    let key = format!("grave/{:02x}", xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u8);
+pub(crate) fn tombstone(view: &View, name: &str) -> Entry {
+    let key = format!("tombstone/{:02x}", xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u8);
     match view.value::<NodeId>(&key) {
         Some(last) => entry(key, &last),
         None => (key, None),

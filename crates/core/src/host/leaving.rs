@@ -54,8 +54,10 @@ impl Host {
                 return stored.map(|(id, place)| Parcel::pointer(id, place));
             };
             let slot = slots.get_mut(id)?;
-            let bed = slot.bed(cx).filter(|_| early_sleep);
-            Some(bed.map_or_else(|| slot.image.parcel(id), |place| Parcel::pointer(id, place)))
+            let asleep_at = slot.place_to_sleep(cx).filter(|_| early_sleep);
+            Some(
+                asleep_at.map_or_else(|| slot.image.parcel(id), |place| Parcel::pointer(id, place)),
+            )
         })
     }
 

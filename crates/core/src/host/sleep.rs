@@ -42,7 +42,7 @@ impl Slot {
     }
 
     /// Its place in the store, if it could sleep there just as it is.
-    pub(super) fn bed(&self, cx: &Context) -> Option<Place> {
+    pub(super) fn place_to_sleep(&self, cx: &Context) -> Option<Place> {
         let is_bare = self.actor.as_ref().is_none_or(|actor| actor.has_bare_image());
         let first = self.image.only_extent().filter(|_| is_bare)?;
         Some(Place { first, more: Vec::new(), wake: self.wake_if_asleep(cx)? })
@@ -130,7 +130,7 @@ impl Host {
     /// Takes an idle actor one step towards sleep: a bare snapshot, its upload, and out of memory.
     pub(super) fn put_to_sleep(&mut self, cx: &mut Context, log: &mut Log, id: ActorId) {
         let Some(slot) = self.slots.get_mut(id) else { return };
-        if let Some(place) = slot.bed(cx) {
+        if let Some(place) = slot.place_to_sleep(cx) {
             if let Wake::At(due) = place.wake {
                 self.wake_sleeper_at(cx, id, due);
             }

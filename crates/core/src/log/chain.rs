@@ -20,7 +20,7 @@ use crate::ids::{Index, NodeId, SegmentId};
 use crate::liveness::LivenessMessage;
 use crate::load::Urgency;
 use crate::peer::Traffic;
-use crate::time::{Instant, Spell};
+use crate::time::{Instant, TrueSince};
 
 /// A replica that takes this long over a batch is replaced, and then passed over for a while.
 const SLOW_REPLICA: Duration = Duration::from_secs(3);
@@ -45,8 +45,8 @@ pub(crate) struct Chain {
     /// What was committed at a recent moment. Every replica should have that by `SLOW_REPLICA` later.
     mark: (Instant, Index),
     shunned: Shunned,
-    /// Of needing a log and having none.
-    opening: Spell,
+    /// Since when the node has needed a log and had none.
+    opening: TrueSince,
     active_at: Instant,
     urgency: Urgency,
     /// When the newest segment was opened, and when the record last changed.
@@ -62,7 +62,7 @@ impl Chain {
             pending: None,
             mark: (cx.now.instant, Index(0)),
             shunned: Shunned::new(),
-            opening: Spell::default(),
+            opening: TrueSince::default(),
             active_at: cx.now.instant,
             urgency: Urgency::Routine,
             opened_at: cx.now.instant,
@@ -78,13 +78,13 @@ impl Chain {
     }
 
     /// Where to begin, and whom to ask, in order to read all that the log has committed.
-    pub(crate) fn committed_copies(&self, log: &Log) -> (LogStart, Vec<Source>) {
+    pub(crate) fn committed_sources(&self, log: &Log) -> (LogStart, Vec<Source>) {
         let (writer, end) = (self.record.identity.id, log.committed());
-        let copies = self.record.segments.iter().flat_map(|listed| {
+        let sources = self.record.segments.iter().flat_map(|listed| {
             let segment = SegmentId { writer, number: listed.number };
             listed.replicas.iter().map(move |it| Source { replica: it.id, segment, end })
         });
-        (self.record.log_start.max(LogStart::checkpoint(log.checkpoint())), copies.collect())
+        (self.record.log_start.max(LogStart::checkpoint(log.checkpoint())), sources.collect())
     }
 
     /// Drops the segments that are no longer needed. `frees_objects` says whether starting at a
@@ -260,8 +260,8 @@ impl Chain {
             unequal => unequal.is_gt(),
         };
         // Only a replica that is dead or slow can't wait to see who else will drain.
-        let waits = cx.exodus.is_gathering(cx.now.instant) && score.prompt == cx.config.copies;
-        if best.len() > cx.config.copies / 2 && (oversized || better) && !waits {
+        let waits = cx.drains.is_gathering(cx.now.instant) && score.prompt == cx.config.replicas;
+        if best.len() > cx.config.replicas / 2 && (oversized || better) && !waits {
             self.extend(cx, log, choice);
         }
     }
@@ -280,7 +280,7 @@ impl Chain {
         self.record.segments.last().map_or(&[], |segment| &segment.replicas)
     }
 
-    /// How soon the copies on this replica should go.
+    /// How soon this replica should be replaced.
     fn urgency_of(&self, cx: &Context, replica: NodeId) -> Urgency {
         match cx.view.member(replica).filter(|it| it.standing != Standing::Dead) {
             None => Urgency::Repair,

@@ -35,7 +35,7 @@ pub(super) struct Score {
 }
 
 /// The writer and those after it on the ring that `fit`, so that each node keeps about as many
-/// copies.
+/// replicas.
 pub(super) fn best(
     cx: &Context,
     writer: &Identity,
@@ -46,7 +46,7 @@ pub(super) fn best(
         |it: &&Member| matches!(it.standing, Standing::Active | Standing::Draining) && fits(it);
     let mut candidates: Vec<_> = cx.view.ring_after(writer.id).filter(usable).collect();
     let mut chosen = vec![writer];
-    while chosen.len() < cx.config.copies {
+    while chosen.len() < cx.config.replicas {
         let drawbacks = |(_, member): &(usize, &&Member)| {
             let same_zone = chosen.iter().any(|other| other.zone == member.identity().zone);
             (shunned.contains_key(&member.id()), member.standing != Standing::Active, same_zone)

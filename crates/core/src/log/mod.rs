@@ -5,7 +5,7 @@
 //! - `backfill` gives new replicas the old batches, if no checkpoint makes those needless.
 //! - `chain` decides when to open a segment and when to drop the old ones, and `choice` who keeps
 //!   it. `proxy` lets that go on without the directory, for a replica that drains.
-//! - `replica` is the other side: the copies on this node's disk. `reader` reads a log from those.
+//! - `replica` is the other side: the segments on this node's disk. `reader` reads a log from those.
 //! - `record` is what a batch is made of, and `copier` turns actors into records for another log.
 
 mod backfill;

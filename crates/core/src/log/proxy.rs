@@ -49,7 +49,7 @@ impl Proxy {
         let offer = |writer: &Member| {
             let stays = |it: &Member| it.standing == Standing::Active;
             let choice = choice::best(cx, writer.identity(), &Shunned::new(), stays);
-            (writer.id(), Some(choice).filter(|it| it.replicas.len() == cx.config.copies))
+            (writer.id(), Some(choice).filter(|it| it.replicas.len() == cx.config.replicas))
         };
         let offers: BTreeMap<_, _> = cx.view.writers_kept_by(&cx.me.name).map(offer).collect();
         for (writer, choice) in offers {

@@ -14,7 +14,7 @@ const TICKS_TO_GIVE_UP: u32 = 30;
 /// Reading stays this many pages ahead of its user at most.
 const PAGES_AHEAD: usize = 2;
 
-/// A replica's copy of one segment.
+/// What one replica has of one segment.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Source {
     pub(crate) replica: NodeId,
@@ -31,11 +31,11 @@ pub(crate) struct Page {
     pub(crate) batches: Vec<Bytes>,
 }
 
-/// Reads to the end of the longest copy. A batch has the same bytes wherever it is found, since
-/// only one node ever wrote it; so any copy will do for any batch.
+/// Reads to the end of the longest replica. A batch has the same bytes wherever it is found, since
+/// only one node ever wrote it; so any replica will do for any batch.
 pub(crate) struct Reader {
     sources: Vec<Source>,
-    /// The next batch to ask for, and how many copies have failed to give it.
+    /// The next batch to ask for, and how many replicas have failed to give it.
     next: Index,
     failed: usize,
     asked: bool,
@@ -100,7 +100,8 @@ impl Reader {
     pub(crate) fn poll(&mut self, cx: &mut Context) -> Result<Option<Bytes>, String> {
         self.pages.retain(|page| page.len() > 0);
         if !self.has_read_all() && !self.asked && self.pages.len() < PAGES_AHEAD {
-            let unreadable = || format!("no copy of batch {} of its log can be read", self.next.0);
+            let unreadable =
+                || format!("no replica of batch {} of its log can be read", self.next.0);
             let Source { replica, segment, .. } = self.source().ok_or_else(unreadable)?;
             cx.send(replica, Traffic::ToReplica(ToReplica::Read { segment, from: self.next }));
             self.asked = true;

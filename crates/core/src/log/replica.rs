@@ -1,7 +1,7 @@
-//! The copies of logs on this node's disk, its own log's among them.
+//! The replicas that this node keeps on its disk, of its own log and of other nodes' logs.
 //!
-//! A copy only ever grows during the run of the node that was chosen to keep it. After a restart
-//! the disk may be an old one, so its copies acknowledge nothing and are only evidence.
+//! A replica only ever grows during the run of the node that was chosen to keep it. After a restart
+//! the disk may be an old one, so its replicas acknowledge nothing and are only evidence.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -51,7 +51,7 @@ pub(crate) struct SealResponse {
 }
 
 #[derive(Default)]
-struct Copy {
+struct StoredSegment {
     synced: Index,
     checkpoint: Index,
     follower: Option<Follower>,
@@ -62,7 +62,7 @@ struct Copy {
 }
 
 pub(crate) struct Replica {
-    copies: BTreeMap<SegmentId, Copy>,
+    segments: BTreeMap<SegmentId, StoredSegment>,
     sealed: BTreeSet<NodeId>,
     damaged: bool,
     started: Instant,
@@ -72,9 +72,11 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub(crate) fn new(inventory: Inventory, started: Instant) -> Self {
-        let found = |(id, synced)| (id, Copy { synced, predates_view: true, ..Copy::default() });
+        let found = |(id, synced)| {
+            (id, StoredSegment { synced, predates_view: true, ..StoredSegment::default() })
+        };
         Self {
-            copies: inventory.copies.into_iter().map(found).collect(),
+            segments: inventory.segments.into_iter().map(found).collect(),
             sealed: BTreeSet::new(),
             damaged: inventory.damaged,
             started,
@@ -92,11 +94,11 @@ impl Replica {
                 if !rightful || self.sealed.contains(&sender) || is_dropped(cx, segment) {
                     return;
                 }
-                let copy = self.copies.entry(segment).or_default();
-                copy.checkpoint = copy.checkpoint.max(checkpoint);
+                let stored = self.segments.entry(segment).or_default();
+                stored.checkpoint = stored.checkpoint.max(checkpoint);
                 let follow = || Follower::new(cx.me.id, sender, &replicas, first);
-                copy.follower.get_or_insert_with(follow).handle(message);
-                copy.flush(cx, segment);
+                stored.follower.get_or_insert_with(follow).handle(message);
+                stored.flush(cx, segment);
             }
             ToReplica::Seal(writer) => self.seal(cx, sender, writer),
             ToReplica::Read { segment, from } => {
@@ -117,11 +119,11 @@ impl Replica {
         self.sealed.insert(writer);
         let (mut ends, mut checkpoint) = (BTreeMap::new(), Index(0));
         let mut lease_from = self.started;
-        for (id, copy) in self.copies.iter_mut().filter(|(id, _)| id.writer == writer) {
-            copy.follower = None;
-            ends.insert(id.number, copy.synced);
-            checkpoint = checkpoint.max(copy.checkpoint);
-            lease_from = lease_from.max(copy.grew_at);
+        for (id, stored) in self.segments.iter_mut().filter(|(id, _)| id.writer == writer) {
+            stored.follower = None;
+            ends.insert(id.number, stored.synced);
+            checkpoint = checkpoint.max(stored.checkpoint);
+            lease_from = lease_from.max(stored.grew_at);
         }
         // The coordinator asks again. By then the writer has stopped starting turns.
         if cx.is_past(lease_from + lease_of(cx, writer)) {
@@ -133,12 +135,12 @@ impl Replica {
 
     pub(crate) fn synced(&mut self, cx: &mut Context, segment: SegmentId, upto: Index) {
         if segment.writer == cx.me.id && !is_dropped(cx, segment) {
-            self.copies.entry(segment).or_default();
+            self.segments.entry(segment).or_default();
         }
-        if let Some(copy) = self.copies.get_mut(&segment) {
-            copy.synced = upto;
-            copy.follower.iter_mut().for_each(|follower| follower.synced(upto));
-            copy.flush(cx, segment);
+        if let Some(stored) = self.segments.get_mut(&segment) {
+            stored.synced = upto;
+            stored.follower.iter_mut().for_each(|follower| follower.synced(upto));
+            stored.flush(cx, segment);
         }
     }
 
@@ -148,13 +150,13 @@ impl Replica {
         }
     }
 
-    /// Frees the copies that the directory no longer lists.
+    /// Frees the replicas that the directory no longer lists.
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         if cx.view.snapshots == 0 {
             return;
         }
-        self.copies.retain(|&segment, copy| {
-            let gone = copy.predates_view && cx.view.member(segment.writer).is_none();
+        self.segments.retain(|&segment, stored| {
+            let gone = stored.predates_view && cx.view.member(segment.writer).is_none();
             let dropped = gone || is_dropped(cx, segment);
             if dropped {
                 cx.act(Action::Disk(DiskRequest::Forget(segment)));
@@ -164,7 +166,7 @@ impl Replica {
     }
 }
 
-impl Copy {
+impl StoredSegment {
     fn flush(&mut self, cx: &mut Context, segment: SegmentId) {
         let Some(follower) = &mut self.follower else { return };
         while let Some((index, batch)) = follower.poll_append() {

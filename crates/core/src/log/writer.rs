@@ -31,7 +31,7 @@ const BULK_BATCH_BYTES: usize = 4 * PIECE_BYTES;
 const BATCH_OVERHEAD_BYTES: u64 = 64;
 /// An idle node commits an empty batch this many times in a lease, to keep it.
 const RENEWALS_PER_LEASE: u32 = 3;
-/// How late after the beat a batch may still be cut for it.
+/// How long after a commit was due a batch may still be cut for it.
 const LONGEST_GRACE: Duration = Duration::from_millis(2);
 
 struct Proposal {
@@ -181,7 +181,7 @@ impl Log {
         }
     }
 
-    /// Has the next batch go without waiting for the beat, because a move holds players up.
+    /// Has the next batch go without waiting for the next commit, because a move holds players up.
     pub(crate) fn hurry(&mut self, cx: &Context) {
         (self.wanted, self.due) = (true, Some(cx.now.instant));
     }
@@ -198,11 +198,13 @@ impl Log {
         if !self.wanted || self.in_flight.len() >= BATCHES_IN_FLIGHT {
             return false;
         }
-        let to_beat = cx.now.wall.until_multiple_of(interval);
+        let to_commit = cx.now.wall.until_multiple_of(interval);
         let grace = LONGEST_GRACE.min(interval / 3);
-        let since_beat = interval.saturating_sub(to_beat);
-        let on_beat = since_beat < grace && cx.now.instant.since(self.proposed_at) > since_beat;
-        let due = *self.due.get_or_insert(if on_beat { cx.now.instant } else { cx.after(to_beat) });
+        let since_commit = interval.saturating_sub(to_commit);
+        let is_aligned =
+            since_commit < grace && cx.now.instant.since(self.proposed_at) > since_commit;
+        let due =
+            *self.due.get_or_insert(if is_aligned { cx.now.instant } else { cx.after(to_commit) });
         // Turns that are ready now would otherwise wait for a whole interval.
         let due = if more_coming { due + grace } else { due };
         if !cx.is_past(due) {

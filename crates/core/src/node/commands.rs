@@ -73,7 +73,13 @@ impl Node {
                 self.replan = true;
             }
             Command::Move { actor, to, hold_ms } => {
-                self.placement.order(cx, ticket, actor, &to, Duration::from_millis(hold_ms))?;
+                self.placement.request_move(
+                    cx,
+                    ticket,
+                    actor,
+                    &to,
+                    Duration::from_millis(hold_ms),
+                )?;
                 return Ok(None);
             }
         }

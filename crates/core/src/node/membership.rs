@@ -145,11 +145,13 @@ fn join(cx: &mut Context) -> Write {
         Some(id) => records::live(&cx.me.name, id),
         None => (live.0.clone(), None),
     };
-    let expect = vec![last_run, (member.0.clone(), None), records::grave(&cx.view, &cx.me.name)];
+    let expect =
+        vec![last_run, (member.0.clone(), None), records::tombstone(&cx.view, &cx.me.name)];
     cx.submit_unguarded(Txn { expect, write: vec![live, member] })
 }
 
 fn is_founder(cx: &Context) -> bool {
     let mut active = cx.view.active().peekable();
-    active.peek().is_some_and(|first| first.id() == cx.me.id) && active.count() >= cx.config.copies
+    active.peek().is_some_and(|first| first.id() == cx.me.id)
+        && active.count() >= cx.config.replicas
 }

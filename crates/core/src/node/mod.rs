@@ -194,7 +194,7 @@ impl Node {
     fn tick(&mut self) {
         let cx = &mut self.cx;
         cx.pressure.tick();
-        let spread = cx.cordoned.then(|| cx.exodus.spread(&cx.config, cx.pace.slowdown()));
+        let spread = cx.cordoned.then(|| cx.drains.spread(&cx.config, cx.pace.slowdown()));
         cx.pace.tick(&cx.pressure, self.host.census.state_bytes, spread);
         self.next_tick = cx.after(TICK);
         // Planning looks at every member, so a node with no news does it only now and then.
@@ -216,9 +216,9 @@ impl Node {
         self.recovery.tick(cx);
         let drains = Drains {
             own_is_waiting: cx.cordoned && !cx.emptying,
-            count: cx.exodus.size(),
-            spread: cx.exodus.spread(&cx.config, cx.pace.slowdown()),
-            may_go_on: cx.exodus.may_go_on(cx.now.instant),
+            count: cx.drains.size(),
+            spread: cx.drains.spread(&cx.config, cx.pace.slowdown()),
+            may_go_on: cx.drains.may_go_on(cx.now.instant),
         };
         self.doors.tick(cx, drains);
         self.send_clients_away();
@@ -361,7 +361,7 @@ impl Node {
         // Other nodes' moves are many, and matter only to a node that is leaving.
         self.replan |= cx.cordoned || (changes.members && !self.log.is_open());
         if changes.members {
-            cx.exodus.follow(cx.me.id, &cx.view, &cx.config, cx.now.instant);
+            cx.drains.follow(cx.me.id, &cx.view, &cx.config, cx.now.instant);
         }
         if changes.members || !changes.doors.is_empty() {
             self.doors.learn(cx, &mut self.gateway, &changes.doors);
@@ -390,8 +390,8 @@ impl Node {
 
     fn handle_disk(&mut self, event: DiskEvent) {
         match event {
-            DiskEvent::Synced(copies) => {
-                for (segment, upto) in copies {
+            DiskEvent::Synced(ends) => {
+                for (segment, upto) in ends {
                     self.replica.synced(&mut self.cx, segment, upto);
                     self.log.synced(&mut self.cx, segment, upto);
                     self.chain.drive_backfill(&mut self.cx, Some(segment), |it| it.synced(upto));

@@ -121,14 +121,14 @@ pub(super) fn cluster(cx: &Context) -> ClusterStatus {
     };
     let settled = cx.view.is_founded()
         && cx.view.members().all(at_rest)
-        && members.iter().all(|member| member.copies_short == 0)
+        && members.iter().all(|member| member.replicas_short == 0)
         && cx.view.shards().all(|shard| shard.source.is_none())
         && doors::are_settled(cx)
         && (!cx.config.rebalance || placement::is_balanced(&cx.view));
     ClusterStatus {
         directory_reachable: cx.view.reachable,
 
-        copies: cx.config.copies,
+        replicas: cx.config.replicas,
         settled,
         members,
         doors: doors::status(cx),
@@ -139,7 +139,7 @@ fn member(cx: &Context, member: &Member) -> MemberStatus {
     let (holding, segments) = (cx.view.holding(member.id()), &member.record.segments);
     let lacking = |segment: &SegmentRecord| {
         let alive = segment.replicas.iter().filter(|replica| !cx.view.is_dead(replica.id));
-        cx.config.copies.saturating_sub(alive.count())
+        cx.config.replicas.saturating_sub(alive.count())
     };
     let replicas = segments.last().into_iter().flat_map(|segment| &segment.replicas);
     MemberStatus {
@@ -148,6 +148,6 @@ fn member(cx: &Context, member: &Member) -> MemberStatus {
         shards: holding.owned,
         share: holding.share,
         replicas: replicas.map(|replica| replica.name.clone()).collect(),
-        copies_short: segments.iter().map(lacking).max().unwrap_or(0),
+        replicas_short: segments.iter().map(lacking).max().unwrap_or(0),
     }
 }

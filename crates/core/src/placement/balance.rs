@@ -80,7 +80,7 @@ impl Balancer {
         }
         if !cx.config.rebalance
             || !cx.is_past(self.calm_from)
-            || cx.exodus.may_go_on(cx.now.instant)
+            || cx.drains.may_go_on(cx.now.instant)
         {
             return merge(cx, host);
         }

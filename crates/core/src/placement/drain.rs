@@ -13,7 +13,7 @@ use crate::api::operator::{DrainStatus, Notice, Refusal, Standing};
 use crate::cluster::records::{self, ShardRecord, StandingRecord};
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
-use crate::time::{Instant, Spell};
+use crate::time::{Instant, TrueSince};
 
 /// The logs that a node keeps often leave a moment after its own load, which is not worth a word.
 const WRITERS_LAG: Duration = Duration::from_secs(1);
@@ -32,7 +32,7 @@ struct Run {
     began: Instant,
     at_start: Remains,
     /// Of having no actor and no connection.
-    unloaded: Spell,
+    unloaded: TrueSince,
     empty: bool,
     connections_cut: u64,
     safe_at: Option<Instant>,
@@ -52,7 +52,7 @@ impl Drain {
             self.run = Some(Run {
                 began: cx.now.instant,
                 at_start,
-                unloaded: Spell::default(),
+                unloaded: TrueSince::default(),
                 empty: false,
                 connections_cut: 0,
                 safe_at: None,
@@ -116,7 +116,7 @@ impl Drain {
         run.empty = !remains.working
             && remains.connections == 0
             && !cx.view.names(cx.me.id)
-            && copies_kept(cx) == 0;
+            && replicas_kept(cx) == 0;
         let seen = self
             .record
             .filter(|_| self.writing.is_none())
@@ -149,7 +149,7 @@ impl Drain {
             connections_left: remains.connections,
             connections_cut: run.connections_cut,
             notice_left_ms: notice_left.as_millis() as u64,
-            copies_left: copies_kept(cx),
+            replicas_left: replicas_kept(cx),
             blocked: blocked.or_else(|| late_writers(cx, run)).filter(|_| run.safe_at.is_none()),
         })
     }
@@ -163,11 +163,11 @@ impl Drain {
         if cx.view.member(cx.me.id).is_none() {
             return Some(Refusal::NotReady);
         }
-        let (staying, copies) =
-            (cx.view.active().filter(|it| it.id() != cx.me.id).count(), cx.config.copies);
-        if staying < copies {
+        let (staying, replicas) =
+            (cx.view.active().filter(|it| it.id() != cx.me.id).count(), cx.config.replicas);
+        if staying < replicas {
             return Some(Refusal::NoRoom(format!(
-                "{staying} nodes would be left, and a log needs {copies}; add a node"
+                "{staying} nodes would be left, and a log needs {replicas}; add a node"
             )));
         }
         // The source of a move can't inherit that shard, so a dead target needs one node more.
@@ -205,7 +205,7 @@ impl Drain {
     }
 }
 
-fn copies_kept(cx: &Context) -> u64 {
+fn replicas_kept(cx: &Context) -> u64 {
     cx.view.writers_kept_by(&cx.me.name).count() as u64
 }
 
@@ -214,14 +214,14 @@ fn late_writers(cx: &Context, run: &Run) -> Option<String> {
     let writers = || cx.view.writers_kept_by(&cx.me.name).filter(|it| it.id() != cx.me.id);
     if let Some(dead) = writers().find(|writer| writer.standing == Standing::Dead) {
         let name = &dead.identity().name;
-        return Some(format!("it keeps a copy of the log of {name}, which is being recovered"));
+        return Some(format!("it keeps a replica of the log of {name}, which is being recovered"));
     }
     let names: BTreeSet<_> = writers().map(|writer| writer.identity().name.as_str()).collect();
     let is_late = !names.is_empty() && run.unloaded.has_lasted(WRITERS_LAG, cx.now.instant);
     let names = Vec::from_iter(names).join(" and of ");
     is_late.then(|| {
         format!(
-            "it keeps a copy of the log of {names}, and has not been replaced yet; \
+            "it keeps a replica of the log of {names}, and has not been replaced yet; \
              if that lasts, look at their links to the directory and to this node"
         )
     })

@@ -4,7 +4,7 @@
 
 mod balance;
 mod drain;
-mod orders;
+mod move_requests;
 mod relief;
 pub(crate) mod targets;
 
@@ -14,7 +14,7 @@ use std::time::Duration;
 use self::balance::Balancer;
 pub(crate) use self::balance::is_balanced;
 pub(crate) use self::drain::{Drain, Remains};
-use self::orders::Order;
+use self::move_requests::MoveRequest;
 use self::targets::Targets;
 use crate::actor::Halt;
 use crate::api::config::Identity;
@@ -37,7 +37,7 @@ enum Choice {
 #[derive(Default)]
 pub(crate) struct Placement {
     pub(crate) drain: Drain,
-    orders: Vec<Order>,
+    requests: Vec<MoveRequest>,
     balancer: Balancer,
     targets: Targets,
     /// The split or merge under way.
@@ -62,8 +62,8 @@ impl Placement {
             look_again = true;
         }
         look_again |= self.finish_reshaping(cx, host) | self.drain.advance(cx);
-        if look_again || !self.orders.is_empty() {
-            self.carry_out_orders(cx, host, handoffs);
+        if look_again || !self.requests.is_empty() {
+            self.carry_out_requests(cx, host, handoffs);
         }
         while look_again && self.may_begin(cx, handoffs) {
             let choice =
@@ -142,7 +142,7 @@ impl Placement {
                 self.last_objection = Some(why.clone()).filter(|why| *why != Objection::Busy);
             }
         }
-        self.orders.retain_mut(|order| order.goes_on_after(cx, range, &result));
+        self.requests.retain_mut(|request| request.goes_on_after(cx, range, &result));
     }
 
     pub(crate) fn is_idle(&self) -> bool {

@@ -66,7 +66,7 @@ impl Targets {
         loads.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
         // Nodes that drain together would all pick the same few, so each takes any that is near.
         let near = loads.partition_point(|(load, _)| *load < loads[0].0 + grain * NEAR);
-        let choices = near.min(2 * cx.exodus.size().max(1) - 1);
+        let choices = near.min(2 * cx.drains.size().max(1) - 1);
         (choices > 0).then(|| loads[cx.random.usize(..choices)].1)
     }
 }

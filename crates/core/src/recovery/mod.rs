@@ -3,14 +3,14 @@
 //! Its *coordinator*, the next working node on the ring that reaches the directory, does it in three
 //! stages:
 //!
-//! 1. `seal`: seals the copies of the log, until enough replicas have responded.
-//! 2. `state`: reads the longest copy from its last checkpoint on.
+//! 1. `seal`: seals the log at its replicas, until enough of them have responded.
+//! 2. `state`: reads the longest replica from its last checkpoint on.
 //! 3. `reassign`: hands each shard to a live node, by the ordinary handoff.
 //!
-//! If too many copies are lost it stops at the first stage, until an operator lets it `salvage` what
+//! If too many replicas are lost it stops at the first stage, until an operator lets it `salvage` what
 //! is left.
 //!
-//! Last, it removes the node's record, which frees the copies. A coordinator keeps nothing durable
+//! Last, it removes the node's record, which frees the replicas. A coordinator keeps nothing durable
 //! and decides nothing alone: if it dies the next begins afresh, and two at once only waste work.
 
 mod reassign;
@@ -44,7 +44,7 @@ enum Stage {
     Confirming {
         snapshots: u64,
     },
-    Burying(Write),
+    Removing(Write),
 }
 
 struct Case {
@@ -127,7 +127,7 @@ impl Recovery {
     ) -> Option<Loss> {
         let Some(case) = self.cases.get_mut(&dead) else { return self.losses.get(&dead).cloned() };
         let consent = Some(if start_empty { Consent::LostActors } else { Consent::LostTurns });
-        if case.lacks_copies() && consent > case.consent {
+        if case.lacks_replicas() && consent > case.consent {
             if !matches!(case.stage, Stage::Sealing(_)) {
                 case.stop(cx);
                 case.stage = Stage::Sealing(Sealing::new(cx));
@@ -153,7 +153,7 @@ impl Recovery {
         self.cases.values().filter_map(|case| {
             let (name, problem) = (&case.dead.identity.name, case.problem.as_ref()?);
             let way_out = match case.consent {
-                _ if !case.lacks_copies() => String::new(),
+                _ if !case.lacks_replicas() => String::new(),
                 None => format!(
                     ". If that can't be done, `decant salvage {name}` lets them go on without their last turns"
                 ),
@@ -176,7 +176,7 @@ impl Stage {
 
 impl Case {
     /// Whether it is stuck for want of part of the log, or of an index.
-    fn lacks_copies(&self) -> bool {
+    fn lacks_replicas(&self) -> bool {
         match self.stage {
             Stage::Sealing(_) => self.problem.is_some(),
             _ => self.problem.as_deref() == Some(LACKS_A_SHARD),
@@ -186,7 +186,7 @@ impl Case {
     fn tick(&mut self, cx: &mut Context) {
         let named = cx.view.names(self.dead.identity.id);
         match &mut self.stage {
-            Stage::Burying(_) => {}
+            Stage::Removing(_) => {}
             Stage::Confirming { .. } if !named => {}
             _ if !named => {
                 self.stop(cx);
@@ -200,7 +200,7 @@ impl Case {
                 self.problem = problem.or(self.problem.take());
                 if self.consent.is_some() && sealing.is_overdue(cx) {
                     let log =
-                        Reading::new(cx, sealing.start(&self.dead), sealing.copies(&self.dead));
+                        Reading::new(cx, sealing.start(&self.dead), sealing.sources(&self.dead));
                     let salvage = Salvage::new(self.dead.identity.id, log);
                     (self.stage, self.problem) = (Stage::Salvaging(Box::new(salvage)), None);
                 }
@@ -244,13 +244,13 @@ impl Case {
                     && !cx.view.names(node)
                     && cx.view.member(node).is_some() =>
             {
-                let grave = records::grave(&cx.view, &self.dead.identity.name);
-                let buried = records::entry(grave.0.clone(), &node);
+                let tombstone = records::tombstone(&cx.view, &self.dead.identity.name);
+                let removed = records::entry(tombstone.0.clone(), &node);
                 let write =
-                    vec![(self.dead.entry().0, None), records::standing(node, None), buried];
-                self.stage = Stage::Burying(cx.submit(Txn { expect: vec![grave], write }));
+                    vec![(self.dead.entry().0, None), records::standing(node, None), removed];
+                self.stage = Stage::Removing(cx.submit(Txn { expect: vec![tombstone], write }));
             }
-            Stage::Burying(write) => {
+            Stage::Removing(write) => {
                 if let Some(Verdict::Lost(_)) = cx.writes.verdict(*write) {
                     self.stage = Stage::Sealing(Sealing::new(cx));
                 }
@@ -290,7 +290,7 @@ impl Case {
     fn stop(&mut self, cx: &mut Context) {
         match &mut self.stage {
             Stage::Salvaging(salvage) => salvage.stop(cx),
-            Stage::Burying(write) => cx.writes.abandon(*write),
+            Stage::Removing(write) => cx.writes.abandon(*write),
             Stage::Reading(reading) => reading.stop(cx),
             Stage::Reassigning(reassignments) => reassignments.stop(cx),
             _ => {}

@@ -1,4 +1,4 @@
-//! Sealing a dead node's log, and judging whether its copies can tell the truth.
+//! Sealing a dead node's log, and judging whether its replicas can tell the truth.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -59,25 +59,25 @@ impl Sealing {
         told.fold(dead.log_start, LogStart::max)
     }
 
-    /// The copies to read, if between them they must have every committed batch.
+    /// The replicas to read, if between them they must have every committed batch.
     pub(super) fn verdict(&self, dead: &MemberRecord) -> Result<Vec<Source>, String> {
         dead.segments.iter().try_for_each(|segment| self.judge(segment))?;
-        Ok(self.copies(dead))
+        Ok(self.sources(dead))
     }
 
-    /// The copies of the replicas that have responded.
-    pub(super) fn copies(&self, dead: &MemberRecord) -> Vec<Source> {
-        let mut copies = Vec::new();
+    /// The segments that the responding replicas have.
+    pub(super) fn sources(&self, dead: &MemberRecord) -> Vec<Source> {
+        let mut sources = Vec::new();
         for segment in &dead.segments {
             let id = SegmentId { writer: dead.identity.id, number: segment.number };
             for (replica, response) in
                 segment.replicas.iter().filter_map(|it| self.heard.get(&it.name))
             {
                 let end = response.ends.get(&segment.number);
-                copies.extend(end.map(|&end| Source { replica: *replica, segment: id, end }));
+                sources.extend(end.map(|&end| Source { replica: *replica, segment: id, end }));
             }
         }
-        copies
+        sources
     }
 
     /// A committed batch is on a majority of the disks, so some replicas may lack it, and no more
@@ -100,11 +100,11 @@ impl Sealing {
         if replicas.iter().filter(lost).count() >= majority {
             let lost = names(replicas.iter().filter(lost));
             Err(format!(
-                "too many copies of its log are lost; bring back the disk of one of {lost}"
+                "too many replicas of its log are lost; bring back the disk of one of {lost}"
             ))
         } else if !silent.is_empty() {
             Err(format!(
-                "too few copies of its log answer; start {silent}, with an empty disk if it is gone"
+                "too few replicas of its log answer; start {silent}, with an empty disk if it is gone"
             ))
         } else {
             Ok(())

@@ -204,7 +204,9 @@ impl Reading {
                     }
                     None => return Ok(None),
                 },
-                None if self.expects_checkpoint => return Err("no copy has its checkpoint".into()),
+                None if self.expects_checkpoint => {
+                    return Err("no replica has its checkpoint".into());
+                }
                 None => return Ok(Some(std::mem::take(&mut self.state))),
             }
             if !budget() {

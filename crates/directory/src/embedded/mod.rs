@@ -4,7 +4,7 @@
 //! listens on loopback only. Requests and answers are lines of JSON.
 
 mod client;
-mod ledger;
+mod keyspace;
 mod server;
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};

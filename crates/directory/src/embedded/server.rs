@@ -8,7 +8,7 @@ use tokio::{
     task::{JoinSet, spawn_blocking},
 };
 
-use super::{Connection, Request, ledger::Ledger};
+use super::{Connection, Request, keyspace::Keyspace};
 use crate::{
     Error,
     store::{Committed, Write},
@@ -23,7 +23,7 @@ pub struct Server {
 
 struct Shared {
     /// `None` once a write has failed.
-    ledger: Arc<Mutex<Option<Ledger>>>,
+    keyspace: Arc<Mutex<Option<Keyspace>>>,
     changed: watch::Sender<()>,
 }
 
@@ -43,8 +43,8 @@ impl Server {
         let busy = |error| Error::Options(format!("can't listen at {address}: {error}"));
         let listener = TcpListener::bind(address).await.map_err(busy)?;
         let address = listener.local_addr().map_err(busy)?;
-        let ledger = Arc::new(Mutex::new(Some(Ledger::open(folder)?)));
-        let shared = Arc::new(Shared { ledger, changed: watch::Sender::new(()) });
+        let keyspace = Arc::new(Mutex::new(Some(Keyspace::open(folder)?)));
+        let shared = Arc::new(Shared { keyspace, changed: watch::Sender::new(()) });
         Ok(Self { listener, address, shared })
     }
 
@@ -84,12 +84,12 @@ impl Shared {
         }
     }
 
-    async fn read<T>(&self, look: impl FnOnce(&Ledger) -> T) -> Result<T, Error> {
-        self.ledger.lock().await.as_ref().map(look).ok_or_else(failed)
+    async fn read<T>(&self, look: impl FnOnce(&Keyspace) -> T) -> Result<T, Error> {
+        self.keyspace.lock().await.as_ref().map(look).ok_or_else(failed)
     }
 
     async fn commit(&self, write: Write) -> Result<Committed, Error> {
-        let mut slot = self.ledger.clone().lock_owned().await;
+        let mut slot = self.keyspace.clone().lock_owned().await;
         let committed = spawn_blocking(move || {
             let committed = slot.as_mut().ok_or_else(failed)?.commit(write);
             if let Err(error) = &committed {
@@ -106,7 +106,7 @@ impl Shared {
     async fn watch(&self, mut connection: Connection, mut after: u64) -> Result<(), Error> {
         let mut changed = self.changed.subscribe();
         loop {
-            let changes = self.read(|ledger| ledger.since(after)).await?;
+            let changes = self.read(|keyspace| keyspace.since(after)).await?;
             if let Some(last) = changes.last() {
                 after = last.count;
                 connection.send(&changes).await?;

@@ -18,17 +18,17 @@ use crate::clients::{self, PATIENCE};
 
 const WAKER: Token = Token(0);
 
-type Order = Box<dyn FnOnce(&mut Edge) + Send>;
+type Task = Box<dyn FnOnce(&mut Edge) + Send>;
 
 /// A way to run things on an edge's thread.
 #[derive(Clone)]
 pub(crate) struct Remote {
-    orders: mpsc::Sender<Option<Order>>,
+    orders: mpsc::Sender<Option<Task>>,
     waker: Arc<Waker>,
 }
 
 impl Remote {
-    fn send(&self, order: Option<Order>) {
+    fn send(&self, order: Option<Task>) {
         let _ = self.orders.send(order);
         let _ = self.waker.wake();
     }
@@ -101,7 +101,7 @@ impl Drop for Server {
 fn run(
     mut poll: Poll,
     mut edge: Edge,
-    orders: &mpsc::Receiver<Option<Order>>,
+    orders: &mpsc::Receiver<Option<Task>>,
     outbox: &mpsc::Sender<EdgeEvent>,
     target: &Mutex<Option<Remote>>,
 ) {

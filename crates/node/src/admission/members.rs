@@ -60,18 +60,19 @@ fn live_members(directory: &Directory) -> impl Iterator<Item = Identity> {
     })
 }
 
-/// The cluster's status would go on saying three copies, while this node's actors had one.
-pub(super) fn require_enough_copies(
+/// The cluster's status would go on saying three replicas, while this node's actors had one.
+pub(super) fn require_enough_replicas(
     directory: &Directory,
     me: &Identity,
 ) -> Result<(), ConfigError> {
     let keeps_more =
-        |other: &Identity| other.name != me.name && other.terms.copies > me.terms.copies;
+        |other: &Identity| other.name != me.name && other.terms.replicas > me.terms.replicas;
     let Some(Identity { name, terms, .. }) = live_members(directory).find(keeps_more) else {
         return Ok(());
     };
-    let problem = format!("{name} keeps {} copies of its log, so this node must too", terms.copies);
-    Err(ConfigError::key("protocol.copies", problem))
+    let problem =
+        format!("{name} keeps {} replicas of its log, so this node must too", terms.replicas);
+    Err(ConfigError::key("protocol.replicas", problem))
 }
 
 /// `last_run` is the run that used this node's data folder before.

@@ -92,7 +92,7 @@ impl Admission {
                 None => sleep(LOOK_GAP).await,
             }
         };
-        members::require_enough_copies(directory, me)?;
+        members::require_enough_replicas(directory, me)?;
         store.recognise(directory, cluster).await?;
         self.backups.restore(directory, me).await?;
         Ok(members::require_free_name(directory, me, health.last_run).await?)

@@ -54,7 +54,7 @@ pub(crate) const SOCKET_TOKENS: Range<usize> = 0..1 << 32;
 const UNTAKEN_BYTES: usize = 4 << 20;
 const UNTAKEN_WAIT: Duration = Duration::from_micros(500);
 
-pub(crate) enum Order {
+pub(crate) enum EdgeCommand {
     Client(ConnectionId, ClientAction),
     Door(Ownership, DoorAction),
     /// The door's certificate was replaced.
@@ -68,8 +68,8 @@ pub(crate) enum Order {
 /// What clients did in one pass.
 pub(crate) struct Gathered {
     pub(crate) events: Vec<Event>,
-    /// The beat that they were read for. Until then the event loop has nothing better to do.
-    pub(crate) beat: Option<Instant>,
+    /// The commit that they were read for. Until then the event loop has nothing better to do.
+    pub(crate) commit_at: Option<Instant>,
     bytes: usize,
     untaken: Arc<AtomicUsize>,
 }
@@ -82,24 +82,24 @@ impl Drop for Gathered {
 
 /// The event loop's handle on the thread. Dropping it closes every connection.
 pub(crate) struct Clients {
-    pending: Vec<Order>,
-    orders: Queue<Order>,
+    pending: Vec<EdgeCommand>,
+    commands: Queue<EdgeCommand>,
     thread: Option<JoinHandle<()>>,
 }
 
 impl Clients {
-    pub(crate) fn order(&mut self, order: Order) {
-        self.pending.push(order);
+    pub(crate) fn command(&mut self, command: EdgeCommand) {
+        self.pending.push(command);
     }
 
     pub(crate) fn flush(&mut self) {
-        self.orders.post_all(self.pending.drain(..));
+        self.commands.post_all(self.pending.drain(..));
     }
 }
 
 impl Drop for Clients {
     fn drop(&mut self) {
-        self.order(Order::Stop);
+        self.command(EdgeCommand::Stop);
         self.flush();
         self.thread.take().map(JoinHandle::join);
     }
@@ -107,7 +107,7 @@ impl Drop for Clients {
 
 /// The thread's own loop.
 pub(crate) struct ClientLoop {
-    sleeper: Sleeper<Order>,
+    sleeper: Sleeper<EdgeCommand>,
     reading: Reading,
     ack_delay: Duration,
     clock: Clock,
@@ -131,12 +131,12 @@ impl ClientLoop {
     }
 
     /// How other threads reach this one.
-    pub(crate) fn orders(&self) -> Queue<Order> {
+    pub(crate) fn commands(&self) -> Queue<EdgeCommand> {
         self.sleeper.queue.clone()
     }
 
     pub(crate) fn spawn(mut self, translator: Translator, inbox: Inbox) -> io::Result<Clients> {
-        let orders = self.orders();
+        let commands = self.commands();
         let thread = thread::Builder::new().name("clients".into()).spawn(move || {
             let run = AssertUnwindSafe(|| self.run(translator, &inbox));
             let panicked = |_| Err(io::Error::other("the thread of the clients panicked"));
@@ -144,34 +144,36 @@ impl ClientLoop {
                 inbox.post(Input::Failed(why));
             }
         })?;
-        Ok(Clients { pending: Vec::new(), orders, thread: Some(thread) })
+        Ok(Clients { pending: Vec::new(), commands, thread: Some(thread) })
     }
 
     fn run(&mut self, mut translator: Translator, inbox: &Inbox) -> io::Result<()> {
-        let (mut orders, mut deadline) = (Vec::new(), Instant::now());
+        let (mut commands, mut deadline) = (Vec::new(), Instant::now());
         let mut stopwatch = Stopwatch::new("the clients' thread");
         loop {
             translator.acks_by = stopwatch.wake(deadline) + self.ack_delay;
-            self.sleeper.queue.collect(&mut orders);
-            for order in orders.drain(..) {
-                match order {
-                    Order::Client(connection, action) => translator.act(connection, action),
-                    Order::Door(ownership, action) => {
+            self.sleeper.queue.collect(&mut commands);
+            for command in commands.drain(..) {
+                match command {
+                    EdgeCommand::Client(connection, action) => translator.act(connection, action),
+                    EdgeCommand::Door(ownership, action) => {
                         if steers_packets(&action) {
                             self.reading.suspend(Instant::now());
                         }
                         translator.edge.act(ownership, action);
                     }
-                    Order::Certificate(certificate) => translator.edge.set_certificate(certificate),
-                    Order::TokenKeys(keys) => translator.logins.set_own_keys(keys),
-                    Order::ProviderKeys(fetched) => translator.logins.take_keys(fetched),
-                    Order::Stop => {
+                    EdgeCommand::Certificate(certificate) => {
+                        translator.edge.set_certificate(certificate)
+                    }
+                    EdgeCommand::TokenKeys(keys) => translator.logins.set_own_keys(keys),
+                    EdgeCommand::ProviderKeys(fetched) => translator.logins.take_keys(fetched),
+                    EdgeCommand::Stop => {
                         translator.flush(Instant::now());
                         return Ok(());
                     }
                 }
             }
-            stopwatch.lap("took orders in");
+            stopwatch.lap("took commands in");
             if self.untaken.load(Relaxed) < UNTAKEN_BYTES {
                 self.read(&mut translator, inbox);
             } else {
@@ -188,13 +190,13 @@ impl ClientLoop {
         while let Some(size) = translator.poll(|event| events.push(event)) {
             bytes += size;
         }
-        let beat = self.reading.take_cut();
+        let commit_at = self.reading.take_cut();
         if !events.is_empty() {
             bytes += mem::size_of_val(&events[..]);
             self.untaken.fetch_add(bytes, Relaxed);
             inbox.post(Input::Clients(Gathered {
                 events,
-                beat,
+                commit_at,
                 bytes,
                 untaken: self.untaken.clone(),
             }));

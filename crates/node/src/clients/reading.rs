@@ -1,4 +1,4 @@
-//! Reading clients on the beat of the log.
+//! Reading all clients at once, just before each commit of the log.
 //!
 //! A message can't be answered before the next batch is cut, and all nodes cut on the same
 //! multiples of the wall clock. So a busy node leaves its clients' sockets alone until just before
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use decant_core::time::WallTime;
 
-/// With fewer sockets ready in an interval, waking for each is cheaper than waking for the beat.
+/// With fewer sockets ready in an interval, waking for each is cheaper than waking for the next commit.
 const BUSY_SOCKETS: f64 = 4.0;
 const COUNTED_FOR: Duration = Duration::from_millis(50);
 
@@ -18,7 +18,7 @@ pub(super) struct Reading {
     interval: Duration,
     /// How long before the cut the sockets are read.
     lead: Duration,
-    /// When they are next read, while the node is on the beat.
+    /// When they are next read, while reading is aligned with commits.
     next: Option<Instant>,
     /// The cut that the last read was for.
     cut: Option<Instant>,
@@ -32,7 +32,7 @@ impl Reading {
         Self { interval, lead, next: None, cut: None, counted: (now, 0), off_until: now }
     }
 
-    /// Stays off the beat for a while, because sockets are moving and their packets must not wait.
+    /// Reads clients as soon as they send for a while, because sockets are moving and their packets must not wait.
     pub(super) fn suspend(&mut self, now: Instant) {
         (self.next, self.off_until) = (None, now + COUNTED_FOR * 2);
     }
@@ -49,10 +49,11 @@ impl Reading {
 
     /// Notes a look that found this many sockets ready.
     pub(super) fn note(&mut self, sockets: usize, now: Instant, wall: WallTime) {
-        let on_beat = self.is_busy(sockets, now) && now >= self.off_until && !self.lead.is_zero();
+        let is_aligned =
+            self.is_busy(sockets, now) && now >= self.off_until && !self.lead.is_zero();
         let to_cut = wall.until_multiple_of(self.interval);
-        self.cut = (on_beat && to_cut <= self.lead).then(|| now + to_cut);
-        self.next = on_beat.then(|| now + (wall + self.lead).until_multiple_of(self.interval));
+        self.cut = (is_aligned && to_cut <= self.lead).then(|| now + to_cut);
+        self.next = is_aligned.then(|| now + (wall + self.lead).until_multiple_of(self.interval));
     }
 
     fn is_busy(&mut self, sockets: usize, now: Instant) -> bool {

@@ -87,8 +87,8 @@ impl Config {
         for (key, holds) in positive {
             require(holds, key, "it must be above 0")?;
         }
-        let copies = matches!(protocol.copies, 1 | 3);
-        require(copies, "protocol.copies", "use 3, or 1 for development")?;
+        let replicas = matches!(protocol.replicas, 1 | 3);
+        require(replicas, "protocol.replicas", "use 3, or 1 for development")?;
         self.check_relations()
     }
 }

@@ -10,7 +10,7 @@ use super::relations::LONGEST_ACK_DELAY;
 #[derive(Clone, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Protocol {
-    copies: Option<usize>,
+    replicas: Option<usize>,
     commit_interval_us: Option<u64>,
     read_lead_us: Option<u64>,
     step_us: Option<u64>,
@@ -43,7 +43,7 @@ impl Protocol {
         self.ack_delay_us.map_or(usual, Duration::from_micros)
     }
 
-    /// On a short beat, steps would add more delay than they are worth.
+    /// On a short commit interval, steps would add more delay than they are worth.
     pub(crate) fn step(&self) -> Option<Duration> {
         let usual =
             Some(self.settings().commit_interval / 8).filter(|step| step.as_micros() >= 500);
@@ -57,7 +57,7 @@ impl Protocol {
             }
         }
         let mut config = Config::default();
-        set(&mut config.copies, self.copies);
+        set(&mut config.replicas, self.replicas);
         set(&mut config.commit_interval, self.commit_interval_us.map(Duration::from_micros));
         set(&mut config.lease, self.lease_ms.map(Duration::from_millis));
         set(&mut config.failure_timeout, self.failure_timeout_ms.map(Duration::from_millis));

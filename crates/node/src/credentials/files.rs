@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use super::{Finding, Findings, expiry};
 use crate::{
     Config, ConfigError,
-    clients::Order,
+    clients::EdgeCommand,
     config::Secrets,
     inbox::{Inbox, Input, Queue},
     peers::PeerTls,
@@ -25,7 +25,7 @@ pub(super) struct Reload {
     /// Those that are in use.
     pub(super) secrets: watch::Sender<Secrets>,
     pub(super) inbox: Inbox,
-    pub(super) clients: Queue<Order>,
+    pub(super) clients: Queue<EdgeCommand>,
     pub(super) admin: Reloader,
     pub(super) findings: Findings,
 }
@@ -58,8 +58,8 @@ impl Reload {
         admin.map_err(|why| ConfigError::key("credentials.peer_certificate", why))?;
 
         self.inbox.post_all(peers.map(Input::PeerTls));
-        self.clients.post_all(door.map(Order::Certificate));
-        self.clients.post(Order::TokenKeys(token_keys));
+        self.clients.post_all(door.map(EdgeCommand::Certificate));
+        self.clients.post(EdgeCommand::TokenKeys(token_keys));
         self.secrets.send_replace(new);
         tracing::info!("reloaded the credentials");
         Ok(())

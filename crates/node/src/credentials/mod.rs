@@ -18,7 +18,7 @@ use tokio::sync::{Notify, oneshot};
 use self::{files::Reload, providers::Fetcher};
 use crate::{
     Config, Error,
-    clients::{Logins, Order},
+    clients::{EdgeCommand, Logins},
     inbox::{Inbox, Queue},
     services::{self, Services},
 };
@@ -34,7 +34,7 @@ impl Upkeep {
         config: &Config,
         services: &Services,
         inbox: Inbox,
-        clients: Queue<Order>,
+        clients: Queue<EdgeCommand>,
     ) -> Result<(Self, Logins), Error> {
         let secrets = services.secrets.clone();
         let own = secrets.borrow().token_keys(config)?;

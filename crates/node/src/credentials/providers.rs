@@ -18,7 +18,7 @@ use tokio::{
 use super::{Finding, Findings};
 use crate::{
     ConfigError,
-    clients::{Fetched, Order},
+    clients::{EdgeCommand, Fetched},
     config::{Oidc, is_safe_for_keys},
     inbox::Queue,
 };
@@ -53,7 +53,12 @@ impl Fetcher {
     }
 
     /// A node starts and runs while its provider is down, and goes on with the keys that it has.
-    pub(super) async fn run(self, wish: Arc<Notify>, clients: Queue<Order>, findings: Findings) {
+    pub(super) async fn run(
+        self,
+        wish: Arc<Notify>,
+        clients: Queue<EdgeCommand>,
+        findings: Findings,
+    ) {
         let (issuer, mut has_keys) = (&self.provider.issuer, false);
         loop {
             let asked_at = Instant::now();
@@ -71,7 +76,11 @@ impl Fetcher {
             let pause = if fetched.is_ok() { self.provider.refresh() } else { RETRY };
             has_keys |= fetched.is_ok();
             let keys = fetched.ok();
-            clients.post(Order::ProviderKeys(Fetched { provider: self.index, asked_at, keys }));
+            clients.post(EdgeCommand::ProviderKeys(Fetched {
+                provider: self.index,
+                asked_at,
+                keys,
+            }));
             let _ = timeout(pause, wish.notified()).await;
             sleep_until((asked_at + LEAST_GAP).into()).await;
         }

@@ -45,12 +45,12 @@ fn mutate(random: &mut Rng, bytes: &mut Vec<u8>, earlier: &[u8]) {
 }
 
 #[derive(Default)]
-struct Tally {
+struct Totals {
     mutated: u64,
     decoded: u64,
 }
 
-fn run(seed: u64, tally: &mut Tally) {
+fn run(seed: u64, totals: &mut Totals) {
     let mut random = Rng::with_seed(seed);
     // The lies begin at some point of the story, so that its late parts are reached in good order.
     let honest_until = random.u64(..world::STORY_MS);
@@ -67,13 +67,13 @@ fn run(seed: u64, tally: &mut Tally) {
             for _ in 0..if rare { MUTANTS_OF_A_RARE_MESSAGE } else { 1 } {
                 let mut bytes = honest.clone();
                 mutate(&mut random, &mut bytes, &earlier);
-                tally.mutated += 1;
+                totals.mutated += 1;
                 mutants.extend(postcard::from_bytes::<PeerMessage>(&bytes));
             }
         } else if random.u8(..50) == 0 {
             earlier = honest;
         }
-        tally.decoded += mutants.len() as u64;
+        totals.decoded += mutants.len() as u64;
         mutants
     });
 }
@@ -94,14 +94,14 @@ fn a_range_that_ends_before_it_begins_is_not_decoded() {
 
 #[test]
 fn no_message_of_a_peer_brings_a_node_down() {
-    let mut tally = Tally::default();
+    let mut totals = Totals::default();
     let failed: Vec<_> = seeds()
         .into_iter()
         .filter(|&seed| {
-            panic::catch_unwind(panic::AssertUnwindSafe(|| run(seed, &mut tally))).is_err()
+            panic::catch_unwind(panic::AssertUnwindSafe(|| run(seed, &mut totals))).is_err()
         })
         .collect();
-    println!("{} peer messages mutated, of which {} decoded", tally.mutated, tally.decoded);
+    println!("{} peer messages mutated, of which {} decoded", totals.mutated, totals.decoded);
     assert!(failed.is_empty(), "these seeds failed: {failed:?}");
-    assert!(tally.decoded * 4 > tally.mutated, "too few mutants reach the protocol");
+    assert!(totals.decoded * 4 > totals.mutated, "too few mutants reach the protocol");
 }

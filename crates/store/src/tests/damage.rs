@@ -9,7 +9,7 @@ use crate::{folder::BLOCK, frame};
 
 const SIZE: usize = 10_000;
 
-/// A closed store with `count` batches in one copy, each in a frame of its own.
+/// A closed store with `count` batches in one replica, each in a frame of its own.
 fn written(count: u64) -> TempDir {
     let folder = tempdir().unwrap();
     let mut disk = Disk::open(folder.path());
@@ -35,7 +35,7 @@ fn flip(folder: &Path, index: u64) {
 }
 
 fn holding(last: u64, damaged: bool) -> Inventory {
-    Inventory { copies: vec![(segment(1), Index(last))], damaged }
+    Inventory { segments: vec![(segment(1), Index(last))], damaged }
 }
 
 #[test]
@@ -89,7 +89,7 @@ fn a_folder_of_garbage_is_another_disk() {
     let id = Disk::open(folder.path()).id;
     files(folder.path()).iter().for_each(|file| fs::write(file, [0xAB; 50_000]).unwrap());
     let mut disk = Disk::open(folder.path());
-    assert_eq!(disk.inventory, Inventory { copies: vec![], damaged: true });
+    assert_eq!(disk.inventory, Inventory { segments: vec![], damaged: true });
     assert!(disk.id != id && disk.write(1, 1, 10));
 }
 
@@ -152,7 +152,7 @@ fn a_copy_that_is_forgotten_after_a_failure_frees_its_files_and_is_no_damage() {
     let is_large = |file: &PathBuf| fs::metadata(file).is_ok_and(|it| it.len() >= 200_000);
     let began = std::time::Instant::now();
     while files(&path).iter().any(is_large) {
-        assert!(began.elapsed() < PATIENCE, "the forgotten copy's files stay");
+        assert!(began.elapsed() < PATIENCE, "the forgotten replica's files stay");
         std::thread::sleep(Duration::from_millis(10));
     }
     drop(disk);

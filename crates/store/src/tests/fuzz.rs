@@ -20,9 +20,9 @@ fn scratch() -> TempDir {
 fn history(rng: &mut Rng) -> (Vec<Vec<u8>>, Inventory) {
     let folder = scratch();
     let mut disk = Disk::open(folder.path());
-    let mut copies = [(0, FIRST), (1, FIRST), (2, FIRST)];
+    let mut replicas = [(0, FIRST), (1, FIRST), (2, FIRST)];
     for _ in 0..rng.usize(1..200) {
-        let (number, next) = &mut copies[rng.usize(..3).min(rng.usize(..3))];
+        let (number, next) = &mut replicas[rng.usize(..3).min(rng.usize(..3))];
         match rng.u8(..50) {
             0 => {
                 drop(disk);
@@ -41,10 +41,10 @@ fn history(rng: &mut Rng) -> (Vec<Vec<u8>>, Inventory) {
     drop(disk);
     // This start writes one more frame, so that no batch is in the last.
     let inventory = Disk::open(folder.path()).inventory;
-    copies.sort_unstable();
-    let begun = copies.iter().filter(|(_, next)| *next > FIRST);
-    let copies = begun.map(|&(number, next)| (segment(number), Index(next - 1))).collect();
-    assert_eq!(inventory, Inventory { copies, damaged: false });
+    replicas.sort_unstable();
+    let begun = replicas.iter().filter(|(_, next)| *next > FIRST);
+    let replicas = begun.map(|&(number, next)| (segment(number), Index(next - 1))).collect();
+    assert_eq!(inventory, Inventory { segments: replicas, damaged: false });
     (files(folder.path()).iter().map(|file| fs::read(file).unwrap()).collect(), inventory)
 }
 
@@ -117,9 +117,9 @@ fn check(original: &[Vec<u8>], truth: &Inventory, rng: &mut Rng) -> bool {
     if newest_frame(&files) == newest_frame(original) {
         assert!(found.damaged || found == *truth, "silent loss: {found:?}, not {truth:?}");
     }
-    for &(copy, last) in &found.copies {
-        let end = disk.verify(copy.number, FIRST);
-        assert!(end == last.0 + 1 || (found.damaged && end == FIRST), "{copy:?} ends at {end}");
+    for &(replica, last) in &found.segments {
+        let end = disk.verify(replica.number, FIRST);
+        assert!(end == last.0 + 1 || (found.damaged && end == FIRST), "{replica:?} ends at {end}");
     }
     assert!(disk.write(u32::MAX, 1, 10));
     found.damaged

@@ -81,9 +81,9 @@ impl Disk {
     fn wait(&mut self, done: impl Fn(&Self) -> bool) {
         while !done(self) {
             match self.events.recv_timeout(PATIENCE).expect("the store answers") {
-                DiskEvent::Synced(copies) => {
+                DiskEvent::Synced(ends) => {
                     assert!(self.failures.is_empty(), "synced after a failure");
-                    self.synced.extend(copies);
+                    self.synced.extend(ends);
                 }
                 DiskEvent::Page(_, page) => self.pages.push_back(page),
                 DiskEvent::Failed(why) => self.failures.push(why),
@@ -104,7 +104,7 @@ impl Disk {
         self.pages.pop_front().unwrap()
     }
 
-    /// Reads a copy as far as it goes, checks each batch, and returns the index after the last.
+    /// Reads a replica as far as it goes, checks each batch, and returns the index after the last.
     fn verify(&mut self, number: u32, mut next: u64) -> u64 {
         loop {
             self.store.submit(vec![read(number, next, 100_000)]);

@@ -18,7 +18,7 @@ fn synced_batches_and_the_disks_id_survive_restarts() {
         assert!(disk.write(1, index, size));
     }
     let mut disk = Disk::open(&path);
-    assert_eq!(disk.inventory.copies, [(segment(1), Index(FIRST + 5))]);
+    assert_eq!(disk.inventory.segments, [(segment(1), Index(FIRST + 5))]);
     assert_eq!(disk.verify(1, FIRST), FIRST + 6);
     disk.store.submit(vec![read(1, FIRST, usize::MAX)]);
     assert_eq!(disk.page().iter().map(Bytes::len).collect::<Vec<_>>(), sizes);
@@ -26,7 +26,7 @@ fn synced_batches_and_the_disks_id_survive_restarts() {
 }
 
 #[test]
-fn one_sync_serves_all_copies() {
+fn one_sync_serves_all_replicas() {
     let folder = tempdir().unwrap();
     let mut disk = Disk::open_with(folder.path(), Limits::default()).unwrap();
     disk.store.submit((0..30).map(|n| append(n % 3, u64::from(1 + n / 3), 3000)).collect());
@@ -56,13 +56,13 @@ fn a_read_sees_just_what_was_submitted_before_it() {
 }
 
 #[test]
-fn closing_finishes_the_queue_and_forgotten_copies_stay_gone() {
+fn closing_finishes_the_queue_and_forgotten_replicas_stay_gone() {
     let folder = tempdir().unwrap();
     let disk = Disk::open(folder.path());
     disk.store.submit((0..400).map(|n| append(n % 2, u64::from(1 + n / 2), 9000)).collect());
     disk.store.submit(vec![DiskRequest::Forget(segment(0))]);
     drop(disk);
-    let expected = Inventory { copies: vec![(segment(1), Index(200))], damaged: false };
+    let expected = Inventory { segments: vec![(segment(1), Index(200))], damaged: false };
     assert_eq!(Disk::open(folder.path()).inventory, expected);
 }
 
@@ -82,7 +82,7 @@ fn an_append_out_of_order_is_never_acknowledged() {
     assert!(disk.write(1, 1, 10));
     assert!(!disk.write(1, 3, 10));
     drop(disk);
-    assert_eq!(Disk::open(folder.path()).inventory.copies, [(segment(1), Index(1))]);
+    assert_eq!(Disk::open(folder.path()).inventory.segments, [(segment(1), Index(1))]);
 }
 
 #[test]
@@ -130,8 +130,8 @@ fn a_folder_that_was_copied_while_in_use_opens() {
             let _ = fs::copy(&file, copy.path().join(file.file_name().unwrap()));
         }
         let mut old = Disk::open(copy.path());
-        assert!(old.id == id || old.inventory.copies.is_empty());
-        if let Some(&(_, last)) = old.inventory.copies.first().filter(|it| it.0 == segment(0)) {
+        assert!(old.id == id || old.inventory.segments.is_empty());
+        if let Some(&(_, last)) = old.inventory.segments.first().filter(|it| it.0 == segment(0)) {
             assert!(old.verify(0, FIRST) == last.0 + 1 || old.inventory.damaged);
         }
         assert!(old.write(999, 1, 10));

@@ -7,10 +7,10 @@ extern crate decant_harness;
 
 mod bad_input;
 mod balancing;
-mod copies;
 mod drains;
 mod lifetimes;
 mod load_balancers;
 mod realtime;
+mod replicas;
 mod support;
 mod upgrades;

@@ -71,7 +71,7 @@ fn a_bad_configuration_names_the_key() {
         "credentials.door_key=foreign/door.key",
         "credentials.peer_key=foreign/peer.key",
         "limits.connections=-1",
-        "protocol.copies=2",
+        "protocol.replicas=2",
         "protocol.failure_timeout_ms=100",
         "log.level=loud",
     ];

@@ -42,7 +42,7 @@ fn development_mode_works_alone_stays_on_the_loopback_and_leaves_nothing_behind(
             .unwrap(),
     );
     let mut lines = BufReader::new(node.0.stdout.take().unwrap()).lines().map(Result::unwrap);
-    assert!(lines.next().unwrap().contains("one copy"));
+    assert!(lines.next().unwrap().contains("one replica"));
     let [url, token, _admin, credentials] =
         [(); 4].map(|()| lines.next().unwrap().split_whitespace().nth(1).unwrap().to_owned());
 

@@ -51,8 +51,8 @@ fn a_node_whose_name_was_taken_while_it_was_frozen_exits_when_it_wakes() {
 }
 
 #[test]
-fn a_node_that_would_keep_fewer_copies_than_the_others_is_refused() {
+fn a_node_that_would_keep_fewer_replicas_than_the_others_is_refused() {
     let cluster = start(3, &[]);
-    let said = start_changed(&cluster, "n1", &["name=new", "protocol.copies=1"]).refusal(2);
-    assert!(said.contains("protocol.copies") && said.contains("keeps 3 copies"), "{said}");
+    let said = start_changed(&cluster, "n1", &["name=new", "protocol.replicas=1"]).refusal(2);
+    assert!(said.contains("protocol.replicas") && said.contains("keeps 3 replicas"), "{said}");
 }

@@ -28,7 +28,7 @@ fn an_actor_is_found_and_moved_and_its_node_drained() -> Result<()> {
         ensure!(status["actors"] == 60 && status["connections"] == 40, "{status}");
         Ok(status)
     })?;
-    ensure!(status["nodes"]["active"] == 4 && status["copies"] == 3, "{status}");
+    ensure!(status["nodes"]["active"] == 4 && status["replicas"] == 3, "{status}");
 
     let before = decant(&cluster, "where ledger/7 --json").json(0)?[0].take();
     let to = if before["node"] == "n2" { "n3" } else { "n2" };
@@ -130,7 +130,7 @@ fn a_stranger_can_neither_look_nor_drain() -> Result<()> {
 fn a_development_cluster_says_that_it_keeps_one_copy() -> Result<()> {
     let cluster =
         Cluster::start(Plan { directory: DirectoryKind::Embedded, tls: false, ..plan(1) })?;
-    has(&decant(&cluster, "status").exits_with(0)?, "one copy only")?;
+    has(&decant(&cluster, "status").exits_with(0)?, "one replica only")?;
     has(&decant(&cluster, "quarantine").exits_with(0)?, "No actor")?;
     decant(&cluster, "quarantine lift counter/1").exits_with(2).map(drop)
 }

@@ -29,7 +29,7 @@ fn is_well(cluster: &Cluster) -> Result<()> {
 
 #[test]
 fn a_cluster_in_which_no_node_can_serve_is_a_problem() -> Result<()> {
-    let cluster = Cluster::launch(embedded(2).with(&["protocol.copies=3"]))?;
+    let cluster = Cluster::launch(embedded(2).with(&["protocol.replicas=3"]))?;
     reports(&cluster, "it takes 3 active nodes to begin")?;
 
     cluster.kill_together(&cluster.running())?;

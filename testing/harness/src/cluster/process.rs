@@ -19,19 +19,19 @@ use nix::{
 
 use super::namespace::Namespace;
 
-type Order = (Command, Namespace, mpsc::Sender<Result<Child>>);
+type SpawnRequest = (Command, Namespace, mpsc::Sender<Result<Child>>);
 
 /// Starts every child from one thread, because the kernel kills a child when the thread that
 /// started it ends.
 pub(super) struct Launcher {
-    orders: mpsc::Sender<Order>,
+    orders: mpsc::Sender<SpawnRequest>,
     /// Children inherit its cores.
     pub(super) thread: Pid,
 }
 
 impl Launcher {
     pub(super) fn new() -> Self {
-        let (orders, received) = mpsc::channel::<Order>();
+        let (orders, received) = mpsc::channel::<SpawnRequest>();
         let (tell, told) = mpsc::channel();
         thread::spawn(move || {
             let _ = tell.send(gettid());

@@ -28,8 +28,8 @@ pub fn merge(base: &mut Table, over: Table) {
     }
 }
 
-/// Here all nodes share one disk and the same cores, and each beat of each node costs syncs and
-/// wake-ups. So beyond 12 nodes the beat slows down, and the machine has about 4,000 a second in
+/// Here all nodes share one disk and the same cores, and each commit of each node costs syncs and
+/// wake-ups. So beyond 12 nodes the commit interval slows down, and the machine has about 4,000 a second in
 /// all.
 fn commit_interval_us(nodes: usize) -> i64 {
     let default = decant_core::api::config::Config::default().commit_interval.as_micros();
@@ -54,7 +54,7 @@ impl Cluster {
             peers.listen = (format!("{host}:{PEER_PORT}"))
             clients.listen = (format!("{host}:{CLIENT_PORT}"))
             admin.listen = (format!("{host}:{ADMIN_PORT}"))
-            protocol.copies = (if self.plan.nodes < 3 { 1 } else { 3 })
+            protocol.replicas = (if self.plan.nodes < 3 { 1 } else { 3 })
             protocol.commit_interval_us = (commit_interval_us(self.plan.nodes))
         };
         let directory = match self.plan.directory {

@@ -1,8 +1,8 @@
 //! The checker. It judges from what clients sent and got, never from the runtime's counters.
 
 mod breaks;
+mod conversation;
 mod deaths;
-mod ledger;
 mod owners;
 mod sequence;
 mod summaries;
@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
     breaks::{Break, Excuse, FELL_SILENT, Hold, judge_breaks},
+    conversation::Conversation,
     deaths::{Harm, Incarnations},
-    ledger::Ledger,
     owners::Owners,
     sequence::Sequence,
     summaries::{Plays, judge_summaries},

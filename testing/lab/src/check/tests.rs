@@ -43,7 +43,7 @@ struct Round {
     /// Sessions with the room and the lobby, by slot.
     sessions: [Session<Room>; 2],
     player: Session<Player>,
-    ledger: Ledger,
+    conversation: Conversation,
     findings: Findings,
     answers: Vec<Played>,
     /// The last acknowledged play.
@@ -75,9 +75,11 @@ impl Round {
         let sessions = [ROOM, LOBBY].map(|actor| seeded(actor, &population, &mut world));
         let player = seeded(CLIENT, &population, &mut world);
         world.ask(&sessions[0], ReportTo(LOBBY)).unwrap();
-        let (mut ledger, mut findings) = (Ledger::new(CLIENT, CLIENT, ROOM), Findings::default());
-        ledger.count(&world.ask(&sessions[0], Enter { client: CLIENT }).unwrap(), &mut findings);
-        PLAYS.iter().for_each(|number| ledger.send(Time(0), *number));
+        let (mut conversation, mut findings) =
+            (Conversation::new(CLIENT, CLIENT, ROOM), Findings::default());
+        conversation
+            .count(&world.ask(&sessions[0], Enter { client: CLIENT }).unwrap(), &mut findings);
+        PLAYS.iter().for_each(|number| conversation.send(Time(0), *number));
         world.advance(Duration::from_secs(1));
         Self {
             population,
@@ -85,7 +87,7 @@ impl Round {
             via_player,
             sessions,
             player,
-            ledger,
+            conversation,
             findings,
             answers: Vec::new(),
             ack: 4,
@@ -122,11 +124,11 @@ impl Round {
         on_wire(&mut self.answers, &mut shouts);
         for played in &self.answers {
             owners.see(played.stamp);
-            self.ledger.answer(played, &mut self.findings);
+            self.conversation.answer(played, &mut self.findings);
         }
-        shouts.iter().for_each(|shout| self.ledger.hear(shout, &mut self.findings));
+        shouts.iter().for_each(|shout| self.conversation.hear(shout, &mut self.findings));
         let farewell = self.world.ask(room, Goodbye { client: CLIENT }).unwrap();
-        self.ledger.close(self.ack, Some(farewell), &mut self.findings);
+        self.conversation.close(self.ack, Some(farewell), &mut self.findings);
         self.world.ask(room, Stop { now: true }).unwrap();
         let inspect = Inspect { end: false };
         let mut summaries = [

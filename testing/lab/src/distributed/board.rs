@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::{Part, Setup, layout::DIRECTOR_PORT, record::Record};
 use crate::{
     clock::{self, Time},
-    load::orders,
+    load::instructions,
 };
 
 /// The steps of a run, in order. One begins when every load has finished the one before.
@@ -117,19 +117,19 @@ impl Board {
         let mut shown = [0; 8];
         stream.read_exact(&mut shown)?;
         let is_ours = u64::from_le_bytes(shown) == fingerprint;
-        orders::write(&mut stream, &is_ours)?;
+        instructions::write(&mut stream, &is_ours)?;
         ensure!(is_ours, "a part of another run");
         loop {
-            match orders::read(&mut stream)? {
-                Request::Time => orders::write(&mut stream, &clock::now()),
+            match instructions::read(&mut stream)? {
+                Request::Time => instructions::write(&mut stream, &clock::now()),
                 Request::Post(part, post) => {
                     self.posts.lock().insert(part, (post, clock::now()));
                     let bulletin = self.bulletin.lock().clone();
-                    orders::write(&mut stream, &bulletin)
+                    instructions::write(&mut stream, &bulletin)
                 }
                 Request::HandIn(part, record) => {
                     fs::write(Record::path(records, part), record)?;
-                    orders::write(&mut stream, &())?;
+                    instructions::write(&mut stream, &())?;
                     self.handed_in.lock().insert(part);
                     Ok(())
                 }

@@ -20,7 +20,7 @@ use super::{
 use crate::{
     clock::{self, Time},
     cluster::retry,
-    load::orders,
+    load::instructions,
 };
 
 const POST_EVERY: Duration = Duration::from_millis(200);
@@ -167,8 +167,8 @@ impl Wire {
         // Storing a large record takes the director a while.
         let is_large = matches!(request, Request::HandIn(..));
         stream.set_read_timeout(Some(if is_large { 12 * TIMEOUT } else { TIMEOUT }))?;
-        orders::write(&mut stream, request)?;
-        let answer = orders::read(&mut stream)?;
+        instructions::write(&mut stream, request)?;
+        let answer = instructions::read(&mut stream)?;
         self.stream = Some(stream);
         Ok(answer)
     }
@@ -179,7 +179,7 @@ impl Wire {
         stream.set_read_timeout(Some(TIMEOUT))?;
         stream.set_write_timeout(Some(12 * TIMEOUT))?;
         stream.write_all(&self.fingerprint.to_le_bytes())?;
-        if !orders::read::<bool>(&mut stream)? {
+        if !instructions::read::<bool>(&mut stream)? {
             bail!(OtherRun);
         }
         Ok(stream)

@@ -15,7 +15,7 @@ use super::{
 use crate::{
     clock::seconds,
     cluster::Host,
-    load::{Brief, Generators, Order},
+    load::{Brief, Generators, Instruction},
     run::{backend::Backend, limits::Limits},
     workload::Share,
 };
@@ -120,18 +120,18 @@ impl Load<'_> {
         let (link, workload) = (self.link, &self.setup.population.workload);
         self.take(Step::LoggingIn, |_| generators.wait(self.limits.for_all_clients))?;
         let start = link.wait_for(Step::Playing)?.start.context("the director named no start")?;
-        generators.order(&Order::Go(start));
+        generators.order(&Instruction::Go(start));
         thread::scope(|scope| {
             let zero = start + seconds(workload.warmup_s);
             scope.spawn(move || {
                 record.samples = record::sample(link, workload, zero, |_| (generators.usage(), 0))
             });
             self.pass_on_doors(generators);
-            generators.order(&Order::Stop);
+            generators.order(&Instruction::Stop);
         });
         self.take(Step::Stopping, |_| generators.wait(self.setup.options.patience))?;
         self.take(Step::LoggingOut, |_| {
-            generators.order(&Order::Finish);
+            generators.order(&Instruction::Finish);
             generators.wait(self.limits.for_all_clients)
         })
     }
@@ -142,7 +142,7 @@ impl Load<'_> {
         while self.link.step() == Step::Playing {
             let bulletin = self.link.bulletin();
             if bulletin.open_nodes != open_nodes {
-                generators.order(&Order::Doors(self.doors(&bulletin)));
+                generators.order(&Instruction::Doors(self.doors(&bulletin)));
                 open_nodes = bulletin.open_nodes;
             }
             thread::sleep(LOOK_EVERY);

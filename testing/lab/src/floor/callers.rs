@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     clock::{self, Time, seconds},
-    load::{Alarm, Arrival, Socket, micros, orders, tls_config},
+    load::{Alarm, Arrival, Socket, instructions, micros, tls_config},
     workload::exponential,
 };
 
@@ -113,10 +113,10 @@ impl Streams {
 /// Runs one process of callers.
 pub(crate) fn call() -> Result<()> {
     crate::cluster::go_before_the_nodes();
-    let brief: Brief = orders::read(&mut stdin())?;
+    let brief: Brief = instructions::read(&mut stdin())?;
     let mut streams = Streams::open(&brief.servers, brief.ca.as_deref(), brief.streams.len())?;
-    orders::write(&mut stdout(), &())?;
-    let start: Time = orders::read(&mut stdin())?;
+    instructions::write(&mut stdout(), &())?;
+    let start: Time = instructions::read(&mut stdin())?;
     let (timed_from, end) = (start + WARM_UP, start + WARM_UP + brief.span);
 
     let mut random = fastrand::Rng::with_seed(brief.seed);
@@ -148,5 +148,5 @@ pub(crate) fn call() -> Result<()> {
             agenda.extend(next(stream, due, &mut random));
         }
     }
-    orders::write(&mut stdout(), &timings)
+    instructions::write(&mut stdout(), &timings)
 }

@@ -23,7 +23,7 @@ use crate::{
     clock::{self, seconds},
     cluster::{Cluster, DirectoryKind, NetworkKind, Plan, StoreKind, Usage, retry},
     game::Key,
-    load::{self, orders},
+    load::{self, instructions},
     report::{Report, quantile_ms},
     workload::{Population, Share, Workload},
 };
@@ -108,25 +108,28 @@ fn time_echoes(cluster: &Cluster, population: &Population, span: Duration) -> Re
             ca: cluster.ca(),
             span,
         };
-        callers.push(orders::start(&cluster.plan().program, CALLERS_FLAG, &brief, |command| {
-            cluster.spawn(command)
-        })?);
+        callers.push(instructions::start(
+            &cluster.plan().program,
+            CALLERS_FLAG,
+            &brief,
+            |command| cluster.spawn(command),
+        )?);
     }
     for (_, _, output) in &mut callers {
-        orders::read::<()>(output).context("the callers couldn't connect")?;
+        instructions::read::<()>(output).context("the callers couldn't connect")?;
     }
     if cluster.plan().pin {
         cluster.pin(callers.iter().map(|(process, ..)| process.0.id()))?;
     }
     let start = clock::now() + seconds(0.1);
-    callers.iter_mut().try_for_each(|(_, input, _)| orders::write(input, &start))?;
+    callers.iter_mut().try_for_each(|(_, input, _)| instructions::write(input, &start))?;
     clock::sleep_until(start + WARM_UP);
     let before = cpu(cluster.usage());
     clock::sleep_until(start + WARM_UP + span);
     let used = cpu(cluster.usage()) - before;
     let mut timings = Vec::new();
     for (_, _, output) in &mut callers {
-        timings.extend(orders::read::<Timings>(output).context("the callers failed")?);
+        timings.extend(instructions::read::<Timings>(output).context("the callers failed")?);
     }
     Ok(Step::new(&timings, span, used))
 }

@@ -26,15 +26,15 @@ pub(super) const KEEP: u8 = 1;
 
 pub(super) const DISK: Token = Token(0);
 
-/// One copy of one log, in a real store.
-pub(super) struct LogCopy {
+/// One replica of one log, in a real store.
+pub(super) struct LogReplica {
     store: Store,
     events: mpsc::Receiver<DiskEvent>,
     appended: Index,
     synced: Index,
 }
 
-impl LogCopy {
+impl LogReplica {
     /// A sync wakes the poll with [`DISK`].
     pub(super) fn open(folder: &Path, registry: &Registry) -> Result<Self> {
         let (waker, (sender, events)) = (Arc::new(Waker::new(registry, DISK)?), mpsc::channel());
@@ -54,7 +54,7 @@ impl LogCopy {
     pub(super) fn synced(&mut self) -> Result<Index> {
         for event in self.events.try_iter() {
             match event {
-                DiskEvent::Synced(copies) => self.synced = copies[0].1,
+                DiskEvent::Synced(ends) => self.synced = ends[0].1,
                 other => bail!("the store said {other:?}"),
             }
         }
@@ -79,7 +79,7 @@ pub(crate) fn serve(path: &Path) -> Result<()> {
         limits: Limits::default(),
     };
     let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(1024));
-    let mut copy = LogCopy::open(&folder.join(text(&config["data_dir"])), poll.registry())?;
+    let mut copy = LogReplica::open(&folder.join(text(&config["data_dir"])), poll.registry())?;
     let mut edge = Edge::new(edge, poll.registry(), 1..1 << 32)?;
     let mut waiting = VecDeque::new();
     loop {

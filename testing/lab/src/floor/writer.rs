@@ -10,7 +10,7 @@ use super::{
     Step, WARM_UP,
     callers::{PATIENCE, Streams, Timings},
     cpu,
-    server::{KEEP, LogCopy},
+    server::{KEEP, LogReplica},
 };
 use crate::{
     clock,
@@ -24,7 +24,7 @@ const BATCH_BYTES: usize = 3000;
 /// Writes a batch in every commit interval, from this process.
 pub(super) fn time_syncs(cluster: &Cluster, span: Duration) -> Result<Step> {
     let mut replicas = Streams::open(&cluster.doors(), cluster.ca().as_deref(), 2)?;
-    let mut copy = LogCopy::open(&cluster.data_dir("writer"), replicas.poll.registry())?;
+    let mut copy = LogReplica::open(&cluster.data_dir("writer"), replicas.poll.registry())?;
     let used = || cpu(cluster.usage().into_iter().chain([Usage::of(std::process::id())]));
     let (interval, start) = (Config::default().commit_interval, clock::now());
     let due = |batch: u64| start + interval * batch as u32;

@@ -10,8 +10,8 @@ use rustls::ClientConfig;
 
 use super::{
     Support,
-    book::Book,
     player::Player,
+    shared::Shared,
     socket::{Arrival, Socket},
 };
 use crate::{
@@ -71,7 +71,13 @@ impl Client {
     }
 
     /// Takes in what a socket has. `to_the_end` is as for [`Socket::receive`].
-    pub(super) fn receive(&mut self, link: Link, to_the_end: bool, io: &mut Io, book: &mut Book) {
+    pub(super) fn receive(
+        &mut self,
+        link: Link,
+        to_the_end: bool,
+        io: &mut Io,
+        shared: &mut Shared,
+    ) {
         let Some(place) = self.place_of(link).filter(|_| !self.is_stalled) else { return };
         let (connection, mut arrivals) = (&mut self.connections[place], Vec::new());
         let mut outcome = connection.socket.receive(&mut io.buffer, to_the_end, &mut arrivals);
@@ -90,34 +96,34 @@ impl Client {
                         break;
                     }
                 };
-                connection.check(&frame, &mut book.records.findings);
+                connection.check(&frame, &mut shared.records.findings);
                 self.session.handle_frame(now, link, frame);
             }
         }
-        self.handle_events(io, book);
+        self.handle_events(io, shared);
         if let Err(error) = outcome {
-            self.broke(link, &error.to_string(), book);
+            self.broke(link, &error.to_string(), shared);
         }
     }
 
     /// Takes in what all its sockets have.
-    fn receive_all(&mut self, io: &mut Io, book: &mut Book) {
+    fn receive_all(&mut self, io: &mut Io, shared: &mut Shared) {
         let links: Vec<_> = self.connections.iter().map(|connection| connection.link).collect();
-        links.into_iter().for_each(|link| self.receive(link, true, io, book));
+        links.into_iter().for_each(|link| self.receive(link, true, io, shared));
     }
 
-    pub(super) fn stall(&mut self, is_stalled: bool, io: &mut Io, book: &mut Book) {
+    pub(super) fn stall(&mut self, is_stalled: bool, io: &mut Io, shared: &mut Shared) {
         self.is_stalled = is_stalled;
         self.session.set_reading(Instant::now(), !is_stalled);
-        self.receive_all(io, book);
+        self.receive_all(io, shared);
     }
 
     /// Loses its connection without a goodbye, until [`Client::come_back`].
-    pub(super) fn vanish(&mut self, book: &mut Book) {
+    pub(super) fn vanish(&mut self, shared: &mut Shared) {
         self.drops += 1;
         self.session.set_online(Instant::now(), false);
         self.connections.drain(..).for_each(|connection| connection.socket.abort());
-        self.player.untie(Support::Stream, book);
+        self.player.untie(Support::Stream, shared);
     }
 
     pub(super) fn come_back(&mut self) {
@@ -128,13 +134,13 @@ impl Client {
     }
 
     /// Does all that the session asks for. It must follow every other call.
-    pub(super) fn pump(&mut self, io: &mut Io, book: &mut Book) {
+    pub(super) fn pump(&mut self, io: &mut Io, shared: &mut Shared) {
         loop {
-            self.handle_events(io, book);
+            self.handle_events(io, shared);
             self.queue_frames();
             let flush = |c: &mut Connection| Some((c.link, c.socket.flush().err()?));
             let Some((link, error)) = self.connections.iter_mut().find_map(flush) else { return };
-            self.broke(link, &error.to_string(), book);
+            self.broke(link, &error.to_string(), shared);
         }
     }
 
@@ -149,48 +155,48 @@ impl Client {
         }
     }
 
-    fn handle_events(&mut self, io: &Io, book: &mut Book) {
+    fn handle_events(&mut self, io: &Io, shared: &mut Shared) {
         let mut hung_up = None;
         while let Some(event) = self.session.poll_event() {
             let (player, session) = (&mut self.player, &mut self.session);
             match event {
-                Event::Dial { link, url } => self.dial(link, url, io, book),
+                Event::Dial { link, url } => self.dial(link, url, io, shared),
                 Event::Hangup { link } => {
                     hung_up = self.place_of(link).map(|at| self.connections.remove(at))
                 }
                 Event::Disconnected { link, silent } => {
                     let why = if silent { FELL_SILENT } else { "the client gave it up" };
                     if let Some(connection) = hung_up.take_if(|hung_up| hung_up.link == link) {
-                        self.record_break(connection, why, book);
+                        self.record_break(connection, why, shared);
                     }
-                    self.player.untie(Support::Stream, book);
+                    self.player.untie(Support::Stream, shared);
                 }
                 Event::Connected { link, node, cause } => {
-                    book.records.streams.resumes += u64::from(cause == Cause::Resume);
-                    book.records.streams.handovers += u64::from(cause == Cause::Handover);
-                    self.held_by(Some(link), &node, book);
+                    shared.records.streams.resumes += u64::from(cause == Cause::Resume);
+                    shared.records.streams.handovers += u64::from(cause == Cause::Handover);
+                    self.held_by(Some(link), &node, shared);
                 }
                 Event::Moved { node } => {
-                    book.records.streams.moved += 1;
-                    self.held_by(self.session.link(), &node, book);
+                    shared.records.streams.moved += 1;
+                    self.held_by(self.session.link(), &node, shared);
                 }
                 Event::Joined { .. } => {}
                 Event::Expiring { .. } | Event::Renewed | Event::RenewFailed(_) => {}
                 Event::Acked { channel, ack } => player.acknowledged(channel, ack),
                 Event::Delivered { channel, delivery, .. } => {
-                    player.delivered(channel, &delivery, session, book)
+                    player.delivered(channel, &delivery, session, shared)
                 }
-                Event::Closed { channel, why, .. } => player.closed(channel, &why, session, book),
+                Event::Closed { channel, why, .. } => player.closed(channel, &why, session, shared),
                 Event::Failed(why) => {
                     let describe = || format!("the session of {:?} failed: {why}", player.key);
-                    book.records.findings.count(Check::Lost, 1, describe);
+                    shared.records.findings.count(Check::Lost, 1, describe);
                     self.has_failed = true;
                 }
             }
         }
     }
 
-    fn dial(&mut self, link: Link, door: Arc<str>, io: &Io, book: &mut Book) {
+    fn dial(&mut self, link: Link, door: Arc<str>, io: &Io, shared: &mut Shared) {
         let token = Token(self.index << LINK_BITS | link.0 as usize);
         match Socket::dial(&door, io.source, io.tls.as_ref(), &io.registry, token) {
             Ok(socket) => {
@@ -207,42 +213,42 @@ impl Client {
                 });
             }
             Err(_) => {
-                book.records.streams.failed_dials += 1;
+                shared.records.streams.failed_dials += 1;
                 self.session.handle_broken(Instant::now(), link);
             }
         }
     }
 
-    fn held_by(&mut self, link: Option<Link>, node: &str, book: &mut Book) {
+    fn held_by(&mut self, link: Option<Link>, node: &str, shared: &mut Shared) {
         let node = cluster::number(node).unwrap_or(0) as u32;
-        self.player.untie(Support::Stream, book);
-        self.player.tie(Support::Stream, node, book);
+        self.player.untie(Support::Stream, shared);
+        self.player.tie(Support::Stream, node, shared);
         if let Some(place) = link.and_then(|link| self.place_of(link)) {
             self.connections[place].holders.push((clock::now(), node));
         }
     }
 
-    fn broke(&mut self, link: Link, why: &str, book: &mut Book) {
+    fn broke(&mut self, link: Link, why: &str, shared: &mut Shared) {
         let Some(place) = self.place_of(link) else { return };
         let connection = self.connections.remove(place);
         if connection.socket.was_answered {
-            self.record_break(connection, why, book);
+            self.record_break(connection, why, shared);
         } else {
-            book.records.streams.failed_dials += 1;
+            shared.records.streams.failed_dials += 1;
         }
         self.session.handle_broken(Instant::now(), link);
     }
 
-    fn record_break(&self, connection: Connection, why: &str, book: &mut Book) {
+    fn record_break(&self, connection: Connection, why: &str, shared: &mut Shared) {
         let Connection { door, holders, last_heard, last_words, .. } = connection;
         let why = last_words.unwrap_or_else(|| why.into());
-        book.records.breaks.push(Break {
+        shared.records.breaks.push(Break {
             client: self.player.key,
             door: door.to_string(),
             holders,
             last_heard,
             at: clock::now(),
-            stall: clock::seconds(book.population.client_block(self.player.key.slot()).stall_s),
+            stall: clock::seconds(shared.population.client_block(self.player.key.slot()).stall_s),
             why,
         });
     }

@@ -16,10 +16,10 @@ use mio::{Events, Poll, Token, Waker};
 use super::{
     Alarm,
     away::Away,
-    book::Book,
     client::Io,
-    crowd::{Crowd, Roster},
-    orders::{self, Brief, News, Order},
+    instructions::{self, Brief, Instruction, News},
+    pool::{ClientPool, Roster},
+    shared::Shared,
 };
 use crate::{
     clock::{self, NEVER, Time, seconds},
@@ -58,14 +58,14 @@ enum Cue {
 
 struct Generator {
     brief: Brief,
-    crowd: Crowd,
+    pool: ClientPool,
     stage: Stage,
     cues: VecDeque<(Time, Cue)>,
     /// How much the stage still waits for, and since when.
     progress: (usize, Time),
 }
 
-/// Runs a generator, which takes its orders on standard input.
+/// Runs a generator, which takes its instructions on standard input.
 pub(crate) fn generate() -> ExitCode {
     let Err(error) = run() else { return ExitCode::SUCCESS };
     let _ = tell(&News::Failed(format!("{error:#}")));
@@ -75,11 +75,11 @@ pub(crate) fn generate() -> ExitCode {
 fn run() -> Result<()> {
     crate::cluster::go_before_the_nodes();
     let mut poll = Poll::new()?;
-    let brief: Brief = orders::read(&mut stdin())?;
+    let brief: Brief = instructions::read(&mut stdin())?;
     let look_every =
         LOOK_EVERY * (brief.generators as u32).div_ceil(GENERATORS_AT_FULL_PACE).pow(2);
     let mut generator = Generator::new(brief, &poll)?;
-    let orders = listen(Waker::new(poll.registry(), WAKE)?);
+    let instructions = listen(Waker::new(poll.registry(), WAKE)?);
     let mut alarm = Alarm::new(poll.registry(), WAKE)?;
     let (mut events, mut review_at) = (Events::with_capacity(256), Time(0));
     loop {
@@ -98,37 +98,37 @@ fn run() -> Result<()> {
             outcome => outcome?,
         }
         for event in events.iter().filter(|event| event.token() != WAKE) {
-            generator.crowd.handle_socket(event);
-            generator.crowd.do_next_duty();
+            generator.pool.handle_socket(event);
+            generator.pool.do_next_duty();
         }
-        (0..64).take_while(|_| generator.crowd.do_next_duty()).count();
-        orders.try_iter().for_each(|order| generator.obey(order));
+        (0..64).take_while(|_| generator.pool.do_next_duty()).count();
+        instructions.try_iter().for_each(|order| generator.obey(order));
         generator.take_cue();
-        for actor in generator.crowd.book.vacated.drain(..) {
+        for actor in generator.pool.shared.vacated.drain(..) {
             tell(&News::Vacated(actor))?;
         }
         if review_at <= clock::now() {
             review_at = clock::now() + REVIEW_EVERY;
             if generator.review()? {
-                return tell(&News::Records(Box::new(generator.crowd.book.records)));
+                return tell(&News::Records(Box::new(generator.pool.shared.records)));
             }
         }
     }
 }
 
-fn listen(waker: Waker) -> mpsc::Receiver<Order> {
-    let (sender, orders) = mpsc::channel();
+fn listen(waker: Waker) -> mpsc::Receiver<Instruction> {
+    let (sender, instructions) = mpsc::channel();
     std::thread::spawn(move || {
-        while let Ok(order) = orders::read(&mut stdin()) {
+        while let Ok(order) = instructions::read(&mut stdin()) {
             let _ = sender.send(order);
             let _ = waker.wake();
         }
     });
-    orders
+    instructions
 }
 
 fn tell(news: &News) -> Result<()> {
-    orders::write(&mut stdout().lock(), news)
+    instructions::write(&mut stdout().lock(), news)
 }
 
 impl Generator {
@@ -147,9 +147,9 @@ impl Generator {
             tls: brief.ca.as_deref().map(tls_config).transpose()?,
             buffer: vec![0; 64 << 10],
         };
-        let crowd = Crowd {
+        let pool = ClientPool {
             away: Away::of_each_block(&population, |slot| brief.share.has(slot)),
-            book: Book::new(population, brief.clock_lags_us.clone()),
+            shared: Shared::new(population, brief.clock_lags_us.clone()),
             io,
             minter: Minter::new(&brief.token_key)?,
             timing: Timing { idle: brief.idle_ping, ..Timing::default() },
@@ -159,7 +159,7 @@ impl Generator {
             roster: Roster::default(),
         };
         let (stage, cues, progress) = (Stage::Playing, VecDeque::new(), (0, NEVER));
-        let mut generator = Self { brief, crowd, stage, cues, progress };
+        let mut generator = Self { brief, pool, stage, cues, progress };
         let early = generator.clients().filter(|(_, start_s)| *start_s == 0.0);
         generator.stage = Stage::LoggingIn(early.map(|(key, _)| key).collect());
         Ok(generator)
@@ -167,46 +167,46 @@ impl Generator {
 
     /// This generator's first clients, and the `start_s` of each.
     fn clients(&self) -> impl Iterator<Item = (Key, f64)> {
-        let population = &self.crowd.book.population;
+        let population = &self.pool.shared.population;
         let slots = population.client_slots().filter(|slot| self.brief.share.has(*slot));
         slots.map(|slot| (Key::client(slot), population.client_block(slot).start_s))
     }
 
     fn next_due(&self) -> Time {
         let has_turn = match &self.stage {
-            Stage::LoggingIn(rest) => !rest.is_empty() && self.crowd.roster.logging_in < AT_ONCE,
+            Stage::LoggingIn(rest) => !rest.is_empty() && self.pool.roster.logging_in < AT_ONCE,
             Stage::LoggingOut(rest) => {
-                !rest.is_empty() && self.crowd.roster.len() < rest.len() + AT_ONCE
+                !rest.is_empty() && self.pool.roster.len() < rest.len() + AT_ONCE
             }
             _ => false,
         };
         let cue = self.cues.front().map_or(NEVER, |(due, _)| *due);
-        if has_turn { Time(0) } else { cue.min(self.crowd.roster.next_due()) }
+        if has_turn { Time(0) } else { cue.min(self.pool.roster.next_due()) }
     }
 
-    fn obey(&mut self, order: Order) {
+    fn obey(&mut self, order: Instruction) {
         match order {
-            Order::Go(at) => self.go(at),
-            Order::Doors(doors) => self.crowd.doors = door_lists(&doors),
-            Order::Retire(actor) => self.crowd.retire(actor),
-            Order::Stop => {
-                self.crowd.book.timed_until = clock::now();
+            Instruction::Go(at) => self.go(at),
+            Instruction::Doors(doors) => self.pool.doors = door_lists(&doors),
+            Instruction::Retire(actor) => self.pool.retire(actor),
+            Instruction::Stop => {
+                self.pool.shared.timed_until = clock::now();
                 self.cues.clear();
                 self.stage = Stage::Stopping;
             }
-            Order::Finish => {
+            Instruction::Finish => {
                 self.progress = (0, NEVER);
-                self.stage = Stage::LoggingOut(self.crowd.roster.indices());
+                self.stage = Stage::LoggingOut(self.pool.roster.indices());
             }
-            Order::Abandon => {
-                self.crowd.book.timed_until = self.crowd.book.timed_until.min(clock::now());
+            Instruction::Abandon => {
+                self.pool.shared.timed_until = self.pool.shared.timed_until.min(clock::now());
                 self.stage = Stage::Abandoned;
             }
         }
     }
 
     fn go(&mut self, at: Time) {
-        let population = &self.crowd.book.population;
+        let population = &self.pool.shared.population;
         let zero = at + seconds(population.workload.warmup_s);
         let late = self.clients().filter(|(_, start_s)| *start_s > 0.0);
         let mut cues: Vec<_> =
@@ -222,22 +222,22 @@ impl Generator {
         }
         cues.sort_by_key(|(due, _)| *due);
         self.cues = cues.into();
-        self.crowd.book.timed_from = zero;
-        self.crowd.started_at = Some(at);
-        for index in self.crowd.roster.indices() {
-            self.crowd.with(index, |_, _, _| {});
+        self.pool.shared.timed_from = zero;
+        self.pool.started_at = Some(at);
+        for index in self.pool.roster.indices() {
+            self.pool.with(index, |_, _, _| {});
         }
     }
 
     fn take_cue(&mut self) {
-        let crowd = &mut self.crowd;
+        let pool = &mut self.pool;
         match &mut self.stage {
-            Stage::LoggingIn(rest) if crowd.roster.logging_in < AT_ONCE => {
-                rest.pop().into_iter().for_each(|key| crowd.log_in(key, clock::now()));
+            Stage::LoggingIn(rest) if pool.roster.logging_in < AT_ONCE => {
+                rest.pop().into_iter().for_each(|key| pool.log_in(key, clock::now()));
             }
-            Stage::LoggingOut(rest) if crowd.roster.len() < rest.len() + AT_ONCE => {
+            Stage::LoggingOut(rest) if pool.roster.len() < rest.len() + AT_ONCE => {
                 if let Some(index) = rest.pop() {
-                    crowd.with(index, |client, _, _| {
+                    pool.with(index, |client, _, _| {
                         client.player.log_out(true, &mut client.session)
                     });
                 }
@@ -248,15 +248,15 @@ impl Generator {
             return;
         }
         match self.cues.pop_front() {
-            Some((due, Cue::LogIn(key))) => crowd.log_in(key, due),
-            Some((_, Cue::Vanish(slot, until))) => crowd.vanish(slot, until),
+            Some((due, Cue::LogIn(key))) => pool.log_in(key, due),
+            Some((_, Cue::Vanish(slot, until))) => pool.vanish(slot, until),
             None => {}
         }
     }
 
     /// Tells the lab when a stage is over, and returns whether that was the last.
     fn review(&mut self) -> Result<bool> {
-        let roster = &self.crowd.roster;
+        let roster = &self.pool.roster;
         let remaining = match &self.stage {
             Stage::LoggingIn(rest) => rest.len() + roster.logging_in,
             Stage::Stopping => roster.unanswered() + roster.logging_in,
@@ -272,7 +272,7 @@ impl Generator {
         }
         match self.stage {
             Stage::LoggingIn(_) if remaining > 0 => {
-                let records = &self.crowd.book.records;
+                let records = &self.pool.shared.records;
                 let (streams, broken) = (records.streams, records.breaks.last());
                 tell(&News::Stuck(format!(
                     "{remaining} clients couldn't log in; {streams:?}; the last break: {broken:?}"
@@ -282,7 +282,7 @@ impl Generator {
             Stage::LoggingIn(_) => tell(&News::Ready).map(|()| self.stage = Stage::Playing)?,
             Stage::Stopping => tell(&News::Quiet).map(|()| self.stage = Stage::Quiet)?,
             _ => {
-                self.crowd.roster.indices().into_iter().for_each(|index| self.crowd.remove(index));
+                self.pool.roster.indices().into_iter().for_each(|index| self.pool.remove(index));
                 return Ok(true);
             }
         }

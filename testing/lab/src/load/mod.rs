@@ -2,14 +2,14 @@
 
 mod alarm;
 mod away;
-mod book;
 mod client;
-mod crowd;
 mod generator;
-pub(crate) mod orders;
+pub(crate) mod instructions;
 mod player;
+mod pool;
 mod records;
 mod rhythm;
+mod shared;
 mod socket;
 
 use std::{
@@ -27,11 +27,11 @@ use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use self::orders::News;
+use self::instructions::News;
 pub(crate) use self::{
     alarm::Alarm,
     generator::{generate, tls_config},
-    orders::{Brief, Order},
+    instructions::{Brief, Instruction},
     records::{Career, Delay, Records, Support, Tie, micros},
     socket::{Arrival, Socket},
 };
@@ -74,7 +74,8 @@ impl Generators {
         for index in 0..generators {
             let share = brief.share.part(index, generators);
             let brief = Brief { share, generators, source: source(index), ..brief.clone() };
-            let (process, input, output) = orders::start(program, GENERATOR_FLAG, &brief, &spawn)?;
+            let (process, input, output) =
+                instructions::start(program, GENERATOR_FLAG, &brief, &spawn)?;
             let (sender, vacancies) = (sender.clone(), vacancies.clone());
             std::thread::spawn(move || relay(output, &sender, &vacancies));
             processes.push((process, Mutex::new(input)));
@@ -83,9 +84,9 @@ impl Generators {
     }
 
     /// A generator that is gone can't hear it, which the next wait reports.
-    pub(crate) fn order(&self, order: &Order) {
+    pub(crate) fn order(&self, order: &Instruction) {
         for (_, input) in &self.processes {
-            let _ = orders::write(&mut *input.lock(), order);
+            let _ = instructions::write(&mut *input.lock(), order);
         }
     }
 
@@ -109,9 +110,9 @@ impl Generators {
 
     /// Ends those that still run, wherever their clients are, and returns the records of all.
     pub(crate) fn end(&self) -> Records {
-        /// A generator only has to close its books, however the cluster is doing.
+        /// A generator only has to finish its records, however the cluster is doing.
         const PATIENCE: Duration = Duration::from_secs(60);
-        self.order(&Order::Abandon);
+        self.order(&Instruction::Abandon);
         let (news, mut all) = (self.news.lock(), std::mem::take(&mut *self.records.lock()));
         while let Ok(news) = news.recv_timeout(PATIENCE) {
             if let News::Records(records) = news {
@@ -125,7 +126,7 @@ impl Generators {
     pub(crate) async fn vacate(&self, actor: Key) {
         let (done, vacated) = oneshot::channel();
         self.vacancies.lock().insert(actor, (self.processes.len(), done));
-        self.order(&Order::Retire(actor));
+        self.order(&Instruction::Retire(actor));
         let _ = vacated.await;
     }
 
@@ -140,7 +141,7 @@ impl Generators {
 
 fn relay(mut output: impl Read, sender: &mpsc::Sender<News>, vacancies: &Vacancies) {
     loop {
-        let news = orders::read(&mut output)
+        let news = instructions::read(&mut output)
             .unwrap_or_else(|why| News::Failed(format!("it ended: {why}")));
         if let News::Vacated(actor) = news {
             let mut vacancies = vacancies.lock();

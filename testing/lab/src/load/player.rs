@@ -3,9 +3,9 @@
 use decant_client::session::Session;
 use decant_wire::{Channel, Code, Delivery, Failure, typed, typed::Message};
 
-use super::{Career, Support, Tie, book::Book, records::micros};
+use super::{Career, Support, Tie, records::micros, shared::Shared};
 use crate::{
-    check::{Check, Ledger, Plays},
+    check::{Check, Conversation, Plays},
     clock::{self, NEVER, Time},
     game::{
         self, Count, Due, Enter, Goodbye, Inspect, Key, Ping, Play, Played, Relay, Shout, Stamp,
@@ -35,7 +35,7 @@ struct Stay {
     channel: Channel,
     ack: u64,
     step: Step,
-    ledger: Ledger,
+    conversation: Conversation,
     farewell: Option<Count>,
 }
 
@@ -54,12 +54,12 @@ impl Player {
         actor: Key,
         due: Time,
         session: &mut Session,
-        book: &mut Book,
+        shared: &mut Shared,
     ) -> Self {
-        let seat = book.population.seat(key);
-        let career = book.records.careers.len() as u32;
+        let seat = shared.population.seat(key);
+        let career = shared.records.careers.len() as u32;
         let (probe, via_player) = (seat.probe, seat.via_player);
-        book.records.careers.push(Career {
+        shared.records.careers.push(Career {
             client: key,
             player: actor,
             probe,
@@ -70,7 +70,7 @@ impl Player {
         let last = if seat.returns_from.is_some() {
             send(session, own, &Ping, true)
         } else {
-            let seeds = game::seeds(&book.population.state(key), book.population.traits(key));
+            let seeds = game::seeds(&shared.population.state(key), shared.population.traits(key));
             seeds.iter().fold(0, |_, seed| send(session, own, seed, seed.traits.is_some()))
         };
         let (own, own_step) = (Some(own), Step::Opening(last));
@@ -86,18 +86,18 @@ impl Player {
             stays: Vec::new(),
             is_leaving: false,
         };
-        player.enter(session, book);
+        player.enter(session, shared);
         player
     }
 
     /// Joins the actor that is now in its slot. It plays with the old one until that is done.
-    pub(super) fn enter(&mut self, session: &mut Session, book: &mut Book) {
+    pub(super) fn enter(&mut self, session: &mut Session, shared: &mut Shared) {
         if !self.is_leaving {
-            let actor = book.join(self.seat.joins);
+            let actor = shared.join(self.seat.joins);
             let channel = session.join(actor.address(), true);
             let step = Step::Opening(send(session, channel, &Enter { client: self.key }, true));
-            let ledger = Ledger::new(self.key, self.actor, actor);
-            self.stays.push(Stay { channel, ack: 0, step, ledger, farewell: None });
+            let conversation = Conversation::new(self.key, self.actor, actor);
+            self.stays.push(Stay { channel, ack: 0, step, conversation, farewell: None });
         }
     }
 
@@ -106,27 +106,27 @@ impl Player {
     }
 
     pub(super) fn unanswered(&self) -> usize {
-        self.stays.iter().map(|stay| stay.ledger.unanswered()).sum()
+        self.stays.iter().map(|stay| stay.conversation.unanswered()).sum()
     }
 
     pub(super) fn has_left(&self) -> bool {
         self.own.is_none() && self.stays.is_empty()
     }
 
-    pub(super) fn play(&mut self, due: Time, session: &mut Session, book: &mut Book) {
+    pub(super) fn play(&mut self, due: Time, session: &mut Session, shared: &mut Shared) {
         let (Some(place), Some(own)) = (self.current(), self.own) else { return };
-        let Stay { channel, ledger, .. } = &mut self.stays[place];
-        let (to, number) = (ledger.actor, ledger.sent + 1);
-        let (payload, is_shout) = book.population.message(self.key, to, number);
+        let Stay { channel, conversation, .. } = &mut self.stays[place];
+        let (to, number) = (conversation.actor, conversation.sent + 1);
+        let (payload, is_shout) = shared.population.message(self.key, to, number);
         let shout = is_shout.then_some(Due { at: self.seat.timed.then_some(due) });
         let play = Play { from: self.key, number, payload: payload.into(), shout };
         let seq = match self.seat.via_player {
             true => send(session, own, &Relay { to, play }, false),
             false => send(session, *channel, &play, true),
         };
-        ledger.send(due, seq);
-        if book.is_timed(due) {
-            book.records.lags_us.push(micros(clock::now().since(due)));
+        conversation.send(due, seq);
+        if shared.is_timed(due) {
+            shared.records.lags_us.push(micros(clock::now().since(due)));
         }
     }
 
@@ -148,17 +148,17 @@ impl Player {
         channel: Channel,
         delivery: &Delivery,
         session: &mut Session,
-        book: &mut Book,
+        shared: &mut Shared,
     ) {
         let understood = match (self.stay_on(channel), delivery) {
             (_, Delivery::Failed { .. }) => None,
-            (Some(place), _) => self.read_joined(place, delivery, session, book),
-            (None, _) => self.read_own(delivery, session, book),
+            (Some(place), _) => self.read_joined(place, delivery, session, shared),
+            (None, _) => self.read_own(delivery, session, shared),
         };
         if understood.is_none() {
             let is_failure = matches!(delivery, Delivery::Failed { .. });
             let check = if is_failure { Check::Lost } else { Check::Misrouted };
-            book.records.findings.count(check, 1, || format!("{:?} got {delivery:?}", self.key));
+            shared.records.findings.count(check, 1, || format!("{:?} got {delivery:?}", self.key));
         }
         self.advance(false, session);
     }
@@ -168,10 +168,10 @@ impl Player {
         channel: Channel,
         why: &Failure,
         session: &mut Session,
-        book: &mut Book,
+        shared: &mut Shared,
     ) {
         let step = match self.stay_on(channel) {
-            Some(place) => self.end_stay(place, book),
+            Some(place) => self.end_stay(place, shared),
             None => {
                 self.own = None;
                 std::mem::replace(&mut self.own_step, Step::Closed)
@@ -179,34 +179,34 @@ impl Player {
         };
         if step != Step::Closed || !matches!(why.code, Code::Left | Code::Ended) {
             let describe = || format!("a channel of {:?} was closed under it: {why}", self.key);
-            book.records.findings.count(Check::Lost, 1, describe);
+            shared.records.findings.count(Check::Lost, 1, describe);
             self.is_leaving = true;
         }
         self.advance(false, session);
     }
 
-    /// Closes the books, whether or not it could log out.
-    pub(super) fn end(mut self, book: &mut Book) {
+    /// Finishes its records, whether or not it could log out.
+    pub(super) fn end(mut self, shared: &mut Shared) {
         while !self.stays.is_empty() {
-            self.end_stay(0, book);
+            self.end_stay(0, shared);
         }
         let describe = || format!("{:?} has no last word from its player", self.key);
-        book.records.findings.count(
+        shared.records.findings.count(
             Check::Unanswered,
             (self.own_step != Step::Closed).into(),
             describe,
         );
-        self.untie(Support::Player, book);
-        self.untie(Support::Stream, book);
+        self.untie(Support::Player, shared);
+        self.untie(Support::Stream, shared);
     }
 
-    pub(super) fn tie(&self, to: Support, node: u32, book: &mut Book) {
+    pub(super) fn tie(&self, to: Support, node: u32, shared: &mut Shared) {
         let tie = Tie { to, node, from: clock::now(), until: NEVER };
-        book.records.careers[self.career as usize].ties.push(tie);
+        shared.records.careers[self.career as usize].ties.push(tie);
     }
 
-    pub(super) fn untie(&self, from: Support, book: &mut Book) {
-        let ties = &mut book.records.careers[self.career as usize].ties;
+    pub(super) fn untie(&self, from: Support, shared: &mut Shared) {
+        let ties = &mut shared.records.careers[self.career as usize].ties;
         if let Some(tie) = ties.iter_mut().rfind(|tie| tie.to == from) {
             tie.until = tie.until.min(clock::now());
         }
@@ -216,27 +216,29 @@ impl Player {
         &mut self,
         delivery: &Delivery,
         session: &mut Session,
-        book: &mut Book,
+        shared: &mut Shared,
     ) -> Option<()> {
         let Delivery::Answer { to, body } = delivery else { return None };
         if self.own_step == Step::Opening(*to) {
             let stamp = typed::decode(body).ok()?;
-            self.see_own(stamp, book);
-            self.tie(Support::Player, stamp.node, book);
+            self.see_own(stamp, shared);
+            self.tie(Support::Player, stamp.node, shared);
             self.own_step = Step::Open;
-            if self.seat.returns_from.is_some() && self.seat.timed && book.is_timed(self.login_due)
+            if self.seat.returns_from.is_some()
+                && self.seat.timed
+                && shared.is_timed(self.login_due)
             {
                 let took = micros(clock::now().since(self.login_due));
-                book.records.wakes_us.push((self.login_due, took));
+                shared.records.wakes_us.push((self.login_due, took));
             }
         } else if self.own_step == Step::Closing(*to) {
             // A player that stays alive is inspected at the end, when all its clients are known.
             if self.seat.returns_from.is_some() {
-                self.see_own(typed::decode(body).ok()?, book);
+                self.see_own(typed::decode(body).ok()?, shared);
             } else {
                 let summary: Summary = typed::decode(body).ok()?;
-                book.records.owners.see(summary.stamp);
-                book.records.summaries.push((self.key, summary));
+                shared.records.owners.see(summary.stamp);
+                shared.records.summaries.push((self.key, summary));
             }
             self.own_step = Step::Closed;
             session.leave(self.own?);
@@ -247,14 +249,14 @@ impl Player {
     }
 
     /// A player that came back empty, or with another's state, doesn't know its own name.
-    fn see_own(&self, stamp: Stamp, book: &mut Book) {
+    fn see_own(&self, stamp: Stamp, shared: &mut Shared) {
         let describe = || format!("{:?} answered as {:?}", self.actor, stamp.actor);
-        book.records.findings.count(
+        shared.records.findings.count(
             Check::StateErrors,
             (stamp.actor != self.actor).into(),
             describe,
         );
-        book.records.owners.see(stamp);
+        shared.records.owners.see(stamp);
     }
 
     fn read_joined(
@@ -262,31 +264,31 @@ impl Player {
         place: usize,
         delivery: &Delivery,
         session: &mut Session,
-        book: &mut Book,
+        shared: &mut Shared,
     ) -> Option<()> {
         let stay = &mut self.stays[place];
         let body = match delivery {
             Delivery::Answer { to, body } if stay.step == Step::Opening(*to) => {
                 let count: Count = typed::decode(body).ok()?;
-                book.records.owners.see(count.stamp);
-                stay.ledger.count(&count, &mut book.records.findings);
+                shared.records.owners.see(count.stamp);
+                stay.conversation.count(&count, &mut shared.records.findings);
                 stay.step = Step::Open;
-                let joined = Support::Joined(stay.ledger.actor);
-                self.tie(joined, count.stamp.node, book);
+                let joined = Support::Joined(stay.conversation.actor);
+                self.tie(joined, count.stamp.node, shared);
                 return Some(());
             }
             Delivery::Answer { to, body } if stay.step == Step::Closing(*to) => {
-                book.records.owners.see(stay.farewell.insert(typed::decode(body).ok()?).stamp);
+                shared.records.owners.see(stay.farewell.insert(typed::decode(body).ok()?).stamp);
                 stay.step = Step::Closed;
                 session.leave(stay.channel);
                 return Some(());
             }
             Delivery::Push(message) if message.name == Shout::NAME => {
                 let shout: Shout = typed::decode(&message.body).ok()?;
-                book.records.owners.see(shout.stamp);
-                stay.ledger.hear(&shout, &mut book.records.findings);
-                if let Some(due) = book.due_of(&shout).filter(|_| self.seat.timed) {
-                    book.time(self.career, due, true);
+                shared.records.owners.see(shout.stamp);
+                stay.conversation.hear(&shout, &mut shared.records.findings);
+                if let Some(due) = shared.due_of(&shout).filter(|_| self.seat.timed) {
+                    shared.time(self.career, due, true);
                 }
                 return Some(());
             }
@@ -299,11 +301,11 @@ impl Player {
             .via
             .into_iter()
             .chain([played.stamp])
-            .for_each(|stamp| book.records.owners.see(stamp));
-        if let Some(due) = stay.ledger.answer(&played, &mut book.records.findings) {
-            book.records.answered += u64::from(book.is_timed(due));
+            .for_each(|stamp| shared.records.owners.see(stamp));
+        if let Some(due) = stay.conversation.answer(&played, &mut shared.records.findings) {
+            shared.records.answered += u64::from(shared.is_timed(due));
             if self.seat.timed {
-                book.time(self.career, due, false);
+                shared.time(self.career, due, false);
             }
         }
         Some(())
@@ -315,7 +317,7 @@ impl Player {
         let done_with =
             if self.is_leaving { self.stays.len() } else { self.current().unwrap_or(0) };
         for stay in &mut self.stays[..done_with] {
-            if stay.step == Step::Open && (is_impatient || stay.ledger.unanswered() == 0) {
+            if stay.step == Step::Open && (is_impatient || stay.conversation.unanswered() == 0) {
                 let goodbye = Goodbye { client: self.key };
                 stay.step = Step::Closing(send(session, stay.channel, &goodbye, true));
             }
@@ -329,14 +331,14 @@ impl Player {
         }
     }
 
-    fn end_stay(&mut self, place: usize, book: &mut Book) -> Step {
-        let Stay { ack, step, ledger, farewell, .. } = self.stays.remove(place);
-        let (to, via) = (ledger.actor, self.seat.via_player.then_some(self.actor));
-        book.records.plays.push(Plays { from: self.key, to, count: ledger.sent, via });
+    fn end_stay(&mut self, place: usize, shared: &mut Shared) -> Step {
+        let Stay { ack, step, conversation, farewell, .. } = self.stays.remove(place);
+        let (to, via) = (conversation.actor, self.seat.via_player.then_some(self.actor));
+        shared.records.plays.push(Plays { from: self.key, to, count: conversation.sent, via });
         let ack = if via.is_some() { self.own_ack } else { ack };
-        ledger.close(ack, farewell, &mut book.records.findings);
-        self.untie(Support::Joined(to), book);
-        book.leave(to);
+        conversation.close(ack, farewell, &mut shared.records.findings);
+        self.untie(Support::Joined(to), shared);
+        shared.leave(to);
         step
     }
 

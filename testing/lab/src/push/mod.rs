@@ -4,7 +4,7 @@
 //! every answer and the final state in advance.
 
 mod sender;
-mod tally;
+mod totals;
 
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
@@ -14,8 +14,8 @@ use decant_credentials::{Claims, Minter, file};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
 
-pub use self::tally::Outcome;
-use self::{sender::Sender, tally::Tally};
+pub use self::totals::Outcome;
+use self::{sender::Sender, totals::Totals};
 use crate::{
     clock::{self, Time, seconds},
     game::{ALL_ACTORS, Key, Kind},
@@ -102,11 +102,11 @@ pub fn run(options: &Options) -> Result<Outcome> {
             step: Duration::from_secs(options.seconds.into()),
             rates: options.rates.iter().map(|rate| rate / senders.len() as f64).collect(),
         });
-        let tally = Arc::new(Mutex::new(Tally::new(schedule.clone())));
-        let play = |sender: Sender| tokio::spawn(sender.run(schedule.clone(), tally.clone()));
+        let totals = Arc::new(Mutex::new(Totals::new(schedule.clone())));
+        let play = |sender: Sender| tokio::spawn(sender.run(schedule.clone(), totals.clone()));
         try_join_all(senders.into_iter().map(play)).await?;
         let statuses: Vec<_> = clients.iter().map(|it| it.status().borrow().clone()).collect();
-        Ok(tally.lock().outcome(&options.rates, &statuses))
+        Ok(totals.lock().outcome(&options.rates, &statuses))
     })
 }
 

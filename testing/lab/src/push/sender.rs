@@ -9,7 +9,7 @@ use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::{Schedule, Tally};
+use super::{Schedule, Totals};
 use crate::{
     clock::{self, Time, seconds},
     game::{Inspect, Key, Mark, Payload, Play, Played, Seed, Shape, Stamp, Traits},
@@ -58,15 +58,17 @@ impl Sender {
         })
     }
 
-    pub(super) async fn run(mut self, schedule: Arc<Schedule>, tally: Arc<Mutex<Tally>>) {
+    pub(super) async fn run(mut self, schedule: Arc<Schedule>, totals: Arc<Mutex<Totals>>) {
         let patience = (schedule.end() + PATIENCE).since(clock::now());
-        let done = timeout(patience, self.play(&schedule, &tally)).await;
+        let done = timeout(patience, self.play(&schedule, &totals)).await;
         if let Err(error) = done.context("no answer came").and_then(|result| result) {
-            tally.lock().fail(format!("{:?} after {} answers: {error:#}", self.key, self.answered));
+            totals
+                .lock()
+                .fail(format!("{:?} after {} answers: {error:#}", self.key, self.answered));
         }
     }
 
-    async fn play(&mut self, schedule: &Schedule, tally: &Mutex<Tally>) -> Result<()> {
+    async fn play(&mut self, schedule: &Schedule, totals: &Mutex<Totals>) -> Result<()> {
         let mut unanswered: VecDeque<(Time, Answer<Play>)> = VecDeque::new();
         let mut next = schedule.after(schedule.start, exponential(&mut self.random));
         loop {
@@ -86,7 +88,7 @@ impl Sender {
                 Some((due, played)) = OptionFuture::from(oldest) => {
                     unanswered.pop_front();
                     let has_moved = self.check(played?)?;
-                    tally.lock().answer(due, clock::now(), has_moved);
+                    totals.lock().answer(due, clock::now(), has_moved);
                 }
                 else => break,
             }

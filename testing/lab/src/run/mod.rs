@@ -27,7 +27,7 @@ use crate::{
     check::{self, Check},
     clock::{self, Time, seconds},
     cluster::{self, Cluster, Plan, StoreKind},
-    load::{Brief, Generators, Order, Records},
+    load::{Brief, Generators, Instruction, Records},
     report::{Report, Setting, WindowReport},
     workload::{Action, Event, Population, Share, Workload},
 };
@@ -301,7 +301,7 @@ impl Run<'_> {
             self.within(self.options.patience, async { lives.await? })
         })?;
         traffic.census.include(Census::of(self.cluster, self.backend.connections()));
-        generators.order(&Order::Finish);
+        generators.order(&Instruction::Finish);
         stage("logging out", || generators.wait(self.limits.for_all_clients))
     }
 
@@ -309,7 +309,7 @@ impl Run<'_> {
     fn play(&self, generators: &Generators, start: Time) -> Result<(Time, Time)> {
         let Self { cluster, options, backend, population, history, watch, .. } = self;
         let zero = start + seconds(population.workload.warmup_s);
-        generators.order(&Order::Go(start));
+        generators.order(&Instruction::Go(start));
         let _reader =
             watch::read_directory(cluster.directory().endpoints(), watch.lock().reads.clone())?;
         let stage = Default::default();
@@ -327,7 +327,7 @@ impl Run<'_> {
         let end = thread::scope(|scope| {
             scope.spawn(|| self.keep_watch(&director, generators, start, stop));
             director.direct();
-            generators.order(&Order::Stop);
+            generators.order(&Instruction::Stop);
             drop(keep_watching);
             clock::now()
         });

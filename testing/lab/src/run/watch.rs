@@ -16,7 +16,7 @@ use crate::{
     check::Incarnations,
     clock::{self, Time},
     cluster::{self, Cluster, Usage},
-    load::{Generators, Order},
+    load::{Generators, Instruction},
 };
 
 const READS_PER_SECOND: u32 = 200;
@@ -97,7 +97,7 @@ pub(super) fn look(
     let (doors, mut watch) = (cluster.doors(), watch.lock());
     if !doors.is_empty() && doors != watch.doors {
         watch.doors.clone_from(&doors);
-        generators.order(&Order::Doors(doors));
+        generators.order(&Instruction::Doors(doors));
     }
 }
 

@@ -19,13 +19,13 @@ pub(crate) struct Population {
     pub(crate) workload: Workload,
     pub(crate) draws: Draws,
     actor_slots: Vec<Range<u32>>,
-    crowds: Vec<Crowd>,
+    block_draws: Vec<BlockDraws>,
     probes: HashSet<u32>,
     droppers: HashSet<u32>,
 }
 
 /// What is drawn for a `[[clients]]` block as a whole.
-struct Crowd {
+struct BlockDraws {
     slots: Range<u32>,
     joins: Range<u32>,
     popularity: Zipf,
@@ -80,11 +80,11 @@ impl Population {
             next - count..next
         };
         let actor_slots: Vec<_> = workload.actors.iter().map(|block| take(block.count)).collect();
-        let crowds = workload.clients.iter().zip(0..).map(|(block, index)| {
+        let block_draws = workload.clients.iter().zip(0..).map(|(block, index)| {
             let joins = actor_slots[workload.actor_block(&block.joins).expect("checked")].clone();
             let mut places: Vec<_> = (0..block.count).collect();
             draws.of(Purpose::Joins, [index]).shuffle(&mut places);
-            Crowd {
+            BlockDraws {
                 slots: take(block.count),
                 popularity: Zipf::new(joins.len() as u32, block.join_skew),
                 joins,
@@ -92,8 +92,9 @@ impl Population {
                 rates: Zipf::new(block.count, block.rate_skew),
             }
         });
-        let (crowds, probes, droppers) = (crowds.collect(), HashSet::new(), HashSet::new());
-        let mut all = Self { workload, draws, actor_slots, crowds, probes, droppers };
+        let (block_draws, probes, droppers) =
+            (block_draws.collect(), HashSet::new(), HashSet::new());
+        let mut all = Self { workload, draws, actor_slots, block_draws, probes, droppers };
         all.droppers =
             (0..all.workload.events.len()).flat_map(|event| all.dropped_by(event)).collect();
         let candidates = all.client_slots().filter(|slot| all.is_timed(*slot));
@@ -110,7 +111,7 @@ impl Population {
 
     pub(crate) fn client_slots(&self) -> Range<u32> {
         let first = self.actor_slots().end;
-        first..self.crowds.last().map_or(first, |crowd| crowd.slots.end)
+        first..self.block_draws.last().map_or(first, |drawn| drawn.slots.end)
     }
 
     /// The slots of the `[[actors]]` block with this name.
@@ -128,11 +129,11 @@ impl Population {
     }
 
     pub(crate) fn client_block(&self, slot: u32) -> &ClientBlock {
-        &self.workload.clients[self.crowd_of(slot)]
+        &self.workload.clients[self.draws_of(slot)]
     }
 
-    fn crowd_of(&self, slot: u32) -> usize {
-        self.crowds.partition_point(|crowd| crowd.slots.end <= slot)
+    fn draws_of(&self, slot: u32) -> usize {
+        self.block_draws.partition_point(|drawn| drawn.slots.end <= slot)
     }
 
     fn is_timed(&self, slot: u32) -> bool {
@@ -181,25 +182,25 @@ impl Population {
             return Vec::new();
         };
         let slots =
-            self.crowds[self.workload.client_block(clients).expect("checked")].slots.clone();
+            self.block_draws[self.workload.client_block(clients).expect("checked")].slots.clone();
         let count = (slots.len() as f64 * share).round() as usize;
         self.draws.of(Purpose::Event, [event as u64]).choose_multiple(slots, count)
     }
 
     pub(crate) fn seat(&self, client: Key) -> Seat {
-        let (slot, index) = (client.slot(), self.crowd_of(client.slot()));
-        let (block, crowd) = (&self.workload.clients[index], &self.crowds[index]);
-        let (rank, count) = (slot - crowd.slots.start, f64::from(block.count));
+        let (slot, index) = (client.slot(), self.draws_of(client.slot()));
+        let (block, drawn) = (&self.workload.clients[index], &self.block_draws[index]);
+        let (rank, count) = (slot - drawn.slots.start, f64::from(block.count));
         let mut random = self.draws.of(Purpose::Traits, [client.0]);
         let quantile = match client.life() {
-            0 => (f64::from(crowd.places[rank as usize]) + 0.5) / count,
+            0 => (f64::from(drawn.places[rank as usize]) + 0.5) / count,
             _ => random.f64(),
         };
         let (is_fast, is_drawn) = (block.rate >= PROBE_RATE, self.probes.contains(&slot));
         Seat {
             block: index,
-            joins: crowd.joins.start + crowd.popularity.rank(quantile),
-            rate: block.rate * count * crowd.rates.share(rank),
+            joins: drawn.joins.start + drawn.popularity.rank(quantile),
+            rate: block.rate * count * drawn.rates.share(rank),
             via_player: random.f64() < block.via_player,
             probe: block.timed && (is_fast || is_drawn),
             probe_rate: if is_drawn && !is_fast { PROBE_RATE } else { 0.0 },

@@ -50,9 +50,9 @@ pub enum Flaw {
     MoveWhileReshaping,
     /// Recovery claims `g+2`, below the generation that is reserved for the source.
     RecoverTooLow,
-    /// An heir claims as any target does: before its hold is committed, naming the dead node.
+    /// A new owner claims as any target does: before its hold is committed, naming the dead node.
     InheritUncommitted,
-    /// A source that still waits for the end of its move takes the shard from the target's estate.
+    /// A source that still waits for the end of its move takes the shard from the dead target's log.
     SourceInherits,
     /// A coordinator hands a record back without looking for a hold.
     HandBackBlindly,
@@ -119,6 +119,6 @@ impl Recovers for Handoff {
             Role::Owner(known) => node.life == Life::Live && known == record,
             _ => false,
         });
-        (settled && record.source.is_none()) || state.waits_for_an_heir()
+        (settled && record.source.is_none()) || state.waits_for_a_new_owner()
     }
 }

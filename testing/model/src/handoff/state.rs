@@ -98,7 +98,7 @@ pub(super) enum Role {
         from: Record,
         to: Record,
     },
-    /// It takes the shard from an estate, and claims once its hold is committed.
+    /// It takes the shard from a dead node's log, and claims once its hold is committed.
     Inheriting {
         from: Record,
         to: Record,
@@ -212,7 +212,7 @@ impl State {
 
     /// Whether the dead owner's log holds the shard, and only its source is left, which may not
     /// inherit it. A cluster that small commits nothing until a node joins.
-    pub(super) fn waits_for_an_heir(&self) -> bool {
+    pub(super) fn waits_for_a_new_owner(&self) -> bool {
         let committed = &self.nodes[usize::from(self.record.owner)].log[0].held;
         let mut live = (0..).zip(&self.nodes).filter(|(_, node)| node.life == Life::Live);
         committed.as_ref().is_some_and(|held| held.generation == self.record.generation)

@@ -34,7 +34,7 @@ pub enum Step {
     /// A coordinator seals the node's log.
     Seal(NodeId),
     /// A coordinator reads the dead owner's log, with `tail` uncommitted entries, and acts on it.
-    Execute { tail: usize, heir: NodeId },
+    Reassign { tail: usize, new_owner: NodeId },
     /// A coordinator deletes the node's log.
     Delete(NodeId),
 }
@@ -58,7 +58,7 @@ impl Handoff {
             steps.push(if node.life == Life::Live { GiveUp(id) } else { Seal(id) });
             let others = (0..self.nodes).filter(|&target| target != id);
             steps.extend(others.map(|target| Fence { source: id, target }));
-            steps.extend((0..tails).map(|tail| Execute { tail, heir: id }));
+            steps.extend((0..tails).map(|tail| Reassign { tail, new_owner: id }));
         }
     }
 
@@ -94,7 +94,7 @@ impl Handoff {
                 state.node(id).life = Life::GivenUp;
             }
             Step::Seal(id) => state.node(id).life = Life::Sealed,
-            Step::Execute { tail, heir } => self.execute(state, tail, heir)?,
+            Step::Reassign { tail, new_owner } => self.reassign(state, tail, new_owner)?,
             Step::Delete(id) => {
                 require(state.record.owner != id)?;
                 require(state.record.source != Some(id) || self.has(Flaw::DeleteSourceLog))?;
@@ -169,7 +169,7 @@ impl Handoff {
         Some(())
     }
 
-    fn execute(&self, state: &mut State, tail: usize, heir: NodeId) -> Option<()> {
+    fn reassign(&self, state: &mut State, tail: usize, new_owner: NodeId) -> Option<()> {
         let from = state.record;
         require(state.node(from.owner).life == Life::Sealed)?;
         let held = state.node(from.owner).log[tail].held.clone();
@@ -182,9 +182,9 @@ impl Handoff {
             return Some(());
         }
         let generation = from.generation + if self.has(Flaw::RecoverTooLow) { 2 } else { 4 };
-        let to = Record { owner: heir, generation, ..from.settled() };
+        let to = Record { owner: new_owner, generation, ..from.settled() };
         let history = held?.history;
-        let node = state.node(heir);
+        let node = state.node(new_owner);
         let fenced = matches!(node.role, Role::Fenced { .. });
         require(node.role == Role::Idle || (fenced && self.has(Flaw::SourceInherits)))?;
         if self.has(Flaw::InheritUncommitted) {

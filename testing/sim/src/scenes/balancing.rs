@@ -66,7 +66,7 @@ impl Arena {
     }
 
     fn count(&self, step: &str) -> u64 {
-        self.world.tally.move_steps.get(step).copied().unwrap_or(0)
+        self.world.totals.move_steps.get(step).copied().unwrap_or(0)
     }
 
     fn owners(&mut self) -> Vec<String> {

@@ -26,7 +26,7 @@ fn play(plan: fn(u64) -> Plan, scene: fn(&mut World) -> Verdict) {
 fn the_only_heir_of_a_shard_is_not_drained() {
     let plan = |seed| {
         let mut plan = Plan { nodes: 2, faults: vec![Fault::Crash], ..Plan::of(seed) };
-        plan.config.copies = 1;
+        plan.config.replicas = 1;
         plan
     };
     play(plan, |world| {

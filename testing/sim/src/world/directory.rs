@@ -61,7 +61,7 @@ impl World {
         written.dedup();
         let fits = txn.expect.len() <= 100 && written.len() <= 100;
         ensure!(fits && written.len() == txn.write.len(), Contract, "etcd would refuse {txn:?}");
-        self.tally.directory_writes += 1;
+        self.totals.directory_writes += 1;
         let delay = self.directory_delay();
         if self.reaches_directory(self.hosts[&node]) && !self.is_flaky() {
             self.agenda.after(delay, Happening::Land(Some((node, id)), txn));
@@ -146,7 +146,7 @@ impl World {
                 Some(cursor) => {
                     let upto = if self.rng.bool() { all } else { self.rng.usize(cursor + 1..=all) };
                     watch.cursor = Some(upto);
-                    self.tally.watch_events +=
+                    self.totals.watch_events +=
                         self.directory.changes[cursor..upto].iter().map(Vec::len).sum::<usize>()
                             as u64;
                     news.push(DirectoryEvent::Changed(

@@ -10,12 +10,12 @@ use fastrand::Rng;
 use crate::check::{Violation, ensure};
 
 #[derive(Clone)]
-struct Copy {
+struct StoredSegment {
     first: u64,
     batches: Vec<Bytes>,
 }
 
-impl Copy {
+impl StoredSegment {
     fn last(&self) -> Index {
         Index(self.first + self.batches.len() as u64 - 1)
     }
@@ -25,9 +25,9 @@ impl Copy {
 #[derive(Clone)]
 pub(crate) struct Disk {
     pub(crate) id: DiskId,
-    copies: BTreeMap<SegmentId, Copy>,
-    /// The last copy that was freed, which a restart may bring back.
-    forgotten: Option<(SegmentId, Copy)>,
+    segments: BTreeMap<SegmentId, StoredSegment>,
+    /// The last replica that was freed, which a restart may bring back.
+    forgotten: Option<(SegmentId, StoredSegment)>,
     damaged: bool,
     queue: Vec<DiskRequest>,
     /// Whether writes fail, until the next restart.
@@ -36,8 +36,8 @@ pub(crate) struct Disk {
 
 impl Disk {
     pub(crate) fn empty(rng: &mut Rng) -> Self {
-        let (id, copies, queue) = (DiskId(rng.u64(..)), BTreeMap::new(), Vec::new());
-        Self { id, copies, forgotten: None, damaged: false, queue, failing: false }
+        let (id, segments, queue) = (DiskId(rng.u64(..)), BTreeMap::new(), Vec::new());
+        Self { id, segments, forgotten: None, damaged: false, queue, failing: false }
     }
 
     /// The disk as a backup would have it.
@@ -46,8 +46,9 @@ impl Disk {
     }
 
     pub(crate) fn inventory(&self) -> Inventory {
-        let copies = self.copies.iter().map(|(segment, copy)| (*segment, copy.last())).collect();
-        Inventory { copies, damaged: self.damaged }
+        let segments =
+            self.segments.iter().map(|(segment, stored)| (*segment, stored.last())).collect();
+        Inventory { segments, damaged: self.damaged }
     }
 
     /// Returns whether the disk was idle.
@@ -68,17 +69,17 @@ impl Disk {
             match request {
                 DiskRequest::Append { .. } if self.failing => {}
                 DiskRequest::Append { segment, index, batch } => {
-                    let new = || Copy { first: index.0, batches: Vec::new() };
-                    let copy = self.copies.entry(segment).or_insert_with(new);
-                    copy.batches.push(batch);
-                    ensure!(copy.last() == index, Contract, "{segment:?} skips to {index:?}");
+                    let new = || StoredSegment { first: index.0, batches: Vec::new() };
+                    let stored = self.segments.entry(segment).or_insert_with(new);
+                    stored.batches.push(batch);
+                    ensure!(stored.last() == index, Contract, "{segment:?} skips to {index:?}");
                     synced.insert(segment, index);
                 }
                 DiskRequest::Read { id, segment, from, max_bytes } => {
                     events.push(DiskEvent::Page(id, self.read(segment, from, max_bytes, rng)));
                 }
                 DiskRequest::Forget(segment) => {
-                    self.forgotten = self.copies.remove_entry(&segment);
+                    self.forgotten = self.segments.remove_entry(&segment);
                 }
             }
         }
@@ -89,12 +90,13 @@ impl Disk {
     }
 
     fn read(&self, segment: SegmentId, from: Index, max_bytes: usize, rng: &mut Rng) -> Vec<Bytes> {
-        let Some(copy) = self.copies.get(&segment).filter(|copy| copy.first <= from.0) else {
+        let Some(stored) = self.segments.get(&segment).filter(|stored| stored.first <= from.0)
+        else {
             return Vec::new();
         };
         // Short pages stand in for long logs.
         let mut room = if rng.bool() { max_bytes } else { max_bytes.min(4 << 10) };
-        let rest = copy.batches.iter().skip((from.0 - copy.first) as usize).enumerate();
+        let rest = stored.batches.iter().skip((from.0 - stored.first) as usize).enumerate();
         let page = rest.take_while(|(number, batch)| {
             let fits = *number == 0 || batch.len() <= room;
             room = room.saturating_sub(batch.len());
@@ -110,17 +112,17 @@ impl Disk {
         }
         self.queue.clear();
         self.failing = false;
-        self.copies.extend(self.forgotten.take().filter(|_| rng.bool()));
+        self.segments.extend(self.forgotten.take().filter(|_| rng.bool()));
         Ok(())
     }
 
-    /// A synced batch fails its checksum, and with it go all after it in its copy.
+    /// A synced batch fails its checksum, and with it go all after it in its replica.
     pub(crate) fn rot(&mut self, rng: &mut Rng) {
         self.damaged = true;
         self.forgotten = None;
-        self.copies.retain(|_, copy| {
-            copy.batches.truncate(rng.usize(..=copy.batches.len()));
-            !copy.batches.is_empty()
+        self.segments.retain(|_, stored| {
+            stored.batches.truncate(rng.usize(..=stored.batches.len()));
+            !stored.batches.is_empty()
         });
     }
 }

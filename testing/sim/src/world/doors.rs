@@ -180,7 +180,7 @@ impl World {
         let flow = Some(self.socket(id)).filter(|socket| socket.stage == Stage::Held)?.flow;
         let written = self.flows[flow].written;
         self.socket(id).stage = Stage::Silent(written);
-        self.tally.sockets_frozen += 1;
+        self.totals.sockets_frozen += 1;
         Some(pack(&(flow, written)))
     }
 

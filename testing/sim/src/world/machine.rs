@@ -145,7 +145,7 @@ impl World {
         Ok(())
     }
 
-    /// Adds a node's counters to the tally. It is the last thing that the node does.
+    /// Adds a node's counters to the totals. It is the last thing that the node does.
     pub(crate) fn collect_counters(&mut self, host: Host) {
         let Some(uptime) = self.machines[host].process.as_ref().map(|it| it.uptime) else { return };
         let now = self.clocks(host, uptime);
@@ -153,7 +153,7 @@ impl World {
         node.handle(now, Event::Command(Ticket(0), Command::Status));
         while let Some(action) = node.poll_action() {
             if let Action::Reply(Ticket(0), Ok(Reply::Status(status))) = action {
-                self.tally.add_counters(&status.counters);
+                self.totals.add_counters(&status.counters);
             }
         }
     }
@@ -264,13 +264,13 @@ impl World {
                 let Notice::Move { step, peer, .. } = notice else {
                     return self.ambush(host, None);
                 };
-                *self.tally.move_steps.entry(step).or_default() += 1;
+                *self.totals.move_steps.entry(step).or_default() += 1;
                 self.ambush(host, Some(peer))?;
             }
             Action::Restart { reason } => {
                 self.note(|| format!("n{host} restarts itself: {reason}"));
                 // A node with no log yet lost a race for its name, which no player can notice.
-                let logs = self.machines[host].disk.inventory().copies;
+                let logs = self.machines[host].disk.inventory().segments;
                 let worked = logs.iter().any(|(segment, _)| segment.writer == id);
                 let lost_race = !worked && reason.contains("its name changed hands");
                 ensure!(
@@ -288,13 +288,13 @@ impl World {
     /// An actor may halt only for a reason that the run has given it.
     fn hear_warning(&mut self, host: Host, warning: &str) -> Verdict {
         if warning.contains("it waits for version") {
-            self.tally.count("actors that waited for a version", 1);
+            self.totals.count("actors that waited for a version", 1);
             ensure!(self.operator.left_turns, Contained, "after clean stops, n{host}: {warning}");
         } else if warning.starts_with("halted the actor") && warning.contains("the store") {
             // What only a deposed node points to is garbage.
             let id = self.node_on(host).expect("it is running");
             let is_deposed = self.directory.has_given_up(id);
-            self.tally.count("actors without their object", u64::from(!is_deposed));
+            self.totals.count("actors without their object", u64::from(!is_deposed));
             ensure!(is_deposed || self.objects.was_damaged, Garbage, "n{host}: {warning}");
         } else {
             let halts = warning.starts_with("halted") || warning.starts_with("a crash would halt");

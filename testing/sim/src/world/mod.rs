@@ -30,7 +30,7 @@ use crate::agenda::{Agenda, Micros, SECOND};
 use crate::check::{History, Verdict};
 use crate::operator::Operator;
 use crate::players::Players;
-use crate::{Plan, Tally};
+use crate::{Plan, Totals};
 
 /// The number of a machine.
 pub(crate) type Host = usize;
@@ -89,7 +89,7 @@ pub(crate) struct World {
     pub(crate) storming: bool,
     /// When the last slow job or request to the store ends, which may be after the storm.
     pub(crate) lingers_until: Micros,
-    pub(crate) tally: Tally,
+    pub(crate) totals: Totals,
     pub(crate) trace: Trace,
     flows: Vec<Flow>,
     sockets: Vec<Socket>,
@@ -113,7 +113,7 @@ impl World {
             operator: Operator::default(),
             storming: false,
             lingers_until: 0,
-            tally: Tally::default(),
+            totals: Totals::default(),
             trace,
             flows: Vec::new(),
             sockets: Vec::new(),
@@ -167,7 +167,7 @@ impl World {
     pub(crate) fn run_for(&mut self, span: Micros) -> Verdict {
         let limit = self.now() + span;
         while let Some(happening) = self.agenda.next_until(limit) {
-            self.tally.steps += 1;
+            self.totals.steps += 1;
             self.happen(happening)?;
         }
         Ok(())

@@ -77,7 +77,7 @@ impl World {
         if !self.network.pipes.get(&(from, to)).is_some_and(|pipe| pipe.open) {
             return;
         }
-        self.tally.peer_messages += 1;
+        self.totals.peer_messages += 1;
         if self.plan.encode {
             let bytes = postcard::to_stdvec(&message).expect("a message can be encoded");
             message = postcard::from_bytes(&bytes).expect("a message can be decoded");

@@ -86,7 +86,7 @@ impl World {
         if !is_down && (flaky_until <= self.now() || self.rng.bool()) {
             return self.linger(delay, Happening::Request(Some((node, id)), request));
         }
-        self.tally.count("failed requests to the store", 1);
+        self.totals.count("failed requests to the store", 1);
         match self.rng.u8(..4) {
             _ if is_down => {}
             0 => self.objects.limbo.push(request),
@@ -118,11 +118,11 @@ impl World {
                 let is_same = old.is_none_or(|old| *old == parts.concat());
                 ensure!(is_same, Contract, "the object {key} was written twice, differently");
                 self.objects.last_put = self.now();
-                self.tally.count("objects put", 1);
+                self.totals.count("objects put", 1);
             }
             ObjectRequest::Delete { keys } => {
                 self.note(|| format!("store: deletes {keys:?}"));
-                self.tally.count("objects deleted", keys.len() as u64);
+                self.totals.count("objects deleted", keys.len() as u64);
             }
             ObjectRequest::Get { .. } | ObjectRequest::List { .. } => {}
         }

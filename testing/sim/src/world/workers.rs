@@ -67,7 +67,7 @@ impl World {
         let (event, delay) = match (catching(|| job.run(&mut thread)), thread.inside) {
             (Ok(done), _) => (Event::Done(done), self.slowness(node)),
             (Err(_), Some((actor, task))) => {
-                self.tally.count("hung jobs", 1);
+                self.totals.count("hung jobs", 1);
                 (Event::Hung(Hung { id, actor, task }), self.rng.u64(200..3_000) * MILLISECOND)
             }
             (Err(panic), None) => {

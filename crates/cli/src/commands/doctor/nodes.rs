@@ -11,9 +11,9 @@ pub(super) fn check(cluster: &ClusterStatus, nodes: &[Examined], findings: &mut 
         check_open_files(node, findings);
     }
     let active = cluster.members.iter().filter(|it| it.standing == Standing::Active).count();
-    if active <= cluster.copies {
+    if active <= cluster.replicas {
         let what = format!("with {active} active nodes, none can be drained");
-        let advice = format!("Run at least {} nodes.", cluster.copies + 1);
+        let advice = format!("Run at least {} nodes.", cluster.replicas + 1);
         findings.warn(Area::Limits, "the cluster", what, advice);
     } else if active == nodes.iter().filter(|it| it.member.standing == Standing::Active).count() {
         let connections = |it: &Examined| (it.status.connections, it.checkup.max_connections);

@@ -8,7 +8,7 @@ use crate::{
     game::{Count, Key, Played, Shout, checksum},
 };
 
-pub(crate) struct Ledger {
+pub(crate) struct Conversation {
     client: Key,
     /// The client's own player actor.
     player: Key,
@@ -28,7 +28,7 @@ struct Waiting {
     seq: u64,
 }
 
-impl Ledger {
+impl Conversation {
     pub(crate) fn new(client: Key, player: Key, actor: Key) -> Self {
         let (waiting, broadcasts) = Default::default();
         Self {

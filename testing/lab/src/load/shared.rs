@@ -9,7 +9,7 @@ use crate::{
     workload::Population,
 };
 
-pub(super) struct Book {
+pub(super) struct Shared {
     pub(super) population: Population,
     pub(super) records: Records,
     /// How far each node's wall clock is behind this process's clock. On one machine it is empty.
@@ -26,7 +26,7 @@ pub(super) struct Book {
     pub(super) vacated: Vec<Key>,
 }
 
-impl Book {
+impl Shared {
     pub(super) fn new(population: Population, clock_lags_us: Vec<i64>) -> Self {
         let (records, lives, members, vacated) = Default::default();
         Self {

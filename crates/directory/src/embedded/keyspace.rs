@@ -16,7 +16,7 @@ use crate::{
 /// How many changes a watch may be behind, and how many the file holds before it is rewritten.
 const HISTORY: usize = 1024;
 
-pub(super) struct Ledger {
+pub(super) struct Keyspace {
     now: Snapshot,
     history: VecDeque<Change>,
     path: PathBuf,
@@ -24,7 +24,7 @@ pub(super) struct Ledger {
     _lock: File,
 }
 
-impl Ledger {
+impl Keyspace {
     pub(super) fn open(folder: &Path) -> Result<Self, Error> {
         fs::create_dir_all(folder).map_err(Error::file(folder))?;
         let lock = File::create(folder.join("lock")).map_err(Error::file(folder))?;
@@ -53,7 +53,7 @@ impl Ledger {
         self.history.range(first..).cloned().collect()
     }
 
-    /// Returns once the write is on the disk. After an error the ledger must not be used.
+    /// Returns once the write is on the disk. After an error the keyspace must not be used.
     pub(super) fn commit(&mut self, write: Write) -> Result<Committed, Error> {
         let Head { store, count, .. } = self.now.head;
         let holds = write.expect.iter().all(|(key, value)| self.get(key) == value.as_ref());
@@ -111,30 +111,30 @@ fn rewrite(path: &Path, snapshot: &Snapshot) -> Result<File, Error> {
 mod tests {
     use super::*;
 
-    fn put(ledger: &mut Ledger, value: u64) {
+    fn put(keyspace: &mut Keyspace, value: u64) {
         let write = vec![("key".into(), Some(value.to_string()))];
-        assert!(ledger.commit(Write { write, ..Write::default() }).unwrap().lost.is_none());
+        assert!(keyspace.commit(Write { write, ..Write::default() }).unwrap().lost.is_none());
     }
 
     #[test]
     fn commits_outlive_a_rewrite_and_a_torn_last_line() {
         let folder = tempfile::tempdir().unwrap();
-        let mut ledger = Ledger::open(folder.path()).unwrap();
-        (1..=1030).for_each(|value| put(&mut ledger, value));
-        ledger.file.write_all(br#"{"count":1031,"revis"#).unwrap();
-        drop(ledger);
+        let mut keyspace = Keyspace::open(folder.path()).unwrap();
+        (1..=1030).for_each(|value| put(&mut keyspace, value));
+        keyspace.file.write_all(br#"{"count":1031,"revis"#).unwrap();
+        drop(keyspace);
 
-        let mut ledger = Ledger::open(folder.path()).unwrap();
-        assert_eq!(ledger.get("key").unwrap(), "1030");
-        put(&mut ledger, 1031);
-        drop(ledger);
-        assert_eq!(Ledger::open(folder.path()).unwrap().now().head.count, 1031);
+        let mut keyspace = Keyspace::open(folder.path()).unwrap();
+        assert_eq!(keyspace.get("key").unwrap(), "1030");
+        put(&mut keyspace, 1031);
+        drop(keyspace);
+        assert_eq!(Keyspace::open(folder.path()).unwrap().now().head.count, 1031);
     }
 
     #[test]
     fn two_servers_cannot_share_a_folder() {
         let folder = tempfile::tempdir().unwrap();
-        let _first = Ledger::open(folder.path()).unwrap();
-        assert!(Ledger::open(folder.path()).is_err());
+        let _first = Keyspace::open(folder.path()).unwrap();
+        assert!(Keyspace::open(folder.path()).is_err());
     }
 }

@@ -15,11 +15,11 @@ use slab::Slab;
 
 use super::{
     away::Away,
-    book::Book,
     client::{Client, Io, client_of},
     player::Player,
     records::micros,
     rhythm::Rhythm,
+    shared::Shared,
 };
 use crate::{
     clock::{self, NEVER, Time, seconds},
@@ -27,8 +27,8 @@ use crate::{
     workload::{Pace, Purpose, exponential},
 };
 
-pub(super) struct Crowd {
-    pub(super) book: Book,
+pub(super) struct ClientPool {
+    pub(super) shared: Shared,
     pub(super) io: Io,
     pub(super) minter: Minter,
     pub(super) timing: Timing,
@@ -100,15 +100,15 @@ impl Roster {
     }
 }
 
-impl Crowd {
+impl ClientPool {
     pub(super) fn log_in(&mut self, key: Key, due: Time) {
-        let population = &self.book.population;
+        let population = &self.shared.population;
         let own = match population.seat(key).returns_from {
             Some(block) => self.away[block].take(key).map(|slot| population.actor(slot, 0)),
             None => Some(key),
         };
         let Some(own) = own else { return };
-        let mut random = self.book.population.draws.of(Purpose::Client, [key.0]);
+        let mut random = self.shared.population.draws.of(Purpose::Client, [key.0]);
         let claims = Claims::new(key.address().key(), ALL_ACTORS, Duration::from_secs(7 * 86_400));
         let options = Options {
             name: format!("{:x}", random.u64(..)),
@@ -118,7 +118,7 @@ impl Crowd {
             timing: self.timing,
         };
         let mut session = Session::new(Instant::now(), options);
-        let player = Player::log_in(key, own, due, &mut session, &mut self.book);
+        let player = Player::log_in(key, own, due, &mut session, &mut self.shared);
         let index = self.roster.members.vacant_key();
         self.roster.by_slot.insert(key.slot(), index);
         self.roster.by_joined_slot.insert((player.seat.joins, index));
@@ -131,18 +131,22 @@ impl Crowd {
     }
 
     /// Does something with a client, if it is still here, and then all that follows from that.
-    pub(super) fn with(&mut self, index: usize, act: impl FnOnce(&mut Client, &mut Io, &mut Book)) {
+    pub(super) fn with(
+        &mut self,
+        index: usize,
+        act: impl FnOnce(&mut Client, &mut Io, &mut Shared),
+    ) {
         let Some(member) = self.roster.members.get_mut(index) else { return };
-        act(&mut member.client, &mut self.io, &mut self.book);
-        member.client.pump(&mut self.io, &mut self.book);
+        act(&mut member.client, &mut self.io, &mut self.shared);
+        member.client.pump(&mut self.io, &mut self.shared);
         if member.client.player.has_left() || member.client.has_failed {
             return self.remove(index);
         }
         let can_play = member.client.player.can_play();
         if let Some(due) = member.login_due.take_if(|_| can_play) {
             self.roster.logging_in -= 1;
-            if self.book.is_timed(due) && member.client.player.seat.returns_from.is_none() {
-                self.book.records.logins_us.push(micros(clock::now().since(due)));
+            if self.shared.is_timed(due) && member.client.player.seat.returns_from.is_none() {
+                self.shared.records.logins_us.push(micros(clock::now().since(due)));
             }
         }
         let needs_rhythm = can_play && member.rhythm.is_none();
@@ -159,9 +163,9 @@ impl Crowd {
     pub(super) fn handle_socket(&mut self, event: &Event) {
         let (index, link) = client_of(event.token());
         let is_over = event.is_read_closed() || event.is_error();
-        self.with(index, |client, io, book| {
+        self.with(index, |client, io, shared| {
             if event.is_readable() || is_over {
-                client.receive(link, is_over, io, book);
+                client.receive(link, is_over, io, shared);
             }
         });
     }
@@ -175,7 +179,7 @@ impl Crowd {
             return false;
         };
         let is_here = self.roster.members.get(index).is_some_and(|m| m.client.player.key == key);
-        let is_over = due >= self.book.timed_until
+        let is_over = due >= self.shared.timed_until
             && !matches!(duty, Duty::Session | Duty::Read | Duty::ComeBack);
         if is_here && !is_over {
             self.do_duty(due, index, key, duty);
@@ -185,11 +189,11 @@ impl Crowd {
 
     /// Has the members of a retired actor go over to the next.
     pub(super) fn retire(&mut self, actor: Key) {
-        self.book.retire(actor);
+        self.shared.retire(actor);
         let members =
             self.roster.by_joined_slot.range((actor.slot(), 0)..=(actor.slot(), usize::MAX));
         for (_, index) in members.copied().collect::<Vec<_>>() {
-            self.with(index, |client, _, book| client.player.enter(&mut client.session, book));
+            self.with(index, |client, _, shared| client.player.enter(&mut client.session, shared));
         }
     }
 
@@ -197,7 +201,7 @@ impl Crowd {
     pub(super) fn vanish(&mut self, slot: u32, until: Time) {
         if let Some(index) = self.roster.in_slot(slot) {
             self.roster.plan(until, index, Duty::ComeBack);
-            self.with(index, |client, _, book| client.vanish(book));
+            self.with(index, |client, _, shared| client.vanish(shared));
         }
     }
 
@@ -212,8 +216,8 @@ impl Crowd {
         // A player whose client never got its last answer may still have messages on the way.
         let freed = player.seat.returns_from.filter(|_| player.has_left());
         let next = freed.and_then(|block| self.away[block].give_back(player.actor.slot()));
-        player.end(&mut self.book);
-        if let Some(client) = next.filter(|_| clock::now() < self.book.timed_until) {
+        player.end(&mut self.shared);
+        if let Some(client) = next.filter(|_| clock::now() < self.shared.timed_until) {
             self.log_in(client, clock::now());
         }
     }
@@ -221,7 +225,7 @@ impl Crowd {
     fn do_duty(&mut self, due: Time, index: usize, key: Key, duty: Duty) {
         let member = &mut self.roster.members[index];
         let seat = member.client.player.seat;
-        let stall_s = self.book.population.workload.clients[seat.block].stall_s;
+        let stall_s = self.shared.population.workload.clients[seat.block].stall_s;
         match duty {
             Duty::Session if due == member.session_due => {
                 member.session_due = NEVER;
@@ -232,16 +236,16 @@ impl Crowd {
                     Duty::Play => self.plan_play(index),
                     _ => self.roster.plan(due + seconds(1.0 / seat.probe_rate), index, duty),
                 }
-                self.with(index, |client, _, book| {
-                    client.player.play(due, &mut client.session, book)
+                self.with(index, |client, _, shared| {
+                    client.player.play(due, &mut client.session, shared)
                 });
             }
             Duty::Stall => {
                 self.roster.plan(due + seconds(stall_s), index, Duty::Read);
                 self.roster.plan(due + seconds(4.0 * stall_s), index, Duty::Stall);
-                self.with(index, |client, io, book| client.stall(true, io, book));
+                self.with(index, |client, io, shared| client.stall(true, io, shared));
             }
-            Duty::Read => self.with(index, |client, io, book| client.stall(false, io, book)),
+            Duty::Read => self.with(index, |client, io, shared| client.stall(false, io, shared)),
             Duty::ComeBack => self.with(index, |client, _, _| client.come_back()),
             Duty::LogOut => {
                 self.with(index, |client, _, _| client.player.log_out(false, &mut client.session));
@@ -255,7 +259,7 @@ impl Crowd {
         let now = clock::now().max(started_at);
         let Member { client, random, rhythm, .. } = &mut self.roster.members[index];
         let seat = client.player.seat;
-        let block = &self.book.population.workload.clients[seat.block];
+        let block = &self.shared.population.workload.clients[seat.block];
         let now_s = now.since(started_at).as_secs_f64();
         *rhythm = Some(Rhythm::new(block, seat.rate, &self.paces[seat.block], now_s));
         let firsts = [

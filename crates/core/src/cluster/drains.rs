@@ -13,9 +13,9 @@ use crate::time::Instant;
 
 /// Orders to drain tend to come in a burst. What moves before its end may go to a node that is
 /// about to drain, and move twice. It is over when no order has come for this long, and a few
-/// beats.
+/// commit intervals.
 const LULL: Duration = Duration::from_millis(100);
-const LULL_BEATS: u32 = 10;
+const LULL_COMMITS: u32 = 10;
 const LONGEST_BURST: Duration = Duration::from_secs(2);
 const LONGEST_SPREAD: Duration = Duration::from_secs(45);
 
@@ -26,7 +26,7 @@ const STUCK_AFTER: Duration = LONGEST_SPREAD;
 const BETWEEN_DRAINS: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
-pub(crate) struct Exodus {
+pub(crate) struct ConcurrentDrains {
     draining: usize,
     /// The most that drained at once, since none did. The last ones have no reason to hurry.
     peak: usize,
@@ -37,7 +37,7 @@ pub(crate) struct Exodus {
     goes_on_until: Instant,
 }
 
-impl Exodus {
+impl ConcurrentDrains {
     /// Takes in a change of members.
     pub(crate) fn follow(&mut self, me: NodeId, view: &View, config: &Config, now: Instant) {
         let draining = view.members().filter(|it| it.standing == Standing::Draining);
@@ -55,7 +55,7 @@ impl Exodus {
         }
         if draining > before {
             let began = if self.is_gathering(now) { self.burst.0 } else { now };
-            let lull = LULL + config.commit_interval * LULL_BEATS;
+            let lull = LULL + config.commit_interval * LULL_COMMITS;
             self.burst = (began, (now + lull).min(began + LONGEST_BURST));
         }
 
@@ -101,19 +101,19 @@ mod tests {
 
     #[test]
     fn a_burst_of_orders_is_waited_out_but_not_for_ever() {
-        let (mut exodus, config) = (Exodus::default(), Config::default());
-        exodus.count(1, &config, at(1000));
-        assert!(exodus.is_gathering(at(1100)) && !exodus.is_gathering(at(1200)));
-        (1..20).for_each(|nth| exodus.count(1 + nth, &config, at(1000 + 105 * nth as u64)));
-        assert!(exodus.is_gathering(at(2999)) && !exodus.is_gathering(at(3000)));
+        let (mut drains, config) = (ConcurrentDrains::default(), Config::default());
+        drains.count(1, &config, at(1000));
+        assert!(drains.is_gathering(at(1100)) && !drains.is_gathering(at(1200)));
+        (1..20).for_each(|nth| drains.count(1 + nth, &config, at(1000 + 105 * nth as u64)));
+        assert!(drains.is_gathering(at(2999)) && !drains.is_gathering(at(3000)));
     }
 
     #[test]
-    fn a_lone_drain_goes_at_full_pace_and_a_crowd_shares_the_cluster() {
-        let (mut exodus, config) = (Exodus::default(), Config::default());
+    fn a_lone_drain_goes_at_full_pace_and_many_share_the_cluster() {
+        let (mut drains, config) = (ConcurrentDrains::default(), Config::default());
         let mut spread_at = |draining| {
-            exodus.count(draining, &config, at(0));
-            exodus.least_spread(&config).as_secs()
+            drains.count(draining, &config, at(0));
+            drains.least_spread(&config).as_secs()
         };
         assert_eq!([1, 26, 20, 5, 0].map(&mut spread_at), [0, 10, 10, 6, 0]);
     }

@@ -13,11 +13,11 @@ use crate::host::Host;
 use crate::ids::{ActorId, NodeId, Range};
 use crate::time::Instant;
 
-/// How long an order may wait for its shard, or its target, to be free.
+/// How long a request may wait for its shard, or its target, to be free.
 const PATIENCE: Duration = Duration::from_secs(20);
 const RETRY_AFTER: Duration = Duration::from_millis(10);
 
-pub(super) struct Order {
+pub(super) struct MoveRequest {
     ticket: Ticket,
     address: Address,
     actor: ActorId,
@@ -30,7 +30,7 @@ pub(super) struct Order {
 }
 
 impl Placement {
-    pub(crate) fn order(
+    pub(crate) fn request_move(
         &mut self,
         cx: &mut Context,
         ticket: Ticket,
@@ -46,7 +46,7 @@ impl Placement {
             .id;
         let (actor, gives_up, next_try) =
             (cx.view.id_of(&address), cx.after(PATIENCE), cx.now.instant);
-        self.orders.push(Order {
+        self.requests.push(MoveRequest {
             ticket,
             address,
             actor,
@@ -59,36 +59,36 @@ impl Placement {
         Ok(())
     }
 
-    pub(super) fn carry_out_orders(
+    pub(super) fn carry_out_requests(
         &mut self,
         cx: &mut Context,
         host: &mut Host,
         handoffs: &mut Handoffs,
     ) {
-        for mut order in std::mem::take(&mut self.orders) {
-            if !cx.is_past(order.next_try) {
-                cx.wake_at(order.next_try);
-            } else if let Some(reply) = order.early_reply(cx) {
-                cx.act(Action::Reply(order.ticket, reply));
+        for mut request in std::mem::take(&mut self.requests) {
+            if !cx.is_past(request.next_try) {
+                cx.wake_at(request.next_try);
+            } else if let Some(reply) = request.early_reply(cx) {
+                cx.act(Action::Reply(request.ticket, reply));
                 continue;
-            } else if let Some(shard) = host.shard_mut(order.actor).filter(|it| it.is_idle())
+            } else if let Some(shard) = host.shard_mut(request.actor).filter(|it| it.is_idle())
                 && self.may_begin(cx, handoffs)
             {
-                let (record, range) = (shard.record(), Range::only(order.actor));
+                let (record, range) = (shard.record(), Range::only(request.actor));
                 let choice = if record.range == range {
-                    order.next_try = Instant::NEVER;
-                    Choice::Move { range, target: order.target, purpose: Purpose::Required }
+                    request.next_try = Instant::NEVER;
+                    Choice::Move { range, target: request.target, purpose: Purpose::Required }
                 } else {
                     Choice::split(record, record.range.around(range))
                 };
-                self.begin(cx, host, handoffs, choice, order.hold);
+                self.begin(cx, host, handoffs, choice, request.hold);
             }
-            self.orders.push(order);
+            self.requests.push(request);
         }
     }
 }
 
-impl Order {
+impl MoveRequest {
     /// The reply, if no move is needed or none is possible.
     fn early_reply(&self, cx: &mut Context) -> Option<Result<Reply, Refusal>> {
         let owner = cx.routes.get(self.actor).map(|route| route.owner).unwrap_or_default();
@@ -108,7 +108,7 @@ impl Order {
         })
     }
 
-    /// Takes in how the move of `range` ended, and returns whether the order is still open.
+    /// Takes in how the move of `range` ended, and returns whether the request is still open.
     pub(super) fn goes_on_after(
         &mut self,
         cx: &mut Context,

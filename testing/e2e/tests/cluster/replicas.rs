@@ -1,4 +1,4 @@
-//! How many copies a log has, where they are, and what happens when too many are lost.
+//! How many replicas a log has, where they are, and what happens when too many are lost.
 
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
@@ -25,7 +25,7 @@ fn a_development_node_runs_alone_and_says_that_it_keeps_one_copy() -> Result<()>
             greeting.find_map(|line| Some(line.ok()?.split_once(label)?.1.trim().to_owned()));
         line.with_context(|| format!("the greeting lacks {label:?}"))
     };
-    after("one copy")?;
+    after("one replica")?;
     let config = Config::new([after("url:")?], after("token:")?);
 
     let tasks = tokio::runtime::Runtime::new()?;
@@ -39,7 +39,7 @@ fn a_development_node_runs_alone_and_says_that_it_keeps_one_copy() -> Result<()>
 fn a_cluster_of_one_keeps_its_actors_through_a_restart() -> Result<()> {
     let stage = Stage::start(plan(1, &[]))?;
     let crowd = Crowd::start(&stage)?;
-    assert_eq!(stage.overview()?.copies, 1);
+    assert_eq!(stage.overview()?.replicas, 1);
     stage.kill("n1")?;
     stage.restart("n1")?;
     stage.wait_settled()?;
@@ -47,7 +47,7 @@ fn a_cluster_of_one_keeps_its_actors_through_a_restart() -> Result<()> {
 }
 
 #[test]
-fn copies_spread_over_zones_before_and_after_a_drain() -> Result<()> {
+fn replicas_spread_over_zones_before_and_after_a_drain() -> Result<()> {
     let stage = Stage::start(Plan { zones: 3, ..plan(6, &[]) })?;
     let crowd = Crowd::start(&stage)?;
     let spread = || {
@@ -68,7 +68,7 @@ fn copies_spread_over_zones_before_and_after_a_drain() -> Result<()> {
 }
 
 #[test]
-fn with_too_many_copies_lost_actors_stop_and_never_restart_empty() -> Result<()> {
+fn with_too_many_replicas_lost_actors_stop_and_never_restart_empty() -> Result<()> {
     let stage = Stage::start(plan(6, &[]))?;
     let puppet = Puppet::at("doomed");
     let line = stage.player("ann", &puppet)?;
@@ -77,7 +77,7 @@ fn with_too_many_copies_lost_actors_stop_and_never_restart_empty() -> Result<()>
     let members = stage.overview()?.members;
     let member = members.iter().find(|member| member.identity.name == owner).context("no owner")?;
 
-    // The one copy left may lack a batch that the other two committed.
+    // The one replica left may lack a batch that the other two committed.
     let second = member.replicas.iter().find(|replica| **replica != owner).context("no replica")?;
     let lost = [owner.clone(), second.clone()];
     stage.kill_together(&lost)?;

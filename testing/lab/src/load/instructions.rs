@@ -69,7 +69,7 @@ impl Brief {
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum Order {
+pub(crate) enum Instruction {
     /// The warm-up starts at this time.
     Go(Time),
     /// Clients that log in from now on use these.

@@ -10,7 +10,7 @@ use crate::clock::Time;
 
 const EXAMPLES: usize = 10;
 
-pub(super) struct Tally {
+pub(super) struct Totals {
     schedule: Arc<Schedule>,
     /// By the step in which the message was due.
     delays_ms: Vec<Vec<f32>>,
@@ -45,7 +45,7 @@ struct Step {
     worst_ms: Option<f32>,
 }
 
-impl Tally {
+impl Totals {
     pub(super) fn new(schedule: Arc<Schedule>) -> Self {
         let steps = schedule.rates.len();
         let (delays_ms, answers) = (vec![Vec::new(); steps], vec![0; steps]);
