@@ -1,6 +1,9 @@
-//! What every part of a node shares: the time, the view of the cluster, and the way out.
+//! What every part of a node shares: the time, its identity and configuration, its view of the
+//! cluster, and the ways out to peers, the directory, the object store and the workers.
+//!
+//! State that only some parts need doesn't belong here. Its owner passes it to them.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use decant_wire::Address;
@@ -14,6 +17,7 @@ use crate::api::objects::{ObjectRequest, RequestId};
 use crate::api::operator::{Counters, Location, Notice, Reply, Standing};
 use crate::api::work::{Job, JobId, Lane, Worker};
 use crate::cluster::drains::ConcurrentDrains;
+use crate::cluster::lookups::Lookups;
 use crate::cluster::records;
 use crate::cluster::routes::{Route, Routes};
 use crate::cluster::view::View;
@@ -29,10 +33,6 @@ use crate::time::{Instant, Now};
 
 /// How often deadlines are looked at, and whatever is stuck is sent again.
 pub(crate) const TICK: Duration = Duration::from_millis(100);
-/// Lookups only stand in for a watch that is behind, so they may be slow but must not storm.
-const LOOKUPS_PER_TICK: u32 = 4;
-/// Without the directory they are all that a node has.
-const LOOKUPS_PER_TICK_IF_CUT_OFF: u32 = 32;
 
 /// Asked between turns: is there time for another before the driver gets back to its sockets?
 pub(crate) type Budget<'a> = &'a mut dyn FnMut() -> bool;
@@ -46,32 +46,26 @@ pub(crate) struct Context {
     pub(crate) routes: Routes,
     pub(crate) writes: Writes,
     pub(crate) store: Requests,
-    /// The nodes that a link was made to.
-    pub(crate) linked: BTreeSet<NodeId>,
     /// This node's load, as of its last sweep.
     pub(crate) turns_per_second: u64,
     /// What the nodes that it watches said in their last pongs.
     pub(crate) neighbours: BTreeMap<NodeId, Vitals>,
-    /// The nodes that have just pinged it, and when.
-    pub(crate) watchers: BTreeMap<NodeId, Instant>,
     pub(crate) counters: Counters,
-    pub(crate) actions: VecDeque<Action>,
+    actions: VecDeque<Action>,
     /// What this node sent to itself.
-    pub(crate) loopback: VecDeque<Traffic>,
+    loopback: VecDeque<Traffic>,
     /// When the node next has something to do.
-    pub(crate) wake: Instant,
-    /// Whether the node is being drained, whatever the directory says yet.
-    pub(crate) cordoned: bool,
-    /// Whether its drain has begun to move things.
-    pub(crate) emptying: bool,
+    wake: Instant,
+    cordoned: bool,
+    emptying: bool,
     pub(crate) drains: ConcurrentDrains,
-    pub(crate) restarting: bool,
+    restarting: bool,
     pub(crate) pressure: Pressure,
     pub(crate) pace: Pace,
     resend_limiter: ResendLimiter,
     /// The last cut that it took for a backup. Every message that it sends tells of that.
     pub(crate) last_cut: CutNumber,
-    lookups_left: u32,
+    lookups: Lookups,
     jobs: u64,
 }
 
@@ -88,10 +82,8 @@ impl Context {
             writes: Writes::default(),
             store: Requests::default(),
             jobs: 0,
-            linked: BTreeSet::new(),
             turns_per_second: 0,
             neighbours: BTreeMap::new(),
-            watchers: BTreeMap::new(),
             counters: Counters::default(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
@@ -103,13 +95,12 @@ impl Context {
             pressure: Pressure::default(),
             resend_limiter: ResendLimiter::default(),
             last_cut: CutNumber::default(),
-            lookups_left: 0,
+            lookups: Lookups::default(),
         }
     }
 
     pub(crate) fn tick(&mut self) {
-        self.lookups_left =
-            if self.view.reachable { LOOKUPS_PER_TICK } else { LOOKUPS_PER_TICK_IF_CUT_OFF };
+        self.lookups.tick(self.now.instant, self.view.reachable);
         self.resend_limiter.tick();
         let listed = self.view.member(self.me.id).is_some_and(|it| it.standing != Standing::Active);
         self.emptying = self.cordoned
@@ -157,6 +148,49 @@ impl Context {
 
     pub(crate) fn act(&mut self, action: Action) {
         self.actions.push_back(action);
+    }
+
+    /// The next thing for the driver to do.
+    pub(crate) fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// The next message that this node has sent to itself.
+    pub(crate) fn poll_loopback(&mut self) -> Option<Traffic> {
+        self.loopback.pop_front()
+    }
+
+    /// Starts a pass. Each part must say again when it wants to be woken.
+    pub(crate) fn begin_pass(&mut self, now: Now) {
+        (self.now, self.wake) = (now, Instant::NEVER);
+    }
+
+    /// The earliest time at which a part wants to be woken.
+    pub(crate) fn deadline(&self) -> Instant {
+        self.wake
+    }
+
+    pub(crate) fn is_restarting(&self) -> bool {
+        self.restarting
+    }
+
+    /// Whether the node is being drained, even if the directory doesn't say so yet.
+    pub(crate) fn is_cordoned(&self) -> bool {
+        self.cordoned
+    }
+
+    pub(crate) fn set_cordoned(&mut self, cordoned: bool) {
+        self.cordoned = cordoned;
+    }
+
+    /// Whether the node's drain has begun to move things away.
+    pub(crate) fn is_emptying(&self) -> bool {
+        self.emptying
+    }
+
+    /// Remembers that `peer` runs, and so can be asked where an actor is.
+    pub(crate) fn note_ping(&mut self, peer: NodeId) {
+        self.lookups.note_ping(peer, self.now.instant);
     }
 
     pub(crate) fn notice(&mut self, notice: Notice) {
@@ -244,10 +278,7 @@ impl Context {
 
     /// Asks some peer about an actor whose owner doesn't answer: it may be switched off.
     fn look_up(&mut self, actor: ActorId) {
-        // An old view can't tell which peers are still on, but those that ping this node are.
-        let peer = self.random.choice(self.watchers.keys());
-        if let Some(&peer) = peer.filter(|_| self.lookups_left > 0) {
-            self.lookups_left -= 1;
+        if let Some(peer) = self.lookups.choose_peer(&mut self.random) {
             self.counters.lookups += 1;
             self.send(peer, Traffic::WhereIs(actor));
         }

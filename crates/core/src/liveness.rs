@@ -74,7 +74,7 @@ impl Liveness {
     pub(crate) fn handle(&mut self, cx: &mut Context, from: NodeId, message: LivenessMessage) {
         match message {
             LivenessMessage::Ping => {
-                cx.watchers.insert(from, cx.now.instant);
+                cx.note_ping(from);
                 let vitals = Vitals {
                     turns_per_second: cx.turns_per_second,
                     longest_wait: cx.pressure.peak(),
@@ -122,8 +122,6 @@ impl Liveness {
             watch.stop(cx);
             cx.neighbours.remove(&node);
         }
-        cx.watchers
-            .retain(|_, pinged| cx.now.instant.since(*pinged) < TICK * TICKS_BETWEEN_PINGS * 2);
         self.ticks += 1;
         self.lonely_ticks += 1;
         for node in watched {

@@ -2,6 +2,7 @@
 
 pub(crate) mod door_record;
 pub(crate) mod drains;
+pub(crate) mod lookups;
 pub(crate) mod records;
 pub(crate) mod routes;
 

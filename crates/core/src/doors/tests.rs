@@ -55,7 +55,7 @@ impl Source {
         self.stall_ms(ms);
         self.departure.advance(&mut self.cx, &mut self.gateway, true);
         let on_door = |action| if let Action::Door(_, it) = action { Some(it) } else { None };
-        self.cx.actions.drain(..).filter_map(on_door).collect()
+        std::iter::from_fn(|| self.cx.poll_action()).filter_map(on_door).collect()
     }
 
     fn send_batch(&mut self) -> BatchNumber {
@@ -166,7 +166,7 @@ fn a_node_answers_for_a_door_no_longer_than_its_lease() {
     let mut silent_from = cx.now.instant;
     for _ in 0..30 {
         address.advance(cx, ownership, lease_until);
-        for action in cx.actions.drain(..) {
+        while let Some(action) = cx.poll_action() {
             if let Action::Door(_, DoorAction::AnswerArp(span)) = action {
                 silent_from = cx.now.instant + span;
             }

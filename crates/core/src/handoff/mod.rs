@@ -229,7 +229,7 @@ impl Handoffs {
         let share = cx.view.holding(cx.me.id).share
             + incoming().map(|it| it.offer().record.range.share()).sum::<f64>();
         if !ready
-            || cx.cordoned
+            || cx.is_cordoned()
             || !cx.view.reachable
             || incoming().count() >= at_once
             || ranges.any(|other| other.overlaps(range))

@@ -5,6 +5,7 @@
 //! The directory lists a segment before it is written to, and until it is no longer needed.
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::backfill::Backfill;
@@ -45,6 +46,8 @@ pub(crate) struct Chain {
     /// What was committed at a recent moment. Every replica should have that by `SLOW_REPLICA` later.
     mark: (Instant, Index),
     shunned: Shunned,
+    /// The nodes that a link was made to. Only these are chosen as replicas.
+    linked: BTreeSet<NodeId>,
     /// Since when the node has needed a log and had none.
     opening: TrueSince,
     active_at: Instant,
@@ -62,6 +65,7 @@ impl Chain {
             pending: None,
             mark: (cx.now.instant, Index(0)),
             shunned: Shunned::new(),
+            linked: BTreeSet::new(),
             opening: TrueSince::default(),
             active_at: cx.now.instant,
             urgency: Urgency::Routine,
@@ -203,7 +207,7 @@ impl Chain {
         if let Some(choice) = choice
             && let [writer, others @ ..] = &choice.replicas[..]
             && writer.id == cx.me.id
-            && others.iter().all(|it| cx.linked.contains(&it.id))
+            && others.iter().all(|it| self.linked.contains(&it.id))
             && self.replicas().iter().any(|it| it.id == replica)
             && self.pending.is_none()
         {
@@ -212,6 +216,15 @@ impl Chain {
         if let Some((id, txn)) = self.pending.as_ref().and_then(|it| cx.writes.undecided(it.0)) {
             cx.send(replica, Traffic::Proxy(ProxyMessage::Run(id, txn)));
         }
+    }
+
+    /// Notes a link to `node`, and returns whether it is the first.
+    pub(crate) fn link_up(&mut self, node: NodeId) -> bool {
+        self.linked.insert(node)
+    }
+
+    pub(crate) fn forget_link(&mut self, node: NodeId) {
+        self.linked.remove(&node);
     }
 
     /// Opens a new segment if there is a reason to, or closes the log if it is not `needed`.
@@ -237,7 +250,7 @@ impl Chain {
         if self.is_closed() && self.awaits_links(cx) {
             return;
         }
-        let choice = choice::best(cx, &cx.me, &self.shunned, |it| cx.linked.contains(&it.id()));
+        let choice = choice::best(cx, &cx.me, &self.shunned, |it| self.linked.contains(&it.id()));
         let best = &choice.replicas;
         let oversized = log.segment.as_ref().is_some_and(|segment| {
             let is_old = cx.is_past(self.opened_at + cx.config.segment_life());
@@ -270,7 +283,7 @@ impl Chain {
     /// to nodes that drain, which would then have to wait for this one to replace them.
     fn awaits_links(&self, cx: &mut Context) -> bool {
         let mut unlinked = choice::best(cx, &cx.me, &self.shunned, |_| true).replicas;
-        unlinked.retain(|it| it.id != cx.me.id && !cx.linked.contains(&it.id));
+        unlinked.retain(|it| it.id != cx.me.id && !self.linked.contains(&it.id));
         unlinked.iter().for_each(|it| cx.send(it.id, Traffic::Liveness(LivenessMessage::Ping)));
         !unlinked.is_empty() && !self.opening.has_lasted(LINKS_PATIENCE, cx.now.instant)
     }

@@ -42,7 +42,7 @@ pub(crate) struct Proxy {
 
 impl Proxy {
     pub(crate) fn tick(&mut self, cx: &mut Context) {
-        if !cx.emptying || !cx.view.reachable || !cx.is_past(self.next_offer) {
+        if !cx.is_emptying() || !cx.view.reachable || !cx.is_past(self.next_offer) {
             return;
         }
         self.next_offer = cx.after(BETWEEN_OFFERS);

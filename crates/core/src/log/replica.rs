@@ -213,7 +213,7 @@ mod tests {
         for (ms, answers) in [(4900, 0), (5100, 1)] {
             cx.now.instant = now.instant + Duration::from_millis(ms);
             replica.handle(cx, me, ToReplica::Seal(writer));
-            assert_eq!(cx.loopback.len(), answers);
+            assert_eq!(std::iter::from_fn(|| cx.poll_loopback()).count(), answers);
         }
     }
 }

@@ -338,7 +338,7 @@ mod tests {
         log.flush(cx, false);
         cx.now.instant = cx.after(stall);
         log.synced(cx, segment, batch);
-        !cx.loopback.is_empty()
+        cx.poll_loopback().is_some()
     }
 
     #[test]

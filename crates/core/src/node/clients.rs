@@ -44,7 +44,7 @@ impl Node {
 
     fn takes_clients(&self) -> bool {
         let is_fed = self.cx.config.balancer.is_some() && !self.placement.drain.is_over();
-        let is_in_use = !self.cx.cordoned || self.has_work() || is_fed;
+        let is_in_use = !self.cx.is_cordoned() || self.has_work() || is_fed;
         self.membership.is_joined() && is_in_use && !self.cuts_clients()
     }
 
@@ -55,7 +55,7 @@ impl Node {
 
     /// Whether it drains, and has no door left to take its clients along.
     fn drains_by_handover(&self) -> bool {
-        self.cx.cordoned && !self.doors.must_move(&self.cx)
+        self.cx.is_cordoned() && !self.doors.must_move(&self.cx)
     }
 
     /// If every node drains, clients have nowhere better to go, and one may yet join.

@@ -58,7 +58,7 @@ impl Node {
                 let loss = self.recovery.salvage(cx, dead, start_empty);
                 return Ok(Some(loss.map_or(Reply::Done, Reply::Loss)));
             }
-            Command::Drain if cx.cordoned => {}
+            Command::Drain if cx.is_cordoned() => {}
             Command::Drain => {
                 if let Some(refusal) = Drain::refusal(cx, self.host.awake_count()) {
                     cx.counters.moves_refused +=

@@ -91,7 +91,7 @@ impl Membership {
             },
             Self::Waiting if cx.view.is_founded() => Self::Joined,
             // A node whose disk has failed is draining, and may be closing its log already.
-            Self::Waiting if is_founder(cx) && log.is_open() && !cx.cordoned => {
+            Self::Waiting if is_founder(cx) && log.is_open() && !cx.is_cordoned() => {
                 match cx.view.value::<Manifest>(RESTORED) {
                     Some(it) => {
                         Self::Restoring(Box::new(Restore::new(&it)), Origin::restored(cx, &it))

@@ -117,7 +117,7 @@ impl Node {
                 self.handle_traffic(from, message.0);
             }
             Event::LinkUp(node) => {
-                self.replan |= cx.linked.insert(node);
+                self.replan |= self.chain.link_up(node);
                 cx.routes.link_reset(node);
                 self.log.link_reset(cx, node);
             }
@@ -156,10 +156,10 @@ impl Node {
     /// Does the work that is due. `has_time` is asked between steps of bulk work, and ends the pass by saying
     /// no.
     pub fn advance(&mut self, now: Now, has_time: &mut dyn FnMut() -> bool) {
-        self.cx.now = now;
-        let due = std::mem::replace(&mut self.cx.wake, Instant::NEVER);
+        let due = self.cx.deadline();
+        self.cx.begin_pass(now);
         self.cx.pressure.note_pass(now.instant.since(due));
-        if self.cx.restarting {
+        if self.cx.is_restarting() {
             return;
         }
         if self.cx.is_past(self.next_tick) {
@@ -183,22 +183,25 @@ impl Node {
 
     /// The next thing for the driver to do.
     pub fn poll_action(&mut self) -> Option<Action> {
-        self.cx.actions.pop_front()
+        self.cx.poll_action()
     }
 
     /// When to call [`advance`](Self::advance) if nothing happens before.
     pub fn deadline(&self) -> Instant {
-        self.cx.wake
+        self.cx.deadline()
     }
 
     fn tick(&mut self) {
         let cx = &mut self.cx;
         cx.pressure.tick();
-        let spread = cx.cordoned.then(|| cx.drains.spread(&cx.config, cx.pace.slowdown()));
+        let spread = cx.is_cordoned().then(|| cx.drains.spread(&cx.config, cx.pace.slowdown()));
         cx.pace.tick(&cx.pressure, self.host.census.state_bytes, spread);
         self.next_tick = cx.after(TICK);
         // Planning looks at every member, so a node with no news does it only now and then.
-        if cx.cordoned || cx.view.updates != self.planned.0 || cx.is_past(self.planned.1 + REPLAN) {
+        if cx.is_cordoned()
+            || cx.view.updates != self.planned.0
+            || cx.is_past(self.planned.1 + REPLAN)
+        {
             (self.replan, self.planned) = (true, (cx.view.updates, cx.now.instant));
         }
         cx.tick();
@@ -215,7 +218,7 @@ impl Node {
         self.handoffs.tick(cx);
         self.recovery.tick(cx);
         let drains = Drains {
-            own_is_waiting: cx.cordoned && !cx.emptying,
+            own_is_waiting: cx.is_cordoned() && !cx.is_emptying(),
             count: cx.drains.size(),
             spread: cx.drains.spread(&cx.config, cx.pace.slowdown()),
             may_go_on: cx.drains.may_go_on(cx.now.instant),
@@ -241,10 +244,10 @@ impl Node {
             self.placement.advance(cx, host, &mut self.handoffs, replan);
         }
         if replan {
-            let needs_log = !self.cx.cordoned || self.has_work();
+            let needs_log = !self.cx.is_cordoned() || self.has_work();
             self.chain.review(&mut self.cx, &mut self.log, needs_log);
         }
-        if replan && self.cx.cordoned {
+        if replan && self.cx.is_cordoned() {
             let remains = self.remains();
             self.placement.drain.review(&mut self.cx, remains);
             self.cx.wake_now();
@@ -263,7 +266,7 @@ impl Node {
     /// Handles what the node sent to itself, and resends along the routes that have changed.
     fn deliver_locally(&mut self) {
         loop {
-            if let Some(traffic) = self.cx.loopback.pop_front() {
+            if let Some(traffic) = self.cx.poll_loopback() {
                 self.handle_traffic(self.cx.me.id, traffic);
             } else if let Some(range) = self.cx.routes.poll_changed() {
                 self.gateway.reroute(&mut self.cx, range);
@@ -359,7 +362,7 @@ impl Node {
             }
         };
         // Other nodes' moves are many, and matter only to a node that is leaving.
-        self.replan |= cx.cordoned || (changes.members && !self.log.is_open());
+        self.replan |= cx.is_cordoned() || (changes.members && !self.log.is_open());
         if changes.members {
             cx.drains.follow(cx.me.id, &cx.view, &cx.config, cx.now.instant);
         }
@@ -375,15 +378,18 @@ impl Node {
             });
         }
         changes.shards.into_iter().for_each(|shard| cx.routes.learn(shard.into()));
-        for node in changes.joined.into_iter().filter(|node| *node != cx.me.id) {
+        let me = cx.me.id;
+        for node in changes.joined.into_iter().filter(|node| *node != me) {
             let address = cx.view.member(node).map(|member| member.identity().peer_address.clone());
-            cx.actions.extend(address.map(|address| Action::Link { node, address }));
+            if let Some(address) = address {
+                cx.act(Action::Link { node, address });
+            }
         }
         for node in changes.died {
             if node == cx.me.id {
                 return cx.restart("its peers gave it up for dead");
             }
-            cx.linked.remove(&node);
+            self.chain.forget_link(node);
             cx.act(Action::Unlink(node));
         }
     }

@@ -57,13 +57,14 @@ impl Drain {
                 connections_cut: 0,
                 safe_at: None,
             });
-            cx.cordoned = true;
+            cx.set_cordoned(true);
             cx.notice(Notice::Info("the drain begins".into()));
         }
     }
 
     pub(crate) fn cancel(&mut self, cx: &mut Context) {
-        (self.run, cx.cordoned) = (None, false);
+        self.run = None;
+        cx.set_cordoned(false);
     }
 
     /// How long ago it was ordered.

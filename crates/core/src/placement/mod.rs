@@ -67,7 +67,7 @@ impl Placement {
         }
         while look_again && self.may_begin(cx, handoffs) {
             let choice =
-                next_for_replay(cx, host, &mut self.targets).or_else(|| match cx.cordoned {
+                next_for_replay(cx, host, &mut self.targets).or_else(|| match cx.is_cordoned() {
                     true => self.next_for_drain(cx, host, handoffs),
                     false => self.balancer.next(cx, host, handoffs, &mut self.targets),
                 });
@@ -89,8 +89,9 @@ impl Placement {
         handoffs: &Handoffs,
     ) -> Option<Choice> {
         // The hottest actors go first, which leaves the node time for the work of moving the rest.
-        let idle =
-            || host.shards().filter(|shard| shard.is_idle() && cx.emptying).map(|it| it.record());
+        let idle = || {
+            host.shards().filter(|shard| shard.is_idle() && cx.is_emptying()).map(|it| it.record())
+        };
         let mut hottest = host.census.hottest.iter().map(|(address, _)| cx.view.id_of(address));
         let hot = hottest.find_map(|actor| idle().find(|shard| shard.range.contains(actor)));
         let shard = hot.or_else(|| idle().next())?;

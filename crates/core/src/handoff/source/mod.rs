@@ -174,7 +174,7 @@ impl Departure {
         let Some(copier) = host.copier(range).filter(|_| self.transfer.is_accepted()) else {
             return;
         };
-        let urgency = if cx.cordoned { Urgency::Awaited } else { self.urgency };
+        let urgency = if cx.is_cordoned() { Urgency::Awaited } else { self.urgency };
         let players_wait = self.fenced_at.is_some() || copier.is_outrun();
         let mut bytes = 0;
         if !copier.has_all()

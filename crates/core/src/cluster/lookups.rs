@@ -1,0 +1,40 @@
+//! Chooses whom to ask where an actor is, when its owner doesn't answer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::api::config::PING_INTERVAL;
+use crate::ids::NodeId;
+use crate::time::Instant;
+
+/// Lookups only stand in for a view that is behind, so they may be slow but must be few.
+const PER_TICK: u32 = 4;
+/// Without the directory they are the only way to find an actor that has moved.
+const PER_TICK_IF_CUT_OFF: u32 = 32;
+/// A peer counts as running for this long after its last ping.
+const PING_COUNTS_FOR: Duration = PING_INTERVAL.saturating_mul(2);
+
+#[derive(Debug, Default)]
+pub(crate) struct Lookups {
+    /// An old view can't tell which peers still run, but those that ping this node do.
+    pinged_by: BTreeMap<NodeId, Instant>,
+    left_this_tick: u32,
+}
+
+impl Lookups {
+    pub(crate) fn note_ping(&mut self, from: NodeId, now: Instant) {
+        self.pinged_by.insert(from, now);
+    }
+
+    pub(crate) fn tick(&mut self, now: Instant, reaches_directory: bool) {
+        self.pinged_by.retain(|_, pinged| now.since(*pinged) < PING_COUNTS_FOR);
+        self.left_this_tick = if reaches_directory { PER_TICK } else { PER_TICK_IF_CUT_OFF };
+    }
+
+    /// The peer to ask, unless this tick's lookups are used up.
+    pub(crate) fn choose_peer(&mut self, random: &mut fastrand::Rng) -> Option<NodeId> {
+        let peer = *random.choice(self.pinged_by.keys())?;
+        self.left_this_tick = self.left_this_tick.checked_sub(1)?;
+        Some(peer)
+    }
+}
