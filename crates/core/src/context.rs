@@ -31,10 +31,11 @@ use crate::peer::{PeerMessage, Traffic};
 use crate::requests::Requests;
 use crate::time::{Instant, Now};
 
-/// How often deadlines are looked at, and whatever is stuck is sent again.
+/// How often a node checks its deadlines, and sends again whatever has gone unanswered.
 pub(crate) const TICK: Duration = Duration::from_millis(100);
 
-/// Asked between turns: is there time for another before the driver gets back to its sockets?
+/// Says whether there is time for another piece of work before the driver must get back to its
+/// sockets.
 pub(crate) type Budget<'a> = &'a mut dyn FnMut() -> bool;
 
 pub(crate) struct Context {
@@ -63,7 +64,8 @@ pub(crate) struct Context {
     pub(crate) pressure: Pressure,
     pub(crate) pace: Pace,
     resend_limiter: ResendLimiter,
-    /// The last cut that it took for a backup. Every message that it sends tells of that.
+    /// The number of the last cut that this node took for a backup. Every message that it sends
+    /// carries it.
     pub(crate) last_cut: CutNumber,
     lookups: Lookups,
     jobs: u64,
@@ -113,14 +115,15 @@ impl Context {
         }
     }
 
-    /// Asks the object store, for as long as it takes. The reply comes to [`store`](Self::store).
+    /// Sends a request to the object store, and repeats it until it is answered. The reply comes to
+    /// [`store`](Self::store).
     pub(crate) fn request(&mut self, request: ObjectRequest) -> RequestId {
         let id = self.store.add(request.clone(), self.now.instant);
         self.act(Action::Object(id, request));
         id
     }
 
-    /// Has a worker do something. What it returns comes back in an `Event::Done`.
+    /// Runs a job on a worker. Its result comes back in an `Event::Done`.
     pub(crate) fn spawn<T: Send + 'static>(
         &mut self,
         lane: Lane,
@@ -129,7 +132,7 @@ impl Context {
         self.spawn_expecting(lane, Duration::from_millis(1), run)
     }
 
-    /// The same, for a job whose cost is about known.
+    /// Runs a job whose cost is roughly known on a worker.
     pub(crate) fn spawn_expecting<T: Send + 'static>(
         &mut self,
         lane: Lane,
@@ -141,7 +144,7 @@ impl Context {
         JobId(self.jobs)
     }
 
-    /// Frees something on a worker.
+    /// Drops a value on a worker, since that may take long or run the game's code.
     pub(crate) fn discard(&mut self, garbage: impl Send + 'static) {
         self.spawn_expecting(Lane::Bulk, Duration::ZERO, move |_| _ = catching(|| drop(garbage)));
     }
@@ -233,7 +236,8 @@ impl Context {
         }
     }
 
-    /// Sends mail by the best route known. If that is wrong, the sender will hear or time out.
+    /// Sends mail by the best route known. If that route is wrong, the sender gets a redirect or
+    /// times out.
     pub(crate) fn post(&mut self, to: ActorId, mail: Mail) {
         if let Some(route) = self.routes.get(to) {
             let envelope = Envelope { to, via: self.me.id, generation: route.generation, mail };
@@ -241,7 +245,7 @@ impl Context {
         }
     }
 
-    /// Lets an actor's output leave.
+    /// Sends an actor's output, whose turn must be committed.
     pub(crate) fn release(&mut self, outgoing: Outgoing) {
         match outgoing {
             Outgoing::ToGateway(node, dispatch) => self.send(node, Traffic::ToGateway(dispatch)),
@@ -293,7 +297,7 @@ impl Context {
         Reply::Locations(actors.into_iter().filter_map(locate).collect())
     }
 
-    /// The entry that holds for as long as the cluster counts this node as alive.
+    /// The directory entry that exists for as long as the cluster counts this node as alive.
     pub(crate) fn guard(&self) -> Entry {
         records::live(&self.me.name, self.me.id)
     }

@@ -1,8 +1,9 @@
-//! Finding dead nodes.
+//! Detects dead nodes.
 //!
-//! Peers judge, not the directory, so that its outage fails nobody over. Each node pings the few
-//! before it on the ring of ids, and it takes two that can't reach a node to give it up: one alone
-//! is more likely to be the one that is cut off. A wrong verdict costs time, never an answer.
+//! Peers decide this and the directory doesn't, so an outage of the directory causes no failover.
+//! Each node pings the few nodes before it on the ring of ids. A node is declared dead when two of
+//! its watchers can't reach it, since a lone watcher is more likely to be cut off itself. Declaring
+//! a live node dead costs time, but never causes a wrong answer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,8 +27,9 @@ const TICKS_BETWEEN_PINGS: u32 = (PING_INTERVAL.as_millis() / TICK.as_millis()) 
 const SUSPICION_LASTS: Duration = Duration::from_millis(300);
 /// How many timeouts pass before one watcher acts alone, if no other speaks: they may be dead too.
 const TIMEOUTS_ALONE: u32 = 5;
-/// How many timeouts a node gets that sends other things but no pong. It may be overloaded, with
-/// its pongs in a queue; giving it up then would only overload the rest.
+/// How many timeouts are allowed to a node that sends other messages but no pong. It may be
+/// overloaded, with its pongs in a queue, and declaring it dead would only overload the other
+/// nodes.
 const TIMEOUTS_BUSY: u32 = 6;
 /// How many timeouts a node gets to make its first links.
 const TIMEOUTS_STARTING: u32 = 4;
@@ -41,19 +43,20 @@ pub(crate) enum LivenessMessage {
     Vouch(NodeId),
 }
 
-/// How a node is doing, in its own words.
+/// What a node reports about itself in each pong.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Vitals {
     pub(crate) turns_per_second: u64,
     /// See [`Pressure::peak`](crate::load::Pressure::peak).
     longest_wait: Duration,
-    /// If not, it learns of no death.
+    /// A node that can't reach the directory doesn't learn of other nodes' deaths.
     pub(crate) reaches_directory: bool,
 }
 
 #[derive(Debug, Default)]
 struct Watch {
-    /// Counted in ticks, so that a watcher that was itself frozen accuses nobody on waking.
+    /// Silence is counted in ticks and not by the clock, so that a watcher that was itself frozen
+    /// suspects nobody when it wakes.
     silent_ticks: u32,
     ticks_without_pong: u32,
     seconded_until: Instant,
@@ -66,7 +69,7 @@ struct Watch {
 pub(crate) struct Liveness {
     watches: BTreeMap<NodeId, Watch>,
     ticks: u32,
-    /// Since anything came from any peer.
+    /// The ticks since a message came from any peer.
     lonely_ticks: u32,
 }
 

@@ -15,7 +15,8 @@ use crate::mail::{Dispatch, Envelope, Mail, SessionMail};
 use crate::snapshots::GarbageMessage;
 
 /// The oldest and the newest version of the peer protocol that this build speaks. A release that
-/// changes it must speak the last release's as well, so that a cluster can be rolled.
+/// changes the protocol must also speak the previous release's, so that a cluster can be upgraded
+/// one node at a time.
 pub const PEER_VERSIONS: (u16, u16) = (3, 3);
 
 /// A message between nodes. The driver only encodes it, with serde. It also tells of its sender's
@@ -24,8 +25,9 @@ pub const PEER_VERSIONS: (u16, u16) = (3, 3);
 pub struct PeerMessage(pub(crate) Traffic, pub(crate) CutNumber);
 
 impl PeerMessage {
-    /// Whether it is to or from an actor. Mail must stay in order, and so must all else; but all
-    /// else should overtake mail, or an overloaded cluster would stop committing.
+    /// Whether it is to or from an actor. Mail must stay in order with other mail, and other
+    /// messages with each other. But other messages should overtake mail, or an overloaded cluster
+    /// would stop committing.
     pub fn is_mail(&self) -> bool {
         matches!(self.0, Traffic::ToActor(_) | Traffic::ToGateway(_))
     }

@@ -270,7 +270,7 @@ impl<A: Actor> Context<'_, A> {
         let Some(ask) = asker.ask else { return };
         let body = match typed::encode(&reply) {
             Ok(body) => body,
-            // The handler has run, and only a panic takes that back.
+            // The handler has already changed the state, and only a panic rolls that back.
             Err(error) => panic!("the reply to {:?} can't be serialized: {error}", M::NAME),
         };
         match self.open_ask.take_if(|open| *open == ask) {

@@ -136,7 +136,8 @@ impl protocol::Game for Kinds {
 
     fn load(&self, address: &Address, state: &[u8]) -> Result<Box<dyn Instance>, String> {
         let kind = self.of(address)?;
-        // A migration is the game's code, and its panic must abort one move, not end the node.
+        // A migration is the game's code. If it panics, that must abort one move and leave the node
+        // running.
         catching(|| kind.load(state))
             .unwrap_or_else(|panic| Err(format!("loading {address} panicked: {panic}")))
     }

@@ -9,7 +9,7 @@ use crate::{Actor, Code, Context, Failure, HandleAnswer, HandleLater, Message, S
 /// The messages that the actors of one kind take, filled in by [`Actor::register`].
 ///
 /// A client can send only what is [`public`](Self::public), so it can't forge a timer, the result
-/// of an effect or a word from another actor.
+/// of an effect or a message from another actor.
 pub struct Inbox<A: Actor> {
     // An actor has a handful of messages, and comparing that many names is cheaper than hashing
     // one.
@@ -131,7 +131,8 @@ fn run<A: HandleLater<M>, M: Message>(
     ask: bool,
     cx: &mut Context<A>,
 ) -> Result<Option<Bytes>, Failure> {
-    // An error promises an untouched state, so the body is read before the actor starts.
+    // The body is decoded before the actor starts, because returning an error promises that the
+    // state is unchanged.
     let message = typed::decode(body).map_err(|error| malformed("body of", M::NAME, error))?;
     let actor = state.start(cx);
     let asker = cx.begin_ask(ask);

@@ -1,4 +1,5 @@
-//! Outside work, on threads of its own, so that an effect that blocks stalls only other effects.
+//! Runs effects, which are the work that actors ask for outside the cluster. They have threads of
+//! their own, so that an effect that blocks stalls only other effects.
 
 use std::{io, pin::Pin, sync::Arc, time::Duration};
 
@@ -68,7 +69,8 @@ impl Effects {
 }
 
 impl Drop for Effects {
-    /// An effect that is cut short runs again where its actor is now, so none is waited for.
+    /// The node doesn't wait for running effects. One that is cut short runs again on its actor's
+    /// new node.
     fn drop(&mut self) {
         if let Some(runtime) = self.runtime.take() {
             runtime.shutdown_background();

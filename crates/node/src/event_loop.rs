@@ -100,7 +100,7 @@ impl EventLoop {
         }
     }
 
-    /// Returns when it was to end at the latest.
+    /// Returns the deadline that the wait had.
     fn wait(&mut self) -> io::Result<Instant> {
         let now = Instant::now();
         let deadlines = [
@@ -171,7 +171,8 @@ impl EventLoop {
         self.act(now)
     }
 
-    /// Bulk work gets its share even when `reading` events takes long, or no drain would end then.
+    /// Bulk work gets its share of the pass even when `reading` events takes long, or a busy node
+    /// could never finish a drain.
     fn work(&mut self, now: Instant, reading: Duration) -> io::Result<()> {
         let until = now + BULK_TIME.max(reading / 4);
         self.node.advance(self.clock.read(now), &mut || Instant::now() < until);

@@ -1,5 +1,5 @@
-//! The problems that the protocol can't see: those of earlier runs, of a disk that says nothing,
-//! and of other machines that want this node's name.
+//! Finds the problems that the protocol can't see: repeated crashes, a disk that doesn't answer,
+//! and another machine that tries to use this node's name.
 
 use std::{
     fs,
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::process;
 
 const RUNS_FILE: &str = "runs.json";
-/// This many runs that end badly within [`LOOP_TIME`] are a loop.
+/// This many crashes within [`LOOP_TIME`] count as a crash loop.
 const LOOP_RUNS: usize = 3;
 const LOOP_TIME: Duration = Duration::from_secs(300);
 const NAMESAKE_SHOWN: Duration = Duration::from_secs(60);

@@ -27,7 +27,7 @@ pub(crate) enum Input {
     PeerTls(PeerTls),
     /// End the loop, and then the process.
     Exit,
-    /// The same, because another thread can't go on.
+    /// End the loop and the process, because another thread has failed.
     Failed(io::Error),
 }
 

@@ -9,14 +9,14 @@ use crate::api::door::{DoorId, Ownership};
 use crate::api::operator::Standing;
 use crate::ids::{Generation, NodeId};
 
-/// Who has a door. While the source of a move lives, nobody else writes this; otherwise only the
-/// owner does, while it lives.
+/// Says which node has a door. During a move only the source writes this record, and at other times
+/// only the owner does. Another node may write it only once that node is dead.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DoorRecord {
     pub(crate) door: DoorId,
     pub(crate) owner: NodeId,
     pub(crate) generation: Generation,
-    /// Set for the length of a move: the node that the sockets and the address come from.
+    /// During a move, this is the node that the sockets and the address come from.
     pub(crate) source: Option<NodeId>,
 }
 

@@ -1,7 +1,9 @@
-//! How nodes that drain at the same time keep out of each other's way, without a word between them.
+//! Keeps nodes that drain at the same time from overloading the cluster, without any message
+//! between them.
 //!
-//! They share the directory, the network and their targets, and every step of one is news to every
-//! node. So they wait until all orders are in, and the more they are, the more time each takes.
+//! They share the directory, the network and their targets, and every node must process each step
+//! that one of them takes. So they wait until the operator has stopped asking for more drains, and
+//! each goes more slowly the more of them there are.
 
 use std::time::Duration;
 
@@ -11,28 +13,31 @@ use crate::api::operator::Standing;
 use crate::ids::NodeId;
 use crate::time::Instant;
 
-/// Orders to drain tend to come in a burst. What moves before its end may go to a node that is
-/// about to drain, and move twice. It is over when no order has come for this long, and a few
-/// commit intervals.
+/// Requests to drain tend to come in a burst. A shard that moves before the burst ends may go to a
+/// node that is about to drain, and so move twice. A burst is over once no request has come for
+/// this long, plus a few commit intervals.
 const LULL: Duration = Duration::from_millis(100);
 const LULL_COMMITS: u32 = 10;
 const LONGEST_BURST: Duration = Duration::from_secs(2);
 const LONGEST_SPREAD: Duration = Duration::from_secs(45);
 
-/// The first steps are all writes to the directory, so they are dealt over this part of the spread.
+/// Every drain begins with writes to the directory, so the drains start at different times within
+/// this fraction of the spread.
 const STAGGERED: f64 = 0.15;
-/// Balancing waits for a roll, but not for a drain that is stuck, nor for long after the last.
+/// Balancing pauses while nodes are drained one after another. It resumes when a drain is stuck, or
+/// shortly after the last one ends.
 const STUCK_AFTER: Duration = LONGEST_SPREAD;
 const BETWEEN_DRAINS: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub(crate) struct ConcurrentDrains {
     draining: usize,
-    /// The most that drained at once, since none did. The last ones have no reason to hurry.
+    /// The most nodes that have drained at once since the last time that none did. The pace follows
+    /// this, so that the last few don't speed up.
     peak: usize,
-    /// When the last burst of orders began, and when it is over.
+    /// When the last burst of requests to drain began, and when it ends.
     burst: (Instant, Instant),
-    /// How long after that this node starts. Its id, which is random, gives it a place among all.
+    /// How long after the burst this node starts. It is derived from the node's random id.
     stagger: Duration,
     goes_on_until: Instant,
 }
@@ -73,13 +78,13 @@ impl ConcurrentDrains {
         now < self.goes_on_until
     }
 
-    /// The least time that moving a whole node's load should take just now.
+    /// The *spread*: the least time over which a node should now move all of its load.
     pub(crate) fn spread(&self, config: &Config, slowdown: f64) -> Duration {
         self.least_spread(config).mul_f64(slowdown).min(LONGEST_SPREAD)
     }
 
-    /// It grows with the root of the rivals, because some of what they share grows with the
-    /// cluster, and some doesn't.
+    /// The spread grows with the square root of the number of other drains, because only some of
+    /// the resources that they share grow with the cluster.
     fn least_spread(&self, config: &Config) -> Duration {
         let rivals = self.peak.saturating_sub(1) as f64;
         config.drain_spread.min(LONGEST_SPREAD).mul_f64(rivals.sqrt()).min(LONGEST_SPREAD)

@@ -1,6 +1,7 @@
-//! The keys and values of the directory, but for those that others use too, in `api::directory`.
+//! The keys and values of the directory. Those that other crates also use are in `api::directory`.
 //!
-//! No value ever comes back once it is replaced, so a transaction that lands late can only lose.
+//! A key never returns to a value that it had before, so a delayed transaction always fails its
+//! condition.
 
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +22,9 @@ pub(crate) const DOOR: &str = "door/";
 /// The key that names the last node that was removed among those whose names hash alike, and its
 /// present value.
 ///
-/// A removal leaves the node's other keys absent, as they were before it joined. Without this one, a
-/// late copy of its join would bring it back to life, and its other late writes with it.
+/// Removing a node deletes its other keys, so they look as they did before it joined. Without this
+/// key, a delayed duplicate of its join would succeed and revive it, and so would its other delayed
+/// writes.
 pub(crate) fn tombstone(view: &View, name: &str) -> Entry {
     let key = format!("tombstone/{:02x}", xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u8);
     match view.value::<NodeId>(&key) {
@@ -31,8 +33,8 @@ pub(crate) fn tombstone(view: &View, name: &str) -> Entry {
     }
 }
 
-/// The key that exists if this dead node has handed a shard back that it may have run, because what
-/// was left of its log lacked the shard.
+/// This key exists if a shard was returned to its source because the remains of this dead node's
+/// log lacked it. The dead node may have run that shard all the same.
 pub(crate) fn salvaged(node: NodeId) -> String {
     format!("salvaged/{node}")
 }
@@ -52,13 +54,14 @@ pub(crate) fn live(name: &str, id: NodeId) -> Entry {
 pub(crate) struct MemberRecord {
     pub(crate) identity: Identity,
     pub(crate) log_start: LogStart,
-    /// Oldest first. A node without any can't run actors.
+    /// The segments of its log, oldest first. A node without any can't run actors.
     pub(crate) segments: Vec<SegmentRecord>,
     /// The number of its next segment.
     pub(crate) next_segment: u32,
 }
 
-/// The first batch that a recovery reads. A later one is better.
+/// The first batch that a recovery reads. A later start compares as greater, since it leaves less
+/// to read.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct LogStart {
     pub(crate) batch: Index,
@@ -98,8 +101,8 @@ pub(crate) struct SegmentRecord {
     pub(crate) replicas: Vec<ReplicaRecord>,
 }
 
-/// A replica as it was when chosen. Another id under this name means a restart; another disk, a
-/// loss.
+/// A replica as it was when it was chosen. If its name now has another id, the node has restarted.
+/// If it has another disk, the data is lost.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ReplicaRecord {
     pub(crate) id: NodeId,
@@ -110,11 +113,11 @@ pub(crate) struct ReplicaRecord {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StandingRecord {
     pub(crate) standing: Standing,
-    /// Counts the changes.
+    /// Goes up with each change, so that the record never repeats an earlier value.
     pub(crate) serial: u64,
 }
 
-/// The entry of a node's standing, or of its having none.
+/// The directory's entry for a node's standing. `None` gives the entry of an absent key.
 pub(crate) fn standing(node: NodeId, record: Option<StandingRecord>) -> Entry {
     let key = format!("{STANDING}{node}");
     match record {
@@ -129,8 +132,8 @@ pub(crate) struct ShardRecord {
     pub(crate) range: Range,
     pub(crate) owner: NodeId,
     pub(crate) generation: Generation,
-    /// Set from a claim until it settles: the node that still has the state, in case the owner
-    /// dies before its own log does.
+    /// From a claim until the move settles, this is the node that the shard came from. That node
+    /// keeps the state, in case the new owner dies before its own log has committed it.
     pub(crate) source: Option<NodeId>,
 }
 

@@ -10,7 +10,8 @@ use super::records::ShardRecord;
 use crate::ids::{ActorId, Generation, NodeId, Range};
 use crate::range_map::RangeMap;
 
-/// Enough to count every redirect of a drain; the count starts again beyond it.
+/// Redirects are counted for this many messages, which is enough for a drain. Then the count starts
+/// again.
 const REDIRECTS_REMEMBERED: usize = 1 << 14;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +30,7 @@ impl From<ShardRecord> for Route {
 #[derive(Debug)]
 pub(crate) struct Routes {
     map: RangeMap<(NodeId, Generation)>,
-    /// Ranges to which all that is unacknowledged must be sent again.
+    /// The ranges whose route has changed. All unacknowledged mail to them must be sent again.
     changed: Vec<Range>,
     redirects: FxHashMap<u64, u64>,
 }

@@ -1,7 +1,7 @@
 //! The whole directory as of some recent moment, kept by the watch.
 //!
-//! It is always a state that the directory really had, but it may be old. So it picks targets and
-//! shows what has happened; a conditional write decides what happens next.
+//! It is always a state that the directory really had, but it may be old. So a node uses it to pick
+//! targets and to see what has happened, but makes each decision with a conditional write.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -33,7 +33,7 @@ impl Member {
         self.record.identity.id
     }
 
-    /// Alive and with a log, which shows that it has reached its peers.
+    /// Whether it is alive and has a log, which shows that it has reached its peers.
     pub(crate) fn is_working(&self) -> bool {
         self.standing != Standing::Dead && !self.record.segments.is_empty()
     }
@@ -82,7 +82,7 @@ pub(crate) struct View {
     doors: BTreeMap<DoorId, DoorRecord>,
     quarantined: BTreeMap<Address, String>,
     address_key: AddressKey,
-    /// Every node ever seen dead. Nothing that one of them says counts.
+    /// Every node that was ever seen dead. Messages from these nodes are ignored.
     dead: BTreeSet<NodeId>,
 }
 
@@ -234,7 +234,8 @@ impl View {
         after.chain(self.members.range(..node)).map(|(_, member)| member)
     }
 
-    /// The writer of each segment that counts on the disk of the node with this name, from any run.
+    /// The writer of each segment that has a replica on the node with this name, even if that node
+    /// has restarted since.
     pub(crate) fn writers_kept_by(&self, name: &str) -> impl Iterator<Item = &Member> {
         let is_kept = move |it: &&SegmentRecord| it.replicas.iter().any(|it| it.name == name);
         self.members()

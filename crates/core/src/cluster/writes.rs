@@ -1,7 +1,7 @@
 //! Conditional writes to the directory, each repeated until its outcome is known.
 //!
-//! Repeating is safe because no value ever comes back, and a repeat that finds its own values in
-//! place knows that an earlier try won.
+//! Repeating a write is safe, because a key never returns to an earlier value. A repeat that finds
+//! its own values in place knows that an earlier try succeeded.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,7 @@ pub(crate) struct Write(TxnId);
 #[derive(Debug)]
 pub(crate) enum Verdict {
     Won,
-    /// With the values that the keys had instead.
+    /// The condition failed. These are the values that the keys had.
     Lost(Vec<Entry>),
 }
 
@@ -39,7 +39,8 @@ impl Writes {
         (Write(id), id)
     }
 
-    /// Takes an outcome in. Returns true if it shows that `guard` was expected and doesn't hold.
+    /// Records an outcome. Returns true if the write required this node to be alive (`guard`), and
+    /// the directory says that it is not.
     pub(crate) fn handle(&mut self, id: TxnId, outcome: Outcome, guard: &Entry) -> bool {
         let Some((txn, progress)) = self.open.get_mut(&Write(id)) else { return false };
         *progress = match outcome {

@@ -8,8 +8,8 @@ use crate::api::operator::Notice;
 use crate::context::Context;
 use crate::time::Instant;
 
-/// A node that is frozen or cut off stops answering for its doors within this time, and by the end
-/// of its lease. So it is silent before they can be taken over.
+/// A node that is frozen or cut off stops answering ARP requests for its doors within this time,
+/// and at the latest when its lease ends. So it is silent before another node can take them over.
 const ANSWER_FOR: Duration = Duration::from_millis(900);
 const RENEWALS: u32 = 3;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -115,7 +115,8 @@ impl DoorAddress {
         self.failure = Some(failure);
     }
 
-    /// Without its lease a node may have been given up, so it then says nothing about an address.
+    /// A node without a lease may have been declared dead, so it neither announces an address nor
+    /// answers for one.
     pub(super) fn advance(&mut self, cx: &mut Context, ownership: Ownership, lease_until: Instant) {
         if matches!(self.step, Step::Closed(at) if cx.is_past(at)) {
             self.open(cx, ownership);

@@ -29,8 +29,8 @@ const EMPTY_PICK_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_RETRIES: u32 = 3;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const DIVERT_TIMEOUT: Duration = Duration::from_secs(10);
-/// Nodes that drain at once spread their work over time. Batches take this part of that time, and
-/// leave the rest for moving the addresses.
+/// Nodes that drain at once spread their work over time. Batches of sockets take this fraction of
+/// that time, and leave the rest for moving the addresses.
 const SHARE_OF_SPREAD: f64 = 0.8;
 /// A step that takes longer than this is worth telling an operator of.
 const SLOW: Duration = Duration::from_secs(3);
@@ -168,7 +168,8 @@ impl Departure {
         })
     }
 
-    /// The same if players may be suffering, whether or not this node is being drained.
+    /// What holds the move up, if players may be affected. It is reported whether or not this node
+    /// is being drained.
     pub(super) fn problem(&self, cx: &Context) -> Option<String> {
         let is_unreachable = matches!(&self.stage, Stage::Confirming(it) if it.failure().is_some());
         self.obstacle(cx).filter(|_| is_unreachable)
@@ -313,7 +314,7 @@ impl Departure {
         )));
         self.give_back(cx, gateway);
         self.enter(cx, Stage::Failed);
-        // The players don't wait for the directory.
+        // The sockets go back at once, so that players don't wait for the directory.
         self.act(cx, DoorAction::Open);
     }
 
@@ -322,7 +323,8 @@ impl Departure {
             (Answer::Ready { room }, Stage::Waiting) => self.ready = Some((cx.now.instant, room)),
             (Answer::Restored(number), Stage::Sent { .. }) if number == self.number => {
                 self.stage = Stage::Sent { restored: true };
-                // However late this is, the players' quickest way is now forward.
+                // However late this answer is, releasing the batch now ends the players' wait
+                // soonest.
                 if !self.is_parked {
                     self.release(cx);
                 }
@@ -346,7 +348,8 @@ impl Departure {
     ) {
         match (event, &mut self.stage) {
             (DoorEvent::Diverted { connections, players }, Stage::Diverting) => {
-                // Strangers don't count, or they could make a door too large for every node.
+                // Connections that have not logged in don't count, or they could make a door too
+                // large for every node.
                 if self.ready.is_some_and(|(_, room)| room < players) {
                     return self.fail(cx, gateway, "the target has no room for its connections");
                 }

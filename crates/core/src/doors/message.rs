@@ -20,12 +20,12 @@ pub(crate) enum DoorMessage {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// Are you there, and is your door open?
+    /// Asks whether the target is running and has opened the door.
     Ping,
     Restore(BatchNumber, Vec<FrozenConnection>),
     /// Packets for connections that were released, or that are new. There may be none.
     Inject(Vec<Bytes>),
-    /// No connection is left here: take the address.
+    /// No connection is left at the source, so the target should announce the address.
     TakeAddress,
 }
 

@@ -40,7 +40,8 @@ use crate::time::Instant;
 /// The most doors of one node that have sockets to move; only one does so at a time. Doors that
 /// only wait don't count, or a drain would last as long as several slow hooks in a row.
 const MAX_DEPARTURES: usize = 8;
-/// Where many nodes drain, each would write all its doors' records in the same moment.
+/// The limit is lower while other nodes drain too, or all of them would write all their doors'
+/// records in the same moment.
 const DEPARTURES_BESIDE_OTHER_DRAINS: usize = 2;
 
 /// What the doors need to know about drains, this node's and those of others.

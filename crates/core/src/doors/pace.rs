@@ -1,5 +1,5 @@
-//! How long a door's batches were held, which sets the size and the timeout of the next, and goes
-//! in the log.
+//! Measures how long each batch of a door's sockets was frozen. That sets the size and the timeout
+//! of the next batch, and is logged.
 
 use std::fmt;
 use std::time::Duration;
@@ -11,12 +11,12 @@ use crate::time::Instant;
 /// sooner.
 const BATCH_SIZES: (usize, usize) = (12, 128);
 const HOLD_PER_SOCKET: Duration = Duration::from_micros(400);
-/// Several times what a socket costs either node, whose thread for clients may be half full
-/// already.
+/// This is several times what moving a socket costs either node, whose thread for clients may
+/// already be half busy.
 const TIME_PER_SOCKET: Duration = Duration::from_micros(600);
 const LEAST_REST: Duration = Duration::from_micros(500);
-/// A batch is given back before its clients would begin to retransmit, unless the last ones were
-/// slow too: then that would only hold the same players again and again.
+/// A batch times out before its clients would begin to retransmit. If recent batches were slow too,
+/// the timeout grows, since a short one would only freeze the same players again and again.
 const BATCH_TIMEOUTS: (Duration, Duration) =
     (Duration::from_millis(100), Duration::from_millis(1600));
 /// A long commit interval says that the nodes are slow to answer, before any batch has shown it.

@@ -1,4 +1,4 @@
-//! Which door should go where.
+//! Decides which door should go to which node.
 //!
 //! Every node works out the same plan from the same view, and carries out its own part. So nodes
 //! that give doors away at the same moment don't all choose the same target.
@@ -14,7 +14,7 @@ pub(super) enum Place {
     /// Nobody alive has it.
     Nowhere,
     At(NodeId),
-    /// It is on its way there, and is left alone.
+    /// The door is moving to that node, so the plan doesn't change it.
     Heading(NodeId),
 }
 

@@ -19,7 +19,7 @@ use crate::mail::SessionMail;
 const PLAYER_CHANNELS: usize = 64;
 const BACKEND_CHANNELS: usize = 16_384;
 /// An actor remembers a closed session for a while, so a player that joined and left at full speed
-/// would fill it up. This is 20 a second.
+/// would fill it up. This limit comes to 20 joins a second.
 const PLAYER_JOINS: Rate = Rate { amount: 256, per: Duration::from_millis(12_800) };
 
 impl Gateway {
@@ -68,7 +68,8 @@ impl Gateway {
             return true;
         };
         if binding.is_some() {
-            // Messages after `ack` may have run over the old connection. Only this code says so.
+            // Messages after `ack` may have run over the old connection. This is the only error
+            // code that tells the client so.
             why.code = Code::Expired;
         }
         send(cx, id, DoorFrame::Closed { channel, ack, why });
@@ -135,7 +136,7 @@ pub(super) fn expired(cx: &mut Context) -> Failure {
     refusal(cx, Refused::ExpiredToken, Code::Denied, "the token has expired; get a new one")
 }
 
-/// Counts a refusal, and words it for the client.
+/// Counts a refusal, and returns the error to send to the client.
 pub(super) fn refusal(
     cx: &mut Context,
     what: Refused,

@@ -147,8 +147,9 @@ impl ChannelState {
         (count, bytes)
     }
 
-    /// Whether the actor keeps enough that the client has to be worth a message of its own. Less is
-    /// reported with the next message, or the next attach.
+    /// Whether the actor is keeping so many deliveries that the client has already received that it
+    /// is worth a separate message to say so. Smaller amounts are reported with the next message or
+    /// attach.
     pub(super) fn owes_report(&self) -> bool {
         self.received > self.reported && self.unreported_bytes >= REPORT_BYTES
     }

@@ -113,7 +113,7 @@ impl Connection {
             ClientFrame::Hello { .. } | ClientFrame::Renew { .. } => {
                 return Err(malformed("a token must be checked before it reaches the gateway"));
             }
-            // A driver may spare the protocol this, once the `Welcome` has gone.
+            // Once the `Welcome` has been sent, a driver may handle this frame itself.
             ClientFrame::Ping => send(cx, id, DoorFrame::Pong),
         }
         Ok(())
@@ -193,7 +193,8 @@ impl Connection {
             }
             News::Attached { epoch, taken, watches_presence } if *epoch == self.epoch => {
                 // An attach that brought nothing is only repeated after a while. The actor may have
-                // forgotten what this connection lacks, on the word of a newer one.
+                // dropped the deliveries that this connection lacks, because a newer connection
+                // acknowledged them.
                 state.attaching = receipt.seq > state.delivered
                     && state.delivered == state.asked_after
                     && !state.is_silent();

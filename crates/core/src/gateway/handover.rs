@@ -1,4 +1,4 @@
-//! Sending clients elsewhere, when their sockets can't move.
+//! Asks clients to reconnect to another node, when their sockets can't be moved.
 
 use std::collections::VecDeque;
 use std::time::Duration;

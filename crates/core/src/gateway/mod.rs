@@ -1,4 +1,5 @@
-//! The part of a node that speaks for the connections that it holds.
+//! The gateway stands between the client connections on this node and their actors, wherever those
+//! run.
 //!
 //! It resends and drops repeats on its clients' behalf, so a move of an actor is invisible even to
 //! a plain WebSocket. All that it knows of a connection is plain data, which moves with the socket.
@@ -51,7 +52,7 @@ pub(crate) struct Gateway {
     refreshed_upto: u128,
 }
 
-/// Ways to find channels.
+/// Indexes for finding channels.
 #[derive(Default)]
 struct Indexes {
     by_actor: BTreeSet<(ActorId, ConnectionId, Channel)>,

@@ -1,4 +1,4 @@
-//! Replacing the token of an open connection, and reminding clients to.
+//! Replaces the token of an open connection, and reminds clients to send a new one in time.
 //!
 //! The gateway says when it is time, so that a client needs neither a right clock nor a JWT parser.
 
@@ -31,7 +31,8 @@ impl Gateway {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         match checked.and_then(|new| check_successor(cx, &connection.grant, new)) {
             Ok(grant) => {
-                // A login service that hands the same token out again is not asked in a loop.
+                // If the login service hands out the same token again, the client must not be made
+                // to ask it in a loop.
                 let lasts_longer = grant.expires > connection.grant.expires;
                 connection.grant = grant;
                 send(cx, id, DoorFrame::Renewed);

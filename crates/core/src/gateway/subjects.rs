@@ -19,7 +19,7 @@ pub(super) struct Subjects {
     usage: FxHashMap<SubjectId, Usage>,
     /// Sessions whose connection is gone, and which their actors keep for a resume.
     dropped: FxHashMap<SessionKey, Dropped>,
-    /// The same, oldest first. An entry is stale if its session was taken up since.
+    /// The same sessions, oldest first. An entry is stale if its session was taken up since.
     expiries: VecDeque<(Instant, SessionKey)>,
 }
 

@@ -58,9 +58,10 @@ use crate::time::Instant;
 
 /// How many shards a node takes in at once, so that their copying doesn't slow its own players.
 const ARRIVALS_AT_ONCE: usize = 2;
-/// The actors of a dead node are down already, so there is more to gain than to spare.
+/// A dead node's actors are unavailable until they arrive, so more of those shards are taken at
+/// once.
 const RECOVERIES_AT_ONCE: usize = 8;
-/// How long a target remembers that it renounced, for a source that didn't hear.
+/// How long a target remembers that it renounced a move, in case the source missed the message.
 const RENUNCIATION_KEPT: Duration = Duration::from_secs(60);
 /// By this long after a move, the loads that its two nodes report show all of it.
 pub(crate) const MEASURED_AFTER: Duration = Duration::from_secs(15);
@@ -219,8 +220,8 @@ impl Handoffs {
         let incoming = || self.arrivals.values().filter(|arrival| arrival.is_incoming());
         let at_once =
             if offer.purpose == Purpose::Recovery { RECOVERIES_AT_ONCE } else { ARRIVALS_AT_ONCE };
-        // One range is in one move at a time, or the second could void what the first left in the
-        // log.
+        // A range may be in only one move at a time, or the second move could erase what the first
+        // wrote to the log.
         let mut ranges = self
             .arrivals
             .values()
@@ -273,7 +274,8 @@ impl Handoffs {
             }
             goes_on
         });
-        // The first gets all that the pace allows in this pass, so they take turns at that.
+        // The first departure may use up all the bandwidth of this pass, so the one that has waited
+        // longest goes first.
         let mut order: Vec<_> =
             self.departures.iter().map(|(&id, it)| (it.copied_at, id)).collect();
         order.sort_unstable();

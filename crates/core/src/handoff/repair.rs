@@ -1,8 +1,8 @@
-//! Mending the record after a target renounced.
+//! Repairs the shard's directory record after a target has renounced the move.
 //!
-//! The claim may have won unseen, or may yet. So the record is one of two, and only a write from
-//! either one settles it. Both nodes try, since either may die, and neither touches the range
-//! meanwhile.
+//! The target's claim may have succeeded without its knowledge, or may still succeed. So the record
+//! has one of two values, and the repair tries a conditional write from each. Both nodes try, since
+//! either may die, and neither starts another move of the range meanwhile.
 
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::writes::{Verdict, Write};

@@ -20,9 +20,9 @@ pub(super) struct Agenda {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Resend {
-    /// To receivers that have been silent for long.
+    /// Letters must be sent again to the receivers that have long been silent.
     Tick,
-    /// To receivers that have a new route.
+    /// Letters must be sent again to the receivers that have a new route.
     To(Range),
 }
 

@@ -21,8 +21,8 @@ pub(super) struct Arrival {
     assembly: Assembly,
     /// The chunk of the stream that records now come from.
     chunk: u32,
-    /// For each actor that is behind, the oldest chunk that its visit under way follows, and the
-    /// oldest that is left for its next.
+    /// For each actor that has not caught up, two chunk numbers: the oldest that its current visit
+    /// is applying, and the oldest that waits for its next visit.
     behind: BTreeMap<ActorId, [Option<u32>; 2]>,
 }
 

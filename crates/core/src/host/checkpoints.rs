@@ -85,7 +85,8 @@ impl Checkpoints {
         }
     }
 
-    /// Takes the actor's image, if the last cut is still owed that.
+    /// Captures the actor's image for the checkpoint under way, unless that has been done or isn't
+    /// needed.
     pub(super) fn capture(&mut self, id: ActorId, slot: &mut Slot) {
         if slot.dirty_for.take_if(|number| *number != self.number).is_none() {
             return;

@@ -32,7 +32,7 @@ impl Host {
         cx.send(from, Traffic::Garbage(answer));
     }
 
-    /// An object that the catalog has let go of is still named by the log so far.
+    /// The log written so far may still refer to an object that the catalog no longer uses.
     pub(super) fn retire_released(&mut self, log: &Log) {
         self.references.retire(self.catalog.take_released(), log.open_batch());
     }

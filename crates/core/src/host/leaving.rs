@@ -40,8 +40,8 @@ impl Host {
         self.shards.get(range.first)?.copier.as_deref()
     }
 
-    /// Copies about a piece's worth of images, and says how much. With `early_sleep`, an idle actor
-    /// that the store has goes as a pointer.
+    /// Copies about one piece of images, and returns the number of bytes. With `early_sleep`, an
+    /// idle actor that the store has goes as a pointer.
     pub(crate) fn copy(&mut self, cx: &Context, range: Range, early_sleep: bool) -> usize {
         let Self { shards, slots, catalog, .. } = self;
         let Some(copier) = shards.of(range.first).and_then(|it| it.copier.as_mut()) else {

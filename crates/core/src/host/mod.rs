@@ -216,7 +216,8 @@ impl Host {
             _ if self.wake(id) => {}
             Mail::Join { actor: address, .. } | Mail::Letter { to: address, .. } => {
                 if let Some(refusal) = self.new_actors.refusal(cx, envelope) {
-                    // A deposed node doesn't know of newer actors, and must not call them new.
+                    // A node that has lost the shard doesn't know of newer actors. So the refusal
+                    // waits for a commit, which proves that this node still owns it.
                     let proof = log.next_batch();
                     log.hold(cx, proof, &mut vec![refusal]);
                     return false;
@@ -377,7 +378,7 @@ fn refuse(cx: &mut Context, log: &mut Log, mut refusals: Vec<Outgoing>) {
     }
 }
 
-/// What the rest of the node may know.
+/// Questions that the rest of the node may ask.
 impl Host {
     pub(crate) fn shards(&self) -> impl Iterator<Item = &Shard> {
         self.shards.0.values()

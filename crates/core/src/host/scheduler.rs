@@ -1,4 +1,4 @@
-//! Sharing the workers fairly among actors, by start-time fair queuing.
+//! Shares the workers fairly among actors, by start-time fair queuing.
 //!
 //! Each lane has a virtual clock. A visit starts there where the actor's last one ended, or at the
 //! present if that is later, and the earliest start goes first. So an actor that has asked for

@@ -16,11 +16,12 @@ const QUEUE_BYTES: usize = 64 << 20;
 pub(crate) struct Shard {
     pub(super) record: ShardRecord,
     pub(super) gate: Gate,
-    /// The batch that says that this node holds it. All its outputs wait for that.
+    /// The batch with the `Hold` record for this shard. None of the shard's outputs leaves before
+    /// that is committed.
     pub(super) hold: Index,
     /// Present while the shard is copied to the target of a move.
     pub(super) copier: Option<Box<Copier>>,
-    /// Whether a move, a split or a merge is yet to have its last word on the record.
+    /// Whether a move, a split or a merge may still change the shard's record.
     busy: bool,
     changed_at: Instant,
     /// Whether a target has failed to replay it, so that the next gets saved states instead.

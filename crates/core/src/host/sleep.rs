@@ -1,4 +1,4 @@
-//! Letting idle actors leave memory, and loading them again from the object store.
+//! Lets idle actors leave memory, and loads them again from the object store.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use crate::time::WallTime;
 
 /// A sleeper is loaded this long before its timer is due, so that the timer isn't late.
 const WAKE_EARLY: Duration = Duration::from_secs(1);
-/// How much of sparse objects is taken into memory for one checkpoint to upload anew.
+/// How many bytes are loaded from mostly unused objects for one checkpoint to upload again.
 const COMPACTED_BYTES: u64 = 64 << 20;
 const ROWS_PER_LOOK: usize = 256;
 
@@ -41,7 +41,7 @@ impl Slot {
         (left > cx.config.sleep_after / 4 + WAKE_EARLY).then(|| Wake::At(cx.now.wall + left))
     }
 
-    /// Its place in the store, if it could sleep there just as it is.
+    /// The actor's place in the object store, if it could go to sleep without another upload.
     pub(super) fn place_to_sleep(&self, cx: &Context) -> Option<Place> {
         let is_bare = self.actor.as_ref().is_none_or(|actor| actor.has_bare_image());
         let first = self.image.only_extent().filter(|_| is_bare)?;

@@ -64,7 +64,7 @@ pub(super) enum Twin {
     /// The actor's next visit gives the ledger for it.
     Wanted,
     Saving(JobId),
-    /// A replay doesn't give its state, so it must be saved itself.
+    /// The twin could not reproduce the actor's state, so the actor itself must be saved.
     Failed,
 }
 
@@ -73,7 +73,7 @@ pub(super) struct Usage {
     /// Where its last visit ended on the scheduler's virtual clock.
     pub(super) virtual_end: Duration,
     pub(super) last_visit: Duration,
-    /// A falling maximum of its turns' times.
+    /// The time of its longest recent turn. It halves with each visit.
     pub(super) slowness: Duration,
     pub(super) save_time: Duration,
     /// How long restoring it from its image would take, and the same from the object store's.

@@ -37,7 +37,7 @@ pub(super) struct Sweep {
     cursor: Option<ActorId>,
     began: Instant,
     turns_before: u64,
-    /// Looks that are owed to keep the sweep on time.
+    /// How many actors must be looked at now to keep the sweep on schedule.
     owed: usize,
     census: Census,
 }

@@ -21,8 +21,8 @@ use crate::snapshots::Snapshot;
 pub(super) const LARGE_BYTES: usize = 1 << 20;
 /// So many bytes of entries may be slow to replay.
 const FEW_ENTRY_BYTES: usize = 4 << 10;
-/// A visit starts no turn later than this after it was handed out. So one that is given up after
-/// twice as long is either in a turn that it began before, or runs none.
+/// A visit starts no turn later than this after it was handed out. So a visit that is abandoned
+/// after twice this time is either still in a turn that began earlier, or runs no turn at all.
 pub(super) const START_WITHIN: Duration = Duration::from_millis(500);
 
 /// An actor is due a snapshot once its entries take twice the room of the last, within these bounds.
@@ -180,7 +180,8 @@ impl Host {
             (slot.remedy, slot.chores.snapshot) = (None, true);
         }
         if !report.refusals.is_empty() {
-            // A deposed node doesn't know of newer sessions, and must not call them expired.
+            // A node that has lost the shard doesn't know of newer sessions. So the refusal waits
+            // for a commit, which proves that this node still owns it.
             slot.last_batch = log.next_batch();
             report.outputs.append(&mut report.refusals);
         }

@@ -1,4 +1,4 @@
-//! Writing actors' entries and images to the log.
+//! Writes actors' entries and images to the log.
 //!
 //! A large payload goes in pieces, between other actors' turns. It takes effect with its last
 //! piece, here just as in a recovery, so an actor's image always agrees with the log.
@@ -49,7 +49,7 @@ impl Writes {
         self.queue.iter().map(|write| write.number).min()
     }
 
-    /// Begins each again, because recovery may start after its first pieces.
+    /// Restarts every large write, because recovery may start after its first pieces.
     pub(super) fn restart(&mut self) {
         for Write { payload, bytes, pieces, .. } in &mut self.queue {
             *pieces = Pieces::new(pieces.actor, *payload, bytes.clone().into());

@@ -1,4 +1,4 @@
-//! Giving new replicas the untrimmed part of the log, while the object store is away.
+//! Copies the untrimmed part of the log to new replicas while the object store is unavailable.
 //!
 //! Usually a checkpoint makes the old segments needless within a moment. If none comes, their
 //! batches are copied, in the background, into a segment of their own on the new replicas. The
@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::ids::{Index, SegmentId};
 use crate::load::Urgency;
 
-/// What may be on its way to the slowest replica.
+/// How many bytes may be on their way to the slowest replica.
 const WINDOW_BYTES: usize = 1 << 20;
 
 pub(super) struct Backfill {
@@ -22,7 +22,8 @@ pub(super) struct Backfill {
 }
 
 impl Backfill {
-    /// Begins to copy the batches from `start` until `newest` begins, which `old` hold.
+    /// Begins to copy the batches from `start` up to the first of the segment `newest`. They are
+    /// read from `old`.
     pub(super) fn new(
         cx: &Context,
         old: &[SegmentRecord],
@@ -35,7 +36,7 @@ impl Backfill {
             replicas.map(move |it| Source { replica: it.id, segment, end: first.previous() })
         });
         let sources = sources.filter(|it| !cx.view.is_dead(it.replica)).collect();
-        // Each segment leaves the number before its own free for this.
+        // The segment number just below each segment's own is reserved for its backfill.
         let record = SegmentRecord { number: newest.number - 1, ..newest.clone() };
         let replicas = record.replicas.iter().map(|replica| replica.id).collect();
         let segment = Segment::new(id(record.number), start, replicas);

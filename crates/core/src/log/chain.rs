@@ -26,14 +26,14 @@ use crate::time::{Instant, TrueSince};
 /// A replica that takes this long over a batch is replaced, and then passed over for a while.
 const SLOW_REPLICA: Duration = Duration::from_secs(3);
 const SHUNNED_FOR: Duration = Duration::from_secs(30);
-/// A node that drains is about to drop its log, so it only renews it for others' sake after this.
+/// A draining node will soon drop its log, so it replaces a draining replica only after this long.
 const DRAIN_PATIENCE: Duration = Duration::from_secs(20);
 /// How long a new log waits for links to its best replicas, before it makes do with others.
 const LINKS_PATIENCE: Duration = Duration::from_millis(500);
 /// A new segment waits this long for a checkpoint, before the old batches are copied to it instead.
 const CHECKPOINT_PATIENCE: Duration = Duration::from_millis(700);
-/// Every node hears of every write to the directory, so each node that there is adds this much to
-/// the time between two trims that only free objects.
+/// Every node must process every write to the directory. So the time between two trims whose only
+/// use is to free objects grows by this much for each node in the cluster.
 const TRIM_GAP_PER_NODE: Duration = Duration::from_millis(200);
 /// The memory that batches may take while they wait for the slowest replica.
 const RETAINED_BYTES: usize = 64 << 20;
@@ -43,7 +43,8 @@ const YOUNG_SEGMENTS: u32 = 16;
 pub(crate) struct Chain {
     record: MemberRecord,
     pending: Option<(Write, MemberRecord)>,
-    /// What was committed at a recent moment. Every replica should have that by `SLOW_REPLICA` later.
+    /// A recent moment, and the last batch that was committed then. A replica that still lacks that
+    /// batch `SLOW_REPLICA` later is slow.
     mark: (Instant, Index),
     shunned: Shunned,
     /// The nodes that a link was made to. Only these are chosen as replicas.
@@ -259,7 +260,8 @@ impl Chain {
                 || segment.leader.retained_bytes() > RETAINED_BYTES
         });
         let current = self.replicas();
-        // The first replicas are whichever nodes were up first. That is cheap to put right early on.
+        // A log's first replicas are whichever nodes were up first. Changing them is cheap while
+        // the log is short.
         let young = self.record.next_segment < YOUNG_SEGMENTS
             && log.segment.as_ref().is_some_and(|it| it.bytes < YOUNG_BYTES);
         let score = self.score(cx, current);
@@ -272,15 +274,16 @@ impl Chain {
             }
             unequal => unequal.is_gt(),
         };
-        // Only a replica that is dead or slow can't wait to see who else will drain.
+        // A dead or slow replica is replaced at once. Other changes wait until it is known which
+        // nodes will drain.
         let waits = cx.drains.is_gathering(cx.now.instant) && score.prompt == cx.config.replicas;
         if best.len() > cx.config.replicas / 2 && (oversized || better) && !waits {
             self.extend(cx, log, choice);
         }
     }
 
-    /// Has the links to a new log's best replicas made first. Those that are up by chance are often
-    /// to nodes that drain, which would then have to wait for this one to replace them.
+    /// Returns whether a new log should wait for links to its best replicas. The links that happen
+    /// to exist often lead to draining nodes, whose drains would then have to wait to be replaced.
     fn awaits_links(&self, cx: &mut Context) -> bool {
         let mut unlinked = choice::best(cx, &cx.me, &self.shunned, |_| true).replicas;
         unlinked.retain(|it| it.id != cx.me.id && !self.linked.contains(&it.id));
@@ -288,7 +291,7 @@ impl Chain {
         !unlinked.is_empty() && !self.opening.has_lasted(LINKS_PATIENCE, cx.now.instant)
     }
 
-    /// Those of the newest segment.
+    /// The replicas of the newest segment.
     fn replicas(&self) -> &[ReplicaRecord] {
         self.record.segments.last().map_or(&[], |segment| &segment.replicas)
     }
@@ -327,13 +330,15 @@ impl Chain {
         if !cx.is_past(self.mark.0 + SLOW_REPLICA) {
             return;
         }
-        // Without the directory the replica can't be replaced, and memory must not wait for that.
+        // Without the directory the replica can't be replaced, so its batches must not pile up in
+        // memory.
         if segment.leader.retained_bytes() > 2 * RETAINED_BYTES {
             segment.leader.write_off(self.mark.1);
         }
         self.shunned.retain(|_, until| !cx.is_past(*until));
         for replica in listed.replicas.iter().filter(|replica| replica.id != cx.me.id) {
-            // Even an idle log has grown since, so a replica that is only at the mark is stuck too.
+            // Even an idle log has grown since the mark, so a replica that has got no further than
+            // the mark is stuck too.
             if segment.leader.stored_by(replica.id) <= self.mark.1 {
                 self.shunned.insert(replica.id, cx.after(SHUNNED_FOR));
             }

@@ -20,12 +20,13 @@ pub(super) type Shunned = BTreeMap<NodeId, Instant>;
 pub(crate) struct Choice {
     /// The writer comes first.
     pub(super) replicas: Vec<ReplicaRecord>,
-    /// What the directory must still say of the others. One that is drained meanwhile must not be
-    /// chosen: it may be off by the time that it is written to.
+    /// The directory entries that must still hold for the other replicas. A node that has begun to
+    /// drain since must not be chosen, because it may be switched off before it is written to.
     pub(super) expect: Vec<Entry>,
 }
 
-/// How good a set of replicas is: how many of them are what, the weightiest point first.
+/// Rates a set of replicas. Each field counts the replicas with some quality, and the most
+/// important field comes first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Score {
     pub(super) alive: usize,

@@ -1,4 +1,4 @@
-//! Copying actors to another node while they run.
+//! Copies actors to another node while they run.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -13,7 +13,7 @@ use crate::snapshots::Parcel;
 /// is logged about it, so the receiver can apply the records just as they come.
 #[derive(Debug)]
 pub(crate) struct Copier {
-    /// The ids that are yet to be begun.
+    /// The ids that the walk through the shard has not reached yet.
     left: Option<Range>,
     /// The actors whose images went out. Of the others, the receiver has at most a pointer.
     followed: BTreeSet<ActorId>,
@@ -59,7 +59,8 @@ impl Copier {
         }
     }
 
-    /// Copies about a piece's worth, and says how much. `first_in` gives the first actor of a range.
+    /// Copies about one piece, and returns the number of bytes. `first_in` gives the first actor of
+    /// a range.
     pub(crate) fn copy(&mut self, mut first_in: impl FnMut(Range) -> Option<Parcel>) -> usize {
         let start = self.out.len();
         while !self.has_all() && self.out.len() - start < PIECE_BYTES {

@@ -1,4 +1,4 @@
-//! The turn log: nothing that a turn did is seen until two of three disks have it.
+//! The turn log. No output of a turn leaves the node until two of three disks have the turn.
 //!
 //! - `writer` gathers this node's records into batches, and holds outputs back until they commit.
 //! - `replication` carries the batches of one segment to its replicas.

@@ -1,9 +1,10 @@
-//! Lending the directory to a writer that is cut off from it.
+//! Lets a writer that is cut off from the directory use it through a replica.
 //!
 //! Only a log's writer can replace a replica. One that can't reach the directory would neither hear
 //! that its replica drains nor be able to act on it, and the drain would wait for the cut to heal.
-//! So the replica chooses the next replicas for it, and runs its writes. Those are conditional on all
-//! that they rely on, and may land at any time anyway, so it doesn't matter who sends them.
+//! So the replica chooses the next replicas for it, and runs its writes. Each write is conditional
+//! on everything that it relies on, and could be delayed anyway, so it is safe for any node to send
+//! it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,9 +26,10 @@ const BETWEEN_OFFERS: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum ProxyMessage {
-    /// From a replica: it drains, and it reaches the directory. These could keep the log instead.
+    /// A replica tells the writer that it is draining and can reach the directory, and proposes the
+    /// next replicas.
     Offer(Option<Choice>),
-    /// From a writer that doesn't: the change to its chain that is waiting.
+    /// A writer that can't reach the directory asks the replica to run this change to its chain.
     Run(TxnId, Txn),
     Outcome(TxnId, Outcome),
 }
@@ -36,7 +38,7 @@ pub(crate) enum ProxyMessage {
 #[derive(Default)]
 pub(crate) struct Proxy {
     next_offer: Instant,
-    /// For each writer, its name for the write and ours.
+    /// For each writer, the id that it gave the write, and this node's handle for the same write.
     running: BTreeMap<NodeId, (TxnId, Write)>,
 }
 

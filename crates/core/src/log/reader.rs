@@ -1,4 +1,4 @@
-//! Reading a log from its replicas.
+//! Reads a log from its replicas.
 
 use std::collections::VecDeque;
 

@@ -1,4 +1,5 @@
-//! The records of the log. A move sends the same ones, and so does a checkpoint's index hold them.
+//! The records of the log. The stream of a move and the index of a checkpoint consist of the same
+//! records.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +13,7 @@ use crate::snapshots::{ObjectId, Place};
 /// Large payloads are cut up, so that other actors' turns can go between the pieces.
 pub(crate) const PIECE_BYTES: usize = 64 << 10;
 
-/// An index is no actor's, so its checksum is made for this id.
+/// Each checksum covers an actor's id. An index belongs to no actor, so it uses this id.
 pub(crate) const INDEX_SEAL: ActorId = ActorId(0);
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -29,15 +30,15 @@ pub(crate) enum Record<'a> {
     },
     /// What the log says about this range so far is void.
     Clear(Range),
-    /// Stands for all records before it, once its objects are uploaded. It is always the first of
-    /// its batch.
+    /// A checkpoint replaces all records before it, once its objects are uploaded. It is always the
+    /// first of its batch.
     Checkpoint {
         index: Vec<ObjectId>,
         holds: Vec<(Range, Generation)>,
     },
 }
 
-/// All or part of a payload, which counts from its last piece on.
+/// All or part of a payload. The payload takes effect with its last piece.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Piece<'a> {
     pub(crate) actor: ActorId,

@@ -1,7 +1,8 @@
 //! The replicas that this node keeps on its disk, of its own log and of other nodes' logs.
 //!
-//! A replica only ever grows during the run of the node that was chosen to keep it. After a restart
-//! the disk may be an old one, so its replicas acknowledge nothing and are only evidence.
+//! A stored segment grows only until the node that was chosen for it restarts. After a restart the
+//! disk may be an older one, so its segments acknowledge no more batches, and serve only
+//! recoveries.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,7 +19,7 @@ use crate::ids::{DiskId, Index, NodeId, SegmentId};
 use crate::peer::Traffic;
 use crate::time::Instant;
 
-/// Large, because a reader waits for one page before it asks for the next.
+/// Pages are large, because a reader waits for one before it asks for the next.
 const PAGE_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -31,7 +32,7 @@ pub(crate) enum ToReplica {
         checkpoint: Index,
         message: ToFollower,
     },
-    /// Take nothing more from this dead writer, and say what you have.
+    /// Asks the replica to accept nothing more from this dead writer, and to report what it has.
     Seal(NodeId),
     Read {
         segment: SegmentId,
@@ -57,7 +58,8 @@ struct StoredSegment {
     follower: Option<Follower>,
     /// When it last took a new batch, which may have renewed the writer's lease.
     grew_at: Instant,
-    /// Whether it is older than the view, so that a writer missing from the view is gone for good.
+    /// Whether the segment existed before the view was read. If so, a writer that the view doesn't
+    /// list has been removed, and is not merely new.
     predates_view: bool,
 }
 
@@ -179,7 +181,8 @@ impl StoredSegment {
     }
 }
 
-/// While a roll changes the setting, a writer's lease may be longer than this node's own.
+/// While a rolling restart changes the setting, a writer's lease may be longer than this node's
+/// own.
 fn lease_of(cx: &Context, writer: NodeId) -> Duration {
     let lease_ms = cx.view.member(writer).map_or(0, |member| member.identity().terms.lease_ms);
     cx.config.lease.max(Duration::from_millis(lease_ms))

@@ -1,4 +1,5 @@
-//! This node's own log: group commit, the gate on outputs, and the lease.
+//! This node's own log. It commits records in batches, holds outputs back until their batch is
+//! committed, and tracks the lease.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -21,13 +22,15 @@ use crate::range_map::RangeMap;
 use crate::snapshots::ObjectId;
 use crate::time::Instant;
 
-/// More would only queue at a slow disk, where one larger batch is cheaper.
+/// The most batches in flight. More would only queue at a slow disk, where one larger batch is
+/// cheaper.
 const BATCHES_IN_FLIGHT: usize = 2;
-/// Turns stop while this much waits for the disks.
+/// No turn starts while this many bytes wait for the disks.
 const UNCOMMITTED_BYTES: usize = 8 << 20;
 /// Large payloads add to a batch only while it is smaller than this, so that its commit stays quick.
 const BULK_BATCH_BYTES: usize = 4 * PIECE_BYTES;
-/// What a batch takes on a disk beyond its records, roughly. So an idle log is trimmed too.
+/// What a batch takes on a disk beyond its records, roughly. Counting it makes an idle log get
+/// trimmed too.
 const BATCH_OVERHEAD_BYTES: u64 = 64;
 /// An idle node commits an empty batch this many times in a lease, to keep it.
 const RENEWALS_PER_LEASE: u32 = 3;
@@ -57,14 +60,14 @@ pub(crate) struct Log {
     open: Vec<u8>,
     /// Whether the next batch is needed even if it stays empty.
     wanted: bool,
-    /// When it goes.
+    /// When the next batch is sent.
     due: Option<Instant>,
     proposed: Index,
     proposed_at: Instant,
     in_flight: VecDeque<Proposal>,
     committed: Index,
     lease_until: Instant,
-    /// Outputs, by the batch that they wait for, and since when they do.
+    /// The outputs that are held back, with the batch that they wait for and the time since when.
     held: BTreeMap<Index, (Instant, Vec<Outgoing>)>,
 
     /// What its records come to, for a checkpoint to repeat.
@@ -86,8 +89,9 @@ impl Log {
         self.committed
     }
 
-    /// Whether no other node can have been given this one's shards yet. Replicas answer the seal of a
-    /// writer only a whole lease after the last batch that they took from it.
+    /// Whether the lease holds, which proves that no other node has been given this node's shards.
+    /// A replica answers a seal only when a whole lease has passed since the last batch that it
+    /// took from the writer.
     pub(crate) fn has_lease(&self, cx: &Context) -> bool {
         !cx.is_past(self.lease_until)
     }
@@ -166,7 +170,8 @@ impl Log {
         self.checkpoint
     }
 
-    /// A batch that is yet to be sent. Its commit proves that this node wasn't deposed by now.
+    /// Returns a batch that has not been sent yet. Once it is committed, that proves that this node
+    /// still owned its shards at the time of this call.
     pub(crate) fn next_batch(&mut self) -> Index {
         self.wanted = true;
         self.proposed.next()
@@ -181,7 +186,8 @@ impl Log {
         }
     }
 
-    /// Has the next batch go without waiting for the next commit, because a move holds players up.
+    /// Sends the next batch without waiting for the commit interval, because players are waiting
+    /// for a move.
     pub(crate) fn hurry(&mut self, cx: &Context) {
         (self.wanted, self.due) = (true, Some(cx.now.instant));
     }
@@ -229,7 +235,8 @@ impl Log {
         self.in_flight.push_back(proposal);
     }
 
-    /// Goes on in a segment that the directory lists, starting with all that isn't committed.
+    /// Continues the log in a new segment, which the directory must list. It starts with the
+    /// batches that are not committed yet.
     pub(super) fn open_segment(&mut self, cx: &mut Context, id: SegmentId, replicas: Vec<NodeId>) {
         let segment = Segment::new(id, self.committed.next(), replicas);
         let segment = self.segment.insert(Segment { checkpoint: self.checkpoint, ..segment });

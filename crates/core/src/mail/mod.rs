@@ -52,7 +52,8 @@ pub(crate) enum Mail {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum SessionMail {
-    /// The sending node holds the connection now, and wants what comes after `delivered`.
+    /// The sending node holds the client's connection now, and asks for the deliveries after
+    /// `delivered`.
     Attach {
         epoch: Epoch,
         delivered: u64,
@@ -116,7 +117,7 @@ pub(crate) struct Dispatch {
     pub(crate) news: News,
 }
 
-/// Where a session stands at its actor.
+/// How far a session has come, as its actor sees it.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Receipt {
     pub(crate) session: SessionId,
@@ -149,7 +150,8 @@ pub(crate) enum News {
 }
 
 impl Envelope {
-    /// The same for every resend of a numbered message by the same route, to count its redirects.
+    /// A hash that is equal for every resend of a numbered message by one route. It is used to
+    /// count that message's redirects.
     pub(crate) fn fingerprint(&self) -> Option<u64> {
         let (sender, seq) = match &self.mail {
             Mail::Session(session, _, SessionMail::Send { seq, .. }) => (session.0, *seq),
@@ -198,7 +200,7 @@ impl Content {
     }
 }
 
-/// What a message counts for against the limits on memory.
+/// How many bytes a message counts as, against the limits on memory.
 pub(crate) fn message_weight(message: &Message) -> usize {
     OVERHEAD_BYTES + message.name.len() + message.body.len()
 }

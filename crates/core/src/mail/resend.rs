@@ -1,19 +1,20 @@
 //! Decides when a sender that gets no answer sends again.
 //!
-//! This is the last resort. A new route or a new link makes senders resend at once, so silence
-//! mostly means overload, which resending must not feed.
+//! This is the last resort, since a new route or a new link makes senders resend at once. Silence
+//! therefore mostly means overload, and resending must not make that worse.
 
 const FIRST_TICKS: u32 = 5;
 const MOST_TICKS: u32 = 40;
 /// How many of a node's senders may resend in a tick, on average.
 const PER_TICK: u32 = 16;
 
-/// Keeps the cost of resending the same however many senders wait. When too many are due, chance
-/// picks among them, so that those who wait in vain can't crowd out one whose mail was lost.
+/// Keeps the cost of resending the same however many senders wait. When too many are due, it picks
+/// among them at random, so that a sender whose mail really was lost gets its turn.
 #[derive(Debug, Default)]
 pub(crate) struct ResendLimiter {
     due_now: u32,
-    /// A falling maximum, since senders that fell silent together are due together.
+    /// The most senders that were due in a recent tick. It decays slowly, since senders that began
+    /// to wait together fall due together.
     due_lately: u32,
 }
 

@@ -17,11 +17,11 @@ use crate::ids::ConnectionId;
 
 /// How many clients a drain asks in a tick, so that their handshakes don't come at once.
 const HANDOVERS_PER_TICK: usize = 200;
-/// The same where all of those handshakes go through one load balancer.
+/// How many clients a drain asks in a tick if all their handshakes go through one load balancer.
 const HANDOVERS_PER_TICK_BEHIND_BALANCER: usize = 100;
 /// A node with many clients goes faster, so that all are asked within this time.
 const ASK_ALL_WITHIN: Duration = Duration::from_secs(15);
-/// The same for the clients that are cut, whose time has run out.
+/// Clients that have not left in time are all disconnected within this time.
 const CUT_ALL_WITHIN: Duration = Duration::from_secs(3);
 /// A load balancer that has sent no client for this long is taken to have stopped. It is longer
 /// than the libraries pause between two dials.
@@ -48,7 +48,8 @@ impl Node {
         self.membership.is_joined() && is_in_use && !self.cuts_clients()
     }
 
-    /// It can do nothing for its clients, and they can't tell, since it still answers their pings.
+    /// Whether the node is cut off from its peers. It can then do nothing for its clients, who
+    /// can't tell, since it still answers their pings.
     pub(super) fn is_stranded(&self) -> bool {
         self.liveness.is_isolated(&self.cx) && !self.log.has_lease(&self.cx)
     }

@@ -14,7 +14,7 @@ use crate::log::{Log, Record};
 #[derive(Debug)]
 pub(crate) enum Membership {
     Outside,
-    /// The write also ends the last run under this name.
+    /// The write that joins also declares the previous node of this name dead.
     Joining(Write),
     /// A member of a cluster that has no shards yet.
     Waiting,
@@ -41,8 +41,9 @@ impl Origin {
         Self { key: cx.config.fresh_address_key, generation: Generation(1), is_backup: false }
     }
 
-    /// The old cluster may have run on after the backup, and so may another restore of it. None has
-    /// added a generation in every microsecond, so the time is above all of theirs.
+    /// The old cluster may have run on after the backup, and so may another restore of it.
+    /// Generations rise more slowly than once a microsecond, so the time in microseconds is higher
+    /// than any of theirs.
     fn restored(cx: &Context, backup: &Manifest) -> Self {
         let generation =
             Generation(cx.now.wall.max(backup.time).0).max(backup.generation.recovered());

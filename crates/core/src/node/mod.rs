@@ -1,4 +1,4 @@
-//! A whole node: its parts, and which event goes to which.
+//! A whole node. It owns all the parts, and passes each event to the part that handles it.
 
 mod clients;
 mod commands;
@@ -33,10 +33,10 @@ use crate::recovery::Recovery;
 use crate::snapshots::{Collector, GarbageMessage};
 use crate::time::{Instant, Now};
 
-/// How often a node with no news looks at its plans.
+/// How often a node reviews its moves and replicas while nothing in the cluster changes.
 const REPLAN: Duration = Duration::from_millis(250);
 
-/// One run of one node.
+/// A node, from its start until it stops or restarts.
 ///
 /// The driver calls [`handle`](Self::handle) for whatever has happened, then
 /// [`advance`](Self::advance), then [`poll_action`](Self::poll_action) until there is none, and
@@ -153,8 +153,8 @@ impl Node {
         }
     }
 
-    /// Does the work that is due. `has_time` is asked between steps of bulk work, and ends the pass by saying
-    /// no.
+    /// Does the work that is due. It calls `has_time` between steps of bulk work, and stops when
+    /// that returns false.
     pub fn advance(&mut self, now: Now, has_time: &mut dyn FnMut() -> bool) {
         let due = self.cx.deadline();
         self.cx.begin_pass(now);

@@ -1,4 +1,4 @@
-//! Keeping a handler that hangs from running again, here or on any other node.
+//! Keeps a handler that hangs from running again, here or on any other node.
 
 use std::collections::BTreeMap;
 
@@ -17,7 +17,8 @@ pub(super) struct Quarantines(BTreeMap<Address, (String, Write)>);
 
 impl Quarantines {
     pub(super) fn declare(&mut self, cx: &mut Context, Hung { actor, task, .. }: Hung) {
-        // An actor has room for one name. Two handlers that hang must not lift each other's.
+        // The directory holds one handler's name for each actor. If a second handler hangs, all are
+        // quarantined, so that the first stays so.
         let has_other = self.all(cx).get(&actor).is_some_and(|other| *other != task);
         let task = if has_other { EVERY_TASK.into() } else { task };
         cx.notice(Notice::Warning(format!(
@@ -29,7 +30,7 @@ impl Quarantines {
         self.0.insert(actor, (task, write)).into_iter().for_each(|(_, old)| cx.writes.abandon(old));
     }
 
-    /// Those of the directory, and this node's own.
+    /// The quarantines that the directory lists, and those that this node has just declared.
     pub(super) fn all(&mut self, cx: &mut Context) -> BTreeMap<Address, String> {
         self.0.retain(|actor, (task, write)| {
             let is_shown = cx.view.quarantined().get(actor) == Some(task);

@@ -52,7 +52,7 @@ impl Node {
         objection.or_else(|| self.doors.obstacle(&self.cx)).or_else(|| self.obstacle_of_clients())
     }
 
-    /// Each node tells of its own actors, or all would have the problem.
+    /// Each node reports only its own actors, or else every node would show the same problem.
     fn quarantined(&self) -> Vec<String> {
         let Self { cx, .. } = self;
         let is_mine =

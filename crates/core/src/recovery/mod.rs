@@ -1,4 +1,4 @@
-//! Recovering the shards of a dead node.
+//! Recovers the shards of a dead node.
 //!
 //! Its *coordinator*, the next working node on the ring that reaches the directory, does it in three
 //! stages:
@@ -10,8 +10,9 @@
 //! If too many replicas are lost it stops at the first stage, until an operator lets it `salvage` what
 //! is left.
 //!
-//! Last, it removes the node's record, which frees the replicas. A coordinator keeps nothing durable
-//! and decides nothing alone: if it dies the next begins afresh, and two at once only waste work.
+//! Last, it removes the node's record, which frees the replicas. A coordinator stores nothing, and
+//! makes every decision with a conditional write. So if it dies the next one starts again, and two
+//! coordinators at once only waste work.
 
 mod reassign;
 mod salvage;
@@ -40,7 +41,8 @@ enum Stage {
     Reading(Box<Reading>),
     Salvaging(Box<Salvage>),
     Reassigning(Box<Reassignments>),
-    /// No shard names the node. The watch may have lost events, so a snapshot has to confirm it.
+    /// No shard record refers to the dead node any more. The watch may have lost events, so a
+    /// snapshot has to confirm it.
     Confirming {
         snapshots: u64,
     },
@@ -50,13 +52,13 @@ enum Stage {
 struct Case {
     dead: MemberRecord,
     stage: Stage,
-    /// What keeps it from going on.
+    /// Why the recovery is stuck, if it is.
     problem: Option<String>,
     consent: Option<Consent>,
     loss: Option<Loss>,
 }
 
-/// What an operator has accepted.
+/// The loss that an operator has accepted.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Consent {
     LostTurns,
@@ -71,7 +73,8 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
-    /// Takes up the cases that fall to this node, and repeats the requests that went unanswered.
+    /// Starts the recoveries that this node must coordinate, and repeats the requests that went
+    /// unanswered.
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         let dead = cx.view.members().filter(|member| member.standing == Standing::Dead);
         let mine: Vec<_> =
@@ -298,7 +301,8 @@ impl Case {
     }
 }
 
-/// A node watches those just before it on the ring, so it knows when it must stand in for them.
+/// Whether this node coordinates the recovery of `dead`. It pings the nodes just before it on the
+/// ring, so it knows when one of those can't reach the directory and must be passed over.
 fn is_coordinator(cx: &Context, dead: NodeId) -> bool {
     let is_cut_off = |member: &Member| {
         cx.view.reachable && cx.neighbours.get(&member.id()).is_some_and(|it| !it.reaches_directory)

@@ -1,4 +1,4 @@
-//! Handing a dead node's shards to many live ones.
+//! Hands a dead node's shards to live nodes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,10 +14,10 @@ use crate::log::Copier;
 use crate::placement::targets::{self, Targets};
 use crate::time::Instant;
 
-/// Nothing is paced here: these actors are down.
+/// This runs at full speed, because these actors are unavailable until it ends.
 const WINDOW_BYTES: usize = 1 << 20;
 const AT_ONCE: usize = 32;
-/// How long a shard that was opened is left alone, for the view to show that.
+/// After a new owner has opened a shard, the coordinator waits this long for its view to show that.
 const VIEW_LAG: Duration = Duration::from_secs(1);
 
 pub(super) const LACKS_A_SHARD: &str =
@@ -141,8 +141,9 @@ impl Reassignments {
         shard: ShardRecord,
     ) -> Result<Option<Reassignment>, String> {
         if !self.state.holds(&shard) {
-            // It died between its claim and its log, so nothing that it ran was seen. Or else that
-            // part of its log is lost, which the source must know.
+            // The node died after its claim but before its log committed the shard, so no output of
+            // its turns has left it. Or else that part of its log is lost, which the source must
+            // know.
             let back = shard.handed_back().ok_or(LACKS_A_SHARD)?;
             let mut txn = records::swap(&[shard], &[back]);
             let warning = records::entry(records::salvaged(self.dead), &true);

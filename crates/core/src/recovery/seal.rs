@@ -1,4 +1,5 @@
-//! Sealing a dead node's log, and judging whether its replicas can tell the truth.
+//! Seals a dead node's log, and decides whether the replicas that respond must have every committed
+//! batch.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -80,9 +81,10 @@ impl Sealing {
         sources
     }
 
-    /// A committed batch is on a majority of the disks, so some replicas may lack it, and no more
-    /// than that many may be unheard. A replica that has restarted can't tell whether its disk is an
-    /// old one; its word counts only when all have spoken, and then that many disks may be bad.
+    /// A committed batch is on a majority of the disks, so a minority of the replicas may be
+    /// silent. A replica that has restarted can't tell whether its disk is an older one. Its
+    /// response counts only once all replicas have responded, and then at most a minority of the
+    /// disks may be bad.
     fn judge(&self, segment: &SegmentRecord) -> Result<(), String> {
         let replicas = &segment.replicas;
         let heard = |replica: &ReplicaRecord| self.heard.get(&replica.name);

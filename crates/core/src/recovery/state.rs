@@ -1,4 +1,4 @@
-//! Reading a dead node's log into the images of its actors. No game code runs here.
+//! Reads a dead node's log into the images of its actors. No game code runs here.
 //!
 //! The log is read from its last checkpoint on, whose index says where the object store has each
 //! actor. Only those pointers and the entries since are handed out: each new owner fetches the rest.
@@ -21,7 +21,7 @@ use crate::time::WallTime;
 /// How many records are read between two looks at the clock.
 const RECORDS_PER_LOOK: usize = 256;
 
-/// What a log comes to.
+/// The actors and shards that result from applying a log.
 #[derive(Default)]
 pub(crate) struct RecoveredState {
     catalog: Catalog,
@@ -44,7 +44,7 @@ impl RecoveredState {
     pub(super) fn holds(&self, shard: &ShardRecord) -> bool {
         let least = if shard.source.is_some() { shard.generation } else { Generation(0) };
         let held = self.holds.within(shard.range).filter(|(_, generation)| *generation >= least);
-        // Counted modulo 2^128, since all ids are one more than fits.
+        // The sum wraps around, since the number of all ids is 2^128, which doesn't fit.
         let width = |range: Range| (range.last.0 - range.first.0).wrapping_add(1);
         held.map(|(range, _)| width(range)).reduce(u128::wrapping_add) == Some(width(shard.range))
     }
@@ -71,7 +71,8 @@ impl RecoveredState {
 
     pub(crate) fn first_in(&mut self, range: Range) -> Option<Parcel> {
         let mut parcel = self.first_as_logged(range)?;
-        // One that sleeps has no session and no stream of its own, so none of its numbers is in use.
+        // A sleeping actor has no session and no stream of letters, so none of its sequence numbers
+        // is in use.
         if self.is_salvaged && parcel.place.as_ref().is_none_or(|it| it.wake == Wake::Now) {
             parcel.entries.push(interruption());
         }

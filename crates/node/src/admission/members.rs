@@ -1,8 +1,9 @@
-//! Whether this node fits among the cluster's members.
+//! Checks that this node's name and settings fit those of the cluster's members.
 //!
-//! A node that joins ends the last run under its name. If that run is alive on another machine, it
-//! would restart and end this one in turn, for ever. So a node that doesn't know the last run to be
-//! its own asks first. It asks through the directory, the one thing that both are sure to reach.
+//! A node that joins declares the previous node of its name dead. If that one is alive on another
+//! machine, it would restart and do the same in return, for ever. So a node first asks whether its
+//! name is in use, unless it knows that it was the previous one itself. It asks through the
+//! directory, which is the one thing that both are sure to reach.
 
 use std::time::Duration;
 
@@ -60,7 +61,8 @@ fn live_members(directory: &Directory) -> impl Iterator<Item = Identity> {
     })
 }
 
-/// The cluster's status would go on saying three replicas, while this node's actors had one.
+/// Refuses a node that is set to keep fewer replicas than the others. The cluster's status would
+/// still say three, while this node's actors had only one.
 pub(super) fn require_enough_replicas(
     directory: &Directory,
     me: &Identity,
@@ -117,7 +119,8 @@ async fn answers(directory: &Directory, me: &Identity, holder: NodeId) -> bool {
     answered
 }
 
-/// Tells those who ask that this run is alive. `called` says that there may be a new call.
+/// Answers the nodes that ask whether this node's name is in use. `called` says that there may be a
+/// new call.
 pub(super) async fn answer_calls(
     directory: &Directory,
     me: &Identity,

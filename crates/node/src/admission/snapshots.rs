@@ -71,7 +71,8 @@ impl SnapshotStore {
         if self.note.is_none() {
             return patiently(|| self.objects.check_access()).await;
         }
-        // Nobody is there to read an error, and the cluster needs this node's disk.
+        // A node that restarts unattended goes on, because nobody would read the error and the
+        // cluster needs its disk.
         if process::last_restart().is_some() {
             return Ok(());
         }
@@ -127,7 +128,7 @@ impl SnapshotStore {
             }
         };
         if named != mine {
-            // One that stays behind does no harm.
+            // A marker that can't be deleted does no harm.
             let _ = self.objects.withdraw(marker).await;
         }
         Ok(named)

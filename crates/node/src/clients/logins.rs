@@ -1,4 +1,5 @@
-//! Checking tokens, and holding those back whose key has yet to be fetched.
+//! Checks tokens. A token whose signing key is unknown waits until the provider's keys have been
+//! fetched.
 //!
 //! Some providers sign with a new key at once. The first client that brings such a token waits for
 //! one fetch, and sees only a delay.
@@ -17,7 +18,8 @@ use decant_wire::{Code, Failure};
 use serde_json::Value;
 use tokio::sync::Notify;
 
-/// The size of a stranger's token bounds what checking it costs.
+/// Limiting the size of a token limits what it costs to check one from a client that has not logged
+/// in.
 const MAX_TOKEN_BYTES: usize = 8 << 10;
 /// The message with the hello has room for a few more frames.
 pub(crate) const MAX_HELLO_BYTES: usize = MAX_TOKEN_BYTES + (2 << 10);

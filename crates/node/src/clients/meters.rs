@@ -33,7 +33,8 @@ pub(super) struct Payer {
 
 struct Meter {
     payer: Payer,
-    /// The two reasons for not reading it: the gateway's window, and its subject's debt.
+    /// A connection is left unread while the gateway's window is full, or while its subject is over
+    /// its rate.
     held_by_gateway: bool,
     slowed_until: Option<Instant>,
 }
@@ -110,7 +111,7 @@ impl Meters {
         true
     }
 
-    /// Notes the gateway's wish, and says whether the connection may be read.
+    /// Notes whether the gateway wants more input, and says whether the connection may be read.
     pub(super) fn hold(&mut self, id: ConnectionId, held: bool) -> bool {
         let Some(meter) = self.meters.get_mut(&id) else { return !held };
         meter.held_by_gateway = held;

@@ -203,7 +203,7 @@ impl ClientLoop {
         }
     }
 
-    /// Returns when it was to end at the latest.
+    /// Returns the deadline that the wait had.
     fn wait(&mut self, translator: &mut Translator) -> io::Result<Instant> {
         let now = Instant::now();
         let mut deadline =

@@ -1,10 +1,10 @@
 //! Reading all clients at once, just before each commit of the log.
 //!
-//! A message can't be answered before the next batch is cut, and all nodes cut on the same
-//! multiples of the wall clock. So a busy node leaves its clients' sockets alone until just before
-//! that, and then reads them all at once. That adds little delay, and it turns dozens of wake-ups
-//! and writes to peers into one of each. Clocks that disagree cost at most one more interval, never
-//! an answer.
+//! A message can't be answered before the next batch of the log is cut, and all nodes cut their
+//! batches on the same multiples of the wall clock. So a busy node leaves its clients' sockets
+//! alone until just before that, and then reads them all at once. That adds little delay, and it
+//! turns dozens of wake-ups and writes to peers into one of each. If clocks disagree, a message
+//! waits one more interval at most.
 
 use std::time::{Duration, Instant};
 

@@ -1,6 +1,6 @@
 //! Client connections: from the edge's messages to the protocol's events, and back.
 //!
-//! How a connection speaks is in its tag, which moves with its socket.
+//! A connection's encoding and state are kept in its tag, which moves with its socket.
 
 use std::time::{Duration, Instant};
 

@@ -1,4 +1,4 @@
-//! The rules that the types of the keys can't state.
+//! Checks the rules of the configuration that the types of its keys can't express.
 
 use super::{Config, ConfigError, Oidc};
 

@@ -81,7 +81,7 @@ impl Oidc {
     }
 }
 
-/// Whether nobody on the way could swap the keys that come from this URL.
+/// Whether keys that are fetched from this URL are safe from tampering on the way.
 pub(crate) fn is_safe_for_keys(url: &str) -> bool {
     let Ok(url) = Url::parse(url) else { return false };
     let is_local = match url.host() {

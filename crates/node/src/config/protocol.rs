@@ -82,7 +82,7 @@ impl Protocol {
     }
 }
 
-/// Shows what holds, rather than what the file happens to say.
+/// Shows the values in effect, including the defaults that the file leaves out.
 impl fmt::Debug for Protocol {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         (self.settings(), self.read_lead(), self.step(), self.ack_delay()).fmt(f)

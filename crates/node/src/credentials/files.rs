@@ -1,7 +1,7 @@
 //! Reloading the files of `[credentials]`.
 //!
-//! They are read again and again, and compared. That also works where a file is swapped through a
-//! link, as Kubernetes does it, and it needs no signal.
+//! The files are read at intervals, and compared with those in use. That also works where a file is
+//! swapped through a link, as Kubernetes does it, and it needs no signal.
 
 use std::{fs, time::Duration};
 

@@ -87,7 +87,7 @@ impl Findings {
         self.lock().values().filter(|it| wanted(it)).map(|it| it.text().to_owned()).collect()
     }
 
-    /// Replaces what is known on a topic, and logs it if it is news.
+    /// Replaces the problem on a topic, and logs it if it has changed.
     fn set(&self, topic: &str, finding: Option<Finding>) {
         let Some(finding) = finding else { return drop(self.lock().remove(topic)) };
         if self.lock().insert(topic.to_owned(), finding.clone()).as_ref() != Some(&finding) {

@@ -1,4 +1,4 @@
-//! One TCP connection to a peer, with or without TLS, in as few system calls as can be.
+//! One TCP connection to a peer, with or without TLS. It makes as few system calls as possible.
 
 use std::{
     io::{self, BufRead, ErrorKind, Read, Write},
@@ -26,7 +26,7 @@ fn tune(socket: &TcpStream, patience: Patience) -> io::Result<()> {
     socket.set_tcp_user_timeout(Some(patience.unacknowledged))?;
     socket.set_tcp_notsent_lowat(SHORT_QUEUE_BYTES as u32)?;
     // BBR, where it is the default, paces by what a link has lately carried, and so delays the
-    // first burst of a drain. A system that insists on its own only costs that.
+    // first burst of a drain. If the system refuses another algorithm, that delay is the only harm.
     let _ = socket.set_tcp_congestion(b"reno");
     Ok(())
 }

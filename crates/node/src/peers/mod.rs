@@ -1,4 +1,4 @@
-//! Links to the other nodes: one TCP connection for each pair of runs.
+//! Links to the other nodes. Each pair of running nodes has one TCP connection.
 //!
 //! Either side may dial, since the other may not know it yet. The dialler says hello, and sends
 //! nothing more until the acceptor has answered with its own. So a connection that loses a race
@@ -43,9 +43,10 @@ const READ_BYTES_PER_PASS: usize = 512 << 10;
 /// A peer that falls this far behind loses its link, and the protocol sends again what matters.
 const MAX_OUTPUT_BYTES: usize = 4 * MAX_FRAME_BYTES;
 const MAX_WAITING_BYTES: usize = 4 << 20;
-/// This much is worth a packet of its own.
+/// Once this many bytes wait, they are sent without waiting for more.
 const LAZY_BYTES: usize = 1000;
-/// How long what has waited enough waits for a pass, before one is made for it.
+/// A message that is due to be sent waits this much longer for a pass, before the loop is woken for
+/// it.
 const LAZY_SLACK: Duration = Duration::from_millis(3);
 const COMPLAINT_GAP: Duration = Duration::from_secs(1);
 
@@ -54,7 +55,8 @@ const COMPLAINT_GAP: Duration = Duration::from_secs(1);
 pub(crate) enum Lane {
     Fast,
     Slow,
-    /// The slow lane, but no packet goes for its sake before this moment: it may share another's.
+    /// The message goes in the slow lane. Until this moment it is sent only if it can share a
+    /// packet with another.
     Lazy(Instant),
 }
 

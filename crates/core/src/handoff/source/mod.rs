@@ -19,12 +19,13 @@ use crate::load::Urgency;
 use crate::log::Copier;
 use crate::time::Instant;
 
-/// The images that may be on their way to the target, and so in front of other messages on the link.
+/// How many bytes of images may be on their way to the target, where they delay other messages on
+/// the link.
 const WINDOW_BYTES: usize = 1 << 20;
-/// The target follows what it lacks at the fence inside the pause, so the fence waits until that is
-/// this little beyond a commit.
+/// Whatever the target lacks at the fence, it must apply while players wait. So the fence waits
+/// until the target is no more than one commit interval and this much behind.
 const FENCE_LAG: Duration = Duration::from_millis(3);
-/// The longer the target takes to catch up, the more lag will do: one part in this many of that time.
+/// The lag that is tolerated grows by the time spent waiting, divided by this.
 const LAG_PER_WAIT: u32 = 50;
 /// A source that has nothing to send tells the target this often that the move goes on.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
@@ -181,7 +182,8 @@ impl Departure {
             && self.transfer.unlogged_bytes() < WINDOW_BYTES
             && (players_wait || cx.may_do_bulk(urgency))
         {
-            // An actor that goes as a pointer would wait for the store, and no new version reads it.
+            // An actor that is sent as a pointer needs a working store, and a new version of the
+            // game gets no chance to check that it can load it.
             let early_sleep = !self.sends_states && cx.store.trouble(cx.now.instant).is_none();
             bytes = host.copy(cx, range, early_sleep);
             cx.pace.spend(bytes);

@@ -246,7 +246,8 @@ impl Arrival {
 
     fn finish_renouncing(&mut self, cx: &mut Context, log: &Log) {
         match &mut self.step {
-            // Without a claim in doubt no record can name this node, so its log doesn't matter.
+            // Unless a claim may have succeeded, no record can name this node, so there is no need
+            // to wait for its log.
             Step::Renouncing { batch, why, in_doubt }
                 if !*in_doubt || log.committed() >= *batch =>
             {
