@@ -3,7 +3,24 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client, type DecantError } from "../../src/index.js";
-import { config, type Lobby } from "./harness.js";
+import { config, type Lobby, settings } from "./harness.js";
+
+test("a token is renewed before it expires, and a bad one ends nothing", async () => {
+  let changed = () => {};
+  const client = await Client.connect({
+    ...config,
+    token: settings.briefToken,
+    renewToken: () => config.token,
+    onStatus: () => changed(),
+  });
+  while (client.status.renewals === 0) await new Promise<void>((go) => (changed = go));
+  client.setToken("bad");
+  // Only the second token covers rooms.
+  await client.join("room/renewed");
+  assert.equal(client.status.renewalFailure?.code, "denied");
+  assert.equal(client.status.resumes, 0);
+  await client.close();
+});
 
 test("connecting says why it failed", async () => {
   await assert.rejects(Client.connect({ ...config, token: "bad" }), {

@@ -8,6 +8,8 @@ export const settings: {
   name: string;
   doors: string[];
   token: string;
+  /** The same, but it expires 10 s after the program's start. */
+  briefToken: string;
   ca: string;
   certificate: string;
 } = JSON.parse(process.env.DECANT_TEST_SETTINGS ?? "");

@@ -34,6 +34,8 @@ const SHORT_IO_IS_FINAL: bool = cfg!(linux);
 /// What a connection without a tag may send besides its hello: a TLS handshake, a request with a
 /// browser's cookies, and the rest of the record that the hello is in.
 const PRELUDE_BYTES: usize = 22 << 10;
+/// What is read and thrown away beyond that, so that a client can still learn why it was closed.
+const IGNORED_BYTES: usize = 32 << 10;
 /// It is read in small pieces, so that little of what follows a hello counts against it.
 const STRANGER_READ_BYTES: usize = 2 << 10;
 
@@ -162,7 +164,12 @@ impl Connection {
         mut deliver: impl FnMut(Kind, Bytes),
     ) -> Result<bool, End> {
         if self.stage == Stage::Closing {
-            self.read(&mut reader.buffer)?;
+            let length = self.read(&mut reader.buffer)?;
+            self.stranger_bytes += if self.tag == 0 { length } else { 0 };
+            // Reading on would let a stranger use the thread at the speed of its network.
+            if self.stranger_bytes > reader.max_hello_bytes + PRELUDE_BYTES + IGNORED_BYTES {
+                return Err(End::Hangup);
+            }
             return Ok(self.unread != Unread::Nothing);
         }
         // In a crowd many dials are given up while they wait, and none of those is worth a signature.

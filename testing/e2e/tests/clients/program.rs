@@ -8,12 +8,14 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use decant_credentials::Claims;
 use decant_harness::cluster::Cluster;
 use serde_json::json;
 
 use crate::talk::{Order, Report, Talker};
 
 const PACKAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/typescript");
+const BRIEFLY: std::time::Duration = std::time::Duration::from_secs(10);
 
 /// A command that runs one of them, as the subject `name`, in the calling thread's network.
 pub(crate) fn command(cluster: &Cluster, doors: &[String], name: &str) -> Command {
@@ -26,6 +28,7 @@ pub(crate) fn command(cluster: &Cluster, doors: &[String], name: &str) -> Comman
         "name": name,
         "doors": doors,
         "token": cluster.token(name, &["lobby/*", "room/*"], false),
+        "briefToken": cluster.credentials().mint(&Claims::new(name, ["lobby/*"], BRIEFLY)),
         "ca": cluster.credentials().ca,
         "certificate": cluster.credentials().door_certificate,
     });
