@@ -31,6 +31,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [Behind a load balancer](load-balancers.md): handovers through one URL, slow health checks, and the doctor.
 - [The node](node.md): the event loop, the links and the watchdog.
 - [Reconnects](client-reconnects.md): how a client notices a dead door, and finds another.
+- [Access](access.md): what strangers and subjects may cost, tokens that expire, and OIDC.
 - [The typed API](typed-api.md): the shape of the library that a game links.
 - [The C# client](csharp.md): one thread, no packages, and what Mono gets wrong.
 - [Laptops](laptops.md): building a game without Linux or `protoc`.
