@@ -11,7 +11,8 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [Segments](segments.md): a log whose keepers are listed in the directory.
 - [Replication](replication.md): why plain quorum appends replaced raft-rs.
 - [The envoy](envoy.md): a drain that ends though a writer has lost the directory.
-- [Balancing](balancing.md): moving hot rooms by load, without a rush or a bounce.
+- [Balancing](balancing.md): placing by CPU time, memory and connections, without a rush or a bounce.
+- [Releases](releases.md): who may take whose actors, refusing a rollback, and canaries.
 - [Backups](backups.md): a consistent cut that nobody waits for, and going on when a log is lost.
 - [The baseline](baseline.md): the first commit that did the whole job, and its figures.
 - [The beat](beat.md): each step from the baseline to an invisible drain, and the wrong guesses.

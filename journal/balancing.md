@@ -1,7 +1,7 @@
 # Balancing
 
-Shares of ids even out ordinary actors. A hot room is invisible to them, so nodes also tell their turns a second in their pongs, and
-a busy one gives a hot actor to the idlest of the three that it watches. That had no test. The first ones, in the simulator's
+Shares of ids even out ordinary actors. A hot room is invisible to them, so at first nodes told their turns a second in their pongs, and
+a busy one gave a hot actor to the idlest of the three that it watches. That had no test. The first ones, in the simulator's
 `scenes/balancing.rs`, found it wanting:
 
 | scene | at first | now |
@@ -13,10 +13,33 @@ a busy one gives a hot actor to the idlest of the three that it watches. That ha
 - **The wait was for one actor** to stay worth moving for 30 s. But a node remembers only its eight hottest, and among equals those
   change at every look. Now the wait is for the node, and the actor is picked when it is over.
 - **All busy nodes picked the same idle one**, whose load was up to 10 s old, and it then gave two rooms back. Random waits would only
-  have made that rarer. Now the target refuses a second hot actor for 15 s.
+  have made that rarer. Now the target decides, as the next part tells.
 - After its first move a node waits those 15 s, not 30 again.
 
-Load is counted in turns, since the protocol reads no clock inside a pass. A room of few but slow turns is not seen as hot.
+## CPU time, memory and connections
+
+Counting turns missed a room of few but slow turns, and drains went by shares alone, so two rooms of half a core each could land on one node.
+Now each sweep notes every actor's time on the workers and its size. A turn also counts 100 µs for the work outside the game's code, which is a
+round figure and not a measurement; it keeps a room of 500 cheap turns a second hot, as it was.
+
+| how a node learns the others' loads | |
+| --- | --- |
+| From the directory | A steady stream of writes, each of which a thousand nodes would watch. |
+| From pongs, as before | It knows only three nodes, which is too few for a drain. |
+| **By asking, while it has something to give** | Chosen. A drain asks everybody once a second, and a node with a heavy actor asks eight. |
+
+A report is always a little old, and several nodes may act on the same one. So an offer carries its shard's load, and the fullness that the source
+expects. The target counts shards at their offered load until it has measured them itself, and declines what would exceed that. This replaced the rule
+that a node takes one hot actor in 15 s. The four scenes of hot rooms gave the same numbers of moves under the new rule.
+
+- **Shares** are in proportion to cores. Otherwise a small machine among large ones is overloaded by ordinary actors, none of which is worth a move.
+- **A drain** sends the shard with most CPU time first, while the targets still have room. An actor of a quarter of a core goes alone, and so does,
+  between versions, a replayed actor that takes over 4 ms to save.
+- **Connections.** A handover named a few nodes at random, so a node that had just come back empty got no more than the full ones, and the last nodes
+  of a roll held most. Putting the emptiest node first in that list would do nothing, since the libraries shuffle it. So the first request names only that node.
+
+Left out: the evening out of shares doesn't look at CPU time, because every node must be able to tell from the directory alone that it has ended.
+Doors are evened out by their number, not by their connections, and no client is moved unless its node drains.
 
 ## Declined offers
 

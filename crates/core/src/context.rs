@@ -3,7 +3,7 @@
 //!
 //! State that only some parts need doesn't belong here. Its owner passes it to them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use decant_wire::Address;
@@ -22,9 +22,9 @@ use crate::cluster::records;
 use crate::cluster::routes::{Route, Routes};
 use crate::cluster::view::View;
 use crate::cluster::writes::{Write, Writes};
-use crate::ids::{ActorId, NodeId};
+use crate::ids::{ActorId, Generation, NodeId};
 use crate::liveness::Vitals;
-use crate::load::{Pace, Pressure, Urgency};
+use crate::load::{Pace, Pressure, Reports, Urgency};
 use crate::mail::resend::{self, ResendLimiter};
 use crate::mail::{Envelope, Mail, Outgoing};
 use crate::peer::{PeerMessage, Traffic};
@@ -47,8 +47,8 @@ pub(crate) struct Context {
     pub(crate) routes: Routes,
     pub(crate) writes: Writes,
     pub(crate) store: Requests,
-    /// This node's load, as of its last sweep.
-    pub(crate) turns_per_second: u64,
+    /// The loads of the nodes that it has just asked.
+    pub(crate) reports: Reports,
     /// What the nodes that it watches said in their last pongs.
     pub(crate) neighbours: BTreeMap<NodeId, Vitals>,
     pub(crate) counters: Counters,
@@ -68,6 +68,8 @@ pub(crate) struct Context {
     /// carries it.
     pub(crate) last_cut: CutNumber,
     lookups: Lookups,
+    /// The redirects since the last tick: to whom, to which generation, and of which mail.
+    redirected: BTreeSet<(NodeId, Generation, u64)>,
     jobs: u64,
 }
 
@@ -84,7 +86,7 @@ impl Context {
             writes: Writes::default(),
             store: Requests::default(),
             jobs: 0,
-            turns_per_second: 0,
+            reports: Reports::default(),
             neighbours: BTreeMap::new(),
             counters: Counters::default(),
             actions: VecDeque::new(),
@@ -98,12 +100,15 @@ impl Context {
             resend_limiter: ResendLimiter::default(),
             last_cut: CutNumber::default(),
             lookups: Lookups::default(),
+            redirected: BTreeSet::new(),
         }
     }
 
     pub(crate) fn tick(&mut self) {
         self.lookups.tick(self.now.instant, self.view.reachable);
         self.resend_limiter.tick();
+        self.redirected.clear();
+        self.reports.forget_old(self.now.instant);
         let listed = self.view.member(self.me.id).is_some_and(|it| it.standing != Standing::Active);
         self.emptying = self.cordoned
             && (self.emptying || (listed && !self.drains.is_gathering(self.now.instant)));
@@ -266,7 +271,12 @@ impl Context {
         if let Some(route) = self.routes.get(envelope.to)
             && route.generation > envelope.generation
         {
-            self.send(envelope.via, Traffic::Redirect(route, envelope.fingerprint()));
+            // A link that was held up delivers a message and its resends together. One answer does.
+            let fingerprint = envelope.fingerprint();
+            let is_new = |mail| self.redirected.insert((envelope.via, route.generation, mail));
+            if fingerprint.is_none_or(is_new) {
+                self.send(envelope.via, Traffic::Redirect(route, fingerprint));
+            }
         }
     }
 

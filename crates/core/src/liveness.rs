@@ -46,7 +46,6 @@ pub(crate) enum LivenessMessage {
 /// What a node reports about itself in each pong.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Vitals {
-    pub(crate) turns_per_second: u64,
     /// See [`Pressure::peak`](crate::load::Pressure::peak).
     longest_wait: Duration,
     /// A node that can't reach the directory doesn't learn of other nodes' deaths.
@@ -79,7 +78,6 @@ impl Liveness {
             LivenessMessage::Ping => {
                 cx.note_ping(from);
                 let vitals = Vitals {
-                    turns_per_second: cx.turns_per_second,
                     longest_wait: cx.pressure.peak(),
                     reaches_directory: cx.view.reachable,
                 };

@@ -9,6 +9,7 @@ use crate::doors::DoorMessage;
 use crate::handoff::{ToSource, ToTarget};
 use crate::ids::{ActorId, MoveId, NodeId, SegmentId};
 use crate::liveness::LivenessMessage;
+use crate::load::LoadMessage;
 use crate::log::replication::ToLeader;
 use crate::log::{Page, ProxyMessage, SealResponse, ToReplica};
 use crate::mail::{Dispatch, Envelope, Mail, SessionMail};
@@ -56,6 +57,7 @@ pub(crate) enum Traffic {
     ToSource(MoveId, ToSource),
     ToTarget(MoveId, ToTarget),
     Liveness(LivenessMessage),
+    Load(LoadMessage),
     Door(Ownership, DoorMessage),
     Proxy(ProxyMessage),
 }

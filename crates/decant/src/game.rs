@@ -23,8 +23,8 @@ pub struct Game {
 impl Game {
     /// A game with no actors yet.
     ///
-    /// Raise `version` with each release that changes a state or what a handler does. A drain moves
-    /// actors only to nodes of the same version or a newer one.
+    /// Raise `version` with each release that changes a state or what a handler does. A release can
+    /// be rolled back unless it raises a kind's [`VERSION`](Actor::VERSION) or adds a kind.
     pub fn new(version: u32) -> Self {
         Self { version, kinds: Kinds::default(), effects: Effects::default() }
     }
@@ -102,7 +102,13 @@ impl Game {
 
     fn into_app(self) -> App {
         let Self { version, kinds, effects } = self;
-        App { game: Arc::new(kinds), version, effects: Arc::new(effects) }
+        let versions = kinds.0.iter().map(|(name, kind)| (name.to_string(), kind.version()));
+        App {
+            kinds: versions.collect(),
+            game: Arc::new(kinds),
+            version,
+            effects: Arc::new(effects),
+        }
     }
 }
 

@@ -15,6 +15,7 @@ pub(crate) trait Kind: Send + Sync {
 
     fn replays(&self) -> bool;
     fn watches_presence(&self) -> bool;
+    fn version(&self) -> u32;
 }
 
 impl<A: Actor> Kind for Inbox<A> {
@@ -24,6 +25,10 @@ impl<A: Actor> Kind for Inbox<A> {
 
     fn watches_presence(&self) -> bool {
         A::PRESENCE
+    }
+
+    fn version(&self) -> u32 {
+        A::VERSION
     }
 
     fn create(self: Arc<Self>) -> Box<dyn Instance> {

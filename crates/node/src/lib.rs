@@ -53,8 +53,11 @@ const STACK_BYTES: usize = 8 << 20;
 pub struct App {
     /// The actors.
     pub game: Arc<dyn Game + Send + Sync>,
-    /// Actors move only to nodes of the same version or a higher one.
+    /// Only the same version replays a turn.
     pub version: u32,
+    /// The kinds of actor, each with the version of its state. Actors move only to nodes that can
+    /// read them all.
+    pub kinds: std::collections::BTreeMap<String, u32>,
     /// The outside work.
     pub effects: Arc<dyn EffectRunner>,
 }

@@ -116,6 +116,7 @@ impl Services {
                 store,
                 backups: backups.clone(),
                 health: health.clone(),
+                data_dir: config.data_dir.clone(),
             };
 
             let leave = Leave::default();

@@ -74,6 +74,9 @@ impl Started {
             client_url: client_url(config, edge.local_address()),
             max_actors: config.max_actors,
             game_version: app.version,
+            kinds: app.kinds,
+            cores: config.settings().workers,
+            canary_millionths: config.canary_share.map(|share| (share * 1e6).round() as u32),
             takes_doors,
             terms: (&config.settings()).into(),
         };

@@ -23,6 +23,9 @@ pub fn game(name: &str) -> Option<Game> {
         "arcade-1" => arcade::game(),
         "arcade-2" => arcade_2.actor::<upgrade::Player<true>>(),
         "arcade-2-botched" => arcade_2.actor::<upgrade::Player<false>>(),
+        "arcade-2-with-purses" => {
+            arcade_2.actor::<arcade::Player>().actor::<hazards::purse::Purse<false>>()
+        }
         "hazards-1" => return Some(hazards::game::<OLD_PRICE>(1)),
         "hazards-2" => return Some(hazards::game::<NEW_PRICE>(2)),
         _ => return None,

@@ -131,6 +131,11 @@ messages! {
         let _ = fs::write(marker, "");
         (0..50).for_each(|_| thread::sleep(Duration::from_millis(10)));
     };
+    // Takes half of a worker's time for ever, in five turns a second.
+    Ponder "ponder" (bool) |_, has_begun, cx| match has_begun {
+        false => _ = cx.every(Duration::from_millis(200), Ponder(true)),
+        true => thread::sleep(Duration::from_millis(100)),
+    };
     BlockingEffect "blocking_effect" (()) |_, (), cx| _ = cx.effect(Work::Block);
     FlakyEffect "flaky_effect" (()) |_, (), cx| _ = cx.effect(Work::FailOnce);
 }

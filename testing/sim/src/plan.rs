@@ -34,6 +34,8 @@ pub struct Plan {
     pub sync: Micros,
     /// The usual time for the directory to answer.
     pub directory_latency: Micros,
+    /// How long each call of the game's code takes, if not a random time.
+    pub turn_time: Option<Micros>,
     /// How long faults go on.
     pub storm: Micros,
     /// The mean time between two faults.
@@ -78,6 +80,7 @@ impl Plan {
             encode: rng.u8(..8) == 0,
             heavy: rng.u8(..16) == 0,
             early: false,
+            turn_time: None,
         };
         plan.early = !plan.is_gentle() && rng.u8(..8) == 0;
         plan.config = with_object_store(plan.config, &mut Rng::with_seed(seed ^ 0x7374_6f72));

@@ -45,6 +45,7 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
         encode: false,
         heavy: false,
         early: false,
+        turn_time: None,
     };
     let mut world = World::new(plan, Trace::Off);
     println!(

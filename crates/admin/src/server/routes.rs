@@ -94,6 +94,7 @@ async fn readiness(State(node): Here, headers: HeaderMap) -> (StatusCode, &'stat
         Ok(NodeStatus { drain: Some(_), .. }) => "cordoned\n",
         Ok(NodeStatus { ready: true, .. }) => return (StatusCode::OK, "ready\n"),
         Err(ClientError::Stuck(_)) => "stuck\n",
+        Ok(NodeStatus { problems, .. }) if !problems.is_empty() => "not serving\n",
         Ok(_) | Err(_) => "joining\n",
     };
     (StatusCode::SERVICE_UNAVAILABLE, why_not)

@@ -1,5 +1,6 @@
 //! Who a node is, and how it behaves.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -30,13 +31,44 @@ pub struct Identity {
     pub client_url: String,
     /// The most actors that it takes from others.
     pub max_actors: u64,
-    /// The version of the game. A node reads the states of its own version and of older ones.
+    /// The version of the game. Only the same version replays a turn.
     pub game_version: u32,
+    /// The game's kinds of actor, each with the version of its state.
+    #[serde(default)]
+    pub kinds: BTreeMap<String, u32>,
+    /// [`Config::workers`]. Nodes own actors in proportion to it.
+    #[serde(default)]
+    pub cores: usize,
+    /// If the node is a canary, the part of all actors that it is given, in millionths.
+    #[serde(default)]
+    pub canary_millionths: Option<u32>,
     /// Whether it can hold doors, and move their sockets.
     pub takes_doors: bool,
     /// Those of its settings that concern the others.
     #[serde(default)]
     pub terms: Terms,
+}
+
+impl Identity {
+    /// A kind whose states `writer` may have saved, and this node can't load. A later version of
+    /// the game may drop a kind on purpose; an earlier one has just never heard of it.
+    pub fn unreadable_kind<'a>(&self, writer: &'a Self) -> Option<&'a str> {
+        let is_unreadable = |(kind, theirs): &(&String, &u32)| match self.kinds.get(*kind) {
+            Some(mine) => mine < *theirs,
+            None => self.game_version < writer.game_version,
+        };
+        writer.kinds.iter().find(is_unreadable).map(|(kind, _)| kind.as_str())
+    }
+
+    /// Whether this node may take over the actors of `owner`, those that sleep included.
+    pub fn can_follow(&self, owner: &Self) -> bool {
+        self.unreadable_kind(owner).is_none()
+    }
+
+    /// If the node is a canary, the part of all actors that it is given, from 0 to 1.
+    pub fn canary_share(&self) -> Option<f64> {
+        self.canary_millionths.map(|millionths| f64::from(millionths) / 1e6)
+    }
 }
 
 /// The settings on which the nodes of a cluster should agree. During a roll they may differ.
@@ -71,6 +103,9 @@ impl Identity {
             client_url: String::new(),
             max_actors: 0,
             game_version: 1,
+            kinds: BTreeMap::new(),
+            cores: 2,
+            canary_millionths: None,
             takes_doors: false,
             terms: Terms::default(),
         }
@@ -100,6 +135,8 @@ pub struct Config {
     pub fresh_address_key: AddressKey,
     /// How many cores the node may use for the game's code.
     pub workers: usize,
+    /// The size of the awake actors' states, as saved, beyond which a node takes no more from others.
+    pub max_state_bytes: u64,
     /// How long an actor with no client may be idle before it leaves memory.
     pub sleep_after: Duration,
     /// How often a node uploads what has changed to the object store.
@@ -116,7 +153,7 @@ pub struct Config {
     pub drain_spread: Duration,
     /// The size at which a log goes on in a new segment, so that the old one can be dropped.
     pub log_trim_bytes: u64,
-    /// Whether nodes even out their shares, and move hot actors, by themselves.
+    /// Whether nodes even out their shares, and move heavy actors, by themselves.
     pub rebalance: bool,
     /// Whether tests may park moves with [`Command::Park`](super::operator::Command::Park).
     pub hold_points: bool,
@@ -177,6 +214,7 @@ impl Default for Config {
             letter_backlog_bytes: 16 << 20,
             fresh_address_key: AddressKey(0),
             workers: 2,
+            max_state_bytes: u64::MAX,
             sleep_after: Duration::from_secs(30),
             checkpoint_interval: Duration::from_secs(4),
             garbage_interval: Duration::from_secs(20),

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 pub const LIVE: &str = "live/";
 /// `member/ID` holds a run of a node: its `identity`, and the segments of its log.
 pub const MEMBER: &str = "member/";
+/// `shard/FIRST` holds a range of actor ids, its `owner` and its generation.
+pub const SHARD: &str = "shard/";
 /// `quarantine/ADDRESS` holds the name of a message on which that actor once hung a node.
 pub const QUARANTINE: &str = "quarantine/";
 /// `ban/SUBJECT` holds a [`Ban`](super::access::Ban), which keeps that subject off every node.

@@ -242,6 +242,9 @@ pub struct NodeStatus {
     pub tombstones: u64,
     /// The size of the images of those that are awake.
     pub state_bytes: u64,
+    /// How many cores its actors keep busy, as measured over the last few seconds.
+    #[serde(default)]
+    pub cpu: f64,
     /// How many client connections it holds.
     pub connections: u64,
     /// Messages that wait for a turn.

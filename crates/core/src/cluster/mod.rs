@@ -5,6 +5,6 @@ pub(crate) mod drains;
 pub(crate) mod lookups;
 pub(crate) mod records;
 pub(crate) mod routes;
-
+pub(crate) mod shares;
 pub(crate) mod view;
 pub(crate) mod writes;

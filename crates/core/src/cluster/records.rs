@@ -8,14 +8,12 @@ use serde::{Deserialize, Serialize};
 use super::view::View;
 use crate::api::config::Identity;
 use crate::api::directory::{Entry, LIVE, Txn};
-pub(crate) use crate::api::directory::{FOUNDED, MEMBER};
+pub(crate) use crate::api::directory::{FOUNDED, MEMBER, SHARD};
 use crate::api::operator::Standing;
 use crate::ids::{DiskId, Generation, Index, NodeId, Range};
 
 /// `standing/ID` holds a [`StandingRecord`]. A node without one is active.
 pub(crate) const STANDING: &str = "standing/";
-/// `shard/FIRST` holds a [`ShardRecord`].
-pub(crate) const SHARD: &str = "shard/";
 /// `door/IP:PORT` holds a [`DoorRecord`](super::door_record::DoorRecord).
 pub(crate) const DOOR: &str = "door/";
 

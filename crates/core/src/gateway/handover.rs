@@ -10,6 +10,7 @@ use crate::api::Action;
 use crate::api::client::ClientAction;
 use crate::context::Context;
 use crate::ids::ConnectionId;
+use crate::load::Load;
 use crate::time::Instant;
 
 /// A client that was asked to hand over, and is still here, is asked again.
@@ -29,7 +30,9 @@ impl Gateway {
         for (&id, connection) in able.take(count) {
             (connection.asked, connection.ask_again_at) =
                 (connection.asked + 1, cx.after(ASK_AGAIN_AFTER));
-            let doors = other_doors(cx);
+            // A client that is asked again may be unable to reach the node that it was sent to.
+            let emptiest = (connection.asked == 1).then(|| emptiest_node(cx)).flatten();
+            let doors = emptiest.map_or_else(|| other_doors(cx), |url| vec![url]);
             send(cx, id, DoorFrame::Handover { doors });
         }
     }
@@ -89,4 +92,19 @@ impl Gateway {
             None => format!("{why}; clients.cut_after_ms would end the wait"),
         })
     }
+}
+
+/// The URL of the node with the fewest connections, if clients dial nodes directly. In a roll that is
+/// the one that has just come back. Sent at random, clients would pile up on the last nodes to go.
+fn emptiest_node(cx: &mut Context) -> Option<String> {
+    if cx.config.balancer.is_some() || !cx.config.doors.doors.is_empty() {
+        return None;
+    }
+    let view = &cx.view;
+    let active = |node| view.member(node).filter(|it| it.takes_actors());
+    let counts = cx.reports.iter().filter_map(|(node, it)| Some((it.connections, active(node)?)));
+    let (_, member) = counts.min_by_key(|(connections, _)| *connections)?;
+    // Every node that drains at this time makes the same choice.
+    cx.reports.add(member.id(), Load::default(), cx.drains.size().max(1) as u64);
+    Some(member.identity().client_url.clone())
 }

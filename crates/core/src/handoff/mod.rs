@@ -47,10 +47,12 @@ use self::target::Arrival;
 pub(crate) use self::transfer::Transfer;
 use crate::api::operator::MoveStatus;
 use crate::cluster::records::ShardRecord;
+use crate::cluster::shares::Shares;
 use crate::context::{Budget, Context};
 use crate::hold_points::HoldPoints;
 use crate::host::Host;
 use crate::ids::{ActorId, MoveId, NodeId, Range};
+use crate::load::Load;
 use crate::log::Log;
 use crate::mail::Envelope;
 use crate::peer::Traffic;
@@ -63,8 +65,6 @@ const ARRIVALS_AT_ONCE: usize = 2;
 const RECOVERIES_AT_ONCE: usize = 8;
 /// How long a target remembers that it renounced a move, in case the source missed the message.
 const RENUNCIATION_KEPT: Duration = Duration::from_secs(60);
-/// By this long after a move, the loads that its two nodes report show all of it.
-pub(crate) const MEASURED_AFTER: Duration = Duration::from_secs(15);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum ToTarget {
@@ -101,6 +101,7 @@ pub(crate) struct Offer {
     pub(crate) purpose: Purpose,
     /// How many are awake.
     pub(crate) actors: u64,
+    pub(crate) load: Load,
     /// Actors that can't run on the source either, and so are no reason to refuse.
     pub(crate) halted: BTreeSet<ActorId>,
     /// Whether the target replays no turn, and gets the states that they led to after the fence.
@@ -109,14 +110,15 @@ pub(crate) struct Offer {
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Purpose {
-    /// A drain, or an operator's order.
+    /// An operator's order, or another move for which no other target would do.
     Required,
-    /// To even out shares. The source has this one.
+    /// To even out shares. The source has this surplus.
     Balance(f64),
     /// The owner is dead.
     Recovery,
-    /// To take a hot actor off a busier node.
-    Relief,
+    /// To take load off a node that drains or is too full. The target declines if that would make
+    /// it fuller than this, since the source has then chosen it by an old report.
+    Unload(f64),
 }
 
 /// Why a move didn't happen.
@@ -124,7 +126,7 @@ pub(crate) enum Purpose {
 pub(crate) enum Objection {
     #[error("the target is busy")]
     Busy,
-    #[error("the target is at its max_actors")]
+    #[error("the target is at its max_actors or its max_state_bytes")]
     Full,
     #[error("the target can't run {0}")]
     Unfit(String),
@@ -165,8 +167,6 @@ pub(crate) struct Handoffs {
     renounced: BTreeMap<MoveId, (Instant, Objection)>,
     ended: Vec<Ended>,
     pub(crate) holds: HoldPoints,
-    /// Until when this node looks idler to its neighbours than it is, since a hot actor came.
-    underrated_until: Instant,
 }
 
 impl Handoffs {
@@ -227,28 +227,32 @@ impl Handoffs {
             .values()
             .map(|it| it.offer().record.range)
             .chain(host.shards().map(|it| it.record().range));
-        let share = cx.view.holding(cx.me.id).share
-            + incoming().map(|it| it.offer().record.range.share()).sum::<f64>();
+        let share_to_come =
+            range.share() + incoming().map(|it| it.offer().record.range.share()).sum::<f64>();
+        let (load, capacity) = (host.load() + offer.load, Load::capacity(&cx.config));
+        let is_too_much = match offer.purpose {
+            Purpose::Balance(source) => {
+                let most = if cx.me.canary_share().is_some() { 0.0 } else { source };
+                Shares::of(&cx.view).surplus(&cx.me) + share_to_come >= most
+            }
+            Purpose::Unload(most) => load.fullness(capacity) > most,
+            Purpose::Required | Purpose::Recovery => false,
+        };
         if !ready
             || cx.is_cordoned()
             || !cx.view.reachable
             || incoming().count() >= at_once
             || ranges.any(|other| other.overlaps(range))
-            || matches!(offer.purpose, Purpose::Balance(source) if share + range.share() >= source)
-            || (offer.purpose == Purpose::Relief && self.is_underrated(cx))
+            || is_too_much
         {
             return Some(Objection::Busy);
         }
         let actors = incoming()
             .map(|it| it.offer().actors.saturating_sub(host.awake_in(it.offer().record.range)));
         let actors = actors.fold(host.awake_count(), u64::saturating_add);
-        let full = actors.saturating_add(offer.actors) > cx.me.max_actors;
+        let full = actors.saturating_add(offer.actors) > cx.me.max_actors
+            || (offer.load.bytes > 0 && load.bytes > capacity.bytes);
         (full && offer.purpose != Purpose::Recovery).then_some(Objection::Full)
-    }
-
-    fn is_underrated(&self, cx: &Context) -> bool {
-        !cx.is_past(self.underrated_until)
-            || self.arrivals.values().any(|it| it.offer().purpose == Purpose::Relief)
     }
 
     /// Queues mail for a shard that is on its way in, or gives it back.
@@ -265,9 +269,6 @@ impl Handoffs {
     pub(crate) fn advance(&mut self, parts: &mut Parts, budget: Budget) {
         self.arrivals.retain(|&id, arrival| {
             let goes_on = arrival.advance(parts, &mut self.holds, budget);
-            if arrival.offer().purpose == Purpose::Relief {
-                self.underrated_until = parts.cx.after(MEASURED_AFTER);
-            }
             if let Some(why) = arrival.renunciation().filter(|_| !self.renounced.contains_key(&id))
             {
                 self.renounced.insert(id, (parts.cx.after(RENUNCIATION_KEPT), why.clone()));

@@ -12,6 +12,7 @@ mod backup;
 mod checkpoints;
 mod garbage;
 mod leaving;
+mod meter;
 mod new_actors;
 mod operator;
 mod scheduler;
@@ -30,6 +31,7 @@ use decant_wire::{Address, Code, Failure};
 use self::agenda::Agenda;
 use self::arriving::Arriving;
 use self::checkpoints::Checkpoints;
+use self::meter::Newcomer;
 use self::operator::Commands;
 use self::scheduler::Scheduler;
 use self::shard::{Gate, Shards};
@@ -81,6 +83,7 @@ pub(crate) struct Host {
     commands: Commands,
     /// What the last whole sweep found.
     pub(crate) census: Census,
+    newcomers: Vec<Newcomer>,
 }
 
 /// An actor that can't run.
@@ -111,7 +114,7 @@ impl Stopped {
         let name = self.address.clone().map_or(ActorName::Id(id), ActorName::Address);
         let advice = match self.why {
             Halt::WaitsForVersion(version) => format!(
-                "start a node of that version, or run `decant actor accept-replay --version {version}`"
+                "start a node of that version with `canary_share = 0`, or run `decant actor accept-replay --version {version}`"
             ),
             Halt::Broken(_) => {
                 format!("see `decant actor show {name}`, and then resume, reset or delete it")
@@ -166,6 +169,7 @@ impl Host {
             sweep: Sweep::default(),
             commands: Commands::default(),
             census: Census::default(),
+            newcomers: Vec::new(),
         }
     }
 

@@ -6,11 +6,13 @@ use decant_wire::Address;
 
 use super::Host;
 use super::agenda::Resend;
+use super::meter::Loads;
 use super::slot::Status;
 use crate::api::config::Config;
 use crate::api::operator::Notice;
 use crate::context::{Budget, Context, TICK};
 use crate::ids::{self, ActorId, Range};
+use crate::load::Load;
 use crate::log::Log;
 use crate::time::Instant;
 
@@ -18,14 +20,15 @@ use crate::time::Instant;
 const LONGEST_SWEEP: Duration = Duration::from_secs(5);
 const LEAST_SWEEPS_TO_EXPIRE: u32 = 8;
 const HOTTEST: usize = 8;
+/// What a turn costs a node outside the game's code, about: its mail, its log and its answer.
+const COST_OF_A_TURN: Duration = Duration::from_micros(100);
 /// An actor that is saved after each turn is named in a warning if a save takes longer than this.
 const DEAR_SAVE: Duration = Duration::from_millis(1);
 
 /// What a sweep finds.
 #[derive(Debug, Default)]
 pub(crate) struct Census {
-    /// The size of the images of the actors that are awake.
-    pub(crate) state_bytes: u64,
+    pub(crate) loads: Loads,
     /// With their turns a second, the busiest first.
     pub(crate) hottest: Vec<(Address, u64)>,
     /// The actor that spends most on saves after turns, with the time of one, if that is long.
@@ -36,7 +39,8 @@ pub(crate) struct Census {
 pub(super) struct Sweep {
     cursor: Option<ActorId>,
     began: Instant,
-    turns_before: u64,
+    /// How long before this sweep the last one began.
+    span: Duration,
     /// How many actors must be looked at now to keep the sweep on schedule.
     owed: usize,
     census: Census,
@@ -50,7 +54,7 @@ impl Host {
         if self.sweep.cursor.is_some() || cx.is_past(self.sweep.began + period) {
             self.sweep.owed = self.sweep.owed.max(self.slots.len() / ticks + 1);
         }
-
+        self.age_newcomers(cx);
         self.retire_released(log);
         if let Some(me) = cx.view.member(cx.me.id) {
             // The pointers that a move has sent are safe only once its target has them.
@@ -83,11 +87,9 @@ impl Host {
         }
     }
 
-    fn begin_sweep(&mut self, cx: &mut Context) {
-        let seconds = cx.now.instant.since(self.sweep.began).as_secs_f64().max(0.001);
-        let turns = cx.counters.turns - self.sweep.turns_before;
-        cx.turns_per_second = (turns as f64 / seconds) as u64;
-        (self.sweep.began, self.sweep.turns_before) = (cx.now.instant, cx.counters.turns);
+    fn begin_sweep(&mut self, cx: &Context) {
+        self.sweep.span = cx.now.instant.since(self.sweep.began);
+        self.sweep.began = cx.now.instant;
     }
 
     fn end_sweep(&mut self, cx: &mut Context) {
@@ -110,9 +112,11 @@ impl Host {
     fn count(&mut self, cx: &Context, id: ActorId) {
         let Some(slot) = self.slots.get_mut(id) else { return };
         let census = &mut self.sweep.census;
-        census.state_bytes += slot.image.bytes() as u64;
         let turns = std::mem::take(&mut slot.usage.turns_this_sweep);
-        slot.usage.time_this_sweep = Duration::ZERO;
+        let time = std::mem::take(&mut slot.usage.time_this_sweep) + COST_OF_A_TURN * turns;
+        let cpu = time.div_f64(self.sweep.span.max(TICK).as_secs_f64()).as_micros() as u64;
+        let load = Load { cpu, bytes: slot.image.bytes() as u64 };
+        census.loads.push(id, load, Load::capacity(&cx.config));
         slot.usage.idle_sweeps = slot.usage.idle_sweeps.saturating_add(1);
         let Some(address) = slot.address.as_ref().filter(|_| turns > 0) else { return };
         let rate = (f64::from(turns) / sweep_period(&cx.config).as_secs_f64()) as u64;
@@ -162,7 +166,7 @@ impl Host {
     }
 }
 
-fn sweep_period(config: &Config) -> Duration {
+pub(super) fn sweep_period(config: &Config) -> Duration {
     LONGEST_SWEEP
         .min(config.session_timeout / LEAST_SWEEPS_TO_EXPIRE)
         .min(config.sleep_after.max(TICK))

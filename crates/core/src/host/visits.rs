@@ -32,7 +32,7 @@ const MOST_ENTRY_BYTES: usize = 32 << 20;
 const RESTORE_TIMES_SAVE: u32 = 50;
 const RESTORE_TIME: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(500));
 /// A replayed actor that takes longer than this to save is saved by a twin.
-const LONGEST_OWN_SAVE: Duration = Duration::from_millis(2);
+pub(super) const LONGEST_OWN_SAVE: Duration = Duration::from_millis(2);
 
 /// What a twin's job returns.
 struct TwinSaved {

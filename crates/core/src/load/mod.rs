@@ -2,14 +2,18 @@
 //!
 //! `pressure` is how long the node's own work has lately had to wait. Deadlines on peers stretch
 //! with it, and the `pace` of bulk work backs off when it rises. Their constants are all here.
+//!
+//! `usage` is what actors take of a node, by which placement goes.
 
 mod pace;
 mod pressure;
+mod usage;
 
 use std::time::Duration;
 
 pub(crate) use pace::{Pace, Urgency};
 pub(crate) use pressure::Pressure;
+pub(crate) use usage::{CORE, HOT, Load, LoadMessage, Report, Reports};
 
 /// Work may wait this much longer than usual before bulk work backs off.
 const TOLERANCE: Duration = Duration::from_millis(3);

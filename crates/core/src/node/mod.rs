@@ -21,10 +21,11 @@ use crate::cluster::view::Changes;
 use crate::context::{Budget, Context, TICK};
 use crate::doors::{Doors, Drains};
 use crate::gateway::Gateway;
-use crate::handoff::{Handoffs, Parts};
+use crate::handoff::{Handoffs, Parts, ToTarget};
 use crate::host::Host;
 use crate::ids::NodeId;
 use crate::liveness::Liveness;
+use crate::load::{Load, LoadMessage, Report};
 use crate::log::{Chain, Log, Proxy, ProxyMessage, Replica};
 use crate::mail::Mail;
 use crate::peer::Traffic;
@@ -195,7 +196,7 @@ impl Node {
         let cx = &mut self.cx;
         cx.pressure.tick();
         let spread = cx.is_cordoned().then(|| cx.drains.spread(&cx.config, cx.pace.slowdown()));
-        cx.pace.tick(&cx.pressure, self.host.census.state_bytes, spread);
+        cx.pace.tick(&cx.pressure, self.host.census.loads.total().bytes, spread);
         self.next_tick = cx.after(TICK);
         // Planning looks at every member, so a node with no news does it only now and then.
         if cx.is_cordoned()
@@ -322,6 +323,7 @@ impl Node {
             }
             Traffic::ToTarget(id, message) => {
                 let ready = self.membership.is_joined() && log.is_open() && self.chain.stays_open();
+                let is_offer = matches!(message, ToTarget::Offer(_));
                 self.handoffs.handle_at_target(
                     &mut Parts { cx, log, host },
                     ready,
@@ -329,11 +331,18 @@ impl Node {
                     id,
                     message,
                 );
+                if is_offer {
+                    self.report_load(from);
+                }
             }
             Traffic::Door(ownership, message) => {
                 self.doors.hear(cx, &mut self.gateway, from, ownership, message)
             }
             Traffic::Liveness(message) => self.liveness.handle(cx, from, message),
+            Traffic::Load(LoadMessage::Ask) => self.report_load(from),
+            Traffic::Load(LoadMessage::Report(report)) => {
+                cx.reports.note(from, report, cx.now.instant)
+            }
             Traffic::Proxy(ProxyMessage::Offer(choice)) => {
                 self.chain.take_offer(cx, log, from, choice)
             }
@@ -342,6 +351,12 @@ impl Node {
                 self.handle_directory(DirectoryEvent::Outcome(id, outcome));
             }
         }
+    }
+
+    fn report_load(&mut self, to: NodeId) {
+        let (load, capacity) = (self.host.load(), Load::capacity(&self.cx.config));
+        let report = Report { load, capacity, connections: self.gateway.connection_count() };
+        self.cx.send(to, Traffic::Load(LoadMessage::Report(report)));
     }
 
     fn handle_directory(&mut self, event: DirectoryEvent) {

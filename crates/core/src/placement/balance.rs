@@ -1,25 +1,29 @@
-//! What a node does of its own accord: give to nodes that lack their share, see to the `relief`
-//! of hot actors, and merge what moves have cut up.
+//! What a node does of its own accord: give to nodes that lack their share, move `heavy` actors,
+//! and merge what moves have cut up.
 //!
 //! A move is only made if it leaves the target lighter than the source was, so none is ever undone
 //! by the next.
 
-use std::{collections::BTreeSet, ops::RangeBounds, time::Duration};
+use std::time::Duration;
 
-use super::relief::Relief;
-use super::targets::{self, Targets};
-use super::{Choice, can_follow};
+use super::heavy::HeavyActors;
+use super::targets::Targets;
+use super::{Choice, canary, takes_from};
+use crate::api::config::Identity;
 use crate::api::operator::Standing;
 use crate::cluster::records::ShardRecord;
+use crate::cluster::shares::{self, Shares};
 use crate::cluster::view::View;
 use crate::context::Context;
 use crate::handoff::{Ended, Handoffs, Purpose};
 use crate::host::{Host, Shard};
-use crate::ids::{ActorId, Range};
+use crate::ids::{ActorId, NodeId, Range};
 use crate::time::Instant;
 
-/// How many grains a share may be off. Above 1, so that moving a grain always helps.
+/// How many move units a share may be off. Above 1, so that moving a unit always helps.
 const TOLERANCE: f64 = 1.1;
+/// A shard that is up to this many times what is wanted moves whole.
+pub(super) const OVERSIZE: f64 = 1.25;
 /// Nodes round differently, so a share that its owner leaves alone must look fine to all.
 const LENIENCE: f64 = 1.001;
 /// Nodes tend to join in groups, so balancing waits for the last.
@@ -38,29 +42,34 @@ pub(super) struct Balancer {
     /// How many offers in a row have failed, and when the next may be made.
     refusals: u32,
     next_offer: Instant,
-    relief: Relief,
+    heavy: HeavyActors,
 }
 
-/// Whether every active node has about its share, as far as moves can see to that: during an
-/// upgrade nothing moves to a node of an older version.
+/// Whether every active node has about its share, as far as moves can see to that: nothing moves to
+/// a node that couldn't read its state.
 pub(crate) fn is_balanced(view: &View) -> bool {
-    is_within(view, TOLERANCE * LENIENCE)
+    is_within(view, TOLERANCE * LENIENCE) && canary::are_settled(view)
 }
 
-fn is_within(view: &View, grains: f64) -> bool {
-    let (fair, slack) = (targets::fair_share(view), grains * targets::grain(view));
-    let versions: BTreeSet<u32> = view.active().map(|it| it.identity().game_version).collect();
-    versions.into_iter().all(|version| {
-        let surplus = shares(view, version..=version).fold(fair, f64::max) - fair;
-        let lack = fair - shares(view, version..).fold(fair, f64::min);
+fn is_within(view: &View, units: f64) -> bool {
+    let (shares, slack) = (Shares::of(view), units * shares::move_unit(view));
+    // For each release of the game, the node that has most.
+    let mut fullest: Vec<&Identity> = Vec::new();
+    for node in shares::regular(view) {
+        let is_alike =
+            |it: &&mut &Identity| it.game_version == node.game_version && it.kinds == node.kinds;
+        match fullest.iter_mut().find(is_alike) {
+            Some(other) if shares.surplus(node) > shares.surplus(other) => *other = node,
+            Some(_) => {}
+            None => fullest.push(node),
+        }
+    }
+    fullest.into_iter().all(|giver| {
+        let surplus = shares.surplus(giver).max(0.0);
+        let takers = shares::regular(view).filter(|it| it.can_follow(giver));
+        let lack = takers.map(|it| -shares.surplus(it)).fold(0.0, f64::max);
         surplus.max(lack) <= slack || surplus.min(lack) == 0.0
     })
-}
-
-/// The shares of the active nodes that run these versions of the game.
-fn shares(view: &View, versions: impl RangeBounds<u32>) -> impl Iterator<Item = f64> {
-    let members = view.active().filter(move |it| versions.contains(&it.identity().game_version));
-    members.map(|member| view.holding(member.id()).share)
 }
 
 impl Balancer {
@@ -76,7 +85,7 @@ impl Balancer {
         let leaving =
             cx.view.members().any(|it| it.standing != Standing::Active && cx.view.names(it.id()));
         if std::mem::replace(&mut self.active, active) != active || leaving {
-            (self.calm_from, self.relief) = (cx.after(CALM), Relief::default());
+            (self.calm_from, self.heavy) = (cx.after(CALM), HeavyActors::default());
         }
         if !cx.config.rebalance
             || !cx.is_past(self.calm_from)
@@ -84,15 +93,18 @@ impl Balancer {
         {
             return merge(cx, host);
         }
+        let may_offer = cx.is_past(self.next_offer);
+        if may_offer && let Some(choice) = canary::next(cx, host, handoffs, targets) {
+            return Some(choice);
+        }
         if !is_within(&cx.view, TOLERANCE) {
-            let shared =
-                cx.is_past(self.next_offer).then(|| share_out(cx, host, handoffs, targets));
+            let shared = may_offer.then(|| share_out(cx, host, handoffs, targets));
             // Shares stay uneven for good if a node is at its `max_actors`.
-            return shared.flatten().or_else(|| self.relief.next(cx, host, handoffs));
+            return shared.flatten().or_else(|| self.heavy.next(cx, host, handoffs, targets));
         }
         self.refusals = 0;
-        let relief = self.relief.next(cx, host, handoffs);
-        relief.or_else(|| merge(cx, host)).or_else(|| return_stray(cx, host))
+        let heavy = self.heavy.next(cx, host, handoffs, targets);
+        heavy.or_else(|| merge(cx, host)).or_else(|| return_stray(cx, host))
     }
 
     pub(super) fn note(&mut self, cx: &mut Context, ended: &Ended) {
@@ -103,7 +115,6 @@ impl Balancer {
         self.refusals = MOST_BACKOFFS.min(self.refusals + 1);
         let wait = (BACKOFF * self.refusals).mul_f64(cx.random.f64());
         self.next_offer = cx.after(wait);
-        self.relief.note_refusal(ended.target);
     }
 }
 
@@ -114,34 +125,41 @@ fn share_out(
     handoffs: &Handoffs,
     targets: &mut Targets,
 ) -> Option<Choice> {
-    let (fair, grain) = (targets::fair_share(&cx.view), targets::grain(&cx.view));
-    let idle = || host.shards().filter(|shard| shard.is_idle()).map(|shard| shard.record());
-    let mine: f64 = idle().map(|shard| shard.range.share()).sum();
-    let version = cx.me.game_version;
-    // One new node needs a few grains, not one from each of a thousand nodes: the fullest give.
-    let grains_lacking: f64 = shares(&cx.view, version..)
-        .filter(|it| fair - it > TOLERANCE * grain)
-        .map(|it| (fair - it) / grain)
-        .sum();
-    let fuller =
-        shares(&cx.view, ..=version).filter(|share| *share > mine + grain / 1000.0).count();
-    if mine <= fair || (mine - fair <= TOLERANCE * grain && fuller as f64 >= grains_lacking) {
+    let (shares, unit) = (Shares::of(&cx.view), shares::move_unit(&cx.view));
+    let idle = host.shards().filter(|shard| shard.is_idle());
+    let mine = idle.map(|it| it.record().range.share()).sum::<f64>() - shares.due(&cx.me);
+    // One new node needs a few units, not one from each of a thousand nodes: the fullest give.
+    let takers = shares::regular(&cx.view).filter(|it| it.can_follow(&cx.me));
+    let lacks = takers.map(|it| -shares.surplus(it) / unit);
+    let units_lacking: f64 = lacks.filter(|units| *units > TOLERANCE).sum();
+    let givers = shares::regular(&cx.view).filter(|it| cx.me.can_follow(it));
+    let fuller = givers.filter(|it| shares.surplus(it) > mine + unit / 1000.0).count();
+    if cx.me.canary_share().is_some()
+        || mine <= 0.0
+        || (mine <= TOLERANCE * unit && fuller as f64 >= units_lacking)
+    {
         return None;
     }
-    let target = targets.pick(cx, handoffs.departing(), can_follow(&cx.me))?;
+    let target = targets.pick(cx, handoffs.departing(), takes_from(&cx.me))?;
     let promised: f64 =
         handoffs.departing().filter(|it| it.0 == target).map(|it| it.1.share()).sum();
-    let theirs = cx.view.holding(target).share + promised;
-    if theirs >= fair || mine - theirs <= TOLERANCE * grain {
+    let theirs = Shares::of(&cx.view).surplus(cx.view.member(target)?.identity()) + promised;
+    if theirs >= 0.0 || mine - theirs <= TOLERANCE * unit {
         return None;
     }
-    let wanted = (mine - fair).min(fair - theirs).max(grain).min((mine - theirs) * 0.75);
+    let wanted = mine.min(-theirs).max(unit).min((mine - theirs) * 0.75);
+    give(host, wanted, target, Purpose::Balance(mine))
+}
+
+/// Moves a shard of about the `wanted` share, or first cuts one.
+pub(super) fn give(host: &Host, wanted: f64, target: NodeId, purpose: Purpose) -> Option<Choice> {
+    let idle = || host.shards().filter(|shard| shard.is_idle()).map(|shard| shard.record());
     let by_share = |a: &ShardRecord, b: &ShardRecord| a.range.share().total_cmp(&b.range.share());
-    let fitting = idle().filter(|shard| shard.range.share() <= wanted * 1.25).max_by(by_share);
-    let larger = idle().filter(|shard| shard.range.share() > wanted * 1.25).min_by(by_share);
+    let fitting = idle().filter(|shard| shard.range.share() <= wanted * OVERSIZE).max_by(by_share);
+    let larger = idle().filter(|shard| shard.range.share() > wanted * OVERSIZE).min_by(by_share);
     match (fitting, larger) {
         (Some(shard), _) if larger.is_none() || shard.range.share() >= wanted / 2.0 => {
-            Some(Choice::Move { range: shard.range, target, purpose: Purpose::Balance(mine) })
+            Some(Choice::Move { range: shard.range, target, purpose })
         }
         (_, larger) => larger.map(|shard| {
             let last = ActorId(shard.range.first.0 + (wanted * u128::MAX as f64) as u128);
@@ -175,7 +193,7 @@ fn return_stray(cx: &Context, host: &Host) -> Option<Choice> {
         let range = shard.record().range;
         let neighbour =
             cx.view.member(cx.view.shard(ActorId(range.first.0.checked_sub(1)?))?.owner)?;
-        let able = neighbour.takes_actors() && can_follow(&cx.me)(neighbour.identity());
+        let able = neighbour.takes_actors() && takes_from(&cx.me)(neighbour.identity());
         able.then(|| Choice::Move { range, target: neighbour.id(), purpose: Purpose::Required })
     })
 }
@@ -183,9 +201,8 @@ fn return_stray(cx: &Context, host: &Host) -> Option<Choice> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::api::config::Identity;
     use crate::cluster::records::{self, MemberRecord, SegmentRecord};
-    use crate::ids::{Generation, Index, NodeId};
+    use crate::ids::{Generation, Index};
 
     fn join(view: &mut View, owner: NodeId, range: Range) {
         let identity = Identity::for_test(owner);
@@ -203,8 +220,8 @@ mod tests {
 
     #[test]
     fn a_share_that_is_over_the_limit_by_a_rounding_error_counts_as_balanced() {
-        let balanced_at = |grains: f64| {
-            let cut = ((0.5 + grains / 32.0) * u128::MAX as f64) as u128;
+        let balanced_at = |units: f64| {
+            let cut = ((0.5 + units / 32.0) * u128::MAX as f64) as u128;
             let mut view = View::default();
             join(&mut view, NodeId(1), Range { last: ActorId(cut), ..Range::ALL });
             join(&mut view, NodeId(2), Range { first: ActorId(cut + 1), ..Range::ALL });

@@ -7,10 +7,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::can_follow;
+use super::takes_from;
 use crate::api::directory::Txn;
 use crate::api::operator::{DrainStatus, Notice, Refusal, Standing};
 use crate::cluster::records::{self, ShardRecord, StandingRecord};
+use crate::cluster::shares;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::time::{Instant, TrueSince};
@@ -176,20 +177,19 @@ impl Drain {
         if staying == 1 && cx.view.shards().any(unsettled) {
             return Some(Refusal::NoRoom("it is needed to recover a dead node; try again".into()));
         }
+        let takes = takes_from(&cx.me);
+        let targets: Vec<_> = cx.view.active().filter(|it| takes(it.identity())).collect();
+        // Actors that sleep need a node that can read them, too.
+        if targets.is_empty() && cx.view.holding(cx.me.id).owned > 0 {
+            return Some(Refusal::NoRoom(why_nobody_takes(cx)));
+        }
         let my_share = cx.view.holding(cx.me.id).share;
         if actors == 0 || my_share <= 0.0 {
             return None;
         }
         // Ids are hashes, so the other shares are about as full as this one.
-        let density = actors as f64 / my_share.max(super::targets::grain(&cx.view));
+        let density = actors as f64 / my_share.max(shares::move_unit(&cx.view));
         let count = |node| cx.view.holding(node).share * density;
-        let (fits, version) = (can_follow(&cx.me), cx.me.game_version);
-        let targets: Vec<_> = cx.view.active().filter(|it| fits(it.identity())).collect();
-        if targets.is_empty() {
-            return Some(Refusal::NoRoom(format!(
-                "no other node runs version {version} of the game, or a newer one"
-            )));
-        }
         let room: f64 = targets
             .iter()
             .map(|it| (it.identity().max_actors as f64 - count(it.id())).max(0.0))
@@ -204,6 +204,16 @@ impl Drain {
         };
         (room < needed).then(|| Refusal::NoRoom(lack()))
     }
+}
+
+fn why_nobody_takes(cx: &Context) -> String {
+    let version = cx.me.game_version;
+    let mut others = shares::regular(&cx.view).filter(|it| it.id != cx.me.id);
+    let why = match others.find_map(|it| it.unreadable_kind(&cx.me)) {
+        Some(kind) => format!("the others can't read the state of a {kind} as this node saves it"),
+        None => "every other node is a canary".into(),
+    };
+    format!("{why}; start a node of version {version} or a newer one, without `canary_share`")
 }
 
 fn replicas_kept(cx: &Context) -> u64 {

@@ -3,11 +3,14 @@
 //! There is no coordinator. Each node decides about its own shards, from its view of the directory.
 
 mod balance;
+mod canary;
 mod drain;
+mod heavy;
 mod move_requests;
-mod relief;
+mod survey;
 pub(crate) mod targets;
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -15,18 +18,24 @@ use self::balance::Balancer;
 pub(crate) use self::balance::is_balanced;
 pub(crate) use self::drain::{Drain, Remains};
 use self::move_requests::MoveRequest;
+use self::survey::Survey;
 use self::targets::Targets;
 use crate::actor::Halt;
 use crate::api::config::Identity;
 use crate::cluster::records::{self, ShardRecord};
+use crate::cluster::shares;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::handoff::{Ended, Handoffs, Objection, Plan, Purpose};
 use crate::host::{Host, Shard};
-use crate::ids::{NodeId, Range};
+use crate::ids::{ActorId, NodeId, Range};
+use crate::load::CORE;
 
 /// Two, so that one shard is copied while the other waits for the directory.
 const DEPARTURES_AT_ONCE: usize = 2;
+/// An actor that takes this much CPU time leaves a drain in a shard of its own. Two such are then
+/// placed apart, and no other actor waits while a target catches up with them.
+const MOVES_ALONE: u64 = CORE / 4;
 
 /// What to do next with one of this node's shards.
 enum Choice {
@@ -40,6 +49,7 @@ pub(crate) struct Placement {
     requests: Vec<MoveRequest>,
     balancer: Balancer,
     targets: Targets,
+    survey: Survey,
     /// The split or merge under way.
     reshaping: Option<(Write, Vec<ShardRecord>, Vec<ShardRecord>)>,
     /// Why the last move failed, until one succeeds.
@@ -62,6 +72,7 @@ impl Placement {
             look_again = true;
         }
         look_again |= self.finish_reshaping(cx, host) | self.drain.advance(cx);
+        self.survey.advance(cx, host);
         if look_again || !self.requests.is_empty() {
             self.carry_out_requests(cx, host, handoffs);
         }
@@ -72,6 +83,7 @@ impl Placement {
                     false => self.balancer.next(cx, host, handoffs, &mut self.targets),
                 });
             let Some(choice) = choice else { return };
+            let choice = choice.sparing_the_shard(cx, host);
             self.begin(cx, host, handoffs, choice, Duration::ZERO);
         }
     }
@@ -88,19 +100,26 @@ impl Placement {
         host: &Host,
         handoffs: &Handoffs,
     ) -> Option<Choice> {
-        // The hottest actors go first, which leaves the node time for the work of moving the rest.
-        let idle = || {
-            host.shards().filter(|shard| shard.is_idle() && cx.is_emptying()).map(|it| it.record())
-        };
-        let mut hottest = host.census.hottest.iter().map(|(address, _)| cx.view.id_of(address));
-        let hot = hottest.find_map(|actor| idle().find(|shard| shard.range.contains(actor)));
-        let shard = hot.or_else(|| idle().next())?;
-        let parts = shard.range.parts(targets::grain(&cx.view));
+        // The most CPU time goes first. That leaves the node time for the work of moving the rest,
+        // and the targets still have room for it.
+        let idle = host.shards().filter(|shard| shard.is_idle() && cx.is_emptying());
+        let loads = idle.map(|it| (it.record(), host.load_in(it.record().range)));
+        let (shard, load) = loads.min_by_key(|(_, load)| Reverse(load.cpu))?;
+        let range = shard.range;
+        let parts = range.parts(shares::move_unit(&cx.view));
         if parts.len() > 1 {
             return Some(Choice::split(shard, parts));
         }
-        let target = self.targets.pick(cx, handoffs.departing(), can_follow(&cx.me))?;
-        Some(Choice::Move { range: shard.range, target, purpose: Purpose::Required })
+        let mut heavy = host.census.loads.heavy().filter(|_| range.first != range.last);
+        if let Some((actor, _)) =
+            heavy.find(|(id, it)| range.contains(*id) && it.cpu >= MOVES_ALONE)
+        {
+            return Some(Choice::isolate(shard, actor));
+        }
+        let takes = takes_from(&cx.me);
+        let (target, purpose) =
+            self.targets.pick_for_load(cx, load, handoffs.departing(), takes)?;
+        Some(Choice::Move { range, target, purpose })
     }
 
     fn begin(
@@ -161,7 +180,7 @@ fn next_for_replay(cx: &mut Context, host: &Host, targets: &mut Targets) -> Opti
     })?;
     let range = Range::only(actor);
     if shard.range != range {
-        return Some(Choice::split(shard, shard.range.around(range)));
+        return Some(Choice::isolate(shard, actor));
     }
     let target = targets.pick(cx, std::iter::empty(), |it| it.game_version == version)?;
     Some(Choice::Move { range, target, purpose: Purpose::Required })
@@ -171,14 +190,34 @@ impl Choice {
     fn split(shard: ShardRecord, parts: Vec<Range>) -> Self {
         Self::Reshape { before: vec![shard], after: shard.split(parts) }
     }
+
+    fn isolate(shard: ShardRecord, actor: ActorId) -> Self {
+        Self::split(shard, shard.range.around(Range::only(actor)))
+    }
+
+    /// A move to another version stops its shard while the replayed actors are saved. So one that is
+    /// slow to save is first given a shard of its own.
+    fn sparing_the_shard(self, cx: &Context, host: &Host) -> Self {
+        if let Self::Move { range, target, .. } = self
+            && range.first != range.last
+            && let Some(target) = cx.view.member(target)
+            && target.identity().game_version != cx.me.game_version
+            && let Some(actor) = host.slow_to_save_in(range)
+            && let Some(shard) = host.shard(actor)
+        {
+            return Self::isolate(shard.record(), actor);
+        }
+        self
+    }
 }
 
 fn change_all(host: &mut Host, shards: &[ShardRecord], change: fn(&mut Shard)) {
     shards.iter().for_each(|it| host.shard_mut(it.range.first).into_iter().for_each(change));
 }
 
-/// Whether a node is another than `me`, and can read the states that `me` writes.
-fn can_follow(me: &Identity) -> impl Fn(&Identity) -> bool + use<> {
-    let (id, game_version) = (me.id, me.game_version);
-    move |other| other.id != id && other.game_version >= game_version
+/// Whether a node may be given any of the actors of `me`. It must be able to read their states, and
+/// be no canary.
+fn takes_from(me: &Identity) -> impl Fn(&Identity) -> bool + use<> {
+    let me = me.clone();
+    move |other| other.id != me.id && other.canary_share().is_none() && other.can_follow(&me)
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use decant_wire::Address;
 
-use super::{Choice, Placement, can_follow};
+use super::{Choice, Placement};
 use crate::api::Action;
 use crate::api::operator::{Refusal, Reply, Ticket};
 use crate::context::Context;
@@ -38,12 +38,14 @@ impl Placement {
         to: &str,
         hold: Duration,
     ) -> Result<(), Refusal> {
-        let fits = can_follow(&cx.me);
-        let mut named = cx.view.active().map(|it| it.identity()).filter(|it| it.name == to);
-        let target = named
-            .find(|it| it.id == cx.me.id || fits(it))
-            .ok_or_else(|| Refusal::BadTarget(to.into()))?
-            .id;
+        let named = cx.view.active().map(|it| it.identity()).find(|it| it.name == to);
+        let target = named.ok_or_else(|| Refusal::BadTarget(to.into()))?;
+        if let Some(kind) = target.unreadable_kind(&cx.me) {
+            let why =
+                format!("{to} runs a version of the game that can't read a {kind} of this one");
+            return Err(Refusal::Aborted(why));
+        }
+        let target = target.id;
         let (actor, gives_up, next_try) =
             (cx.view.id_of(&address), cx.after(PATIENCE), cx.now.instant);
         self.requests.push(MoveRequest {
@@ -79,7 +81,7 @@ impl Placement {
                     request.next_try = Instant::NEVER;
                     Choice::Move { range, target: request.target, purpose: Purpose::Required }
                 } else {
-                    Choice::split(record, record.range.around(range))
+                    Choice::isolate(record, request.actor)
                 };
                 self.begin(cx, host, handoffs, choice, request.hold);
             }

@@ -6,12 +6,13 @@ use std::time::Duration;
 use super::state::RecoveredState;
 use crate::api::config::Identity;
 use crate::cluster::records::{self, ShardRecord};
+use crate::cluster::shares;
 use crate::cluster::writes::Write;
 use crate::context::{Budget, Context};
 use crate::handoff::{Objection, Offer, Purpose, ToSource, ToTarget, Transfer};
-use crate::ids::{ActorId, MoveId, NodeId};
+use crate::ids::{ActorId, MoveId};
 use crate::log::Copier;
-use crate::placement::targets::{self, Targets};
+use crate::placement::targets::Targets;
 use crate::time::Instant;
 
 /// This runs at full speed, because these actors are unavailable until it ends.
@@ -36,8 +37,7 @@ enum Reassignment {
 }
 
 pub(super) struct Reassignments {
-    dead: NodeId,
-    game_version: u32,
+    dead: Identity,
     state: RecoveredState,
     /// By the shard's first id, with the record that it was begun from.
     under_way: BTreeMap<ActorId, (ShardRecord, Reassignment)>,
@@ -49,8 +49,7 @@ pub(super) struct Reassignments {
 impl Reassignments {
     pub(super) fn new(dead: &Identity, state: RecoveredState) -> Self {
         let (under_way, targets, problem) = Default::default();
-        let (dead, game_version) = (dead.id, dead.game_version);
-        Self { dead, game_version, state, under_way, targets, seen_updates: 0, problem }
+        Self { dead: dead.clone(), state, under_way, targets, seen_updates: 0, problem }
     }
 
     pub(super) fn handle(&mut self, cx: &mut Context, id: MoveId, message: &ToSource) {
@@ -123,7 +122,7 @@ impl Reassignments {
         let left = cx
             .view
             .shards()
-            .filter(|it| it.owner == self.dead && !self.under_way.contains_key(&it.range.first));
+            .filter(|it| it.owner == self.dead.id && !self.under_way.contains_key(&it.range.first));
         let room = AT_ONCE.saturating_sub(self.under_way.len());
         for shard in left.copied().take(room).collect::<Vec<_>>() {
             match self.begin(cx, shard) {
@@ -146,40 +145,45 @@ impl Reassignments {
             // know.
             let back = shard.handed_back().ok_or(LACKS_A_SHARD)?;
             let mut txn = records::swap(&[shard], &[back]);
-            let warning = records::entry(records::salvaged(self.dead), &true);
+            let warning = records::entry(records::salvaged(self.dead.id), &true);
             txn.write.extend(self.state.is_salvaged.then_some(warning));
             return Ok(Some(Reassignment::Writing(cx.submit(txn))));
         }
-        let parts = shard.split(shard.range.parts(targets::grain(&cx.view)));
+        let parts = shard.split(shard.range.parts(shares::move_unit(&cx.view)));
         if parts.len() > 1 && shard.source.is_none() {
             return Ok(Some(Reassignment::Writing(cx.submit(records::swap(&[shard], &parts)))));
         }
         // Only the same version may replay turns. On another, the actors that have such turns wait.
-        let version = self.game_version;
-        // A source keeps its own copy until the record lets it go, so it would refuse.
-        let is_free = |it: &Identity| Some(it.id) != shard.source;
-        let is_same = |it: &Identity| it.game_version == version && is_free(it);
-        let same = cx.view.active().any(|member| is_same(member.identity()));
-        let fits = |other: u32| if same { other == version } else { other > version };
-        let able = |it: &Identity| fits(it.game_version) && is_free(it);
-        if !cx.view.active().any(|member| able(member.identity())) {
+        // A canary gets more than its share only if that is the lesser evil.
+        let dead = &self.dead;
+        let rank = |node: &Identity| {
+            let is_other_version = node.game_version != dead.game_version;
+            // A source keeps its own copy until the record lets it go, so it would refuse.
+            let is_able = node.can_follow(dead) && Some(node.id) != shard.source;
+            is_able.then_some((is_other_version, node.canary_share().is_some()))
+        };
+        let Some(best) = cx.view.active().filter_map(|it| rank(it.identity())).min() else {
+            let version = dead.game_version;
             return Err(format!(
-                "no active node that could take them runs version {version} of the game, or a newer one"
+                "no active node could take them; start one with version {version} of the game, \
+                 or a newer one"
             ));
-        }
+        };
         let sending =
             self.under_way.values().filter_map(|(shard, reassignment)| match reassignment {
                 Reassignment::Sending { transfer, .. } => Some((transfer.target, shard.range)),
                 _ => None,
             });
+        let able = |it: &Identity| rank(it) == Some(best);
         let Some(target) = self.targets.pick(cx, sending, able) else {
             return Ok(None);
         };
-        let (actors, halted) = Default::default();
+        let (actors, load, halted) = Default::default();
         let offer = Offer {
             record: shard,
             purpose: Purpose::Recovery,
             actors,
+            load,
             halted,
             sends_states: false,
         };

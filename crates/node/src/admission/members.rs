@@ -50,15 +50,17 @@ impl Call {
 
 /// Whoever has each name, as far as the directory knows.
 fn live_members(directory: &Directory) -> impl Iterator<Item = Identity> {
+    let live = directory.entries(LIVE).into_iter();
+    live.filter_map(|(_, id)| identity(directory, serde_json::from_str(&id).ok()?))
+}
+
+pub(super) fn identity(directory: &Directory, node: NodeId) -> Option<Identity> {
     #[derive(Deserialize)]
     struct Record {
         identity: Identity,
     }
-    directory.entries(LIVE).into_iter().filter_map(|(_, id)| {
-        let id: NodeId = serde_json::from_str(&id).ok()?;
-        let record = value(directory, &format!("{MEMBER}{id}"))?;
-        serde_json::from_str(&record).ok().map(|record: Record| record.identity)
-    })
+    let record = value(directory, &format!("{MEMBER}{node}"))?;
+    serde_json::from_str(&record).ok().map(|record: Record| record.identity)
 }
 
 /// Refuses a node that is set to keep fewer replicas than the others. The cluster's status would

@@ -4,10 +4,12 @@
 //! admin API answers meanwhile, which the recovery of a lost directory needs.
 
 mod members;
+mod release;
 mod snapshots;
 
 use std::{
     io,
+    path::PathBuf,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::Duration,
 };
@@ -71,6 +73,7 @@ pub(crate) struct Admission {
     pub(crate) store: SnapshotStore,
     pub(crate) backups: Backups,
     pub(crate) health: Health,
+    pub(crate) data_dir: PathBuf,
 }
 
 impl Admission {
@@ -85,7 +88,7 @@ impl Admission {
     }
 
     async fn check(&self, me: &Identity) -> Result<(), Error> {
-        let Self { directory, store, health, .. } = self;
+        let Self { directory, store, health, data_dir, .. } = self;
         let cluster = loop {
             match directory.cluster() {
                 Some(cluster) => break cluster,
@@ -93,9 +96,12 @@ impl Admission {
             }
         };
         members::require_enough_replicas(directory, me)?;
+        release::require_readable_states(directory, me, data_dir)?;
         store.recognise(directory, cluster).await?;
         self.backups.restore(directory, me).await?;
-        Ok(members::require_free_name(directory, me, health.last_run).await?)
+        members::require_free_name(directory, me, health.last_run).await?;
+        release::note(me, data_dir);
+        Ok(())
     }
 }
 

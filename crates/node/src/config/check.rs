@@ -87,6 +87,8 @@ impl Config {
         for (key, holds) in positive {
             require(holds, key, "it must be above 0")?;
         }
+        let is_share = self.canary_share.is_none_or(|share| (0.0..=1.0).contains(&share));
+        require(is_share, "canary_share", "give a part of all actors from 0 to 1, such as 0.05")?;
         let replicas = matches!(protocol.replicas, 1 | 3);
         require(replicas, "protocol.replicas", "use 3, or 1 for development")?;
         self.check_relations()

@@ -35,6 +35,9 @@ pub enum ConfigError {
     /// This key is unknown, is missing or has a bad value.
     #[error("bad configuration: {0}: {1}")]
     Key(String, String),
+    /// This release of the game can't read the states that the cluster has.
+    #[error("{0}")]
+    Release(String),
 }
 
 impl ConfigError {
@@ -54,6 +57,8 @@ pub struct Config {
     pub(crate) data_dir: PathBuf,
     #[serde(default = "default_max_actors")]
     pub(crate) max_actors: u64,
+    pub(crate) max_state_bytes: Option<std::num::NonZeroU64>,
+    pub(crate) canary_share: Option<f64>,
     pub(crate) cores: Option<std::num::NonZeroUsize>,
     #[serde(default = "default_tls")]
     pub(crate) tls: bool,
@@ -85,6 +90,17 @@ fn default_cluster() -> String {
 
 fn default_max_actors() -> u64 {
     1_000_000
+}
+
+/// A third of the machine's memory, or of its container's: an awake actor is there both as saved
+/// bytes and as the game's structs. Where the system doesn't say, there is no limit.
+fn default_max_state_bytes() -> u64 {
+    let read = |path| std::fs::read_to_string(path).unwrap_or_default();
+    let container = read("/sys/fs/cgroup/memory.max").trim().parse::<u64>().ok();
+    // It begins with `MemTotal: N kB`.
+    let machine = read("/proc/meminfo").split_whitespace().nth(1).map(str::parse::<u64>);
+    let machine = machine.and_then(Result::ok).map(|kilobytes| kilobytes << 10);
+    container.into_iter().chain(machine).min().map_or(u64::MAX, |bytes| bytes / 3)
 }
 
 fn default_tls() -> bool {
@@ -191,6 +207,7 @@ impl Config {
                 .cores
                 .or(std::thread::available_parallelism().ok())
                 .map_or(2, usize::from),
+            max_state_bytes: self.max_state_bytes.map_or_else(default_max_state_bytes, u64::from),
             access: self.limits.access(),
             balancer: self.balancer.as_ref().map(balancer::Balancer::settings),
             cut_clients_after: self.clients.cut_after_ms.map(Duration::from_millis),

@@ -13,7 +13,7 @@ use decant_e2e::troublemaker::{Add, ReplayedCounter};
 use decant_e2e::upgrade::{BOTCHED, GIFT};
 use decant_harness::cluster::Disk;
 
-use crate::support::{Crowd, Line, NODE, Stage, eventually, plan};
+use crate::support::{Crowd, Line, Stage, eventually, plan, replace};
 
 struct Contestant {
     name: String,
@@ -56,14 +56,6 @@ impl Contestant {
         }
         Ok(())
     }
-}
-
-/// Drains a node and brings it back with another game.
-fn replace(stage: &Stage, node: &str, game: &str) -> Result<()> {
-    stage.drain(node)?;
-    stage.switch_off(node, Disk::Kept)?;
-    stage.restart_with(node, NODE, &[game])?;
-    eventually(|| check!(stage.status(node)?.ready, "{node} is not ready"))
 }
 
 fn roll(stage: &Stage) -> Result<()> {

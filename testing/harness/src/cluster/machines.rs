@@ -23,6 +23,8 @@ use super::{
 pub(super) struct Machine {
     program: PathBuf,
     arguments: Vec<String>,
+    /// Keys of its configuration that the other nodes don't have.
+    settings: toml::Table,
     /// It has none while it is switched off.
     network: Option<Namespace>,
     runs: Runs,
@@ -53,6 +55,7 @@ impl Cluster {
             Arc::new(Mutex::new(Machine {
                 program: self.plan.program.clone(),
                 arguments: arguments.to_vec(),
+                settings: toml::Table::new(),
                 network: None,
                 runs: Runs::default(),
                 paused: false,
@@ -76,7 +79,10 @@ impl Cluster {
         let mut machine = machine.lock();
         ensure!(machine.runs.current.is_none(), "{node} is running already");
         let mut command = tethered(&machine.program);
-        command.args(&machine.arguments).arg("--config").arg(self.configure(number(node)?)?);
+        command
+            .args(&machine.arguments)
+            .arg("--config")
+            .arg(self.configure(number(node)?, &machine.settings)?);
         command.process_group(self.site.leader.0.id() as i32);
         log_to(&mut command, &self.site.log_path(node))?;
         machine.runs.current = Some(self.site.launcher.start(command, &network)?);
@@ -94,6 +100,15 @@ impl Cluster {
         machine.lock().program = program.as_ref().into();
         machine.lock().arguments = arguments.iter().map(ToString::to_string).collect();
         self.restart(node)
+    }
+
+    /// Gives one node these settings, written `KEY=VALUE`, from its next start on. They replace
+    /// those of the last call.
+    pub fn set_own_settings(&self, node: &str, settings: &[&str]) -> Result<()> {
+        let mut table = toml::Table::new();
+        settings.iter().try_for_each(|setting| super::set(&mut table, setting))?;
+        self.machine(node)?.lock().settings = table;
+        Ok(())
     }
 
     /// Sends SIGKILL. The machine's kernel and network stay up.

@@ -43,7 +43,7 @@ impl Cluster {
     }
 
     /// Writes the file for this node, and returns its path.
-    pub(super) fn configure(&self, number: usize) -> Result<PathBuf> {
+    pub(super) fn configure(&self, number: usize, own: &Table) -> Result<PathBuf> {
         let (name, host) = (name(number), self.site.network.node(number));
         let path = self.site.scratch.path.join(format!("{name}.toml"));
         let mut settings = toml! {
@@ -81,6 +81,7 @@ impl Cluster {
             merge(&mut settings, balancer.settings(self.url(balancer.address())));
         }
         merge(&mut settings, self.plan.settings.clone());
+        merge(&mut settings, own.clone());
         std::fs::write(&path, settings.to_string())?;
         Ok(path)
     }

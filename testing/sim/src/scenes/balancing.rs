@@ -75,6 +75,13 @@ impl Arena {
         self.world.operator.locations.drain(..).map(|location| location.node).collect()
     }
 
+    /// The part of all actor ids that each running node owns.
+    fn shares(&mut self) -> Vec<f64> {
+        self.world.wait_until("the cluster doesn't come to rest", World::unrest).unwrap();
+        let statuses = self.world.operator.statuses.values();
+        statuses.map(|status| status.ranges.iter().map(|range| range.share()).sum()).collect()
+    }
+
     /// How many rooms each node has that has any, the fewest first.
     fn spread(&mut self) -> Vec<u32> {
         let mut counts = BTreeMap::<String, u32>::new();
@@ -114,10 +121,72 @@ fn busy_nodes_do_not_all_rush_to_the_one_that_is_idle() {
 }
 
 #[test]
-fn a_node_is_relieved_though_its_hottest_rooms_are_others_at_every_look() {
+fn a_node_gives_a_room_away_though_its_hottest_rooms_are_others_at_every_look() {
     let mut arena = Arena::new(plan(4));
     (0..20).for_each(|_| arena.open_room(0, HOT));
     assert_eq!(arena.play(45 * SECOND), 1);
+}
+
+/// Nodes of one core, on which each message of a room's bursts takes a fifth of it.
+fn plan_of_slow_turns(nodes: usize) -> Plan {
+    let config = Config { workers: 1, ..Config::default() };
+    Plan { config, turn_time: Some(20 * MILLISECOND), ..plan(nodes) }
+}
+
+#[test]
+fn rooms_of_few_slow_turns_count_as_hot() {
+    let mut arena = Arena::new(plan_of_slow_turns(4));
+    (0..2).for_each(|_| arena.open_room(0, 2));
+    assert_eq!(arena.play(A_GOOD_WHILE), 1);
+    assert_eq!(arena.spread(), [1, 1]);
+}
+
+#[test]
+fn nodes_that_drain_at_once_send_their_hot_rooms_to_different_idle_nodes() {
+    for seed in 0..5 {
+        let config = Config { rebalance: false, ..plan_of_slow_turns(0).config };
+        let mut arena = Arena::new(Plan { seed, config, ..plan_of_slow_turns(8) });
+        // Even rooms are replayed, and cost alike. The odd ones between them stay quiet.
+        for host in [0, 0, 1, 1, 2, 3] {
+            arena.open_room(host, 3);
+            arena.open_room(7, 0);
+        }
+        arena.play(15 * SECOND);
+        (0..2).for_each(|host| arena.world.order(host, Command::Drain));
+        arena.play(20 * SECOND);
+        arena.world.unrest().unwrap();
+        let mut owners: Vec<_> = arena.owners().into_iter().step_by(2).collect();
+        owners.sort();
+        assert_eq!(owners, [2, 3, 4, 5, 6, 7].map(name), "seed {seed}");
+    }
+}
+
+#[test]
+fn nodes_own_actors_in_proportion_to_their_cores() {
+    let mut arena = Arena::new(plan(4));
+    arena.world.plan.config.workers *= 4;
+    let host = arena.world.add_machine();
+    arena.world.start(host);
+    let shares = arena.shares();
+    let is_near = |(share, due): (&f64, f64)| (share - due / 8.0).abs() < 0.015;
+    assert!(shares.iter().zip([1.0, 1.0, 1.0, 1.0, 4.0]).all(is_near), "{shares:?}");
+    assert_eq!(arena.play(A_GOOD_WHILE), 0);
+}
+
+#[test]
+fn canaries_get_their_shares_and_then_nothing_moves() {
+    let mut arena = Arena::new(plan(12));
+    let given = [0, 500, 10_000, 300_000];
+    for millionths in given {
+        let host = arena.world.add_machine();
+        arena.world.machines[host].canary_millionths = Some(millionths);
+        arena.world.start(host);
+    }
+    let shares = arena.shares();
+    for (share, millionths) in shares[12..].iter().zip(given.map(f64::from)) {
+        assert!((0.9 * millionths..=millionths).contains(&(share * 1e6)), "{shares:?}");
+    }
+    assert_eq!(arena.play(A_GOOD_WHILE), 0);
 }
 
 #[test]

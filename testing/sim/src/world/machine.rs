@@ -36,6 +36,8 @@ pub(crate) struct Machine {
     pub(crate) doors_fail_until: Micros,
     pub(crate) slow_workers_until: Micros,
     pub(crate) no_store_until: Micros,
+    /// The share that its node is given, if that is a canary.
+    pub(crate) canary_millionths: Option<u32>,
 }
 
 pub(crate) struct Process {
@@ -76,6 +78,7 @@ impl World {
             doors_fail_until: 0,
             slow_workers_until: 0,
             no_store_until: 0,
+            canary_millionths: None,
         });
         self.machines.len() - 1
     }
@@ -106,6 +109,9 @@ impl World {
             client_url: name(host),
             max_actors: 1_000_000,
             game_version: version,
+            kinds: [("room".into(), version)].into(),
+            cores: self.plan.config.workers,
+            canary_millionths: self.machines[host].canary_millionths,
             takes_doors: !self.plan.config.doors.doors.is_empty(),
             terms: (&self.plan.config).into(),
         };

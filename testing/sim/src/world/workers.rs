@@ -62,6 +62,7 @@ impl World {
         }
         let uptime = self.machines[host].process.as_ref().map_or(0, |process| process.uptime);
         let per_call = pick(&mut self.rng, &[1, 1, 20, 400, 3_000]);
+        let per_call = self.plan.turn_time.unwrap_or(per_call);
         let (id, began, history) = (job.id, self.now() + uptime, self.history.clone());
         let mut thread = Thread { now: began, per_call, history, inside: None };
         let (event, delay) = match (catching(|| job.run(&mut thread)), thread.inside) {

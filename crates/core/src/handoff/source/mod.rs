@@ -101,7 +101,9 @@ impl Departure {
         let sends_states = shard.replay_failed() || version != Some(cx.me.game_version);
         let (record, purpose) = (shard.record(), plan.purpose);
         let (actors, halted) = (host.awake_in(range), host.stopped_in(range));
-        let offer = Offer { record, purpose, actors, halted, sends_states };
+        let load = host.load_in(range);
+        cx.reports.add(plan.target, load, 0);
+        let offer = Offer { record, purpose, actors, load, halted, sends_states };
         host.begin_copy(range);
         Self {
             before: record,

@@ -75,10 +75,12 @@ impl Arrival {
         offer: Offer,
     ) -> Self {
         let version = cx.view.member(source).map(|member| member.identity().game_version);
-        // A state that a newer version can't read should stop the release, and stay where it runs.
-        let is_upgrade = offer.purpose != Purpose::Recovery && version < Some(cx.me.game_version);
+        // A state that another version can't read should stop the release, and stay where it runs.
+        let checks_states =
+            offer.purpose != Purpose::Recovery && version != Some(cx.me.game_version);
         let replays = !offer.sends_states;
-        host.expect(cx, log, offer.record.range, (replays, is_upgrade));
+        host.expect(cx, log, offer.record.range, (replays, checks_states));
+        host.expect_load(offer.record.range, offer.load);
         let arrival = Self {
             id,
             source,

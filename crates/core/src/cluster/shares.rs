@@ -1,0 +1,49 @@
+//! The part of all actor ids that each node should own.
+//!
+//! Hashing spreads ordinary actors evenly over the ids, so a node's share stands for their load, and
+//! every node can read all shares off the directory without asking anyone. A *canary* is given a
+//! fixed share. The *regular* nodes divide the rest in proportion to their cores.
+
+use super::view::View;
+use crate::api::config::Identity;
+
+/// An average node's share is given away in about this many parts.
+const PARTS: f64 = 16.0;
+
+/// The share of a shard that is cut for moving.
+pub(crate) fn move_unit(view: &View) -> f64 {
+    1.0 / view.active().count().max(1) as f64 / PARTS
+}
+
+/// The active nodes that aren't canaries.
+pub(crate) fn regular(view: &View) -> impl Iterator<Item = &Identity> {
+    view.active().map(|it| it.identity()).filter(|it| it.canary_share().is_none())
+}
+
+pub(crate) struct Shares<'a> {
+    view: &'a View,
+    per_core: f64,
+}
+
+impl<'a> Shares<'a> {
+    pub(crate) fn of(view: &'a View) -> Self {
+        let canaries = view.active().filter(|it| it.identity().canary_share().is_some());
+        let taken: f64 = canaries.map(|it| view.holding(it.id()).share).sum();
+        let cores: f64 = regular(view).map(weight).sum();
+        Self { view, per_core: (1.0 - taken) / cores.max(1.0) }
+    }
+
+    /// What the node should own.
+    pub(crate) fn due(&self, node: &Identity) -> f64 {
+        node.canary_share().unwrap_or(self.per_core * weight(node))
+    }
+
+    /// What it owns beyond that. Below zero, it lacks that much.
+    pub(crate) fn surplus(&self, node: &Identity) -> f64 {
+        self.view.holding(node.id).share - self.due(node)
+    }
+}
+
+fn weight(node: &Identity) -> f64 {
+    node.cores.max(1) as f64
+}

@@ -1,0 +1,112 @@
+//! What actors cost, how full a node is, and what a node knows of the others' loads.
+//!
+//! Loads change all the time, and a thousand nodes watch the directory. So no load is ever written
+//! there: a node that has something to give away asks the others.
+
+use std::collections::BTreeMap;
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::api::config::Config;
+use crate::ids::NodeId;
+use crate::time::Instant;
+
+/// Microseconds of CPU time in a second, on one core.
+pub(crate) const CORE: u64 = 1_000_000;
+/// An actor or a shard that takes this much CPU time is *hot*, and is placed by it.
+pub(crate) const HOT: u64 = CORE / 20;
+/// An answer is forgotten after this long.
+const REPORT_LASTS: Duration = Duration::from_secs(3);
+
+/// What some actors take, or what a node has to give.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Load {
+    /// Microseconds of CPU time in a second.
+    pub(crate) cpu: u64,
+    /// The size of the states that are awake, as saved.
+    pub(crate) bytes: u64,
+}
+
+impl Load {
+    pub(crate) fn capacity(config: &Config) -> Self {
+        Self { cpu: CORE.saturating_mul(config.workers as u64), bytes: config.max_state_bytes }
+    }
+
+    /// The part of `capacity` that this takes, of whichever runs out first.
+    pub(crate) fn fullness(self, capacity: Self) -> f64 {
+        let part = |used: u64, all: u64| used as f64 / all.max(1) as f64;
+        part(self.cpu, capacity.cpu).max(part(self.bytes, capacity.bytes))
+    }
+}
+
+impl Add for Load {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        let cpu = self.cpu.saturating_add(other.cpu);
+        Self { cpu, bytes: self.bytes.saturating_add(other.bytes) }
+    }
+}
+
+impl Sub for Load {
+    type Output = Self;
+
+    /// Neither part goes below zero.
+    fn sub(self, other: Self) -> Self {
+        let cpu = self.cpu.saturating_sub(other.cpu);
+        Self { cpu, bytes: self.bytes.saturating_sub(other.bytes) }
+    }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum LoadMessage {
+    Ask,
+    /// Answers that, and every offer of a shard.
+    Report(Report),
+}
+
+/// A node's load, in its own words. It includes the shards that are on their way there.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub(crate) load: Load,
+    pub(crate) capacity: Load,
+    pub(crate) connections: u64,
+}
+
+impl Report {
+    pub(crate) fn fullness_with(&self, more: Load) -> f64 {
+        (self.load + more).fullness(self.capacity)
+    }
+}
+
+/// What other nodes have lately reported, plus what this one has sent them since.
+#[derive(Debug, Default)]
+pub(crate) struct Reports(BTreeMap<NodeId, (Report, Instant)>);
+
+impl Reports {
+    pub(crate) fn note(&mut self, node: NodeId, report: Report, now: Instant) {
+        self.0.insert(node, (report, now));
+    }
+
+    pub(crate) fn forget_old(&mut self, now: Instant) {
+        self.0.retain(|_, (_, heard)| now.since(*heard) < REPORT_LASTS);
+    }
+
+    pub(crate) fn get(&self, node: NodeId) -> Option<&Report> {
+        self.0.get(&node).map(|(report, _)| report)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (NodeId, &Report)> {
+        self.0.iter().map(|(node, (report, _))| (*node, report))
+    }
+
+    /// Counts what was just sent to the node, until it next reports.
+    pub(crate) fn add(&mut self, node: NodeId, load: Load, connections: u64) {
+        if let Some((report, _)) = self.0.get_mut(&node) {
+            report.load = report.load + load;
+            report.connections = report.connections.saturating_add(connections);
+        }
+    }
+}

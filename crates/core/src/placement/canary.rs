@@ -1,0 +1,65 @@
+//! Giving a canary its share, and no more.
+//!
+//! Drains and heavy actors pass a canary by. It gets its share from the regular node that has most
+//! to spare, a piece at a time, and checks each offer against what it is given.
+
+use super::targets::Targets;
+use super::{Choice, balance, takes_from};
+use crate::api::config::Identity;
+use crate::cluster::shares::{self, Shares};
+use crate::cluster::view::View;
+use crate::context::Context;
+use crate::handoff::{Handoffs, Purpose};
+use crate::host::Host;
+
+/// A canary may stay this part short of its share.
+const SHORTFALL: f64 = 1.0 / 16.0;
+/// Less than this is a rounding error, or the shards of single actors.
+const NOTHING: f64 = 1e-9;
+
+/// Whether no canary is due to get or to give anything.
+pub(super) fn are_settled(view: &View) -> bool {
+    let shares = Shares::of(view);
+    canaries(view).all(|it| giver(view, &shares, it).is_none() && !must_give(view, &shares, it))
+}
+
+fn canaries(view: &View) -> impl Iterator<Item = &Identity> {
+    view.active().map(|it| it.identity()).filter(|it| it.canary_share().is_some())
+}
+
+/// The node that is to give the canary its next piece, if it lacks one.
+fn giver<'a>(view: &'a View, shares: &Shares, canary: &Identity) -> Option<&'a Identity> {
+    let lacks = -shares.surplus(canary) > shares.due(canary) * SHORTFALL + NOTHING;
+    // Nodes round differently, and must agree on who gives.
+    let spare = |node: &Identity| (shares.surplus(node) / NOTHING.sqrt() + 0.3).floor() as i64;
+    shares::regular(view)
+        .filter(|it| lacks && canary.can_follow(it) && view.holding(it.id).share > NOTHING)
+        .max_by_key(|it| (spare(it), it.id))
+}
+
+/// A canary has too much if it has founded the cluster, or has stood in for a dead node.
+fn must_give(view: &View, shares: &Shares, canary: &Identity) -> bool {
+    shares.surplus(canary) > NOTHING && shares::regular(view).any(takes_from(canary))
+}
+
+/// This node's next step towards that, if it has one.
+pub(super) fn next(
+    cx: &mut Context,
+    host: &Host,
+    handoffs: &Handoffs,
+    targets: &mut Targets,
+) -> Option<Choice> {
+    if handoffs.departing().next().is_some() || canaries(&cx.view).next().is_none() {
+        return None;
+    }
+    let (shares, unit) = (Shares::of(&cx.view), shares::move_unit(&cx.view));
+    if cx.me.canary_share().is_some() {
+        must_give(&cx.view, &shares, &cx.me).then_some(())?;
+        let target = targets.pick(cx, std::iter::empty(), takes_from(&cx.me))?;
+        return balance::give(host, unit, target, Purpose::Required);
+    }
+    let is_mine = |it: &&Identity| giver(&cx.view, &shares, it).is_some_and(|it| it.id == cx.me.id);
+    let canary = canaries(&cx.view).filter(is_mine).find(|it| !targets.avoids(cx, it.id))?;
+    let wanted = (-shares.surplus(canary) * 0.99 / balance::OVERSIZE).min(unit);
+    balance::give(host, wanted, canary.id, Purpose::Balance(shares.surplus(&cx.me)))
+}

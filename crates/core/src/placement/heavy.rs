@@ -1,0 +1,86 @@
+//! Moving heavy actors off a full node, by the load that each node measures.
+//!
+//! Shares of ids say nothing about a few actors that take far more CPU time or memory than the rest.
+//! One of them is moved only if that leaves its new node well below where the old one was, and the
+//! new node checks that, with all that is on its way there. So under a steady load each move evens
+//! things out, and the moves come to an end.
+
+use std::time::Duration;
+
+use super::targets::Targets;
+use super::{Choice, takes_from};
+use crate::context::Context;
+use crate::handoff::{Handoffs, Purpose};
+use crate::host::Host;
+use crate::ids::{ActorId, NodeId, Range};
+use crate::load::Load;
+use crate::time::Instant;
+
+/// A move must have looked worth it for this long, so that a burst moves nothing.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// After a move, the next must look worth it for this long.
+const PAUSE: Duration = Duration::from_secs(15);
+/// The actor's new node must end up at no more than this part of the old one's fullness.
+const GAIN: f64 = 0.75;
+
+#[derive(Default)]
+pub(super) struct HeavyActors {
+    /// When to give an actor away, if until then there is always one whose move would help.
+    due: Option<Instant>,
+}
+
+impl HeavyActors {
+    pub(super) fn next(
+        &mut self,
+        cx: &Context,
+        host: &Host,
+        handoffs: &Handoffs,
+        targets: &Targets,
+    ) -> Option<Choice> {
+        let mine = host.load().fullness(Load::capacity(&cx.config));
+        let Some((actor, target)) = best_move(cx, host, targets, mine) else {
+            self.due = None;
+            return None;
+        };
+        let due = self.due.get_or_insert(cx.after(PATIENCE));
+        if handoffs.departing().next().is_some() {
+            *due = cx.after(PAUSE).max(*due);
+        }
+        if !cx.is_past(*due) {
+            return None;
+        }
+        let shard = host.shard(actor).filter(|it| it.is_idle())?.record();
+        let range = Range::only(actor);
+        if shard.range != range {
+            return Some(Choice::isolate(shard, actor));
+        }
+        *due = cx.after(PAUSE);
+        Some(Choice::Move { range, target, purpose: Purpose::Unload(mine * GAIN) })
+    }
+}
+
+/// The heavy actors that are still here, and whose leaving would make this node less full.
+pub(super) fn candidates(cx: &Context, host: &Host) -> impl Iterator<Item = (ActorId, Load)> {
+    let (all, capacity) = (host.load(), Load::capacity(&cx.config));
+    host.census.loads.heavy().filter(move |(actor, load)| {
+        host.shard(*actor).is_some() && (all - *load).fullness(capacity) < all.fullness(capacity)
+    })
+}
+
+/// The move that evens things out most. It is better not to leave the target fuller than this node.
+fn best_move(cx: &Context, host: &Host, targets: &Targets, mine: f64) -> Option<(ActorId, NodeId)> {
+    let (all, capacity, takes) = (host.load(), Load::capacity(&cx.config), takes_from(&cx.me));
+    let is_able = |node| {
+        let member = cx.view.member(node).filter(|_| !targets.avoids(cx, node));
+        member.is_some_and(|it| it.takes_actors() && takes(it.identity()))
+    };
+    let moves = candidates(cx, host).filter_map(|(actor, load)| {
+        let able = cx.reports.iter().filter(|(node, _)| is_able(*node));
+        let after = able.map(|(node, report)| (report.fullness_with(load), node));
+        let (theirs, target) = after.min_by(|a, b| a.0.total_cmp(&b.0))?;
+        let left = (all - load).fullness(capacity);
+        (theirs <= mine * GAIN).then_some(((theirs > left, theirs.max(left)), actor, target))
+    });
+    let best = moves.min_by(|(a, ..), (b, ..)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)))?;
+    Some((best.1, best.2))
+}

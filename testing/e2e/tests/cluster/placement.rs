@@ -1,0 +1,118 @@
+//! Where a drain puts CPU time, memory and connections.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use decant::Actor;
+use decant_core::api::operator::Command;
+use decant_core::ids::Range;
+use decant_e2e::hazards::arena::{Arena, Play};
+use decant_e2e::troublemaker::{Counter, Ponder};
+use decant_harness::cluster::{NetworkKind, Plan};
+
+use crate::support::{Crowd, Line, Stage, actor_on, eventually, plan, plan_of, replace};
+
+/// Leaves the placing of heavy actors to the test and to drains.
+const NO_REBALANCING: &str = "protocol.rebalance=false";
+
+#[test]
+fn a_drain_sends_rooms_of_few_slow_turns_to_the_nodes_that_can_carry_them() -> Result<()> {
+    let stage = Stage::start(plan(6, &["cores=1", NO_REBALANCING]))?;
+    let crowd = Crowd::start(&stage)?;
+    let rooms = ["a", "b", "c", "d", "e"].map(Counter::at);
+    let homes = ["n1", "n1", "n2", "n3", "n4"];
+    for (room, node) in rooms.iter().zip(homes) {
+        stage.move_actor(room.address(), node, Duration::ZERO)?;
+        stage.player("ann", room)?.ask(Ponder(false))?;
+    }
+    eventually(|| {
+        let loads: Vec<_> = stage.statuses().iter().map(|status| status.cpu).collect();
+        check!(loads[0] > 0.9 && loads[1..4].iter().all(|cpu| *cpu > 0.45), "{loads:?}")
+    })?;
+
+    stage.drain("n1")?;
+    let mut nodes = [stage.location(&rooms[0])?.node, stage.location(&rooms[1])?.node];
+    nodes.sort();
+    assert_eq!(nodes, ["n5", "n6"]);
+    crowd.finish_undisturbed()
+}
+
+fn load(arena: &Line, map_bytes: usize) -> Result<u64> {
+    arena.ask(Play::Load { map_bytes, trace: "/dev/null".into() })
+}
+
+#[test]
+fn a_drain_gives_no_node_more_state_than_it_has_room_for() -> Result<()> {
+    const LIMIT: u64 = 3_500_000;
+    let settings = [&format!("max_state_bytes={LIMIT}"), NO_REBALANCING];
+    let stage = Stage::start(plan_of("hazards-1", 5, &settings))?;
+    // There is just room for all, if each of the three empty nodes gets three.
+    let homes = ["n1"; 9].into_iter().chain(["n2"; 3]);
+    let mut arenas = Vec::new();
+    for (arena, node) in (0..).map(Arena::<false>::at).zip(homes) {
+        stage.move_actor(arena.address(), node, Duration::ZERO)?;
+        arenas.push(stage.player("ann", &arena)?);
+    }
+    arenas.iter().try_for_each(|arena| load(arena, 1_000_000).map(drop))?;
+    let sizes_once_measured = || {
+        eventually(|| {
+            let sizes: Vec<_> = stage.statuses().iter().map(|it| it.state_bytes).collect();
+            ensure!(sizes.iter().sum::<u64>() / 1_000_000 == 12, "{sizes:?}");
+            Ok(sizes)
+        })
+    };
+    sizes_once_measured()?;
+
+    stage.drain("n1")?;
+    stage.kill("n1")?;
+    let sizes = sizes_once_measured()?;
+    ensure!(sizes.iter().all(|size| *size <= LIMIT), "{sizes:?}");
+
+    stage.command("n2", Command::Drain)??;
+    eventually(|| {
+        let blocked = stage.status("n2")?.drain.and_then(|drain| drain.blocked);
+        check!(blocked.as_ref().is_some_and(|why| why.contains("max_state_bytes")), "{blocked:?}")
+    })
+}
+
+#[test]
+fn a_roll_piles_no_connections_on_any_node() -> Result<()> {
+    const CLIENTS: u64 = 120;
+    let stage = Stage::start(Plan { network: NetworkKind::Loopback, ..plan(5, &[]) })?;
+    let clients = (0..CLIENTS).map(|number| stage.connect(&format!("player-{number}"), false));
+    let _clients: Vec<_> = clients.collect::<Result<_>>()?;
+    for node in stage.running() {
+        replace(&stage, &node, "arcade-1")?;
+        stage.wait_settled()?;
+    }
+    // The node that came back last has none yet.
+    let counts: Vec<_> = stage.statuses().iter().map(|status| status.connections).collect();
+    assert_eq!(counts.iter().sum::<u64>(), CLIENTS);
+    check!(counts.iter().all(|count| *count <= CLIENTS / 4 + 3), "{counts:?}")
+}
+
+#[test]
+fn between_versions_an_actor_that_is_slow_to_save_moves_in_a_shard_of_its_own() -> Result<()> {
+    let stage = Stage::start(plan_of("hazards-1", 4, &[]))?;
+    for node in ["n2", "n3", "n4"] {
+        replace(&stage, node, "hazards-2")?;
+    }
+    stage.wait_settled()?;
+    let arena = actor_on::<Arena<true>>(&stage, "n1")?;
+    let line = stage.player("ann", &arena)?;
+    load(&line, 48 << 20)?;
+    // Enough turns for a snapshot, which shows how long a save takes.
+    eventually(|| {
+        (0..50).try_for_each(|_| line.ask(Play::Step).map(drop))?;
+        check!(stage.status("n1")?.state_bytes > 48 << 20, "it has no snapshot")
+    })?;
+    let steps = line.ask(Play::Step)?;
+    // A hot actor would move alone anyway.
+    eventually(|| check!(stage.status("n1")?.cpu < 0.1, "it is still hot"))?;
+
+    stage.drain("n1")?;
+    let owner = stage.status(&stage.location(&arena)?.node)?;
+    ensure!(owner.ranges.contains(&Range::only(owner.address_key.id_of(arena.address()))));
+    assert_eq!(line.ask(Play::Show)?, steps);
+    Ok(())
+}

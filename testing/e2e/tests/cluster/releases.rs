@@ -1,0 +1,216 @@
+//! Rolling a release back, and trying one on a canary.
+//!
+//! The two versions of `hazards` differ only in a price. `arcade-2` changes the state of a player.
+
+use std::{thread, time::Duration};
+
+use anyhow::{Result, ensure};
+use decant::Actor;
+use decant_core::api::operator::{Command, Refusal};
+use decant_e2e::hazards::purse::{NEW_PRICE, OLD_PRICE, Purse, Spent, Use};
+use decant_e2e::troublemaker::{Add, Read, ReplayedCounter};
+use decant_harness::cluster::Disk;
+
+use crate::support::{Crowd, NODE, Stage, actor_on, eventually, plan, plan_of, replace, share};
+
+fn replace_all(stage: &Stage, nodes: &[&str], game: &str) -> Result<()> {
+    nodes.iter().try_for_each(|node| {
+        replace(stage, node, game)?;
+        stage.wait_settled()
+    })
+}
+
+fn wait_for_problem(stage: &Stage, words: &str) -> Result<()> {
+    eventually(|| {
+        let problems = stage.problems()?;
+        check!(problems.iter().any(|text| text.contains(words)), "{problems:?}")
+    })
+}
+
+/// Starts the node with this game, and returns what it says as it refuses.
+fn refusal(stage: &Stage, node: &str, game: &str) -> Result<String> {
+    stage.restart_with(node, NODE, &[game])?;
+    eventually(|| check!(stage.check_processes().is_err(), "{node} runs on"))?;
+    stage.kill(node)?;
+    Ok(stage.log(node).lines().last().unwrap_or_default().into())
+}
+
+#[test]
+fn a_release_that_changed_no_state_rolls_back_under_load_with_a_crash_midway() -> Result<()> {
+    let stage = Stage::start(plan_of("hazards-2", 4, &["protocol.sleep_after_ms=500"]))?;
+    let crowd = Crowd::start(&stage)?;
+    let lines = (0..20).map(|key| {
+        let saved = stage.player("ann", &Purse::<false>::at(key))?;
+        Ok([saved, stage.player("ann", &Purse::<true>::at(key))?])
+    });
+    let lines: Vec<_> = lines.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect();
+    lines.iter().try_for_each(|line| line.ask(Use::Buy))?;
+    let sleepers: Vec<_> = (20..40).map(Purse::<true>::at).collect();
+    for purse in &sleepers {
+        let line = stage.player("bob", purse)?;
+        line.ask(Use::Buy)?;
+        stage.wait(async move { line.channel.leave().await })?;
+    }
+    eventually(|| {
+        let asleep: u64 = stage.statuses().iter().map(|status| status.asleep).sum();
+        check!(asleep >= sleepers.len() as u64, "{asleep} actors sleep")
+    })?;
+
+    replace_all(&stage, &["n1", "n2"], "hazards-1")?;
+    for node in ["n3", "n1"] {
+        stage.kill(node)?;
+        stage.restart(node)?;
+        stage.wait_settled()?;
+    }
+    replace_all(&stage, &["n3"], "hazards-1")?;
+    let last = share(&stage, "n4")?;
+    ensure!(last < 0.3, "the last new node has {last} of all actors");
+    replace_all(&stage, &["n4"], "hazards-1")?;
+
+    for line in &lines {
+        line.ask(Use::Buy)?;
+        assert_eq!(line.ask(Spent)?, NEW_PRICE + OLD_PRICE);
+    }
+    for purse in &sleepers {
+        assert_eq!(stage.player("bob", purse)?.ask(Spent)?, NEW_PRICE);
+    }
+    crowd.finish().map(drop)
+}
+
+#[test]
+fn when_the_last_new_node_crashes_in_a_rollback_only_its_replayed_actors_wait() -> Result<()> {
+    let stage = Stage::start(plan_of("hazards-1", 4, &[]))?;
+    replace_all(&stage, &["n4"], "hazards-2")?;
+    let crowd = Crowd::start(&stage)?;
+    let saved = stage.player("ann", &actor_on::<Purse<false>>(&stage, "n4")?)?;
+    let replayed = stage.player("ann", &actor_on::<Purse<true>>(&stage, "n4")?)?;
+    saved.ask(Use::Buy)?;
+    replayed.ask(Use::KeepBusy)?;
+    replayed.ask(Use::Buy)?;
+
+    stage.kill("n4")?;
+    assert_eq!(saved.ask(Spent)?, NEW_PRICE);
+    wait_for_problem(&stage, "version 2")?;
+    stage.restart("n4")?;
+    assert_eq!(replayed.ask(Spent)?, NEW_PRICE);
+    stage.wait_settled()?;
+    replace_all(&stage, &["n4"], "hazards-1")?;
+    replayed.ask(Use::Buy)?;
+    assert_eq!(replayed.ask(Spent)?, NEW_PRICE + OLD_PRICE);
+    crowd.finish().map(drop)
+}
+
+#[test]
+fn a_rollback_past_a_changed_state_or_a_new_kind_is_refused_at_its_first_node() -> Result<()> {
+    for (game, reason) in
+        [("arcade-2", "a player at state version 2"), ("arcade-2-with-purses", "kind saved-purse")]
+    {
+        let stage = Stage::start(plan_of(game, 4, &[]))?;
+        let crowd = Crowd::start(&stage)?;
+        stage.drain("n1")?;
+        for disk in [Disk::Kept, Disk::Empty] {
+            stage.switch_off("n1", disk)?;
+            let said = refusal(&stage, "n1", "arcade-1")?;
+            ensure!(
+                said.contains("can't take over from version 2") && said.contains(reason),
+                "{said}"
+            );
+        }
+        stage.restart_with("n1", NODE, &[game])?;
+        stage.wait_settled()?;
+        crowd.finish_undisturbed()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn in_the_middle_of_a_roll_an_old_machine_may_join_but_a_new_node_may_not_go_back() -> Result<()> {
+    let stage = Stage::start(plan(4, &[]))?;
+    replace_all(&stage, &["n1", "n2"], "arcade-2")?;
+    stage.add(1)?;
+    stage.wait_settled()?;
+
+    stage.drain("n1")?;
+    stage.switch_off("n1", Disk::Kept)?;
+    let said = refusal(&stage, "n1", "arcade-1")?;
+    ensure!(said.contains("a player at state version 2"), "{said}");
+    // No actor is awake, but any that sleep there would be lost to the old nodes.
+    let refusal = stage.command("n2", Command::Drain)?;
+    let is_clear = matches!(&refusal, Err(Refusal::NoRoom(why)) if why.contains("of a player"));
+    check!(is_clear, "{refusal:?}")
+}
+
+#[test]
+fn an_old_version_without_a_share_may_always_join_to_replay_its_turns() -> Result<()> {
+    let stage = Stage::start(plan(4, &[]))?;
+    replace_all(&stage, &["n1", "n2", "n3"], "arcade-2")?;
+    let counter = stage.player("ann", &actor_on::<ReplayedCounter>(&stage, "n4")?)?;
+    assert_eq!(counter.ask(Add(None))?, 1);
+    stage.switch_off("n4", Disk::Empty)?;
+    wait_for_problem(&stage, "version 1")?;
+
+    let said = refusal(&stage, "n4", "arcade-1")?;
+    ensure!(said.contains("canary_share = 0"), "{said}");
+    stage.set_own_settings("n4", &["canary_share=0"])?;
+    stage.restart("n4")?;
+    assert_eq!(counter.ask(Add(None))?, 2);
+    stage.wait_settled()?;
+    ensure!(share(&stage, "n4")? < 1e-9);
+    stage.drain("n4")?;
+    stage.switch_off("n4", Disk::Empty)?;
+    assert_eq!(counter.ask(Read(None))?, 2);
+    Ok(())
+}
+
+#[test]
+fn a_node_is_not_ready_while_most_actors_have_no_node_that_can_read_them() -> Result<()> {
+    let stage = Stage::start(plan(4, &[]))?;
+    stage.set_own_settings("n4", &["canary_share=0.8"])?;
+    replace_all(&stage, &["n4"], "arcade-2")?;
+    let is_ready = || {
+        let admin = stage.admin("n1");
+        anyhow::Ok(stage.wait(async move { admin.ready().await })?)
+    };
+    ensure!(is_ready()?);
+
+    stage.kill("n4")?;
+    wait_for_problem(&stage, "start one with version 2")?;
+    eventually(|| check!(!is_ready()?, "/readyz says 200"))?;
+    stage.restart("n4")?;
+    stage.wait_settled()?;
+    check!(is_ready()?, "/readyz still fails")
+}
+
+#[test]
+fn a_canary_takes_only_its_share_through_a_drain_and_a_crash_and_can_be_drained() -> Result<()> {
+    let stage = Stage::start(plan_of("hazards-1", 6, &[]))?;
+    let crowd = Crowd::start(&stage)?;
+    stage.set_own_settings("n6", &["canary_share=0.02"])?;
+    replace(&stage, "n6", "hazards-2")?;
+
+    thread::scope(|scope| {
+        let troubles = scope.spawn(|| {
+            stage.wait_settled()?;
+            stage.drain("n1")?;
+            stage.switch_off("n1", Disk::Empty)?;
+            stage.wait_settled()?;
+            stage.kill("n2")?;
+            stage.wait_settled()
+        });
+        while !troubles.is_finished() {
+            let share = share(&stage, "n6")?;
+            ensure!(share <= 0.02, "the canary has {share} of all actors");
+            thread::sleep(Duration::from_millis(10));
+        }
+        troubles.join().expect("it doesn't panic")
+    })?;
+    ensure!(share(&stage, "n6")? > 0.018, "the canary lacks its share");
+
+    let purse = stage.player("ann", &actor_on::<Purse<true>>(&stage, "n6")?)?;
+    purse.ask(Use::Buy)?;
+    stage.drain("n6")?;
+    stage.switch_off("n6", Disk::Empty)?;
+    purse.ask(Use::Buy)?;
+    assert_eq!(purse.ask(Spent)?, NEW_PRICE + OLD_PRICE);
+    crowd.finish().map(drop)
+}
