@@ -3,7 +3,7 @@
 //!
 //! State that only some parts need doesn't belong here. Its owner passes it to them.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use decant_wire::Address;
@@ -23,7 +23,6 @@ use crate::cluster::routes::{Route, Routes};
 use crate::cluster::view::View;
 use crate::cluster::writes::{Write, Writes};
 use crate::ids::{ActorId, Generation, NodeId};
-use crate::liveness::Vitals;
 use crate::load::{Pace, Pressure, Reports, Urgency};
 use crate::mail::resend::{self, ResendLimiter};
 use crate::mail::{Envelope, Mail, Outgoing};
@@ -49,8 +48,6 @@ pub(crate) struct Context {
     pub(crate) store: Requests,
     /// The loads of the nodes that it has just asked.
     pub(crate) reports: Reports,
-    /// What the nodes that it watches said in their last pongs.
-    pub(crate) neighbours: BTreeMap<NodeId, Vitals>,
     pub(crate) counters: Counters,
     actions: VecDeque<Action>,
     /// What this node sent to itself.
@@ -87,7 +84,6 @@ impl Context {
             store: Requests::default(),
             jobs: 0,
             reports: Reports::default(),
-            neighbours: BTreeMap::new(),
             counters: Counters::default(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),

@@ -49,7 +49,7 @@ pub(crate) struct Vitals {
     /// See [`Pressure::peak`](crate::load::Pressure::peak).
     longest_wait: Duration,
     /// A node that can't reach the directory doesn't learn of other nodes' deaths.
-    pub(crate) reaches_directory: bool,
+    reaches_directory: bool,
 }
 
 #[derive(Debug, Default)]
@@ -62,6 +62,8 @@ struct Watch {
     /// Ticks of the silence before another watcher last vouched for the node.
     vouched_ticks: u32,
     condemning: Option<Write>,
+    /// What the node said in its last pong.
+    vitals: Option<Vitals>,
 }
 
 #[derive(Debug, Default)]
@@ -85,8 +87,8 @@ impl Liveness {
             }
             LivenessMessage::Pong(vitals) => {
                 if let Some(watch) = self.watches.get_mut(&from) {
-                    cx.neighbours.insert(from, vitals);
-                    std::mem::take(watch).stop(cx);
+                    std::mem::replace(watch, Watch { vitals: Some(vitals), ..Watch::default() })
+                        .stop(cx);
                 }
             }
             LivenessMessage::Suspect(node) => {
@@ -116,13 +118,15 @@ impl Liveness {
         TICK * self.lonely_ticks >= cx.config.failure_timeout
     }
 
+    /// Whether `node` has said that it can't reach the directory. Only its watchers know.
+    pub(crate) fn is_cut_off(&self, node: NodeId) -> bool {
+        self.watches.get(&node).and_then(|it| it.vitals).is_some_and(|it| !it.reaches_directory)
+    }
+
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         let watched = watched_by_me(cx);
         let unwatched = self.watches.extract_if(.., |node, _| !watched.contains(node));
-        for (node, watch) in unwatched {
-            watch.stop(cx);
-            cx.neighbours.remove(&node);
-        }
+        unwatched.for_each(|(_, watch)| watch.stop(cx));
         self.ticks += 1;
         self.lonely_ticks += 1;
         for node in watched {
@@ -145,7 +149,7 @@ impl Watch {
     fn judge(&mut self, cx: &mut Context, node: NodeId) {
         let Some(member) = cx.view.member(node) else { return };
         let starting = member.record.next_segment == 0;
-        let its_wait = cx.neighbours.get(&node).map_or(Duration::ZERO, |it| it.longest_wait);
+        let its_wait = self.vitals.map_or(Duration::ZERO, |it| it.longest_wait);
         let timeout = match starting {
             true => cx.config.failure_timeout * TIMEOUTS_STARTING,
             false => cx.pressure.stretch(cx.config.failure_timeout, its_wait),

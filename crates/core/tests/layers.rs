@@ -80,9 +80,7 @@ fn check_file(file: &Path, path: &[&str], faults: &mut Vec<String>) {
     };
     for used in modules_used(&fs::read_to_string(file).unwrap(), path.len()) {
         let is_lower = layer_of(&used).is_some_and(|layer| layer < own_layer);
-        // To go: the context still holds what the pongs say, for the moves of hot actors.
-        let is_known = (module, used.as_str()) == ("context", "liveness");
-        if !is_lower && !is_known && used != module && used != PEER_MESSAGES {
+        if !is_lower && used != module && used != PEER_MESSAGES {
             faults.push(format!("{} uses `{used}`, which is not below it", file.display()));
         }
     }

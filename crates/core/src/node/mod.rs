@@ -217,7 +217,7 @@ impl Node {
         self.host.tick(cx, &mut self.log);
         self.gateway.tick(cx);
         self.handoffs.tick(cx);
-        self.recovery.tick(cx);
+        self.recovery.tick(cx, &self.liveness);
         let drains = Drains {
             own_is_waiting: cx.is_cordoned() && !cx.is_emptying(),
             count: cx.drains.size(),

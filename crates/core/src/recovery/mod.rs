@@ -34,6 +34,7 @@ use crate::cluster::writes::{Verdict, Write};
 use crate::context::{Budget, Context};
 use crate::handoff::ToSource;
 use crate::ids::{MoveId, NodeId, Range};
+use crate::liveness::Liveness;
 use crate::log::{Page, SealResponse};
 
 enum Stage {
@@ -75,10 +76,12 @@ pub(crate) struct Recovery {
 impl Recovery {
     /// Starts the recoveries that this node must coordinate, and repeats the requests that went
     /// unanswered.
-    pub(crate) fn tick(&mut self, cx: &mut Context) {
+    pub(crate) fn tick(&mut self, cx: &mut Context, liveness: &Liveness) {
         let dead = cx.view.members().filter(|member| member.standing == Standing::Dead);
-        let mine: Vec<_> =
-            dead.filter(|it| is_coordinator(cx, it.id())).map(|it| it.record.clone()).collect();
+        let mine: Vec<_> = dead
+            .filter(|it| is_coordinator(cx, liveness, it.id()))
+            .map(|it| it.record.clone())
+            .collect();
         self.cases.retain(|&node, case| {
             let begun = !matches!(case.stage, Stage::Sealing(_));
             let goes_on = cx.view.member(node).is_some() && (begun || mine.contains(&case.dead));
@@ -303,10 +306,8 @@ impl Case {
 
 /// Whether this node coordinates the recovery of `dead`. It pings the nodes just before it on the
 /// ring, so it knows when one of those can't reach the directory and must be passed over.
-fn is_coordinator(cx: &Context, dead: NodeId) -> bool {
-    let is_cut_off = |member: &Member| {
-        cx.view.reachable && cx.neighbours.get(&member.id()).is_some_and(|it| !it.reaches_directory)
-    };
+fn is_coordinator(cx: &Context, liveness: &Liveness, dead: NodeId) -> bool {
+    let is_cut_off = |member: &Member| cx.view.reachable && liveness.is_cut_off(member.id());
     let next = |able: fn(&Member) -> bool| {
         cx.view.ring_after(dead).find(|member| able(member) && !is_cut_off(member))
     };
