@@ -107,7 +107,7 @@ impl Host {
                     }
                 },
             );
-            log.hold(cx, slot.last_batch.max(shard.hold), &mut outputs);
+            log.hold(cx, slot.last_batch.max(shard.hold()), &mut outputs);
             self.agenda.writing.extend(actor.has_unacked_letters().then_some(id));
         } else {
             let missed = self.agenda.missed.entry(id).or_default();

@@ -71,7 +71,7 @@ impl Host {
         range: Range,
         (replays, checks_states): (bool, bool),
     ) {
-        let mut known = self.shards().map(|it| it.record.range).chain(self.arriving.ranges());
+        let mut known = self.shards().map(|it| it.record().range).chain(self.arriving.ranges());
         assert!(!known.any(|other| other.overlaps(range)), "{range:?} is here already");
         drop(known);
         self.clear(cx, log, range);

@@ -20,11 +20,12 @@ impl Host {
         cx: &Context,
         log: &Log,
     ) -> impl Iterator<Item = (Range, Generation)> {
-        let counts = |Shard { record, hold, .. }: &&Shard| {
+        let counts = |shard: &&Shard| {
+            let (record, hold) = (shard.record(), shard.hold());
             let listed = cx.view.shard(record.range.first).map(|it| it.generation);
-            *hold <= log.committed() && listed <= Some(record.generation.claimed())
+            hold <= log.committed() && listed <= Some(record.generation.claimed())
         };
-        self.shards().filter(counts).map(|shard| (shard.record.range, shard.record.generation))
+        self.shards().filter(counts).map(|shard| (shard.record().range, shard.record().generation))
     }
 
     pub(crate) fn departed(&self) -> impl Iterator<Item = (Range, Generation)> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::Host;
-use super::shard::{Gate, Queue};
+use super::shard::Shard;
 use super::slot::Status;
 use super::visits::START_WITHIN;
 use crate::actor::SLICE;
@@ -32,19 +32,18 @@ impl Host {
 
     pub(crate) fn begin_copy(&mut self, range: Range) {
         let shard = self.shards.of(range.first).expect("only a shard that is here leaves");
-        shard.reserve();
-        shard.copier = Some(Box::new(Copier::new(range)));
+        shard.begin_copy();
     }
 
     pub(crate) fn copier(&self, range: Range) -> Option<&Copier> {
-        self.shards.get(range.first)?.copier.as_deref()
+        self.shards.get(range.first)?.copier()
     }
 
     /// Copies about one piece of images, and returns the number of bytes. With `early_sleep`, an
     /// idle actor that the store has goes as a pointer.
     pub(crate) fn copy(&mut self, cx: &Context, range: Range, early_sleep: bool) -> usize {
         let Self { shards, slots, catalog, .. } = self;
-        let Some(copier) = shards.of(range.first).and_then(|it| it.copier.as_mut()) else {
+        let Some(copier) = shards.of(range.first).and_then(Shard::copier_mut) else {
             return 0;
         };
         copier.copy(|left| {
@@ -63,15 +62,13 @@ impl Host {
 
     /// The records that are ready to be sent to the target.
     pub(crate) fn take_copied(&mut self, range: Range) -> Option<Bytes> {
-        self.shards.of(range.first)?.copier.as_mut()?.take()
+        self.shards.of(range.first)?.copier_mut()?.take()
     }
 
     /// Lets no more slow visits begin. Returns whether none is under way, so that a fence would
     /// hold the other actors up only briefly.
     pub(crate) fn close(&mut self, cx: &Context, range: Range) -> bool {
-        if let Some(shard) = self.shards.of(range.first).filter(|it| it.takes_turns()) {
-            shard.gate = Gate::Closing;
-        }
+        self.shards.of(range.first).into_iter().for_each(Shard::close);
         self.give_up_older(cx, range, LONGEST_VISIT);
         let mut running = self.scheduler.running_in(range).map(|(_, it)| it);
         running.all(|it| it.lane == Lane::Quick && !cx.is_past(it.since + LONG_VISIT))
@@ -79,9 +76,7 @@ impl Host {
 
     /// Stops dispatch.
     pub(crate) fn fence(&mut self, range: Range) {
-        if let Some(shard) = self.shards.of(range.first).filter(|it| it.takes_turns()) {
-            shard.gate = Gate::Fenced { queue: Queue::default(), forward_to: None };
-        }
+        self.shards.of(range.first).into_iter().for_each(Shard::fence);
     }
 
     /// Whether every turn of a fenced shard has ended and is logged.
@@ -118,24 +113,21 @@ impl Host {
     /// Sends the target the mail that waits, and from now on all that comes.
     pub(crate) fn forward(&mut self, cx: &mut Context, range: Range, target: NodeId) {
         let Some(shard) = self.shards.of(range.first) else { return };
-        let Gate::Fenced { queue, forward_to } = &mut shard.gate else {
-            unreachable!("{range:?} is transferred before it is fenced");
-        };
-        let (me, generation) = (cx.me.id, shard.record.generation);
+        let (me, generation) = (cx.me.id, shard.record().generation);
         let at_actors = self.slots.within(range).flat_map(|(id, slot)| {
             let taken = slot.actor.iter().flat_map(move |it| it.queued_mail(id, me, generation));
             taken.chain(slot.mail.envelopes().iter().cloned())
         });
-        for envelope in at_actors.chain(queue.envelopes().iter().cloned()) {
+        for envelope in at_actors.chain(shard.queued().iter().cloned()) {
             // Mail can wait here through several moves, and each one's redirects count apart.
             cx.send(target, Traffic::ToActor(Envelope { generation, ..envelope }));
         }
-        (*forward_to, shard.copier) = (Some(target), None);
+        shard.forward_to(target);
     }
 
     /// The target runs the shard now.
     pub(crate) fn hand_over(&mut self, cx: &mut Context, range: Range) {
-        let queue = self.shards.of(range.first).map(|shard| shard.change_gate(Gate::Handed));
+        let queue = self.shards.of(range.first).map(Shard::hand_over);
         queue.unwrap_or_default().redirect(cx);
     }
 
@@ -156,8 +148,8 @@ impl Host {
 
     /// Forgets a shard that is safe elsewhere.
     pub(crate) fn let_go(&mut self, cx: &mut Context, log: &mut Log, range: Range) {
-        if let Some(shard) = self.shards.0.remove(&range.first) {
-            self.departed.insert(range, shard.record.generation);
+        if let Some(shard) = self.shards.remove(range) {
+            self.departed.insert(range, shard.record().generation);
             cx.counters.actors_moved += self.count_in(range);
             self.clear(cx, log, range);
         }

@@ -96,7 +96,7 @@ impl Host {
 
     /// The load of the shards that are here or on their way here.
     pub(crate) fn load(&self) -> Load {
-        let ranges = self.shards().map(|it| it.record.range).chain(self.arriving.ranges());
+        let ranges = self.shards().map(|it| it.record().range).chain(self.arriving.ranges());
         ranges.fold(Load::default(), |sum, range| sum + self.load_in(range))
     }
 

@@ -187,16 +187,8 @@ impl Host {
     ) -> Option<Envelope> {
         let id = envelope.to;
         let Some(shard) = self.shards.of(id) else { return Some(envelope) };
-        match &mut shard.gate {
-            Gate::Open | Gate::Closing => {}
-            Gate::Handed => return Some(envelope),
-            Gate::Fenced { queue, forward_to } => {
-                if let Some(target) = *forward_to {
-                    cx.send(target, Traffic::ToActor(envelope.clone()));
-                }
-                queue.push(envelope);
-                return None;
-            }
+        if !shard.takes_turns() {
+            return shard.queue(cx, envelope);
         }
         if self.slots.get(id).is_none() && !self.bring_in(cx, log, &envelope) {
             return None;
@@ -245,7 +237,7 @@ impl Host {
             Slot { actor: Some(Box::new(actor)), last_batch, ..Slot::new(Image::new(snapshot)) },
         );
         self.tombstones.insert(id);
-        if let Some(copier) = self.shards.of(id).and_then(|shard| shard.copier.as_mut()) {
+        if let Some(copier) = self.shards.of(id).and_then(Shard::copier_mut) {
             copier.follow(id, &[]);
         }
     }
@@ -277,7 +269,7 @@ impl Host {
     ) {
         assert_eq!(record.owner, cx.me.id, "only the owner runs a shard");
         self.arriving.end(record.range);
-        self.shards.0.insert(record.range.first, Shard::new(record, hold, cx.now.instant));
+        self.shards.insert(Shard::new(record, hold, cx.now.instant));
         for (id, due) in self.catalog.timers(record.range).collect::<Vec<_>>() {
             self.wake_sleeper_at(cx, id, due);
         }
@@ -306,10 +298,10 @@ impl Host {
         before: &[ShardRecord],
         after: &[ShardRecord],
     ) {
-        let old = before.iter().filter_map(|old| self.shards.0.remove(&old.range.first));
-        let hold = old.map(|shard| shard.hold).max().unwrap_or_default();
+        let old = before.iter().filter_map(|old| self.shards.remove(old.range));
+        let hold = old.map(|shard| shard.hold()).max().unwrap_or_default();
         for &record in after {
-            self.shards.0.insert(record.range.first, Shard::new(record, hold, cx.now.instant));
+            self.shards.insert(Shard::new(record, hold, cx.now.instant));
             cx.routes.learn(record.into());
         }
     }
@@ -385,7 +377,7 @@ fn refuse(cx: &mut Context, log: &mut Log, mut refusals: Vec<Outgoing>) {
 /// Questions that the rest of the node may ask.
 impl Host {
     pub(crate) fn shards(&self) -> impl Iterator<Item = &Shard> {
-        self.shards.0.values()
+        self.shards.iter()
     }
 
     pub(crate) fn shard(&self, actor: ActorId) -> Option<&Shard> {
@@ -418,8 +410,8 @@ impl Host {
     pub(crate) fn head_count(&self) -> HeadCount {
         let (mut all, mut awake) = (self.actor_count(), self.awake_count());
         let mut tombstones = self.tombstones.len() as u64;
-        let handed = self.shards().filter(|shard| matches!(shard.gate, Gate::Handed));
-        for range in handed.map(|shard| shard.record.range).chain(self.arriving.ranges()) {
+        let handed = self.shards().filter(|shard| matches!(shard.gate(), Gate::Handed));
+        for range in handed.map(|shard| shard.record().range).chain(self.arriving.ranges()) {
             (all, awake) = (all - self.count_in(range), awake - self.awake_in(range));
             tombstones -= self.tombstones.range(range.ids()).count() as u64;
         }
@@ -460,10 +452,7 @@ impl Host {
         let waiting = slots.filter_map(|id| self.slots.get(id)).map(|slot| {
             slot.mail.envelopes().len() + slot.actor.as_ref().map_or(0, |actor| actor.waiting())
         });
-        let fenced = self.shards().map(|shard| match &shard.gate {
-            Gate::Fenced { queue, .. } => queue.envelopes().len(),
-            _ => 0,
-        });
+        let fenced = self.shards().map(|shard| shard.queued().len());
         waiting.chain(fenced).sum::<usize>() as u64
     }
 }

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::cluster::records::ShardRecord;
 use crate::context::Context;
-use crate::ids::{ActorId, Index, NodeId};
+use crate::ids::{ActorId, Index, NodeId, Range};
 use crate::log::Copier;
 use crate::mail::Envelope;
+use crate::peer::Traffic;
 use crate::time::Instant;
 
 /// Beyond this a queue takes no more. Nothing is lost by that: senders keep what isn't
@@ -14,13 +15,13 @@ use crate::time::Instant;
 const QUEUE_BYTES: usize = 64 << 20;
 
 pub(crate) struct Shard {
-    pub(super) record: ShardRecord,
-    pub(super) gate: Gate,
+    record: ShardRecord,
+    gate: Gate,
     /// The batch with the `Hold` record for this shard. None of the shard's outputs leaves before
     /// that is committed.
-    pub(super) hold: Index,
+    hold: Index,
     /// Present while the shard is copied to the target of a move.
-    pub(super) copier: Option<Box<Copier>>,
+    copier: Option<Box<Copier>>,
     /// Whether a move, a split or a merge may still change the shard's record.
     busy: bool,
     changed_at: Instant,
@@ -117,6 +118,78 @@ impl Shard {
         matches!(self.gate, Gate::Open | Gate::Closing)
     }
 
+    pub(super) fn gate(&self) -> &Gate {
+        &self.gate
+    }
+
+    /// The batch that the shard's outputs must wait for.
+    pub(super) fn hold(&self) -> Index {
+        self.hold
+    }
+
+    pub(super) fn copier(&self) -> Option<&Copier> {
+        self.copier.as_deref()
+    }
+
+    pub(super) fn copier_mut(&mut self) -> Option<&mut Copier> {
+        self.copier.as_deref_mut()
+    }
+
+    /// Takes mail for a shard that is fenced, and gives any other mail back.
+    pub(super) fn queue(&mut self, cx: &mut Context, envelope: Envelope) -> Option<Envelope> {
+        let Gate::Fenced { queue, forward_to } = &mut self.gate else { return Some(envelope) };
+        if let Some(target) = *forward_to {
+            cx.send(target, Traffic::ToActor(envelope.clone()));
+        }
+        queue.push(envelope);
+        None
+    }
+
+    /// The mail that waits behind the fence.
+    pub(super) fn queued(&self) -> &[Envelope] {
+        match &self.gate {
+            Gate::Fenced { queue, .. } => queue.envelopes(),
+            _ => &[],
+        }
+    }
+
+    /// Reserves the shard for a move, and starts to copy it.
+    pub(super) fn begin_copy(&mut self) {
+        self.reserve();
+        self.copier = Some(Box::new(Copier::new(self.record.range)));
+    }
+
+    /// Lets no more slow visits begin.
+    pub(super) fn close(&mut self) {
+        assert!(
+            self.copier.is_some() && self.takes_turns(),
+            "{:?} is not being copied",
+            self.record
+        );
+        self.gate = Gate::Closing;
+    }
+
+    /// Lets no more turns begin, and queues the shard's mail.
+    pub(super) fn fence(&mut self) {
+        assert!(matches!(self.gate, Gate::Closing), "{:?} is fenced before it closed", self.record);
+        self.gate = Gate::Fenced { queue: Queue::default(), forward_to: None };
+    }
+
+    /// Ends the copy. All mail that comes from now on is also sent to `target`.
+    pub(super) fn forward_to(&mut self, target: NodeId) {
+        let Gate::Fenced { forward_to, .. } = &mut self.gate else {
+            unreachable!("{:?} is transferred before it is fenced", self.record);
+        };
+        (*forward_to, self.copier) = (Some(target), None);
+    }
+
+    /// Notes that the target runs the shard, and returns the mail that was queued.
+    pub(super) fn hand_over(&mut self) -> Queue {
+        let is_transferred = matches!(self.gate, Gate::Fenced { forward_to: Some(_), .. });
+        assert!(is_transferred, "{:?} is handed over before it is transferred", self.record);
+        self.change_gate(Gate::Handed)
+    }
+
     /// Goes on under `record`, and returns the mail that was queued.
     pub(super) fn reopen(&mut self, record: ShardRecord, now: Instant) -> Queue {
         assert!(
@@ -129,7 +202,7 @@ impl Shard {
     }
 
     /// Returns the mail that the old gate had queued.
-    pub(super) fn change_gate(&mut self, gate: Gate) -> Queue {
+    fn change_gate(&mut self, gate: Gate) -> Queue {
         match std::mem::replace(&mut self.gate, gate) {
             Gate::Fenced { queue, .. } => queue,
             _ => Queue::default(),
@@ -137,11 +210,29 @@ impl Shard {
     }
 }
 
-/// By their first ids.
+/// This node's shards, by their first ids.
 #[derive(Default)]
-pub(super) struct Shards(pub(super) BTreeMap<ActorId, Shard>);
+pub(super) struct Shards(BTreeMap<ActorId, Shard>);
 
 impl Shards {
+    pub(super) fn insert(&mut self, shard: Shard) {
+        let range = shard.record.range;
+        let before = self.0.range(..=range.last).next_back();
+        assert!(
+            before.is_none_or(|(_, other)| !other.record.range.overlaps(range)),
+            "{range:?} overlaps a shard that is here already"
+        );
+        self.0.insert(range.first, shard);
+    }
+
+    pub(super) fn remove(&mut self, range: Range) -> Option<Shard> {
+        self.0.remove(&range.first)
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Shard> {
+        self.0.values()
+    }
+
     pub(super) fn get(&self, actor: ActorId) -> Option<&Shard> {
         let (_, shard) = self.0.range(..=actor).next_back()?;
         shard.record.range.contains(actor).then_some(shard)

@@ -69,7 +69,7 @@ impl Host {
                     continue;
                 };
                 (slot.status, slot.usage.virtual_end) = (Status::Idle, start);
-                match self.shards.get(id).map(|shard| &shard.gate) {
+                match self.shards.get(id).map(|shard| shard.gate()) {
                     Some(Gate::Open | Gate::Closing) if !may_run => _ = self.paused.insert(id),
                     Some(Gate::Closing) if lane != Lane::Quick => {}
                     Some(Gate::Fenced { .. } | Gate::Handed) if !slot.chores.export => {}
@@ -83,7 +83,7 @@ impl Host {
         let slot = self.slots.get_mut(id).expect("the actor was ready");
         let deadline = log.lease_until().min(cx.after(START_WITHIN));
         let running = self.shards.get(id).filter(|shard| shard.takes_turns());
-        let lease = running.map(|shard| (shard.record.generation, deadline));
+        let lease = running.map(|shard| (shard.record().generation, deadline));
         let (actor, followed) = (slot.actor.take(), std::mem::take(&mut slot.followed));
         let mut visit = Visit {
             setup: self.setup.clone(),
@@ -186,8 +186,8 @@ impl Host {
             report.outputs.append(&mut report.refusals);
         }
         if let Some(shard) = self.shards.of(id) {
-            log.hold(cx, slot.last_batch.max(shard.hold), &mut report.outputs);
-            if let Some(copier) = shard.copier.as_mut().filter(|_| !report.exported.is_empty()) {
+            log.hold(cx, slot.last_batch.max(shard.hold()), &mut report.outputs);
+            if let Some(copier) = shard.copier_mut().filter(|_| !report.exported.is_empty()) {
                 copier.follow(id, &report.exported);
                 cx.counters.exports += 1;
             }

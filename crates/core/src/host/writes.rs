@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::Host;
 use super::slot::{Slot, Status};
+use super::{Host, Shard};
 use crate::actor::Report;
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
@@ -131,7 +131,7 @@ impl Host {
         let slot = self.slots.get_mut(id).expect("only an actor that is awake has new entries");
         self.checkpoints.before_change(id, slot);
         slot.last_batch = log.next_batch();
-        if let Some(copier) = self.shards.of(id).and_then(|shard| shard.copier.as_mut()) {
+        if let Some(copier) = self.shards.of(id).and_then(Shard::copier_mut) {
             copier.follow(id, entries);
         }
         &mut slot.image

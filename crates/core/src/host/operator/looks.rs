@@ -98,7 +98,7 @@ impl Host {
     }
 
     fn make_page(&self, cx: &Context, look: &mut Look, stopped_only: bool) {
-        let shard = self.shards.get(look.id).expect("it runs here").record.range;
+        let shard = self.shards.get(look.id).expect("it runs here").record().range;
         let range = Range { first: look.id, ..shard };
         let mut found: Vec<_> = if stopped_only {
             self.stopped.range(range.ids()).map(|(id, _)| *id).take(PAGE_ACTORS).collect()

@@ -60,7 +60,7 @@ impl Host {
 
     /// Whether the actor's shard runs here. If that is only in doubt, a move will soon decide it.
     fn runs_here(&self, cx: &Context, id: ActorId) -> Result<bool, Refusal> {
-        let shard = self.shards.get(id).filter(|shard| !matches!(shard.gate, Gate::Handed));
+        let shard = self.shards.get(id).filter(|shard| !matches!(shard.gate(), Gate::Handed));
         let owner = cx.routes.get(id).map(|route| route.owner).filter(|it| *it != cx.me.id);
         match (shard, owner) {
             (None, Some(owner)) => Err(Refusal::NotOwner(cx.view.name(owner))),
