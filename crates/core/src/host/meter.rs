@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::Host;
+use super::snapshotting::LONGEST_OWN_SAVE;
 use super::upkeep::sweep_period;
-use super::visits::LONGEST_OWN_SAVE;
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::load::{HOT, Load};

@@ -1,7 +1,7 @@
 //! The shards that this node owns, and their actors.
 //!
 //! An actor is *awake*, and has a `slot`, or it `sleep`s in the object store and is only a row of
-//! the catalog. Mail makes it ready; the `scheduler` picks it; `visits` sends it to a worker and
+//! the catalog. `delivery` gives it mail, which makes it ready; the `scheduler` picks it; `visits` sends it to a worker and
 //! takes in the result, which `writes` logs. `checkpoints` uploads what has changed. `leaving` and
 //! `arriving` are what a move does to a shard at its two ends, and `operator` lists, shows and
 //! treats actors on command.
@@ -10,15 +10,18 @@ mod agenda;
 mod arriving;
 mod backup;
 mod checkpoints;
+mod delivery;
 mod garbage;
 mod leaving;
 mod meter;
 mod new_actors;
 mod operator;
+mod queries;
 mod scheduler;
 mod shard;
 mod sleep;
 mod slot;
+mod snapshotting;
 mod upkeep;
 mod visits;
 mod writes;
@@ -33,26 +36,25 @@ use self::arriving::Arriving;
 use self::checkpoints::Checkpoints;
 use self::meter::Newcomer;
 use self::operator::Commands;
+pub(crate) use self::queries::HeadCount;
 use self::scheduler::Scheduler;
 use self::shard::{Gate, Shards};
 pub(crate) use self::shard::{Queue, Shard};
 use self::sleep::Compaction;
-use self::slot::{Slot, Slots, Status};
+use self::slot::{Slot, Slots};
 pub(crate) use self::upkeep::Census;
 use self::upkeep::Sweep;
 use self::writes::Writes;
-use crate::actor::{Actor, Halt, Setup, expired};
+use crate::actor::{Halt, Setup};
 use crate::api::actors::ActorName;
 use crate::api::game::Game;
 use crate::cluster::records::ShardRecord;
 use crate::context::{Budget, Context};
-use crate::encoding::Rope;
 use crate::ids::{ActorId, Generation, Index, Range};
-use crate::log::{Log, Payload, Piece, Record};
+use crate::log::{Log, Record};
 use crate::mail::{Envelope, Mail, Outgoing};
-use crate::peer::Traffic;
 use crate::range_map::RangeMap;
-use crate::snapshots::{Catalog, Fetcher, Image, References};
+use crate::snapshots::{Catalog, Fetcher, References};
 
 pub(crate) struct Host {
     setup: Arc<Setup>,
@@ -91,14 +93,6 @@ pub(crate) struct Stopped {
     /// If its image can't be read, this is unknown until mail names it.
     pub(crate) address: Option<Address>,
     pub(crate) why: Halt,
-}
-
-/// How many actors a node has, without those that another node counts.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct HeadCount {
-    pub(crate) actors: u64,
-    pub(crate) asleep: u64,
-    pub(crate) tombstones: u64,
 }
 
 impl Stopped {
@@ -176,70 +170,6 @@ impl Host {
     /// Changes what later visits run under.
     pub(crate) fn change_setup(&mut self, change: impl FnOnce(&mut Setup)) {
         change(Arc::make_mut(&mut self.setup));
-    }
-
-    /// Takes mail in, or gives it back if its shard isn't here.
-    pub(crate) fn receive(
-        &mut self,
-        cx: &mut Context,
-        log: &mut Log,
-        envelope: Envelope,
-    ) -> Option<Envelope> {
-        let id = envelope.to;
-        let Some(shard) = self.shards.of(id) else { return Some(envelope) };
-        if !shard.takes_turns() {
-            return shard.queue(cx, envelope);
-        }
-        if self.slots.get(id).is_none() && !self.bring_in(cx, log, &envelope) {
-            return None;
-        }
-        let slot = self.slots.get_mut(id)?;
-        if slot.status == Status::Lost {
-            self.refuse_for_lost(cx, log, &envelope);
-        } else {
-            slot.mail.push(envelope);
-            self.make_ready(id);
-        }
-        None
-    }
-
-    /// Wakes or makes the actor that mail is for. Returns whether it has a slot now.
-    fn bring_in(&mut self, cx: &mut Context, log: &mut Log, envelope: &Envelope) -> bool {
-        let id = envelope.to;
-        match &envelope.mail {
-            // An actor sleeps or ends only when it waits for neither.
-            Mail::LettersRan { .. } | Mail::EffectDone { .. } => return false,
-            _ if self.wake(id) => {}
-            Mail::Join { actor: address, .. } | Mail::Letter { to: address, .. } => {
-                if let Some(refusal) = self.new_actors.refusal(cx, envelope) {
-                    // A node that has lost the shard doesn't know of newer actors. So the refusal
-                    // waits for a commit, which proves that this node still owns it.
-                    let proof = log.next_batch();
-                    log.hold(cx, proof, &mut vec![refusal]);
-                    return false;
-                }
-                self.create(log, id, address.clone());
-            }
-            Mail::Session(..) => {
-                refuse(cx, log, envelope.refusal(0, expired()).into_iter().collect());
-                return false;
-            }
-        }
-        true
-    }
-
-    fn create(&mut self, log: &mut Log, id: ActorId, address: Address) {
-        let (actor, snapshot) = Actor::new(address);
-        let image = snapshot.encode(Rope::default()).joined();
-        let last_batch = log.append(&Piece::whole(id, Payload::Image, &image));
-        self.add_slot(
-            id,
-            Slot { actor: Some(Box::new(actor)), last_batch, ..Slot::new(Image::new(snapshot)) },
-        );
-        self.tombstones.insert(id);
-        if let Some(copier) = self.shards.of(id).and_then(Shard::copier_mut) {
-            copier.follow(id, &[]);
-        }
     }
 
     /// Starts the visits that are due.
@@ -362,97 +292,5 @@ impl Host {
                 self.make_ready(id);
             }
         }
-    }
-}
-
-/// Sends refusals once a commit has proved that this node still owns their actor. A deposed node
-/// knows nothing of newer sessions, and the objects that it points to may have been deleted.
-fn refuse(cx: &mut Context, log: &mut Log, mut refusals: Vec<Outgoing>) {
-    if !refusals.is_empty() {
-        let proof = log.next_batch();
-        log.hold(cx, proof, &mut refusals);
-    }
-}
-
-/// Questions that the rest of the node may ask.
-impl Host {
-    pub(crate) fn shards(&self) -> impl Iterator<Item = &Shard> {
-        self.shards.iter()
-    }
-
-    pub(crate) fn shard(&self, actor: ActorId) -> Option<&Shard> {
-        self.shards.get(actor)
-    }
-
-    pub(crate) fn shard_mut(&mut self, actor: ActorId) -> Option<&mut Shard> {
-        self.shards.of(actor)
-    }
-
-    /// How many actors are in memory, tombstones among them. Only these count against a node's room.
-    pub(crate) fn awake_count(&self) -> u64 {
-        self.slots.len() as u64
-    }
-
-    pub(crate) fn awake_in(&self, range: Range) -> u64 {
-        self.slots.ids(range).count() as u64
-    }
-
-    /// How many actors are here in any form.
-    pub(crate) fn actor_count(&self) -> u64 {
-        (self.slots.len() + self.catalog.len() - self.awake_in_catalog) as u64
-    }
-
-    pub(crate) fn count_in(&self, range: Range) -> u64 {
-        let only_awake = self.slots.within(range).filter(|(_, slot)| !slot.is_in_catalog);
-        (self.catalog.count(range) + only_awake.count()) as u64
-    }
-
-    pub(crate) fn head_count(&self) -> HeadCount {
-        let (mut all, mut awake) = (self.actor_count(), self.awake_count());
-        let mut tombstones = self.tombstones.len() as u64;
-        let handed = self.shards().filter(|shard| matches!(shard.gate(), Gate::Handed));
-        for range in handed.map(|shard| shard.record().range).chain(self.arriving.ranges()) {
-            (all, awake) = (all - self.count_in(range), awake - self.awake_in(range));
-            tombstones -= self.tombstones.range(range.ids()).count() as u64;
-        }
-        HeadCount { actors: all - tombstones, asleep: all - awake, tombstones }
-    }
-
-    /// The actors of this node's shards that can't run.
-    pub(crate) fn stopped(&self) -> impl Iterator<Item = (ActorId, &Stopped)> {
-        self.stopped.iter().map(|(id, it)| (*id, it)).filter(|(id, _)| self.shard(*id).is_some())
-    }
-
-    /// For each actor in quarantine, the task that it may not run.
-    pub(crate) fn quarantined(&self) -> &BTreeMap<Address, String> {
-        &self.setup.quarantined
-    }
-
-    /// How many actors wait for the object store to give their images.
-    pub(crate) fn waking(&self) -> usize {
-        self.fetcher.waiting()
-    }
-
-    /// Whether more turns will be logged within a moment.
-    pub(crate) fn expects_turns(&self) -> bool {
-        self.scheduler.expects_results()
-    }
-
-    /// Whether [`save_all`](Self::save_all) has reached every actor, and the log has committed that.
-    pub(crate) fn has_saved_all(&self, log: &Log) -> bool {
-        let is_saved = |slot: &Slot| slot.is_logged && slot.last_batch <= log.committed();
-        let mut slots = self.slots.within(Range::ALL);
-        self.setup.saves_all
-            && slots.all(|(id, slot)| is_saved(slot) || self.stopped.contains_key(&id))
-    }
-
-    /// How many messages wait for a turn, not counting those that a worker has.
-    pub(crate) fn backlog(&self) -> u64 {
-        let slots = self.scheduler.waiting().chain(self.paused.iter().copied());
-        let waiting = slots.filter_map(|id| self.slots.get(id)).map(|slot| {
-            slot.mail.envelopes().len() + slot.actor.as_ref().map_or(0, |actor| actor.waiting())
-        });
-        let fenced = self.shards().map(|shard| shard.queued().len());
-        waiting.chain(fenced).sum::<usize>() as u64
     }
 }

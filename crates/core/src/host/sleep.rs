@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::delivery::refuse;
 use super::slot::{Slot, Status};
-use super::{Host, Stopped, refuse};
+use super::{Host, Stopped};
 use crate::actor::Halt;
 use crate::api::operator::Notice;
 use crate::context::{Budget, Context};

@@ -2,20 +2,18 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use super::operator::Inspected;
 use super::scheduler::expected_cost;
 use super::slot::{Slot, Status, Twin};
+use super::snapshotting::LONGEST_OWN_SAVE;
 use super::writes::Then;
 use super::{Gate, Host, Stopped};
-use crate::actor::{Chores, Replay, Report, SLICE, Visit, save_twin};
+use crate::actor::{Chores, Replay, Report, SLICE, Visit};
 use crate::api::operator::Notice;
 use crate::api::work::{Done, Hung, JobId, Lane};
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::log::Log;
-use crate::snapshots::Snapshot;
 
 /// Loading or saving this much may take long, and gets a thread of its own.
 pub(super) const LARGE_BYTES: usize = 1 << 20;
@@ -24,24 +22,6 @@ const FEW_ENTRY_BYTES: usize = 4 << 10;
 /// A visit starts no turn later than this after it was handed out. So a visit that is abandoned
 /// after twice this time is either still in a turn that began earlier, or runs no turn at all.
 pub(super) const START_WITHIN: Duration = Duration::from_millis(500);
-
-/// An actor is due a snapshot once its entries take twice the room of the last, within these bounds.
-const LEAST_ENTRY_BYTES: usize = 16 << 10;
-const MOST_ENTRY_BYTES: usize = 32 << 20;
-/// Or once restoring it would take this many times as long as saving it, within these bounds.
-const RESTORE_TIMES_SAVE: u32 = 50;
-const RESTORE_TIME: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(500));
-/// A replayed actor that takes longer than this to save is saved by a twin.
-pub(super) const LONGEST_OWN_SAVE: Duration = Duration::from_millis(2);
-
-/// What a twin's job returns.
-struct TwinSaved {
-    actor: ActorId,
-    ledger: Bytes,
-    /// How many bytes of the actor's entries it covers.
-    covered: usize,
-    state: Result<Bytes, String>,
-}
 
 impl Host {
     /// Has the actor visited when its turn comes, unless that is arranged already.
@@ -237,73 +217,6 @@ impl Host {
         }
     }
 
-    /// Takes in the snapshot that was asked for, or asks for the next one.
-    fn take_snapshot(
-        &mut self,
-        cx: &mut Context,
-        id: ActorId,
-        snapshot: Option<Snapshot>,
-        ledger: Option<Bytes>,
-    ) {
-        let slot = self.slots.get_mut(id).expect("it was visited");
-        let covered = slot.image.entry_bytes();
-        if let Some(snapshot) = snapshot {
-            slot.twin = if slot.twin == Twin::Failed { Twin::Failed } else { Twin::None };
-            (slot.usage.restore_time, slot.has_past_life) = (Duration::ZERO, false);
-            slot.actor.iter_mut().for_each(|actor| actor.forget_past_life());
-            self.rebase(cx, id, snapshot, covered);
-        } else if let Some((ledger, image)) =
-            ledger.and_then(|it| Some((it, slot.image.contents()?)))
-        {
-            let setup = self.setup.clone();
-            slot.usage.restore_time = Duration::ZERO;
-            slot.twin = Twin::Saving(cx.spawn(Lane::Bulk, move |worker| TwinSaved {
-                actor: id,
-                ledger,
-                covered,
-                state: save_twin(&setup, worker, &image).map(|it| it.state),
-            }));
-        } else if let Some(actor) = slot.actor.as_ref().filter(|it| it.halt().is_none())
-            && !matches!(slot.twin, Twin::Saving(_))
-            && is_due_a_snapshot(slot, actor.save_time())
-        {
-            let is_dear = actor.is_ahead() && actor.save_time() > LONGEST_OWN_SAVE;
-            if is_dear && slot.twin != Twin::Failed {
-                (slot.chores.ledger, slot.twin) = (true, Twin::Wanted);
-            } else {
-                slot.chores.snapshot = true;
-            }
-        }
-    }
-
-    fn take_twin(&mut self, cx: &mut Context, job: JobId, saved: TwinSaved) {
-        let TwinSaved { actor: id, ledger, covered, state } = saved;
-        let Some(slot) = self.slots.get_mut(id).filter(|it| it.twin == Twin::Saving(job)) else {
-            return cx.discard(state);
-        };
-        slot.twin = if state.is_ok() { Twin::None } else { Twin::Failed };
-        match state {
-            Ok(state) if self.shards.is_at_home(id) => {
-                cx.counters.twin_saves += 1;
-                self.rebase(cx, id, Snapshot { ledger, state }, covered)
-            }
-            Ok(state) => cx.discard(state),
-            Err(why) => {
-                slot.chores.snapshot = true;
-                cx.notice(Notice::Warning(format!("a crash would halt actor {id}: {why}")));
-            }
-        }
-    }
-
-    fn rebase(&mut self, cx: &mut Context, id: ActorId, snapshot: Snapshot, covered: usize) {
-        let slot = self.slots.get_mut(id).expect("the caller has it");
-        self.checkpoints.before_change(id, slot);
-        // Freeing a large buffer takes long.
-        let old = (slot.image.bytes() > LARGE_BYTES).then(|| slot.image.contents());
-        slot.image.rebase(snapshot, covered);
-        old.into_iter().for_each(|old| cx.discard(old));
-    }
-
     /// Gives up a job whose thread hangs. The actor is restored from its image.
     pub(crate) fn handle_hung(&mut self, cx: &mut Context, hung: &Hung) {
         let id = self.setup.key.id_of(&hung.actor);
@@ -347,12 +260,4 @@ fn lane_for(slot: &Slot) -> Lane {
     } else {
         Lane::Quick
     }
-}
-
-fn is_due_a_snapshot(slot: &Slot, save_time: Duration) -> bool {
-    let most_bytes = (2 * slot.image.snapshot_bytes()).clamp(LEAST_ENTRY_BYTES, MOST_ENTRY_BYTES);
-    let most_time = (save_time * RESTORE_TIMES_SAVE).clamp(RESTORE_TIME.0, RESTORE_TIME.1);
-    slot.image.entry_bytes() > most_bytes
-        || (slot.usage.restore_time > most_time && slot.image.entry_bytes() > 0)
-        || slot.image.has_outgrown_its_place()
 }

@@ -2,36 +2,33 @@
 
 mod clients;
 mod commands;
+mod directory;
 mod membership;
 mod quarantine;
 mod status;
+mod traffic;
 
 use std::{sync::Arc, time::Duration};
 
 use self::membership::Membership;
 use self::quarantine::Quarantines;
 use crate::api::config::{Config, Identity};
-use crate::api::directory::DirectoryEvent;
 use crate::api::disk::{DiskEvent, Inventory};
 use crate::api::game::{Game, MAX_BODY_BYTES};
 use crate::api::operator::Notice;
 use crate::api::{Action, Event};
 use crate::backup::Backup;
-use crate::cluster::view::Changes;
 use crate::context::{Budget, Context, TICK};
 use crate::doors::{Doors, Drains};
 use crate::gateway::Gateway;
-use crate::handoff::{Handoffs, Parts, ToTarget};
+use crate::handoff::{Handoffs, Parts};
 use crate::host::Host;
-use crate::ids::NodeId;
 use crate::liveness::Liveness;
-use crate::load::{Load, LoadMessage, Report};
-use crate::log::{Chain, Log, Proxy, ProxyMessage, Replica};
+use crate::log::{Chain, Log, Proxy, Replica};
 use crate::mail::Mail;
-use crate::peer::Traffic;
 use crate::placement::{Placement, Remains};
 use crate::recovery::Recovery;
-use crate::snapshots::{Collector, GarbageMessage};
+use crate::snapshots::Collector;
 use crate::time::{Instant, Now};
 
 /// How often a node reviews its moves and replicas while nothing in the cluster changes.
@@ -261,151 +258,6 @@ impl Node {
         self.backup.advance(cx, host, budget);
         if !self.backup.needs_log() {
             self.chain.trim(cx, log, |start| host.frees_objects_at(start));
-        }
-    }
-
-    /// Handles what the node sent to itself, and resends along the routes that have changed.
-    fn deliver_locally(&mut self) {
-        loop {
-            if let Some(traffic) = self.cx.poll_loopback() {
-                self.handle_traffic(self.cx.me.id, traffic);
-            } else if let Some(range) = self.cx.routes.poll_changed() {
-                self.gateway.reroute(&mut self.cx, range);
-                self.host.reroute(&mut self.cx, &mut self.log, range);
-            } else {
-                return;
-            }
-            self.cx.wake_now();
-        }
-    }
-
-    fn handle_traffic(&mut self, from: NodeId, traffic: Traffic) {
-        let Self { cx, log, host, .. } = self;
-        match traffic {
-            Traffic::ToActor(envelope) => {
-                let stray =
-                    host.receive(cx, log, envelope).and_then(|it| self.handoffs.receive(it));
-                stray.iter().for_each(|envelope| cx.redirect(envelope));
-            }
-            Traffic::ToGateway(dispatch) => self.gateway.handle_dispatch(cx, dispatch),
-            Traffic::Redirect(route, fingerprint) => {
-                cx.routes.learn(route);
-                let count = fingerprint.map_or(0, |it| cx.routes.count_redirect(it));
-                cx.counters.redirects += count.min(1);
-                cx.counters.max_redirects_per_move = cx.counters.max_redirects_per_move.max(count);
-            }
-            Traffic::WhereIs(actor) => {
-                cx.routes
-                    .get(actor)
-                    .into_iter()
-                    .for_each(|it| cx.send(from, Traffic::Redirect(it, None)));
-            }
-            Traffic::ToReplica(message) => self.replica.handle(cx, from, message),
-            Traffic::ToWriter(segment, message) => {
-                self.chain.drive_backfill(cx, Some(segment), |it| it.handle(from, message.clone()));
-                log.handle(cx, from, segment, message);
-            }
-            Traffic::Sealed(writer, response) => {
-                self.recovery.take_seal_response(cx, from, writer, response)
-            }
-            Traffic::Page(page) if page.segment.writer == cx.me.id => {
-                self.backup.take_page(from, &page);
-                self.chain.take_page(from, page)
-            }
-            Traffic::Page(page) => self.recovery.take_page(from, page),
-            Traffic::Garbage(answer @ (GarbageMessage::Pinned(_) | GarbageMessage::InUse(..))) => {
-                self.collector.handle(from, answer);
-            }
-            Traffic::Garbage(question) => host.answer_collector(cx, log, from, question),
-            Traffic::ToSource(id, message) => {
-                self.recovery.handle_at_source(cx, id, &message);
-                self.handoffs.handle_at_source(&mut Parts { cx, log, host }, from, id, &message);
-            }
-            Traffic::ToTarget(id, message) => {
-                let ready = self.membership.is_joined() && log.is_open() && self.chain.stays_open();
-                let is_offer = matches!(message, ToTarget::Offer(_));
-                self.handoffs.handle_at_target(
-                    &mut Parts { cx, log, host },
-                    ready,
-                    from,
-                    id,
-                    message,
-                );
-                if is_offer {
-                    self.report_load(from);
-                }
-            }
-            Traffic::Door(ownership, message) => {
-                self.doors.hear(cx, &mut self.gateway, from, ownership, message)
-            }
-            Traffic::Liveness(message) => self.liveness.handle(cx, from, message),
-            Traffic::Load(LoadMessage::Ask) => self.report_load(from),
-            Traffic::Load(LoadMessage::Report(report)) => {
-                cx.reports.note(from, report, cx.now.instant)
-            }
-            Traffic::Proxy(ProxyMessage::Offer(choice)) => {
-                self.chain.take_offer(cx, log, from, choice)
-            }
-            Traffic::Proxy(ProxyMessage::Run(id, txn)) => self.proxy.run(cx, from, id, txn),
-            Traffic::Proxy(ProxyMessage::Outcome(id, outcome)) => {
-                self.handle_directory(DirectoryEvent::Outcome(id, outcome));
-            }
-        }
-    }
-
-    fn report_load(&mut self, to: NodeId) {
-        let (load, capacity) = (self.host.load(), Load::capacity(&self.cx.config));
-        let report = Report { load, capacity, connections: self.gateway.connection_count() };
-        self.cx.send(to, Traffic::Load(LoadMessage::Report(report)));
-    }
-
-    fn handle_directory(&mut self, event: DirectoryEvent) {
-        let cx = &mut self.cx;
-        let key = cx.view.address_key();
-        let changes = match event {
-            DirectoryEvent::Snapshot(entries) => cx.view.load(entries),
-            DirectoryEvent::Changed(entries) => cx.view.apply(entries),
-            DirectoryEvent::Reachable(reachable) => {
-                cx.view.reachable = reachable;
-                Changes::default()
-            }
-            DirectoryEvent::Outcome(id, outcome) => {
-                if cx.writes.handle(id, outcome, &cx.guard()) {
-                    cx.restart("its peers gave it up for dead");
-                }
-                Changes::default()
-            }
-        };
-        // Other nodes' moves are many, and matter only to a node that is leaving.
-        self.replan |= cx.is_cordoned() || (changes.members && !self.log.is_open());
-        if changes.members {
-            cx.drains.follow(cx.me.id, &cx.view, &cx.config, cx.now.instant);
-        }
-        if changes.members || !changes.doors.is_empty() {
-            self.doors.learn(cx, &mut self.gateway, &changes.doors);
-        }
-        changes.bans.iter().for_each(|subject| self.gateway.enforce_ban(cx, subject));
-        if changes.quarantines || !changes.died.is_empty() || cx.view.address_key() != key {
-            self.host.change_setup(|setup| {
-                setup.quarantined = self.quarantines.all(cx);
-                setup.dead = cx.view.dead().clone();
-                setup.key = if cx.view.is_founded() { cx.view.address_key() } else { setup.key };
-            });
-        }
-        changes.shards.into_iter().for_each(|shard| cx.routes.learn(shard.into()));
-        let me = cx.me.id;
-        for node in changes.joined.into_iter().filter(|node| *node != me) {
-            let address = cx.view.member(node).map(|member| member.identity().peer_address.clone());
-            if let Some(address) = address {
-                cx.act(Action::Link { node, address });
-            }
-        }
-        for node in changes.died {
-            if node == cx.me.id {
-                return cx.restart("its peers gave it up for dead");
-            }
-            self.chain.forget_link(node);
-            cx.act(Action::Unlink(node));
         }
     }
 

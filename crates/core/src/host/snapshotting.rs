@@ -1,0 +1,113 @@
+//! Decides when an actor gets a new snapshot, and replaces its image with that.
+//!
+//! A replayed actor that is slow to save is saved by a *twin*, which is rebuilt from its image on
+//! another worker, so that the actor itself never stops.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::Host;
+use super::slot::{Slot, Twin};
+use super::visits::LARGE_BYTES;
+use crate::actor::save_twin;
+use crate::api::operator::Notice;
+use crate::api::work::{JobId, Lane};
+use crate::context::Context;
+use crate::ids::ActorId;
+use crate::snapshots::Snapshot;
+
+/// An actor is due a snapshot once its entries take twice the room of the last, within these bounds.
+const LEAST_ENTRY_BYTES: usize = 16 << 10;
+const MOST_ENTRY_BYTES: usize = 32 << 20;
+/// Or once restoring it would take this many times as long as saving it, within these bounds.
+const RESTORE_TIMES_SAVE: u32 = 50;
+const RESTORE_TIME: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(500));
+/// A replayed actor that takes longer than this to save is saved by a twin.
+pub(super) const LONGEST_OWN_SAVE: Duration = Duration::from_millis(2);
+
+/// What a twin's job returns.
+pub(super) struct TwinSaved {
+    actor: ActorId,
+    ledger: Bytes,
+    /// How many bytes of the actor's entries it covers.
+    covered: usize,
+    state: Result<Bytes, String>,
+}
+
+impl Host {
+    /// Takes in the snapshot that was asked for, or asks for the next one.
+    pub(super) fn take_snapshot(
+        &mut self,
+        cx: &mut Context,
+        id: ActorId,
+        snapshot: Option<Snapshot>,
+        ledger: Option<Bytes>,
+    ) {
+        let slot = self.slots.get_mut(id).expect("it was visited");
+        let covered = slot.image.entry_bytes();
+        if let Some(snapshot) = snapshot {
+            slot.twin = if slot.twin == Twin::Failed { Twin::Failed } else { Twin::None };
+            (slot.usage.restore_time, slot.has_past_life) = (Duration::ZERO, false);
+            slot.actor.iter_mut().for_each(|actor| actor.forget_past_life());
+            self.rebase(cx, id, snapshot, covered);
+        } else if let Some((ledger, image)) =
+            ledger.and_then(|it| Some((it, slot.image.contents()?)))
+        {
+            let setup = self.setup.clone();
+            slot.usage.restore_time = Duration::ZERO;
+            slot.twin = Twin::Saving(cx.spawn(Lane::Bulk, move |worker| TwinSaved {
+                actor: id,
+                ledger,
+                covered,
+                state: save_twin(&setup, worker, &image).map(|it| it.state),
+            }));
+        } else if let Some(actor) = slot.actor.as_ref().filter(|it| it.halt().is_none())
+            && !matches!(slot.twin, Twin::Saving(_))
+            && is_due_a_snapshot(slot, actor.save_time())
+        {
+            let is_dear = actor.is_ahead() && actor.save_time() > LONGEST_OWN_SAVE;
+            if is_dear && slot.twin != Twin::Failed {
+                (slot.chores.ledger, slot.twin) = (true, Twin::Wanted);
+            } else {
+                slot.chores.snapshot = true;
+            }
+        }
+    }
+
+    pub(super) fn take_twin(&mut self, cx: &mut Context, job: JobId, saved: TwinSaved) {
+        let TwinSaved { actor: id, ledger, covered, state } = saved;
+        let Some(slot) = self.slots.get_mut(id).filter(|it| it.twin == Twin::Saving(job)) else {
+            return cx.discard(state);
+        };
+        slot.twin = if state.is_ok() { Twin::None } else { Twin::Failed };
+        match state {
+            Ok(state) if self.shards.is_at_home(id) => {
+                cx.counters.twin_saves += 1;
+                self.rebase(cx, id, Snapshot { ledger, state }, covered)
+            }
+            Ok(state) => cx.discard(state),
+            Err(why) => {
+                slot.chores.snapshot = true;
+                cx.notice(Notice::Warning(format!("a crash would halt actor {id}: {why}")));
+            }
+        }
+    }
+
+    fn rebase(&mut self, cx: &mut Context, id: ActorId, snapshot: Snapshot, covered: usize) {
+        let slot = self.slots.get_mut(id).expect("the caller has it");
+        self.checkpoints.before_change(id, slot);
+        // Freeing a large buffer takes long.
+        let old = (slot.image.bytes() > LARGE_BYTES).then(|| slot.image.contents());
+        slot.image.rebase(snapshot, covered);
+        old.into_iter().for_each(|old| cx.discard(old));
+    }
+}
+
+fn is_due_a_snapshot(slot: &Slot, save_time: Duration) -> bool {
+    let most_bytes = (2 * slot.image.snapshot_bytes()).clamp(LEAST_ENTRY_BYTES, MOST_ENTRY_BYTES);
+    let most_time = (save_time * RESTORE_TIMES_SAVE).clamp(RESTORE_TIME.0, RESTORE_TIME.1);
+    slot.image.entry_bytes() > most_bytes
+        || (slot.usage.restore_time > most_time && slot.image.entry_bytes() > 0)
+        || slot.image.has_outgrown_its_place()
+}

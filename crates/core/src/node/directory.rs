@@ -1,0 +1,65 @@
+//! Applies the directory's changes to the view, and tells the parts that they concern.
+
+use super::Node;
+use crate::api::Action;
+use crate::api::directory::DirectoryEvent;
+use crate::cluster::view::Changes;
+use crate::ids::NodeId;
+
+impl Node {
+    pub(super) fn handle_directory(&mut self, event: DirectoryEvent) {
+        let cx = &mut self.cx;
+        let key = cx.view.address_key();
+        let changes = match event {
+            DirectoryEvent::Snapshot(entries) => cx.view.load(entries),
+            DirectoryEvent::Changed(entries) => cx.view.apply(entries),
+            DirectoryEvent::Reachable(reachable) => {
+                cx.view.reachable = reachable;
+                Changes::default()
+            }
+            DirectoryEvent::Outcome(id, outcome) => {
+                if cx.writes.handle(id, outcome, &cx.guard()) {
+                    cx.restart("its peers gave it up for dead");
+                }
+                Changes::default()
+            }
+        };
+        // Other nodes' moves are many, and matter only to a node that is leaving.
+        self.replan |= cx.is_cordoned() || (changes.members && !self.log.is_open());
+        if changes.members {
+            cx.drains.follow(cx.me.id, &cx.view, &cx.config, cx.now.instant);
+        }
+        if changes.members || !changes.doors.is_empty() {
+            self.doors.learn(cx, &mut self.gateway, &changes.doors);
+        }
+        changes.bans.iter().for_each(|subject| self.gateway.enforce_ban(cx, subject));
+        if changes.quarantines || !changes.died.is_empty() || cx.view.address_key() != key {
+            self.host.change_setup(|setup| {
+                setup.quarantined = self.quarantines.all(cx);
+                setup.dead = cx.view.dead().clone();
+                setup.key = if cx.view.is_founded() { cx.view.address_key() } else { setup.key };
+            });
+        }
+        changes.shards.into_iter().for_each(|shard| cx.routes.learn(shard.into()));
+        self.update_links(changes.joined, changes.died);
+    }
+
+    /// Links to the nodes that have joined, and drops the links to those that have died.
+    fn update_links(&mut self, joined: Vec<NodeId>, died: Vec<NodeId>) {
+        let cx = &mut self.cx;
+        let me = cx.me.id;
+        for node in joined.into_iter().filter(|node| *node != me) {
+            let address = cx.view.member(node).map(|member| member.identity().peer_address.clone());
+            if let Some(address) = address {
+                cx.act(Action::Link { node, address });
+            }
+        }
+        for node in died {
+            if node == cx.me.id {
+                return cx.restart("its peers gave it up for dead");
+            }
+            self.chain.forget_link(node);
+            cx.act(Action::Unlink(node));
+        }
+    }
+}

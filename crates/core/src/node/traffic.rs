@@ -1,0 +1,107 @@
+//! Passes each message from a peer, or from this node itself, to the part that handles it.
+
+use super::Node;
+use crate::api::directory::DirectoryEvent;
+use crate::handoff::{Parts, ToTarget};
+use crate::ids::NodeId;
+use crate::load::{Load, LoadMessage, Report};
+use crate::log::ProxyMessage;
+use crate::peer::Traffic;
+use crate::snapshots::GarbageMessage;
+
+impl Node {
+    /// Handles what the node sent to itself, and resends along the routes that have changed.
+    pub(super) fn deliver_locally(&mut self) {
+        loop {
+            if let Some(traffic) = self.cx.poll_loopback() {
+                self.handle_traffic(self.cx.me.id, traffic);
+            } else if let Some(range) = self.cx.routes.poll_changed() {
+                self.gateway.reroute(&mut self.cx, range);
+                self.host.reroute(&mut self.cx, &mut self.log, range);
+            } else {
+                return;
+            }
+            self.cx.wake_now();
+        }
+    }
+
+    pub(super) fn handle_traffic(&mut self, from: NodeId, traffic: Traffic) {
+        let Self { cx, log, host, .. } = self;
+        match traffic {
+            Traffic::ToActor(envelope) => {
+                let stray =
+                    host.receive(cx, log, envelope).and_then(|it| self.handoffs.receive(it));
+                stray.iter().for_each(|envelope| cx.redirect(envelope));
+            }
+            Traffic::ToGateway(dispatch) => self.gateway.handle_dispatch(cx, dispatch),
+            Traffic::Redirect(route, fingerprint) => {
+                cx.routes.learn(route);
+                let count = fingerprint.map_or(0, |it| cx.routes.count_redirect(it));
+                cx.counters.redirects += count.min(1);
+                cx.counters.max_redirects_per_move = cx.counters.max_redirects_per_move.max(count);
+            }
+            Traffic::WhereIs(actor) => {
+                cx.routes
+                    .get(actor)
+                    .into_iter()
+                    .for_each(|it| cx.send(from, Traffic::Redirect(it, None)));
+            }
+            Traffic::ToReplica(message) => self.replica.handle(cx, from, message),
+            Traffic::ToWriter(segment, message) => {
+                self.chain.drive_backfill(cx, Some(segment), |it| it.handle(from, message.clone()));
+                log.handle(cx, from, segment, message);
+            }
+            Traffic::Sealed(writer, response) => {
+                self.recovery.take_seal_response(cx, from, writer, response)
+            }
+            Traffic::Page(page) if page.segment.writer == cx.me.id => {
+                self.backup.take_page(from, &page);
+                self.chain.take_page(from, page)
+            }
+            Traffic::Page(page) => self.recovery.take_page(from, page),
+            Traffic::Garbage(answer @ (GarbageMessage::Pinned(_) | GarbageMessage::InUse(..))) => {
+                self.collector.handle(from, answer);
+            }
+            Traffic::Garbage(question) => host.answer_collector(cx, log, from, question),
+            Traffic::ToSource(id, message) => {
+                self.recovery.handle_at_source(cx, id, &message);
+                self.handoffs.handle_at_source(&mut Parts { cx, log, host }, from, id, &message);
+            }
+            Traffic::ToTarget(id, message) => {
+                let ready = self.membership.is_joined() && log.is_open() && self.chain.stays_open();
+                let is_offer = matches!(message, ToTarget::Offer(_));
+                self.handoffs.handle_at_target(
+                    &mut Parts { cx, log, host },
+                    ready,
+                    from,
+                    id,
+                    message,
+                );
+                if is_offer {
+                    self.report_load(from);
+                }
+            }
+            Traffic::Door(ownership, message) => {
+                self.doors.hear(cx, &mut self.gateway, from, ownership, message)
+            }
+            Traffic::Liveness(message) => self.liveness.handle(cx, from, message),
+            Traffic::Load(LoadMessage::Ask) => self.report_load(from),
+            Traffic::Load(LoadMessage::Report(report)) => {
+                cx.reports.note(from, report, cx.now.instant)
+            }
+            Traffic::Proxy(ProxyMessage::Offer(choice)) => {
+                self.chain.take_offer(cx, log, from, choice)
+            }
+            Traffic::Proxy(ProxyMessage::Run(id, txn)) => self.proxy.run(cx, from, id, txn),
+            Traffic::Proxy(ProxyMessage::Outcome(id, outcome)) => {
+                self.handle_directory(DirectoryEvent::Outcome(id, outcome));
+            }
+        }
+    }
+
+    fn report_load(&mut self, to: NodeId) {
+        let (load, capacity) = (self.host.load(), Load::capacity(&self.cx.config));
+        let report = Report { load, capacity, connections: self.gateway.connection_count() };
+        self.cx.send(to, Traffic::Load(LoadMessage::Report(report)));
+    }
+}
