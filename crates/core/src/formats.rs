@@ -11,7 +11,7 @@ use serde::de::value::{Error, U32Deserializer};
 use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, SeqAccess, Visitor};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::actor::{Entry, Ledger};
+use crate::actor::{Entry, RuntimeState};
 use crate::api::disk::LOG_FORMAT;
 use crate::api::{PEER_VERSIONS, PeerMessage};
 use crate::gateway::Connection;
@@ -22,7 +22,7 @@ const WALKS: u64 = 20_000;
 
 #[test]
 fn the_log_changes_only_with_its_format() {
-    let layout = [layout::<Record>(), layout::<Entry>(), layout::<Ledger>()];
+    let layout = [layout::<Record>(), layout::<Entry>(), layout::<RuntimeState>()];
     let advice = "raise LOG_FORMAT and PEER_VERSIONS, and go on reading the old records";
     let pinned = (2, [0x2d4ae7e39c3bc028, 0x778d6aa6c3db4285, 0x673f1accde0ecc6d]);
     assert_eq!((LOG_FORMAT, layout), pinned, "{advice}; it is {layout:#x?}");

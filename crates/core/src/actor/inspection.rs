@@ -9,11 +9,11 @@ use crate::api::work::Worker;
 use crate::encoding::{Rope, take};
 use crate::snapshots::Snapshot;
 
-/// An encoded ledger begins with its address, which takes this much at most.
+/// An encoded runtime state begins with its address, which takes this much at most.
 pub(crate) const ADDRESS_BYTES: usize = 2 + Address::MAX_BYTES;
 
-pub(crate) fn address_in(mut ledger: &[u8]) -> Result<Address, String> {
-    take(&mut ledger)
+pub(crate) fn address_in(mut runtime: &[u8]) -> Result<Address, String> {
+    take(&mut runtime)
 }
 
 /// What an image comes to. A replayed actor's last turns run again for that, on a copy.
@@ -40,14 +40,14 @@ pub(crate) fn inspect(
     } else {
         (!saved.is_empty()).then(|| json::from_message_pack(setup.game.fields(&saved)))
     };
-    let ledger = &copy.ledger;
+    let runtime = &copy.runtime;
     let contents = ActorContents {
         state: state.unwrap_or_default(),
         caveat,
         state_bytes: saved.len(),
-        sessions: ledger.sessions.all.values().filter(|it| it.is_open()).count(),
-        timers: ledger.timers.len(),
-        effects: ledger.effects.len(),
+        sessions: runtime.sessions.all.values().filter(|it| it.is_open()).count(),
+        timers: runtime.timers.len(),
+        effects: runtime.effects.len(),
     };
     Ok((address, contents))
 }

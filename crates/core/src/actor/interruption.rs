@@ -8,8 +8,8 @@ use bytes::Bytes;
 use decant_wire::{Binding, Code, Failure};
 
 use super::Actor;
-use super::ledger::Ledger;
 use super::run::Run;
+use super::runtime_state::RuntimeState;
 use super::turn::{Entry, Input};
 use crate::encoding::{encode, encode_into, take};
 use crate::time::WallTime;
@@ -35,7 +35,7 @@ pub(super) fn went_back() -> Failure {
     Failure::new(Code::Expired, reason)
 }
 
-impl Ledger {
+impl RuntimeState {
     pub(super) fn interrupt(&mut self) {
         self.is_interrupted = true;
         for session in self.sessions.all.values_mut() {
@@ -55,17 +55,17 @@ impl Ledger {
 impl Actor {
     pub(super) fn interrupt(&mut self, run: &mut Run) {
         encode_into(&mut run.report.entries, &Entry::Interrupted);
-        self.ledger.interrupt();
+        self.runtime.interrupt();
     }
 
     /// Ends the interruption, if there is one, and has the old sessions leave before a new one joins.
     pub(super) fn resume(&mut self, run: &mut Run) {
-        if !self.ledger.is_interrupted {
+        if !self.runtime.is_interrupted {
             return;
         }
         encode_into(&mut run.report.entries, &Entry::Resumed(run.time));
-        self.ledger.resume(run.time);
-        for &session in self.ledger.sessions.all.keys() {
+        self.runtime.resume(run.time);
+        for &session in self.runtime.sessions.all.keys() {
             self.mailbox.put_back(Input::Leave { session, why: went_back() });
         }
     }

@@ -53,7 +53,7 @@ impl Actor {
             return;
         }
         let Envelope { via, mail, .. } = envelope;
-        let (letters, mut post) = self.ledger.post(key, &mut report.outputs);
+        let (letters, mut post) = self.runtime.post(key, &mut report.outputs);
         match mail {
             Mail::Join { session, epoch, client, .. } => {
                 let holder = Holder { node: via, epoch };
@@ -79,11 +79,11 @@ impl Actor {
         let Some((id, binding)) = envelope.session() else {
             return self.halt().is_none() || matches!(envelope.mail, Mail::LettersRan { .. });
         };
-        let known = self.ledger.sessions.get(id).filter(|it| Some(it.binding) == binding);
+        let known = self.runtime.sessions.get(id).filter(|it| Some(it.binding) == binding);
         let why = match self.halt() {
             Some(Halt::WaitsForVersion(_)) => return false,
-            Some(halt) => Failure::new(Code::Halted, format!("{}: {halt}", self.ledger.address)),
-            None if binding.is_some() && known.is_none() => match self.ledger.sessions.get(id) {
+            Some(halt) => Failure::new(Code::Halted, format!("{}: {halt}", self.runtime.address)),
+            None if binding.is_some() && known.is_none() => match self.runtime.sessions.get(id) {
                 Some(session) if session.binding == VOID => went_back(),
                 _ => expired(),
             },
@@ -101,7 +101,7 @@ impl Actor {
         report: &mut Report,
     ) {
         let queue = &mut self.mailbox.from_clients;
-        let sessions = &mut self.ledger.sessions;
+        let sessions = &mut self.runtime.sessions;
         match mail {
             SessionMail::Attach { epoch, delivered, received, is_silent } => {
                 sessions.with(id, |session, feed| session.hear(feed, received));
@@ -134,8 +134,8 @@ impl Actor {
     }
 
     fn attach(&mut self, id: SessionId, attachment: Attachment, report: &mut Report) {
-        let (by, watches_presence) = (attachment.by, self.ledger.watches_presence);
-        self.ledger.sessions.with(id, |session, feed| {
+        let (by, watches_presence) = (attachment.by, self.runtime.watches_presence);
+        self.runtime.sessions.with(id, |session, feed| {
             let before = session.holder;
             if !session.attach(feed, attachment, watches_presence, &mut report.outputs) {
                 return;
@@ -154,7 +154,7 @@ impl Actor {
     }
 
     pub(super) fn next_input(&mut self, now: WallTime, report: &mut Report) -> Option<Input> {
-        let timer = self.ledger.next_timer().filter(|(due, _)| *due <= now);
+        let timer = self.runtime.next_timer().filter(|(due, _)| *due <= now);
         loop {
             let mailbox = &mut self.mailbox;
             mailbox.rotation = (mailbox.rotation + 1) % 3;
@@ -169,7 +169,7 @@ impl Actor {
         }
     }
 
-    /// The next message, if it can run before the ledger has booked the turns in `group`.
+    /// The next message, if it can run before the runtime state has booked the turns in `group`.
     pub(super) fn next_in_group(&mut self, group: &[TurnRecord]) -> Option<Input> {
         let can_run = |input: &Input| match *input {
             Input::Send { session: id, seq, .. } => {
@@ -177,7 +177,7 @@ impl Actor {
                     Input::Send { session, seq, .. } if session == id => Some(seq),
                     _ => None,
                 });
-                let session = self.ledger.sessions.get(id).filter(|it| it.is_open());
+                let session = self.runtime.sessions.get(id).filter(|it| it.is_open());
                 session.is_some_and(|it| last_in_group.unwrap_or(it.ran) + 1 == seq)
             }
             Input::Letter(Letter { ref content, .. }) => {
@@ -193,27 +193,28 @@ impl Actor {
 
     /// Whether an input is still worth a turn, after those that ran since it was queued.
     fn still_applies(&mut self, input: &Input, report: &mut Report) -> bool {
-        let open = |id| self.ledger.sessions.get(id).filter(|it| it.is_open());
+        let open = |id| self.runtime.sessions.get(id).filter(|it| it.is_open());
         match *input {
             Input::Join { session: id, holder, .. } => {
-                if self.ledger.sessions.get(id).is_none() {
+                if self.runtime.sessions.get(id).is_none() {
                     return true;
                 }
-                self.ledger.sessions.with(id, |session, feed| session.hear(feed, 0));
+                self.runtime.sessions.with(id, |session, feed| session.hear(feed, 0));
                 self.attach(id, Attachment { by: holder, delivered: 0, is_silent: false }, report);
                 false
             }
             Input::Send { session, seq, .. } => open(session).is_some_and(|it| it.ran + 1 == seq),
             Input::Leave { session, ref why } if why.code == Code::TooSlow => {
                 // A closed session that hoards deliveries must give them up too.
-                let (feed, found) = (&self.ledger.sessions.feed, self.ledger.sessions.get(session));
+                let (feed, found) =
+                    (&self.runtime.sessions.feed, self.runtime.sessions.get(session));
                 found.is_some_and(|it| it.unread.bytes(feed) > 0)
             }
             Input::Leave { session, .. } => open(session).is_some(),
             Input::Away(session, _) => open(session).is_some_and(|it| it.away.is_none()),
             Input::Back(session) => open(session).is_some_and(|it| it.away.is_some()),
-            Input::EffectDone { effect, .. } => self.ledger.effects.contains_key(&effect),
-            Input::CloseStream(receiver) => self.ledger.letters.can_close(receiver),
+            Input::EffectDone { effect, .. } => self.runtime.effects.contains_key(&effect),
+            Input::CloseStream(receiver) => self.runtime.letters.can_close(receiver),
             Input::Letter(_) | Input::Timer(_) | Input::Reset | Input::Delete => true,
         }
     }
@@ -221,8 +222,8 @@ impl Actor {
     /// Drops all that waits. Its senders still have it.
     pub(super) fn empty_mailbox(&mut self) {
         self.mailbox = Mailbox::default();
-        self.ledger.letters.forget_queued();
-        self.ledger.sessions.all.values_mut().for_each(|session| session.queued = 0);
+        self.runtime.letters.forget_queued();
+        self.runtime.sessions.all.values_mut().for_each(|session| session.queued = 0);
     }
 
     /// What is queued, as mail for a new owner. What came from the actor itself will come again.
@@ -235,16 +236,16 @@ impl Actor {
         let as_mail = |input: &Input| {
             Some(match input.clone() {
                 Input::Join { session, client, holder: Holder { node, epoch } } => {
-                    let actor = self.ledger.address.clone();
+                    let actor = self.runtime.address.clone();
                     (node, Mail::Join { session, epoch, actor, client })
                 }
                 Input::Send { session: id, seq, ask, message } => {
-                    let session = self.ledger.sessions.get(id)?;
+                    let session = self.runtime.sessions.get(id)?;
                     let send = SessionMail::Send { seq, received: 0, ask, message };
                     (session.holder.node, Mail::Session(id, session.binding, send))
                 }
                 Input::Letter(letter) => {
-                    (me, Mail::Letter { to: self.ledger.address.clone(), letter })
+                    (me, Mail::Letter { to: self.runtime.address.clone(), letter })
                 }
                 Input::EffectDone { effect, result } => (me, Mail::EffectDone { effect, result }),
                 _ => return None,

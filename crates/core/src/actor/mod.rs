@@ -1,4 +1,4 @@
-//! One actor: the game's state, the runtime's ledger beside it, and its mailbox.
+//! One actor: the game's state, the runtime's state beside it, and its mailbox.
 //!
 //! Nearly all of this runs on a worker, in a `visit`. `run` runs new turns and logs them as
 //! entries, and `restore` rebuilds the actor from a snapshot and those entries.
@@ -8,12 +8,12 @@ mod delta;
 mod feed;
 mod inspection;
 mod interruption;
-mod ledger;
 mod letters;
 mod mailbox;
 mod newest;
 mod restore;
 mod run;
+mod runtime_state;
 mod session;
 mod sessions;
 mod state;
@@ -31,9 +31,9 @@ use decant_wire::Address;
 use self::clock::Clock;
 pub(crate) use self::inspection::{ADDRESS_BYTES, address_in, inspect};
 pub(crate) use self::interruption::{interruption, time_of};
-pub(crate) use self::ledger::Ledger;
 use self::mailbox::Mailbox;
 pub(crate) use self::restore::Replay;
+pub(crate) use self::runtime_state::RuntimeState;
 pub(crate) use self::sessions::expired;
 pub(crate) use self::state::Halt;
 use self::state::State;
@@ -67,7 +67,7 @@ pub(crate) struct Setup {
 }
 
 pub(crate) struct Actor {
-    ledger: Ledger,
+    runtime: RuntimeState,
     state: State,
     mailbox: Mailbox,
     clock: Clock,
@@ -78,20 +78,20 @@ pub(crate) struct Actor {
 }
 
 impl Actor {
-    fn assemble(ledger: Ledger, state: State) -> Self {
+    fn assemble(runtime: RuntimeState, state: State) -> Self {
         let (mailbox, clock) = Default::default();
-        Self { ledger, state, mailbox, clock, ungrouped: 0, state_is_logged: false }
+        Self { runtime, state, mailbox, clock, ungrouped: 0, state_is_logged: false }
     }
 
     /// An actor that has had no turn, and its snapshot.
     pub(crate) fn new(address: Address) -> (Self, Snapshot) {
-        let ledger = Ledger::new(address);
-        let snapshot = Snapshot { ledger: encode(&ledger), state: Bytes::new() };
-        (Self::assemble(ledger, State::default()), snapshot)
+        let runtime = RuntimeState::new(address);
+        let snapshot = Snapshot { runtime: encode(&runtime), state: Bytes::new() };
+        (Self::assemble(runtime, State::default()), snapshot)
     }
 
     pub(crate) fn address(&self) -> &Address {
-        &self.ledger.address
+        &self.runtime.address
     }
 
     pub(crate) fn halt(&self) -> Option<&Halt> {
@@ -100,7 +100,7 @@ impl Actor {
 
     /// Whether its kind chose replay.
     pub(crate) fn replays(&self, setup: &Setup) -> bool {
-        setup.game.replays(&self.ledger.address)
+        setup.game.replays(&self.runtime.address)
     }
 
     /// Whether it has turns that no saved state covers.
@@ -115,12 +115,12 @@ impl Actor {
 
     /// Whether its image still holds a life that has ended, which only a new snapshot erases.
     pub(crate) fn has_past_life(&self) -> bool {
-        self.ledger.has_past_life
+        self.runtime.has_past_life
     }
 
     /// Notes that its last snapshot has replaced all of its image.
     pub(crate) fn forget_past_life(&mut self) {
-        self.ledger.has_past_life = false;
+        self.runtime.has_past_life = false;
     }
 
     /// Whether its next visit needs its image, to rebuild the state from.
@@ -142,30 +142,30 @@ impl Actor {
 
     /// When its next timer is due by its own clock, and by the node's.
     pub(crate) fn alarm(&self, now: Now) -> Option<(WallTime, Instant)> {
-        let (due, _) = self.ledger.next_timer().filter(|_| self.halt().is_none())?;
+        let (due, _) = self.runtime.next_timer().filter(|_| self.halt().is_none())?;
         Some((due, self.clock.when(due, now)))
     }
 
-    /// Whether the game has no state here, and only the ledger is kept, for late resends.
+    /// Whether the game has no state here, and only the runtime state is kept, for late resends.
     pub(crate) fn is_tombstone(&self) -> bool {
-        !self.ledger.started && self.halt().is_none()
+        !self.runtime.started && self.halt().is_none()
     }
 
     pub(crate) fn has_anything_to_age(&self) -> bool {
-        !self.ledger.sessions.all.is_empty() || !self.ledger.letters.is_empty()
+        !self.runtime.sessions.all.is_empty() || !self.runtime.letters.is_empty()
     }
 
     /// Whether it could vanish without anyone noticing.
     pub(crate) fn is_blank(&self) -> bool {
         self.is_tombstone()
             && !self.has_anything_to_age()
-            && self.ledger.effects.is_empty()
+            && self.runtime.effects.is_empty()
             && self.waiting() == 0
     }
 
     /// Whether nothing but a timer or new mail would make it do anything.
     pub(crate) fn is_at_rest(&self) -> bool {
-        let Ledger { started, sessions, letters, effects, .. } = &self.ledger;
+        let RuntimeState { started, sessions, letters, effects, .. } = &self.runtime;
         *started
             && self.halt().is_none()
             && self.waiting() == 0
@@ -177,16 +177,18 @@ impl Actor {
     /// Whether its image is fit to sleep in: waking needs no replay, and repeats no goodbye, and
     /// no ended life is kept with it.
     pub(crate) fn has_bare_image(&self) -> bool {
-        !self.is_ahead() && !self.ledger.letters.ended_a_stream && !self.has_past_life()
+        !self.is_ahead() && !self.runtime.letters.ended_a_stream && !self.has_past_life()
     }
 
     pub(crate) fn has_unacked_letters(&self) -> bool {
-        self.ledger.letters.unacked_bytes > 0
+        self.runtime.letters.unacked_bytes > 0
     }
 
     /// Whether a new owner has anything to send again, or an interruption to end.
     pub(crate) fn has_unfinished_outputs(&self) -> bool {
-        self.has_unacked_letters() || !self.ledger.effects.is_empty() || self.ledger.is_interrupted
+        self.has_unacked_letters()
+            || !self.runtime.effects.is_empty()
+            || self.runtime.is_interrupted
     }
 
     /// Sends again the letters of each stream that `wanted` picks, given its receiver and its count
@@ -197,7 +199,7 @@ impl Actor {
         out: &mut Vec<Outgoing>,
         wanted: impl FnMut(ActorId, &mut u32) -> bool,
     ) {
-        let (letters, mut post) = self.ledger.post(key, out);
+        let (letters, mut post) = self.runtime.post(key, out);
         letters.resend(&mut post, wanted);
     }
 

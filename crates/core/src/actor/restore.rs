@@ -1,10 +1,10 @@
 //! Rebuilding an actor from its snapshot and its entries, after a move, a crash or a sleep.
 //!
-//! The ledger and every saved state come from the entries alone. A handler runs again only for a
+//! The runtime state and every saved state come from the entries alone. A handler runs again only for a
 //! kind that chose replay, and only in the version of the game that first ran it.
 
 use super::Actor;
-use super::ledger::{Ledger, Sink};
+use super::runtime_state::{RuntimeState, Sink};
 use super::state::{GameRunner, Halt, State};
 use super::turn::{Entry, TurnRecord};
 use crate::api::work::REPLAY;
@@ -14,7 +14,7 @@ use crate::snapshots::Snapshot;
 /// Which logged turns may run again.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Replay {
-    /// None. An actor with such turns gets its state later, or only its ledger is wanted.
+    /// None. An actor with such turns gets its state later, or only its runtime state is wanted.
     Nothing,
     #[default]
     OwnVersion,
@@ -31,8 +31,8 @@ impl Actor {
         entries: &[u8],
         replay: Replay,
     ) -> Result<Self, String> {
-        let ledger: Ledger = take(&mut &snapshot.ledger[..])?;
-        let mut actor = Self::assemble(ledger, State::from_saved(snapshot.state.clone()));
+        let runtime: RuntimeState = take(&mut &snapshot.runtime[..])?;
+        let mut actor = Self::assemble(runtime, State::from_saved(snapshot.state.clone()));
         actor.follow(runner, entries, replay)?;
         Ok(actor)
     }
@@ -53,18 +53,18 @@ impl Actor {
                         self.replay(runner, &turn, replay);
                     }
                     let key = runner.setup.key;
-                    self.ledger.apply(turn, &mut Sink { key, out: &mut unseen, is_live: false });
+                    self.runtime.apply(turn, &mut Sink { key, out: &mut unseen, is_live: false });
                     if ends {
                         self.state = State::default();
                     }
                 }
                 Entry::State(change) => self.state.apply_delta(change)?,
                 Entry::Holder(id, holder) => {
-                    self.ledger.sessions.with(id, |it, _| it.holder = holder)
+                    self.runtime.sessions.with(id, |it, _| it.holder = holder)
                 }
-                Entry::Aged => _ = self.ledger.sessions.age_absent(),
-                Entry::Interrupted => self.ledger.interrupt(),
-                Entry::Resumed(time) => self.ledger.resume(time),
+                Entry::Aged => _ = self.runtime.sessions.age_absent(),
+                Entry::Interrupted => self.runtime.interrupt(),
+                Entry::Resumed(time) => self.runtime.resume(time),
             }
             unseen.clear();
         }
@@ -72,8 +72,8 @@ impl Actor {
     }
 
     fn replay(&mut self, runner: &mut GameRunner, turn: &TurnRecord, replay: Replay) {
-        let Self { ledger, state, .. } = self;
-        let (Some(setting), Some(call)) = (&turn.replay, ledger.call_for(&turn.input)) else {
+        let Self { runtime, state, .. } = self;
+        let (Some(setting), Some(call)) = (&turn.replay, runtime.call_for(&turn.input)) else {
             return;
         };
         if replay == Replay::Nothing {
@@ -81,11 +81,11 @@ impl Actor {
         } else if replay != Replay::Anything && setting.game_version != runner.setup.game_version {
             state.stop(Halt::WaitsForVersion(setting.game_version));
         } else {
-            state.load(runner, &ledger.address);
+            state.load(runner, &runtime.address);
         }
         if replay != Replay::Nothing && state.halt().is_none() && !state.needs_replay() {
             let moment = (turn.time, turn.seed, setting);
-            let result = state.run_handler(runner, (&ledger.address, REPLAY), call, moment);
+            let result = state.run_handler(runner, (&runtime.address, REPLAY), call, moment);
             let name = call.name();
             match result {
                 _ if result == turn.result => {}

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use decant_wire::Failure;
 
-use super::ledger::Sink;
+use super::runtime_state::Sink;
 use super::state::{GameRunner, State};
 use super::turn::{Entry, Input, Setting, TurnRecord, TurnResult};
 use super::{Actor, Report, delta};
@@ -43,7 +43,7 @@ impl Actor {
             } else {
                 self.run_group(run, input)
             }
-            if self.ledger.sessions.is_due_a_look(run.runner.setup) {
+            if self.runtime.sessions.is_due_a_look(run.runner.setup) {
                 self.shed_slow_clients(run.runner.setup);
             }
             let ended = run.runner.worker.now();
@@ -114,11 +114,11 @@ impl Actor {
         }
         // With the save itself in quarantine, no message of the actor could run any more.
         let mut names =
-            group.iter().filter_map(|it| self.ledger.call_for(&it.input)).map(Call::name);
+            group.iter().filter_map(|it| self.runtime.call_for(&it.input)).map(Call::name);
         if let Some(name) = names.next().filter(|first| names.all(|name| name == *first)) {
             run.runner.worker.blame(name);
         }
-        let saved = self.state.bytes(run.runner, &self.ledger.address)?;
+        let saved = self.state.bytes(run.runner, &self.runtime.address)?;
         let change = (saved != self.state.saved).then(|| delta::between(&self.state.saved, &saved));
         self.state.set_saved(if change.is_some() { saved } else { self.state.saved.clone() });
         Ok(change)
@@ -126,13 +126,13 @@ impl Actor {
 
     /// Runs the handler of an input, if it has one. Returns nothing if the state can't be loaded.
     fn run_handler(&mut self, run: &mut Run, input: Input) -> Option<TurnRecord> {
-        let (Self { ledger, state, .. }, setup) = (self, run.runner.setup);
-        let (time, seed) = (run.time.max(ledger.time), run.random.u64(..));
-        let Some(call) = ledger.call_for(&input) else {
+        let (Self { runtime, state, .. }, setup) = (self, run.runner.setup);
+        let (time, seed) = (run.time.max(runtime.time), run.random.u64(..));
+        let Some(call) = runtime.call_for(&input) else {
             let result = Ok(TurnResult::default());
             return Some(TurnRecord { time, seed, input, result, replay: None });
         };
-        state.load(run.runner, &ledger.address);
+        state.load(run.runner, &runtime.address);
         if state.halt().is_some() {
             return None;
         }
@@ -140,16 +140,16 @@ impl Actor {
             game_version: setup.game_version,
             node: setup.node.clone(),
             generation: run.generation,
-            backlogged: ledger.letters.backlogged(setup.letter_backlog_bytes),
+            backlogged: runtime.letters.backlogged(setup.letter_backlog_bytes),
         };
-        let task = (&ledger.address, call.name());
+        let task = (&runtime.address, call.name());
         let result = state.run_handler(run.runner, task, call, (time, seed, &setting));
         state.is_ahead |= result.is_ok();
         run.report.handlers += 1;
         Some(TurnRecord { time, seed, input, result, replay: Some(setting) })
     }
 
-    /// Logs a turn, and lets the ledger act on it.
+    /// Logs a turn, and lets the runtime state act on it.
     pub(super) fn book(&mut self, run: &mut Run, mut turn: TurnRecord) {
         let Report { entries, outputs: out, turns, .. } = &mut *run.report;
         if let (Err(why), Input::Join { session, holder, .. }) = (&turn.result, &turn.input) {
@@ -161,13 +161,13 @@ impl Actor {
             let (ends, entry) = (turn.ends_actor(), Entry::Turn(turn));
             encode_into(entries, &entry);
             let Entry::Turn(turn) = entry else { unreachable!("it was just made") };
-            self.ledger.apply(turn, &mut Sink { key: run.runner.setup.key, out, is_live: true });
+            self.runtime.apply(turn, &mut Sink { key: run.runner.setup.key, out, is_live: true });
             *turns += 1;
             if ends {
                 self.state = State::default();
             }
         }
-        if !self.ledger.started {
+        if !self.runtime.started {
             self.state = State::default();
         }
     }
@@ -175,12 +175,12 @@ impl Actor {
     /// Ends the actor as `cx.end()` would, whatever has become of its state.
     pub(super) fn end(&mut self, run: &mut Run, input: Input) {
         let result = Ok(TurnResult { outputs: vec![Output::End], ..TurnResult::default() });
-        let (time, seed) = (run.time.max(self.ledger.time), run.random.u64(..));
+        let (time, seed) = (run.time.max(self.runtime.time), run.random.u64(..));
         self.book(run, TurnRecord { time, seed, input, result, replay: None });
     }
 }
 
-/// Whether the next turn can't depend on the ledger's having booked this one.
+/// Whether the next turn can't depend on the runtime state's having booked this one.
 fn may_be_followed(turn: &TurnRecord) -> bool {
     let closes = |it: &Output| matches!(it, Output::Close { .. } | Output::End);
     matches!(turn.input, Input::Send { .. } | Input::Letter(_))

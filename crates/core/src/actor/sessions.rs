@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Setup;
 use super::feed::Feed;
-use super::ledger::Sink;
+use super::runtime_state::Sink;
 use super::session::Session;
 use super::turn::Input;
 use crate::api::game::Client;

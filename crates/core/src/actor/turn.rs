@@ -6,7 +6,7 @@ use bytes::Bytes;
 use decant_wire::{Address, Failure, Message};
 use serde::{Deserialize, Serialize};
 
-use super::ledger::Ledger;
+use super::runtime_state::RuntimeState;
 use super::session::Holder;
 use crate::api::game::{Call, Client, Output, Sender};
 use crate::ids::{ActorId, EffectId, Generation, SessionId, TimerId};
@@ -65,7 +65,7 @@ pub(crate) enum Entry<'a> {
     Resumed(WallTime),
 }
 
-/// A turn with all its outputs, so that the ledger can be rebuilt without the game.
+/// A turn with all its outputs, so that the runtime state can be rebuilt without the game.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct TurnRecord {
     pub(super) time: WallTime,
@@ -130,7 +130,7 @@ fn empty() -> Message {
     Message { name: String::new(), body: Bytes::new() }
 }
 
-impl Ledger {
+impl RuntimeState {
     /// What the game sees of an input, if anything.
     pub(super) fn call_for<'a>(&'a self, input: &'a Input) -> Option<Call<'a>> {
         let tell = |from, message| Call::Message { from, message, ask: false };

@@ -56,8 +56,8 @@ pub(crate) struct Chores {
     /// Go on as an actor does whose last turns were lost.
     pub(crate) interrupt: bool,
     pub(crate) snapshot: bool,
-    /// Only the ledger's half of a snapshot. A twin makes the other.
-    pub(crate) ledger: bool,
+    /// Only the runtime state's half of a snapshot. A twin makes the other.
+    pub(crate) runtime: bool,
     /// Give the state to the target of a move, which then has nothing to replay.
     pub(crate) export: bool,
 }
@@ -75,7 +75,7 @@ pub(crate) struct Report {
     pub(crate) snapshot: Option<Snapshot>,
     /// Whether the snapshot has turns that the image would need a replay for.
     pub(crate) covered_turns: bool,
-    pub(crate) ledger: Option<Bytes>,
+    pub(crate) runtime: Option<Bytes>,
     /// Entries for the target of a move only.
     pub(crate) exported: Vec<u8>,
     pub(crate) unreadable: String,
@@ -131,7 +131,7 @@ impl Visit {
             }
         };
         if self.chores.load || self.resumes() {
-            actor.state.load(runner, &actor.ledger.address);
+            actor.state.load(runner, &actor.runtime.address);
         }
         Ok(actor)
     }
@@ -142,9 +142,9 @@ impl Visit {
 
     fn serve(&mut self, actor: &mut Actor, runner: &mut GameRunner, report: &mut Report) {
         let (setup, chores, now) = (runner.setup, self.chores, self.now);
-        actor.clock.reach(actor.ledger.time, now.instant);
+        actor.clock.reach(actor.runtime.time, now.instant);
         let Some((generation, deadline)) = self.lease else { return };
-        actor.ledger.watches_presence = setup.game.watches_presence(actor.address());
+        actor.runtime.watches_presence = setup.game.watches_presence(actor.address());
         let time = actor.clock.read(now);
         actor.clock.reach(time, now.instant);
         let slice_end = runner.worker.now() + SLICE;
@@ -164,7 +164,7 @@ impl Visit {
             actor.log_whole_state(run);
         }
         if chores.resend || self.resumes() {
-            actor.ledger.resend(setup.key, &mut run.report.outputs);
+            actor.runtime.resend(setup.key, &mut run.report.outputs);
         }
         if chores.reattach || self.resumes() {
             actor.ask_gateways_to_reattach(run.report);
@@ -186,17 +186,17 @@ impl Visit {
     }
 
     fn save(&self, actor: &mut Actor, runner: &mut GameRunner, report: &mut Report) {
-        let (chores, address) = (self.chores, actor.ledger.address.clone());
+        let (chores, address) = (self.chores, actor.runtime.address.clone());
         let mut outcome = Ok(());
         if chores.snapshot && actor.can_be_saved() {
             outcome = actor.state.bytes(runner, &address).map(|state| {
                 report.covered_turns = actor.is_ahead();
                 actor.state.set_saved(state.clone());
-                actor.ledger.letters.ended_a_stream = false;
-                report.snapshot = Some(Snapshot { ledger: actor.encode_ledger(), state });
+                actor.runtime.letters.ended_a_stream = false;
+                report.snapshot = Some(Snapshot { runtime: actor.encode_runtime_state(), state });
             });
-        } else if chores.ledger && actor.halt().is_none() {
-            report.ledger = Some(actor.encode_ledger());
+        } else if chores.runtime && actor.halt().is_none() {
+            report.runtime = Some(actor.encode_runtime_state());
         }
         if let Some((snapshot, entries)) = self.image.as_ref().filter(|_| chores.export)
             && actor.can_be_saved()
@@ -224,24 +224,24 @@ impl Actor {
     }
 
     fn ask_gateways_to_reattach(&self, report: &mut Report) {
-        let Sessions { all, feed, .. } = &self.ledger.sessions;
+        let Sessions { all, feed, .. } = &self.runtime.sessions;
         all.values().for_each(|session| session.tell(feed, News::Reattach, &mut report.outputs));
     }
 
-    fn encode_ledger(&mut self) -> Bytes {
-        self.ledger.sessions.trim_feed();
-        encode(&self.ledger)
+    fn encode_runtime_state(&mut self) -> Bytes {
+        self.runtime.sessions.trim_feed();
+        encode(&self.runtime)
     }
 
     /// Logs the state in full, so that no turn before needs a replay.
     fn log_whole_state(&mut self, run: &mut Run) {
         if !self.can_be_saved() {
             return;
-        } else if !self.ledger.started || !(self.is_ahead() || self.replays(run.runner.setup)) {
+        } else if !self.runtime.started || !(self.is_ahead() || self.replays(run.runner.setup)) {
             self.state_is_logged = run.runner.setup.saves_all;
             return;
         }
-        match self.state.bytes(run.runner, &self.ledger.address) {
+        match self.state.bytes(run.runner, &self.runtime.address) {
             Ok(state) => {
                 encode_into(&mut run.report.entries, &Entry::State(&delta::between(&[], &state)));
                 self.state.set_saved(state);
@@ -252,14 +252,14 @@ impl Actor {
     }
 
     fn sweep(&mut self, setup: &Setup, rests: bool, report: &mut Report) {
-        if self.ledger.sessions.age_absent() {
+        if self.runtime.sessions.age_absent() {
             encode_into(&mut report.entries, &Entry::Aged);
         }
-        self.mailbox.extend(self.ledger.sessions.sweep(setup));
+        self.mailbox.extend(self.runtime.sessions.sweep(setup));
         self.shed_slow_clients(setup);
         let patience = setup.sweeps_to_expire;
-        let idle_for = if rests && !self.ledger.sessions.any_open() { 0 } else { patience };
-        let idle = self.ledger.letters.sweep(idle_for, patience);
+        let idle_for = if rests && !self.runtime.sessions.any_open() { 0 } else { patience };
+        let idle = self.runtime.letters.sweep(idle_for, patience);
         self.mailbox.from_within.extend(idle.into_iter().map(Input::CloseStream));
         if self.mailbox.len() == 0 {
             self.mailbox = Default::default();
@@ -268,7 +268,7 @@ impl Actor {
 
     /// Ends, before anything else runs, the sessions whose clients have too much unread.
     pub(super) fn shed_slow_clients(&mut self, setup: &Setup) {
-        let leaves = self.ledger.sessions.too_slow(setup);
+        let leaves = self.runtime.sessions.too_slow(setup);
         leaves.into_iter().rev().for_each(|leave| self.mailbox.from_within.push_front(leave));
     }
 }
@@ -284,8 +284,8 @@ pub(crate) fn save_twin(
     let mut twin = Actor::restore(runner, snapshot, &entries.joined(), Replay::OwnVersion)?;
     let state = match twin.halt() {
         Some(halt) => Err(halt.to_string()),
-        None => twin.state.bytes(runner, &twin.ledger.address).map_err(|why| why.reason),
+        None => twin.state.bytes(runner, &twin.runtime.address).map_err(|why| why.reason),
     };
     let state = state.map_err(|why| format!("{}: {why}", twin.address()))?;
-    Ok(Snapshot { ledger: twin.encode_ledger(), state })
+    Ok(Snapshot { runtime: twin.encode_runtime_state(), state })
 }

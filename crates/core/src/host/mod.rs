@@ -66,7 +66,7 @@ pub(crate) struct Host {
     catalog: Catalog,
     /// How many actors have both a slot and a row of the catalog.
     awake_in_catalog: usize,
-    /// The actors that are only a ledger: they have ended, or no handler has run yet.
+    /// The actors that are only a runtime state: they have ended, or no handler has run yet.
     tombstones: BTreeSet<ActorId>,
     stopped: BTreeMap<ActorId, Stopped>,
     scheduler: Scheduler,

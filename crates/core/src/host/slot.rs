@@ -61,7 +61,7 @@ pub(super) enum Status {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Twin {
     None,
-    /// The actor's next visit gives the ledger for it.
+    /// The actor's next visit gives the runtime state for it.
     Wanted,
     Saving(JobId),
     /// The twin could not reproduce the actor's state, so the actor itself must be saved.

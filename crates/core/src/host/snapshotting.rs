@@ -29,7 +29,7 @@ pub(super) const LONGEST_OWN_SAVE: Duration = Duration::from_millis(2);
 /// What a twin's job returns.
 pub(super) struct TwinSaved {
     actor: ActorId,
-    ledger: Bytes,
+    runtime: Bytes,
     /// How many bytes of the actor's entries it covers.
     covered: usize,
     state: Result<Bytes, String>,
@@ -42,7 +42,7 @@ impl Host {
         cx: &mut Context,
         id: ActorId,
         snapshot: Option<Snapshot>,
-        ledger: Option<Bytes>,
+        runtime: Option<Bytes>,
     ) {
         let slot = self.slots.get_mut(id).expect("it was visited");
         let covered = slot.image.entry_bytes();
@@ -51,14 +51,14 @@ impl Host {
             (slot.usage.restore_time, slot.has_past_life) = (Duration::ZERO, false);
             slot.actor.iter_mut().for_each(|actor| actor.forget_past_life());
             self.rebase(cx, id, snapshot, covered);
-        } else if let Some((ledger, image)) =
-            ledger.and_then(|it| Some((it, slot.image.contents()?)))
+        } else if let Some((runtime, image)) =
+            runtime.and_then(|it| Some((it, slot.image.contents()?)))
         {
             let setup = self.setup.clone();
             slot.usage.restore_time = Duration::ZERO;
             slot.twin = Twin::Saving(cx.spawn(Lane::Bulk, move |worker| TwinSaved {
                 actor: id,
-                ledger,
+                runtime,
                 covered,
                 state: save_twin(&setup, worker, &image).map(|it| it.state),
             }));
@@ -68,7 +68,7 @@ impl Host {
         {
             let is_dear = actor.is_ahead() && actor.save_time() > LONGEST_OWN_SAVE;
             if is_dear && slot.twin != Twin::Failed {
-                (slot.chores.ledger, slot.twin) = (true, Twin::Wanted);
+                (slot.chores.runtime, slot.twin) = (true, Twin::Wanted);
             } else {
                 slot.chores.snapshot = true;
             }
@@ -76,7 +76,7 @@ impl Host {
     }
 
     pub(super) fn take_twin(&mut self, cx: &mut Context, job: JobId, saved: TwinSaved) {
-        let TwinSaved { actor: id, ledger, covered, state } = saved;
+        let TwinSaved { actor: id, runtime, covered, state } = saved;
         let Some(slot) = self.slots.get_mut(id).filter(|it| it.twin == Twin::Saving(job)) else {
             return cx.discard(state);
         };
@@ -84,7 +84,7 @@ impl Host {
         match state {
             Ok(state) if self.shards.is_at_home(id) => {
                 cx.counters.twin_saves += 1;
-                self.rebase(cx, id, Snapshot { ledger, state }, covered)
+                self.rebase(cx, id, Snapshot { runtime, state }, covered)
             }
             Ok(state) => cx.discard(state),
             Err(why) => {

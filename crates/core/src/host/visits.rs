@@ -174,7 +174,7 @@ impl Host {
         }
 
         if self.shards.is_at_home(id) {
-            self.take_snapshot(cx, id, report.snapshot.take(), report.ledger.take());
+            self.take_snapshot(cx, id, report.snapshot.take(), report.runtime.take());
         } else if let Some(actor) = self.slots.get_mut(id).and_then(|slot| slot.actor.as_mut())
             && report.covered_turns
         {

@@ -12,7 +12,7 @@ const MOST_EXTENTS: usize = 4;
 
 #[derive(Debug, Clone)]
 pub(crate) struct Snapshot {
-    pub(crate) ledger: Bytes,
+    pub(crate) runtime: Bytes,
     /// Empty if the game has no state.
     pub(crate) state: Bytes,
 }
@@ -61,23 +61,23 @@ impl Snapshot {
     /// The lengths of its two parts, the parts, and then `entries`.
     pub(crate) fn encode(&self, entries: Rope) -> Rope {
         let mut header = Vec::with_capacity(Self::LEDGER_OFFSET);
-        header.put_u32_le(self.ledger.len() as u32);
+        header.put_u32_le(self.runtime.len() as u32);
         header.put_u32_le(self.state.len() as u32);
         let mut rope = Rope::from(Bytes::from(header));
-        rope.push(self.ledger.clone());
+        rope.push(self.runtime.clone());
         rope.push(self.state.clone());
         rope.append(entries);
         rope
     }
 
-    /// Where the ledger begins in an encoded image.
+    /// Where the runtime state begins in an encoded image.
     pub(crate) const LEDGER_OFFSET: usize = 8;
 
     /// Leaves the entries in `bytes`.
     fn decode(bytes: &mut Bytes) -> Option<Self> {
-        let (ledger, state) = (bytes.try_get_u32_le().ok()?, bytes.try_get_u32_le().ok()?);
+        let (runtime, state) = (bytes.try_get_u32_le().ok()?, bytes.try_get_u32_le().ok()?);
         let mut take = |len| (len <= bytes.len()).then(|| bytes.split_to(len));
-        Some(Self { ledger: take(ledger as usize)?, state: take(state as usize)? })
+        Some(Self { runtime: take(runtime as usize)?, state: take(state as usize)? })
     }
 }
 
@@ -103,12 +103,12 @@ impl Image {
         self.snapshot.is_some()
     }
 
-    pub(crate) fn ledger(&self) -> Option<&Bytes> {
-        self.snapshot.as_ref().map(|snapshot| &snapshot.ledger)
+    pub(crate) fn runtime(&self) -> Option<&Bytes> {
+        self.snapshot.as_ref().map(|snapshot| &snapshot.runtime)
     }
 
     pub(crate) fn snapshot_bytes(&self) -> usize {
-        self.snapshot.as_ref().map_or(0, |it| it.ledger.len() + it.state.len())
+        self.snapshot.as_ref().map_or(0, |it| it.runtime.len() + it.state.len())
     }
 
     pub(crate) fn entry_bytes(&self) -> usize {

@@ -129,7 +129,7 @@ impl Host {
             (None, Some(slot)) if slot.sleeps_until.is_none() => Condition::Awake,
             _ => Condition::Asleep,
         };
-        let in_image = || address_in(slot?.image.ledger()?).ok();
+        let in_image = || address_in(slot?.image.runtime()?).ok();
         let stored_bytes = |place: Place| place.extents().map(|it| u64::from(it.len)).sum();
         let bytes = match slot.filter(|slot| slot.image.is_loaded()) {
             Some(slot) => slot.image.bytes() as u64,

@@ -46,7 +46,7 @@ enum Asker {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Ledger {
+pub(crate) struct RuntimeState {
     /// This comes first, so that a list of sleepers can read it without the rest.
     pub(super) address: Address,
     /// Whether the game's state exists: from the first handler that ran, until the actor ends.
@@ -79,7 +79,7 @@ pub(super) struct Sink<'a> {
     pub(super) is_live: bool,
 }
 
-impl Ledger {
+impl RuntimeState {
     pub(super) fn new(address: Address) -> Self {
         Self {
             address,
