@@ -169,7 +169,7 @@ impl Watch {
         if agreed && cx.view.reachable && self.condemning.is_none() {
             let name = cx.view.name(node);
             cx.notice(Notice::Warning(format!(
-                "giving {name} up for dead, after {silence:?} of silence"
+                "declaring {name} dead, after {silence:?} of silence"
             )));
             let write = vec![(live.0.clone(), None)];
             self.condemning = Some(cx.submit(Txn { expect: vec![live], write }));

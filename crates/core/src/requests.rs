@@ -69,7 +69,8 @@ impl Requests {
         !self.replies.is_empty()
     }
 
-    /// Takes a request's reply, if it has come. The inner `None` means that there is no such object.
+    /// Takes a request's reply, if it has come. The inner `None` means that there is no such
+    /// object.
     pub(crate) fn reply(&mut self, id: RequestId) -> Option<Option<ObjectReply>> {
         self.replies.remove(&id)
     }

@@ -57,8 +57,9 @@ impl Backups {
         closed.map_err(|why| format!("{url}: {why}"))
     }
 
-    /// Copies the backup that `restore_from` names into the cluster's store, and tells the directory,
-    /// so that the cluster is founded from it. Once that is done the backup is never read again.
+    /// Copies the backup that `restore_from` names into the cluster's store, and tells the
+    /// directory, so that the cluster is founded from it. Once that is done the backup is never
+    /// read again.
     pub(crate) async fn restore(
         &self,
         directory: &Directory,

@@ -40,7 +40,8 @@ use crate::{
 /// How long the protocol may do bulk work before the sockets are looked at again.
 const BULK_TIME: Duration = Duration::from_micros(500);
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
-/// What peers send this shortly before the next commit waits for it anyway, so it is read in one pass.
+/// What peers send this shortly before the next commit waits for it anyway, so it is read in one
+/// pass.
 const REST_BEFORE_COMMIT: Duration = Duration::from_millis(1);
 
 /// Why the loop ended.

@@ -85,7 +85,8 @@ pub(crate) async fn drain(inbox: &Inbox) {
     }
 }
 
-/// Returns once any version of the game could recover the node's actors, or that has taken too long.
+/// Returns once any version of the game could recover the node's actors, or that has taken too
+/// long.
 pub(crate) async fn save_all(inbox: &Inbox) {
     let save = async {
         drop(inbox.ask(Command::SaveAll));

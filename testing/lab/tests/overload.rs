@@ -78,6 +78,6 @@ fn a_surge_with_a_drain_and_a_kill_in_it_is_worked_off() {
     assert!(report.passed, "{:?} {:#?}", report.failures, report.error_examples);
     assert!(report.faults.worst_delay_max_ms > 3000.0, "that was no overload");
     for node in cluster.running() {
-        assert!(!cluster.log(&node).contains("gave it up for dead"), "{node} was failed over");
+        assert!(!cluster.log(&node).contains("declared it dead"), "{node} was failed over");
     }
 }

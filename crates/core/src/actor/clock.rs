@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use crate::time::{Instant, Now, WallTime};
 
-/// An actor that is ahead of the wall clock loses one part in this many, until the two agree.
+/// An actor's clock that is ahead of the wall clock runs slower by one part in this many, until the
+/// two agree.
 const SLEW: u32 = 16;
 
 /// It is the wall clock, unless the actor has seen a later time: on another node, or before this

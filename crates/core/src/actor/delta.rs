@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{encode_into, take};
 
-/// The states agree again where this many bytes do. Fewer would match a record's field names.
+/// The two states count as agreeing again where this many bytes in a row are equal. Fewer would
+/// match a record's field names.
 const ANCHOR: usize = 32;
 /// How far an anchor may have shifted, beyond what the lengths of the states explain.
 const SHIFT: usize = 256;
@@ -46,7 +47,8 @@ pub(super) fn apply(old: &[u8], mut delta: &[u8]) -> Result<Vec<u8>, String> {
     Ok(out)
 }
 
-/// Where the two states next agree. The gaps between tries grow, so a long difference costs few.
+/// Where the two states next agree. The gaps between tries grow, so a long difference takes only a
+/// few tries.
 fn next_match(old: &[u8], in_old: usize, new: &[u8], in_new: usize) -> Option<(usize, usize)> {
     let removed = (old.len() - in_old).saturating_sub(new.len() - in_new);
     let mut gap = 0;

@@ -16,7 +16,7 @@ pub(super) struct Feed {
     end: u64,
     /// The broadcasts that nothing replaces, oldest first.
     lasting: VecDeque<Lasting>,
-    /// The weight of all of those that there ever were.
+    /// The total weight of all lasting broadcasts so far, including the forgotten ones.
     lasting_bytes: u64,
     newest: Newest,
 }

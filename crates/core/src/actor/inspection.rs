@@ -16,7 +16,8 @@ pub(crate) fn address_in(mut runtime: &[u8]) -> Result<Address, String> {
     take(&mut runtime)
 }
 
-/// What an image comes to. A replayed actor's last turns run again for that, on a copy.
+/// The state that results from applying an image. A replayed actor's last turns run again for that,
+/// on a copy.
 pub(crate) fn inspect(
     setup: &Setup,
     worker: &mut dyn Worker,

@@ -1,8 +1,9 @@
 //! What an actor does when it goes on from an earlier state: after a restore, or after an operator
 //! has given up its last turns.
 //!
-//! Its clients and its receivers may have seen turns that it no longer has, so no number that it has
-//! counted can be trusted. Whoever hands such an image on ends it with an [`Entry::Interrupted`].
+//! Its clients and the receivers of its letters may have seen turns that it has lost, so none of
+//! its sequence numbers can be trusted. Whoever hands such an image on ends it with an
+//! [`Entry::Interrupted`].
 
 use bytes::Bytes;
 use decant_wire::{Binding, Code, Failure};
@@ -16,7 +17,8 @@ use crate::time::WallTime;
 
 /// The binding of a session from before an interruption. No client has it, so none gets in.
 pub(super) const VOID: Binding = Binding(0);
-/// So long that the next sweep ends the session, should its first leave be lost in a crash.
+/// A silence so long that the next sweep ends the session, in case its first leave is lost in a
+/// crash.
 const AWAY_FOR_GOOD: u32 = u32::MAX / 2;
 
 /// The entry that ends the image of an actor that goes on from an earlier state.
@@ -46,7 +48,8 @@ impl RuntimeState {
 
     pub(super) fn resume(&mut self, time: WallTime) {
         self.is_interrupted = false;
-        // No stream carries a letter in every microsecond, so it has never had this number.
+        // A stream carries fewer than one letter a microsecond, so the time in microseconds is
+        // above every number that it has used.
         self.letters.skip_to(time.0);
         self.skip_missed_firings(time);
     }
@@ -58,7 +61,8 @@ impl Actor {
         self.runtime.interrupt();
     }
 
-    /// Ends the interruption, if there is one, and has the old sessions leave before a new one joins.
+    /// Ends the interruption, if there is one, and has the old sessions leave before a new one
+    /// joins.
     pub(super) fn resume(&mut self, run: &mut Run) {
         if !self.runtime.is_interrupted {
             return;

@@ -52,8 +52,8 @@ struct Outlet {
     unacked_bytes: usize,
     closed: bool,
     idle_sweeps: u32,
-    /// Where the numbers jump: after so many of `unacked`, to this one. The letters after a jump wait
-    /// until those before it are acknowledged.
+    /// Where the numbers jump: after so many of `unacked`, to this one. The letters after a jump
+    /// wait until those before it are acknowledged.
     skips: Vec<(usize, u64)>,
     /// How many of `unacked` are on their way, and their weight.
     #[serde(skip)]
@@ -95,7 +95,8 @@ impl Letters {
         if letter.seq <= inlet.ran {
             post.acknowledge(letter, inlet.ran);
         }
-        // The sender is only ever ahead of `ran` if an operator has given up this actor's turns.
+        // The sender is ahead of `ran` only if an operator has accepted the loss of some of this
+        // actor's turns.
         let is_next = letter.seq == inlet.queued.max(inlet.ran).max(letter.acked) + 1;
         if is_next {
             inlet.queued = letter.seq;
@@ -130,8 +131,9 @@ impl Letters {
         self.unacked_bytes += outlet.push(post, id, content);
     }
 
-    /// Numbers all letters that are yet to be written from above `number`. The receivers may have run
-    /// letters of turns that are lost, and would take new ones with the same numbers for repeats.
+    /// Numbers all letters that are yet to be written from above `number`. The receivers may have
+    /// run letters of turns that are lost, and would take new ones with the same numbers for
+    /// repeats.
     pub(super) fn skip_to(&mut self, number: u64) {
         for outlet in self.outlets.values_mut().filter(|outlet| !outlet.closed) {
             outlet.skips.push((outlet.unacked.len(), number));

@@ -1,7 +1,8 @@
 //! What waits for an actor's turns, and which of it runs next.
 //!
-//! Only the next number of each sender is let in, so nothing runs twice or out of order, and a
-//! sender's window bounds what it can have waiting. All else is dropped: its sender still has it.
+//! The mailbox takes only the next sequence number from each sender, so nothing runs twice or out
+//! of order, and the sender's window limits how much can wait. Any other message is dropped, and
+//! its sender will send it again.
 
 use std::collections::VecDeque;
 
@@ -74,7 +75,8 @@ impl Actor {
         }
     }
 
-    /// Whether the actor can take this mail. If not, a gateway is told why, unless waiting may help.
+    /// Whether the actor can take this mail. If not, a gateway is told why, unless waiting may
+    /// help.
     fn takes(&self, envelope: &Envelope, report: &mut Report) -> bool {
         let Some((id, binding)) = envelope.session() else {
             return self.halt().is_none() || matches!(envelope.mail, Mail::LettersRan { .. });
@@ -169,7 +171,8 @@ impl Actor {
         }
     }
 
-    /// The next message, if it can run before the runtime state has booked the turns in `group`.
+    /// The next message, if it can run before the turns in `group` are applied to the runtime
+    /// state.
     pub(super) fn next_in_group(&mut self, group: &[TurnRecord]) -> Option<Input> {
         let can_run = |input: &Input| match *input {
             Input::Send { session: id, seq, .. } => {
@@ -205,7 +208,7 @@ impl Actor {
             }
             Input::Send { session, seq, .. } => open(session).is_some_and(|it| it.ran + 1 == seq),
             Input::Leave { session, ref why } if why.code == Code::TooSlow => {
-                // A closed session that hoards deliveries must give them up too.
+                // A closed session with too many unread deliveries must drop them too.
                 let (feed, found) =
                     (&self.runtime.sessions.feed, self.runtime.sessions.get(session));
                 found.is_some_and(|it| it.unread.bytes(feed) > 0)
@@ -219,7 +222,7 @@ impl Actor {
         }
     }
 
-    /// Drops all that waits. Its senders still have it.
+    /// Drops all waiting mail. The senders will send it again.
     pub(super) fn empty_mailbox(&mut self) {
         self.mailbox = Mailbox::default();
         self.runtime.letters.forget_queued();

@@ -47,7 +47,8 @@ use crate::mail::Outgoing;
 use crate::snapshots::Snapshot;
 use crate::time::{Instant, Now, WallTime};
 
-/// What all of a node's actors run under. Workers share it, so a change makes a new one.
+/// The game and the settings that all of a node's actors run with. Workers share it, so a change
+/// makes a new one.
 #[derive(Clone)]
 pub(crate) struct Setup {
     pub(crate) game: Arc<dyn Game + Send + Sync>,
@@ -58,7 +59,7 @@ pub(crate) struct Setup {
     pub(crate) actor_backlog_bytes: usize,
     pub(crate) letter_backlog_bytes: usize,
     pub(crate) sweeps_to_expire: u32,
-    /// For each actor, the task that once never ended.
+    /// For each quarantined actor, the handler or other task that hung.
     pub(crate) quarantined: BTreeMap<Address, String>,
     pub(crate) dead: BTreeSet<NodeId>,
     /// Whether even replayed kinds are saved after each turn, because the node may soon stop with
@@ -113,7 +114,8 @@ impl Actor {
         self.state.is_ahead = true;
     }
 
-    /// Whether its image still holds a life that has ended, which only a new snapshot erases.
+    /// Whether its image still holds state from before the actor last ended, which only a new
+    /// snapshot erases.
     pub(crate) fn has_past_life(&self) -> bool {
         self.runtime.has_past_life
     }
@@ -174,8 +176,8 @@ impl Actor {
             && !sessions.any_open()
     }
 
-    /// Whether its image is fit to sleep in: waking needs no replay, and repeats no goodbye, and
-    /// no ended life is kept with it.
+    /// Whether the actor can sleep as its image is now. Waking must then need no replay and repeat
+    /// no goodbye, and the image must hold no state from before the actor last ended.
     pub(crate) fn has_bare_image(&self) -> bool {
         !self.is_ahead() && !self.runtime.letters.ended_a_stream && !self.has_past_life()
     }

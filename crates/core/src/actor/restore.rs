@@ -1,7 +1,7 @@
 //! Rebuilding an actor from its snapshot and its entries, after a move, a crash or a sleep.
 //!
-//! The runtime state and every saved state come from the entries alone. A handler runs again only for a
-//! kind that chose replay, and only in the version of the game that first ran it.
+//! The runtime state and every saved state come from the entries alone. A handler runs again only
+//! for a kind that chose replay, and only in the version of the game that first ran it.
 
 use super::Actor;
 use super::runtime_state::{RuntimeState, Sink};
@@ -18,7 +18,8 @@ pub(crate) enum Replay {
     Nothing,
     #[default]
     OwnVersion,
-    /// The same, but an operator has accepted that the state may come out otherwise than it was.
+    /// The turns of this version, even if the replay gives a different state. An operator has
+    /// accepted that.
     Unchecked,
     /// An operator has accepted that for the turns of other versions too.
     Anything,

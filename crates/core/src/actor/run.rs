@@ -88,7 +88,8 @@ impl Actor {
         let change = match saved {
             Ok(change) => change,
             Err(_) if group.len() > 1 => {
-                // Nothing of these turns was seen. One by one, only the one at fault will fail.
+                // No output of these turns has left. They run again one by one, so that only the
+                // faulty one fails.
                 self.ungrouped = group.len();
                 return group.into_iter().rev().for_each(|turn| self.mailbox.put_back(turn.input));
             }
@@ -180,7 +181,7 @@ impl Actor {
     }
 }
 
-/// Whether the next turn can't depend on the runtime state's having booked this one.
+/// Whether the next turn can run before this one is applied to the runtime state.
 fn may_be_followed(turn: &TurnRecord) -> bool {
     let closes = |it: &Output| matches!(it, Output::Close { .. } | Output::End);
     matches!(turn.input, Input::Send { .. } | Input::Letter(_))

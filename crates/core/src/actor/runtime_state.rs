@@ -121,11 +121,13 @@ impl RuntimeState {
         }
     }
 
-    /// Books a turn: first what it consumed, then what it did, then what its sender is owed.
+    /// Applies a turn: first it consumes the input, then it applies the outputs, and then it
+    /// answers the sender.
     pub(super) fn apply(&mut self, turn: TurnRecord, sink: &mut Sink) {
         let TurnRecord { time, seed, input, result, .. } = turn;
         self.time = self.time.max(time);
-        // Not the handler's sequence, so that the game can't give a binding away.
+        // This doesn't come from the handler's random numbers, so that the game can't leak a
+        // binding.
         let random = &mut fastrand::Rng::with_seed(!seed);
         self.consume(&input, random, sink);
         let (answer, mut outputs) = match result {
@@ -187,7 +189,8 @@ impl RuntimeState {
                 if let Some(mut timer) = self.take_timer(id)
                     && let Some(every) = timer.every
                 {
-                    // Counting from when it was due, so that a pause skips no firing.
+                    // The next time counts from when the timer was due, so that a pause skips no
+                    // firing.
                     timer.due = timer.due + every.max(SHORTEST_PERIOD);
                     self.set_timer(id, timer);
                 }
@@ -218,7 +221,7 @@ impl RuntimeState {
             Output::Newest { session: Some(session), key, message } => {
                 self.sessions.push_newest(session, (key, message), sink);
             }
-            // `apply` books it, because it knows who asked.
+            // `apply` handles this, because it knows who asked.
             Output::Defer { .. } => {}
             Output::Answer { ask, body } => self.answer_deferred(ask, || Ok(body), random, sink),
             Output::Close { session, reason } => self.sessions.with(session, |it, feed| {
@@ -244,7 +247,7 @@ impl RuntimeState {
         }
     }
 
-    /// Who asked, or else the input, which is no ask.
+    /// Returns who asked. If the input is not an ask, it is given back.
     #[allow(clippy::result_large_err, reason = "it hands its argument back")]
     fn asker_of(&self, input: Input) -> Result<Asker, Input> {
         match input {

@@ -32,8 +32,8 @@ pub(super) struct Session {
     pub(super) unread: Unread,
     /// A closed session stays for a while, so that a late copy of its join opens no new one.
     closed: Option<Box<Failure>>,
-    /// For how many sweeps the client has been away. This is logged, so a recovery keeps it.
-    /// Counting sweeps rather than time holds across nodes and jumps of the clock.
+    /// For how many sweeps the client has been away. This is logged, so a recovery keeps it. A
+    /// count of sweeps, unlike a time, stays right when the actor moves or the clock jumps.
     pub(super) away: Option<u32>,
     /// Whether an [`Input::Away`](super::turn::Input::Away) is in the mailbox.
     #[serde(skip)]

@@ -13,7 +13,8 @@ use crate::ids::{ActorId, EffectId, Generation, SessionId, TimerId};
 use crate::mail::{Content, Letter};
 use crate::time::WallTime;
 
-/// What a turn is about. Duplicates and gaps were sorted out before.
+/// The input of a turn. The mailbox has already dropped duplicates and messages that came out of
+/// order.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Input {
     Join {

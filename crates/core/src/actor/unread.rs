@@ -55,7 +55,7 @@ impl Unread {
         Self::at(feed.end(), (!subscribed).then(|| feed.end()))
     }
 
-    /// Has nothing, and gets no broadcast.
+    /// A session with nothing unread, which receives no broadcasts.
     pub(super) fn none() -> Self {
         Self::at(0, Some(0))
     }

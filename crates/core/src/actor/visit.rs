@@ -49,7 +49,8 @@ pub(crate) struct Chores {
     pub(crate) reattach: bool,
     /// Age sessions and streams.
     pub(crate) sweep: bool,
-    /// Free the instance if it is quick to load, and close the streams if nothing else keeps the actor awake.
+    /// Free the instance if it is quick to load, and close the streams if nothing else keeps the
+    /// actor awake.
     pub(crate) rest: bool,
     /// Load the state now, to see whether this version of the game can.
     pub(crate) load: bool,
@@ -69,7 +70,7 @@ pub(crate) struct Report {
     /// For the log. The outputs wait until these are committed.
     pub(crate) entries: Vec<u8>,
     pub(crate) outputs: Vec<Outgoing>,
-    /// These also wait for proof that the node still owns the actor.
+    /// Refusals also wait for a commit, which proves that the node still owns the actor.
     pub(crate) refusals: Vec<Outgoing>,
     /// The actor after `entries`.
     pub(crate) snapshot: Option<Snapshot>,
@@ -273,8 +274,8 @@ impl Actor {
     }
 }
 
-/// The snapshot that an image comes to. A *twin* of the actor is built for that, so the actor itself
-/// never stops.
+/// Makes the snapshot that results from applying an image. A *twin* of the actor is built for that,
+/// so the actor itself never stops.
 pub(crate) fn save_twin(
     setup: &Setup,
     worker: &mut dyn Worker,

@@ -18,8 +18,8 @@ pub enum BackupOrder {
     Look,
     /// Take the cut with this number, which is above every node's last.
     Cut(CutNumber),
-    /// Write the actors in `ranges`, as they were at the cut, to `url`. A node that doesn't get this
-    /// order again for some seconds gives the backup up.
+    /// Write the actors in `ranges`, as they were at the cut, to `url`. A node that doesn't get
+    /// this order again for some seconds gives the backup up.
     Write { number: CutNumber, url: String, ranges: Vec<Range> },
     /// Forget this cut.
     End(CutNumber),

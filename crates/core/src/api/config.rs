@@ -1,4 +1,4 @@
-//! Who a node is, and how it behaves.
+//! A node's identity and settings.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -71,7 +71,8 @@ impl Identity {
     }
 }
 
-/// The settings on which the nodes of a cluster should agree. During a roll they may differ.
+/// The settings on which the nodes of a cluster should agree. During a rolling restart they may
+/// differ.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
     /// [`Config::replicas`].
@@ -121,13 +122,15 @@ pub struct Config {
     pub commit_interval: Duration,
     /// How long a node may start turns after its last commit.
     pub lease: Duration,
-    /// How long a node may be silent before its peers give it up. Longer than `lease`.
+    /// How long a node may be silent before its peers declare it dead. It must be longer than
+    /// `lease`.
     pub failure_timeout: Duration,
     /// How long a client may stay away before its sessions expire.
     pub session_timeout: Duration,
     /// The bytes that an actor keeps for a client that doesn't read, before it ends the session.
     pub session_backlog_bytes: usize,
-    /// The same for all of an actor's clients together. The one furthest behind goes first.
+    /// The bytes that an actor keeps for all its clients together. Beyond that, it ends the session
+    /// that is furthest behind.
     pub actor_backlog_bytes: usize,
     /// The bytes that an actor keeps for one receiver of its letters, before it can send no more.
     pub letter_backlog_bytes: usize,
@@ -135,7 +138,8 @@ pub struct Config {
     pub fresh_address_key: AddressKey,
     /// How many cores the node may use for the game's code.
     pub workers: usize,
-    /// The size of the awake actors' states, as saved, beyond which a node takes no more from others.
+    /// The size of the awake actors' states, as saved, beyond which a node takes no more from
+    /// others.
     pub max_state_bytes: u64,
     /// How long an actor with no client may be idle before it leaves memory.
     pub sleep_after: Duration,
@@ -147,7 +151,7 @@ pub struct Config {
     pub erase_within: Duration,
     /// The size of a log that can't be trimmed, at which its node stops running turns.
     pub log_limit_bytes: u64,
-    /// The top pace of copying state ahead of a move.
+    /// The highest rate at which state is copied ahead of a move.
     pub bulk_bytes_per_second: u64,
     /// The least time over which two drains at once spread their work. More drains take longer.
     pub drain_spread: Duration,
@@ -184,7 +188,8 @@ impl Config {
         (self.erase_within / 4).min(Duration::from_secs(60 * 60))
     }
 
-    /// A file of the log's store is not written again from this age on, but deleted once it is free.
+    /// A file of the log's store is not written again from this age on, but deleted once it is
+    /// free.
     pub fn file_life(&self) -> Duration {
         self.erase_within / 4
     }

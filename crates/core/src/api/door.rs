@@ -59,18 +59,20 @@ impl DoorPool {
 /// What to do with a door.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum DoorAction {
-    /// Listen, and serve all packets that come. Ends a diversion, and drops a restored batch
-    /// without a sound. Reports `Opened`.
+    /// Listen, and serve all packets that come. It ends a diversion, and drops a restored batch
+    /// without sending a packet. Reports `Opened`.
     Open,
     /// Make the network send the door's packets here. Reports `Announced`, perhaps after minutes.
     Announce,
-    /// Answer ARP requests for the address, for this long. So it expires with a dead process.
+    /// Answer ARP requests for the address, for this long. The time limit ensures that a dead
+    /// process stops answering.
     AnswerArp(Duration),
     /// Begin to look at every packet, so that any flow can be held. Reports `Diverted`.
     Divert,
     /// Choose a batch of at most this many, stop reading it and hold its packets. Reports `Picked`.
     Pick(usize),
-    /// Pack the batch up and close its sockets without a sound. Reports `Frozen`.
+    /// Save the state of the batch's sockets, and close them without sending a packet. Reports
+    /// `Frozen`.
     Freeze,
     /// Give the batch back: its connections go on here, under the ids that they had.
     Thaw,
@@ -84,7 +86,7 @@ pub enum DoorAction {
     Probe,
     /// Make silent sockets of these images, in place of any earlier batch. Reports `Restored`.
     Restore(Vec<Bytes>),
-    /// Let the restored batch speak. Its connections are neither paused nor congested.
+    /// Let the restored sockets send and receive. Its connections are neither paused nor congested.
     Wake,
     /// Hand the kernel packets that the source passed on.
     Inject(Vec<Bytes>),

@@ -33,8 +33,8 @@ pub trait Game {
     /// after each turn, and no handler ever runs twice.
     fn replays(&self, address: &Address) -> bool;
 
-    /// The MessagePack within a state that [`Instance::save`] wrote, to show to an operator. It must
-    /// also work on a state that can't be loaded.
+    /// The MessagePack within a state that [`Instance::save`] wrote, to show to an operator. It
+    /// must also work on a state that can't be loaded.
     fn fields<'a>(&self, state: &'a [u8]) -> &'a [u8] {
         state
     }

@@ -1,7 +1,7 @@
 //! The object store, as the protocol sees it: immutable objects under keys.
 //!
-//! A key is relative to the cluster's prefix. It is made of names that are joined by `/`, and a name
-//! starts with a letter or a digit, and has only those and `-`, `_` and `.`.
+//! A key is relative to the cluster's prefix. It is made of names that are joined by `/`, and a
+//! name starts with a letter or a digit, and has only those and `-`, `_` and `.`.
 //!
 //! Requests run concurrently, so they finish in any order. Each gets exactly one reply, within a
 //! deadline that grows with its size. The driver tries once; trying again is up to the protocol.

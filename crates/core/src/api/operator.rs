@@ -50,9 +50,9 @@ pub enum Command {
     Move { actor: Address, to: String, hold_ms: u64 },
     /// Does this node's part of a backup, and replies with its [`BackupStatus`].
     Backup(BackupOrder),
-    /// If this node recovers the `dead` one, and too much of that one's log is lost: lets its actors
-    /// go on from what is left. With `start_empty`, even those of which nothing is left. It replies
-    /// with the [`Loss`] once that is known, so repeat it.
+    /// If this node recovers the `dead` one, and too much of that one's log is lost: lets its
+    /// actors go on from what is left. With `start_empty`, even those of which nothing is left. It
+    /// replies with the [`Loss`] once that is known, so repeat it.
     Salvage { dead: NodeId, start_empty: bool },
     /// For tests: parks the next move that reaches this phase here. See [`NodeStatus::parked`].
     Park(Phase),
@@ -120,7 +120,7 @@ pub enum Refusal {
     Aborted(String),
     #[error("this node has not joined the cluster yet")]
     NotReady,
-    #[error("this node's disk has failed; mend it and restart the node")]
+    #[error("this node's disk has failed; repair it and restart the node")]
     DiskFailed,
     #[error("{0}")]
     BadBackup(String),

@@ -1,11 +1,11 @@
 //! A node's part in a backup: one consistent cut of the whole cluster.
 //!
-//! A node's *cut* is the last batch that its log has committed, so taking it costs nothing and holds
-//! nothing up. All that the node has let out so far came from the batches up to there. Every message
-//! between nodes carries the number of its sender's last cut, and a node that sees a higher number
-//! takes its own cut before it looks at the message. So no cut contains the effect of a turn that
-//! another cut lacks (Lai and Yang, 1987). A letter that was on its way is still in its sender's
-//! runtime state, and is sent again after a restore.
+//! A node's *cut* is the last batch that its log has committed, so taking it costs nothing and
+//! holds nothing up. All that the node has let out so far came from the batches up to there. Every
+//! message between nodes carries the number of its sender's last cut, and a node that sees a higher
+//! number takes its own cut before it looks at the message. So no cut contains the effect of a turn
+//! that another cut lacks (Lai and Yang, 1987). A letter that was on its way is still in its
+//! sender's runtime state, and is sent again after a restore.
 //!
 //! `decant backup` collects the cuts, and divides the actors among the nodes. Each then reads its own
 //! log as a recovery would, and its `writer` packs those actors into objects of the backup's own.

@@ -1,8 +1,8 @@
 //! The part of all actor ids that each node should own.
 //!
-//! Hashing spreads ordinary actors evenly over the ids, so a node's share stands for their load, and
-//! every node can read all shares off the directory without asking anyone. A *canary* is given a
-//! fixed share. The *regular* nodes divide the rest in proportion to their cores.
+//! Hashing spreads ordinary actors evenly over the ids, so a node's share stands for their load,
+//! and every node can read all shares off the directory without asking anyone. A *canary* is given
+//! a fixed share. The *regular* nodes divide the rest in proportion to their cores.
 
 use super::view::View;
 use crate::api::config::Identity;

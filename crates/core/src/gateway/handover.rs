@@ -94,8 +94,9 @@ impl Gateway {
     }
 }
 
-/// The URL of the node with the fewest connections, if clients dial nodes directly. In a roll that is
-/// the one that has just come back. Sent at random, clients would pile up on the last nodes to go.
+/// The URL of the node with the fewest connections, if clients dial nodes directly. In a roll that
+/// is the one that has just come back. Sent at random, clients would pile up on the last nodes to
+/// go.
 fn emptiest_node(cx: &mut Context) -> Option<String> {
     if cx.config.balancer.is_some() || !cx.config.doors.doors.is_empty() {
         return None;

@@ -252,7 +252,7 @@ pub(crate) fn refuse(cx: &mut Context, id: ConnectionId, why: Failure) {
 }
 
 fn superseded() -> Failure {
-    Failure::new(Code::Superseded, "the session went on over a newer connection")
+    Failure::new(Code::Superseded, "the session was resumed on a newer connection")
 }
 
 /// Up to `count` doors of other nodes, picked at random.

@@ -52,7 +52,8 @@ impl Subjects {
         self.change(subject, |usage| usage.connections.retain(|other| *other != id));
     }
 
-    /// Goes on counting the channels of a connection that has ended, until their actors forget them.
+    /// Goes on counting the channels of a connection that has ended, until their actors forget
+    /// them.
     pub(super) fn drop_sessions(&mut self, connection: &Connection, until: Instant) {
         let subject = SubjectId::of(&connection.grant.subject);
         for state in connection.channels.values() {

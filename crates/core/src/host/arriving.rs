@@ -133,7 +133,7 @@ impl Host {
                 let Some(bytes) = arrival.assembly.add(&piece) else { return Ok(()) };
                 self.take_payload(cx, log, piece.actor, piece.payload, bytes)
             }
-            _ => Err("a record is not of this shard".into()),
+            _ => Err("a record belongs to another shard".into()),
         }
     }
 
@@ -153,14 +153,16 @@ impl Host {
             }
             Payload::StoredImage => {
                 let slot = self.slots.get_mut(id).filter(|slot| !slot.image.is_loaded());
-                slot.ok_or("an image came before its place")?.image.fill(vec![bytes])?;
+                slot.ok_or("an image arrived before the record of where it is stored")?
+                    .image
+                    .fill(vec![bytes])?;
                 self.unfetched.remove(&id);
                 self.follow(id, &[]);
             }
             Payload::Entries if self.slots.get(id).is_some() || self.wake(id) => {
                 self.write_entries(cx, log, id, bytes.into(), Then::Follow);
             }
-            Payload::Entries => return Err("a turn came before its actor".into()),
+            Payload::Entries => return Err("a turn arrived before its actor's image".into()),
         }
         Ok(())
     }

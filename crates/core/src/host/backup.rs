@@ -14,7 +14,8 @@ impl Host {
     }
 
     /// The shards that the log has committed. One that was handed to another node is among them,
-    /// since that node's cut may be from before the move, unless it is known to have moved on again.
+    /// since that node's cut may be from before the move, unless it is known to have moved on
+    /// again.
     pub(crate) fn committed_shards(
         &self,
         cx: &Context,

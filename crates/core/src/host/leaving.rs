@@ -131,7 +131,8 @@ impl Host {
         queue.unwrap_or_default().redirect(cx);
     }
 
-    /// Tells the actors of a shard that is handed back that the target may have run turns of theirs.
+    /// Tells the actors of a shard that is handed back that the target may have run turns of
+    /// theirs.
     pub(crate) fn interrupt(&mut self, range: Range) {
         for id in self.slots.ids(range).collect::<Vec<_>>() {
             self.slots.get_mut(id).expect("it was just listed").chores.interrupt = true;

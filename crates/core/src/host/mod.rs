@@ -1,10 +1,10 @@
 //! The shards that this node owns, and their actors.
 //!
 //! An actor is *awake*, and has a `slot`, or it `sleep`s in the object store and is only a row of
-//! the catalog. `delivery` gives it mail, which makes it ready; the `scheduler` picks it; `visits` sends it to a worker and
-//! takes in the result, which `writes` logs. `checkpoints` uploads what has changed. `leaving` and
-//! `arriving` are what a move does to a shard at its two ends, and `operator` lists, shows and
-//! treats actors on command.
+//! the catalog. `delivery` gives it mail, which makes it ready; the `scheduler` picks it; `visits`
+//! sends it to a worker and takes in the result, which `writes` logs. `checkpoints` uploads what
+//! has changed. `leaving` and `arriving` are what a move does to a shard at its two ends, and
+//! `operator` lists, shows and treats actors on command.
 
 mod agenda;
 mod arriving;
@@ -188,8 +188,8 @@ impl Host {
         self.fetch(cx);
     }
 
-    /// Starts to run a shard that has arrived, and the mail that was queued for it. Its outputs wait
-    /// for the batch `hold`.
+    /// Starts to run a shard that has arrived, and the mail that was queued for it. Its outputs
+    /// wait for the batch `hold`.
     pub(crate) fn open(
         &mut self,
         cx: &mut Context,

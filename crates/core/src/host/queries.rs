@@ -32,7 +32,8 @@ impl Host {
         self.shards.of(actor)
     }
 
-    /// How many actors are in memory, tombstones among them. Only these count against a node's room.
+    /// How many actors are in memory, tombstones among them. Only these count against a node's
+    /// room.
     pub(crate) fn awake_count(&self) -> u64 {
         self.slots.len() as u64
     }
@@ -82,7 +83,8 @@ impl Host {
         self.scheduler.expects_results()
     }
 
-    /// Whether [`save_all`](Self::save_all) has reached every actor, and the log has committed that.
+    /// Whether [`save_all`](Self::save_all) has reached every actor, and the log has committed
+    /// that.
     pub(crate) fn has_saved_all(&self, log: &Log) -> bool {
         let is_saved = |slot: &Slot| slot.is_logged && slot.last_batch <= log.committed();
         let mut slots = self.slots.within(Range::ALL);

@@ -17,7 +17,8 @@ use crate::context::Context;
 use crate::ids::ActorId;
 use crate::snapshots::Snapshot;
 
-/// An actor is due a snapshot once its entries take twice the room of the last, within these bounds.
+/// An actor is due a snapshot once its entries take twice the room of the last, within these
+/// bounds.
 const LEAST_ENTRY_BYTES: usize = 16 << 10;
 const MOST_ENTRY_BYTES: usize = 32 << 20;
 /// Or once restoring it would take this many times as long as saving it, within these bounds.

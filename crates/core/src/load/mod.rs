@@ -21,7 +21,8 @@ const TOLERANCE: Duration = Duration::from_millis(3);
 const SLOWEST_COMMIT: Duration = Duration::from_millis(50);
 /// The longest wait is forgotten by one part in this many at each tick.
 const PEAK_DECAY: u32 = 32;
-/// A deadline is longer by this many times the longest recent wait, but never over four times as long.
+/// A deadline is longer by this many times the longest recent wait, but never over four times as
+/// long.
 const PEAKS_PER_DEADLINE: u32 = 5;
 const MOST_STRETCH: u32 = 4;
 

@@ -49,8 +49,8 @@ impl Pressure {
         self.peak
     }
 
-    /// How long to wait for a peer that answers within `deadline` when nothing is loaded. Under load
-    /// silence says little, and acting on it adds to the load.
+    /// How long to wait for a peer that answers within `deadline` when nothing is loaded. Under
+    /// load silence says little, and acting on it adds to the load.
     pub(crate) fn stretch(&self, deadline: Duration, peers_peak: Duration) -> Duration {
         let extra = self.peak.max(peers_peak).saturating_mul(PEAKS_PER_DEADLINE);
         deadline.saturating_add(extra).min(deadline * MOST_STRETCH)

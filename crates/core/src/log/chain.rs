@@ -1,8 +1,8 @@
 //! The chain of segments that makes up this node's log.
 //!
-//! A segment's replicas never change. To replace one that is dead, slow or draining, and to trim the
-//! log, the node opens a new segment, and drops the older ones after its next checkpoint.
-//! The directory lists a segment before it is written to, and until it is no longer needed.
+//! A segment's replicas never change. To replace one that is dead, slow or draining, and to trim
+//! the log, the node opens a new segment, and drops the older ones after its next checkpoint. The
+//! directory lists a segment before it is written to, and until it is no longer needed.
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
@@ -178,7 +178,10 @@ impl Chain {
         match record.segments.last() {
             Some(newest) if record.next_segment > self.record.next_segment => {
                 let names: Vec<_> = newest.replicas.iter().map(|it| it.name.as_str()).collect();
-                cx.notice(Notice::Info(format!("the log goes on at {}", names.join(", "))));
+                cx.notice(Notice::Info(format!(
+                    "the log continues on the replicas {}",
+                    names.join(", ")
+                )));
                 let id = SegmentId { writer: cx.me.id, number: newest.number };
                 log.open_segment(
                     cx,

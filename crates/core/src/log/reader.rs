@@ -100,8 +100,7 @@ impl Reader {
     pub(crate) fn poll(&mut self, cx: &mut Context) -> Result<Option<Bytes>, String> {
         self.pages.retain(|page| page.len() > 0);
         if !self.has_read_all() && !self.asked && self.pages.len() < PAGES_AHEAD {
-            let unreadable =
-                || format!("no replica of batch {} of its log can be read", self.next.0);
+            let unreadable = || format!("no replica can read batch {} of its log", self.next.0);
             let Source { replica, segment, .. } = self.source().ok_or_else(unreadable)?;
             cx.send(replica, Traffic::ToReplica(ToReplica::Read { segment, from: self.next }));
             self.asked = true;

@@ -27,7 +27,8 @@ use crate::time::Instant;
 const BATCHES_IN_FLIGHT: usize = 2;
 /// No turn starts while this many bytes wait for the disks.
 const UNCOMMITTED_BYTES: usize = 8 << 20;
-/// Large payloads add to a batch only while it is smaller than this, so that its commit stays quick.
+/// Large payloads add to a batch only while it is smaller than this, so that its commit stays
+/// quick.
 const BULK_BATCH_BYTES: usize = 4 * PIECE_BYTES;
 /// What a batch takes on a disk beyond its records, roughly. Counting it makes an idle log get
 /// trimmed too.

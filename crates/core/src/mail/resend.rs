@@ -31,7 +31,8 @@ impl ResendLimiter {
     }
 }
 
-/// Whether it is time to send again after this many ticks of silence. The waits double, up to a limit.
+/// Whether it is time to send again after this many ticks of silence. The waits double, up to a
+/// limit.
 pub(crate) fn is_due(silent_ticks: u32) -> bool {
     let doubled =
         silent_ticks.is_multiple_of(FIRST_TICKS) && (silent_ticks / FIRST_TICKS).is_power_of_two();

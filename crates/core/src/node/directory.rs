@@ -19,7 +19,7 @@ impl Node {
             }
             DirectoryEvent::Outcome(id, outcome) => {
                 if cx.writes.handle(id, outcome, &cx.guard()) {
-                    cx.restart("its peers gave it up for dead");
+                    cx.restart("its peers declared it dead");
                 }
                 Changes::default()
             }
@@ -56,7 +56,7 @@ impl Node {
         }
         for node in died {
             if node == cx.me.id {
-                return cx.restart("its peers gave it up for dead");
+                return cx.restart("its peers declared it dead");
             }
             self.chain.forget_link(node);
             cx.act(Action::Unlink(node));

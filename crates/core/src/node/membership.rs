@@ -88,7 +88,9 @@ impl Membership {
                 // An earlier try won, and the node has opened its log since.
                 Some(Verdict::Lost(found)) if found.contains(&cx.guard()) => Self::Waiting,
                 // Either the view was old, or an earlier try won and this run is dead already.
-                Some(Verdict::Lost(_)) => return cx.restart("its name changed hands as it joined"),
+                Some(Verdict::Lost(_)) => {
+                    return cx.restart("another node took its name while it joined");
+                }
             },
             Self::Waiting if cx.view.is_founded() => Self::Joined,
             // A node whose disk has failed is draining, and may be closing its log already.

@@ -141,7 +141,9 @@ impl Node {
             Event::EffectDone { actor, effect, mut result } => {
                 if result.body.len() > MAX_BODY_BYTES {
                     let name = &result.name;
-                    let why = format!("{name} fails: an effect may return {MAX_BODY_BYTES} bytes");
+                    let why = format!(
+                        "{name} fails, since an effect may return at most {MAX_BODY_BYTES} bytes"
+                    );
                     cx.notice(Notice::Warning(why));
                     result.body = Default::default();
                 }
@@ -273,7 +275,7 @@ impl Node {
             DiskEvent::Page(id, batches) => self.replica.page(&mut self.cx, id, batches),
             DiskEvent::Failed(why) => {
                 let problem =
-                    format!("the disk failed, so this node drains; mend it and restart: {why}");
+                    format!("the disk failed, so this node drains; repair it and restart: {why}");
                 self.cx.notice(Notice::Warning(problem.clone()));
                 self.disk_failure = Some(problem);
                 self.begin_drain();

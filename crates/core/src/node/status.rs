@@ -93,7 +93,7 @@ impl Node {
     fn store_problems(&self) -> impl Iterator<Item = String> {
         let trouble = self.cx.store.trouble(self.cx.now.instant).map(|why| {
             let waking = self.host.waking();
-            format!("the object store fails it, so its log grows and {waking} actors wait to wake: {why}")
+            format!("its requests to the object store fail, so its log grows and {waking} actors wait to wake: {why}")
         });
         let held_back = self.log.is_over_its_limit(&self.cx).then(|| {
             "its log has reached `log_limit_bytes`, so no turn runs until the object store takes a checkpoint".into()

@@ -1,9 +1,9 @@
 //! Moving heavy actors off a full node, by the load that each node measures.
 //!
-//! Shares of ids say nothing about a few actors that take far more CPU time or memory than the rest.
-//! One of them is moved only if that leaves its new node well below where the old one was, and the
-//! new node checks that, with all that is on its way there. So under a steady load each move evens
-//! things out, and the moves come to an end.
+//! Shares of ids say nothing about a few actors that take far more CPU time or memory than the
+//! rest. One of them is moved only if that leaves its new node well below where the old one was,
+//! and the new node checks that, with all that is on its way there. So under a steady load each
+//! move evens things out, and the moves come to an end.
 
 use std::time::Duration;
 

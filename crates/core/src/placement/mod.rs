@@ -195,8 +195,8 @@ impl Choice {
         Self::split(shard, shard.range.around(Range::only(actor)))
     }
 
-    /// A move to another version stops its shard while the replayed actors are saved. So one that is
-    /// slow to save is first given a shard of its own.
+    /// A move to another version stops its shard while the replayed actors are saved. So one that
+    /// is slow to save is first given a shard of its own.
     fn sparing_the_shard(self, cx: &Context, host: &Host) -> Self {
         if let Self::Move { range, target, .. } = self
             && range.first != range.last

@@ -1,14 +1,14 @@
 //! Recovers the shards of a dead node.
 //!
-//! Its *coordinator*, the next working node on the ring that reaches the directory, does it in three
-//! stages:
+//! Its *coordinator*, the next working node on the ring that reaches the directory, does it in
+//! three stages:
 //!
 //! 1. `seal`: seals the log at its replicas, until enough of them have responded.
 //! 2. `state`: reads the longest replica from its last checkpoint on.
 //! 3. `reassign`: hands each shard to a live node, by the ordinary handoff.
 //!
-//! If too many replicas are lost it stops at the first stage, until an operator lets it `salvage` what
-//! is left.
+//! If too many replicas are lost it stops at the first stage, until an operator lets it `salvage`
+//! what is left.
 //!
 //! Last, it removes the node's record, which frees the replicas. A coordinator stores nothing, and
 //! makes every decision with a conditional write. So if it dies the next one starts again, and two
@@ -123,8 +123,8 @@ impl Recovery {
         }
     }
 
-    /// Lets a recovery that is stuck on its log go on with what is left. Returns what that loses, once
-    /// it is known.
+    /// Lets a recovery that is stuck on its log go on with what is left. Returns what that loses,
+    /// once it is known.
     pub(crate) fn salvage(
         &mut self,
         cx: &mut Context,

@@ -1,8 +1,8 @@
 //! Recovers what it can from a log that has lost too many replicas, once an operator has accepted
 //! the loss.
 //!
-//! It reads what the surviving replicas have, and then looks in the object store for an index that is
-//! newer still. An index counts only if the store has every object that it names.
+//! It reads what the surviving replicas have, and then looks in the object store for an index that
+//! is newer still. An index counts only if the store has every object that it names.
 
 use std::collections::BTreeSet;
 

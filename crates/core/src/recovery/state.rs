@@ -1,7 +1,8 @@
 //! Reads a dead node's log into the images of its actors. No game code runs here.
 //!
 //! The log is read from its last checkpoint on, whose index says where the object store has each
-//! actor. Only those pointers and the entries since are handed out: each new owner fetches the rest.
+//! actor. Only those pointers and the entries since are handed out: each new owner fetches the
+//! rest.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -1,7 +1,8 @@
 //! Whether this node's release of the game can read the cluster's states.
 //!
-//! Placement never gives a node a state that it can't read, so this check guards no data. It stops a
-//! rollback that can't work at its first node, before it has piled every actor on the last new one.
+//! Placement never gives a node a state that it can't read, so this check guards no data. It stops
+//! a rollback that can't work at its first node, before it has piled every actor on the last new
+//! one.
 
 use std::{collections::BTreeSet, fs, path::Path};
 

@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 
 use decant_core::time::WallTime;
 
-/// With fewer sockets ready in an interval, waking for each is cheaper than waking for the next commit.
+/// With fewer sockets ready in an interval, waking for each is cheaper than waking for the next
+/// commit.
 const BUSY_SOCKETS: f64 = 4.0;
 const COUNTED_FOR: Duration = Duration::from_millis(50);
 
@@ -32,7 +33,8 @@ impl Reading {
         Self { interval, lead, next: None, cut: None, counted: (now, 0), off_until: now }
     }
 
-    /// Reads clients as soon as they send for a while, because sockets are moving and their packets must not wait.
+    /// Reads clients as soon as they send for a while, because sockets are moving and their packets
+    /// must not wait.
     pub(super) fn suspend(&mut self, now: Instant) {
         (self.next, self.off_until) = (None, now + COUNTED_FOR * 2);
     }

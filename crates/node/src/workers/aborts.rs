@@ -39,7 +39,8 @@ pub(super) fn catch_aborts_in_turns() -> io::Result<SignalStack> {
     let mut memory = SignalStack(vec![0u8; STACK_BYTES]);
     let stack =
         libc::stack_t { ss_sp: memory.0.as_mut_ptr().cast(), ss_flags: 0, ss_size: STACK_BYTES };
-    // SAFETY: the stack is freed only once the kernel has forgotten it, and zeros are a valid `sigaction`.
+    // SAFETY: the stack is freed only once the kernel has forgotten it, and zeros are a valid
+    // `sigaction`.
     let failed = unsafe {
         let mut action: libc::sigaction = std::mem::zeroed();
         action.sa_sigaction = on_abort as *const () as usize;

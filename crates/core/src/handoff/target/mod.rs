@@ -112,7 +112,7 @@ impl Arrival {
             ToTarget::Offer(_) => return,
         };
         if !is_in_order {
-            self.doom("a chunk was lost with its link");
+            self.doom("a chunk was lost when the link broke");
         }
     }
 
