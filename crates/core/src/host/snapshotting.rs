@@ -26,6 +26,9 @@ const RESTORE_TIMES_SAVE: u32 = 50;
 const RESTORE_TIME: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(500));
 /// A replayed actor that takes longer than this to save is saved by a twin.
 pub(super) const LONGEST_OWN_SAVE: Duration = Duration::from_millis(2);
+/// A twin gets this many saves' time to load and save, besides that for its replay. If the actor's
+/// new turns come to more, it is saved itself after all.
+const TWIN_PATIENCE_IN_SAVES: u32 = 8;
 
 /// What a twin's job returns.
 pub(super) struct TwinSaved {
@@ -64,11 +67,10 @@ impl Host {
                 state: save_twin(&setup, worker, &image).map(|it| it.state),
             }));
         } else if let Some(actor) = slot.actor.as_ref().filter(|it| it.halt().is_none())
-            && !matches!(slot.twin, Twin::Saving(_))
             && is_due_a_snapshot(slot, actor.save_time())
         {
             let is_dear = actor.is_ahead() && actor.save_time() > LONGEST_OWN_SAVE;
-            if is_dear && slot.twin != Twin::Failed {
+            if is_dear && matches!(slot.twin, Twin::None | Twin::Wanted) {
                 (slot.chores.runtime, slot.twin) = (true, Twin::Wanted);
             } else {
                 slot.chores.snapshot = true;
@@ -108,6 +110,10 @@ impl Host {
 fn is_due_a_snapshot(slot: &Slot, save_time: Duration) -> bool {
     let most_bytes = (2 * slot.image.snapshot_bytes()).clamp(LEAST_ENTRY_BYTES, MOST_ENTRY_BYTES);
     let most_time = (save_time * RESTORE_TIMES_SAVE).clamp(RESTORE_TIME.0, RESTORE_TIME.1);
+    if matches!(slot.twin, Twin::Saving(_)) {
+        // A twin that is slower than its actor would let the replay grow without end.
+        return slot.usage.restore_time > most_time + save_time * TWIN_PATIENCE_IN_SAVES;
+    }
     slot.image.entry_bytes() > most_bytes
         || (slot.usage.restore_time > most_time && slot.image.entry_bytes() > 0)
         || slot.image.has_outgrown_its_place()

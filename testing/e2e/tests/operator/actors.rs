@@ -102,6 +102,9 @@ fn a_list_of_many_pages_has_each_actor_once_though_nodes_drain_under_load() -> R
         maker.ask(Order::Found { first, count: 1000 })?;
     }
     eventually(|| check!(count(&stage).1 >= ACTORS, "{:?} aren't all asleep", count(&stage)))?;
+    let shards = stage.statuses().into_iter().flat_map(|status| status.ranges);
+    let largest = shards.map(|range| range.share() * ACTORS as f64).fold(0.0, f64::max);
+    ensure!(largest > 600.0, "no shard has more actors than a page");
     let crowd = Crowd::start(&stage)?;
 
     thread::scope(|scope| {
