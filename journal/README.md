@@ -36,6 +36,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [The typed API](typed-api.md): the shape of the library that a game links.
 - [The C# client](csharp.md): one thread, no packages, and what Mono gets wrong.
 - [Laptops](laptops.md): building a game without Linux or `protoc`.
+- [Reaching an actor's data](operator-commands.md): listing, showing, resetting and really erasing actors.
 - [The dashboard](dashboard.md): what 200 real nodes showed.
 
 **What it costs**

@@ -32,7 +32,9 @@ actor's bytes stayed for ever:
 
 Zeroing each file when it becomes free would erase sooner, but would write every byte of the log twice.
 
-The test searches every file of every node and of the store for the bytes, first to see that it can find them.
+The test searches every file of every node and of the store for the bytes, first to see that it can find them. It found a fourth
+place: a drained node has closed its log and makes no more checkpoints, so it went on telling the collector that its recovery might need the
+objects that it had last used. It now lets go of them all.
 
 ## The test kit and the clock
 

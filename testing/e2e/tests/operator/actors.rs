@@ -96,7 +96,8 @@ fn sleepers_are_listed_and_shown_without_waking_and_looking_creates_no_actor() -
 #[test]
 fn a_list_of_many_pages_has_each_actor_once_though_nodes_drain_under_load() -> Result<()> {
     const ACTORS: u64 = 20_000;
-    let stage = Stage::start(plan(4).with(&HASTE))?;
+    // Compaction takes sleepers into memory, which would hide whether the list does.
+    let stage = Stage::start(plan(4).with(&HASTE).with(&["protocol.garbage_interval_ms=3600000"]))?;
     let maker = stage.backend(&Puppet::at("maker"))?;
     for first in (0..ACTORS).step_by(1000) {
         maker.ask(Order::Found { first, count: 1000 })?;

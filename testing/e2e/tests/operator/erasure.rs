@@ -76,8 +76,9 @@ fn no_file_holds_a_deleted_actors_data_after_the_stated_time() -> Result<()> {
         eventually(|| check!(is_stored(), "the search can't see {secret:?} in the store"))?;
     }
     await_sleep(&stage, &sleeper)?;
-    // A drained node writes nothing more, so nothing overwrites its files.
-    stage.drain("n2")?;
+    // A drained node writes nothing more. So nothing overwrites its files, and no checkpoint ends
+    // its claim to the objects that it wrote.
+    stage.drain(&stage.location(&sleeper)?.node)?;
 
     for actor in [sleeper.address(), reborn.address(), deserted.address(), saved.address()] {
         decant(&stage, &format!("actor delete {actor}")).exits_with(0)?;
