@@ -4,8 +4,7 @@ A small game was written on Decant as a new user would, and its author tried to 
 the game or a newer one, because a move replayed turns. So each drain pushed them onto the remaining new nodes, and when the last of those
 was stopped, every actor stopped with it. `/readyz` said 200 throughout.
 
-A move between versions now sends states, so what matters is whether the target can read them. Nothing here was decided by a measurement;
-the cases are in `testing/e2e/tests/cluster/releases.rs`.
+A move between versions now sends states, so what matters is whether the target can read them. The cases are in `testing/e2e/tests/cluster/releases.rs`.
 
 ## Who may follow whom
 
@@ -37,6 +36,9 @@ record and a race with the recovery. A canary with a share of 0 already means "o
 A weight would make a canary's part grow whenever other nodes leave, so it is a fixed part of all actors. The even sharing can't fill it: that
 overlooks differences of a sixteenth of a fair share, which is 1.6% of all actors on four nodes. So one regular node at a time gives it pieces that are
 smaller than what it lacks, and the canary checks each offer itself.
+
+At first it checked against its view of the directory. On a busy machine a canary of 2% then held 2.6% for a moment: it had opened one piece, which
+no view showed yet, and took a second. With late views the simulator made that 4.2%. Now it counts the shards that it holds.
 
 ## `/readyz`
 

@@ -231,10 +231,14 @@ impl Handoffs {
             range.share() + incoming().map(|it| it.offer().record.range.share()).sum::<f64>();
         let (load, capacity) = (host.load() + offer.load, Load::capacity(&cx.config));
         let is_too_much = match offer.purpose {
-            Purpose::Balance(source) => {
-                let most = if cx.me.canary_share().is_some() { 0.0 } else { source };
-                Shares::of(&cx.view).surplus(&cx.me) + share_to_come >= most
-            }
+            Purpose::Balance(source) => match cx.me.canary_share() {
+                // The view may not show the shard that a canary has just opened.
+                Some(given) => {
+                    let owned: f64 = host.shards().map(|it| it.record().range.share()).sum();
+                    owned + share_to_come > given
+                }
+                None => Shares::of(&cx.view).surplus(&cx.me) + share_to_come >= source,
+            },
             Purpose::Unload(most) => load.fullness(capacity) > most,
             Purpose::Required | Purpose::Recovery => false,
         };

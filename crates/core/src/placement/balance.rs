@@ -100,10 +100,10 @@ impl Balancer {
         if !is_within(&cx.view, TOLERANCE) {
             let shared = may_offer.then(|| share_out(cx, host, handoffs, targets));
             // Shares stay uneven for good if a node is at its `max_actors`.
-            return shared.flatten().or_else(|| self.heavy.next(cx, host, handoffs, targets));
+            return shared.flatten().or_else(|| self.heavy.next(cx, host, handoffs));
         }
         self.refusals = 0;
-        let heavy = self.heavy.next(cx, host, handoffs, targets);
+        let heavy = self.heavy.next(cx, host, handoffs);
         heavy.or_else(|| merge(cx, host)).or_else(|| return_stray(cx, host))
     }
 
@@ -115,6 +115,7 @@ impl Balancer {
         self.refusals = MOST_BACKOFFS.min(self.refusals + 1);
         let wait = (BACKOFF * self.refusals).mul_f64(cx.random.f64());
         self.next_offer = cx.after(wait);
+        self.heavy.note_refusal(ended.target);
     }
 }
 

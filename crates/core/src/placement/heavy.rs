@@ -5,9 +5,9 @@
 //! and the new node checks that, with all that is on its way there. So under a steady load each
 //! move evens things out, and the moves come to an end.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::targets::Targets;
 use super::{Choice, takes_from};
 use crate::context::Context;
 use crate::handoff::{Handoffs, Purpose};
@@ -27,6 +27,8 @@ const GAIN: f64 = 0.75;
 pub(super) struct HeavyActors {
     /// When to give an actor away, if until then there is always one whose move would help.
     due: Option<Instant>,
+    /// Passed over for as long as another node will do.
+    refusers: BTreeSet<NodeId>,
 }
 
 impl HeavyActors {
@@ -35,11 +37,10 @@ impl HeavyActors {
         cx: &Context,
         host: &Host,
         handoffs: &Handoffs,
-        targets: &Targets,
     ) -> Option<Choice> {
         let mine = host.load().fullness(Load::capacity(&cx.config));
-        let Some((actor, target)) = best_move(cx, host, targets, mine) else {
-            self.due = None;
+        let Some((actor, target)) = best_move(cx, host, &self.refusers, mine) else {
+            *self = Self::default();
             return None;
         };
         let due = self.due.get_or_insert(cx.after(PATIENCE));
@@ -57,6 +58,10 @@ impl HeavyActors {
         *due = cx.after(PAUSE);
         Some(Choice::Move { range, target, purpose: Purpose::Unload(mine * GAIN) })
     }
+
+    pub(super) fn note_refusal(&mut self, target: NodeId) {
+        self.refusers.insert(target);
+    }
 }
 
 /// The heavy actors that are still here, and whose leaving would make this node less full.
@@ -68,10 +73,15 @@ pub(super) fn candidates(cx: &Context, host: &Host) -> impl Iterator<Item = (Act
 }
 
 /// The move that evens things out most. It is better not to leave the target fuller than this node.
-fn best_move(cx: &Context, host: &Host, targets: &Targets, mine: f64) -> Option<(ActorId, NodeId)> {
+fn best_move(
+    cx: &Context,
+    host: &Host,
+    refusers: &BTreeSet<NodeId>,
+    mine: f64,
+) -> Option<(ActorId, NodeId)> {
     let (all, capacity, takes) = (host.load(), Load::capacity(&cx.config), takes_from(&cx.me));
     let is_able = |node| {
-        let member = cx.view.member(node).filter(|_| !targets.avoids(cx, node));
+        let member = cx.view.member(node).filter(|_| !refusers.contains(&node));
         member.is_some_and(|it| it.takes_actors() && takes(it.identity()))
     };
     let moves = candidates(cx, host).filter_map(|(actor, load)| {

@@ -71,6 +71,8 @@ fn a_bad_configuration_names_the_key() {
         "credentials.door_key=foreign/door.key",
         "credentials.peer_key=foreign/peer.key",
         "limits.connections=-1",
+        "canary_share=5",
+        "max_state_bytes=0",
         "protocol.replicas=2",
         "protocol.failure_timeout_ms=100",
         "log.level=loud",

@@ -142,6 +142,17 @@ fn rooms_of_few_slow_turns_count_as_hot() {
 }
 
 #[test]
+fn a_hot_room_goes_to_the_next_best_node_if_the_idlest_keeps_declining() {
+    let mut arena = Arena::new(plan(4));
+    for (host, burst) in [(0, HOT), (0, HOT), (0, HOT), (2, HOT / 4), (3, HOT / 4)] {
+        arena.open_room(host, burst);
+    }
+    arena.world.machines[1].no_directory_until = Micros::MAX;
+    arena.world.stir_watch(1);
+    assert!(arena.play(A_GOOD_WHILE) > 0 && arena.count("declined") > 0);
+}
+
+#[test]
 fn nodes_that_drain_at_once_send_their_hot_rooms_to_different_idle_nodes() {
     for seed in 0..5 {
         let config = Config { rebalance: false, ..plan_of_slow_turns(0).config };
@@ -187,6 +198,29 @@ fn canaries_get_their_shares_and_then_nothing_moves() {
         assert!((0.9 * millionths..=millionths).contains(&(share * 1e6)), "{shares:?}");
     }
     assert_eq!(arena.play(A_GOOD_WHILE), 0);
+}
+
+#[test]
+fn a_canary_never_has_more_than_its_share_though_every_view_is_late() {
+    for seed in 0..10 {
+        let Arena { mut world, .. } = Arena::new(Plan { seed, ..plan(5) });
+        let canary = world.add_machine();
+        world.machines[canary].canary_millionths = Some(20_000);
+        world.start(canary);
+        let mut share = 0.0;
+        for _ in 0..1000 {
+            if world.rng.u8(..20) == 0 {
+                let until = world.now() + 400 * MILLISECOND;
+                world.machines.iter_mut().for_each(|machine| machine.watch_lags_until = until);
+            }
+            world.run_for(30 * MILLISECOND).unwrap();
+            world.unrest().unwrap();
+            let ranges = world.operator.statuses.get(&canary).into_iter().flat_map(|it| &it.ranges);
+            share = ranges.map(|range| range.share()).sum();
+            assert!(share <= 0.02, "seed {seed}: it has {share}");
+        }
+        assert!(share > 0.0, "seed {seed}: it got nothing");
+    }
 }
 
 #[test]
