@@ -7,6 +7,8 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 
 - [Delivery](delivery.md): exactly once and in order, with nothing left on a drained node.
 - [The handoff](handoff.md): what lies inside the pause, and stop-and-copy against copying ahead.
+- [Saved or replayed](saved-or-replayed.md): why a state is saved after each turn by default, and what that costs.
+- [Real-time play](realtime.md): noticing a silent client, dropping old positions, and answering later.
 - [Shards or actors](shards-or-actors.md): why the directory has a record for each range of ids.
 - [Segments](segments.md): a log whose keepers are listed in the directory.
 - [Replication](replication.md): why plain quorum appends replaced raft-rs.

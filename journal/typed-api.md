@@ -21,8 +21,9 @@ recovered on an older one, even of a kind that didn't change. So each kind has i
 its shape last changed. `Game::actor` refuses one above the game's, which catches forgetting to raise the latter.
 
 **The test kit.** Saving and loading between turns hides a `#[serde(skip)]` field unless the test happens to assert on
-it. So the kit keeps one instance that is never reloaded, runs each turn on a freshly loaded copy too, and compares
-outputs and saved bytes. That is always on. It also flags a `HashMap` whose order does no harm; we accept that.
+it. So for a replayed kind the kit keeps one instance that is never reloaded, runs each turn on a freshly loaded copy too,
+and compares outputs and saved bytes. It also flags a `HashMap` whose order does no harm; we accept that. A
+[saved kind](saved-or-replayed.md#the-test-kit) may do anything in a handler, so two runs of it can't be compared.
 
 **Cost.** Finding the handler, decoding a message with a 64-byte payload and encoding a three-field reply took 252 to
 258 ns (release build, three runs of 2 million, on a busy machine). That is 0.4% of the 60 µs that a message may cost,

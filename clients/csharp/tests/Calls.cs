@@ -70,6 +70,20 @@ namespace Decant.Tests
             Check.Same(client.Resumes, 0);
         }
 
+        public static async Task AQuietClientAnswersPingsAndIsNeverAway()
+        {
+            var room = GameLoop.Connect().Subscribe("room/quiet");
+            int steps = 0, ticks = 0;
+            room.Pushed += (name, body) =>
+            {
+                if (name == "stepped") steps++;
+                if (name == "tick") ticks++;
+            };
+            await GameLoop.Until(() => ticks >= 7);
+            // The room sends a player's piece when it arrives, and again whenever it is away or back.
+            Check.Same(steps, 1);
+        }
+
         public static void NothingReachesTheGameOutsidePollAndAListenersErrorLosesNothing()
         {
             var client = GameLoop.Connect();

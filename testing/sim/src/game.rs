@@ -36,6 +36,11 @@ pub(crate) fn chooses_replay(actor: &Address) -> bool {
     actor.key().ends_with(['0', '2', '4', '6', '8'])
 }
 
+/// These actors watch presence, and of half of what they push only the newest matters.
+fn is_real_time(actor: &Address) -> bool {
+    actor.key().ends_with(['1', '2', '5', '6'])
+}
+
 /// Where a message comes from, which makes it unique.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Stamp {
@@ -120,6 +125,10 @@ impl Witness {
 impl Game for Witness {
     fn replays(&self, address: &Address) -> bool {
         chooses_replay(address)
+    }
+
+    fn watches_presence(&self, address: &Address) -> bool {
+        is_real_time(address)
     }
 
     fn create(&self, _: &Address) -> Result<Box<dyn Instance>, Failure> {
@@ -243,6 +252,12 @@ impl Actor {
                 if turn.backlogged.contains(&address(*to)) =>
             {
                 return self.witness.history().backlogged += 1;
+            }
+            (Deed::Push, Some(_)) | (Deed::Broadcast, _)
+                if is_real_time(turn.address) && id.0.is_multiple_of(2) =>
+            {
+                let session = session.filter(|_| *deed == Deed::Push);
+                Output::Newest { session, key: String::new(), message: note(&Deed::Nothing) }
             }
             (Deed::Push, Some(session)) => Output::Push { session, message: note(&Deed::Nothing) },
             (Deed::Kick, Some(session)) => Output::Close { session, reason: "kicked".into() },

@@ -81,6 +81,22 @@ test("frames are split over WebSocket messages that the door accepts", async () 
   await client.close();
 });
 
+test("a quiet client answers pings, and is never away", async () => {
+  const client = await Client.connect(config);
+  const heard: string[] = [];
+  await new Promise((resolve) => {
+    void client.subscribe("room/quiet", {
+      onPush({ name }) {
+        heard.push(name);
+        if (heard.filter((it) => it === "tick").length === 7) resolve(undefined);
+      },
+    });
+  });
+  // The room sends a player's piece when it arrives, and again whenever it is away or back.
+  assert.equal(heard.filter((it) => it === "stepped").length, 1);
+  await client.close();
+});
+
 // Never called: it only has to compile.
 export async function theTypesCatchMistakes(client: Client): Promise<string> {
   const lobby = await client.join<Lobby>("lobby/main");

@@ -38,6 +38,10 @@ struct Stay {
     subscribed: bool,
     run: Vec<u64>,
     due: Vec<Heard>,
+    /// Those of `due` of which only the newest matters.
+    replaceable: Vec<Heard>,
+    /// The last of those that was a push. A broadcast can still be replaced after a close.
+    newest_push: Option<Heard>,
     open: bool,
     ended_by_actor: bool,
 }
@@ -103,6 +107,14 @@ fn follow(present: &mut BTreeMap<SessionId, Stay>, id: TurnId, turn: &Record) {
                 Output::Broadcast(message) if stay.subscribed => {
                     stay.due.push(Heard::Push(Note::read(&message.body).stamp));
                 }
+                Output::Newest { session, message, .. }
+                    if session.map_or(stay.subscribed, |it| it == *id) =>
+                {
+                    let heard = Heard::Push(Note::read(&message.body).stamp);
+                    stay.due.push(heard);
+                    stay.replaceable.push(heard);
+                    stay.newest_push = session.map_or(stay.newest_push, |_| Some(heard));
+                }
                 Output::Close { session, .. } if session == id => stay.ended_by_actor = true,
                 Output::End => stay.ended_by_actor = true,
                 _ => {}
@@ -140,6 +152,12 @@ fn check_stay(channel: &ChannelLog, stay: &Stay, at_rest: bool) -> Verdict {
     let name = name(channel);
     let ended = channel.closed == Some(Code::Ended);
     ensure!(!ended || !at_rest || stay.ended_by_actor, Undisturbed, "{name} ended for no reason");
+    let was_replaced = |it: &Heard| {
+        stay.replaceable.contains(it)
+            && !channel.heard.contains(it)
+            && !(ended && at_rest && stay.newest_push == Some(*it))
+    };
+    let due: Vec<_> = stay.due.iter().copied().filter(|it| !was_replaced(it)).collect();
     // A client that leaves gives up what it hasn't read.
-    same_order(format_args!("deliveries of {name}"), &stay.due, &channel.heard, ended)
+    same_order(format_args!("deliveries of {name}"), &due, &channel.heard, ended)
 }

@@ -65,6 +65,8 @@ pub(super) struct Socket {
     pub(super) host: Host,
     pub(super) stage: Stage,
     paused: bool,
+    /// Whether its node wants to know of silence. A player that doesn't read answers no ping.
+    watched: bool,
 }
 
 impl World {
@@ -74,7 +76,7 @@ impl World {
 
     pub(super) fn add_socket(&mut self, flow: FlowId, host: Host, stage: Stage) -> ConnectionId {
         let id = ConnectionId(self.sockets.len() as u64);
-        self.sockets.push(Socket { flow, host, stage, paused: false });
+        self.sockets.push(Socket { flow, host, stage, paused: false, watched: false });
         self.flows[flow].sockets.push(id);
         id
     }
@@ -219,7 +221,7 @@ impl World {
         } else if stage != Stage::Held {
             return Ok(());
         }
-        *self.socket(id) = Socket { flow, host, stage: Stage::Live, paused: false };
+        *self.socket(id) = Socket { flow, host, stage: Stage::Live, paused: false, watched: false };
         if self.flows[flow].congested {
             self.post(host, Event::Client(id, ClientEvent::Congested));
         }
@@ -238,12 +240,23 @@ impl World {
                     let next = last.is_none_or(|last| last + 1 == seq);
                     ensure!(next, OnceInOrder, "{id:?} got delivery {seq} after {last:?}");
                 }
+                if let DoorFrame::Skip { channel, seq } = frame {
+                    let last = self.flows[flow].delivered.insert(channel, seq);
+                    ensure!(last < Some(seq), OnceInOrder, "{id:?} skips to {seq} after {last:?}");
+                }
                 self.flows[flow].written += 1;
                 self.send_down(flow, Some(frame));
             }
             ClientAction::PauseReading => self.socket(id).paused = true,
             ClientAction::ResumeReading => self.socket(id).paused = false,
-            ClientAction::Meter { .. } | ClientAction::Watch { .. } | ClientAction::Unwatch => {}
+            ClientAction::Meter { .. } => {}
+            ClientAction::Watch { is_silent } => {
+                self.socket(id).watched = true;
+                if is_silent != self.flows[flow].congested {
+                    self.report_presence(id);
+                }
+            }
+            ClientAction::Unwatch => self.socket(id).watched = false,
             ClientAction::Close | ClientAction::Cut => {
                 self.socket(id).stage = Stage::Gone;
                 self.send_down(flow, None);
@@ -277,8 +290,17 @@ impl World {
         if let Some((socket, host)) = self.live_socket(id).filter(|_| changed) {
             let event = if congested { ClientEvent::Congested } else { ClientEvent::Writable };
             self.post(host, Event::Client(socket, event));
+            self.report_presence(socket);
         }
         self.agenda.after(0, Happening::Downstream(id));
+    }
+
+    fn report_presence(&mut self, id: ConnectionId) {
+        if let Socket { flow, host, watched: true, .. } = *self.socket(id) {
+            let is_silent = self.flows[flow].congested;
+            let event = if is_silent { ClientEvent::Silent } else { ClientEvent::Heard };
+            self.post(host, Event::Client(id, event));
+        }
     }
 
     /// The nodes' keep-alives find the connections whose players are gone.
