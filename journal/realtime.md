@@ -61,7 +61,7 @@ must not fill its node. A session that was closed gets no later broadcast, so if
 ## Answering later
 
 A future can't move to another node, so the asker is a value: an `Asker<M>` that can lie in the state, in the `then` of an ask, or in the message
-of a timer or an effect. It holds only a random number. Who asked is in the actor's ledger, which is what makes the answer come once, lets
+of a timer or an effect. It holds only a random number. Who asked is in the runtime's part of the actor, which is what makes the answer come once, lets
 `cx.end()` fail those who wait, and keeps a game from answering on another actor's behalf.
 
 A call such as `cx.defer()` in an ordinary handler would have left it to return a reply that nobody sees. So there is a second trait,

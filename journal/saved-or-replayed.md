@@ -17,9 +17,9 @@ Both show only after a crash, and so never in staging. A rule that a new user br
 safe, and versions meet only in `migrate`. A kind can choose replay with `const REPLAY: bool = true`, and a turn is then only replayed by the
 version of the game that ran it. An actor whose saves are dear is named in a warning. It never switches by itself, which would bring the trap back.
 
-**Outputs are logged for both kinds.** A replayed turn could log only its input. But the runtime's own part of an actor, its ledger of sessions,
+**Outputs are logged for both kinds.** A replayed turn could log only its input. But the runtime's own part of an actor, which is its sessions,
 letters, timers and effects, would then need the game to be rebuilt. With the outputs in the log it never does. So one piece of code restores
-both kinds, an actor that waits for an old version still has a true ledger, and a replay that gives other outputs is caught by comparing.
+both kinds, an actor that waits for an old version still has its true sessions and letters, and a replay that gives other outputs is caught by comparing.
 
 **Turns share a save when saves are dear.** After a turn, the messages that already wait go on running for as long as the last save took, and
 then all are saved at once (`core/src/actor/run.rs`). Nothing waits for more to come, and no output leaves before the commit anyway. If
@@ -48,7 +48,7 @@ shared and overloaded, with a load of 50 to 90 on 32 cores, so both runs are sho
 | 1 | 16 KB, structs | 71 and 98 | 86 and 89 | 61 | 64 |
 | 1 | 256 KB, structs | 103 and 139 | 87 and 103 | 63 | 64 |
 
-- At 1 KB the two can't be told apart. At 16 KB a save adds a few tens of microseconds: 17 to 31 for a blob, and 54 to 70 for structs.
+- At 1 KB, and for a blob of 16 KB, the two can't be told apart. For 16 KB of structs a save adds 54 to 70 µs.
 - At 256 KB it adds 220 to 320 µs for a blob and about 560 for structs. At 30 turns a second that is 1.7% of a core for each actor.
 - The log doesn't grow with the state, because it gets only what changed. A turn that changes all of a state logs all of it; that was not measured.
 - An actor whose messages come in bursts pays almost nothing even at 256 KB, since they share their saves.
