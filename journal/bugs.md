@@ -44,3 +44,10 @@
 - **A handler that overflowed its stack killed every node in turn.** Now it is quarantined like one that hangs. Found by reading. Test: `a_turn_that_overflows_its_stack_is_quarantined`.
 - **A node that was cut from its peers and the directory kept its clients,** where there are no doors for others to take: it answered their pings, and nothing else, for as long as the cut lasted. Now it asks them to hand over once it has heard no peer for `failure_timeout`. Found by the audit with `--no-doors`, seed 2276626478. Test: `a_node_that_only_its_clients_can_reach_hands_them_over`.
 - **A sound disk could count as damaged.** After a failed write, the files of a forgotten copy were freed with no record of it, so the next start missed them. Now the record is the name of an empty file, for which a full disk has room; if even that fails, the files stay. Found by reading. Test: `a_copy_that_is_forgotten_after_a_failure_frees_its_files_and_is_no_damage`.
+- **A shard was never recovered when its source was the last node of the old version.** The target of a move died. Recovery insisted on a node of the same version, and the only one was the move's source, which may not take the shard. Now a newer node takes it. Found by the simulator; test: `a_shard_is_recovered_though_its_source_is_the_last_node_of_the_old_version`.
+- **A drain took over 90 s while the object store was away.** It waited for another node to copy its untrimmed log to a new replica, and the pace's floor counted only that node's actors. Now it counts the log too. Found by the simulator; test: `a_drain_ends_in_time_though_a_long_log_must_be_copied_without_the_store`.
+- **A log that reached `log_limit_bytes` waited for its next regular checkpoint,** and no turn ran for seconds though the store was well. Now half the limit brings a checkpoint forward. Found by the simulator; test: `a_log_that_fills_between_two_checkpoints_holds_up_no_turn`.
+- **A sparse object was never compacted.** The sweep put a sleeper back to sleep before its image had been fetched, in every round. Found by the simulator; test: `a_sparse_object_is_compacted_though_the_store_is_slow`.
+- **Three aborted moves counted as three redirects for one.** Mail that waited at its actor was forwarded each time under its first generation. Found by the simulator; test: `mail_that_waits_through_several_aborted_moves_is_redirected_once_for_each`.
+- **A deposed node told a client that a healthy actor had halted.** The object that its stale catalog pointed to had been collected. Now that refusal waits for a commit, like the others. Found by reading, like the next. Test: `a_deposed_node_tells_no_client_that_an_actor_is_lost`.
+- **A node that was about to stop didn't save an idle actor that arrived later,** so it never reported that all were saved. Test: `a_node_that_saves_all_saves_what_arrives_later_too`.

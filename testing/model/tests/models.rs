@@ -2,6 +2,7 @@
 //!
 //! `cargo test -p decant-model -- --nocapture` prints the counts and the counterexamples.
 
+use decant_model::garbage::{self, Garbage};
 use decant_model::handoff::{self, Handoff};
 use decant_model::sealing::{self, Sealing};
 use decant_model::sockets::{self, Sockets};
@@ -89,5 +90,28 @@ fn the_release_of_sockets_needs_each_of_its_rules() {
         (UnnumberedAttempts, "no nonce repeats"),
     ] {
         breaks(flaw, promise, check(Sockets { attempts: 2, records: 2, flaw: Some(flaw) }));
+    }
+}
+
+#[test]
+fn the_collector_deletes_nothing_that_a_move_a_recovery_or_a_backup_needs() {
+    holds("garbage", check(Garbage { moves: 1, deaths: 1, flaw: None }));
+}
+
+#[test]
+fn the_collector_needs_each_of_its_rules() {
+    use garbage::Flaw::*;
+    for flaw in [
+        ListLast,
+        NoPin,
+        AnswerUnpinned,
+        NoConfirmation,
+        IgnoreDead,
+        ForgetBeforeTrim,
+        ForgetDuringMove,
+        ForgetDuringBackup,
+    ] {
+        let model = Garbage { moves: 1, deaths: 1, flaw: Some(flaw) };
+        breaks(flaw, "nothing that is needed is deleted", check(model));
     }
 }

@@ -84,6 +84,8 @@ pub enum Fault {
     Hang,
     /// A node saves every actor, stops, and comes back with a newer game, as do all that start later.
     CleanUpgrade,
+    /// A backup is taken. It is no fault, and excuses nothing.
+    Backup,
 }
 
 impl Fault {
@@ -240,6 +242,7 @@ impl World {
                 }
             }
             Fault::SlowWorkers => self.machines[host].slow_workers_until = until,
+            Fault::Backup => self.begin_backup(span / 2),
             Fault::Hang => self.players.next_hangs = true,
             Fault::CleanUpgrade => {
                 self.operator.upgraded = true;
@@ -308,7 +311,7 @@ impl World {
         Ok(())
     }
 
-    fn cut_directory(&mut self, host: Host, until: Micros) {
+    pub(crate) fn cut_directory(&mut self, host: Host, until: Micros) {
         self.machines[host].no_directory_until = until;
         self.stir_watch(host);
     }

@@ -8,6 +8,7 @@
 //! the `game`'s handlers and the clients saw.
 
 mod agenda;
+mod backups;
 mod check;
 mod faults;
 mod game;

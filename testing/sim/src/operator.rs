@@ -52,7 +52,8 @@ pub(crate) struct Operator {
 
 impl World {
     pub(crate) fn order(&mut self, host: Host, command: Command) {
-        if !matches!(command, Command::Status | Command::Cluster | Command::Where(_)) {
+        use Command::{Backup, Cluster, SaveAll, Status, Where};
+        if !matches!(command, Status | Cluster | Where(_) | Backup(_) | SaveAll) {
             self.note(|| format!("operator to n{host}: {command:?}"));
         }
         self.operator.tickets += 1;
@@ -154,7 +155,8 @@ impl World {
                 self.hear_locations(host, found)?
             }
             (Command::Where(_), Ok(Reply::Locations(found))) => self.operator.locations = found,
-            (Command::Where(_), _) => {}
+            (_, Ok(Reply::Backup(status))) => self.hear_backup(status),
+            (Command::Where(_) | Command::Backup(_) | Command::SaveAll, _) => {}
             (Command::Move { .. }, Ok(_)) => self.totals.named_moves += 1,
             (order, reply) => self.note(|| format!("n{host} to operator: {order:?}: {reply:?}")),
         }

@@ -107,12 +107,15 @@ impl Plan {
             }
             _ => self.faults.extend(all.filter(|_| rng.u8(..3) == 0)),
         }
+        if rng.u8(..5) == 0 && !self.is_ruinous() {
+            self.faults.push(Fault::Backup);
+        }
     }
 
     /// Whether nothing in the plan excuses a failover or a reconnect.
     pub(crate) fn is_gentle(&self) -> bool {
-        let is_of_service = |fault: &Fault| fault.is_of_directory() || fault.is_of_store();
-        self.faults.iter().all(|fault| Fault::ORDERS.contains(fault) || is_of_service(fault))
+        let is_order = |fault: &Fault| Fault::ORDERS.contains(fault) || *fault == Fault::Backup;
+        self.faults.iter().all(|it| is_order(it) || it.is_of_directory() || it.is_of_store())
     }
 
     /// Whether nothing excuses a long wait either. An actor that `is_awake` needs no object store,

@@ -33,6 +33,7 @@ impl World {
         self.wait_until("the players can't finish", Self::players_left)?;
         self.wait_until("the cluster doesn't come to rest", Self::unrest)?;
         self.run_for(self.lingers_until.saturating_sub(self.now()))?;
+        self.wait_until("a backup goes on", |world| Ok(world.is_backing_up().then(String::new)))?;
         self.finish_release()?;
         self.run_for((self.last_stall() + LONGEST_RESEND).saturating_sub(self.now()))?;
         self.wait_until("the actors don't come to rest", Self::actors_busy)?;
@@ -43,7 +44,8 @@ impl World {
             self.lose_all_memory()?;
         }
         self.hear_from_every_actor()?;
-        self.judge(true)
+        self.judge(true)?;
+        self.restore_backup()
     }
 
     /// When an actor was last kept from running by its worker, its object or its version.

@@ -3,7 +3,7 @@
 //! A bare seed would stop showing its bug at the next change to the protocol. `make mutants` puts
 //! each bug back, and shows that its family still finds it.
 
-use decant_sim::{Fault, Plan, Trace, run, sweep};
+use decant_sim::{Fault, Plan, Totals, Trace, run, sweep};
 
 #[track_caller]
 fn keeps_every_promise(seeds: u64, plan: fn(u64) -> Plan) {
@@ -24,9 +24,10 @@ fn family(seed: u64, faults: &[Fault]) -> Plan {
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    let (_, failures) = sweep(0..500, Plan::of, 4, 3);
+    let (totals, failures) = sweep(0..500, Plan::of, 4, 3);
     let failures: Vec<_> = failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert_every_rare_path_was_reached(&totals);
 }
 
 #[test]
@@ -91,4 +92,44 @@ fn no_client_is_sent_away_while_every_node_drains() {
         ];
         Plan { seed, faults, storm: 2_000_000, fault_gap: 30_000, ..Plan::of(75_935) }
     });
+}
+
+#[test]
+fn large_payloads_survive_a_checkpoint_between_their_pieces() {
+    keeps_every_promise(40, |seed| {
+        let mut plan = Plan { heavy: true, think: 40_000, ..family(seed, &[Fault::Crash]) };
+        plan.config.checkpoint_interval = std::time::Duration::from_millis(10);
+        plan.config.bulk_bytes_per_second = 32 << 20;
+        Plan { nodes: 3, sync: 6_000, ambush_percent: 0, ..plan }
+    });
+}
+
+#[test]
+fn snapshots_that_fall_due_during_a_move_confuse_no_target() {
+    keeps_every_promise(60, |seed| {
+        let faults = [Fault::Move, Fault::Move, Fault::Drain, Fault::Park, Fault::CleanUpgrade];
+        Plan { think: 40_000, actors: 3, ..family(seed, &faults) }
+    });
+}
+
+/// A check proves nothing about what never happens.
+fn assert_every_rare_path_was_reached(totals: &Totals) {
+    let rare = [
+        "accepted replays",
+        "backfills",
+        "clean stops",
+        "compactions",
+        "drains without the store",
+        "exports",
+        "fetches",
+        "hung jobs",
+        "letters held back",
+        "objects deleted",
+        "old versions brought back",
+        "restores",
+        "sleeps",
+        "twin saves",
+    ];
+    let missed = rare.iter().filter(|what| totals.covered.get(*what).is_none_or(|it| *it == 0));
+    assert_eq!(missed.collect::<Vec<_>>(), Vec::<&&str>::new());
 }

@@ -85,8 +85,8 @@ impl Pace {
         1.0 + 2.0 * f64::from(self.halvings) / f64::from(MOST_HALVINGS)
     }
 
-    /// `state_bytes` is the size of the node's awake actors. If the node drains, `spread` is the
-    /// least time that it should take.
+    /// `state_bytes` is the size of the node's awake actors, and of its log if that is being copied
+    /// too. If the node drains, `spread` is the least time that it should take.
     pub(crate) fn tick(&mut self, pressure: &Pressure, state_bytes: u64, spread: Option<Duration>) {
         // What a drain has moved already is still part of its work.
         self.work_bytes = state_bytes.max(if spread.is_some() { self.work_bytes } else { 0 });

@@ -147,6 +147,11 @@ impl Chain {
         }
     }
 
+    /// About how much a backfill under way has to copy in all. Another node's drain waits for it.
+    pub(crate) fn backfill_bytes(&self, log: &Log) -> u64 {
+        self.backfill.as_ref().map_or(0, |_| log.untrimmable_bytes())
+    }
+
     pub(crate) fn take_page(&mut self, replica: NodeId, page: Page) {
         if let Some(backfill) = &mut self.backfill {
             backfill.reader.take_page(replica, page);

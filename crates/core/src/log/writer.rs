@@ -115,14 +115,19 @@ impl Log {
         self.open.len() < BULK_BATCH_BYTES && self.has_room()
     }
 
+    /// What it has written since its last checkpoint.
+    pub(super) fn untrimmable_bytes(&self) -> u64 {
+        self.bytes - self.bytes_before_checkpoint
+    }
+
     /// Whether it has gone without a checkpoint for so long that it might fill the disks.
     pub(crate) fn is_over_its_limit(&self, cx: &Context) -> bool {
-        self.bytes - self.bytes_before_checkpoint > cx.config.log_limit_bytes
+        self.untrimmable_bytes() > cx.config.log_limit_bytes
     }
 
     /// Whether it should have a checkpoint now, so that it never reaches that limit.
     pub(crate) fn nears_its_limit(&self, cx: &Context) -> bool {
-        self.bytes - self.bytes_before_checkpoint > cx.config.log_limit_bytes / 2
+        self.untrimmable_bytes() > cx.config.log_limit_bytes / 2
     }
 
     /// Adds a record, and says which batch it is in.

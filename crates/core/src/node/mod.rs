@@ -195,7 +195,8 @@ impl Node {
         let cx = &mut self.cx;
         cx.pressure.tick();
         let spread = cx.is_cordoned().then(|| cx.drains.spread(&cx.config, cx.pace.slowdown()));
-        cx.pace.tick(&cx.pressure, self.host.census.loads.total().bytes, spread);
+        let to_copy = self.host.census.loads.total().bytes + self.chain.backfill_bytes(&self.log);
+        cx.pace.tick(&cx.pressure, to_copy, spread);
         self.next_tick = cx.after(TICK);
         // Planning looks at every member, so a node with no news does it only now and then.
         if cx.is_cordoned()

@@ -109,6 +109,9 @@ pub(crate) struct History {
     versions: FxHashMap<TurnId, u32>,
     /// The nodes that an operator has told to replay an older version's turns.
     pub(crate) may_replay_others: BTreeSet<NodeId>,
+    /// In a cluster that was founded from a backup, only this is noted: each actor's last turn
+    /// before it.
+    pub(crate) restored_from: Option<BTreeMap<Address, Option<TurnId>>>,
     /// The effects that have run to their end.
     pub(crate) effects: BTreeSet<EffectId>,
     /// Set by a handler that never returns, for its worker to see.
@@ -162,6 +165,10 @@ impl History {
             return;
         }
         let mut record = record();
+        if let Some(states) = &mut self.restored_from {
+            states.entry(record.actor).or_insert(record.parent);
+            return;
+        }
         if let Err(violation) = self.admit(id, node, &mut record) {
             self.violation.get_or_insert(violation);
         }
@@ -203,7 +210,7 @@ impl History {
 
     /// Notes that a turn's output reached the world, and so did all that led to it.
     pub(crate) fn see(&mut self, stamp: Stamp) -> Verdict {
-        let mut causes = vec![stamp];
+        let mut causes = if self.restored_from.is_some() { Vec::new() } else { vec![stamp] };
         while let Some(stamp) = causes.pop() {
             let Stamp::Turn(id, _) = stamp else { continue };
             let Record { actor, life, seen: false, .. } = &self.turns[&id] else { continue };
@@ -223,6 +230,39 @@ impl History {
             let career = self.actors.get_mut(&actor).expect("the actor has run");
             let seen = career.lives[life].last_seen.replace(id);
             ensure!(base == seen, NothingLost, "{actor} forked: {id:?} and {seen:?} were seen");
+        }
+        Ok(())
+    }
+
+    pub(crate) fn last_seen(&self) -> BTreeMap<Address, TurnId> {
+        let last = |career: &Career| career.lives.iter().rev().find_map(|life| life.last_seen);
+        self.actors.iter().filter_map(|(actor, it)| Some((actor.clone(), last(it)?))).collect()
+    }
+
+    /// Demands that a backup has the turn of `actor` that was `seen` before it began, only turns
+    /// that lasted, and the cause of each. `states` are the actors' last turns in it.
+    pub(crate) fn check_backup(
+        &self,
+        actor: &Address,
+        seen: Option<&TurnId>,
+        states: &BTreeMap<Address, Option<TurnId>>,
+    ) -> Verdict {
+        let turns_of = |actor| std::iter::successors(states[actor], |id| self.turns[id].parent);
+        let has_seen = seen.is_none_or(|seen| turns_of(actor).any(|id| id == *seen));
+        ensure!(has_seen, NothingLost, "the backup of {actor} lacks {seen:?}");
+        let mut senders = BTreeSet::new();
+        for id in turns_of(actor) {
+            let turn = &self.turns[&id];
+            ensure!(turn.seen, NothingLost, "the backup of {actor} has {id:?}, which was undone");
+            let (Input::Letter { from, stamp: Stamp::Turn(cause, _) }
+            | Input::Answer { from, answer: Some(Stamp::Turn(cause, _)), .. }) = &turn.input
+            else {
+                continue;
+            };
+            // The newest letter from each sender is enough, since its turns include all before.
+            let is_newest = from.kind() != "match" && senders.insert(from);
+            let has_cause = !is_newest || turns_of(from).any(|id| id == *cause);
+            ensure!(has_cause, OnceInOrder, "a backup has {actor}'s {id:?} without {cause:?}");
         }
         Ok(())
     }

@@ -75,8 +75,18 @@ impl World {
         self.players.len() - 1
     }
 
+    #[cfg(test)]
+    pub(crate) fn add_plain_player_at(&mut self, host: crate::world::Host) -> usize {
+        let (number, url) = (self.add_player(true), crate::world::name(host));
+        self.players.all[number].client = Client::Plain(Plain::new(format!("p{number}"), &url));
+        self.drive(number).expect("it has only dialled");
+        number
+    }
+
     fn new_player(&mut self, number: usize, plain: bool) -> Player {
-        let token = format!("p{number}");
+        // A restored cluster refuses the sessions that its backup has.
+        let is_restored = self.history().restored_from.is_some();
+        let token = format!("{}{number}", if is_restored { "q" } else { "p" });
         let session = (!plain).then(|| SessionId::of(&token, "session"));
         let client = if plain {
             Client::Plain(Plain::new(token, BALANCER))

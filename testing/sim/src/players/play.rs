@@ -144,7 +144,7 @@ impl World {
         player.client.send(channel, Note { stamp, deed }.message(), ask);
     }
 
-    fn leave(&mut self, number: usize, channel: Channel) {
+    pub(crate) fn leave(&mut self, number: usize, channel: Channel) {
         let player = &mut self.players.all[number];
         let open = player.channels.get_mut(&channel).expect("the channel is open");
         if !std::mem::replace(&mut open.leaving, true) {

@@ -1,6 +1,10 @@
 //! Cases that random faults reach too seldom, played by hand in the same world.
 
 mod balancing;
+mod garbage;
+mod handoff;
+mod recovery;
+mod stage;
 
 use decant_core::api::operator::{Command, Phase};
 

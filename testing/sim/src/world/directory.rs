@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use decant_core::api::Event;
-use decant_core::api::directory::{DirectoryEvent, Entry, Outcome, Txn, TxnId};
+use decant_core::api::directory::{DirectoryEvent, Entry, Outcome, QUARANTINE, Txn, TxnId};
 use decant_core::ids::NodeId;
 use rustc_hash::FxHashSet;
 
@@ -23,9 +23,15 @@ pub(crate) struct Directory {
     limbo: Vec<Txn>,
     /// Until when answers are lost and transactions are late, now and then.
     pub(crate) flaky_until: Micros,
+    /// In a story, the machine whose every transaction goes to limbo.
+    pub(crate) delays_writes_of: Option<Host>,
 }
 
 impl Directory {
+    pub(crate) fn quarantines(&self) -> impl Iterator<Item = (String, String)> {
+        self.keys.clone().into_iter().filter(|(key, _)| key.starts_with(QUARANTINE))
+    }
+
     /// Whether the node is no longer a live member.
     pub(crate) fn has_given_up(&self, node: NodeId) -> bool {
         let node = node.to_string();
@@ -63,11 +69,12 @@ impl World {
         ensure!(fits && written.len() == txn.write.len(), Contract, "etcd would refuse {txn:?}");
         self.totals.directory_writes += 1;
         let delay = self.directory_delay();
-        if self.reaches_directory(self.hosts[&node]) && !self.is_flaky() {
+        let is_delayed = self.directory.delays_writes_of == Some(self.hosts[&node]);
+        if self.reaches_directory(self.hosts[&node]) && !self.is_flaky() && !is_delayed {
             self.agenda.after(delay, Happening::Land(Some((node, id)), txn));
             return Ok(());
         }
-        if self.rng.u8(..4) == 0 {
+        if is_delayed || self.rng.u8(..4) == 0 {
             self.directory.limbo.push(txn);
         } else if self.rng.bool() {
             let late = self.rng.u64(..6 * SECOND) >> self.rng.u8(..6);

@@ -38,6 +38,8 @@ pub(crate) struct Machine {
     pub(crate) no_store_until: Micros,
     /// The share that its node is given, if that is a canary.
     pub(crate) canary_millionths: Option<u32>,
+    /// In a story, how long the next job that runs a turn takes.
+    pub(crate) next_turn_takes: Option<Micros>,
 }
 
 pub(crate) struct Process {
@@ -79,6 +81,7 @@ impl World {
             slow_workers_until: 0,
             no_store_until: 0,
             canary_millionths: None,
+            next_turn_takes: None,
         });
         self.machines.len() - 1
     }
@@ -244,7 +247,7 @@ impl World {
                 }
             }
             Action::Object(number, request) => self.request(id, number, request),
-            Action::Export(_) => unreachable!("no operator here takes a backup"),
+            Action::Export(export) => self.export(id, export),
             Action::Work(job) => self.queue_job(id, job),
             Action::Client(connection, action) => self.serve(connection, action)?,
             Action::Door(ownership, action) => {
@@ -271,6 +274,7 @@ impl World {
                     return self.ambush(host, None);
                 };
                 *self.totals.move_steps.entry(step).or_default() += 1;
+                self.last_mover = host;
                 self.ambush(host, Some(peer))?;
             }
             Action::Restart { reason } => {
@@ -296,12 +300,17 @@ impl World {
         if warning.contains("it waits for version") {
             self.totals.count("actors that waited for a version", 1);
             ensure!(self.operator.left_turns, Contained, "after clean stops, n{host}: {warning}");
-        } else if warning.starts_with("halted the actor") && warning.contains("the store") {
+        } else if warning.contains("from the store") || warning.contains("in the store is damaged")
+        {
             // What only a deposed node points to is garbage.
             let id = self.node_on(host).expect("it is running");
             let is_deposed = self.directory.has_given_up(id);
             self.totals.count("actors without their object", u64::from(!is_deposed));
             ensure!(is_deposed || self.objects.was_damaged, Garbage, "n{host}: {warning}");
+        } else if warning.contains("part of a backup failed") {
+            let is_deposed = self.node_on(host).is_some_and(|id| self.directory.has_given_up(id));
+            let lacks_index = warning.contains("its index") && !self.objects.was_damaged;
+            ensure!(is_deposed || !lacks_index, Garbage, "n{host}: {warning}");
         } else {
             let halts = warning.starts_with("halted") || warning.starts_with("a crash would halt");
             ensure!(!halts, Contained, "n{host}: {warning}");

@@ -27,7 +27,8 @@ pub(crate) use self::disk::Disk;
 use self::machine::Machine;
 pub(crate) use self::machine::{Death, Process, name};
 use crate::agenda::{Agenda, Micros, SECOND};
-use crate::check::{History, Verdict};
+use crate::backups::Backups;
+use crate::check::{History, Verdict, Violation};
 use crate::operator::Operator;
 use crate::players::Players;
 use crate::{Plan, Totals};
@@ -74,6 +75,7 @@ pub(crate) enum Happening {
     Unpark(Host),
     PollDrain(Host),
     PollStop(NodeId),
+    PollBackup,
 }
 
 pub(crate) struct World {
@@ -86,9 +88,12 @@ pub(crate) struct World {
     pub(crate) objects: objects::Objects,
     pub(crate) players: Players,
     pub(crate) operator: Operator,
+    pub(crate) backups: Backups,
     pub(crate) storming: bool,
     /// When the last slow job or request to the store ends, which may be after the storm.
     pub(crate) lingers_until: Micros,
+    /// The machine on which a move or a recovery last took a step.
+    pub(crate) last_mover: Host,
     pub(crate) totals: Totals,
     pub(crate) trace: Trace,
     flows: Vec<Flow>,
@@ -111,8 +116,10 @@ impl World {
             objects: Default::default(),
             players: Players::new(),
             operator: Operator::default(),
+            backups: Backups::default(),
             storming: false,
             lingers_until: 0,
+            last_mover: 0,
             totals: Totals::default(),
             trace,
             flows: Vec::new(),
@@ -166,11 +173,15 @@ impl World {
 
     pub(crate) fn run_for(&mut self, span: Micros) -> Verdict {
         let limit = self.now() + span;
-        while let Some(happening) = self.agenda.next_until(limit) {
-            self.totals.steps += 1;
-            self.happen(happening)?;
-        }
+        while self.step_until(limit)? {}
         Ok(())
+    }
+
+    /// Lets one thing happen. Returns false if the time reaches `limit` first.
+    pub(crate) fn step_until(&mut self, limit: Micros) -> Result<bool, Violation> {
+        let Some(happening) = self.agenda.next_until(limit) else { return Ok(false) };
+        self.totals.steps += 1;
+        self.happen(happening).map(|()| true)
     }
 
     fn happen(&mut self, happening: Happening) -> Verdict {
@@ -204,6 +215,7 @@ impl World {
             Happening::Fault => self.next_fault()?,
             Happening::Unpark(host) => self.order(host, Command::Unpark),
             Happening::PollDrain(host) => self.poll_drain(host)?,
+            Happening::PollBackup => self.poll_backup(),
             Happening::PollStop(node) => self.poll_stop(node),
         }
         Ok(())

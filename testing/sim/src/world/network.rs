@@ -25,6 +25,8 @@ pub(crate) struct Network {
     refused: BTreeSet<(NodeId, NodeId)>,
     /// Until when the packets from one machine to another are lost.
     cuts: BTreeMap<(Host, Host), Micros>,
+    /// In a story, whether links outlast every cut.
+    keeps_links: bool,
 }
 
 impl Network {
@@ -101,7 +103,7 @@ impl World {
         let (now, Some(there)) = (self.now(), self.host_of(to)) else { return };
         if self.network.cut_until(self.hosts[&from], there) > now {
             // TCP sends again until it gives up.
-            if self.rng.u8(..40) == 0 {
+            if !self.network.keeps_links && self.rng.u8(..40) == 0 {
                 return self.break_link(from, to);
             }
             return self.agenda.after(SECOND / 10, Happening::Arrive(from, to));
@@ -137,6 +139,13 @@ impl World {
     /// Drops a dead node's links. What its kernel had taken may still go out.
     pub(super) fn drop_links(&mut self, node: NodeId, flush: bool) {
         self.network.pipes.retain(|&(from, to), _| to != node && (flush || from != node));
+    }
+
+    /// A cut after which all that was sent arrives.
+    #[cfg(test)]
+    pub(crate) fn delay_packets(&mut self, from: Host, to: Host, span: Micros) {
+        self.network.keeps_links = true;
+        self.cut(from, to, span);
     }
 
     pub(crate) fn cut(&mut self, from: Host, to: Host, span: Micros) {

@@ -19,18 +19,23 @@ pub(crate) struct Objects {
     pub(crate) damaged: BTreeMap<String, Bytes>,
     pub(crate) was_damaged: bool,
     /// Puts and deletes that land only when the cluster has long forgotten them.
-    limbo: Vec<ObjectRequest>,
+    pub(crate) limbo: Vec<ObjectRequest>,
     pub(crate) last_put: Micros,
     pub(crate) down_until: Micros,
     pub(crate) slow_until: Micros,
     /// Until when requests fail now and then, and are applied all the same, or late.
     pub(crate) flaky_until: Micros,
+    /// In a story, whether every read fails, and how long one takes at least.
+    pub(crate) fails_gets: bool,
+    pub(crate) gets_take: Micros,
+    pub(crate) last_lister: Option<NodeId>,
 }
 
 impl Objects {
     /// Ends every fault. The operator restores the damaged objects from a copy.
     pub(crate) fn heal(&mut self) {
         (self.down_until, self.slow_until, self.flaky_until) = (0, 0, 0);
+        (self.fails_gets, self.gets_take) = (false, 0);
         self.stored.append(&mut self.damaged);
     }
 
@@ -80,9 +85,11 @@ impl Objects {
 
 impl World {
     pub(super) fn request(&mut self, node: NodeId, id: RequestId, request: ObjectRequest) {
-        let delay = self.store_delay();
-        let Objects { down_until, flaky_until, .. } = self.objects;
-        let is_down = down_until.max(self.machines[self.hosts[&node]].no_store_until) > self.now();
+        let Objects { down_until, flaky_until, fails_gets, gets_take, .. } = self.objects;
+        let is_get = matches!(request, ObjectRequest::Get { .. });
+        let delay = self.store_delay() + if is_get { gets_take } else { 0 };
+        let is_down = down_until.max(self.machines[self.hosts[&node]].no_store_until) > self.now()
+            || (is_get && fails_gets);
         if !is_down && (flaky_until <= self.now() || self.rng.bool()) {
             return self.linger(delay, Happening::Request(Some((node, id)), request));
         }
@@ -124,7 +131,8 @@ impl World {
                 self.note(|| format!("store: deletes {keys:?}"));
                 self.totals.count("objects deleted", keys.len() as u64);
             }
-            ObjectRequest::Get { .. } | ObjectRequest::List { .. } => {}
+            ObjectRequest::List { .. } => self.objects.last_lister = asker.map(|(node, _)| node),
+            ObjectRequest::Get { .. } => {}
         }
         let reply = self.objects.serve(request);
         if let Some((node, id)) = asker {

@@ -66,7 +66,11 @@ impl World {
         let (id, began, history) = (job.id, self.now() + uptime, self.history.clone());
         let mut thread = Thread { now: began, per_call, history, inside: None };
         let (event, delay) = match (catching(|| job.run(&mut thread)), thread.inside) {
-            (Ok(done), _) => (Event::Done(done), self.slowness(node)),
+            (Ok(done), _) => {
+                let ran_a_turn = !self.history().fresh.is_empty();
+                let told = self.machines[host].next_turn_takes.take_if(|_| ran_a_turn);
+                (Event::Done(done), told.unwrap_or_else(|| self.slowness(node)))
+            }
             (Err(_), Some((actor, task))) => {
                 self.totals.count("hung jobs", 1);
                 (Event::Hung(Hung { id, actor, task }), self.rng.u64(200..3_000) * MILLISECOND)

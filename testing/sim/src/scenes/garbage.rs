@@ -1,0 +1,208 @@
+//! The hard races of garbage collection, and what a failing object store may cost.
+//!
+//! A sleeper is only a pointer into an object. If the collector misses that pointer, the actor is
+//! gone for good.
+
+use decant_wire::Code;
+
+use super::stage::{A_ROUND, REPLAYED, SAVED, tell, tell_with};
+use crate::agenda::SECOND;
+use crate::check::ensure;
+use crate::game::Deed;
+
+/// The target answers before it has the pointer, and the source after it has let go. Only the pin
+/// makes the source remember.
+#[test]
+fn a_pointer_that_moves_between_two_answers_is_not_missed() {
+    tell(|world| {
+        let (collector, others) = world.collector_and_others()?;
+        let (source, target) = (others[0], others[1]);
+        world.place(SAVED, source)?;
+        world.put_to_bed(SAVED)?;
+        world.run_for(A_ROUND)?;
+
+        let round = world.directory.keys.get("garbage-round").cloned();
+        world.until("a round", |world| {
+            world.directory.keys.get("garbage-round") != round.as_ref()
+        })?;
+        world.delay_packets(collector, source, A_ROUND);
+        world.run_for(SECOND / 2)?;
+        world.place(SAVED, target)?;
+        world.run_for(A_ROUND)
+    });
+}
+
+/// The collector's watch is behind, so it doesn't know of the node that has the pointer. Only its
+/// write to the directory shows it that.
+#[test]
+fn a_collector_that_has_not_heard_of_a_new_node_deletes_nothing() {
+    tell(|world| {
+        let (collector, others) = world.collector_and_others()?;
+        world.place(SAVED, others[0])?;
+        world.put_to_bed(SAVED)?;
+
+        world.machines[collector].watch_lags_until = world.now() + 3 * A_ROUND;
+        let newcomer = world.add_machine();
+        world.start(newcomer);
+        world.place(SAVED, newcomer)?;
+        world.run_for(2 * A_ROUND)
+    });
+}
+
+/// Only the dead node's log has the pointer, and it can't be read until the node's peers are back.
+#[test]
+fn nothing_is_deleted_while_a_dead_node_awaits_its_recovery() {
+    tell(|world| {
+        let (collector, others) = world.collector_and_others()?;
+        world.place(SAVED, others[0])?;
+        world.put_to_bed(SAVED)?;
+        world.run_for(A_ROUND)?;
+        let packs = world.packs();
+
+        world.objects.fails_gets = true;
+        world.power_off(others[0])?;
+        world.run_for(2 * A_ROUND)?;
+        assert!(world.node_on(collector).is_some());
+        ensure!(world.packs() == packs, Garbage, "of {packs:?}, {:?} are left", world.packs());
+        Ok(())
+    });
+}
+
+/// The source has sent a pointer and then uploaded the actor's turns anew. While that pointer is on
+/// the wire, neither catalog has it.
+#[test]
+fn a_pointer_that_is_on_its_way_to_the_target_is_not_missed() {
+    tell_with(
+        |plan| plan.nodes = 3,
+        |world| {
+            let (_, others) = world.collector_and_others()?;
+            let (source, target) = (others[0], others[1]);
+            world.place(SAVED, source)?;
+            let seat = world.sit_at(source, SAVED)?;
+            for deed in [Deed::Resize(20_000), Deed::Nothing, Deed::Nothing] {
+                world.ask(seat, deed)?;
+                world.run_for(SECOND)?;
+            }
+
+            world.order_move(SAVED, target)?;
+            world.until_step("accepted")?;
+            world.delay_packets(source, target, 19 * SECOND / 10);
+            world.run_for(SECOND / 100)?;
+            world.ask(seat, Deed::Nothing)?;
+            world.run_for(2 * SECOND)?;
+            world.power_off(target)
+        },
+    );
+}
+
+/// Between the cut and the writing the actor is uploaded anew, and rounds of the collector pass.
+#[test]
+fn a_backup_is_whole_though_its_objects_are_replaced_while_it_is_written() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        world.put_to_bed(SAVED)?;
+        let seat = world.sit(SAVED)?;
+        world.run_for(SECOND)?;
+
+        world.objects.gets_take = 3 * SECOND / 2 + A_ROUND;
+        world.begin_backup(0);
+        world.run_for(SECOND / 2)?;
+        while world.is_backing_up() {
+            world.ask(seat, Deed::Resize(20_000))?;
+            world.run_for(SECOND / 10)?;
+        }
+        ensure!(world.backups.finished.is_some(), Progress, "the backup failed");
+        Ok(())
+    });
+}
+
+/// An upload that its node has given up lands after all that the node ever wrote was collected.
+#[test]
+fn what_a_dead_node_uploads_late_is_collected() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let (seat, dead) = (world.sit(SAVED)?, world.node_on(1).expect("it runs").to_string());
+        world.objects.flaky_until = u64::MAX;
+        while world.objects.limbo.iter().all(|request| !format!("{request:?}").starts_with("Put")) {
+            world.ask(seat, Deed::Nothing)?;
+            world.run_for(SECOND / 10)?;
+        }
+        world.power_off(1)?;
+        world.objects.heal();
+        world.run_for(3 * A_ROUND)?;
+
+        world.objects.empty_limbo();
+        world.ask(seat, Deed::Resize(500))?;
+        world.until("the deletion", |world| {
+            !world.objects.stored.keys().any(|it| it.contains(&dead))
+        })
+    });
+}
+
+/// Fetching the sleeper takes longer than a sweep, which used to put it straight back to sleep.
+#[test]
+fn a_sparse_object_is_compacted_though_the_store_is_slow() {
+    tell_with(
+        |plan| plan.config.checkpoint_interval = std::time::Duration::from_secs(2),
+        |world| {
+            [SAVED, REPLAYED].into_iter().try_for_each(|actor| world.place(actor, 1))?;
+            let (small, large) = (world.sit(SAVED)?, world.sit(REPLAYED)?);
+            world.ask(large, Deed::Resize(20_000))?;
+            [small, large].into_iter().try_for_each(|seat| world.stand_up(seat))?;
+            world.run_for(2 * A_ROUND)?;
+            let shared = world.packs();
+
+            world.objects.gets_take = SECOND;
+            world.put_to_bed(REPLAYED)?;
+            world.until("the deletion", |world| !world.packs().iter().any(|it| shared.contains(it)))
+        },
+    );
+}
+
+#[test]
+fn a_damaged_object_stops_only_its_own_actors_until_it_is_restored() {
+    tell(|world| {
+        [SAVED, REPLAYED].into_iter().try_for_each(|actor| world.place(actor, 1))?;
+        world.put_to_bed(SAVED)?;
+        let packs = world.packs();
+        world.put_to_bed(REPLAYED)?;
+        packs.iter().for_each(|key| world.objects.damage(key, &mut world.rng));
+
+        let player = world.add_player(false);
+        let refused = world.try_to_sit(player, SAVED)?;
+        world.until("the refusal", |world| world.closing_code(refused) == Some(Code::Halted))?;
+        assert!(world.status(1)?.problems.iter().any(|problem| problem.contains("the store")));
+        world.sit(REPLAYED)?;
+        world.power_off(1)?;
+        world.sit(REPLAYED)?;
+
+        world.objects.heal();
+        world.run_for(SECOND)?;
+        world.sit(SAVED).map(drop)
+    });
+}
+
+#[test]
+fn a_sleeper_wakes_while_the_directory_is_away() {
+    tell(|world| {
+        world.put_to_bed(SAVED)?;
+        world.running().into_iter().for_each(|host| world.cut_directory(host, u64::MAX));
+        world.run_for(A_ROUND)?;
+
+        world.sit(SAVED).map(drop)
+    });
+}
+
+#[test]
+fn a_log_that_fills_between_two_checkpoints_holds_up_no_turn() {
+    tell_with(
+        |plan| {
+            plan.config.checkpoint_interval = std::time::Duration::from_secs(60);
+            plan.config.log_limit_bytes = 64 << 10;
+        },
+        |world| {
+            let seat = world.sit(SAVED)?;
+            (0..10).try_for_each(|_| world.ask(seat, Deed::Resize(20_000)))
+        },
+    );
+}

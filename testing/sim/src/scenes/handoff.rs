@@ -1,0 +1,128 @@
+//! The hard races of a handoff. In each, n1 is the source and n2 the target.
+
+use decant_core::api::operator::{Command, Phase};
+
+use super::stage::{REPLAYED, SAVED, tell};
+use crate::agenda::SECOND;
+use crate::game::Deed;
+
+/// The directory says that the target owns the shard, but only the source has it.
+#[test]
+fn a_target_that_dies_between_its_claim_and_its_commit_hands_the_shard_back() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit(SAVED)?;
+        world.order_move(SAVED, 2)?;
+        world.until_step("fenced")?;
+        world.mute(2, SECOND);
+        world.until_step("opened")?;
+        world.power_off(2)?;
+
+        world.ask(seat, Deed::Nothing)?;
+        assert_eq!(world.owner(SAVED)?, 1);
+        Ok(())
+    });
+}
+
+/// The target can't know whether its claim will ever land, so it renounces. The claim must lose,
+/// however late it comes.
+#[test]
+fn a_claim_that_lands_after_its_target_has_renounced_changes_nothing() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit(SAVED)?;
+        world.order_move(SAVED, 2)?;
+        world.until_step("fenced")?;
+        world.directory.delays_writes_of = Some(2);
+        world.until_step("aborted")?;
+        world.ask(seat, Deed::Nothing)?;
+        world.run_for(SECOND)?;
+
+        world.directory.delays_writes_of = None;
+        world.empty_limbo()?;
+        world.ask(seat, Deed::Nothing)?;
+        assert_eq!(world.owner(SAVED)?, 1);
+        Ok(())
+    });
+}
+
+/// Two nodes get the shard from one source: one by the move, and one by the source's recovery.
+#[test]
+fn a_target_that_claims_after_its_source_was_recovered_loses() {
+    tell(|world| {
+        world.place(REPLAYED, 1)?;
+        let seat = world.sit(REPLAYED)?;
+        world.order(2, Command::Park(Phase::Transferred));
+        world.order_move(REPLAYED, 2)?;
+        world.until_step("fenced")?;
+        world.run_for(SECOND / 10)?;
+        world.power_off(1)?;
+        world.ask(seat, Deed::Nothing)?;
+
+        world.order(2, Command::Unpark);
+        world.until_step("renouncing")?;
+        world.ask(seat, Deed::Nothing)?;
+        assert_ne!(world.owner(REPLAYED)?, 2);
+        Ok(())
+    });
+}
+
+/// The turn's result comes long after its actor has gone on elsewhere, and must be thrown away.
+#[test]
+fn a_move_gives_up_a_turn_that_takes_too_long() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit(SAVED)?;
+        world.machines[1].next_turn_takes = Some(5 * SECOND);
+        world.send_from(seat, Deed::Nothing)?;
+        world.until("the turn", |world| world.machines[1].next_turn_takes.is_none())?;
+
+        world.order_move(SAVED, 2)?;
+        world.run_for(2 * SECOND)?;
+        assert_eq!(world.owner(SAVED)?, 2);
+        assert!(world.is_answered(seat));
+        world.run_for(4 * SECOND)
+    });
+}
+
+/// The target has only a pointer to the sleeper when mail wakes it at the source.
+#[test]
+fn a_sleeper_that_wakes_while_it_moves_arrives_with_its_new_turns() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        world.put_to_bed(SAVED)?;
+        world.order(1, Command::Park(Phase::Prepared));
+        world.order_move(SAVED, 2)?;
+        world.run_for(SECOND / 10)?;
+        let seat = world.sit(SAVED)?;
+
+        world.order(1, Command::Unpark);
+        world.until_step("handed")?;
+        world.ask(seat, Deed::Nothing)?;
+        assert_eq!(world.owner(SAVED)?, 2);
+        Ok(())
+    });
+}
+
+/// The message waits at the source through three moves, and each target sends it back.
+#[test]
+fn mail_that_waits_through_several_aborted_moves_is_redirected_once_for_each() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit(SAVED)?;
+        world.place(REPLAYED, 1)?;
+        world.put_to_bed(REPLAYED)?;
+        world.objects.down_until = u64::MAX;
+        world.ask(seat, Deed::Tell(REPLAYED, Deed::Nothing.into()))?;
+        for target in [2, 3, 4] {
+            world.directory.delays_writes_of = Some(target);
+            world.order_move(REPLAYED, target)?;
+            world.until_step("aborted")?;
+            world.run_for(SECOND / 10)?;
+        }
+        world.directory.delays_writes_of = None;
+        let redirects = world.status(1)?.counters.max_redirects_per_move;
+        crate::check::ensure!(redirects <= 2, Routes, "{redirects} redirects for a move");
+        Ok(())
+    });
+}

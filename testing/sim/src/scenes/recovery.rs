@@ -1,0 +1,160 @@
+//! The hard races of a recovery. In each, n1 is the node that dies.
+
+use decant_core::api::operator::{Command, Phase};
+use decant_wire::Code;
+
+use super::stage::{A_ROUND, REPLAYED, SAVED, tell, tell_with};
+use crate::agenda::SECOND;
+use crate::check::ensure;
+use crate::game::Deed;
+use crate::world::Disk;
+
+/// The log names an index that never reached the store, so recovery must begin at the one before.
+#[test]
+fn a_node_that_dies_between_a_cut_and_its_upload_loses_nothing() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit(SAVED)?;
+        world.run_for(SECOND)?;
+        world.machines[1].no_store_until = u64::MAX;
+        world.ask(seat, Deed::Resize(500))?;
+        world.run_for(A_ROUND)?;
+        world.power_off(1)?;
+
+        world.ask(seat, Deed::Nothing)
+    });
+}
+
+/// The second coordinator knows nothing of what the first has handed out.
+#[test]
+fn a_recovery_whose_coordinator_dies_halfway_is_finished_by_the_next() {
+    tell(|world| {
+        world.place(REPLAYED, 1)?;
+        let seat = world.sit(REPLAYED)?;
+        world.power_off(1)?;
+        world.until_step("offered")?;
+        let coordinator = world.last_mover;
+        let halfway = world.rng.u64(..SECOND / 200);
+        world.run_for(halfway)?;
+        world.power_off(coordinator)?;
+        world.start(coordinator);
+        world.start(1);
+
+        world.ask(seat, Deed::Nothing)
+    });
+}
+
+/// The deposed node still reaches the store, and finds that its sleeper's object has been deleted.
+/// The actor is alive and well elsewhere, so no client may be told that it has halted.
+#[test]
+fn a_deposed_node_tells_no_client_that_an_actor_is_lost() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        world.put_to_bed(SAVED)?;
+        let old_packs = world.packs();
+        let stranded = world.add_plain_player_at(1);
+        world.run_for(SECOND)?;
+        world.isolate(1);
+        world.until_step("opened")?;
+        world.put_to_bed(SAVED)?;
+        world.until("the deletion", |world| {
+            !world.packs().iter().any(|it| old_packs.contains(it))
+        })?;
+
+        let seat = world.try_to_sit(stranded, SAVED)?;
+        world.run_for(SECOND)?;
+        assert_ne!(world.closing_code(seat), Some(Code::Halted));
+        Ok(())
+    });
+}
+
+/// Without checkpoints the old batches must be copied to the new replicas, or they go with the
+/// drained disks.
+#[test]
+fn turns_outlive_all_their_first_replicas_while_the_store_is_away() {
+    tell_with(
+        |plan| plan.nodes = 4,
+        |world| {
+            world.place(SAVED, 1)?;
+            let seat = world.sit(SAVED)?;
+            world.objects.down_until = u64::MAX;
+            world.ask(seat, Deed::Resize(500))?;
+            for old in [0, 2, 3] {
+                let new = world.add_machine();
+                world.start(new);
+                world.run_for(SECOND)?;
+                world.drain(old);
+                world.until("the drain's end", |world| world.machines[old].retired)?;
+                world.machines[old].disk = Disk::empty(&mut world.rng);
+                world.ask(seat, Deed::Nothing)?;
+            }
+            assert!(world.status(1)?.counters.backfills > 0);
+            world.power_off(1)?;
+            world.machines[1].disk = Disk::empty(&mut world.rng);
+            Ok(())
+        },
+    );
+}
+
+/// The log is far larger than the state, and at the configured pace its copy would take minutes.
+#[test]
+fn a_drain_ends_in_time_though_a_long_log_must_be_copied_without_the_store() {
+    tell_with(
+        |plan| (plan.nodes, plan.config.bulk_bytes_per_second) = (3, 256 << 10),
+        |world| {
+            world.place(SAVED, 1)?;
+            let seat = world.sit(SAVED)?;
+            world.objects.down_until = u64::MAX;
+            (0..100).try_for_each(|_| world.ask(seat, Deed::Resize(300_000)))?;
+            world.join_machine();
+            world.run_for(SECOND)?;
+
+            world.drain(2);
+            world.until("the drain's end", |world| world.machines[2].retired)
+        },
+    );
+}
+
+/// The only other node of the dead one's version is the source of its unsettled move, which can't
+/// take the shard. A newer node takes it, and passes on the actors that wait for the old version.
+#[test]
+fn a_shard_is_recovered_though_its_source_is_the_last_node_of_the_old_version() {
+    tell(|world| {
+        world.place(REPLAYED, 2)?;
+        let seat = world.sit(REPLAYED)?;
+        world.operator.upgraded = true;
+        for host in [0, 3, 4] {
+            world.stop_cleanly(host);
+            world.run_for(A_ROUND)?;
+        }
+        world.order(1, Command::Park(Phase::Claimed));
+        world.order_move(REPLAYED, 1)?;
+        world.run_for(SECOND / 2)?;
+        world.power_off(1)?;
+
+        world.ask(seat, Deed::Nothing)
+    });
+}
+
+/// A replayed actor arrives at a node that is about to stop, and gets no message there.
+#[test]
+fn a_node_that_saves_all_saves_what_arrives_later_too() {
+    tell_with(
+        |plan| {
+            plan.config =
+                decant_core::api::config::Config { rebalance: false, ..Default::default() }
+        },
+        |world| {
+            world.place(REPLAYED, 2)?;
+            world.place(SAVED, 2)?;
+            let seat = world.sit(SAVED)?;
+            world.ask(seat, Deed::Tell(REPLAYED, Deed::Nothing.into()))?;
+            world.order(1, Command::SaveAll);
+            world.place(REPLAYED, 1)?;
+
+            ensure!(world.status(1)?.all_saved, Progress, "n1 hasn't saved what arrived");
+            world.operator.upgraded = true;
+            Ok(())
+        },
+    );
+}

@@ -1,0 +1,212 @@
+//! The words in which the stories of races are told.
+//!
+//! Each story runs with ten seeds, which vary its timing. When it has been told, every fault ends
+//! and every node loses power. All actors must then come back, and the judge checks the whole run.
+
+use std::time::Duration;
+
+use decant_core::api::config::Config;
+use decant_core::api::operator::{Command, NodeStatus};
+use decant_wire::{Address, Channel};
+
+use crate::agenda::{MILLISECOND, Micros, SECOND};
+use crate::check::{Verdict, Violation, ensure};
+use crate::game::{Deed, address};
+use crate::world::{Death, Host, World, name};
+use crate::{Fault, Plan, Trace};
+
+/// An actor that is saved after each turn, and one that chose replay.
+pub(super) const SAVED: u32 = 1;
+pub(super) const REPLAYED: u32 = 0;
+
+/// Long enough for a checkpoint, a trim of the log, and a whole round of the collector.
+pub(super) const A_ROUND: Micros = 4 * SECOND;
+
+/// One player's channel to one actor.
+#[derive(Clone, Copy)]
+pub(super) struct Seat {
+    player: usize,
+    channel: Channel,
+    log: usize,
+}
+
+/// Five nodes that move nothing by themselves, and are quick to upload, sleep and collect.
+pub(super) fn tell(story: fn(&mut World) -> Verdict) {
+    tell_with(|_| {}, story);
+}
+
+pub(super) fn tell_with(adjust: fn(&mut Plan), story: fn(&mut World) -> Verdict) {
+    for seed in 0..10 {
+        let mut plan = plan(seed);
+        adjust(&mut plan);
+        let verdict = perform(&mut World::new(plan, Trace::Story), story);
+        verdict.unwrap_or_else(|violation| panic!("\nseed {seed} of this story: {violation:?}"));
+    }
+}
+
+fn plan(seed: u64) -> Plan {
+    let config = Config {
+        sleep_after: Duration::from_millis(200),
+        checkpoint_interval: Duration::from_millis(50),
+        garbage_interval: Duration::from_millis(200),
+        rebalance: false,
+        hold_points: true,
+        fresh_address_key: Plan::of(seed).config.fresh_address_key,
+        ..Config::default()
+    };
+    let (latency, sync, directory_latency) = (300, MILLISECOND, 3 * MILLISECOND);
+    let plan = Plan { nodes: 5, zones: 0, latency, sync, directory_latency, ..Plan::of(seed) };
+    Plan { config, actors: 4, faults: vec![Fault::Crash], early: false, ..plan }
+}
+
+fn perform(world: &mut World, story: fn(&mut World) -> Verdict) -> Verdict {
+    world.found()?;
+    story(world)?;
+    world.heal()?;
+    world.close_plain_clients()?;
+    world.wait_until("the players can't finish", World::players_left)?;
+    world.wait_until("the cluster doesn't come to rest", World::unrest)?;
+    world.finish_release()?;
+    world.lose_all_memory()?;
+    world.hear_from_every_actor()?;
+    world.judge(true)?;
+    world.restore_backup()
+}
+
+/// What players do.
+impl World {
+    pub(super) fn sit(&mut self, actor: u32) -> Result<Seat, Violation> {
+        let player = self.add_player(false);
+        let seat = self.try_to_sit(player, actor)?;
+        self.ask(seat, Deed::Nothing).map(|()| seat)
+    }
+
+    /// The same, for a client that is connected to this machine and stays there.
+    pub(super) fn sit_at(&mut self, host: Host, actor: u32) -> Result<Seat, Violation> {
+        let player = self.add_plain_player_at(host);
+        let seat = self.try_to_sit(player, actor)?;
+        self.ask(seat, Deed::Nothing).map(|()| seat)
+    }
+
+    pub(super) fn stand_up(&mut self, seat: Seat) -> Verdict {
+        self.leave(seat.player, seat.channel);
+        self.drive(seat.player)
+    }
+
+    /// Joins without waiting for the answer.
+    pub(super) fn try_to_sit(&mut self, player: usize, actor: u32) -> Result<Seat, Violation> {
+        let (log, channel) = (self.players.logs.len(), self.join(player, address(actor), false));
+        self.drive(player).map(|()| Seat { player, channel, log })
+    }
+
+    pub(super) fn send_from(&mut self, seat: Seat, deed: Deed) -> Verdict {
+        self.say(seat.player, seat.channel, deed, true);
+        self.drive(seat.player)
+    }
+
+    pub(super) fn ask(&mut self, seat: Seat, deed: Deed) -> Verdict {
+        self.send_from(seat, deed)?;
+        self.until("the answer", |world| world.is_answered(seat))
+    }
+
+    pub(super) fn is_answered(&self, seat: Seat) -> bool {
+        let log = &self.players.logs[seat.log];
+        log.acknowledged == log.sent.len() as u64
+    }
+
+    pub(super) fn closing_code(&self, seat: Seat) -> Option<decant_wire::Code> {
+        self.players.logs[seat.log].closed
+    }
+
+    /// Has a player change the actor and leave, and waits until it sleeps in the object store.
+    pub(super) fn put_to_bed(&mut self, actor: u32) -> Verdict {
+        let seat = self.sit(actor)?;
+        let owner = self.owner(actor)?;
+        let sleeps = self.status(owner)?.counters.sleeps;
+        self.stand_up(seat)?;
+        self.wait_until("the actor doesn't sleep", |world| {
+            Ok((world.status(owner)?.counters.sleeps == sleeps).then(String::new))
+        })
+    }
+}
+
+/// What the operator does, and sees.
+impl World {
+    /// Runs until the very moment at which `is_reached` holds.
+    pub(super) fn until(&mut self, what: &str, is_reached: impl Fn(&Self) -> bool) -> Verdict {
+        let limit = self.now() + 20 * SECOND;
+        while !is_reached(self) {
+            ensure!(self.step_until(limit)?, Progress, "{what} doesn't come");
+        }
+        Ok(())
+    }
+
+    /// Runs until some move or recovery next takes this step.
+    pub(super) fn until_step(&mut self, step: &str) -> Verdict {
+        let before = self.totals.move_steps.get(step).copied();
+        self.until(step, |world| world.totals.move_steps.get(step).copied() != before)
+    }
+
+    pub(super) fn status(&mut self, host: Host) -> Result<NodeStatus, Violation> {
+        self.ask_for_statuses()?;
+        Ok(self.operator.statuses[&host].clone())
+    }
+
+    /// The owner by the newest route that any running node knows.
+    pub(super) fn owner(&mut self, actor: u32) -> Result<Host, Violation> {
+        let (actor, mut routes): (Address, Vec<_>) = (address(actor), Vec::new());
+        for host in self.running() {
+            self.order(host, Command::Where(vec![actor.clone()]));
+            self.run_for(MILLISECOND / 4)?;
+            routes.append(&mut self.operator.locations);
+        }
+        let newest = routes.into_iter().max_by_key(|route| route.generation);
+        Ok(newest.expect("some node runs").node[1..].parse().expect("a name has its number"))
+    }
+
+    pub(super) fn order_move(&mut self, actor: u32, to: Host) -> Verdict {
+        let from = self.owner(actor)?;
+        self.order(from, Command::Move { actor: address(actor), to: name(to), hold_ms: 0 });
+        Ok(())
+    }
+
+    /// Moves the actor, and waits until that has settled.
+    pub(super) fn place(&mut self, actor: u32, to: Host) -> Verdict {
+        self.wait_until("the actor doesn't move", |world| {
+            world.order_move(actor, to)?;
+            world.run_for(SECOND / 10)?;
+            Ok((world.owner(actor)? != to).then(String::new))
+        })
+    }
+
+    /// The node that collects garbage, and the others.
+    pub(super) fn collector_and_others(&mut self) -> Result<(Host, Vec<Host>), Violation> {
+        self.objects.last_lister = None;
+        self.until("a round of the collector", |world| world.objects.last_lister.is_some())?;
+        let collector = self.objects.last_lister.and_then(|node| self.host_of(node));
+        let collector = collector.expect("it has just asked");
+        Ok((collector, self.running().into_iter().filter(|host| *host != collector).collect()))
+    }
+
+    /// The packs of images in the store, which leaves out the indexes.
+    pub(super) fn packs(&self) -> Vec<String> {
+        self.objects.stored.keys().filter(|key| !key.ends_with("-0")).cloned().collect()
+    }
+
+    pub(super) fn power_off(&mut self, host: Host) -> Verdict {
+        self.stop(host, Death::PowerLoss)
+    }
+
+    /// Holds up all that a machine sends to its peers.
+    pub(super) fn mute(&mut self, host: Host, span: Micros) {
+        (0..self.machines.len()).for_each(|other| self.delay_packets(host, other, span));
+    }
+
+    /// Cuts a machine off from its peers and from the directory. Its clients and the store remain.
+    pub(super) fn isolate(&mut self, host: Host) {
+        const HOUR: Micros = 3600 * SECOND;
+        self.mute(host, HOUR);
+        (0..self.machines.len()).for_each(|other| self.cut(other, host, HOUR));
+        self.cut_directory(host, self.now() + HOUR);
+    }
+}
