@@ -164,7 +164,7 @@ impl World {
             return Ok(());
         }
         self.note(|| "RESTORE".into());
-        let (nodes, faults) = (self.plan.config.copies, vec![crate::Fault::Crash]);
+        let (nodes, faults) = (self.plan.config.replicas, vec![crate::Fault::Crash]);
         let plan = Plan { nodes, faults, early: false, seed: !self.plan.seed, ..self.plan.clone() };
         let mut restored = World::new(plan, self.trace.min(Trace::Story));
         restored.history().restored_from = Some(BTreeMap::new());

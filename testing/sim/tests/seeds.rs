@@ -95,16 +95,6 @@ fn no_client_is_sent_away_while_every_node_drains() {
 }
 
 #[test]
-fn large_payloads_survive_a_checkpoint_between_their_pieces() {
-    keeps_every_promise(40, |seed| {
-        let mut plan = Plan { heavy: true, think: 40_000, ..family(seed, &[Fault::Crash]) };
-        plan.config.checkpoint_interval = std::time::Duration::from_millis(10);
-        plan.config.bulk_bytes_per_second = 32 << 20;
-        Plan { nodes: 3, sync: 6_000, ambush_percent: 0, ..plan }
-    });
-}
-
-#[test]
 fn snapshots_that_fall_due_during_a_move_confuse_no_target() {
     keeps_every_promise(60, |seed| {
         let faults = [Fault::Move, Fault::Move, Fault::Drain, Fault::Park, Fault::CleanUpgrade];

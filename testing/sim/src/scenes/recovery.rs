@@ -25,6 +25,32 @@ fn a_node_that_dies_between_a_cut_and_its_upload_loses_nothing() {
     });
 }
 
+/// The cut waits for the first payload to be logged, and falls between the pieces of the second.
+/// Recovery begins at the cut, so the second must begin again after it.
+#[test]
+fn large_payloads_survive_a_checkpoint_between_their_pieces() {
+    const OTHER: u32 = 3;
+    tell_with(
+        |plan| plan.config.checkpoint_interval = std::time::Duration::from_secs(1),
+        |world| {
+            [SAVED, OTHER].into_iter().try_for_each(|actor| world.place(actor, 1))?;
+            let (first, second) = (world.sit(SAVED)?, world.sit(OTHER)?);
+            let last_put = world.objects.last_put;
+            world.until("a checkpoint", |world| world.objects.last_put > last_put)?;
+            world.ask(first, Deed::Nothing)?;
+            world.run_for(SECOND * 92 / 100)?;
+
+            world.send_from(first, Deed::Resize(6 << 20))?;
+            world.run_for(SECOND / 100)?;
+            world.ask(second, Deed::Resize(10 << 20))?;
+            world.run_for(SECOND / 4)?;
+            world.power_off(1)?;
+            world.ask(second, Deed::Resize(0))?;
+            world.ask(first, Deed::Resize(0))
+        },
+    );
+}
+
 /// The second coordinator knows nothing of what the first has handed out.
 #[test]
 fn a_recovery_whose_coordinator_dies_halfway_is_finished_by_the_next() {
