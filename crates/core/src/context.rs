@@ -251,13 +251,8 @@ impl Context {
         match outgoing {
             Outgoing::ToGateway(node, dispatch) => self.send(node, Traffic::ToGateway(dispatch)),
             Outgoing::ToActor(actor, mail) => self.post(actor, mail),
-            Outgoing::Effect { address, effect, work } => {
-                self.act(Action::RunEffect {
-                    actor: self.view.id_of(&address),
-                    address,
-                    effect,
-                    work,
-                });
+            Outgoing::Effect { actor, address, effect, work } => {
+                self.act(Action::RunEffect { actor, address, effect, work });
             }
         }
     }

@@ -94,14 +94,6 @@ fn no_client_is_sent_away_while_every_node_drains() {
     });
 }
 
-#[test]
-fn snapshots_that_fall_due_during_a_move_confuse_no_target() {
-    keeps_every_promise(60, |seed| {
-        let faults = [Fault::Move, Fault::Move, Fault::Drain, Fault::Park, Fault::CleanUpgrade];
-        Plan { think: 40_000, actors: 3, ..family(seed, &faults) }
-    });
-}
-
 /// A check proves nothing about what never happens.
 fn assert_every_rare_path_was_reached(totals: &Totals) {
     let rare = [

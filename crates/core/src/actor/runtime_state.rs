@@ -117,7 +117,7 @@ impl RuntimeState {
         letters.resend(&mut post, |_, _| true);
         for (&effect, Effect { work, .. }) in &self.effects {
             let (address, work) = (self.address.clone(), work.clone());
-            out.push(Outgoing::Effect { address, effect, work });
+            out.push(Outgoing::Effect { actor: key.id_of(&address), address, effect, work });
         }
     }
 
@@ -233,7 +233,8 @@ impl RuntimeState {
             Output::CancelTimer(id) => _ = self.take_timer(id),
             Output::Effect { id: effect, work } => {
                 self.effects.insert(effect, Effect { work: work.clone(), is_awaited: true });
-                sink.out.push(Outgoing::Effect { address: self.address.clone(), effect, work });
+                let (actor, address) = (sink.key.id_of(&self.address), self.address.clone());
+                sink.out.push(Outgoing::Effect { actor, address, effect, work });
             }
             Output::End => {
                 (self.started, self.has_past_life) = (false, true);

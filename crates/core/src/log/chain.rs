@@ -332,6 +332,7 @@ impl Chain {
     }
 
     fn find_slow_replicas(&mut self, cx: &Context, log: &mut Log) {
+        self.shunned.retain(|_, until| !cx.is_past(*until));
         let (Some(segment), Some(listed)) = (&mut log.segment, self.record.segments.last()) else {
             return;
         };
@@ -343,7 +344,6 @@ impl Chain {
         if segment.leader.retained_bytes() > 2 * RETAINED_BYTES {
             segment.leader.write_off(self.mark.1);
         }
-        self.shunned.retain(|_, until| !cx.is_past(*until));
         for replica in listed.replicas.iter().filter(|replica| replica.id != cx.me.id) {
             // Even an idle log has grown since the mark, so a replica that has got no further than
             // the mark is stuck too.

@@ -218,7 +218,7 @@ pub(crate) fn delivery_weight(delivery: &Delivery) -> usize {
 pub(crate) enum Outgoing {
     ToGateway(NodeId, Dispatch),
     ToActor(ActorId, Mail),
-    Effect { address: Address, effect: EffectId, work: Message },
+    Effect { actor: ActorId, address: Address, effect: EffectId, work: Message },
 }
 
 impl Outgoing {

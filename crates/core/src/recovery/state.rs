@@ -4,7 +4,7 @@
 //! actor. Only those pointers and the entries since are handed out: each new owner fetches the
 //! rest.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::{Buf, Bytes};
 
@@ -30,6 +30,9 @@ pub(crate) struct RecoveredState {
     images: BTreeMap<ActorId, Image>,
     holds: RangeMap<Generation>,
     assembly: Assembly,
+    /// Actors with turns but no image. A log that was closed and opened again may begin with the
+    /// uncommitted end of a move that was called off, which a later record voids.
+    strays: BTreeSet<ActorId>,
     /// The newest index that the log names, and its last entries. They tell how far it goes.
     pub(super) last_index: Option<ObjectId>,
     last_entries: Bytes,
@@ -115,7 +118,10 @@ impl RecoveredState {
             return Ok(());
         }
         if !self.images.contains_key(&actor) {
-            let place = self.catalog.get(actor).ok_or("its log has a turn of an unknown actor")?;
+            let Some(place) = self.catalog.get(actor) else {
+                self.strays.insert(actor);
+                return self.check_strays();
+            };
             self.images.insert(actor, Image::at(place));
         }
         self.images.get_mut(&actor).into_iter().for_each(|image| image.append(&bytes));
@@ -123,7 +129,16 @@ impl RecoveredState {
         Ok(())
     }
 
+    fn check_strays(&self) -> Result<(), String> {
+        let is_held = |actor: &ActorId| self.holds.within(Range::only(*actor)).next().is_some();
+        match self.strays.iter().any(is_held) {
+            true => Err("its log has a turn of an unknown actor".into()),
+            false => Ok(()),
+        }
+    }
+
     fn forget(&mut self, range: Range) {
+        self.strays.retain(|actor| !range.contains(*actor));
         self.images.extract_if(range.ids(), |_, _| true).for_each(drop);
         self.catalog.remove(range);
     }
@@ -209,7 +224,10 @@ impl Reading {
                 None if self.expects_checkpoint => {
                     return Err("no replica has its checkpoint".into());
                 }
-                None => return Ok(Some(std::mem::take(&mut self.state))),
+                None => {
+                    self.state.check_strays()?;
+                    return Ok(Some(std::mem::take(&mut self.state)));
+                }
             }
             if !budget() {
                 cx.wake_now();
@@ -263,4 +281,24 @@ pub(crate) fn check_index(key: &str, reply: Option<ObjectReply>) -> Result<Bytes
     };
     let damaged = || format!("its index {key} in the object store is damaged; restore that object");
     unseal(INDEX_SEAL, bytes).ok_or_else(damaged)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_turn_of_an_unknown_actor_matters_only_in_a_shard_that_the_log_holds() {
+        let turn = || Piece::whole(ActorId(7), Payload::Entries, b"turn");
+        let hold = || Record::Hold { range: Range::ALL, generation: Generation(3) };
+        let read = |records: Vec<Record>| {
+            let mut state = RecoveredState::default();
+            records.into_iter().try_for_each(|record| state.apply(record))?;
+            state.check_strays()
+        };
+        assert_eq!(read(vec![turn()]), Ok(()));
+        assert_eq!(read(vec![turn(), Record::Clear(Range::ALL), hold()]), Ok(()));
+        assert!(read(vec![turn(), hold()]).is_err());
+        assert!(read(vec![hold(), turn()]).is_err());
+    }
 }

@@ -132,6 +132,11 @@ impl History {
         &self.turns[&id]
     }
 
+    #[cfg(test)]
+    pub(crate) fn any_turn(&self, is_wanted: impl Fn(&Record) -> bool) -> bool {
+        self.turns.values().any(is_wanted)
+    }
+
     /// Checks that the handler may run, and gives the turn its id. `by_input` is the hash of all
     /// that the turn can see, which is the id only if its kind promises determinism.
     pub(crate) fn begin(&mut self, by_input: TurnId, actor: &Address, by: (NodeId, u32)) -> TurnId {

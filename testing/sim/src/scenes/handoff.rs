@@ -104,6 +104,29 @@ fn a_sleeper_that_wakes_while_it_moves_arrives_with_its_new_turns() {
     });
 }
 
+/// The target runs another version, so it gets the state as a change from the image that it was
+/// sent. A snapshot falls due meanwhile, and must not replace that image at the source.
+#[test]
+fn snapshots_that_fall_due_during_a_move_confuse_no_target() {
+    tell(|world| {
+        world.place(REPLAYED, 1)?;
+        let seat = world.sit(REPLAYED)?;
+        world.operator.upgraded = true;
+        world.stop_cleanly(2);
+        world.run_for(4 * SECOND)?;
+        world.order(1, Command::Park(Phase::Prepared));
+        world.order_move(REPLAYED, 2)?;
+        world.until_step("accepted")?;
+        for deed in [Deed::Resize(500), Deed::bulk(), Deed::Nothing, Deed::Nothing] {
+            world.ask(seat, deed)?;
+        }
+
+        world.order(1, Command::Unpark);
+        world.until_step("handed")?;
+        world.ask(seat, Deed::Nothing)
+    });
+}
+
 /// The message waits at the source through three moves, and each target sends it back.
 #[test]
 fn mail_that_waits_through_several_aborted_moves_is_redirected_once_for_each() {

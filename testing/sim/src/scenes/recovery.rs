@@ -5,7 +5,7 @@ use decant_wire::Code;
 
 use super::stage::{A_ROUND, REPLAYED, SAVED, tell, tell_with};
 use crate::agenda::SECOND;
-use crate::check::ensure;
+use crate::check::{Input, ensure};
 use crate::game::Deed;
 use crate::world::Disk;
 
@@ -180,6 +180,57 @@ fn a_node_that_saves_all_saves_what_arrives_later_too() {
 
             ensure!(world.status(1)?.all_saved, Progress, "n1 hasn't saved what arrived");
             world.operator.upgraded = true;
+            Ok(())
+        },
+    );
+}
+
+/// The log goes on in a new segment so often that no replica is ever judged again.
+#[test]
+fn a_replica_that_was_slow_once_is_used_again_by_a_busy_log() {
+    tell_with(
+        |plan| (plan.nodes, plan.config.log_trim_bytes) = (4, 64 << 10),
+        |world| {
+            world.place(SAVED, 1)?;
+            let seat = world.sit_at(1, SAVED)?;
+            world.delay_packets(2, 1, 7 * SECOND);
+            world.run_for(8 * SECOND)?;
+
+            world.drain(3);
+            world.wait_until("the drain doesn't end", |world| {
+                for _ in 0..10 {
+                    world.ask(seat, Deed::Resize(70_000))?;
+                    world.run_for(SECOND / 2)?;
+                }
+                let is_overdue = world.now() > 50 * SECOND;
+                ensure!(!is_overdue, Progress, "n3 is still a replica");
+                Ok((!world.machines[3].retired).then(String::new))
+            })
+        },
+    );
+}
+
+/// The founder runs actors before its own watch has shown it the key of the addresses' hash.
+#[test]
+fn an_effect_ends_though_its_node_has_yet_to_see_the_founding() {
+    tell_with(
+        |plan| plan.early = true,
+        |world| {
+            world.until("the founding", |world| world.directory.keys.contains_key("founded"))?;
+            let shard = world.directory.keys.iter().find(|(key, _)| key.starts_with("shard/"));
+            let shard = shard.map(|(_, record)| record.clone()).expect("there is a first shard");
+            let owns = |host: &usize| {
+                world.node_on(*host).is_some_and(|node| shard.contains(&node.to_string()))
+            };
+            let founder = world.running().into_iter().find(owns).expect("its owner runs");
+            world.machines[founder].watch_lags_until = world.now() + A_ROUND;
+            world.run_for(SECOND / 2)?;
+
+            let seat = world.sit_at((founder + 1) % 5, SAVED)?;
+            world.ask(seat, Deed::Effect)?;
+            world.run_for(2 * SECOND)?;
+            let has_ended = world.history().any_turn(|turn| matches!(turn.input, Input::Effect(_)));
+            ensure!(has_ended, Progress, "the effect's result never came");
             Ok(())
         },
     );
