@@ -235,8 +235,8 @@ impl Actor {
         to: ActorId,
         me: NodeId,
         generation: Generation,
-    ) -> Vec<Envelope> {
-        let as_mail = |input: &Input| {
+    ) -> impl Iterator<Item = Envelope> {
+        let as_mail = move |input: &Input| {
             Some(match input.clone() {
                 Input::Join { session, client, holder: Holder { node, epoch } } => {
                     let actor = self.runtime.address.clone();
@@ -255,7 +255,7 @@ impl Actor {
             })
         };
         let queued = self.mailbox.from_clients.iter().chain(&self.mailbox.from_within);
-        let envelope = |(via, mail)| Envelope { to, via, generation, mail };
-        queued.filter_map(as_mail).map(envelope).collect()
+        let envelope = move |(via, mail)| Envelope { to, via, generation, mail };
+        queued.filter_map(as_mail).map(envelope)
     }
 }

@@ -36,6 +36,8 @@ pub(crate) struct Visit {
     pub(crate) mail: Vec<Envelope>,
     /// The generation at which turns may start, and until when.
     pub(crate) lease: Option<(Generation, Instant)>,
+    /// How long it may go on starting turns.
+    pub(crate) slice: Duration,
     pub(crate) chores: Chores,
     pub(crate) remedy: Option<Remedy>,
 }
@@ -148,7 +150,7 @@ impl Visit {
         actor.runtime.watches_presence = setup.game.watches_presence(actor.address());
         let time = actor.clock.read(now);
         actor.clock.reach(time, now.instant);
-        let slice_end = runner.worker.now() + SLICE;
+        let slice_end = runner.worker.now() + self.slice;
         let random = fastrand::Rng::with_seed(self.seed);
         let run = &mut Run { runner, report, time, generation, random, deadline };
         if chores.interrupt {

@@ -222,7 +222,7 @@ impl Default for Config {
             max_state_bytes: u64::MAX,
             sleep_after: Duration::from_secs(30),
             checkpoint_interval: Duration::from_secs(4),
-            garbage_interval: Duration::from_secs(20),
+            garbage_interval: Duration::from_secs(10),
             erase_within: Duration::from_secs(24 * 60 * 60),
             log_limit_bytes: 2 << 30,
             bulk_bytes_per_second: 96 << 20,

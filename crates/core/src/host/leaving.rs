@@ -24,6 +24,10 @@ const LONG_VISIT: Duration = SLICE.saturating_mul(5);
 /// A move gives up a visit that has taken this long. The turn runs again at the target.
 const LONGEST_VISIT: Duration = START_WITHIN.saturating_mul(2);
 
+/// Of an actor that is far behind, only this many messages are sent on: enough to keep it busy until
+/// their senders, who still have them all, have heard of the move.
+const FORWARDED_PER_ACTOR: usize = 64;
+
 impl Host {
     /// The actors in `range` that can't run.
     pub(crate) fn stopped_in(&self, range: Range) -> BTreeSet<ActorId> {
@@ -116,7 +120,7 @@ impl Host {
         let (me, generation) = (cx.me.id, shard.record().generation);
         let at_actors = self.slots.within(range).flat_map(|(id, slot)| {
             let taken = slot.actor.iter().flat_map(move |it| it.queued_mail(id, me, generation));
-            taken.chain(slot.mail.envelopes().iter().cloned())
+            taken.chain(slot.mail.envelopes().iter().cloned()).take(FORWARDED_PER_ACTOR)
         });
         for envelope in at_actors.chain(shard.queued().iter().cloned()) {
             // Mail can wait here through several moves, and each one's redirects count apart.

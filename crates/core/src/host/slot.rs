@@ -73,9 +73,13 @@ pub(super) struct Usage {
     /// Where its last visit ended on the scheduler's virtual clock.
     pub(super) virtual_end: Duration,
     pub(super) last_visit: Duration,
+    /// How many visits in a row have ended with messages left.
+    pub(super) visits_behind: u32,
     /// The time of its longest recent turn. It halves with each visit.
     pub(super) slowness: Duration,
     pub(super) save_time: Duration,
+    /// The shortest time that a save has taken in this sweep.
+    pub(super) quickest_save: Option<Duration>,
     /// How long restoring it from its image would take, and the same from the object store's.
     pub(super) restore_time: Duration,
     pub(super) unstored_time: Duration,

@@ -25,6 +25,9 @@ const COST_OF_A_TURN: Duration = Duration::from_micros(100);
 /// An actor that is saved after each turn is named in a warning if a save takes longer than this.
 const DEAR_SAVE: Duration = Duration::from_millis(1);
 
+/// One slow save may only mean that its thread had to wait for a core.
+const TURNS_TO_JUDGE: u32 = 3;
+
 /// What a sweep finds.
 #[derive(Debug, Default)]
 pub(crate) struct Census {
@@ -121,6 +124,7 @@ impl Host {
         let cpu = time.div_f64(self.sweep.span.max(TICK).as_secs_f64()).as_micros() as u64;
         let load = Load { cpu, bytes: slot.image.bytes() as u64 };
         census.loads.push(id, load, Load::capacity(&cx.config));
+        let time = slot.usage.quickest_save.take().unwrap_or_default();
         slot.usage.idle_sweeps = slot.usage.idle_sweeps.saturating_add(1);
         let Some(address) = slot.address.as_ref().filter(|_| turns > 0) else { return };
         let rate = (f64::from(turns) / sweep_period(&cx.config).as_secs_f64()) as u64;
@@ -129,9 +133,8 @@ impl Host {
             census.hottest.insert(rank, (address.clone(), rate));
             census.hottest.truncate(HOTTEST);
         }
-        let time = slot.usage.save_time;
         if time > census.dearest.as_ref().map_or(DEAR_SAVE, |(_, other)| *other)
-            && rate > 0
+            && turns >= TURNS_TO_JUDGE
             && !self.setup.game.replays(address)
         {
             census.dearest = Some((address.clone(), time));

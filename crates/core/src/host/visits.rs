@@ -17,6 +17,10 @@ use crate::log::Log;
 
 /// Loading or saving this much may take long, and gets a thread of its own.
 pub(super) const LARGE_BYTES: usize = 1 << 20;
+/// An actor that this many visits in a row haven't caught up leaves the quick lane to the others.
+/// It gets longer slices there, since each trip through the loop leaves it idle for a moment.
+const VISITS_TO_FALL_BEHIND: u32 = 3;
+const LONG_SLICE: Duration = SLICE.saturating_mul(4);
 /// So many bytes of entries may be slow to replay.
 const FEW_ENTRY_BYTES: usize = 4 << 10;
 /// A visit starts no turn later than this after it was handed out. So a visit that is abandoned
@@ -70,6 +74,7 @@ impl Host {
             now: cx.now,
             seed: cx.random.u64(..),
             image: None,
+            slice: if lane == Lane::Quick { SLICE } else { LONG_SLICE },
             replay: Replay::OwnVersion,
             mail: Vec::new(),
             chores: Chores { export: std::mem::take(&mut slot.chores.export), ..Chores::default() },
@@ -126,6 +131,8 @@ impl Host {
         let usage = &mut slot.usage;
         (usage.last_visit, usage.virtual_end) = (report.took, usage.virtual_end + report.took);
         usage.slowness = report.longest_turn.max(usage.slowness / 2);
+        let is_behind = report.actor.as_ref().is_some_and(|actor| actor.waiting() > 0);
+        usage.visits_behind = if is_behind { usage.visits_behind + 1 } else { 0 };
         usage.restore_time += report.restore_time;
         usage.unstored_time += report.restore_time;
         usage.time_this_sweep += report.took;
@@ -154,6 +161,8 @@ impl Host {
         slot.address.get_or_insert_with(|| actor.address().clone());
         (slot.usage.save_time, slot.is_logged) = (actor.save_time(), actor.is_logged());
         slot.has_past_life = actor.has_past_life() && actor.halt().is_none();
+        slot.usage.quickest_save =
+            Some(slot.usage.quickest_save.unwrap_or(Duration::MAX).min(actor.save_time()));
         (slot.actor, slot.status) = (Some(actor), Status::Idle);
         if report.was_treated {
             // The turns that halted it must not be replayed again by whoever restores it next.
@@ -253,6 +262,7 @@ fn lane_for(slot: &Slot) -> Lane {
     if (loads && slot.image.bytes() > LARGE_BYTES) || (saves && is_dear) {
         Lane::Bulk
     } else if slot.usage.slowness > 2 * SLICE
+        || slot.usage.visits_behind >= VISITS_TO_FALL_BEHIND
         || (restores && slot.image.entry_bytes() > FEW_ENTRY_BYTES)
         || (!slot.followed.is_empty() && slot.usage.last_visit > SLICE)
     {

@@ -33,7 +33,7 @@ const ROUND: &str = "garbage-round";
 const ANSWERS_WITHIN: Duration = Duration::from_secs(10);
 /// Younger objects than this many rounds aren't compacted: most of what they hold is about to be
 /// replaced anyway.
-const ROUNDS_TO_SETTLE: u32 = 3;
+const ROUNDS_TO_SETTLE: u32 = 2;
 /// Objects under this size are merged, once there are more than this many for each node.
 const SMALL_BYTES: u64 = 1 << 20;
 const SMALL_PER_NODE: usize = 64;
