@@ -76,6 +76,11 @@ pub struct Edge {
 }
 
 impl Edge {
+    /// Lets this many threads share the writes of a pass that has very many.
+    pub fn write_with_threads(&mut self, count: usize) {
+        self.table.writers.count = count;
+    }
+
     /// Starts to listen. `tokens` needs room for 65,536 more than the most connections.
     pub fn new(
         config: EdgeConfig,

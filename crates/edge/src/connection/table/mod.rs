@@ -4,6 +4,7 @@ mod admission;
 #[cfg(linux)]
 pub(super) mod moving;
 pub(super) mod presence;
+mod writing;
 
 use std::{
     collections::VecDeque,
@@ -32,8 +33,7 @@ const PLAYER_TIME: Duration = Duration::from_millis(5);
 /// it is a quarter of the last pass, within these bounds, or long passes would starve them.
 const NEWCOMER_TIME: (Duration, Duration) = (Duration::from_micros(300), Duration::from_millis(5));
 const READ_BYTES: usize = 32 << 10;
-/// A connection is congested when more output than this is left after a write.
-const CONGESTED_BYTES: usize = 64 << 10;
+
 /// How long a client has to take our last words and hang up.
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(2);
 /// A write that is due goes in the next pass. If none comes by itself, one is made this much later.
@@ -78,6 +78,7 @@ pub(crate) struct Table {
     /// Whether the last pass left some, so that the loop has not slept since.
     newcomers_waited: bool,
     to_write: Vec<ConnectionId>,
+    pub(crate) writers: writing::Writers,
     write_deadlines: VecDeque<(Instant, ConnectionId)>,
     handshake_deadlines: VecDeque<(Instant, ConnectionId)>,
     closing_deadlines: VecDeque<(Instant, ConnectionId)>,
@@ -119,6 +120,7 @@ impl Table {
             newcomer_time_left: NEWCOMER_TIME.0,
             newcomers_waited: false,
             to_write: Vec::new(),
+            writers: Default::default(),
             write_deadlines: VecDeque::new(),
             handshake_deadlines: VecDeque::new(),
             closing_deadlines: VecDeque::new(),
@@ -344,42 +346,11 @@ impl Table {
         self.newcomer_time_left = share.clamp(NEWCOMER_TIME.0, NEWCOMER_TIME.1);
         self.note_newcomers(now);
         self.expire(now);
-        while let Some(id) = self.to_write.pop() {
-            self.write(id);
-        }
+        self.write_all();
         while let Some(id) = self.unfinished.pop() {
             self.want_turn(id);
         }
         (self.turns_left, self.turns_end) = (TURNS_PER_PASS, None);
-    }
-
-    fn write(&mut self, id: ConnectionId) {
-        let Some(connection) = find(&mut self.slots, id) else { return };
-        connection.awaits_write = false;
-        if connection.stage == Stage::Still {
-            return;
-        }
-        let could_read = connection.may_read();
-        if let Err(end) = connection.write() {
-            // The client's last messages may still be there to read, and then the end shows again.
-            if matches!(end, End::Socket(_)) && connection.stage != Stage::Closing {
-                (connection.full, connection.unread) = (true, Unread::End);
-                return self.want_turn(id);
-            }
-            return self.end(id, &end);
-        }
-        let unsent = connection.stream.unsent_bytes();
-        let limit = if connection.congested { 0 } else { CONGESTED_BYTES };
-        let congested = unsent > limit;
-        if mem::replace(&mut connection.congested, congested) != congested
-            && connection.stage != Stage::Closing
-        {
-            let event = if congested { EdgeEvent::Congested } else { EdgeEvent::Writable };
-            self.events.push_back(event(id));
-        }
-        if !could_read && connection.may_read() {
-            self.want_turn(id);
-        }
     }
 
     fn expire(&mut self, now: Instant) {
