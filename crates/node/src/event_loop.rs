@@ -1,4 +1,4 @@
-//! The one thread that runs the protocol and the links to peers.
+//! The loop that runs the protocol and the links to peers. [`relay`](crate::relay) gives it its thread.
 //!
 //! A pass reads what is ready, lets the protocol work for a moment, and then writes once to each
 //! socket. Under load the passes grow, so the system calls for each message become fewer.
@@ -15,7 +15,7 @@ use decant_core::{
         Action, Event, PeerMessage,
         disk::{DiskEvent, DiskRequest},
         operator::{Notice, Reply, Ticket},
-        work::Done,
+        work::{Done, Job},
     },
     ids::NodeId,
 };
@@ -39,6 +39,8 @@ use crate::{
 
 /// How long the protocol may do bulk work before the sockets are looked at again.
 const BULK_TIME: Duration = Duration::from_micros(500);
+/// How long it may run cheap turns itself in one pass. The rest go to the workers.
+const OWN_JOBS_TIME: Duration = Duration::from_micros(400);
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 /// What peers send this shortly before the next commit waits for it anyway, so it is read in one
 /// pass.
@@ -76,6 +78,7 @@ pub(crate) struct Pending {
     inputs: Vec<Input>,
     disk: Vec<DiskRequest>,
     results: Vec<Done>,
+    own_jobs_until: Option<Instant>,
     repliers: FxHashMap<Ticket, Replier>,
     tickets: u64,
     unsynced_since: Option<Instant>,
@@ -85,24 +88,52 @@ pub(crate) struct Pending {
 }
 
 impl EventLoop {
-    pub(crate) fn run(&mut self) -> io::Result<Ending> {
-        let (mut stopwatch, mut deadline) = (Stopwatch::new("the loop"), Instant::now());
-        loop {
-            let woke = stopwatch.wake(deadline);
-            self.read(woke)?;
-            let now = stopwatch.lap("took events in");
-            self.work(now, now - woke)?;
-            self.write(stopwatch.lap("did its own work"))?;
-            stopwatch.lap("wrote to peers");
-            if let Some(ending) = self.pending.ending.take() {
-                return Ok(ending);
-            }
-            deadline = self.wait()?;
+    /// Takes in what has happened, and lets the protocol work. `deadline` is when it was due.
+    pub(crate) fn begin_pass(
+        &mut self,
+        stopwatch: &mut Stopwatch,
+        deadline: Instant,
+    ) -> io::Result<()> {
+        let woke = stopwatch.wake(deadline);
+        self.read(woke)?;
+        let now = stopwatch.lap("took events in");
+        self.work(now, now - woke)?;
+        self.pending.own_jobs_until = Some(stopwatch.lap("did its own work") + OWN_JOBS_TIME);
+        if self.workers.has_cheap_jobs() {
+            // What is ready to go out shouldn't wait for them.
+            self.hand_over(Instant::now())?;
         }
+        Ok(())
+    }
+
+    /// The next job for the loop's own thread.
+    pub(crate) fn next_own_job(&mut self) -> Option<Job> {
+        let has_time = || self.pending.own_jobs_until.is_some_and(|until| Instant::now() < until);
+        (self.workers.has_cheap_jobs() && has_time()).then(|| self.workers.take_cheap_job())?
+    }
+
+    pub(crate) fn take_result(&mut self, done: Done) {
+        self.pending.results.push(done);
+    }
+
+    /// Acts on the results of the loop's own jobs, and writes once to each socket.
+    pub(crate) fn end_pass(&mut self, stopwatch: &mut Stopwatch) -> io::Result<Option<Ending>> {
+        self.workers.give_up_cheap_jobs();
+        if !self.pending.results.is_empty() {
+            let now = stopwatch.lap("ran turns");
+            let time = self.clock.read(now);
+            self.pending.results.drain(..).for_each(|it| self.node.handle(time, Event::Done(it)));
+            self.work(now, Duration::ZERO)?;
+        }
+        let now = stopwatch.lap("did its own work");
+        self.hand_over(now)?;
+        self.peers.flush(now);
+        stopwatch.lap("wrote to peers");
+        Ok(self.pending.ending.take())
     }
 
     /// Returns the deadline that the wait had.
-    fn wait(&mut self) -> io::Result<Instant> {
+    pub(crate) fn wait(&mut self) -> io::Result<Instant> {
         let now = Instant::now();
         let deadlines = [
             self.clock.instant_of(self.node.deadline()),
@@ -181,8 +212,9 @@ impl EventLoop {
         self.act(now)
     }
 
-    /// The disk goes first, since its sync is the longest step of a commit.
-    fn write(&mut self, now: Instant) -> io::Result<()> {
+    /// Gives the other threads their work. The disk goes first, since its sync is the longest step
+    /// of a commit.
+    fn hand_over(&mut self, now: Instant) -> io::Result<()> {
         if !self.pending.disk.is_empty() {
             if self.pending.disk.iter().any(|it| matches!(it, DiskRequest::Append { .. })) {
                 self.pending.unsynced_since.get_or_insert(now);
@@ -191,7 +223,6 @@ impl EventLoop {
         }
         self.workers.flush(now)?;
         self.clients.flush();
-        self.peers.flush(now);
         Ok(())
     }
 

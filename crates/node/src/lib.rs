@@ -2,7 +2,8 @@
 //!
 //! | thread | what it runs |
 //! | --- | --- |
-//! | the caller's | The event loop: the protocol, and the links to peers. |
+//! | `loop` | The event loop: the protocol, the links to peers, and turns that are known to be cheap. |
+//! | the caller's | Gives the loop a new thread if one of those turns is slow after all. |
 //! | `quick`, `slow`, `bulk` | The workers: the game's turns, saves and loads. |
 //! | `clients` | Clients' sockets, with their TLS, frames and tokens. |
 //! | `services` | The directory, the admin API, signals and the watchdog. |
@@ -31,6 +32,7 @@ mod inbox;
 mod logging;
 mod peers;
 mod process;
+mod relay;
 mod services;
 mod shutdown;
 mod sleeper;

@@ -23,6 +23,7 @@ use crate::{
     health::Health,
     inbox::Input,
     peers::{Greeter, Patience, PeerTls, Peers},
+    relay,
     services::Services,
     sleeper::Sleeper,
     workers::Workers,
@@ -37,6 +38,7 @@ pub(crate) struct Started {
     health: Health,
     services: Services,
     event_loop: EventLoop,
+    commit_interval: Duration,
     _credentials: Upkeep,
 }
 
@@ -84,6 +86,8 @@ impl Started {
         let (mut settings, now) = (config.settings(), clock.read(Instant::now()));
         settings.fresh_address_key =
             AddressKey(u128::from(random()?) << 64 | u128::from(random()?));
+        let commit_interval = settings.commit_interval;
+        edge.write_with_threads(settings.workers);
         let workers = Workers::new(settings.workers, clock, &services.roster, &inbox);
         let translator = Translator::new(edge, logins, meters, services.metrics.clone());
         let event_loop = EventLoop {
@@ -105,7 +109,14 @@ impl Started {
         };
         announce(config, &identity);
         services.runtime.spawn(admission.run(identity.clone()));
-        Ok(Self { identity, health, services, event_loop, _credentials: credentials })
+        Ok(Self {
+            identity,
+            health,
+            services,
+            event_loop,
+            commit_interval,
+            _credentials: credentials,
+        })
     }
 
     /// Calls `then` on another thread, once the node takes clients.
@@ -119,18 +130,18 @@ impl Started {
         });
     }
 
-    pub(crate) fn run(mut self) -> Result<(), Error> {
+    pub(crate) fn run(self) -> Result<(), Error> {
         // Another thread may have ended the loop with an error of this crate's own.
-        let ending =
-            self.event_loop.run().map_err(|why| why.downcast().unwrap_or_else(Error::System));
-        if !matches!(ending, Ok(Ending::Restart { .. }) | Err(Error::System(_))) {
+        let ending = relay::run(self.event_loop, self.commit_interval)
+            .map_err(|why| why.downcast().unwrap_or_else(Error::System));
+        if !matches!(ending, Ok((Ending::Restart { .. }, _)) | Err(Error::System(_))) {
             self.health.finish();
         }
         match ending? {
-            Ending::Exit => Ok(()),
-            Ending::Restart { reason } => {
+            (Ending::Exit, _) => Ok(()),
+            (Ending::Restart { reason }, event_loop) => {
                 // Clients learn at once that they must resume elsewhere.
-                drop(self.event_loop.clients);
+                drop(event_loop.clients);
                 self.services.leave.or_restart(&reason)
             }
         }

@@ -14,6 +14,7 @@ mod thread_state;
 pub(crate) mod watchdog;
 
 use std::{
+    collections::VecDeque,
     io,
     sync::Arc,
     time::{Duration, Instant},
@@ -22,17 +23,20 @@ use std::{
 use decant_core::api::work::{Done, Job, Lane};
 #[cfg(not(linux))]
 use portable::{aborts, thread_state};
-pub(crate) use thread::{Roster, quieten_panics_in_turns};
+pub(crate) use thread::{Roster, Runner, quieten_panics_in_turns};
 
 use self::pool::Pool;
 use crate::{clock::Clock, inbox::Inbox};
 
+const CHEAP: Duration = Duration::from_micros(100);
 /// While jobs wait, the loop looks this often whether they need another thread.
 const LOOK_GAP: Duration = Duration::from_millis(1);
 
 /// The event loop's handle on the workers.
 pub(crate) struct Workers {
     lanes: [LaneHandle; Lane::ALL.len()],
+    /// Jobs that cost less than handing them to a worker would.
+    cheap: VecDeque<Job>,
 }
 
 struct LaneHandle {
@@ -48,11 +52,33 @@ impl Workers {
             unsent: Vec::new(),
             needs_a_look: false,
         };
-        Self { lanes: Lane::ALL.map(handle) }
+        Self { lanes: Lane::ALL.map(handle), cheap: VecDeque::new() }
     }
 
     pub(crate) fn submit(&mut self, job: Job) {
-        self.lanes[job.lane as usize].unsent.push(job);
+        if job.lane == Lane::Quick && job.expected < CHEAP {
+            self.cheap.push_back(job);
+        } else {
+            self.lanes[job.lane as usize].unsent.push(job);
+        }
+    }
+
+    /// Lets the calling thread run jobs too, under the watchdog.
+    pub(crate) fn runner(&self) -> io::Result<Runner> {
+        Runner::new(&self.lanes[Lane::Quick as usize].pool)
+    }
+
+    pub(crate) fn has_cheap_jobs(&self) -> bool {
+        !self.cheap.is_empty()
+    }
+
+    pub(crate) fn take_cheap_job(&mut self) -> Option<Job> {
+        self.cheap.pop_front()
+    }
+
+    /// Leaves to the workers the cheap jobs that the loop had no time for.
+    pub(crate) fn give_up_cheap_jobs(&mut self) {
+        self.lanes[Lane::Quick as usize].unsent.extend(self.cheap.drain(..));
     }
 
     /// Hands the jobs of this pass over.
@@ -68,6 +94,7 @@ impl Workers {
     }
 
     pub(crate) fn deadline(&self, now: Instant) -> Option<Instant> {
-        self.lanes.iter().any(|lane| lane.needs_a_look).then_some(now + LOOK_GAP)
+        let look = self.lanes.iter().any(|lane| lane.needs_a_look).then_some(now + LOOK_GAP);
+        self.has_cheap_jobs().then_some(now).or(look)
     }
 }

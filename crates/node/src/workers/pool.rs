@@ -27,7 +27,7 @@ pub(super) struct Pool {
     cores: usize,
     pub(super) clock: Clock,
     pub(super) roster: Roster,
-    inbox: Inbox,
+    pub(super) inbox: Inbox,
     state: Mutex<State>,
     has_jobs: Condvar,
 }

@@ -9,13 +9,13 @@ use std::{
 };
 
 use decant_core::{
-    api::work::{JobId, Lane, SAVE, Worker},
+    api::work::{Done, Job, JobId, Lane, SAVE, Worker},
     time::Instant,
 };
 use decant_wire::Address;
 
 use super::{aborts, pool::Pool, thread_state::Thread};
-use crate::{STACK_BYTES, clock::Clock};
+use crate::{STACK_BYTES, clock::Clock, inbox::Inbox};
 
 thread_local! {
     pub(super) static IN_TURN: Cell<bool> = const { Cell::new(false) };
@@ -63,13 +63,39 @@ impl Roster {
     }
 }
 
-struct Running {
+/// A thread that runs jobs. The watchdog looks at it for as long as this lives.
+pub(crate) struct Runner {
+    pub(crate) inbox: Inbox,
     notes: Arc<Notes>,
+    roster: Roster,
     clock: Clock,
     job: JobId,
+    _stack: aborts::SignalStack,
 }
 
-impl Worker for Running {
+impl Runner {
+    pub(super) fn new(pool: &Pool) -> io::Result<Self> {
+        let notes = Arc::new(Notes { thread: Thread::current(), call: Mutex::default() });
+        let (inbox, roster, clock) = (pool.inbox.clone(), pool.roster.clone(), pool.clock);
+        let _stack = aborts::catch_aborts_in_turns()?;
+        roster.lock().push(notes.clone());
+        Ok(Self { inbox, notes, roster, clock, job: JobId(0), _stack })
+    }
+
+    /// Returns nothing if the watchdog has given the job up meanwhile.
+    pub(crate) fn run(&mut self, job: Job) -> Option<Done> {
+        self.job = job.id;
+        Some(job.run(self)).filter(|_| !self.notes.call().is_abandoned)
+    }
+}
+
+impl Drop for Runner {
+    fn drop(&mut self) {
+        self.roster.lock().retain(|other| !Arc::ptr_eq(other, &self.notes));
+    }
+}
+
+impl Worker for Runner {
     fn now(&mut self) -> Instant {
         self.clock.instant(std::time::Instant::now())
     }
@@ -97,30 +123,26 @@ impl Worker for Running {
 pub(super) fn spawn(pool: Arc<Pool>, number: usize) -> io::Result<()> {
     let name = format!("{:?}-{number}", pool.lane).to_lowercase();
     let run = move || {
-        let notes = Arc::new(Notes { thread: Thread::current(), call: Mutex::default() });
-        pool.roster.lock().push(notes.clone());
         let panicked = |_| Err(io::Error::other("a worker panicked outside the game's code"));
-        let result = panic::catch_unwind(AssertUnwindSafe(|| work(&pool, number, &notes)));
+        let result = panic::catch_unwind(AssertUnwindSafe(|| work(&pool, number)));
         result.unwrap_or_else(panicked).unwrap_or_else(|why| pool.fail(why));
-        pool.roster.lock().retain(|other| !Arc::ptr_eq(other, &notes));
     };
     thread::Builder::new().name(name).stack_size(STACK_BYTES).spawn(run).map(drop)
 }
 
-fn work(pool: &Pool, number: usize, notes: &Arc<Notes>) -> io::Result<()> {
-    let _stack = aborts::catch_aborts_in_turns()?;
+fn work(pool: &Pool, number: usize) -> io::Result<()> {
+    let mut runner = Runner::new(pool)?;
     // When cores are short, the loop and the quick turns go first.
     match pool.lane {
         Lane::Quick => {}
-        Lane::Slow => notes.thread.lower_priority(2),
-        Lane::Bulk => notes.thread.lower_priority(5),
+        Lane::Slow => runner.notes.thread.lower_priority(2),
+        Lane::Bulk => runner.notes.thread.lower_priority(5),
     }
-    let mut worker = Running { notes: notes.clone(), clock: pool.clock, job: JobId(0) };
+
     let mut result = None;
     while let Some(job) = pool.exchange(number, result) {
-        worker.job = job.id;
-        result = Some(job.run(&mut worker));
-        if notes.call().is_abandoned {
+        result = runner.run(job);
+        if result.is_none() {
             pool.dismiss(number);
             break;
         }

@@ -91,7 +91,7 @@ impl Cluster {
     }
 
     /// The running nodes get one half of this process's cores, and the `clients` processes the
-    /// other. A node's main thread has one core and its other threads the next. If there are more
+    /// other. A node's event loop has one core and its other threads the next. If there are more
     /// nodes than cores, each process gets a group of cores instead, which it shares.
     pub fn pin(&self, clients: impl IntoIterator<Item = u32>) -> Result<()> {
         let cores = cores_in(&sched_getaffinity(Pid::this())?);
@@ -104,7 +104,11 @@ impl Cluster {
         let (for_nodes, for_clients) = cores.split_at(cores.len() / 2);
         let nth = |place: usize| &for_nodes[place % for_nodes.len()..][..1];
         for (index, pid) in nodes.into_iter().enumerate() {
-            pin_threads(pid, |thread| nth(2 * index + usize::from(thread != pid)))?;
+            let is_loop = |thread| {
+                fs::read_to_string(format!("/proc/{pid}/task/{thread}/comm"))
+                    .is_ok_and(|it| it == "loop\n")
+            };
+            pin_threads(pid, |thread| nth(2 * index + usize::from(!is_loop(thread))))?;
         }
         let mut clients = clients.into_iter().zip(for_clients.chunks(1).cycle());
         clients.try_for_each(|(pid, core)| pin_threads(pid, |_| core))
@@ -130,7 +134,7 @@ fn busy_threads(pid: u32) -> impl Iterator<Item = (i32, u64)> {
     tasks.filter_map(move |task| {
         let id: i32 = task.file_name().to_str()?.parse().ok()?;
         let read = |file| fs::read_to_string(task.path().join(file)).ok();
-        (id == pid as i32 || read("comm")? == "clients\n").then_some(())?;
+        ["loop\n", "clients\n"].contains(&read("comm")?.as_str()).then_some(())?;
         Some((id, read("schedstat")?.split(' ').next()?.parse().ok()?))
     })
 }

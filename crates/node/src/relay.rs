@@ -1,0 +1,137 @@
+//! Running cheap turns on the event loop's own thread, without ever letting one hold the loop up.
+//!
+//! Handing a turn to a worker costs more than most turns do. But any turn may turn out to be slow,
+//! or never end. So the thread puts the loop down for as long as it runs a job. If the loop is still
+//! lying there when the *sentinel* next looks, a new thread picks it up, and the old thread ends
+//! with its job.
+
+use std::{
+    io,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError},
+    thread,
+    time::{Duration, Instant},
+};
+
+use decant_core::api::{Event, work::Job};
+
+use crate::{
+    STACK_BYTES,
+    event_loop::{Ending, EventLoop},
+    inbox::Input,
+    stalls::Stopwatch,
+    workers::Runner,
+};
+
+/// The sentinel looks once in a commit interval, but not more often than this. A job holds the loop
+/// up for two looks at most.
+const SHORTEST_GAP: Duration = Duration::from_millis(2);
+
+type Outcome = io::Result<(Ending, Box<EventLoop>)>;
+
+#[derive(Default)]
+struct Relay {
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    /// The loop, while its thread runs a job.
+    put_down: Option<Box<EventLoop>>,
+    /// Counts those jobs.
+    jobs: u64,
+    sentinel_sleeps: bool,
+    outcome: Option<Outcome>,
+}
+
+/// Runs the loop until it ends. The calling thread is the sentinel.
+pub(crate) fn run(event_loop: EventLoop, commit_interval: Duration) -> Outcome {
+    let (relay, gap) = (Arc::new(Relay::default()), commit_interval.max(SHORTEST_GAP));
+    relay.spawn(Box::new(event_loop))?;
+    let mut state = relay.lock();
+    loop {
+        if let Some(outcome) = state.outcome.take() {
+            return outcome;
+        }
+        let jobs_before = state.jobs;
+        state = relay.changed.wait_timeout(state, gap).unwrap_or_else(PoisonError::into_inner).0;
+        if state.jobs != jobs_before {
+            continue;
+        }
+        if let Some(event_loop) = state.put_down.take() {
+            relay.spawn(event_loop)?;
+        } else {
+            state.sentinel_sleeps = true;
+            let asleep = |state: &mut State| state.sentinel_sleeps && state.outcome.is_none();
+            state = relay.changed.wait_while(state, asleep).unwrap_or_else(PoisonError::into_inner);
+        }
+    }
+}
+
+impl Relay {
+    fn spawn(self: &Arc<Self>, event_loop: Box<EventLoop>) -> io::Result<()> {
+        let relay = self.clone();
+        let run = move || {
+            let panicked = |_| Err(io::Error::other("the event loop panicked"));
+            let carried = catch_unwind(AssertUnwindSafe(|| relay.carry(event_loop)));
+            if let Some(outcome) = carried.unwrap_or_else(panicked).transpose() {
+                relay.lock().outcome = Some(outcome);
+                relay.changed.notify_one();
+            }
+        };
+        thread::Builder::new().name("loop".into()).stack_size(STACK_BYTES).spawn(run).map(drop)
+    }
+
+    /// Runs passes until the loop ends, or until another thread has it.
+    fn carry(
+        &self,
+        mut event_loop: Box<EventLoop>,
+    ) -> io::Result<Option<(Ending, Box<EventLoop>)>> {
+        let mut runner = event_loop.workers.runner()?;
+        let (mut stopwatch, mut deadline) = (Stopwatch::new("the loop"), Instant::now());
+        loop {
+            event_loop.begin_pass(&mut stopwatch, deadline)?;
+            while let Some(job) = event_loop.next_own_job() {
+                let Some(picked_up) = self.run_job(event_loop, &mut runner, job) else {
+                    return Ok(None);
+                };
+                event_loop = picked_up;
+            }
+            match event_loop.end_pass(&mut stopwatch)? {
+                Some(ending) => return Ok(Some((ending, event_loop))),
+                None => deadline = event_loop.wait()?,
+            }
+        }
+    }
+
+    /// Returns the loop, unless another thread has picked it up meanwhile.
+    fn run_job(
+        &self,
+        event_loop: Box<EventLoop>,
+        runner: &mut Runner,
+        job: Job,
+    ) -> Option<Box<EventLoop>> {
+        let mut state = self.lock();
+        (state.put_down, state.jobs) = (Some(event_loop), state.jobs + 1);
+        let (number, wakes) = (state.jobs, std::mem::take(&mut state.sentinel_sleeps));
+        drop(state);
+        if wakes {
+            self.changed.notify_one();
+        }
+        let done = runner.run(job);
+        let mut state = self.lock();
+        let is_mine = state.jobs == number;
+        let Some(mut event_loop) = state.put_down.take_if(|_| is_mine) else {
+            done.into_iter().for_each(|done| runner.inbox.post(Input::Event(Event::Done(done))));
+            return None;
+        };
+        drop(state);
+        done.into_iter().for_each(|done| event_loop.take_result(done));
+        Some(event_loop)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
