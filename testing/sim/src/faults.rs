@@ -15,6 +15,9 @@ const MOST_MACHINES: usize = 9;
 /// faults.
 const MOST_FAULTS: u64 = 300;
 
+/// An actor whose object was damaged is fetched again in each of its node's sweeps.
+const LONGEST_SWEEP: Micros = 5 * SECOND;
+
 /// Something that an operator or bad luck does to the cluster.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
@@ -349,6 +352,9 @@ impl World {
         self.storming = false;
         self.network.heal();
         self.directory.flaky_until = 0;
+        if self.objects.was_damaged {
+            self.lingers_until = self.lingers_until.max(self.now() + LONGEST_SWEEP);
+        }
         self.objects.heal();
         for host in 0..self.machines.len() {
             let machine = &mut self.machines[host];

@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Verdict, Violation, ensure};
+use crate::agenda::Micros;
 use crate::game::{Stamp, chooses_replay};
 
 /// A hash of a turn and of all before it. A faithful replay gives the same one.
@@ -105,8 +106,11 @@ pub(crate) struct History {
     pub(crate) fresh: Vec<TurnId>,
     /// A handler can't report this itself: the runtime would take it for the game's failure.
     pub(crate) violation: Option<Violation>,
-    /// The version that first ran each turn, by the hash of all that the turn could see.
-    versions: FxHashMap<TurnId, u32>,
+    /// The version that first ran each turn and how long it took, by the hash of all that the turn
+    /// could see.
+    first_runs: FxHashMap<TurnId, (u32, Micros)>,
+    /// How long the call under way takes. A replay sets it to what its turn took at first.
+    pub(crate) call_time: Micros,
     /// The nodes that an operator has told to replay an older version's turns.
     pub(crate) may_replay_others: BTreeSet<NodeId>,
     /// In a cluster that was founded from a backup, only this is noted: each actor's last turn
@@ -149,8 +153,8 @@ impl History {
 
     fn check_rerun(&mut self, id: TurnId, actor: &Address, by: (NodeId, u32)) -> Verdict {
         let (node, version) = by;
-        let Some(&first) = self.versions.get(&id) else {
-            self.versions.insert(id, version);
+        let Some(&(first, time)) = self.first_runs.get(&id) else {
+            self.first_runs.insert(id, (version, self.call_time));
             return Ok(());
         };
         ensure!(chooses_replay(actor), NoRerun, "{actor} is saved, yet {id:?} ran again on {node}");
@@ -159,7 +163,7 @@ impl History {
             NoRerun,
             "version {version} on {node} replayed {actor}'s {id:?} of version {first} unasked"
         );
-        self.replays += 1;
+        (self.replays, self.call_time) = (self.replays + 1, time);
         self.accepted_replays += u64::from(first != version);
         Ok(())
     }

@@ -282,7 +282,7 @@ impl World {
                 // A node with no log yet lost a race for its name, which no player can notice.
                 let logs = self.machines[host].disk.inventory().segments;
                 let worked = logs.iter().any(|(segment, _)| segment.writer == id);
-                let lost_race = !worked && reason.contains("its name changed hands");
+                let lost_race = !worked && reason.contains("took its name while it joined");
                 ensure!(
                     lost_race || !self.plan.is_gentle(),
                     Undisturbed,

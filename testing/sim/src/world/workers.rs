@@ -18,6 +18,9 @@ use crate::plan::pick;
 struct Thread {
     now: Micros,
     per_call: Micros,
+    /// Whether a replay takes as long as its turn did instead. Otherwise it can take thousands of
+    /// times as long, which is a slow worker, and excuses a wait.
+    replays_faithfully: bool,
     history: Arc<Mutex<History>>,
     /// The actor and the task of the call under way.
     inside: Option<(Address, String)>,
@@ -30,6 +33,7 @@ impl Worker for Thread {
 
     fn enter(&mut self, actor: &Address, task: &str) {
         self.inside = Some((actor.clone(), task.into()));
+        self.history.lock().expect("the history never panics").call_time = self.per_call;
     }
 
     fn leave(&mut self) {
@@ -37,7 +41,9 @@ impl Worker for Thread {
             // Unwinding stands in for a thread that never gets any further.
             std::panic::resume_unwind(Box::new("the handler hangs"));
         }
-        (self.now, self.inside) = (self.now + self.per_call, None);
+        let as_at_first = self.history.lock().expect("the history never panics").call_time;
+        self.now += if self.replays_faithfully { as_at_first } else { self.per_call };
+        self.inside = None;
     }
 }
 
@@ -64,7 +70,8 @@ impl World {
         let per_call = pick(&mut self.rng, &[1, 1, 20, 400, 3_000]);
         let per_call = self.plan.turn_time.unwrap_or(per_call);
         let (id, began, history) = (job.id, self.now() + uptime, self.history.clone());
-        let mut thread = Thread { now: began, per_call, history, inside: None };
+        let replays_faithfully = self.plan.is_gentle();
+        let mut thread = Thread { now: began, per_call, replays_faithfully, history, inside: None };
         let (event, delay) = match (catching(|| job.run(&mut thread)), thread.inside) {
             (Ok(done), _) => {
                 let ran_a_turn = !self.history().fresh.is_empty();
