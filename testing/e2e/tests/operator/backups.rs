@@ -6,10 +6,10 @@ use anyhow::{Context, Result, bail, ensure};
 use decant::Code;
 use decant_client::Error;
 use decant_core::api::{
-    backup::{BackupOrder, BackupStatus, BackupStep, CutNumber, divide},
+    backup::{BackupOrder, BackupStatus, BackupStep, CutNumber, Manifest, divide},
     operator::{Command, Phase, Reply},
 };
-use decant_e2e::trader::{Books, Mint, Show};
+use decant_e2e::trader::{Books, Mint, Show, Trade};
 use decant_harness::{
     check,
     cluster::{Cluster, Disk, Plan, StoreKind},
@@ -52,7 +52,9 @@ fn start_anew(cluster: &mut Cluster, store: &str, backup: &str) -> Result<()> {
     cluster
         .change_settings(&[&format!("snapshots.url={store}"), &format!("restore_from={backup}")]);
     nodes.iter().try_for_each(|node| cluster.set_disk(node, Disk::Empty))?;
-    nodes.iter().try_for_each(|node| cluster.restart(node))
+    // Another version of the game would halt any actor that had turns to replay.
+    let program = &cluster.plan().program;
+    nodes.iter().try_for_each(|node| cluster.restart_with(node, program, &["arcade-2"]))
 }
 
 /// Checks that every payment has arrived once and in order, and that every old player has left.
@@ -199,6 +201,33 @@ fn a_cut_spreads_by_itself_and_outlasts_the_collector() -> Result<()> {
         let was_served = outcome.longest_wait < Duration::from_secs(4);
         ensure!(was_served && outcome.failure.is_none(), "{outcome:?}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_node_writes_many_actors_in_several_batches() -> Result<()> {
+    const EACH: u32 = 700;
+    let mut cluster = Cluster::start(plan(3))?;
+    let route = |first: u32| (1..=EACH).map(move |step| first + step * AWAKE.end);
+    ask_each(&cluster, AWAKE, |first| Trade(route(first).collect()))?;
+    let (last, all) = (EACH * AWAKE.end, (EACH + 1) * AWAKE.end);
+    let wait_for_all = |cluster: &Cluster| {
+        eventually(|| {
+            let actors: u64 = cluster.statuses().iter().map(|status| status.actors).sum();
+            check!(actors == u64::from(all), "there are {actors} actors")
+        })
+    };
+    wait_for_all(&cluster)?;
+    let (backup, store) = (url(&cluster, "backup"), url(&cluster, "new-store"));
+    let manifest = decant(&cluster, &format!("backup --json {backup}")).json(0)?;
+    let parts = serde_json::from_value::<Manifest>(manifest)?.parts;
+    ensure!(parts.iter().any(|part| part.objects > 2), "{parts:?}");
+
+    start_anew(&mut cluster, &store, &backup)?;
+    cluster.wait_settled()?;
+    wait_for_all(&cluster)?;
+    let books = ask_each(&cluster, last - 100..all, |_| Show)?;
+    ensure!(books.iter().all(|it| it.received == 1), "{books:?}");
     Ok(())
 }
 
