@@ -1,13 +1,13 @@
 //! `decant salvage`, after more disks of a log are gone than it can bear.
 
-use std::{process::Command, time::Duration};
+use std::{process::Command, thread::sleep, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use decant::{Actor, Code};
 use decant_client::Error;
 use decant_core::api::operator::{Command as Order, Loss, Phase};
-use decant_e2e::trader::{Books, Mint, Show, Trader};
-use decant_harness::{cluster::Cluster, eventually};
+use decant_e2e::trader::{Books, Mint, Show, Trade, Trader};
+use decant_harness::{check, cluster::{Cluster, Plan, StoreKind}, eventually, stage::Line};
 
 use crate::{
     command::{Exits, PATIENCE, decant, has},
@@ -136,5 +136,41 @@ fn an_actor_that_was_on_its_way_to_the_lost_node_goes_on_at_its_source() -> Resu
     has(&why, "went back to an earlier state")?;
     let books = cluster.player("bob", &trader)?.ask(Show)?;
     ensure!(books.coins == 5 && books.present == ["bob"], "{books:?}");
+    Ok(())
+}
+
+#[test]
+fn letters_flow_both_ways_between_an_actor_that_went_back_and_one_that_did_not() -> Result<()> {
+    let plan = Plan { store: StoreKind::S3, ..crate::plan(6) };
+    let cluster = Cluster::start(plan.with(&["protocol.checkpoint_interval_ms=300"]))?;
+    let (ann, bob) = (Trader::<false>::at(0), Trader::<false>::at(2));
+    let lost = replicas_of(&cluster, &cluster.location(&ann)?.node)?;
+    let (anns, bobs) = (cluster.player("ann", &ann)?, cluster.player("bob", &bob)?);
+    if lost.contains(&cluster.location(&bob)?.node) {
+        let safe = cluster.running().into_iter().find(|node| !lost.contains(node));
+        cluster.move_actor(bob.address(), &safe.context("all are lost")?, Duration::ZERO)?;
+    }
+    // Each trade is a payment there and one back.
+    let trade = |anns: &Line, count: u64, total: u64| {
+        (0..count).try_for_each(|_| anns.ask(Trade(vec![2, 0])))?;
+        eventually(|| {
+            let received = (anns.ask(Show)?.received, bobs.ask(Show)?.received);
+            check!(received.0 == total, "they have received {received:?}").map(|()| received.1)
+        })
+    };
+    trade(&anns, 1, 1)?;
+    sleep(Duration::from_secs(2));
+    // The next checkpoint hangs in the store, so none has the trades after it.
+    cluster.store().pause()?;
+    anns.ask(Mint(0))?;
+    sleep(Duration::from_secs(1));
+    trade(&anns, 50, 51)?;
+    cluster.kill_together(&lost)?;
+    cluster.store().resume()?;
+    kill_and_salvage(&cluster, &lost, 0)?;
+
+    let anns = cluster.player("ann", &ann)?;
+    ensure!(anns.ask(Show)?.sent == 1, "no turn was lost");
+    ensure!(trade(&anns, 3, 4)? == 54);
     Ok(())
 }
