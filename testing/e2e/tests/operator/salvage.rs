@@ -7,7 +7,12 @@ use decant::{Actor, Code};
 use decant_client::Error;
 use decant_core::api::operator::{Command as Order, Loss, Phase};
 use decant_e2e::trader::{Books, Mint, Show, Trade, Trader};
-use decant_harness::{check, cluster::{Cluster, Plan, StoreKind}, eventually, stage::Line};
+use decant_harness::{
+    check,
+    cluster::{Cluster, Plan, StoreKind},
+    eventually,
+    stage::Line,
+};
 
 use crate::{
     command::{Exits, PATIENCE, decant, has},
@@ -21,7 +26,7 @@ fn replicas_of(cluster: &Cluster, node: &str) -> Result<Vec<String>> {
 }
 
 /// Kills these nodes for good, and salvages those that `decant status` names.
-fn kill_and_salvage(cluster: &Cluster, lost: &[String], code: i32) -> Result<Vec<Loss>> {
+fn kill_and_salvage(cluster: &Cluster, lost: &[String]) -> Result<Vec<Loss>> {
     cluster.kill_together(lost)?;
     has(
         &run(cluster, &format!("salvage {}", cluster.running()[0])).exits_with(2)?,
@@ -34,8 +39,12 @@ fn kill_and_salvage(cluster: &Cluster, lost: &[String], code: i32) -> Result<Vec
         let named = listed.map(|it| has(&status, &format!("`decant salvage {it}`")).map(|()| it));
         named.collect::<Result<Vec<_>>>()
     })?;
-    let losses = run(cluster, &format!("salvage --json {}", stuck.join(" "))).json(code)?;
-    Ok(serde_json::from_value(losses)?)
+    let losses = run(cluster, &format!("salvage --json {}", stuck.join(" "))).output()?;
+    let (code, text) = (losses.status.code(), String::from_utf8(losses.stdout)?);
+    let losses: Vec<Loss> = serde_json::from_str(&text).context(text)?;
+    let is_whole = losses.iter().all(|loss| loss.empty.is_empty());
+    ensure!(code == Some(if is_whole { 0 } else { 6 }), "it exited with {code:?}: {losses:?}");
+    Ok(losses)
 }
 
 fn run(cluster: &Cluster, line: &str) -> Command {
@@ -49,7 +58,7 @@ fn lose(disks: usize) -> Result<(Loss, Vec<Books>)> {
     let market = Market::open(&cluster, Duration::from_secs(3600))?;
     let before = ask_each(&cluster, AWAKE, |_| Show)?;
     let owner = cluster.locate(&[market::address(0)])?.remove(0).node;
-    let losses = kill_and_salvage(&cluster, &replicas_of(&cluster, &owner)?[..disks], 0)?;
+    let losses = kill_and_salvage(&cluster, &replicas_of(&cluster, &owner)?[..disks])?;
     cluster.wait_settled()?;
 
     let key = cluster.statuses()[0].address_key;
@@ -94,14 +103,17 @@ fn actors_go_on_from_the_store_alone() -> Result<()> {
 
 #[test]
 fn actors_of_which_nothing_is_left_start_empty_only_if_that_is_asked_for() -> Result<()> {
-    // No checkpoint is due before the loss.
-    let cluster = Cluster::start(crate::plan(6).with(&["protocol.checkpoint_interval_ms=600000"]))?;
+    // No checkpoint is due before the loss, and the node that gets the actor has never had a shard.
+    let settings = ["protocol.checkpoint_interval_ms=600000", "protocol.rebalance=false"];
+    let cluster = Cluster::start(crate::plan(6).with(&settings))?;
     let trader = Trader::<false>::at(0);
     cluster.player("ann", &trader)?.ask(Mint(5))?;
-    cluster.displace(&trader)?;
+    let unused = cluster.overview()?.members.into_iter().find(|member| member.shards == 0);
+    let unused = unused.context("every node has shards")?.identity.name;
+    cluster.move_actor(trader.address(), &unused, Duration::ZERO)?;
     cluster.wait_settled()?;
     let owner = cluster.location(&trader)?.node;
-    let losses = kill_and_salvage(&cluster, &replicas_of(&cluster, &owner)?, 6)?;
+    let losses = kill_and_salvage(&cluster, &replicas_of(&cluster, &owner)?)?;
     let id = cluster.statuses()[0].address_key.id_of(trader.address());
     ensure!(losses.iter().flat_map(|it| &it.empty).any(|range| range.contains(id)), "{losses:?}");
     let advice = format!("`decant salvage {owner} --start-empty`");
@@ -129,7 +141,7 @@ fn an_actor_that_was_on_its_way_to_the_lost_node_goes_on_at_its_source() -> Resu
     let admin = cluster.admin(&source);
     cluster.tasks().spawn(async move { admin.command(order).await });
     cluster.park(Phase::Claimed, PATIENCE)?;
-    kill_and_salvage(&cluster, &lost, 6)?;
+    kill_and_salvage(&cluster, &lost)?;
 
     // The source can't know whether the target had answered anybody.
     let why = line.ask(Show).err().context("the old session went on")?.to_string();
@@ -167,7 +179,7 @@ fn letters_flow_both_ways_between_an_actor_that_went_back_and_one_that_did_not()
     trade(&anns, 50, 51)?;
     cluster.kill_together(&lost)?;
     cluster.store().resume()?;
-    kill_and_salvage(&cluster, &lost, 0)?;
+    ensure!(kill_and_salvage(&cluster, &lost)?.iter().all(|loss| loss.empty.is_empty()));
 
     let anns = cluster.player("ann", &ann)?;
     ensure!(anns.ask(Show)?.sent == 1, "no turn was lost");
