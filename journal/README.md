@@ -24,6 +24,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 
 **Around it**
 
+- [Layers](layers.md): how core's modules came to have no cycle, and what the context still holds.
 - [The store](store.md): what a sync costs, and how the disk is laid out.
 - [The object store](objects.md): one try for each request, and a marker that tells a missing object from a missing store.
 - [SlateDB](slatedb.md): why state rests in a thin format of our own.

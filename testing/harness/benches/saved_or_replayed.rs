@@ -1,7 +1,7 @@
 //! What a turn costs if its actor is saved, and if it is replayed, for states of several sizes.
 //!
 //! Run it with `cargo bench -p decant-harness --bench saved_or_replayed`. Each turn changes one
-//! small part of the state. The CPU time is that of all three nodes, with TLS, the log's copies and
+//! small part of the state. The CPU time is that of all three nodes, with TLS, the log's replicas and
 //! the checkpoints. The log's bytes are those of one copy.
 
 use std::{process::ExitCode, time::Duration};

@@ -1,7 +1,7 @@
 //! One object in the store, and a collector that must not delete it while a pointer to it is in a
 //! catalog, in a log, on the wire of a move, or in a backup that is being written.
 //!
-//! Node 0 uploads the object. The last node joins at any time. A node that was given up for dead
+//! Node 0 uploads the object. The last node joins at any time. A node that was declared dead
 //! may still answer the collector, and the collector's view of the members may be any age.
 
 use stateright::{Model, Property};
@@ -15,7 +15,7 @@ const NODES: usize = 3;
 pub struct Garbage {
     /// How many moves may begin.
     pub moves: u8,
-    /// How many nodes may be given up for dead.
+    /// How many nodes may be declared dead.
     pub deaths: u8,
     /// The rule that is broken, if any.
     pub flaw: Option<Flaw>,
@@ -117,7 +117,7 @@ pub enum Step {
     Abort,
     /// The node joins.
     Join(usize),
-    /// The node is given up for dead.
+    /// The node is declared dead.
     Die(usize),
     /// The second node gets what the first one's log has.
     Recover(usize, usize),

@@ -88,7 +88,7 @@ fn with_too_many_replicas_lost_actors_stop_and_never_restart_empty() -> Result<(
 
     eventually(|| {
         let problems = stage.problems()?;
-        let explains = |text: &String| text.contains(&owner) && text.contains("cop");
+        let explains = |text: &String| text.contains(&owner) && text.contains("too many replicas");
         check!(problems.iter().any(explains), "{problems:?}")
     })?;
     let answer = line.ask_within(Duration::from_secs(3), Order::Show);
