@@ -87,7 +87,7 @@ impl Letters {
             if matches!(letter.content, Content::Goodbye) {
                 post.acknowledge(letter, letter.seq);
                 return false;
-            } else if letter.seq != letter.acked + 1 {
+            } else if letter.acked.checked_add(1) != Some(letter.seq) {
                 return false;
             }
         }
@@ -97,7 +97,8 @@ impl Letters {
         }
         // The sender is ahead of `ran` only if an operator has accepted the loss of some of this
         // actor's turns.
-        let is_next = letter.seq == inlet.queued.max(inlet.ran).max(letter.acked) + 1;
+        let last = inlet.queued.max(inlet.ran).max(letter.acked);
+        let is_next = last.checked_add(1) == Some(letter.seq);
         if is_next {
             inlet.queued = letter.seq;
         }
