@@ -8,6 +8,9 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [Delivery](delivery.md): exactly once and in order, with nothing left on a drained node.
 - [The handoff](handoff.md): what lies inside the pause, and stop-and-copy against copying ahead.
 - [Saved or replayed](saved-or-replayed.md): why a state is saved after each turn by default, and what that costs.
+- [Where turns run](workers.md): workers, fair shares, and cheap turns on the loop's own thread.
+- [State at rest](checkpoints.md): checkpoints, sleeping actors and garbage in the object store.
+- [One measure of load](pressure.md): one budget for bulk work, in place of four mechanisms.
 - [Real-time play](realtime.md): noticing a silent client, dropping old positions, and answering later.
 - [Shards or actors](shards-or-actors.md): why the directory has a record for each range of ids.
 - [Segments](segments.md): a log whose keepers are listed in the directory.
@@ -59,6 +62,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [One harness](one-harness.md): why all tests of real clusters share a launcher, a raw client and a checker.
 - [The audit](audit.md): a judge that shares no code with the rest.
 - [Separate machines](separate-machines.md): power loss, skewed clocks, growth and a roll, on real networks.
+- [Long runs](long-runs.md): the sizes of the checks, and the hours of random faults.
 - [Bugs](bugs.md): what the fault tests found, each with its regression test.
 
 [`attempts/`](attempts) keeps the designs that lost, as patches.

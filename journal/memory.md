@@ -53,7 +53,7 @@ connection's handshake state, but its Rust binding doesn't offer that call. That
 
 ## A node that never restarts
 
-In the first [hour of random faults](../docs/guarantees.md#the-hour-of-random-faults), the node that is spared grew from 93 to 109 MB.
+In the first [hour of random faults](long-runs.md#the-hour-of-random-faults), the node that is spared grew from 93 to 109 MB.
 The first guess was a map that is never pruned. Those that exist hold the ids of dead runs, a few bytes for each restart of a peer.
 So the hour was run at f7b2ceb with an allocator that counts live bytes and samples who asked for them. Means, in MB:
 

@@ -42,7 +42,7 @@ fixed; 3,000 seeds were run after the last fix. The 99,995 that passed had:
 | simulated time | 26 days |
 
 All 100,000 were run twice more: at e8bb700, where all passed, and after the speed work, where seed 14167 never ended. After its fix
-(01b4979) they all passed again, and 10,000 after the next change. [The guarantees](../docs/guarantees.md#counts) have the latest run.
+(01b4979) they all passed again, and 10,000 after the next change. [The guarantees](long-runs.md#counts) have the latest run.
 
 In all it has found eleven bugs, which are in [bugs.md](bugs.md). Two lost a shard and one ran a letter twice. That one showed
 in a single seed of the 100,000, so the slice in `make test` is no substitute for the whole.
