@@ -28,7 +28,7 @@ simulate: build-tools
 mutants: build-tools
 	scripts/mutants
 
-audit: build-tools
+audit: lab-tools
 	cargo build --release --locked -p audit-game -p decant-cli
 	python3 -m unittest testing.audit.check.test_planted
 	python3 -m testing.audit run $(AUDIT)

@@ -88,6 +88,7 @@ def parser():
     add("--idle-actors", type=int, default=12000, help="for each node")
     add("--no-doors", action="store_true", help="hand clients over, though sockets could move")
     add("--programs", type=Path, default="target/release", help="the folder of audit-game and decant")
+    add("--s3-server", type=Path, default="target/tools/bin/weed", help="SeaweedFS, which `make audit` installs")
     add("--out", type=Path, default="target/audit", help="the folder for runs")
 
     add = command(drive, "load a running cluster of audit-game, and judge the record")

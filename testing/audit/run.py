@@ -10,13 +10,14 @@ from .check import verdict
 from .check.findings import Findings
 from .client import token
 from .client.crowd import Load
-from .client.load import Plan
+from .client.load import Plan, address_of
 from .cluster import network
 from .cluster.launcher import Cluster, wait_for
-from .faults import crowds, episodes, phases, probes, writers
+from .faults import attacks, crowds, episodes, phases, probes, releases, stores, writers
 from .faults.stage import Missed, Stage, Stuck
 
-CATALOGUE = {**episodes.CATALOGUE, **phases.CATALOGUE, **crowds.CATALOGUE, **probes.CATALOGUE, **writers.CATALOGUE}
+FAMILIES = (episodes, phases, crowds, probes, writers, stores, attacks, releases)
+CATALOGUE = {name: episode for family in FAMILIES for name, episode in family.CATALOGUE.items()}
 # A standard run draws one episode from the catalogue for each of these patterns.
 STANDARD = [
     *("drain", "terminate", "moves", "kill:(kept|empty)", "kill:(old|corrupt)", "pause.*", "cut:.*", "cut_.*", "outage"),
@@ -26,7 +27,8 @@ STANDARD = [
     *("crowd:(calm|cancel)", "crowd:(death|directory)", "held_up", "roll", "hostile"),
 ]
 # Then it plays all of these. They are not drawn, so that a seed that once found a bug still plays the same episodes first.
-ALWAYS = [*writers.CATALOGUE, "coordinator_cut", "backlog", "directory_lost"]
+ALWAYS = [*writers.CATALOGUE, "coordinator_cut", "backlog", "directory_lost", "backlog:saved"]
+ALWAYS += [*stores.CATALOGUE, *attacks.CATALOGUE, *releases.CATALOGUE]
 GROUPS = ("a", "b", "c")
 
 
@@ -68,12 +70,15 @@ def play(stage, names, seed):
 def secrets_of(cluster):
     secrets = {name: (cluster.credentials / name).read_text().strip() for name in ("token.key", "admin.token")}
     secrets.update({name: (cluster.credentials / name).read_text().splitlines()[1] for name in ("peer.key", "door.key")})
-    return {**secrets, "a client's token": token.mint(b"", "").partition(".")[0]}
+    return {**secrets, "the store's key": cluster.store.secret, "a client's token": token.mint(b"", "").partition(".")[0]}
 
 
 def audit(options, cluster):
     names = programme(options, cluster.network.isolated)
-    cluster.start(*cluster.members, *cluster.names)
+    cluster.start(network.STORE, *cluster.members)
+    if not wait_for(cluster.store.serves, 60):
+        raise SystemExit(f"The S3 server did not start. Its log is in {cluster.folder}/logs.")
+    cluster.start(*cluster.names)
     if not wait_for(cluster.settled, 60):
         raise SystemExit(f"The cluster did not start. Its logs are in {cluster.folder}/logs.")
     share = {"rate": options.rate / len(GROUPS), "jars": options.nodes * options.idle_actors // len(GROUPS)}
@@ -86,7 +91,7 @@ def audit(options, cluster):
     crowd, findings = Load(plans), Findings()
     crowd.start()
     time.sleep(2)
-    stage = Stage(cluster, findings, [f"ledger/{key}" for plan in plans for key in plan.keys()])
+    stage = Stage(cluster, findings, [address_of(key) for plan in plans for key in plan.keys()])
     unfinished = play(stage, names, options.seed)
     time.sleep(2)
     records = crowd.finish()
@@ -100,6 +105,7 @@ def audit(options, cluster):
     summary.findings.merge(findings)
     for episode in stage.episodes:
         verdict.judge_bounds(summary, episode)
+    verdict.judge_store(summary, stage.episodes, time.time())
     verdict.judge_breaks(summary, stage.episodes)
     verdict.judge_logs(summary, log, secrets_of(cluster), time.time())
     report = verdict.report(summary, stage.episodes)
@@ -115,7 +121,7 @@ def run(options):
         print("Without root this runs on loopback: no cuts, and no doors, so drains hand clients over.")
     with_doors = isolated and not options.no_doors
     hub = network.Bridge() if isolated else network.Loopback()
-    cluster = Cluster(folder, options.programs.resolve(), hub, options.nodes, options.set, with_doors)
+    cluster = Cluster(folder, options.programs.resolve(), options.s3_server.resolve(), hub, options.nodes, options.set, with_doors)
     try:
         report = audit(options, cluster)
     finally:

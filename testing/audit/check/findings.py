@@ -29,6 +29,8 @@ PROMISES = {
     "effect": "11",
     "bad_input": "12",
     "access": "13",
+    "store": "the object store",
+    "release": "releases",
 }
 
 

@@ -3,7 +3,7 @@
 import collections
 import zlib
 
-from .record import NOTABLE_S, Wait
+from .record import NOTABLE_S, STORE, Wait
 
 # The entries that each deed must lead to: their kind, and whether they belong at the note's `to` or at its own ledger.
 CONSEQUENCES = {
@@ -12,6 +12,8 @@ CONSEQUENCES = {
     "spark": [("ash", True)],
     "work": [("result", False)],
     "arm": [("alarm", False)],
+    "count": [("number", False)],
+    "snooze": [("number", False)],
 }
 FROM_CLIENTS = {"open", "close", "note", *CONSEQUENCES}
 
@@ -31,9 +33,11 @@ class Histories:
         # What ledgers waited for from each other and from their timers, by the nodes' own clocks.
         self.waits = []
         self.effect_keys = {}
+        # For each sleeper, the numbers that it gave out, with the notes that they answer.
+        self.numbers = collections.defaultdict(list)
 
     def flag(self, kind, key, entry, text):
-        self.findings.add(kind, seconds(entry), f"ledger/{key}: {text}: {entry}")
+        self.findings.add(kind, seconds(entry), f"the ledger {key}: {text}: {entry}")
 
     def check(self):
         for key, entries in self.ledgers.items():
@@ -43,6 +47,7 @@ class Histories:
             self.check_ticks(key, entries)
         self.check_messages()
         self.check_consequences()
+        self.check_sleepers()
         self.check_jars()
 
     def check_owners(self, key, entries):
@@ -92,9 +97,9 @@ class Histories:
             self.flag("timer", key, entry, f"it was not due until {due}")
         self.waited(due / 1e6, key, entry)
 
-    def waited(self, start, key, entry):
+    def waited(self, start, key, entry, by_way_of=(None,)):
         if seconds(entry) - start > NOTABLE_S:
-            self.waits.append(Wait(start, seconds(entry), f"{entry.kind} {entry.id} at {key}", (None,)))
+            self.waits.append(Wait(start, seconds(entry), f"{entry.kind} {entry.id} at {key}", by_way_of))
 
     def check_messages(self):
         channels = {channel.name: channel for channel in self.record.channels.values()}
@@ -164,6 +169,8 @@ class Histories:
             self.flag("misrouted", key, entry, f"it was meant for {addressee}")
         if entry.kind == "alarm":
             return self.check_timer(key, entry, cause.at + cause.value * 1000)
+        if entry.kind == "number":
+            return self.check_number(key, entry, cause)
         if entry.kind == "result":
             self.findings.checked["effects"] += 1
             self.effect_keys[entry.id] = entry.by
@@ -174,6 +181,29 @@ class Histories:
                 self.flag("reordered", key, entry, f"it ran after a letter of {sender}'s turn {latest[sender]}")
             latest[sender] = cause.n
             self.waited(seconds(cause), key, entry)
+
+    def check_number(self, key, entry, cause):
+        due = cause.at + (3000 * cause.value if cause.kind == "snooze" else 0)
+        if entry.by != cause.to:
+            self.flag("misrouted", key, entry, f"{cause.to} should have answered")
+        if entry.at < due:
+            self.flag("timer", key, entry, f"the sleeper's timer was not due until {due}")
+        self.waited(due / 1e6, key, entry, (None, STORE))
+        self.numbers[entry.by].append((entry.value, key, entry, cause))
+
+    def check_sleepers(self):
+        """A sleeper that woke with an old state gives a number twice, and one that ran a letter twice skips one."""
+        for numbers in self.numbers.values():
+            last, latest = 0, {}
+            for number, key, entry, cause in sorted(numbers):
+                self.findings.checked["letters_to_sleepers"] += 1
+                if number != last + 1:
+                    self.flag("wrong_state", key, entry, f"the sleeper's number before was {last}")
+                if cause.kind == "count":
+                    if cause.n < latest.get(key, 0):
+                        self.flag("reordered", key, entry, f"it was counted after the letter of turn {latest[key]}")
+                    latest[key] = cause.n
+                last = number
 
     def check_jars(self):
         for jars, count in self.record.rounds:

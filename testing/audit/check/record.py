@@ -12,6 +12,8 @@ Break = collections.namedtuple("Break", "start end client plain node why")
 Sent = collections.namedtuple("Sent", "time ask deed to nodes")
 # Shorter waits are only counted.
 NOTABLE_S = 0.1
+# Among the nodes of a wait that may have needed the object store.
+STORE = "store"
 
 
 @dataclass

@@ -6,7 +6,7 @@ import re
 
 from .findings import PROMISES, Findings
 from .history import Histories
-from .record import Record
+from .record import STORE, Record
 
 
 class Summary:
@@ -56,7 +56,10 @@ def judge_bounds(summary, episode):
     """Each bound holds for a stretch of time. Only the part of a wait that lies within it counts."""
     worst = 0
     for bound in (bound for bound in episode["bounds"] if bound["seconds"]):
-        spared = {None, *bound["except"]} if bound["except"] else set()
+        spared = set(bound["except"])
+        # A wait whose way isn't known may have been by way of any node.
+        if spared - {STORE}:
+            spared.add(None)
         waits = (wait for wait in summary.client_waits + summary.actor_waits if spared.isdisjoint(wait.nodes))
         within = ((min(wait.end, bound["end"]) - max(wait.start, bound["start"]), wait) for wait in waits)
         longest, wait = max(within, key=lambda pair: pair[0], default=(0, None))
@@ -76,6 +79,18 @@ def judge_breaks(summary, episodes):
             victims.update(node for episode in during for node in episode.get("silenced", ()))
         if not (victims and broken.node in (None, *victims)):
             summary.findings.add("connection_broke", broken.end, f"{broken.client} at {broken.node}: {broken.why}")
+
+
+def judge_store(summary, episodes, now):
+    """The state hardly grows, so the store's size must level off. A long run must have seen sleeping and garbage collection."""
+    sizes = [episode["stored_bytes"] for episode in episodes if "stored_bytes" in episode]
+    if len(sizes) < 8:
+        return
+    if min(sizes[-3:]) > 2 * max(sizes[:3]):
+        summary.findings.add("store", now, f"its size doesn't level off: {sizes}")
+    for what in ("sleeps", "fetches", "objects_collected"):
+        if not summary.findings.checked[what]:
+            summary.findings.add("store", now, f"the run saw no {what}")
 
 
 def judge_logs(summary, log, secrets, now):

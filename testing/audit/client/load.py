@@ -14,9 +14,23 @@ from . import token, websocket
 from .session import PlainClient, ResumingClient
 
 # What a note makes its ledger do, how often, and how many further entries that must lead to.
-DEEDS = {"note": (80, 0), "send": (8, 1), "query": (3, 2), "spark": (2, 1), "work": (3, 1), "arm": (3, 1)}
+DEEDS = {
+    **{"note": (76, 0), "send": (8, 1), "query": (3, 2), "spark": (2, 1), "work": (3, 1), "arm": (3, 1)},
+    **{"count": (3, 1), "snooze": (1, 1)},
+}
+# So many that each is idle for seconds between its letters.
+SLEEPERS = 200
 MOST_UNANSWERED = 200
 LARGE_CELLS = 1 << 20
+
+
+def key_of(name, index):
+    """A key that ends in "r" is that of a replayed actor. Every other one is, from the first on."""
+    return f"{name}{index}{'' if index % 2 else 'r'}"
+
+
+def address_of(key):
+    return f"{'replayed' if key.endswith('r') else 'ledger'}/{key}"
 
 
 @dataclass
@@ -35,7 +49,7 @@ class Plan:
     patience_s: float = 45
 
     def keys(self):
-        return [f"{self.group}-{index}" for index in range(self.ledgers)]
+        return [key_of(f"{self.group}-", index) for index in range(self.ledgers)]
 
 
 class Record:
@@ -100,7 +114,7 @@ class World:
     async def witness(self, key, cells):
         client = await self.client(ResumingClient, "witness")
         client.on_push = self.count_owed
-        client.send(client.join(f"ledger/{key}", True), "open", {"every_ms": 250, "cells": cells})
+        client.send(client.join(address_of(key), True), "open", {"every_ms": 250, "cells": cells})
         return client
 
     async def shelf(self):
@@ -116,7 +130,8 @@ class World:
         deed = self.random.choices(list(DEEDS), [weight for weight, _ in DEEDS.values()])[0]
         if self.random.random() < 0.0002:
             deed = "panic"
-        body = {"deed": deed, "to": self.random.choice(self.keys), "pad": pad}
+        sleeper = key_of(f"{self.plan.group}-s", self.random.randrange(SLEEPERS))
+        body = {"deed": deed, "to": sleeper if deed in ("count", "snooze") else self.random.choice(self.keys), "pad": pad}
         client.send(channel, "note", body, ask=self.random.random() < 0.8)
 
     async def play(self, kind, role, rate, quirk=None, pad=0):
@@ -126,7 +141,7 @@ class World:
             if self.stopping:
                 return client.finish()
             for key in self.random.sample(self.keys, 2):
-                client.join(f"ledger/{key}", subscribe=self.random.random() < 0.2)
+                client.join(address_of(key), subscribe=self.random.random() < 0.2)
             due = time.time()
             while not self.stopping and not client.over:
                 self.write_note(client, pad)
@@ -157,7 +172,7 @@ class World:
     async def visit(self):
         """A new login, to an actor that never existed."""
         client = await self.client(ResumingClient, "visitor")
-        channel = client.join(f"ledger/{client.name}", True)
+        channel = client.join(address_of(key_of(f"{client.name}-", self.random.randrange(2))), True)
         client.send(channel, "open", {"every_ms": 0, "cells": 4})
         client.send(channel, "close", {})
         await self.until(lambda: not client.waiting(), 3600)
@@ -190,7 +205,9 @@ class World:
 
     async def run(self, started, stop):
         clock = asyncio.create_task(self.keep_time())
-        cells = [LARGE_CELLS if self.plan.large_ledger and key == self.keys[0] else 64 for key in self.keys]
+        cells = [64] * len(self.keys)
+        if self.plan.large_ledger:
+            cells[:2] = LARGE_CELLS, LARGE_CELLS // 16
         opening = asyncio.gather(self.shelf(), *map(self.witness, self.keys, cells))
         shelf, *witnesses = await asyncio.wait_for(opening, 60)
         if not await self.until(lambda: self.quiet() and self.counted == 1, 90):

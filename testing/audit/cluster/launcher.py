@@ -12,7 +12,17 @@ from contextlib import closing
 
 from . import machine
 from .admin import Admin
-from .network import DIRECTORY
+from .network import DIRECTORY, STORE
+from .store import Store
+
+# Actors sleep, and garbage is collected and compacted, many times in every episode.
+SETTINGS = {
+    "protocol.hold_points": "true",
+    "protocol.sleep_after_ms": "500",
+    "protocol.checkpoint_interval_ms": "1000",
+    "protocol.garbage_interval_ms": "1000",
+    "protocol.erase_within_ms": "60000",
+}
 
 
 def wait_for(condition, patience_s, every_s=0.1):
@@ -25,14 +35,18 @@ def wait_for(condition, patience_s, every_s=0.1):
     return value
 
 
+def key_and_value(setting):
+    return [part.strip() for part in setting.split("=", 1)]
+
+
 class Cluster:
-    def __init__(self, folder, programs, network, nodes, settings, with_doors):
+    def __init__(self, folder, programs, s3_server, network, nodes, settings, with_doors):
         self.folder, self.programs, self.network = folder, programs, network
         self.addresses = {f"n{index}": f"{network.prefix}.1.{index}" for index in range(1, nodes + 1)}
         self.names = list(self.addresses)
         self.members = {f"etcd{index}": f"{network.prefix}.2.{index}" for index in (1, 2, 3)}
         self.doors = [f"{network.prefix}.128.{index + 1}" for index in range(3 * nodes)] if with_doors else []
-        self.settings = ["protocol.hold_points = true", *settings]
+        self.settings = [f"{key} = {value}" for key, value in {**SETTINGS, **dict(map(key_and_value, settings))}.items()]
         if self.doors:
             self.settings += [f"doors.addresses = {json.dumps(self.doors)}", 'doors.interface = "eth0"']
             self.settings += [f"doors.port = {machine.DOOR_PORT}"]
@@ -42,6 +56,11 @@ class Cluster:
             (folder / part).mkdir(parents=True)
         subprocess.run([programs / "decant", "credentials", self.credentials], check=True, capture_output=True)
         self.admin = Admin(self.credentials)
+        (folder / "store.key").write_text(os.urandom(16).hex())
+        self.store = Store(s3_server, f"{network.prefix}.3.1", folder / "store.key")
+        self.settings += self.store.settings()
+        # The version of the game with which each node starts.
+        self.versions = dict.fromkeys(self.names, 1)
 
     def urls(self):
         if self.doors:
@@ -68,16 +87,16 @@ class Cluster:
             if name in self.members:
                 host, addresses = DIRECTORY, members
                 command = machine.etcd_command(self.members[name], members, self.disk(name))
+            elif name == STORE:
+                host, addresses, command = STORE, [self.store.address], self.store.command(self.disk(STORE))
             else:
                 host, addresses = name, [self.addresses[name]]
                 file = self.folder / f"{name}.toml"
-                store = self.folder.resolve() / "snapshots"
-                store.mkdir(exist_ok=True)
                 text = machine.node_configuration(
-                    name, self.addresses[name], members, self.disk(name), self.credentials, store.as_uri(), self.settings
+                    name, self.addresses[name], members, self.disk(name), self.credentials, self.store.url(), self.settings
                 )
                 file.write_text(text)
-                command = [self.programs / "audit-game", "--config", file]
+                command = ["env", f"AUDIT_VERSION={self.versions[name]}", self.programs / "audit-game", "--config", file]
             self.network.plug(host, addresses)
             with open(self.log(name), "ab") as log:
                 command = ["setpriv", "--pdeathsig", "KILL", *self.network.inside(host), *command]
@@ -188,4 +207,5 @@ class Cluster:
 
     def stop(self):
         self.kill(*self.processes)
+        self.store.clean_up()
         shutil.rmtree(self.folder / "disks")

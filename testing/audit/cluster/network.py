@@ -7,7 +7,7 @@ import sys
 
 INSIDE = "DECANT_AUDIT_ISOLATED"
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
-CLIENTS, DIRECTORY = "clients", "directory"
+CLIENTS, DIRECTORY, STORE = "clients", "directory", "store"
 
 
 def isolate():

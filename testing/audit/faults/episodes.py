@@ -7,7 +7,7 @@ from functools import partial
 
 from ..cluster.launcher import wait_for
 from ..cluster.machine import etcd_urls
-from ..cluster.network import CLIENTS, DIRECTORY
+from ..cluster.network import CLIENTS, DIRECTORY, STORE
 from .phases import death_in_doubt
 from .stage import DRAIN_S, LOST_FOR_S, NO_NODE_LOST_S, NODE_LOST_S, OUTAGE_S
 
@@ -301,7 +301,7 @@ def storm(stage):
     stage.episode["victims"] += stage.nodes
     for _ in range(14):
         node, other = random.sample(stage.nodes, 2)
-        step = random.choice(["kill", "kill", "pause", "cut", "split", "drain", "drain", "move", "directory", "ease", "ease"])
+        step = random.choice(["kill", "kill", "pause", "cut", "split", "drain", "drain", "move", "directory", STORE, "ease", "ease"])
         actor = random.choice(stage.ledgers)
         if step == "ease":
             stage.say("ease")
@@ -310,6 +310,9 @@ def storm(stage):
             cluster.start(*cluster.members, *cluster.names)
         elif step == "directory" and all(member in cluster.processes for member in cluster.members):
             stage.fail_directory()
+        elif step == STORE:
+            stage.harm("pause the store")
+            cluster.pause(STORE)
         elif node not in cluster.running():
             cluster.resume(node)
             stage.start(node)

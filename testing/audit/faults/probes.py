@@ -6,6 +6,7 @@ import socket as sockets
 import ssl
 import statistics
 import time
+from functools import partial
 
 from ..client import token, websocket
 from ..client.load import LARGE_CELLS
@@ -26,8 +27,9 @@ class Prober:
         self.secret = token.secret_in(self.cluster.credentials)
         self.sockets = []
 
-    def hello(self, subject="probe", **fields):
-        return {"type": "hello", "token": token.mint(self.secret, subject), **fields}
+    def hello(self, subject=None, **fields):
+        """By default each is a player of its own, so that none meets a subject's limits."""
+        return {"type": "hello", "token": token.mint(self.secret, subject or f"probe-{os.urandom(4).hex()}"), **fields}
 
     async def open(self, *frames, node=None):
         """Sends frames, or raw bytes, on a new connection. Returns a function that waits for a frame of some types."""
@@ -136,9 +138,9 @@ class Prober:
                 outcome = "the link stayed open"
             self.judge("access", f"a peer with {what} certificate", outcome == b"", outcome)
 
-    async def backlog(self):
+    async def backlog(self, kind):
         """A 4 MB actor is fenced for 300 ms and moves, under 5,000 messages a second."""
-        actor, sent = f"ledger/hot-{len(self.stage.episodes)}", []
+        actor, sent = f"{kind}/hot-{len(self.stage.episodes)}", []
         opening = {"type": "ask", "name": "open", "body": {"id": "", "every_ms": 0, "cells": LARGE_CELLS}}
         until = await self.open(self.hello(), {"type": "join", "actor": actor, "subscribe": False}, opening)
         home = (await until("answer"))["body"]["node"]
@@ -230,9 +232,9 @@ def hostile(stage):
     prober.break_in_behind()
 
 
-def backlog(stage):
+def backlog(stage, kind):
     prober = Prober(stage)
-    prober.run(prober.backlog())
+    prober.run(prober.backlog(kind))
 
 
 def lone_tells(stage):
@@ -265,4 +267,4 @@ def lose_too_much(stage):
         stage.findings.add("restarted_empty", time.time(), f"{len(stopped)} ledgers stopped, and status gave {code}: {text}")
 
 
-CATALOGUE = {"hostile": hostile, "backlog": backlog}
+CATALOGUE = {"hostile": hostile, "backlog": partial(backlog, kind="replayed"), "backlog:saved": partial(backlog, kind="ledger")}

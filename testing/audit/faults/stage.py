@@ -4,7 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from ..cluster.launcher import wait_for
-from ..cluster.network import DIRECTORY
+from ..cluster.network import DIRECTORY, STORE
 
 # The longest waits that docs/guarantees.md allows: with a node lost, and with none.
 NODE_LOST_S, NO_NODE_LOST_S = 5, 2
@@ -27,6 +27,7 @@ class Stage:
         self.cluster, self.findings, self.ledgers = cluster, findings, ledgers
         self.episodes = []
         self.first_disks = {node: cluster.copy_disk(node) for node in cluster.names}
+        self.objects, self.counters = {}, {}
         self.background = ThreadPoolExecutor(8)
 
     def play(self, name, episode, random):
@@ -41,6 +42,7 @@ class Stage:
             episode(self)
             self.mend()
             self.check_shares()
+            self.take_stock()
             for node, identity in self.identities().items():
                 if identity != before[node] and node not in {*self.episode["victims"], *self.replaced}:
                     self.flag("failed_over", f"{node} was given up, though nothing was done to it")
@@ -55,6 +57,17 @@ class Stage:
         doors = [owners.count(node) for node in self.cluster.names]
         if sum(actors) > 100 * len(actors) and min(actors) < sum(actors) / len(actors) / 2 or max(doors) - min(doors) > 1:
             self.flag("unsettled", f"the cluster is called settled with actors {actors} and doors {doors}")
+
+    def take_stock(self):
+        """Notes the store's size, and counts what shows that sleeping and garbage collection are really at work."""
+        objects, checked = self.cluster.store.objects(), self.findings.checked
+        checked["objects_collected"] += len(self.objects.keys() - objects.keys())
+        self.objects, self.episode["stored_bytes"] = objects, sum(objects.values())
+        for node in self.cluster.names:
+            if status := self.cluster.get(node, "/v1/status"):
+                self.counters[status["id"]] = status["counters"]
+        for counter in ("sleeps", "fetches", "compactions", "backfills"):
+            checked[counter] = sum(counters[counter] for counters in self.counters.values())
 
     def identities(self):
         def identity(node):
@@ -143,6 +156,23 @@ class Stage:
         self.cluster.resume(*self.cluster.members)
         self.cluster.start(*self.cluster.members)
 
+    def fail_store(self):
+        how = self.random.choice(["kill", "pause", "cut off"] if self.cluster.network.isolated else ["kill", "pause"])
+        self.harm(f"{how} the store")
+        if how == "cut off":
+            self.cluster.network.drop(self.cluster.names, [STORE])
+        else:
+            getattr(self.cluster, how)(STORE)
+
+    def restore_store(self):
+        self.say("restore the store")
+        self.cluster.network.heal()
+        self.cluster.resume(STORE)
+        self.cluster.start(STORE)
+        if not wait_for(self.cluster.store.serves, SETTLE_S):
+            raise Missed("the S3 server did not come back")
+        self.say("the store serves")
+
     def old_disk(self, node):
         """The node's disk as it is now, or as it was before the first episode, many runs of the node ago."""
         return self.first_disks[node] if self.random.random() < 0.5 else self.cluster.copy_disk(node)
@@ -221,7 +251,7 @@ class Stage:
         def whole():
             for name, code in cluster.exited().items():
                 self.flag("crashed", f"{name} exited with {code}")
-            cluster.start(*cluster.members, *cluster.names)
+            cluster.start(STORE, *cluster.members, *cluster.names)
             for node in cluster.names:
                 status = cluster.get(node, "/v1/status") or {}
                 if status.get("parked"):

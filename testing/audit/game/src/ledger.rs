@@ -1,5 +1,6 @@
 //! An actor that numbers each of its turns, chains it to the one before, and broadcasts it.
 
+use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -8,8 +9,13 @@ use decant::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::sleeper::{Count, Sleeper};
+use crate::{is_replayed, version};
+
+const KEEPS_UP: &str = "the receiver keeps up";
+
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Ledger {
+pub(crate) struct Ledger<const REPLAYED: bool> {
     entries: u64,
     chain: u32,
     /// State of any size. Each turn rewrites one cell, and the last entry gives their sum.
@@ -24,7 +30,7 @@ pub(crate) struct Cause {
     id: String,
     by: String,
     to: String,
-    value: u64,
+    pub(crate) value: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,8 +78,9 @@ message!(Cause, "cause" => String);
 pub(crate) struct Work(String);
 message!(Work, "work" => Cause);
 
-impl Actor for Ledger {
-    const KIND: &str = "ledger";
+impl<const REPLAYED: bool> Actor for Ledger<REPLAYED> {
+    const KIND: &str = if REPLAYED { "replayed" } else { "ledger" };
+    const REPLAY: bool = REPLAYED;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox
@@ -94,16 +101,32 @@ impl Actor for Ledger {
 }
 
 impl Cause {
-    fn new(kind: &str, id: &str, by: &str) -> Self {
+    pub(crate) fn new(kind: &str, id: &str, by: &str) -> Self {
         Self { kind: kind.into(), id: id.into(), by: by.into(), ..Self::default() }
     }
 
-    fn from_client(kind: &str, id: &str, value: u64, cx: &Context<Ledger>) -> Self {
+    fn from_client(kind: &str, id: &str, value: u64, cx: &Context<impl Actor>) -> Self {
         Self { value, ..Self::new(kind, id, cx.client().map_or("", |client| &client.subject)) }
     }
 }
 
-impl Ledger {
+/// Sends a letter to the ledger with this key, whichever kind it is.
+pub(crate) fn post(to: &str, cause: Cause, cx: &mut Context<impl Actor>) {
+    if is_replayed(to) {
+        cx.tell(&Ledger::<true>::at(to), cause).expect(KEEPS_UP);
+    } else {
+        cx.tell(&Ledger::<false>::at(to), cause).expect(KEEPS_UP);
+    }
+}
+
+impl<const REPLAYED: bool> Ledger<REPLAYED> {
+    /// A number that comes out otherwise if the turn is run again where it must not be: by any node
+    /// for a saved ledger, and by another version of the game for a replayed one.
+    fn draw(cx: &mut Context<Self>) -> u64 {
+        let drawn = if REPLAYED { cx.random().u64(..) } else { RandomState::new().hash_one(()) };
+        1 + (drawn % 1999 + u64::from(version())) % 1999
+    }
+
     fn enter(&mut self, cause: Cause, cx: &mut Context<Self>) -> Entry {
         self.entries += 1;
         let (n, node, generation) = (self.entries, cx.node(), cx.generation());
@@ -123,7 +146,7 @@ impl Ledger {
     }
 }
 
-impl Handle<Open> for Ledger {
+impl<const REPLAYED: bool> Handle<Open> for Ledger<REPLAYED> {
     fn handle(&mut self, open: Open, cx: &mut Context<Self>) -> Entry {
         self.cells = (0..open.cells).map(|index| index.wrapping_mul(2_654_435_761)).collect();
         if open.every_ms > 0 {
@@ -134,26 +157,36 @@ impl Handle<Open> for Ledger {
     }
 }
 
-impl Handle<Note> for Ledger {
+impl<const REPLAYED: bool> Handle<Note> for Ledger<REPLAYED> {
     fn handle(&mut self, Note { id, deed, to, pad }: Note, cx: &mut Context<Self>) -> Entry {
-        let (me, value) = (cx.key(), cx.random().u64(1..2000));
+        let (me, value) = (cx.key(), Self::draw(cx));
         let entry =
             self.enter(Cause { to: to.clone(), ..Cause::from_client(&deed, &id, value, cx) }, cx);
         match deed.as_str() {
-            "send" => cx
-                .tell(&Ledger::at(to), Cause::new("letter", &id, me))
-                .expect("the receiver keeps up"),
+            "send" => post(&to, Cause::new("letter", &id, me), cx),
+            "query" if is_replayed(&to) => cx
+                .ask(&Ledger::<true>::at(to), Cause::new("question", &id, me), id)
+                .expect(KEEPS_UP),
             "query" => cx
-                .ask(&Ledger::at(to), Cause::new("question", &id, me), id)
-                .expect("the receiver keeps up"),
-            "spark" => cx
-                .tell(&Spark::at(me), Cause { to, ..Cause::new("ash", &id, me) })
-                .expect("the receiver keeps up"),
+                .ask(&Ledger::<false>::at(to), Cause::new("question", &id, me), id)
+                .expect(KEEPS_UP),
+            "spark" => {
+                cx.tell(&Spark::at(me), Cause { to, ..Cause::new("ash", &id, me) }).expect(KEEPS_UP)
+            }
+            "count" | "snooze" => {
+                let after_ms = if deed == "snooze" { 3 * value } else { 0 };
+                let count = Count { id, ledger: me.into(), after_ms };
+                if is_replayed(&to) {
+                    cx.tell(&Sleeper::<true>::at(to), count).expect(KEEPS_UP);
+                } else {
+                    cx.tell(&Sleeper::<false>::at(to), count).expect(KEEPS_UP);
+                }
+            }
             "work" => _ = cx.effect(Work(id)),
             "arm" => _ = cx.after(Duration::from_millis(value), Cause::new("alarm", &id, me)),
+            "hang" => std::thread::sleep(Duration::MAX),
             "panic" => {
-                cx.tell(&Ledger::at(to), Cause::new("letter", &id, me))
-                    .expect("the receiver keeps up");
+                post(&to, Cause::new("letter", &id, me), cx);
                 panic!("asked to, after changing the state and sending");
             }
             _ => {}
@@ -162,7 +195,7 @@ impl Handle<Note> for Ledger {
     }
 }
 
-impl Handle<Close> for Ledger {
+impl<const REPLAYED: bool> Handle<Close> for Ledger<REPLAYED> {
     fn handle(&mut self, close: Close, cx: &mut Context<Self>) -> Entry {
         if let Some(ticker) = self.ticker.take() {
             cx.cancel(ticker);
@@ -172,13 +205,13 @@ impl Handle<Close> for Ledger {
     }
 }
 
-impl Handle<Cause> for Ledger {
+impl<const REPLAYED: bool> Handle<Cause> for Ledger<REPLAYED> {
     fn handle(&mut self, cause: Cause, cx: &mut Context<Self>) -> String {
         self.enter(cause, cx).cause.id
     }
 }
 
-impl HandleAnswer<Cause> for Ledger {
+impl<const REPLAYED: bool> HandleAnswer<Cause> for Ledger<REPLAYED> {
     type Then = String;
 
     fn handle_answer(
@@ -207,7 +240,7 @@ impl Actor for Spark {
 impl Handle<Cause> for Spark {
     fn handle(&mut self, cause: Cause, cx: &mut Context<Self>) -> String {
         let id = cause.id.clone();
-        cx.tell(&Ledger::at(&cause.to), cause).expect("the receiver keeps up");
+        post(&cause.to.clone(), cause, cx);
         cx.end();
         id
     }

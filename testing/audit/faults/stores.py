@@ -1,0 +1,131 @@
+"""Episodes in which the object store is away. Only waking and recovery may wait for it."""
+
+import time
+
+from ..cluster.launcher import wait_for
+from ..cluster.network import STORE
+from .phases import park
+from .stage import LOST_FOR_S, NO_NODE_LOST_S, NODE_LOST_S, OUTAGE_S
+
+# A request to a store that is silent has timed out by then.
+NOTICED_S = 30
+
+
+def lose_store(stage):
+    stage.promise(NO_NODE_LOST_S, except_by_way_of=[STORE])
+    stage.fail_store()
+
+
+def regain_store(stage):
+    """What waited for the store gets as long as what waits for a lost node."""
+    stage.restore_store()
+    stage.promise(NODE_LOST_S)
+    stage.sleep(LOST_FOR_S)
+
+
+def outage(stage):
+    def says_so():
+        code, text = stage.cluster.command("status", timeout_s=10)
+        return code == 6 and "object store" in text
+
+    lose_store(stage)
+    since = time.time()
+    stage.sleep(OUTAGE_S)
+    if not wait_for(says_so, NOTICED_S, every_s=1):
+        stage.flag("store", f"`decant status` said nothing of the store: {stage.cluster.command('status', timeout_s=10)}")
+    stage.say(f"status after {time.time() - since:.1f} s")
+    regain_store(stage)
+
+
+def drain(stage):
+    """Two machines go with their disks, one after the other, so all that wasn't uploaded must have been copied."""
+    since = stage.drain(stage.nodes[0]) if stage.random.random() < 0.5 else None
+    stage.sleep(0, 0.6)
+    lose_store(stage)
+    stage.sleep(0, 3)
+    stage.retire(stage.nodes[0], since or stage.drain(stage.nodes[0]))
+    stage.retire(stage.nodes[1], stage.drain(stage.nodes[1]))
+    stage.sleep(1)
+    regain_store(stage)
+
+
+def die(stage, node):
+    stage.promise(None)
+    stage.kill(node)
+    stage.spoil_disk(node, "empty")
+
+
+def death(stage):
+    """The store goes before the node, or in the middle of its recovery."""
+    if stage.random.random() < 0.5:
+        lose_store(stage)
+        stage.sleep(1, 4)
+        die(stage, stage.nodes[0])
+    else:
+        die(stage, stage.nodes[0])
+        stage.sleep(1.4, 2)
+        stage.fail_store()
+    stage.sleep(OUTAGE_S)
+    regain_store(stage)
+
+
+def death_after_drain(stage):
+    """The store has none of what the drain moved, and a node that took some of it is lost."""
+    lose_store(stage)
+    stage.sleep(1, 3)
+    stage.retire(stage.nodes[0], stage.drain(stage.nodes[0]))
+    die(stage, stage.nodes[1])
+    stage.sleep(OUTAGE_S)
+    regain_store(stage)
+
+
+def restart_all(stage):
+    lose_store(stage)
+    stage.sleep(1, 4)
+    stage.promise(None)
+    stage.kill_everything()
+    stage.start(*stage.cluster.members, *stage.nodes)
+    stage.sleep(OUTAGE_S)
+    stage.restore_store()
+
+
+def flapping(stage):
+    """Uploads, fetches and deletions land late, while a node drains and another dies."""
+    stage.promise(None)
+    stage.episode["victims"].append(stage.nodes[0])
+    for step in range(10):
+        stage.harm("pause the store")
+        stage.cluster.pause(STORE)
+        if step == 1:
+            since = stage.drain(stage.nodes[0])
+        elif step == 4:
+            die(stage, stage.nodes[1])
+        stage.sleep(0.2, 2)
+        stage.cluster.resume(STORE)
+        stage.sleep(0.02, 0.4)
+    stage.retire(stage.nodes[0], since)
+
+
+def cut_one(stage):
+    """One node alone can't reach the store. It drains all the same."""
+    node = stage.nodes[0]
+    stage.promise(NO_NODE_LOST_S, except_by_way_of=[STORE])
+    stage.separate([node], [STORE])
+    stage.sleep(OUTAGE_S)
+    stage.retire(node, stage.drain(node))
+    stage.promise(NODE_LOST_S)
+    stage.sleep(LOST_FOR_S)
+
+
+def long_claim(stage):
+    """A move is held for many rounds of garbage collection, and then one of its two nodes is lost."""
+    node = stage.random.choice(park(stage, stage.random.choice(["transferred", "claiming", "claimed"])))
+    stage.sleep(5, 8)
+    die(stage, node)
+    stage.promise(NODE_LOST_S)
+    stage.unpark()
+    stage.sleep(LOST_FOR_S)
+
+
+EPISODES = (outage, drain, death, death_after_drain, restart_all, flapping, cut_one, long_claim)
+CATALOGUE = {f"store:{episode.__name__}": episode for episode in EPISODES}

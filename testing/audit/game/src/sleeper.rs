@@ -1,0 +1,45 @@
+//! Actors that no client joins, so they sleep between the letters and timers that wake them.
+
+use std::time::Duration;
+
+use decant::{Actor, Context, Handle, Inbox, message};
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::{Cause, post};
+
+/// Numbers the letters that it gets, and tells each sender its number.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Sleeper<const REPLAYED: bool> {
+    count: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Count {
+    pub(crate) id: String,
+    pub(crate) ledger: String,
+    /// If it isn't 0, the letter is counted only when a timer of this length has fired.
+    pub(crate) after_ms: u64,
+}
+message!(Count, "count");
+
+impl<const REPLAYED: bool> Actor for Sleeper<REPLAYED> {
+    const KIND: &str = if REPLAYED { "replayed-sleeper" } else { "sleeper" };
+    const REPLAY: bool = REPLAYED;
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.internal::<Count>();
+    }
+}
+
+impl<const REPLAYED: bool> Handle<Count> for Sleeper<REPLAYED> {
+    fn handle(&mut self, count: Count, cx: &mut Context<Self>) {
+        if count.after_ms > 0 {
+            cx.after(Duration::from_millis(count.after_ms), Count { after_ms: 0, ..count });
+            return;
+        }
+        self.count += 1;
+        let mut number = Cause::new("number", &count.id, cx.key());
+        number.value = self.count;
+        post(&count.ledger, number, cx);
+    }
+}
