@@ -65,7 +65,7 @@ impl Director<'_> {
     /// Other events may get a move refused or aborted, so it is asked for until it has happened.
     ///
     /// An actor whose node was killed can't move until it is recovered. That wait belongs to the
-    /// fault, so the move's own time starts again afterwards.
+    /// fault, so the time that is reported starts again afterwards. The limit doesn't.
     fn move_for_sure(
         &self,
         slot: u32,
@@ -73,9 +73,10 @@ impl Director<'_> {
         random: &mut Rng,
         deadline: Time,
     ) -> Result<Duration> {
-        let mut from = clock::now();
+        let asked = clock::now();
+        let mut from = asked;
         let mut outcome = Err(anyhow!("the earlier moves took all the time"));
-        while clock::now() < deadline && self.since(from) < DRAIN_LIMIT {
+        while clock::now() < deadline && self.since(asked) < DRAIN_LIMIT {
             outcome = self.move_elsewhere(self.backend.current(slot), hold, random);
             match &outcome {
                 Ok(()) => break,
