@@ -183,7 +183,12 @@ class Histories:
             self.waited(seconds(cause), key, entry)
 
     def check_number(self, key, entry, cause):
-        due = cause.at + (3000 * cause.value if cause.kind == "snooze" else 0)
+        due = cause.at
+        if cause.kind == "snooze":
+            # The letter may have waited for the sleeper, whose timer counts only from then.
+            set_at = int(entry.to)
+            self.waited(seconds(cause), key, entry._replace(at=set_at), (None, STORE))
+            due = set_at + 3000 * cause.value
         if entry.by != cause.to:
             self.flag("misrouted", key, entry, f"{cause.to} should have answered")
         if entry.at < due:

@@ -29,7 +29,7 @@ pub(crate) struct Cause {
     kind: String,
     id: String,
     by: String,
-    to: String,
+    pub(crate) to: String,
     pub(crate) value: u64,
 }
 
@@ -110,6 +110,10 @@ impl Cause {
     }
 }
 
+pub(crate) fn micros(cx: &Context<impl Actor>) -> u64 {
+    cx.now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64)
+}
+
 /// Sends a letter to the ledger with this key, whichever kind it is.
 pub(crate) fn post(to: &str, cause: Cause, cx: &mut Context<impl Actor>) {
     if is_replayed(to) {
@@ -130,7 +134,7 @@ impl<const REPLAYED: bool> Ledger<REPLAYED> {
     fn enter(&mut self, cause: Cause, cx: &mut Context<Self>) -> Entry {
         self.entries += 1;
         let (n, node, generation) = (self.entries, cx.node(), cx.generation());
-        let at = cx.now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64);
+        let at = micros(cx);
         let Cause { kind, id, by, to, value } = &cause;
         self.chain = crc32(
             self.chain,
@@ -175,7 +179,7 @@ impl<const REPLAYED: bool> Handle<Note> for Ledger<REPLAYED> {
             }
             "count" | "snooze" => {
                 let after_ms = if deed == "snooze" { 3 * value } else { 0 };
-                let count = Count { id, ledger: me.into(), after_ms };
+                let count = Count { id, ledger: me.into(), after_ms, set_at: 0 };
                 if is_replayed(&to) {
                     cx.tell(&Sleeper::<true>::at(to), count).expect(KEEPS_UP);
                 } else {

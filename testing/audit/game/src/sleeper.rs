@@ -5,7 +5,7 @@ use std::time::Duration;
 use decant::{Actor, Context, Handle, Inbox, message};
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{Cause, post};
+use crate::ledger::{Cause, micros, post};
 
 /// Numbers the letters that it gets, and tells each sender its number.
 #[derive(Default, Serialize, Deserialize)]
@@ -19,6 +19,8 @@ pub(crate) struct Count {
     pub(crate) ledger: String,
     /// If it isn't 0, the letter is counted only when a timer of this length has fired.
     pub(crate) after_ms: u64,
+    /// When that timer was set, in microseconds.
+    pub(crate) set_at: u64,
 }
 message!(Count, "count");
 
@@ -34,12 +36,15 @@ impl<const REPLAYED: bool> Actor for Sleeper<REPLAYED> {
 impl<const REPLAYED: bool> Handle<Count> for Sleeper<REPLAYED> {
     fn handle(&mut self, count: Count, cx: &mut Context<Self>) {
         if count.after_ms > 0 {
-            cx.after(Duration::from_millis(count.after_ms), Count { after_ms: 0, ..count });
+            cx.after(
+                Duration::from_millis(count.after_ms),
+                Count { after_ms: 0, set_at: micros(cx), ..count },
+            );
             return;
         }
         self.count += 1;
         let mut number = Cause::new("number", &count.id, cx.key());
-        number.value = self.count;
+        (number.value, number.to) = (self.count, count.set_at.to_string());
         post(&count.ledger, number, cx);
     }
 }
