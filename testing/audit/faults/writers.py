@@ -7,7 +7,7 @@ import time
 from functools import partial
 
 from ..cluster.launcher import wait_for
-from ..cluster.network import DIRECTORY
+from ..cluster.network import DIRECTORY, STORE
 from .probes import Prober
 from .stage import DRAIN_S, LOST_FOR_S, NODE_LOST_S, Missed
 
@@ -18,7 +18,7 @@ IN_FLIGHT_S = 0.2
 
 
 class Writer:
-    """The owner of the 4 MB ledger, whose trim takes long enough for a fault to land first."""
+    """The owner of the 4 MB ledger."""
 
     def __init__(self, stage):
         self.stage, self.name = stage, stage.owner(stage.ledgers[0])
@@ -94,13 +94,16 @@ def before(stage, writer):
 
 
 def midway(stage, writer):
-    """The cut lands between the new segment and the trim."""
+    """The cut lands between the new segment and the trim. A trim follows an upload, so the store stands still until then."""
     replica = writer.some_replica()
+    stage.cluster.pause(STORE)
     since = stage.drain(replica)
     writer.await_segment_without(replica, 5)
     writer.cut()
     time.sleep(IN_FLIGHT_S)
-    if not writer.counts_on(replica):
+    is_midway = writer.counts_on(replica)
+    stage.cluster.resume(STORE)
+    if not is_midway:
         raise Missed(f"{writer.name} had trimmed its log before the cut")
     writer.retire(orders={replica: since})
     stage.sleep(3)

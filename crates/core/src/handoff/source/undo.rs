@@ -33,7 +33,7 @@ impl Departure {
     pub(super) fn call_off_if_replay_is_slow(&mut self, parts: &mut Parts, ended: &mut Vec<Ended>) {
         let Step::Copying { caught_up_on_images: Some(since) } = self.step else { return };
         if parts.cx.now.instant.since(since) > CATCH_UP && !self.sends_states {
-            let why = "it can't replay as fast as the actors run";
+            let why = "the actors' turns again as fast as they come";
             self.call_off(parts, Objection::Unfit(why.into()), ended);
         }
     }
