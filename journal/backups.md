@@ -71,5 +71,7 @@ It now moves the actor to a node that never had a shard.
 
 - A shard that came to a node after its last checkpoint is lost if all three copies of the log are. Its last owner's indexes may still be in
   the store, and a salvage doesn't look there.
+- A shard whose arrival ends just after a checkpoint is missing from the index until something changes on its node. A salvage from the store
+  alone then asks for `--start-empty`, though it uses whatever the index has.
 - The founder of a restored cluster holds every actor's pointer until balancing has spread them, about 30 bytes each.
 - Neither the simulator nor the model salvages a log.

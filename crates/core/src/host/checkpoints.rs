@@ -101,11 +101,6 @@ impl Checkpoints {
     /// Logs a record that changes the catalog, and keeps it for the next index.
     pub(super) fn log_change(&mut self, log: &mut Log, record: &Record) {
         log.append(record);
-        self.note_change(record);
-    }
-
-    /// The same for a record that is in the log already.
-    pub(super) fn note_change(&mut self, record: &Record) {
         encode_into(&mut self.changes, record);
     }
 

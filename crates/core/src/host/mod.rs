@@ -199,9 +199,6 @@ impl Host {
     ) {
         assert_eq!(record.owner, cx.me.id, "only the owner runs a shard");
         self.arriving.end(record.range);
-        // So that the store soon shows that the shard is here, even if none of its actors changes.
-        let (range, generation) = (record.range, record.generation);
-        self.checkpoints.note_change(&Record::Hold { range, generation });
         self.shards.insert(Shard::new(record, hold, cx.now.instant));
         for (id, due) in self.catalog.timers(record.range).collect::<Vec<_>>() {
             self.wake_sleeper_at(cx, id, due);
