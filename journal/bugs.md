@@ -51,3 +51,7 @@
 - **Three aborted moves counted as three redirects for one.** Mail that waited at its actor was forwarded each time under its first generation. Found by the simulator; test: `mail_that_waits_through_several_aborted_moves_is_redirected_once_for_each`.
 - **A deposed node told a client that a healthy actor had halted.** The object that its stale catalog pointed to had been collected. Now that refusal waits for a commit, like the others. Found by reading, like the next. Test: `a_deposed_node_tells_no_client_that_an_actor_is_lost`.
 - **A node that was about to stop didn't save an idle actor that arrived later,** so it never reported that all were saved. Test: `a_node_that_saves_all_saves_what_arrives_later_too`.
+- **A log that had been closed and opened again could not be recovered.** It began with the uncommitted turns of a move that was called off, whose actor it didn't have, and recovery stopped there for good. Now such a turn is an error only in a shard that the log holds. Found by the simulator, once in 60,000 seeds; test: `a_turn_of_an_unknown_actor_matters_only_in_a_shard_that_the_log_holds`.
+- **An effect's result never reached its actor,** if the founder ran it before its watch had shown it the founding: the actor's id was hashed with the wrong key. Found by the simulator; test: `an_effect_ends_though_its_node_has_yet_to_see_the_founding`.
+- **A busy log avoided a once slow replica for ever,** so a drain that needed that replica never ended. The avoidance expired only in a segment that lasted 3 s. Found by the simulator; test: `a_replica_that_was_slow_once_is_used_again_by_a_busy_log`.
+- **A door that had failed to open dropped its frozen sockets** when it was opened again in the middle of its move, and the gateway kept their sessions for ever. Now a door leaves only once it is open. Found by the simulator, once in 100,000 seeds; test: `a_door_that_failed_to_open_moves_no_socket_until_it_has`.

@@ -179,7 +179,6 @@ impl World {
 
     /// Waits for timers, effects and letters, and for sessions that nobody will resume.
     fn actors_busy(&mut self) -> Result<Option<String>, Violation> {
-        self.reap_connections();
         let turns = self.history().len();
         let timeout = self.plan.config.session_timeout.as_micros() as Micros;
         let wait = if self.frees_sessions() { timeout + timeout / 2 } else { 0 };

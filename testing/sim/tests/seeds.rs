@@ -94,6 +94,11 @@ fn no_client_is_sent_away_while_every_node_drains() {
     });
 }
 
+#[test]
+fn a_door_that_failed_to_open_moves_no_socket_until_it_has() {
+    keeps_every_promise(60, |seed| family(seed, &[Fault::Drain, Fault::Join, Fault::DoorFailure]));
+}
+
 /// A check proves nothing about what never happens.
 fn assert_every_rare_path_was_reached(totals: &Totals) {
     let rare = [

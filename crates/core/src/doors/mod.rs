@@ -294,7 +294,9 @@ impl Doors {
                 departure.check_hold_point(cx, &mut self.holds);
             }
             door.address.advance(cx, door.record.ownership(), lease_until);
-            endings.extend(door.advance(cx, gateway, may_start).map(|owner| (door.record, owner)));
+            // A door that failed to open is opened again, which would drop its frozen sockets.
+            let may_leave = may_start && door.address.room().is_some();
+            endings.extend(door.advance(cx, gateway, may_leave).map(|owner| (door.record, owner)));
             may_start &= !is_busy(door);
         }
         for (last, owner) in endings {

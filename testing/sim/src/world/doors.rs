@@ -80,6 +80,8 @@ impl World {
     ) -> Verdict {
         use DoorAction::*;
         let (host, key) = (self.hosts[&node], (ownership.door, node));
+        let is_open = self.doors.open.get(&key).is_some_and(|door| door.ownership == ownership);
+        ensure!(is_open || action != Divert, Contract, "n{host} diverts unopened {ownership:?}");
         if matches!(action, Open | Restore(_) | Close) {
             self.take_batch(key).into_iter().for_each(|id| self.socket(id).stage = Stage::Gone);
         }
