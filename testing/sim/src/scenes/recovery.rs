@@ -70,6 +70,23 @@ fn a_recovery_whose_coordinator_dies_halfway_is_finished_by_the_next() {
     });
 }
 
+/// The node is cut off, and doesn't know that it was given up. Its lease has run out by then.
+#[test]
+fn a_deposed_node_runs_no_turn_after_the_new_owner_has() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let stranded = world.sit_at(1, SAVED)?;
+        world.isolate(1);
+        world.until_step("opened")?;
+        world.sit_at(2, SAVED)?;
+
+        world.send_from(stranded, Deed::Nothing)?;
+        world.run_for(SECOND)?;
+        assert!(!world.is_answered(stranded));
+        Ok(())
+    });
+}
+
 /// The deposed node still reaches the store, and finds that its sleeper's object has been deleted.
 /// The actor is alive and well elsewhere, so no client may be told that it has halted.
 #[test]
@@ -197,15 +214,12 @@ fn a_replica_that_was_slow_once_is_used_again_by_a_busy_log() {
             world.run_for(8 * SECOND)?;
 
             world.drain(3);
-            world.wait_until("the drain doesn't end", |world| {
-                for _ in 0..10 {
-                    world.ask(seat, Deed::Resize(70_000))?;
-                    world.run_for(SECOND / 2)?;
-                }
-                let is_overdue = world.now() > 50 * SECOND;
-                ensure!(!is_overdue, Progress, "n3 is still a replica");
-                Ok((!world.machines[3].retired).then(String::new))
-            })
+            while !world.machines[3].retired {
+                ensure!(world.now() < 50 * SECOND, Progress, "n3 is still a replica");
+                world.ask(seat, Deed::Resize(70_000))?;
+                world.run_for(SECOND / 2)?;
+            }
+            Ok(())
         },
     );
 }

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use super::connections::{Destination, FlowId, Stage};
 use super::{Happening, Host, World};
 use crate::agenda::Micros;
-use crate::check::{Verdict, Violation};
+use crate::check::{Verdict, Violation, ensure};
 
 /// A door that is open in one process.
 pub(super) struct Door {
