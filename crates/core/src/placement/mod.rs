@@ -176,7 +176,7 @@ fn next_for_replay(cx: &mut Context, host: &Host, targets: &mut Targets) -> Opti
     let (actor, version, shard) = host.stopped().find_map(|(actor, stopped)| {
         let Halt::WaitsForVersion(version) = stopped.why else { return None };
         let shard = host.shard(actor).filter(|it| it.is_idle() && versions.contains(&version))?;
-        Some((actor, version, shard.record()))
+        (!host.is_being_treated(actor)).then(|| (actor, version, shard.record()))
     })?;
     let range = Range::only(actor);
     if shard.range != range {

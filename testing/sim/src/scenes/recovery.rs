@@ -179,6 +179,35 @@ fn a_shard_is_recovered_though_its_source_is_the_last_node_of_the_old_version() 
     });
 }
 
+/// The operator takes both ways out at once. The new version must not save a state that is already
+/// on its way to the old one.
+#[test]
+fn a_replay_is_not_accepted_for_an_actor_that_is_moving_to_its_old_version() {
+    tell(|world| {
+        let seat = world.sit(REPLAYED)?;
+        world.ask(seat, Deed::Nothing)?;
+        world.operator.upgraded = true;
+        world.running().into_iter().try_for_each(|host| world.power_off(host))?;
+        (0..5).for_each(|host| world.start(host));
+        world.run_for(2 * A_ROUND)?;
+        (0..5).for_each(|host| world.order(host, Command::Park(Phase::Prepared)));
+        let old = world.add_machine();
+        world.start_version(old, false);
+        world.run_for(SECOND)?;
+
+        for host in 0..5 {
+            world.history().may_replay_others.extend(world.node_on(host));
+            world.order(host, Command::AcceptReplay(1));
+        }
+        world.run_for(SECOND / 10)?;
+        world.send_from(seat, Deed::Nothing)?;
+        world.run_for(SECOND / 2)?;
+        (0..5).for_each(|host| world.order(host, Command::Unpark));
+        world.run_for(SECOND)?;
+        world.ask(seat, Deed::Nothing)
+    });
+}
+
 /// A replayed actor arrives at a node that is about to stop, and gets no message there.
 #[test]
 fn a_node_that_saves_all_saves_what_arrives_later_too() {

@@ -70,7 +70,7 @@ impl World {
         let per_call = pick(&mut self.rng, &[1, 1, 20, 400, 3_000]);
         let per_call = self.plan.turn_time.unwrap_or(per_call);
         let (id, began, history) = (job.id, self.now() + uptime, self.history.clone());
-        let replays_faithfully = self.plan.is_gentle();
+        let replays_faithfully = self.plan.is_gentle() && !self.plan.faults.is_empty();
         let mut thread = Thread { now: began, per_call, replays_faithfully, history, inside: None };
         let (event, delay) = match (catching(|| job.run(&mut thread)), thread.inside) {
             (Ok(done), _) => {

@@ -72,6 +72,11 @@ impl Host {
         self.begin_treatment(cx, ticket, Remedy::AcceptReplay, waiting);
     }
 
+    /// Whether an operator's remedy for the actor has yet to take effect.
+    pub(crate) fn is_being_treated(&self, id: ActorId) -> bool {
+        self.slots.get(id).is_some_and(|slot| slot.remedy.is_some())
+    }
+
     fn begin_treatment(
         &mut self,
         cx: &Context,
@@ -121,6 +126,8 @@ impl Host {
         }
         match (remedy, self.stopped.get(&id)) {
             _ if !self.has(id) => return Err(Refusal::NoSuchActor),
+            // It may be on its way to the old version, which couldn't read the new one's state.
+            (Remedy::AcceptReplay, _) if !self.shards.is_at_home(id) => return Ok(false),
             (Remedy::Resume | Remedy::AcceptReplay, None) => return Err(Refusal::NotHalted),
             (Remedy::Resume, Some(it)) if matches!(it.why, Halt::WaitsForVersion(_)) => {
                 return Err(Refusal::StillStopped(it.advise(id)));
