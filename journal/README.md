@@ -53,7 +53,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 
 **How we know**
 
-- [The model](model.md): three arguments, checked in every reachable state.
+- [The model](model.md): four arguments, checked in every reachable state.
 - [The simulator](simulator.md): the real protocol under seeded faults.
 - [Two hundred nodes](two-hundred-nodes.md): what gave out on one machine.
 - [A thousand nodes](thousand-nodes.md): what grows with the cluster, simulated.

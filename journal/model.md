@@ -29,6 +29,13 @@ one. That finds dead ends, but not a protocol that could finish and keeps choosi
    hands the record back to it. Found by the check of progress; we had not thought of it.
 3. **No move while a split or a merge is in doubt.** A renounced move resumes at `g+3`, and the late split says `g`.
 
+## Garbage collection
+
+A fourth model follows one object while its pointer is replaced, moved, recovered and backed up, among three nodes of which one joins late.
+The collector's view may be any age, and a node that was given up may still answer it. Nothing that a catalog, a log, a move or a backup needs
+is ever deleted, and an unused object can always be. The tests check one move and one death, in 1,119,534 states, which adds about 25 s.
+Two moves and two deaths were checked once, in 18,222,107 states. Eight weakened rules each give a counterexample of 8 to 14 steps.
+
 ## Teeth
 
 22 flaws each break one rule (the `Flaw` enums), and a test demands a counterexample for each. Two showed that the model

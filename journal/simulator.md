@@ -1,8 +1,8 @@
 # The simulator
 
 `testing/sim` runs the production core and the production client library in one thread, with simulated links, disks,
-directory, doors and clocks. A seed picks the cluster (1 to 9 machines), its settings and a mix of the
-25 kinds of fault in `Fault`. After the storm everything heals, and the cluster must come to rest within 90 s.
+directory, object store, workers, doors and clocks. A seed picks the cluster (1 to 9 machines), its settings and a mix of the
+34 kinds of fault and order in `Fault`. After the storm everything heals, and the cluster must come to rest within 90 s.
 
 ```sh
 make simulate                                                  # 100,000 seeds; each takes about 0.1 s of one core
@@ -44,7 +44,7 @@ fixed; 3,000 seeds were run after the last fix. The 99,995 that passed had:
 All 100,000 were run twice more: at e8bb700, where all passed, and after the speed work, where seed 14167 never ended. After its fix
 (01b4979) they all passed again, and 10,000 after the next change. [The guarantees](long-runs.md#counts) have the latest run.
 
-In all it has found eleven bugs, which are in [bugs.md](bugs.md). Two lost a shard and one ran a letter twice. That one showed
+In the first design it found eleven bugs, which are in [bugs.md](bugs.md). Two lost a shard and one ran a letter twice. That one showed
 in a single seed of the 100,000, so the slice in `make test` is no substitute for the whole.
 
 ## Teeth
@@ -64,6 +64,48 @@ a bug back, and each was caught by its test. `make lint` checks that all still a
 | the distrust of restarted keepers | 125 | as for the fence |
 | the wait for the release of sockets | 15 | two copies of a socket were live |
 
+## The object store, workers and versions
+
+The second design brought new ways to go wrong, and the judge learned these rules:
+
+- **No handler runs again** unless its kind chose replay, and then only in the version that first ran it, or where an operator accepted
+  another. Saved kinds are not deterministic, and the two versions send different messages.
+- **No actor halts,** unless its object was damaged or an old node stopped without saving. After a release, the operator takes either way
+  out for actors that wait: accepting the replay, or starting the old version.
+- **No live node finds an object missing.** At rest, uploads end and the store holds little more than is needed. After a quarter of the
+  harsh runs every node loses power, so that each actor must come back from the logs and the store.
+- **While only the store is away,** awake actors answer within 3 s unless the log is full, and a drain ends within 90 s.
+- **A backup** founds a second cluster, which must have every turn seen before the backup began, none that was undone, and each letter's cause.
+
+Random faults seldom line up for a race of the collector, so the hard races of a handoff, a recovery and garbage collection are also
+told as 29 short stories in `scenes/`. Each ends with the same judge.
+
+Seeds 100,000 to 200,007 passed at 54b1391, and seeds 0 to 100,007 just before its last fix. The former had:
+
+| | |
+| --- | --- |
+| turns; messages checked | 209,087,489; 267,079,516 |
+| sleeps; fetches; compactions | 693,727; 1,107,009; 225,641 |
+| objects put; deleted; failed requests | 25,407,947; 15,698,496; 903,128 |
+| backfills; drains without the store | 91,860; 2,389 |
+| twins' saves; exported states; hung jobs | 712,219; 15,294; 44,773 |
+| clean stops; actors that waited for a version | 132,369; 45,109 |
+| backups finished; given up in a storm; restored | 16,312; 19,140; 8,188 |
+
+This work found twelve [bugs](bugs.md), ten in runs and two by reading. All 42 mutants were caught at 54b1391. Three older ones had
+stopped breaking their rule, because a second check had come to guard it: the fence, the lease and the repeated redirect. They now remove both.
+
+**Where the simulator itself was wrong.** Each of these made sound runs fail, and was changed:
+
+- A worker's speed was drawn anew for each job, so a replay could take 3,000 times as long as its turns had. After a panic that held a
+  player up for 3 s, in 4 of 160,000 seeds. In runs that excuse no wait, a replay now takes as long as its turn did. The others are as before.
+- The judge began before the simulator's own delays were over: a request that takes 6 s to fail, or the sweep that fetches a restored
+  object. It now waits for those, and for one resend.
+- Objects were counted while absent sessions still aged, which causes an upload in each sweep. They are now counted only in runs whose sessions expire.
+
+It doesn't cover a `load` or `save` that hangs, salvage, or rolling a release back. In the seeds any actor may halt while some object is
+damaged; only a story checks that the others go on.
+
 ## Failed disks, reviewed
 
 e4cd6ca changed the simulator's faults and one of its checks. Someone who didn't write it found it stricter than before:
@@ -80,7 +122,7 @@ until the healing there were 7,620, and all 10,000 seeds passed. That variant wa
 
 ## What it doesn't do
 
-- Work takes no time, so it says nothing about overload or delay, and a process is only ever paused between passes.
+- The time that work takes is made up, so it says little about overload or delay, and a process is only ever paused between passes.
 - Monotonic clocks all run at one rate. A watch may lag, but never skips a change.
 - Sockets are streams of frames: TCP, TLS and the kernel are left to the tests of `crates/edge`.
 - One disk is lost in a run at most. The runs that lose more only check that nothing wrong is answered.
