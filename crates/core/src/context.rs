@@ -4,6 +4,7 @@
 //! State that only some parts need doesn't belong here. Its owner passes it to them.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Deref;
 use std::time::Duration;
 
 use decant_wire::Address;
@@ -37,13 +38,26 @@ pub(crate) const TICK: Duration = Duration::from_millis(100);
 /// sockets.
 pub(crate) type Budget<'a> = &'a mut dyn FnMut() -> bool;
 
-pub(crate) struct Context {
+/// What every part may read, and only `node` may change. A [`Context`] dereferences to it.
+pub(crate) struct Facts {
     pub(crate) now: Now,
     pub(crate) me: Identity,
     pub(crate) config: Config,
-    pub(crate) random: fastrand::Rng,
     pub(crate) view: View,
+    pub(crate) drains: ConcurrentDrains,
+    pub(crate) pressure: Pressure,
+    /// The number of the last cut that this node took for a backup. Every message that it sends
+    /// carries it.
+    pub(crate) last_cut: CutNumber,
+}
+
+pub(crate) struct Context {
+    facts: Facts,
+    pub(crate) random: fastrand::Rng,
+    /// Any part may learn a route, since a route only ever gives way to a newer one.
     pub(crate) routes: Routes,
+    /// The open writes to the directory, and requests to the object store. A part can reach only
+    /// those whose ticket it holds.
     pub(crate) writes: Writes,
     pub(crate) store: Requests,
     /// The loads of the nodes that it has just asked.
@@ -56,29 +70,37 @@ pub(crate) struct Context {
     wake: Instant,
     cordoned: bool,
     emptying: bool,
-    pub(crate) drains: ConcurrentDrains,
     restarting: bool,
-    pub(crate) pressure: Pressure,
-    pub(crate) pace: Pace,
+    pace: Pace,
     resend_limiter: ResendLimiter,
-    /// The number of the last cut that this node took for a backup. Every message that it sends
-    /// carries it.
-    pub(crate) last_cut: CutNumber,
     lookups: Lookups,
     /// The redirects since the last tick: to whom, to which generation, and of which mail.
     redirected: BTreeSet<(NodeId, Generation, u64)>,
     jobs: u64,
 }
 
+impl Deref for Context {
+    type Target = Facts;
+
+    fn deref(&self) -> &Facts {
+        &self.facts
+    }
+}
+
 impl Context {
     pub(crate) fn new(config: Config, me: Identity, seed: u64, now: Now) -> Self {
         Self {
-            now,
-            me,
             pace: Pace::new(config.bulk_bytes_per_second),
-            config,
+            facts: Facts {
+                now,
+                me,
+                config,
+                view: View::default(),
+                drains: ConcurrentDrains::default(),
+                pressure: Pressure::default(),
+                last_cut: CutNumber::default(),
+            },
             random: fastrand::Rng::with_seed(seed),
-            view: View::default(),
             routes: Routes::default(),
             writes: Writes::default(),
             store: Requests::default(),
@@ -90,28 +112,61 @@ impl Context {
             wake: now.instant,
             cordoned: false,
             emptying: false,
-            drains: ConcurrentDrains::default(),
             restarting: false,
-            pressure: Pressure::default(),
             resend_limiter: ResendLimiter::default(),
-            last_cut: CutNumber::default(),
             lookups: Lookups::default(),
             redirected: BTreeSet::new(),
         }
     }
 
+    /// Only for `node`, which `tests/layers.rs` checks.
+    pub(crate) fn facts_mut(&mut self) -> &mut Facts {
+        &mut self.facts
+    }
+
+    pub(crate) fn note_commit(&mut self, took: Duration) {
+        self.facts.pressure.note_commit(took);
+    }
+
+    pub(crate) fn note_cut(&mut self, number: CutNumber) {
+        debug_assert!(number > self.last_cut, "cuts only go forward");
+        self.facts.last_cut = number;
+    }
+
+    /// Takes `bytes` from the budget for bulk work.
+    pub(crate) fn spend_bulk(&mut self, bytes: usize) {
+        self.pace.spend(bytes);
+    }
+
+    /// The least time that this node's drain should take.
+    pub(crate) fn drain_spread(&self) -> Duration {
+        self.drains.spread(&self.config, self.pace.slowdown())
+    }
+
+    /// Sets the pace of bulk work by the pressure, and by the bytes that a drain has to copy.
+    pub(crate) fn adjust_pace(&mut self, to_copy: u64) {
+        self.facts.pressure.tick();
+        let spread = self.cordoned.then(|| self.drain_spread());
+        self.pace.tick(&self.facts.pressure, to_copy, spread);
+    }
+
     pub(crate) fn tick(&mut self) {
-        self.lookups.tick(self.now.instant, self.view.reachable);
+        self.lookups.tick(self.facts.now.instant, self.facts.view.reachable);
         self.resend_limiter.tick();
         self.redirected.clear();
-        self.reports.forget_old(self.now.instant);
-        let listed = self.view.member(self.me.id).is_some_and(|it| it.standing != Standing::Active);
+        self.reports.forget_old(self.facts.now.instant);
+        let listed = self
+            .facts
+            .view
+            .member(self.facts.me.id)
+            .is_some_and(|it| it.standing != Standing::Active);
         self.emptying = self.cordoned
-            && (self.emptying || (listed && !self.drains.is_gathering(self.now.instant)));
+            && (self.emptying
+                || (listed && !self.facts.drains.is_gathering(self.facts.now.instant)));
         for (id, txn) in self.writes.repeats() {
             self.run_txn(id, txn);
         }
-        for (id, request) in self.store.repeats(self.now.instant) {
+        for (id, request) in self.store.repeats(self.facts.now.instant) {
             self.act(Action::Object(id, request));
         }
     }
@@ -119,7 +174,7 @@ impl Context {
     /// Sends a request to the object store, and repeats it until it is answered. The reply comes to
     /// [`store`](Self::store).
     pub(crate) fn request(&mut self, request: ObjectRequest) -> RequestId {
-        let id = self.store.add(request.clone(), self.now.instant);
+        let id = self.store.add(request.clone(), self.facts.now.instant);
         self.act(Action::Object(id, request));
         id
     }
@@ -166,7 +221,7 @@ impl Context {
 
     /// Starts a pass. Each part must say again when it wants to be woken.
     pub(crate) fn begin_pass(&mut self, now: Now) {
-        (self.now, self.wake) = (now, Instant::NEVER);
+        (self.facts.now, self.wake) = (now, Instant::NEVER);
     }
 
     /// The earliest time at which a part wants to be woken.
@@ -194,7 +249,7 @@ impl Context {
 
     /// Remembers that `peer` runs, and so can be asked where an actor is.
     pub(crate) fn note_ping(&mut self, peer: NodeId) {
-        self.lookups.note_ping(peer, self.now.instant);
+        self.lookups.note_ping(peer, self.facts.now.instant);
     }
 
     pub(crate) fn notice(&mut self, notice: Notice) {
@@ -213,27 +268,30 @@ impl Context {
 
     /// Whether another piece of bulk work may go now. If not, the node wakes when one may.
     pub(crate) fn may_do_bulk(&mut self, urgency: Urgency) -> bool {
-        self.pace.allows(self.now.instant, urgency).inspect_err(|when| self.wake_at(*when)).is_ok()
+        self.pace
+            .allows(self.facts.now.instant, urgency)
+            .inspect_err(|when| self.wake_at(*when))
+            .is_ok()
     }
 
     pub(crate) fn wake_now(&mut self) {
-        self.wake_at(self.now.instant);
+        self.wake_at(self.facts.now.instant);
     }
 
     /// The moment `span` from now.
     pub(crate) fn after(&self, span: Duration) -> Instant {
-        self.now.instant + span
+        self.facts.now.instant + span
     }
 
     pub(crate) fn is_past(&self, deadline: Instant) -> bool {
-        self.now.instant >= deadline
+        self.facts.now.instant >= deadline
     }
 
     pub(crate) fn send(&mut self, to: NodeId, traffic: Traffic) {
-        if to == self.me.id {
+        if to == self.facts.me.id {
             self.loopback.push_back(traffic);
         } else {
-            self.act(Action::Send { to, message: PeerMessage(traffic, self.last_cut) });
+            self.act(Action::Send { to, message: PeerMessage(traffic, self.facts.last_cut) });
         }
     }
 
@@ -241,7 +299,8 @@ impl Context {
     /// times out.
     pub(crate) fn post(&mut self, to: ActorId, mail: Mail) {
         if let Some(route) = self.routes.get(to) {
-            let envelope = Envelope { to, via: self.me.id, generation: route.generation, mail };
+            let envelope =
+                Envelope { to, via: self.facts.me.id, generation: route.generation, mail };
             self.send(route.owner, Traffic::ToActor(envelope));
         }
     }
@@ -292,15 +351,15 @@ impl Context {
     /// Where these actors run, by the best routes known.
     pub(crate) fn locate(&self, actors: Vec<Address>) -> Reply {
         let locate = |actor: Address| {
-            let Route { owner, generation, .. } = self.routes.get(self.view.id_of(&actor))?;
-            Some(Location { actor, node: self.view.name(owner), generation })
+            let Route { owner, generation, .. } = self.routes.get(self.facts.view.id_of(&actor))?;
+            Some(Location { actor, node: self.facts.view.name(owner), generation })
         };
         Reply::Locations(actors.into_iter().filter_map(locate).collect())
     }
 
     /// The directory entry that exists for as long as the cluster counts this node as alive.
     pub(crate) fn guard(&self) -> Entry {
-        records::live(&self.me.name, self.me.id)
+        records::live(&self.facts.me.name, self.facts.me.id)
     }
 
     /// Starts a conditional write that also requires this node to be alive.

@@ -78,7 +78,12 @@ fn check_file(file: &Path, path: &[&str], faults: &mut Vec<String>) {
     let Some(own_layer) = layer_of(module) else {
         return faults.push(format!("`{module}` is in no layer"));
     };
-    for used in modules_used(&fs::read_to_string(file).unwrap(), path.len()) {
+    let code = fs::read_to_string(file).unwrap();
+    let before_tests = code.split("#[cfg(test)]\nmod tests").next().unwrap();
+    if before_tests.contains(".facts_mut(") && module != "node" && !path.contains(&"tests") {
+        faults.push(format!("{} changes the facts, which only `node` may", file.display()));
+    }
+    for used in modules_used(&code, path.len()) {
         let is_lower = layer_of(&used).is_some_and(|layer| layer < own_layer);
         if !is_lower && used != module && used != PEER_MESSAGES {
             faults.push(format!("{} uses `{used}`, which is not below it", file.display()));

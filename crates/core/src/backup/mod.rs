@@ -75,7 +75,8 @@ impl Backup {
         };
         let (start, sources) = chain.committed_sources(log);
         self.go_to(cx, Step::Cut(cut, start, sources));
-        (cx.last_cut, self.asked_at) = (number, cx.now.instant);
+        cx.note_cut(number);
+        self.asked_at = cx.now.instant;
     }
 
     /// Carries out any order but the one to [`cut`](Self::cut).

@@ -47,7 +47,7 @@ impl Source {
     }
 
     fn stall_ms(&mut self, ms: u64) {
-        self.cx.now.instant = self.cx.after(Duration::from_millis(ms));
+        self.cx.facts_mut().now.instant = self.cx.after(Duration::from_millis(ms));
     }
 
     /// What the driver has been asked to do by then.
@@ -171,7 +171,7 @@ fn a_node_answers_for_a_door_no_longer_than_its_lease() {
                 silent_from = cx.now.instant + span;
             }
         }
-        cx.now.instant = cx.after(Duration::from_millis(100));
+        cx.facts_mut().now.instant = cx.after(Duration::from_millis(100));
     }
     assert_eq!(silent_from, lease_until);
 }

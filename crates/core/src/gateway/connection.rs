@@ -51,7 +51,8 @@ pub(crate) struct Connection {
 impl Connection {
     pub(super) fn new(cx: &mut Context, grant: Grant, name: Option<String>, epoch: u32) -> Self {
         let plain = name.is_none();
-        let name = name.unwrap_or_else(|| format!("{}{:x}", cx.me.id, cx.random.u128(..)));
+        let node = cx.me.id;
+        let name = name.unwrap_or_else(|| format!("{node}{:x}", cx.random.u128(..)));
         Self {
             session: SessionId::of(&grant.subject, &name),
             epoch: Epoch { connection: epoch, hops: 0 },

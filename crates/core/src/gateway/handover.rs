@@ -105,7 +105,9 @@ fn emptiest_node(cx: &mut Context) -> Option<String> {
     let active = |node| view.member(node).filter(|it| it.takes_actors());
     let counts = cx.reports.iter().filter_map(|(node, it)| Some((it.connections, active(node)?)));
     let (_, member) = counts.min_by_key(|(connections, _)| *connections)?;
+    let (node, url) = (member.id(), member.identity().client_url.clone());
     // Every node that drains at this time makes the same choice.
-    cx.reports.add(member.id(), Load::default(), cx.drains.size().max(1) as u64);
-    Some(member.identity().client_url.clone())
+    let connections = cx.drains.size().max(1) as u64;
+    cx.reports.add(node, Load::default(), connections);
+    Some(url)
 }

@@ -257,8 +257,10 @@ fn superseded() -> Failure {
 
 /// Up to `count` doors of other nodes, picked at random.
 fn some_door_urls(cx: &mut Context, count: usize) -> Vec<String> {
+    let doors = cx.config.doors.doors.len();
+    let first = cx.random.usize(..=doors);
     let pool = &cx.config.doors;
-    let (before, after) = pool.doors.split_at(cx.random.usize(..=pool.doors.len()));
+    let (before, after) = pool.doors.split_at(first);
     let is_elsewhere =
         |record: DoorRecord| record.owner != cx.me.id && !is_gone(&cx.view, record.owner);
     let doors =

@@ -55,7 +55,7 @@ impl Backfill {
             && cx.may_do_bulk(urgency)
             && let Some(batch) = self.reader.poll(cx)?
         {
-            cx.pace.spend(batch.len());
+            cx.spend_bulk(batch.len());
             self.proposed = self.proposed.next();
             self.segment.propose(cx, self.proposed, batch);
         }

@@ -211,10 +211,10 @@ mod tests {
         let identity = Identity { terms, ..Identity::for_test(writer) };
         let record = MemberRecord::first(identity);
         let cx = &mut Context::new(Config::default(), Identity::for_test(me), 0, now);
-        cx.view.apply([record.entry()]);
+        cx.facts_mut().view.apply([record.entry()]);
         let mut replica = Replica::new(Inventory::default(), now.instant);
         for (ms, answers) in [(4900, 0), (5100, 1)] {
-            cx.now.instant = now.instant + Duration::from_millis(ms);
+            cx.facts_mut().now.instant = now.instant + Duration::from_millis(ms);
             replica.handle(cx, me, ToReplica::Seal(writer));
             assert_eq!(std::iter::from_fn(|| cx.poll_loopback()).count(), answers);
         }

@@ -282,7 +282,7 @@ impl Log {
         while let Some(proposal) = self.in_flight.front().filter(|it| it.index <= self.committed) {
             self.lease_until = proposal.sent + cx.config.lease;
             let took = cx.now.instant.since(proposal.sent);
-            cx.pressure.note_commit(took);
+            cx.note_commit(took);
             cx.notice(Notice::Commit(took));
             let (since, outputs) = self.held.remove(&proposal.index).unwrap_or_default();
             release(cx, since, outputs);
@@ -349,7 +349,7 @@ mod tests {
         let batch = log.next_batch();
         log.hold(cx, batch, &mut vec![Outgoing::ToActor(ActorId(2), Mail::Letter { to, letter })]);
         log.flush(cx, false);
-        cx.now.instant = cx.after(stall);
+        cx.facts_mut().now.instant = cx.after(stall);
         log.synced(cx, segment, batch);
         cx.poll_loopback().is_some()
     }

@@ -4,6 +4,7 @@ use super::Node;
 use crate::api::Action;
 use crate::api::directory::DirectoryEvent;
 use crate::cluster::view::Changes;
+use crate::context::Facts;
 use crate::ids::NodeId;
 
 impl Node {
@@ -11,10 +12,10 @@ impl Node {
         let cx = &mut self.cx;
         let key = cx.view.address_key();
         let changes = match event {
-            DirectoryEvent::Snapshot(entries) => cx.view.load(entries),
-            DirectoryEvent::Changed(entries) => cx.view.apply(entries),
+            DirectoryEvent::Snapshot(entries) => cx.facts_mut().view.load(entries),
+            DirectoryEvent::Changed(entries) => cx.facts_mut().view.apply(entries),
             DirectoryEvent::Reachable(reachable) => {
-                cx.view.reachable = reachable;
+                cx.facts_mut().view.reachable = reachable;
                 Changes::default()
             }
             DirectoryEvent::Outcome(id, outcome) => {
@@ -27,7 +28,8 @@ impl Node {
         // Other nodes' moves are many, and matter only to a node that is leaving.
         self.replan |= cx.is_cordoned() || (changes.members && !self.log.is_open());
         if changes.members {
-            cx.drains.follow(cx.me.id, &cx.view, &cx.config, cx.now.instant);
+            let Facts { drains, me, view, config, now, .. } = cx.facts_mut();
+            drains.follow(me.id, view, config, now.instant);
         }
         if changes.members || !changes.doors.is_empty() {
             self.doors.learn(cx, &mut self.gateway, &changes.doors);

@@ -105,7 +105,7 @@ impl Node {
     /// Takes in something that happened.
     pub fn handle(&mut self, now: Now, event: Event) {
         let cx = &mut self.cx;
-        cx.now = now;
+        cx.facts_mut().now = now;
         cx.wake_now();
         match event {
             Event::Peer { from, .. } | Event::LinkUp(from) if cx.view.is_dead(from) => {}
@@ -158,7 +158,7 @@ impl Node {
     pub fn advance(&mut self, now: Now, has_time: &mut dyn FnMut() -> bool) {
         let due = self.cx.deadline();
         self.cx.begin_pass(now);
-        self.cx.pressure.note_pass(now.instant.since(due));
+        self.cx.facts_mut().pressure.note_pass(now.instant.since(due));
         if self.cx.is_restarting() {
             return;
         }
@@ -193,10 +193,8 @@ impl Node {
 
     fn tick(&mut self) {
         let cx = &mut self.cx;
-        cx.pressure.tick();
-        let spread = cx.is_cordoned().then(|| cx.drains.spread(&cx.config, cx.pace.slowdown()));
         let to_copy = self.host.census.loads.total().bytes + self.chain.backfill_bytes(&self.log);
-        cx.pace.tick(&cx.pressure, to_copy, spread);
+        cx.adjust_pace(to_copy);
         self.next_tick = cx.after(TICK);
         // Planning looks at every member, so a node with no news does it only now and then.
         if cx.is_cordoned()
@@ -221,7 +219,7 @@ impl Node {
         let drains = Drains {
             own_is_waiting: cx.is_cordoned() && !cx.is_emptying(),
             count: cx.drains.size(),
-            spread: cx.drains.spread(&cx.config, cx.pace.slowdown()),
+            spread: cx.drain_spread(),
             may_go_on: cx.drains.may_go_on(cx.now.instant),
         };
         self.doors.tick(cx, drains);

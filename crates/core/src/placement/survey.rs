@@ -35,6 +35,7 @@ impl Survey {
         let asked: Vec<_> = if cx.is_cordoned() && !is_drained {
             others.collect()
         } else if cx.config.rebalance && heavy::candidates(cx, host).next().is_some() {
+            let others: Vec<_> = others.collect();
             cx.random.choose_multiple(others, SAMPLE)
         } else {
             return;

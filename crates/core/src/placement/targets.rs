@@ -85,10 +85,10 @@ impl Targets {
         under_way.for_each(|(node, range)| *promised.entry(node).or_default() += range.share());
         let (shares, unit) = (Shares::of(&cx.view), shares::move_unit(&cx.view));
         let able = cx.view.active().filter(|it| fits(it.identity()) && !self.avoids(cx, it.id()));
-        let loads = able.collect::<Vec<_>>().into_iter().map(|member| {
-            let surplus =
-                shares.surplus(member.identity()) + promised.get(&member.id()).unwrap_or(&0.0);
-            (surplus + cx.random.f64() * unit / 2.0, member.id())
+        let surpluses: Vec<_> = able.map(|it| (it.id(), shares.surplus(it.identity()))).collect();
+        let loads = surpluses.into_iter().map(|(node, surplus)| {
+            let surplus = surplus + promised.get(&node).unwrap_or(&0.0);
+            (surplus + cx.random.f64() * unit / 2.0, node)
         });
         let mut loads: Vec<_> = loads.collect();
         loads.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));

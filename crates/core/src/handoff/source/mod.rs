@@ -188,7 +188,7 @@ impl Departure {
             // game gets no chance to check that it can load it.
             let early_sleep = !self.sends_states && cx.store.trouble(cx.now.instant).is_none();
             bytes = host.copy(cx, range, early_sleep);
-            cx.pace.spend(bytes);
+            cx.spend_bulk(bytes);
             self.copied_at = cx.now.instant;
             cx.wake_now();
         }
