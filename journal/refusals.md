@@ -16,7 +16,8 @@ in [the reference](../docs/configuration.md#the-protocol). They were found by re
   still start turns. Refusing a node that differs would forbid changing the setting in a roll. Now each node publishes its lease, and a replica waits for the writer's.
 
 A long failure timeout makes recovery slower than promise 8 says. That is the operator's choice, and is not refused. Nodes with different session
-timeouts get only a warning, for the sake of rolls; while they differ, a letter that is delayed for longer than the shorter one can run twice.
+timeouts get only a warning, for the sake of rolls; while they differ, every actor goes by the longest. At first each went by its own node's, so a letter
+that was delayed for longer than the shorter one could have run twice.
 
 ## Two machines with one name
 

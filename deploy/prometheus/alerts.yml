@@ -20,7 +20,7 @@ groups:
       - alert: DecantProblem
         expr: decant_problems > 0 or decant_stuck == 1
         for: 1m
-        annotations: { summary: 'Run `decant status`. See "Halted and quarantined actors".' }
+        annotations: { summary: 'Run `decant status`. See "Halted, waiting and quarantined actors".' }
       - alert: DecantWarning
         expr: decant_warnings > 0
         for: 10m

@@ -97,6 +97,10 @@ impl Host {
     fn begin_sweep(&mut self, cx: &Context) {
         self.sweep.span = cx.now.instant.since(self.sweep.began);
         self.sweep.began = cx.now.instant;
+        let patience = sweeps_in(&cx.config, longest_session_timeout(cx));
+        if patience != self.setup.sweeps_to_expire {
+            self.change_setup(|setup| setup.sweeps_to_expire = patience);
+        }
     }
 
     fn end_sweep(&mut self, cx: &mut Context) {
@@ -177,6 +181,13 @@ pub(super) fn sweep_period(config: &Config) -> Duration {
     LONGEST_SWEEP
         .min(config.session_timeout / LEAST_SWEEPS_TO_EXPIRE)
         .min(config.sleep_after.max(TICK))
+}
+
+/// How long a node may hold mail follows from its own session timeout. While members differ, as in a
+/// roll, an actor that forgot its senders sooner than the longest could run a late letter twice.
+fn longest_session_timeout(cx: &Context) -> Duration {
+    let timeouts = cx.view.members().map(|it| it.identity().terms.session_timeout_ms);
+    timeouts.map(Duration::from_millis).fold(cx.config.session_timeout, Duration::max)
 }
 
 /// How many sweeps it takes for `span` to pass.

@@ -5,10 +5,10 @@ use std::{fs, thread::sleep, time::Duration};
 use anyhow::{Result, ensure};
 use decant::{Actor, Code};
 use decant_e2e::puppet::{Chore, Order, Puppet};
-use decant_harness::cluster::Plan;
+use decant_harness::cluster::{Disk, Plan};
 use decant_harness::ledger::{Account, Audit, Enter, Ledger};
 
-use crate::support::{Crowd, Line, RawClient, Stage, eventually, plan};
+use crate::support::{Crowd, Line, RawClient, Stage, eventually, plan, replace};
 
 /// An order to end, which leaves an entry in `ledger/ends`.
 fn end(number: u64) -> Order {
@@ -180,6 +180,28 @@ fn a_sender_that_stays_away_expires_and_its_resend_is_refused() -> Result<()> {
     assert_eq!(second.read_to_end().1.code, Code::Expired);
     assert_eq!(watcher.ask(Order::Show)?.count, 1);
     crowd.finish_undisturbed()
+}
+
+#[test]
+fn while_nodes_differ_in_their_session_timeouts_the_longest_holds() -> Result<()> {
+    let stage =
+        Stage::start(Plan { tls: false, ..plan(4, &["protocol.session_timeout_ms=2000"]) })?;
+    stage.set_own_settings("n4", &["protocol.session_timeout_ms=120000"])?;
+    replace(&stage, "n4", "arcade-1")?;
+    let puppet = Puppet::at("patient");
+    let watcher = stage.player("watcher", &puppet)?;
+    let mut absent = RawClient::resumable(&stage, "ann", 1)?;
+    absent.subscribe(puppet.address())?;
+    absent.tell(1, &Order::Count);
+    eventually(|| check!(watcher.ask(Order::Show)?.count == 1, "it hasn't run"))?;
+    // A drained node owns no actor, but is a member until it is switched off.
+    stage.drain("n4")?;
+    drop(absent);
+
+    sleep(Duration::from_secs(6));
+    assert_eq!(watcher.ask(Order::Show)?.departures, []);
+    stage.switch_off("n4", Disk::Kept)?;
+    eventually(|| check!(watcher.ask(Order::Show)?.departures.len() == 1, "ann is still there"))
 }
 
 #[test]
