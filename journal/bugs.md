@@ -56,3 +56,4 @@
 - **A busy log avoided a once slow replica for ever,** so a drain that needed that replica never ended. The avoidance expired only in a segment that lasted 3 s. Found by the simulator; test: `a_replica_that_was_slow_once_is_used_again_by_a_busy_log`.
 - **A door that had failed to open dropped its frozen sockets** when it was opened again in the middle of its move, and the gateway kept their sessions for ever. Now a door leaves only once it is open. Found by the simulator, once in 100,000 seeds; test: `a_door_that_failed_to_open_moves_no_socket_until_it_has`.
 - **Accepting a replay halted an actor that was already moving to its old version,** which couldn't read the state that the new one had saved. Now each way out waits for the other. Found by the simulator, in the run of an unrelated mutant; test: `a_replay_is_not_accepted_for_an_actor_that_is_moving_to_its_old_version`.
+- **A public key in DER whose last byte looked like white space could be declared a secret,** because the file was trimmed before its length was checked. Found by a random key in `no_form_of_a_public_key_is_taken_for_a_secret`, which now has such a key every time.

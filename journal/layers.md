@@ -19,9 +19,10 @@ most items would have to become public, and the enum of peers' messages would st
 **Hold points** were checked inside the handoff's steps. Now each side's `advance` asks for them and skips a step, and the steps
 can't reach them. Shards and doors each have their own.
 
-**What the context still holds.** Its queues, its deadline, its drain flags and its limits on resends and lookups are private. The view,
-the routes, the open requests to the directory and the object store, the counters and the measures of load are still fields that
-every part can change. Several parts use each of them, so passing them separately would lengthen most signatures.
+**What the context still holds.** The time, the configuration, the view and the measure of load are `Facts`, which every part reads through `Deref` and
+only `node` changes. The queues, the deadline, the drain flags and the budget for bulk work are private. Requests to the directory and the object store
+are reached by ticket, so a part sees only its own. The routes, the counters and the peers' reported loads can still be changed by any part: several use
+each of them, so passing them separately would lengthen most signatures.
 
 **A mistake.** `.gitignore` hid every folder named `target`, so a new file in `handoff/target/` was missing from one commit, which
 doesn't build.

@@ -75,11 +75,10 @@ impl Keys {
 
     /// Takes the whole file for one HS256 secret, but for white space around it.
     pub fn secret(file: impl AsRef<[u8]>) -> Result<Self, BadKey> {
-        let secret = file.as_ref().trim_ascii();
-        if looks_public(secret) {
+        if looks_public(file.as_ref()) {
             return Err(BadKey::PublicAsSecret);
         }
-        Ok(Self(vec![secret_key(secret, 0)?]))
+        Ok(Self(vec![secret_key(file.as_ref().trim_ascii(), 0)?]))
     }
 
     /// Reads a JWKS or one JWK. Keys that can't check signatures are skipped, as are secrets.
@@ -181,11 +180,14 @@ fn looks_public(file: &[u8]) -> bool {
     const STARTS: [&str; 6] = ["MII", "MIGf", "MFkw", "MHYw", "MCow", "ecdsa-sha2-"];
     let text = String::from_utf8_lossy(file.trim_ascii());
     // A DER sequence that holds a sequence, and whose length is that of the file.
+    // The key's own last bytes may look like white space, so the end isn't trimmed.
+    let file = file.trim_ascii_start();
+    let ends_at = |end: usize| file.get(end..).is_some_and(|rest| rest.trim_ascii().is_empty());
     let is_der = match file {
         [0x30, 0x82, high, low, 0x30 | 0x02, ..] => {
-            usize::from(u16::from_be_bytes([*high, *low])) == file.len() - 4
+            ends_at(4 + usize::from(u16::from_be_bytes([*high, *low])))
         }
-        [0x30, length, 0x30, _, 0x06, ..] => usize::from(*length) == file.len() - 2,
+        [0x30, length, 0x30, _, 0x06, ..] => ends_at(2 + usize::from(*length)),
         _ => false,
     };
     is_der

@@ -99,6 +99,9 @@ fn no_form_of_a_public_key_is_taken_for_a_secret() {
         let bare: String = pem.lines().filter(|line| !line.starts_with('-')).collect();
         forms.extend([pair.subject_public_key_info(), bare.into(), pem.into()]);
     }
+    // The last byte of about one key in fifty is white space.
+    let der = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+    forms.extend(["", "\n"].map(|end| [der, &[7; 31][..], b" ", end.as_bytes()].concat()));
     for form in &forms {
         let forged = Minter::new(form).unwrap().mint(&claims());
         assert!(!Verifier::new(form).is_ok_and(|verifier| verifier.verify(&forged).is_ok()));
