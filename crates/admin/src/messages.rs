@@ -14,7 +14,7 @@ use crate::Problem;
 /// The most actors in one request for locations, so that the node's turns hardly wait for it.
 pub(crate) const MOST_ACTORS: usize = 2_000;
 
-/// A whole cluster, as each node tells of itself.
+/// The status of a whole cluster, with each node's own report.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Fleet {
     /// The cluster, as the node that was asked sees it.
@@ -34,9 +34,9 @@ pub struct Fleet {
 pub struct Report {
     /// Its name.
     pub name: String,
-    /// Its own account, if it gave one.
+    /// The status that it reported, if it answered.
     pub status: Option<NodeStatus>,
-    /// Why it gave none.
+    /// Why it reported no status.
     pub error: Option<String>,
 }
 
@@ -73,7 +73,7 @@ pub struct Quarantined {
     pub message: String,
 }
 
-/// What a node tells `decant doctor`: some of its settings, and how its trials went just now.
+/// What a node reports to `decant doctor`: some settings, and the results of checks it just ran.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkup {
     /// Its load balancer, if it has one.
@@ -111,7 +111,7 @@ pub struct Banned {
     pub ban: Ban,
 }
 
-/// An order to disconnect a subject and keep it out.
+/// A request to disconnect a subject and keep it out.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct BanRequest {
@@ -123,7 +123,7 @@ pub struct BanRequest {
     pub reason: Option<String>,
 }
 
-/// The answer to an order about a ban, which the directory has taken.
+/// The answer to setting or lifting a ban, once the directory has stored the change.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BanOutcome {
     /// The nodes that haven't confirmed it. Each obeys once it reaches the directory.
@@ -144,7 +144,7 @@ pub(crate) struct OwnReport {
 /// A command that is never passed on, which is why requests can't go round in circles.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CommandRequest {
-    /// Whom it is meant for, in case another node has since taken that one's address.
+    /// The node that it is meant for, in case another node has since taken over that address.
     pub(crate) node: Option<String>,
     pub(crate) command: Command,
 }

@@ -24,7 +24,8 @@ impl Problem {
         let mut all = Vec::new();
         for (member, report) in cluster.members.iter().zip(reports) {
             let mut texts = report.status.as_ref().map_or(Vec::new(), |it| it.problems.clone());
-            // A drained node is expected to be switched off, and is then given up with nothing.
+            // A drained node is expected to be switched off. It is then declared dead, with no
+            // shards.
             let emptied = member.standing == Standing::Dead && member.shards == 0;
             if member.standing != Standing::Drained && !emptied {
                 texts.extend(report.error.clone());

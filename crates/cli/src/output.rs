@@ -38,7 +38,8 @@ fn print(text: &str) -> io::Result<()> {
     writeln!(columns, "{}", printable(text)).and_then(|()| columns.flush())
 }
 
-/// Players choose actors' names, and must not steer an operator's terminal with them.
+/// Makes text safe to print. Players choose actors' names, and must not be able to send control
+/// sequences to an operator's terminal.
 pub(crate) fn printable(text: &str) -> String {
     text.replace(|c: char| c.is_control() && c != '\n' && c != '\t', "\u{fffd}")
 }

@@ -15,9 +15,9 @@ use crate::{
     Sender, SessionId, TimerId,
 };
 
-/// The longest key of a message of which only the newest matters.
+/// The longest key that `push_newest` and `broadcast_newest` accept.
 const MAX_KEY_BYTES: usize = 255;
-/// A longer patience is cut to this, so that its deadline is a time that clocks can hold.
+/// A longer timeout for an ask is cut to this, so that its deadline can't overflow.
 const LONGEST_PATIENCE: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 /// All that a turn of the actor `A` may know of the world, and all that it may do to it.
@@ -368,7 +368,8 @@ impl<A: Actor> Context<'_, A> {
         if self.backlogged.contains(&to) { Err(Backlogged { to }) } else { Ok(to) }
     }
 
-    /// Fails now, at the line to blame, what would otherwise fail in a turn that nobody waits for.
+    /// Panics in the caller's turn, rather than let the message fail in a later turn that nobody
+    /// waits for.
     #[track_caller]
     fn expect<M: Message>(&self) {
         assert!(

@@ -58,7 +58,8 @@ impl<A: Actor> Instance for Typed<A> {
                 admitted.map_err(|reason| Failure::new(Code::Denied, reason))?;
                 state.start(cx).on_join(session, client, cx);
             }
-            // The rest follow from earlier turns. With none, they are for a life that has ended.
+            // The other calls result from earlier turns. If the actor hasn't started, they were
+            // meant for an earlier actor at this address, which has ended.
             _ if !state.started => {}
             Call::Leave { session, client, why } => state.actor.on_leave(session, client, why, cx),
             Call::Away { session, client } => state.actor.on_away(session, client, cx),

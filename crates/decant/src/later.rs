@@ -83,7 +83,7 @@ impl<M> Asker<M> {
     }
 }
 
-// These are written out because deriving them would ask the same of `M`.
+// These are implemented by hand, because deriving them would require the same traits of `M`.
 
 impl<M> Clone for Asker<M> {
     fn clone(&self) -> Self {

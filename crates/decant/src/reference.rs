@@ -34,7 +34,7 @@ impl<A> Ref<A> {
     }
 }
 
-// These are written out because deriving them would ask the same of `A`.
+// These are implemented by hand, because deriving them would require the same traits of `A`.
 
 impl<A> Clone for Ref<A> {
     fn clone(&self) -> Self {

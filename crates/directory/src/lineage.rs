@@ -7,7 +7,7 @@ use crate::store::Head;
 /// The directory's record of its own history. Every transaction is conditional on it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Lineage {
-    /// Drawn by the first node that found the store empty.
+    /// The cluster's id, chosen at random by the first node that found the store empty.
     pub(crate) cluster: u64,
     /// The store that this was written to. A restored backup carries it into another.
     pub(crate) store: u64,
@@ -36,7 +36,7 @@ impl Lineage {
     }
 }
 
-/// The furthest that a node has seen the directory come.
+/// The latest position in the directory's history that a node has seen.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Mark {
     pub(crate) lineage: Lineage,

@@ -11,13 +11,13 @@ pub struct EdgeConfig {
     pub listen: SocketAddr,
     /// `None` serves plain `ws://`.
     pub tls: Option<TlsIdentity>,
-    /// Who may name a client's address, on connections to `listen`.
+    /// The proxies that are trusted to report a client's address, on connections to `listen`.
     pub proxies: Proxies,
-    /// What one client may cost.
+    /// The limits on the resources that clients may use.
     pub limits: Limits,
 }
 
-/// What the node shows to clients.
+/// The certificate and key that the node presents to clients.
 #[derive(Clone, PartialEq, Eq)]
 pub struct TlsIdentity {
     /// The certificate, followed by its chain.
@@ -32,7 +32,7 @@ impl std::fmt::Debug for TlsIdentity {
     }
 }
 
-/// What clients may cost.
+/// The limits on the resources that clients may use.
 #[derive(Debug, Clone)]
 pub struct Limits {
     /// More connections than this are turned away. Keep it below the limit on open files.

@@ -114,7 +114,7 @@ impl Edge {
         doors.act(ownership, action, &mut self.table);
     }
 
-    /// Shows another certificate from now on. Open connections go on as they are.
+    /// Uses this certificate for new handshakes. Open connections are not affected.
     pub fn set_certificate(&mut self, Certificate(acceptor): Certificate) {
         self.table.set_acceptor(acceptor);
     }
@@ -207,7 +207,7 @@ impl Edge {
         self.table.watch(connection, is_silent);
     }
 
-    /// Stops that.
+    /// Stops reporting on the connection's silence.
     pub fn unwatch(&mut self, connection: ConnectionId) {
         self.table.unwatch(connection);
     }
@@ -217,7 +217,7 @@ impl Edge {
         self.close_with(connection, NORMAL_CLOSURE);
     }
 
-    /// The same with WebSocket's code 1012, which tells the client to connect again.
+    /// Like `close`, but with WebSocket's code 1012, which tells the client to connect again.
     pub fn cut(&mut self, connection: ConnectionId) {
         self.close_with(connection, SERVICE_RESTART);
     }

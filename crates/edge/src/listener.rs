@@ -82,7 +82,7 @@ impl Listener {
         self.due.get_or_insert_with(Instant::now);
     }
 
-    /// Moves some of those who wait into the table.
+    /// Accepts some of the waiting connections, and adds them to the table.
     pub(crate) fn accept(
         &mut self,
         table: &mut Table,

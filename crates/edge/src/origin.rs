@@ -10,7 +10,7 @@ use httparse::Header;
 use ipnet::IpNet;
 use proxy_header::{ParseConfig, ProxyHeader};
 
-/// The proxies whose word on a client's address is taken. By default there is none.
+/// The proxies that are trusted to report a client's address. By default there is none.
 #[derive(Debug, Clone, Default)]
 pub struct Proxies {
     /// The networks that they connect from.

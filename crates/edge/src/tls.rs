@@ -133,7 +133,7 @@ impl Tls {
         Ok(())
     }
 
-    /// Says goodbye, if the connection is still in a state to.
+    /// Sends TLS's closing alert, if the connection's state still allows it.
     pub(crate) fn end(&mut self, output: &mut BytesMut) {
         let _ = self.with_wire(&[], output, |tls| tls.poll_shutdown_send().map_ok(drop));
     }

@@ -32,7 +32,7 @@ pub(crate) fn open(options: &BucketOptions) -> Result<(String, AmazonS3), Error>
     if let Some(endpoint) = endpoint.into_iter().chain(inherited.into_iter().flatten()).next() {
         address = format!("{address} at {endpoint}");
         let is_plain = endpoint.starts_with("http://");
-        // The client refuses to start on a system with no authorities, even if it needs none.
+        // The client refuses to start on a system with no root certificates, even if it needs none.
         let needs_no_tls = is_plain && builder.get_config_value(&Key::RoleArn).is_none();
         builder = builder.with_allow_http(is_plain).with_config(
             Key::Client(ClientConfigKey::NoSystemCertificates),

@@ -45,7 +45,7 @@ impl From<object_store::Error> for Error {
     }
 }
 
-/// The library's errors are long, and say most at the bottom. A server's own words come as XML.
+/// The innermost cause of one of the library's long errors. A server's own message comes as XML.
 fn cause(error: &object_store::Error) -> String {
     let mut cause: &dyn std::error::Error = error;
     while let Some(inner) = cause.source() {

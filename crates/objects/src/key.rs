@@ -1,4 +1,4 @@
-//! Which keys there may be.
+//! The rule for valid object keys.
 //!
 //! The rule keeps every key inside the prefix, makes it mean the same in a bucket and in a folder,
 //! and leaves the names that start with `_` to this crate.

@@ -18,7 +18,7 @@ pub(crate) const SMALL_BYTES: u64 = 1 << 20;
 const SMALL_CONNECTIONS: usize = 64;
 const LARGE_CONNECTIONS: usize = 16;
 pub(crate) const CONNECTIONS: usize = SMALL_CONNECTIONS + LARGE_CONNECTIONS;
-/// How long the store may take over a request that moves next to nothing.
+/// The deadline for a request that transfers almost no data.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A transfer that is slower than this counts as failed.
 pub(crate) const LEAST_BYTES_PER_SECOND: u64 = 4_000_000;
@@ -77,7 +77,7 @@ async fn enter(
     entered.ok().and_then(Result::ok).ok_or_else(busy)
 }
 
-/// Gives a deadline to a call that moves next to nothing.
+/// Gives a deadline to a call that transfers almost no data.
 pub(crate) async fn promptly<T>(
     call: impl Future<Output = Result<T, impl Into<Error>>>,
 ) -> Result<T, Error> {

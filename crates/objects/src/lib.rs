@@ -1,4 +1,4 @@
-//! The object store, where actors' state rests: S3 and its kin, or a folder that all nodes share.
+//! The object store, which holds actors' state: an S3-compatible bucket, or a shared folder.
 //!
 //! [`Objects`] carries out the protocol's requests on threads of its own, and gives each exactly
 //! one reply. It serves none until it knows its cluster's [`Marker`], which is how it tells the

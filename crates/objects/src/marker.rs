@@ -16,7 +16,7 @@ const TEXT: &str = "A Decant cluster keeps its actors here. Don't delete or chan
 pub struct Marker {
     /// The cluster's identity in its directory.
     pub cluster: u64,
-    /// Drawn by the node that proposed it.
+    /// A random number, chosen by the node that proposed the marker.
     pub proposal: u64,
 }
 

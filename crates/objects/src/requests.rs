@@ -20,7 +20,7 @@ use crate::{
 const BEYOND_ANY_OBJECT: u64 = 1 << 50;
 /// The largest object that S3 takes in one request.
 const LARGEST_OBJECT: u64 = 5 << 30;
-/// Deleting a key is given as long as moving this many bytes.
+/// Each deleted key adds as much to a deadline as transferring this many bytes does.
 const BYTES_FOR_A_DELETE: u64 = LEAST_BYTES_PER_SECOND / 1000;
 
 pub(crate) struct Service {

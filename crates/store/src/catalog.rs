@@ -33,7 +33,7 @@ impl Place {
         self.offset + self.length
     }
 
-    /// Never zero, so that an empty batch keeps its file too.
+    /// The bytes that the batch counts for. Never zero, so that an empty batch keeps its file too.
     pub(crate) fn weight(&self) -> usize {
         self.length + RECORD_BYTES
     }

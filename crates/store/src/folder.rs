@@ -16,7 +16,7 @@ use crate::{OpenError, disk};
 /// Every write covers whole blocks, and no block is written again while it is needed. So a torn
 /// write can't harm an earlier one.
 pub(crate) const BLOCK: usize = 4096;
-/// Bulk goes to and from the disk in steps of this size, so that others' syncs get in between.
+/// Large reads and writes are done in steps of this size, so that other syncs can run in between.
 pub(crate) const STEP_BYTES: usize = 256 << 10;
 
 /// Names a file. It says nothing about the age of what is inside, because files are reused.
@@ -86,7 +86,8 @@ impl Folder {
         fs::remove_file(self.path.join(id.to_string()))
     }
 
-    /// Records that a replica is gone, in the name of an empty file, for which a full disk has room.
+    /// Records that a replica is gone. The record is the name of an empty file, so that it can be
+    /// written even on a full disk.
     pub(crate) fn note_forgotten(&self, segment: SegmentId) -> io::Result<()> {
         File::create(self.path.join(note_name(segment)))?.sync_all()?;
         disk::sync_folder(&self.path)

@@ -29,7 +29,7 @@ const CHECKED_FROM: usize = 16;
 pub(crate) struct Holding {
     pub(crate) first: Index,
     pub(crate) count: u64,
-    /// It may once have been longer. Kept so that a second restart doesn't hide the damage.
+    /// Whether batches may have been lost. It is stored so that a second restart doesn't hide that.
     pub(crate) damaged: bool,
 }
 

@@ -1,4 +1,4 @@
-//! Makes, empties and deletes files, in small steps so that syncs get at the disk in between.
+//! Creates, empties and deletes files, in small steps so that syncs can run in between.
 
 use std::{
     io,

@@ -70,8 +70,8 @@ pub(crate) fn recover(
     }
     let Scan { mut frames, written, refused } = scan;
 
-    // A batch could imitate a frame, and be found among the remains in a reused file. But it is
-    // never at the start of a file, and no client knows the disk's id.
+    // A batch's bytes could imitate a frame, and turn up among the leftovers in a reused file. But
+    // a batch is never at the start of a file, and no client knows the disk's id.
     let surest = frames.iter().min_by_key(|it| (it.header.offset, Reverse(it.header.number)));
     let disk = surest.map_or_else(new_disk, |frame| frame.header.disk);
     frames.retain(|frame| frame.header.disk == disk);

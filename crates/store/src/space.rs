@@ -17,7 +17,7 @@ use crate::{
     janitor::Chore,
 };
 
-/// Filled files take at most this many times what is needed of them, plus the slack.
+/// Filled files take at most this many times the size of their live batches, plus the slack.
 const WASTE_FACTOR: usize = 4;
 
 #[derive(Debug, Clone, Copy)]

@@ -1,4 +1,4 @@
-//! A disk that hangs reports no error, so somebody must watch the time.
+//! Measures how long requests wait for the disk, because a disk that hangs reports no error.
 
 use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},

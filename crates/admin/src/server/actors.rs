@@ -19,7 +19,7 @@ const PAGE_ACTORS: usize = 500;
 const PAGE_TIME: Duration = Duration::from_secs(1);
 /// How many nodes are asked in turn, while the actor keeps moving ahead of the command.
 const MOST_HOPS: u32 = 6;
-/// Nodes hear of a move at different times, and may name each other until all have.
+/// Nodes learn of a move at different times, and may redirect to each other until all have.
 const PAUSE_PER_HOP: Duration = Duration::from_millis(20);
 
 impl Node {
@@ -66,7 +66,7 @@ impl Node {
 
     pub(super) async fn treat_actor(&self, actor: ActorName, remedy: Remedy) -> Answer<()> {
         self.ask_owner(Command::Treat(actor.clone(), remedy)).await?;
-        // The quarantine belongs to the life that has ended.
+        // The quarantine applied to the actor's old state, which is now gone.
         if let (ActorName::Address(actor), Remedy::Reset | Remedy::Delete) = (actor, remedy) {
             let key = format!("{QUARANTINE}{actor}");
             if self.directory()?.entries(&key).iter().any(|(found, _)| *found == key) {

@@ -18,7 +18,7 @@ use crate::{BanOutcome, BanRequest, Banned, ClientError};
 
 /// Every node holds every ban.
 const MOST_BYTES: usize = 1024;
-/// How many bans that have run out are removed with each order.
+/// How many expired bans are removed with each request that changes a ban.
 const REMOVED_AT_ONCE: usize = 50;
 const CONFIRMATION_TIME: Duration = Duration::from_secs(3);
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(50);
@@ -93,7 +93,8 @@ impl Node {
         timeout(CONFIRMATION_TIME, confirmation).await.err().map(|_| member.identity.name.clone())
     }
 
-    /// If one of them was renewed meanwhile, or the directory is gone, the next order does this.
+    /// Removes expired bans. If one was renewed meanwhile, or the directory is down, that is left
+    /// to the next request.
     async fn remove_old_bans(&self) -> Answer<()> {
         let old = self.stored_bans("")?.filter(|it| !it.ban.holds_at(now())).take(REMOVED_AT_ONCE);
         let expect: Vec<_> = old.map(|it| (key(&it.subject), Some(value(&it.ban)))).collect();

@@ -63,7 +63,7 @@ impl Connections {
         Self { most, tasks, open, strangers, metrics }
     }
 
-    /// There is room for one too many, which makes a stranger go.
+    /// The limit may be exceeded by one connection, which then displaces one without a token.
     pub(super) fn has_room(&self) -> bool {
         self.tasks.len() <= self.most
     }

@@ -30,11 +30,11 @@ use crate::{
 
 const COMMAND_TIME: Duration = Duration::from_secs(3);
 const STUCK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// One silent node holds up the account of all the others for this long.
+/// How long the fleet's status waits for a node that doesn't answer.
 const REPORT_TIME: Duration = Duration::from_secs(2);
 /// The same for a drained node, which is silent whenever it is switched off.
 const DRAINED_REPORT_TIME: Duration = Duration::from_millis(500);
-/// How many owners a move is offered to, while the actor keeps moving ahead of the order.
+/// How many owners a move request is sent to, if the actor keeps moving before it arrives.
 const MOST_OWNERS: usize = 3;
 
 pub(super) type Answer<T> = Result<T, ClientError>;
@@ -89,7 +89,8 @@ impl Node {
         self.handle.directory().ok_or(Refusal::NotReady.into())
     }
 
-    /// Runs a command here. A loop known to be stuck gets none, or it would obey long afterwards.
+    /// Runs a command on this node. It is refused if the event loop is known to be stuck, since the
+    /// loop would otherwise carry it out long afterwards.
     pub(super) async fn ask(&self, command: Command) -> Answer<Reply> {
         self.check_loop()?;
         let limit = extra_time(&command).max(COMMAND_TIME);

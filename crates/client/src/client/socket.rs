@@ -18,7 +18,7 @@ use tokio_tungstenite::{
 use super::{driver::Driver, tls};
 use crate::session::Link;
 
-/// How long a goodbye may take. The peer may be dead.
+/// How long closing the WebSocket may take. The peer may be dead.
 const GOODBYE: Duration = Duration::from_secs(1);
 
 /// The driver's end of a socket. Dropping it hangs up.

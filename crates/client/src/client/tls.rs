@@ -15,8 +15,8 @@ pub(super) static SYSTEM: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
 });
 
 pub(super) fn trusting(roots: RootCertStore) -> Arc<ClientConfig> {
-    // A hello has a key for the first group that is not post-quantum, and a door takes that key.
-    // In rustls's own order it is P-384, which is far dearer for both.
+    // The TLS ClientHello has a key share for the first group that is not post-quantum, and a door
+    // uses that one. In rustls's own order it is P-384, which costs both sides far more.
     let mut provider = default_provider();
     provider.kx_groups =
         vec![kx_group::X25519MLKEM768, kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];

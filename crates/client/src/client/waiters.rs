@@ -1,4 +1,4 @@
-//! Who waits for news of one channel.
+//! The callers that wait for one channel's acknowledgements, answers and pushes.
 
 use std::{
     collections::{BTreeMap, VecDeque},

@@ -57,7 +57,7 @@ pub enum Cause {
     Resume,
 }
 
-/// A duty of the driver, or news for the application.
+/// Something that the driver must do, or that the application should be told.
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum Event {

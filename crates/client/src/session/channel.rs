@@ -91,7 +91,7 @@ impl ChannelState {
         }
     }
 
-    /// Whether the door owes this channel a frame.
+    /// Whether this channel expects a frame from the door.
     pub(super) fn is_expecting(&self) -> bool {
         self.binding.is_none()
             || self.leave != Leave::No

@@ -64,26 +64,26 @@ impl Dialer {
         }
     }
 
-    /// Wants a connection at once.
+    /// Schedules the next dial for now.
     pub(super) fn start(&mut self, now: Instant) {
         self.tries = 0;
         self.next_at = Some(now);
     }
 
-    /// Wants a connection after a pause that grows with each try.
+    /// Schedules the next dial after a pause that grows with each try.
     pub(super) fn retry(&mut self, now: Instant) {
         let at = now + self.backoff();
         self.next_at = Some(self.next_at.map_or(at, |planned| planned.min(at)));
     }
 
-    /// Wants none any more, and returns the dials that were under way.
+    /// Stops dialling, and returns the dials that were under way.
     pub(super) fn stop(&mut self) -> impl Iterator<Item = Link> + use<> {
         self.next_at = None;
         self.round = Vec::new();
         std::mem::take(&mut self.dials).into_iter().map(|dial| dial.link)
     }
 
-    /// Gives a dial that has opened until `give_up_at` to be welcomed, and returns its rivals.
+    /// Gives a dial that has opened until `give_up_at` to be welcomed, and returns the other dials.
     pub(super) fn choose(&mut self, link: Link, give_up_at: Instant) -> Vec<Link> {
         let rivals =
             self.dials.extract_if(.., |dial| dial.link != link).map(|dial| dial.link).collect();

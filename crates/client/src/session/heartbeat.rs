@@ -7,7 +7,8 @@ use super::Timing;
 /// A timer that fires later than this shows that we were stalled, not the door.
 const STALL: Duration = Duration::from_millis(100);
 
-/// A background tab's timers are always late, so a ping is excused only this often.
+/// The most times that a ping's deadline is extended because our own timer was late. There is a
+/// limit because a background tab's timers are always late.
 const MAX_EXCUSES: u8 = 3;
 
 pub(super) struct Heartbeat {
@@ -34,7 +35,8 @@ impl Heartbeat {
         *self = Self { expecting: self.expecting, ..Self::new(now) };
     }
 
-    /// Silence before a frame was owed says nothing about the door.
+    /// Silence counts only from when a frame is expected, since the door had nothing to send
+    /// before.
     pub(super) fn expect(&mut self, now: Instant, expecting: bool) {
         if expecting && !self.expecting {
             self.since = now;

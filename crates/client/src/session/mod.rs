@@ -216,7 +216,7 @@ impl Session {
         frame
     }
 
-    /// The next duty or piece of news.
+    /// The next event for the driver or the application.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }

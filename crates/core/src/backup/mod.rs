@@ -29,7 +29,7 @@ use crate::log::{Chain, Log, Page, Source};
 use crate::recovery::Reading;
 use crate::time::Instant;
 
-/// A backup that nobody has asked after for this long is given up.
+/// A backup is abandoned if no request about it has come for this long.
 const ABANDONED_AFTER: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
@@ -79,7 +79,7 @@ impl Backup {
         self.asked_at = cx.now.instant;
     }
 
-    /// Carries out any order but the one to [`cut`](Self::cut).
+    /// Carries out any backup command except the one that [`cut`](Self::cut) handles.
     pub(crate) fn obey(&mut self, cx: &mut Context, order: BackupOrder) -> BackupStatus {
         match order {
             BackupOrder::Write { number, url, ranges } if number == cx.last_cut => {
@@ -114,7 +114,8 @@ impl Backup {
         }
     }
 
-    /// Whether the objects that the log named at the cut must be kept from the collector.
+    /// Whether the objects that the log referred to at the cut must be kept from garbage
+    /// collection.
     pub(crate) fn needs_objects(&self) -> bool {
         self.needs_log() || matches!(self.step, Step::Writing(_))
     }

@@ -14,7 +14,7 @@ use crate::log::{INDEX_SEAL, Record};
 use crate::recovery::RecoveredState;
 use crate::snapshots::{Fetched, Fetcher, Image, Item, Object, ObjectId, Packer, Parcel, Wake};
 
-/// A batch ends at either of these, which bounds the memory that a backup takes.
+/// A batch ends when it reaches either of these limits, which bounds a backup's memory use.
 const BATCH_BYTES: usize = 16 << 20;
 const BATCH_ACTORS: usize = 4096;
 const HALTED_NAMED: usize = 10;
@@ -71,7 +71,7 @@ impl Writer {
         self.actors
     }
 
-    /// Returns the part once the backup has all of it.
+    /// Returns this node's part of the backup, once all of it has been written.
     pub(super) fn advance(
         &mut self,
         cx: &mut Context,
@@ -169,7 +169,7 @@ impl Packed {
             let (mut bytes, wake) =
                 (image.unwrap_or_default(), place.map_or(Wake::Now, |it| it.wake));
             bytes.append(entries);
-            // One that sleeps is a bare snapshot already, and has no session.
+            // The image of a sleeping actor is already a snapshot alone, and has no sessions.
             if wake == Wake::Now {
                 let image = Image::decode(bytes.joined())?.contents().expect("it is in memory");
                 match save_twin(setup, worker, &image) {

@@ -12,7 +12,7 @@ use crate::time::{Instant, WallTime};
 #[derive(Default)]
 pub(super) struct Agenda {
     alarms: BTreeSet<(Instant, ActorId)>,
-    /// Those with unacknowledged letters.
+    /// The actors that have unacknowledged letters.
     writing: BTreeSet<ActorId>,
     /// The resends that fell due while a worker had the actor.
     missed: BTreeMap<ActorId, Vec<Resend>>,
@@ -27,7 +27,7 @@ pub(super) enum Resend {
 }
 
 impl Agenda {
-    /// Replaces an actor's alarm, if its next timer is another now.
+    /// Replaces an actor's alarm, if the time of its next timer has changed.
     pub(super) fn note(
         &mut self,
         id: ActorId,

@@ -90,7 +90,7 @@ impl Host {
         !self.writes.any_in(range)
     }
 
-    /// The oldest chunk that an actor of the shard has yet to follow.
+    /// The oldest chunk that some actor of the shard has yet to apply.
     pub(crate) fn oldest_unfollowed(&mut self, range: Range) -> Option<u32> {
         self.arriving.of(range.first)?.behind.values().flatten().flatten().min().copied()
     }

@@ -33,7 +33,7 @@ impl Host {
         self.departed.iter()
     }
 
-    /// Keeps from the collector every object that the log has named, or lets it have them again.
+    /// Protects every object that the log has referred to from garbage collection, or ends that.
     pub(crate) fn keep_objects(&mut self, keeps: bool) {
         self.references.are_backed_up = keeps;
     }

@@ -27,12 +27,12 @@ use crate::time::Instant;
 const LONGEST_INDEX: usize = 32;
 /// An actor whose recovery would replay for longer than this brings the next checkpoint forward.
 const LONGEST_REPLAY: Duration = Duration::from_secs(1);
-/// How many actors are captured or noted between two looks at the clock.
+/// How many actors are captured or noted between two checks of the time budget.
 const ACTORS_PER_LOOK: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Checkpoints {
-    /// The number of the next one.
+    /// The number of the next checkpoint.
     number: u32,
     /// The actors that have changed since the last cut.
     dirty: Vec<ActorId>,
@@ -52,7 +52,7 @@ struct UnderWay {
     /// Its `Checkpoint` record.
     record: Vec<u8>,
     index: ObjectId,
-    /// Whether its index stands alone.
+    /// Whether its index holds the whole catalog, rather than only the changes.
     is_whole: bool,
     objects: Vec<(ObjectId, usize)>,
     step: Step,

@@ -43,7 +43,8 @@ impl Host {
     fn bring_in(&mut self, cx: &mut Context, log: &mut Log, envelope: &Envelope) -> bool {
         let id = envelope.to;
         match &envelope.mail {
-            // An actor sleeps or ends only when it waits for neither.
+            // An actor that waits for either of these neither sleeps nor ends, so this mail is
+            // stale.
             Mail::LettersRan { .. } | Mail::EffectDone { .. } => return false,
             _ if self.wake(id) => {}
             Mail::Join { actor: address, .. } | Mail::Letter { to: address, .. } => {

@@ -89,8 +89,8 @@ impl Host {
         self.scheduler.running_in(range).next().is_none() && !self.writes.any_in(range)
     }
 
-    /// Has each actor of a still shard saved for the target, if it would otherwise need a replay.
-    /// Returns those actors.
+    /// Has each actor that would otherwise need a replay saved for the target. The shard's turns
+    /// must all have ended. Returns those actors.
     pub(crate) fn export_states(&mut self, range: Range) -> Vec<ActorId> {
         let slots = self.slots.within(range).filter(|(id, slot)| {
             let is_ahead = slot.actor.as_ref().is_none_or(|actor| actor.is_ahead());

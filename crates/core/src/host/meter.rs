@@ -14,7 +14,7 @@ use crate::time::Instant;
 const HEAVIEST: usize = 8;
 /// An actor is *large* if this many of its size would fill the node.
 const LARGE_PART: u64 = 100;
-/// By this many sweeps after a shard was opened, one sweep has measured all of it.
+/// This many sweeps after a shard was opened, at least one sweep has measured all of it.
 const SWEEPS_TO_MEASURE: u32 = 3;
 
 /// The loads that one sweep has found.

@@ -60,13 +60,14 @@ pub(crate) struct Host {
     setup: Arc<Setup>,
     shards: Shards,
     arriving: Arriving,
-    /// The last generation at which it had each range that it has let go.
+    /// For each range that has left this node, the last generation at which this node owned it.
     departed: RangeMap<Generation>,
     slots: Slots,
     catalog: Catalog,
     /// How many actors have both a slot and a row of the catalog.
     awake_in_catalog: usize,
-    /// The actors that are only a runtime state: they have ended, or no handler has run yet.
+    /// The actors that have runtime state but no game state: they have ended, or no handler has
+    /// run.
     tombstones: BTreeSet<ActorId>,
     stopped: BTreeMap<ActorId, Stopped>,
     scheduler: Scheduler,
@@ -90,7 +91,7 @@ pub(crate) struct Host {
 
 /// An actor that can't run.
 pub(crate) struct Stopped {
-    /// If its image can't be read, this is unknown until mail names it.
+    /// If its image can't be read, the address is unknown until a message for the actor arrives.
     pub(crate) address: Option<Address>,
     pub(crate) why: Halt,
 }
@@ -103,7 +104,7 @@ impl Stopped {
         }
     }
 
-    /// The same, and what an operator can do about it.
+    /// Describes why the actor can't run, and what an operator can do about it.
     pub(crate) fn advise(&self, id: ActorId) -> String {
         let name = self.address.clone().map_or(ActorName::Id(id), ActorName::Address);
         let advice = match self.why {
@@ -117,7 +118,7 @@ impl Stopped {
         format!("{}; {advice}", self.describe(id))
     }
 
-    /// What a client that tries to join is told. One that has joined waits.
+    /// The refusal for a client that tries to join. A client that has already joined waits instead.
     fn refusal(&self, envelope: &Envelope) -> Option<Outgoing> {
         let Mail::Join { actor, .. } = &envelope.mail else { return None };
         envelope.refusal(0, Failure::new(Code::Halted, format!("{actor}: {}", self.why)))
@@ -273,7 +274,7 @@ impl Host {
         self.checkpoints.log_change(log, &Record::Gone(id));
     }
 
-    /// Voids all that this node has of `range`, in memory and in the log.
+    /// Discards all that this node has of `range`, in memory and in the log.
     fn clear(&mut self, cx: &mut Context, log: &mut Log, range: Range) {
         cx.discard(self.writes.cancel(range));
         self.remove_slots(cx, range);

@@ -1,8 +1,8 @@
 //! Shares the workers fairly among actors, by start-time fair queuing.
 //!
-//! Each lane has a virtual clock. A visit starts there where the actor's last one ended, or at the
-//! present if that is later, and the earliest start goes first. So an actor that has asked for
-//! little overtakes all that are behind with their work. Workers are given only a moment's work in
+//! Each lane has a virtual clock. A visit's virtual start is the end of the actor's last visit, or
+//! the clock's present time if that is later, and the earliest start runs first. So an actor that
+//! has used little time overtakes those with a backlog. Workers are given only a little work in
 //! advance, so that this order holds.
 
 use std::cmp::Reverse;
@@ -17,13 +17,13 @@ use crate::time::Instant;
 
 /// How many slices of work each worker is given in advance.
 const SLICES_AHEAD: u32 = 2;
-/// What a visit is taken to cost at least.
+/// The least cost that is assumed for a visit.
 const SHORTEST_VISIT: Duration = Duration::from_micros(5);
 
 #[derive(Default)]
 struct LaneQueue {
     clock: Duration,
-    /// By virtual start, and then in the order of coming.
+    /// The ready actors, ordered by virtual start and then by arrival.
     ready: BinaryHeap<Reverse<(Duration, u64, ActorId)>>,
     /// What the visits under way are expected to cost.
     handed_out: Duration,

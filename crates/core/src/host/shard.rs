@@ -101,7 +101,7 @@ impl Shard {
         self.busy = false;
     }
 
-    /// Its record no longer names the node that it came from.
+    /// Notes that the shard's directory record no longer refers to the node that it came from.
     pub(crate) fn settle(&mut self) {
         (self.record.source, self.busy) = (None, false);
     }

@@ -31,7 +31,7 @@ pub(super) struct Compaction {
 }
 
 impl Slot {
-    /// When it must wake, if nothing else keeps it awake.
+    /// When the actor would have to wake if it slept now, or `None` if it must stay awake.
     pub(super) fn wake_if_asleep(&self, cx: &Context) -> Option<Wake> {
         if self.sleeps_until.is_some() {
             return self.sleeps_until;
@@ -51,7 +51,7 @@ impl Slot {
 }
 
 impl Host {
-    /// Gives a sleeper a slot. Returns whether there is such a sleeper.
+    /// Gives a sleeping actor a slot. Returns whether there is such an actor.
     pub(super) fn wake(&mut self, id: ActorId) -> bool {
         let Some(place) = self.catalog.get(id) else { return false };
         let mut slot = Slot::new(Image::at(place));

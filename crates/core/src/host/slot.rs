@@ -24,13 +24,13 @@ pub(super) struct Slot {
     /// Always in step with the log, whatever a worker is doing.
     pub(super) image: Image,
     pub(super) status: Status,
-    /// What its next visit is about.
+    /// The work that waits for its next visit.
     pub(super) mail: Queue,
     pub(super) followed: Vec<u8>,
     pub(super) chores: Chores,
     /// What an operator has ordered, until a visit has done it.
     pub(super) remedy: Option<Remedy>,
-    /// See [`Actor::has_past_life`]. A busy actor is seldom here to be asked.
+    /// A copy of [`Actor::has_past_life`], because a busy actor is usually with a worker.
     pub(super) has_past_life: bool,
     /// The batch with its last entries, which its outputs wait for.
     pub(super) last_batch: Index,
@@ -53,7 +53,7 @@ pub(super) enum Status {
     Visited,
     /// Its large entries are going to the log, piece by piece.
     Writing,
-    /// Its image can't be had. Why is in [`Host::stopped`](super::Host).
+    /// Its image is missing or unreadable. The reason is in [`Host::stopped`](super::Host).
     Lost,
 }
 
@@ -128,7 +128,8 @@ impl Slot {
     }
 }
 
-/// Every message looks its actor up, so that is by hash; moves and sweeps go by the order of ids.
+/// The slots of the awake actors. They are indexed by hash, because every message looks up its
+/// actor, and also in the order of ids, for moves and sweeps.
 #[derive(Default)]
 pub(super) struct Slots {
     by_id: FxHashMap<ActorId, Box<Slot>>,
@@ -166,7 +167,7 @@ impl Slots {
         self.by_id.remove(&id)
     }
 
-    /// Gives back the room that actors have left.
+    /// Frees the capacity that removed actors have left unused.
     pub(super) fn shrink(&mut self) {
         if self.by_id.capacity() > 8 * self.len() {
             self.by_id.shrink_to(2 * self.len());

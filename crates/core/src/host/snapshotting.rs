@@ -17,11 +17,12 @@ use crate::context::Context;
 use crate::ids::ActorId;
 use crate::snapshots::Snapshot;
 
-/// An actor is due a snapshot once its entries take twice the room of the last, within these
-/// bounds.
+/// An actor is due a snapshot once its log entries are twice the size of its last snapshot. That
+/// threshold is kept within these bounds.
 const LEAST_ENTRY_BYTES: usize = 16 << 10;
 const MOST_ENTRY_BYTES: usize = 32 << 20;
-/// Or once restoring it would take this many times as long as saving it, within these bounds.
+/// It is also due one once restoring it would take this many times as long as saving it. That
+/// threshold is kept within the bounds below.
 const RESTORE_TIMES_SAVE: u32 = 50;
 const RESTORE_TIME: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(500));
 /// A replayed actor that takes longer than this to save is saved by a twin.

@@ -20,7 +20,7 @@ use crate::time::Instant;
 const LONGEST_SWEEP: Duration = Duration::from_secs(5);
 const LEAST_SWEEPS_TO_EXPIRE: u32 = 8;
 const HOTTEST: usize = 8;
-/// What a turn costs a node outside the game's code, about: its mail, its log and its answer.
+/// Roughly what a turn costs outside the game's code: delivery, logging and the answer.
 const COST_OF_A_TURN: Duration = Duration::from_micros(100);
 /// An actor that is saved after each turn is named in a warning if a save takes longer than this.
 const DEAR_SAVE: Duration = Duration::from_millis(1);
@@ -32,7 +32,7 @@ const TURNS_TO_JUDGE: u32 = 3;
 #[derive(Debug, Default)]
 pub(crate) struct Census {
     pub(crate) loads: Loads,
-    /// With their turns a second, the busiest first.
+    /// The busiest actors, each with its turns per second, in descending order.
     pub(crate) hottest: Vec<(Address, u64)>,
     /// The actor that spends most on saves after turns, with the time of one, if that is long.
     pub(crate) dearest: Option<(Address, Duration)>,
@@ -183,8 +183,9 @@ pub(super) fn sweep_period(config: &Config) -> Duration {
         .min(config.sleep_after.max(TICK))
 }
 
-/// How long a node may hold mail follows from its own session timeout. While members differ, as in a
-/// roll, an actor that forgot its senders sooner than the longest could run a late letter twice.
+/// The longest session timeout of any member. How long a node may hold mail depends on its own
+/// timeout. While timeouts differ, as in a rolling restart, an actor that forgot its senders after
+/// a shorter one could run a late letter twice.
 fn longest_session_timeout(cx: &Context) -> Duration {
     let timeouts = cx.view.members().map(|it| it.identity().terms.session_timeout_ms);
     timeouts.map(Duration::from_millis).fold(cx.config.session_timeout, Duration::max)

@@ -17,11 +17,11 @@ use crate::log::Log;
 
 /// Loading or saving this much may take long, and gets a thread of its own.
 pub(super) const LARGE_BYTES: usize = 1 << 20;
-/// An actor that this many visits in a row haven't caught up leaves the quick lane to the others.
-/// It gets longer slices there, since each trip through the loop leaves it idle for a moment.
+/// An actor that still has a backlog after this many visits in a row leaves the quick lane. It then
+/// gets longer slices, since each trip through the event loop leaves it idle for a moment.
 const VISITS_TO_FALL_BEHIND: u32 = 3;
 const LONG_SLICE: Duration = SLICE.saturating_mul(4);
-/// So many bytes of entries may be slow to replay.
+/// Replaying more than this many bytes of entries may be slow.
 const FEW_ENTRY_BYTES: usize = 4 << 10;
 /// A visit starts no turn later than this after it was handed out. So a visit that is abandoned
 /// after twice this time is either still in a turn that began earlier, or runs no turn at all.
@@ -86,7 +86,8 @@ impl Host {
         let mut rebuilds = visit.chores.export;
         if let Some(arrival) = self.arriving.of(id) {
             visit.replay = if arrival.replays { Replay::OwnVersion } else { Replay::Nothing };
-            // Loading now shows that this version can, and spares a large actor's first turn.
+            // Loading the state now proves that this version can read it, and keeps the load from
+            // delaying a large actor's first turn.
             visit.chores.load = arrival.checks_states || slot.image.bytes() > LARGE_BYTES / 16;
             arrival.note_visit(id);
         } else if lease.is_some() {

@@ -3,7 +3,7 @@
 //! `pressure` is how long the node's own work has lately had to wait. Deadlines on peers stretch
 //! with it, and the `pace` of bulk work backs off when it rises. Their constants are all here.
 //!
-//! `usage` is what actors take of a node, by which placement goes.
+//! `usage` measures the CPU time and memory that actors use. Placement decides by it.
 
 mod pace;
 mod pressure;
@@ -19,7 +19,7 @@ pub(crate) use usage::{CORE, HOT, Load, LoadMessage, Report, Reports};
 const TOLERANCE: Duration = Duration::from_millis(3);
 /// A slow commit says that this node is loaded only up to here. Beyond it, a replica is in trouble.
 const SLOWEST_COMMIT: Duration = Duration::from_millis(50);
-/// The longest wait is forgotten by one part in this many at each tick.
+/// At each tick, the recorded peak wait shrinks by itself divided by this number.
 const PEAK_DECAY: u32 = 32;
 /// A deadline is longer by this many times the longest recent wait, but never over four times as
 /// long.
@@ -28,14 +28,14 @@ const MOST_STRETCH: u32 = 4;
 
 /// Bulk work begins at the top pace halved this many times.
 const FIRST_HALVINGS: u32 = 2;
-/// What nobody waits for never goes faster than this.
+/// Routine work, which nobody waits for, is limited to the top pace halved this many times.
 const ROUTINE_HALVINGS: u32 = 3;
 const MOST_HALVINGS: u32 = 6;
 /// Whatever the pressure, copying all of a node's awake actors takes no longer than this, unless
 /// many drains have spread their work over more.
 const LONGEST_COPY: Duration = Duration::from_secs(12);
 const LEAST_BYTES_PER_SECOND: u64 = 256 << 10;
-/// How far the budget may be saved up, and overdrawn.
+/// How many bytes of unused budget may build up, and how far the budget may be overdrawn.
 const BURST_BYTES: i64 = 128 << 10;
 
 const _: () = {

@@ -15,7 +15,7 @@ use crate::time::Instant;
 /// The most urgent comes first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Urgency {
-    /// The log is short of a replica.
+    /// The log has too few replicas.
     Repair,
     /// A drain or an operator waits for it.
     Awaited,
@@ -33,7 +33,7 @@ pub(crate) struct Pace {
     /// All that a drain has to copy, and the least time that it should take over that.
     work_bytes: u64,
     spread: Duration,
-    /// How many ticks ago it last held back work that somebody waits for.
+    /// How many ticks have passed since the budget last delayed work that somebody waits for.
     idle_ticks: u32,
 }
 

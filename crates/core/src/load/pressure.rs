@@ -10,7 +10,7 @@ pub(crate) struct Pressure {
     commits: (u32, Duration),
     /// The most that a pass of the loop was late in this tick.
     lateness: Duration,
-    /// The wait of the last tick, what is usual here, and a falling maximum.
+    /// The wait in the last tick, the usual wait on this node, and a peak that decays over time.
     wait: Duration,
     usual: Option<Duration>,
     peak: Duration,
@@ -49,8 +49,8 @@ impl Pressure {
         self.peak
     }
 
-    /// How long to wait for a peer that answers within `deadline` when nothing is loaded. Under
-    /// load silence says little, and acting on it adds to the load.
+    /// How long to wait for a peer that would answer within `deadline` on an idle cluster. Under
+    /// load a late answer seldom means a failure, and treating it as one adds to the load.
     pub(crate) fn stretch(&self, deadline: Duration, peers_peak: Duration) -> Duration {
         let extra = self.peak.max(peers_peak).saturating_mul(PEAKS_PER_DEADLINE);
         deadline.saturating_add(extra).min(deadline * MOST_STRETCH)

@@ -17,15 +17,15 @@ use crate::time::Instant;
 pub(crate) const CORE: u64 = 1_000_000;
 /// An actor or a shard that takes this much CPU time is *hot*, and is placed by it.
 pub(crate) const HOT: u64 = CORE / 20;
-/// An answer is forgotten after this long.
+/// A node's load report expires after this long.
 const REPORT_LASTS: Duration = Duration::from_secs(3);
 
-/// What some actors take, or what a node has to give.
+/// The CPU time and memory that some actors use, or a node's capacity for them.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Load {
     /// Microseconds of CPU time in a second.
     pub(crate) cpu: u64,
-    /// The size of the states that are awake, as saved.
+    /// The serialized size of the awake actors' states.
     pub(crate) bytes: u64,
 }
 
@@ -34,7 +34,7 @@ impl Load {
         Self { cpu: CORE.saturating_mul(config.workers as u64), bytes: config.max_state_bytes }
     }
 
-    /// The part of `capacity` that this takes, of whichever runs out first.
+    /// The fraction of `capacity` that this load uses, in CPU time or memory, whichever is higher.
     pub(crate) fn fullness(self, capacity: Self) -> f64 {
         let part = |used: u64, all: u64| used as f64 / all.max(1) as f64;
         part(self.cpu, capacity.cpu).max(part(self.bytes, capacity.bytes))
@@ -63,11 +63,11 @@ impl Sub for Load {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum LoadMessage {
     Ask,
-    /// Answers that, and every offer of a shard.
+    /// The reply to a request for a node's load, and to every offer of a shard.
     Report(Report),
 }
 
-/// A node's load, in its own words. It includes the shards that are on their way there.
+/// A node's load, as that node reports it. It includes the shards that are moving there.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub(crate) load: Load,

@@ -1,5 +1,5 @@
-//! What a node does of its own accord: give to nodes that lack their share, move `heavy` actors,
-//! and merge what moves have cut up.
+//! The moves that a node makes without being asked: it gives shards to nodes that are below their
+//! share, moves `heavy` actors, and merges the shards that earlier moves have split.
 //!
 //! A move is only made if it leaves the target lighter than the source was, so none is ever undone
 //! by the next.
@@ -20,18 +20,20 @@ use crate::host::{Host, Shard};
 use crate::ids::{ActorId, NodeId, Range};
 use crate::time::Instant;
 
-/// How many move units a share may be off. Above 1, so that moving a unit always helps.
+/// How many move units a node's share may differ from its fair share. This is above 1, so that
+/// moving a unit always improves the balance.
 const TOLERANCE: f64 = 1.1;
-/// A shard that is up to this many times what is wanted moves whole.
+/// A shard is moved without a split if it is at most this many times the wanted size.
 pub(super) const OVERSIZE: f64 = 1.25;
-/// Nodes round differently, so a share that its owner leaves alone must look fine to all.
+/// Extra tolerance for rounding, which differs between nodes. A share that its owner considers
+/// balanced must look balanced to every other node too.
 const LENIENCE: f64 = 1.001;
 /// Nodes tend to join in groups, so balancing waits for the last.
 const CALM: Duration = Duration::from_millis(500);
 /// Shards that have been left alone for this long are merged.
 const MERGE_AFTER: Duration = Duration::from_secs(20);
-/// Many give to one new node, which takes only a few shards at once. So each refusal in a row makes
-/// a giver wait longer, by up to this much, and at most so many times.
+/// Many nodes give shards to one new node, which accepts only a few at once. So each consecutive
+/// refusal lengthens the sender's backoff by up to this much, for a limited number of refusals.
 const BACKOFF: Duration = Duration::from_millis(200);
 const MOST_BACKOFFS: u32 = 5;
 
@@ -53,7 +55,7 @@ pub(crate) fn is_balanced(view: &View) -> bool {
 
 fn is_within(view: &View, units: f64) -> bool {
     let (shares, slack) = (Shares::of(view), units * shares::move_unit(view));
-    // For each release of the game, the node that has most.
+    // For each release of the game, the node with the largest surplus.
     let mut fullest: Vec<&Identity> = Vec::new();
     for node in shares::regular(view) {
         let is_alike =
@@ -152,7 +154,7 @@ fn share_out(
     give(host, wanted, target, Purpose::Balance(mine))
 }
 
-/// Moves a shard of about the `wanted` share, or first cuts one.
+/// Moves a shard of about the `wanted` share, or first splits one off.
 pub(super) fn give(host: &Host, wanted: f64, target: NodeId, purpose: Purpose) -> Option<Choice> {
     let idle = || host.shards().filter(|shard| shard.is_idle()).map(|shard| shard.record());
     let by_share = |a: &ShardRecord, b: &ShardRecord| a.range.share().total_cmp(&b.range.share());

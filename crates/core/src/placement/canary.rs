@@ -1,7 +1,8 @@
 //! Giving a canary its share, and no more.
 //!
-//! Drains and heavy actors pass a canary by. It gets its share from the regular node that has most
-//! to spare, a piece at a time, and checks each offer against what it is given.
+//! Drains and moves of heavy actors don't choose a canary as their target. It gets its share from
+//! the regular node with the largest surplus, a piece at a time, and checks each offer against the
+//! share that it is meant to have.
 
 use super::targets::Targets;
 use super::{Choice, balance, takes_from};
@@ -12,12 +13,12 @@ use crate::context::Context;
 use crate::handoff::{Handoffs, Purpose};
 use crate::host::Host;
 
-/// A canary may stay this part short of its share.
+/// A canary may stay below its share by this fraction.
 const SHORTFALL: f64 = 1.0 / 16.0;
 /// Less than this is a rounding error, or the shards of single actors.
 const NOTHING: f64 = 1e-9;
 
-/// Whether no canary is due to get or to give anything.
+/// Whether no canary needs to receive or give away a shard.
 pub(super) fn are_settled(view: &View) -> bool {
     let shares = Shares::of(view);
     canaries(view).all(|it| giver(view, &shares, it).is_none() && !must_give(view, &shares, it))
@@ -42,7 +43,7 @@ fn must_give(view: &View, shares: &Shares, canary: &Identity) -> bool {
     shares.surplus(canary) > NOTHING && shares::regular(view).any(takes_from(canary))
 }
 
-/// This node's next step towards that, if it has one.
+/// This node's next step towards giving each canary its share, if it has one to take.
 pub(super) fn next(
     cx: &mut Context,
     host: &Host,

@@ -1,8 +1,8 @@
 //! A drain: the node's standing in the directory, and when it is safe to switch off.
 //!
-//! Being `Draining` there makes the others stop choosing this node and replace it as a replica.
-//! Being `Drained` makes every choice that is still in flight lose. So a view that shows it
-//! drained, and shows nothing counting on it, is final.
+//! Once the directory shows the node as `Draining`, other nodes stop choosing it as a target and
+//! replace it as a replica. Once it shows `Drained`, any write still in flight that chose it fails.
+//! So if a view shows the node as drained and nothing depending on it, that can't change.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,7 +16,8 @@ use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::time::{Instant, TrueSince};
 
-/// The logs that a node keeps often leave a moment after its own load, which is not worth a word.
+/// Other nodes' logs often leave this node a moment after its own actors and connections. A delay
+/// up to this long is not reported.
 const WRITERS_LAG: Duration = Duration::from_secs(1);
 
 /// What is still on the node.
@@ -32,7 +33,7 @@ pub(crate) struct Remains {
 struct Run {
     began: Instant,
     at_start: Remains,
-    /// Of having no actor and no connection.
+    /// Since when the node has had no actors and no connections.
     unloaded: TrueSince,
     empty: bool,
     connections_cut: u64,
@@ -42,7 +43,7 @@ struct Run {
 #[derive(Default)]
 pub(crate) struct Drain {
     run: Option<Run>,
-    /// What the directory has.
+    /// This node's standing as the directory records it.
     record: Option<StandingRecord>,
     writing: Option<(Write, StandingRecord)>,
 }
@@ -68,7 +69,7 @@ impl Drain {
         cx.set_cordoned(false);
     }
 
-    /// How long ago it was ordered.
+    /// How long ago the drain was requested.
     pub(crate) fn age(&self, cx: &Context) -> Option<Duration> {
         self.run.as_ref().map(|run| cx.now.instant.since(run.began))
     }
@@ -172,7 +173,8 @@ impl Drain {
                 "{staying} nodes would be left, and a log needs {replicas}; add a node"
             )));
         }
-        // The source of a move can't inherit that shard, so a dead target needs one node more.
+        // The source of a move can't be the shard's new owner in a recovery, so surviving the death
+        // of the target takes one more node.
         let unsettled = |it: &ShardRecord| it.source.is_some() && cx.view.is_dead(it.owner);
         if staying == 1 && cx.view.shards().any(unsettled) {
             return Some(Refusal::NoRoom("it is needed to recover a dead node; try again".into()));
@@ -220,7 +222,8 @@ fn replicas_kept(cx: &Context) -> u64 {
     cx.view.writers_kept_by(&cx.me.name).count() as u64
 }
 
-/// Names the writers that the drain waits for: a dead one at once, and others when they are late.
+/// Names the nodes whose logs still have a replica here and so hold up the drain. A dead node is
+/// named at once, and a live one only when it is late.
 fn late_writers(cx: &Context, run: &Run) -> Option<String> {
     let writers = || cx.view.writers_kept_by(&cx.me.name).filter(|it| it.id() != cx.me.id);
     if let Some(dead) = writers().find(|writer| writer.standing == Standing::Dead) {

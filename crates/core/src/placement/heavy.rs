@@ -16,18 +16,18 @@ use crate::ids::{ActorId, NodeId, Range};
 use crate::load::Load;
 use crate::time::Instant;
 
-/// A move must have looked worth it for this long, so that a burst moves nothing.
+/// A move must have looked worthwhile for this long, so that a short burst of load moves nothing.
 const PATIENCE: Duration = Duration::from_secs(30);
 /// After a move, the next must look worth it for this long.
 const PAUSE: Duration = Duration::from_secs(15);
-/// The actor's new node must end up at no more than this part of the old one's fullness.
+/// After the move, the target's fullness must be at most this fraction of what the source's was.
 const GAIN: f64 = 0.75;
 
 #[derive(Default)]
 pub(super) struct HeavyActors {
     /// When to give an actor away, if until then there is always one whose move would help.
     due: Option<Instant>,
-    /// Passed over for as long as another node will do.
+    /// The nodes that have refused. They are skipped until no other node is suitable.
     refusers: BTreeSet<NodeId>,
 }
 

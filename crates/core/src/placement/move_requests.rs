@@ -24,7 +24,7 @@ pub(super) struct MoveRequest {
     target: NodeId,
     hold: Duration,
     gives_up: Instant,
-    /// When to try next; never, while its move is under way.
+    /// When to try next. No try is due while the move is under way.
     next_try: Instant,
     was_unfit: bool,
 }

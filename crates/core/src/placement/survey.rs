@@ -11,8 +11,8 @@ use crate::peer::Traffic;
 use crate::time::Instant;
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
-/// Few nodes drain at once, so those ask everybody. Every node may have a heavy actor, so for that
-/// it asks this many, picked at random.
+/// How many random nodes are asked for their loads before a heavy actor is moved. A draining node
+/// asks all nodes, since few drain at once, but every node may have a heavy actor.
 const SAMPLE: usize = 8;
 
 #[derive(Default)]

@@ -17,19 +17,20 @@ const BUSY_FOR: Duration = Duration::from_millis(50);
 const FAILED_FOR: Duration = Duration::from_secs(2);
 /// How long a drain waits for the best target while that says that it is busy.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
-/// A drain makes no node fuller than this while another has room. The rest is for bursts.
+/// A drain fills no node beyond this fraction of its capacity while another has room. The rest is
+/// headroom for bursts.
 const CROWDED: f64 = 0.7;
 /// How much fuller than it last reported a target may turn out, and still be the right one.
 const DRIFT: f64 = 0.1;
 
-/// A node that has said no.
+/// A node that has refused a shard.
 struct Refuser {
-    /// When it began to, and when it may be asked again.
+    /// When it began to refuse, and when it may be asked again.
     since: Instant,
     until: Instant,
 }
 
-/// Remembers which nodes have just said no.
+/// Remembers which nodes have recently refused a shard.
 #[derive(Default)]
 pub(crate) struct Targets {
     refusers: BTreeMap<NodeId, Refuser>,
@@ -45,8 +46,8 @@ impl Targets {
         self.refusers.get(&node).is_some_and(|it| !cx.is_past(it.until))
     }
 
-    /// The target for a shard that has to leave. A hot one goes to the node that is left with most
-    /// room. Others go by shares, to a node that they don't crowd.
+    /// Picks the target for a shard that has to leave. A hot shard goes to the node that would have
+    /// most capacity left. Others are placed by shares, on a node that they wouldn't overfill.
     pub(super) fn pick_for_load(
         &mut self,
         cx: &mut Context,

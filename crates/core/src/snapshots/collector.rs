@@ -31,8 +31,8 @@ use crate::time::Instant;
 /// The directory's key for the number of the last round.
 const ROUND: &str = "garbage-round";
 const ANSWERS_WITHIN: Duration = Duration::from_secs(10);
-/// Younger objects than this many rounds aren't compacted: most of what they hold is about to be
-/// replaced anyway.
+/// An object isn't compacted until it is this many rounds old, because most of what a newer one
+/// holds is about to be replaced anyway.
 const ROUNDS_TO_SETTLE: u32 = 2;
 /// Objects under this size are merged, once there are more than this many for each node.
 const SMALL_BYTES: u64 = 1 << 20;

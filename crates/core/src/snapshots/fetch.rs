@@ -18,7 +18,7 @@ use crate::ids::ActorId;
 const GETS_AT_ONCE: usize = 64;
 /// Reading over a gap of this size costs less than another request.
 const GAP_BYTES: u64 = 256 << 10;
-/// One request gets no more neighbours than this.
+/// A request that joins neighbouring extents reads at most this many bytes.
 const JOINED_BYTES: u64 = 4 << 20;
 
 /// Extents of one object, in order.
@@ -34,7 +34,7 @@ pub(crate) struct Fetched {
 #[derive(Default)]
 pub(crate) struct Fetcher {
     ticket: Option<Ticket>,
-    /// Whether it gets only the beginnings of extents, which their checksums can't vouch for.
+    /// Whether it fetches only the first bytes of extents, so that checksums can't be verified.
     peeks: bool,
     unasked: Wanted,
     getting: BTreeMap<RequestId, Wanted>,

@@ -87,7 +87,7 @@ impl Image {
         Self { snapshot: Some(snapshot), entries, newest_entries, stored: None, uploading: None }
     }
 
-    /// An image that only the store has so far.
+    /// Creates an image whose contents are in the object store, and not yet in memory.
     pub(crate) fn at(place: Place) -> Self {
         let stored = Some(Stored { place, len: 0, last_from: None, uploaded_bytes: 0 });
         let (entries, newest_entries) = Default::default();
@@ -123,7 +123,7 @@ impl Image {
         self.newest_entries.extend_from_slice(entries);
     }
 
-    /// The same without a copy, for entries that are large.
+    /// Appends large entries without copying them.
     pub(crate) fn append_whole(&mut self, entries: Bytes) {
         self.all_entries().push(entries);
     }

@@ -41,7 +41,8 @@ impl Object {
         Self { id, parts: Vec::new(), newest: Vec::new(), len: 0 }
     }
 
-    /// Adds bytes behind their checksum. It covers the actor too, so a wrong pointer is caught.
+    /// Appends a checksum and then the bytes. The checksum also covers the actor's id, so a pointer
+    /// to another actor's bytes is detected.
     pub(crate) fn seal(&mut self, actor: ActorId, bytes: &Rope) -> Extent {
         let mut checksum = Xxh3::with_seed(actor.0 as u64);
         bytes.parts().for_each(|part| checksum.update(part));
@@ -101,7 +102,7 @@ impl Packer {
     }
 }
 
-/// Objects on their way to the store. It tries for as long as it takes.
+/// Objects that are being uploaded. Failed uploads are retried until they succeed.
 #[derive(Debug)]
 pub(crate) struct Upload {
     waiting: VecDeque<Object>,

@@ -12,7 +12,7 @@ const PIN_LASTS: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
 pub(crate) struct References {
-    /// Each with the last batch of the log that may refer to it.
+    /// The retired objects, each with the last batch of the log that may refer to it.
     retired: BTreeMap<ObjectId, Index>,
     /// The collector's round for which nothing may be forgotten, and until when.
     pinned: Option<(u64, Instant)>,

@@ -14,8 +14,9 @@ const ADVICE: &str = "Keep all of the state in serialized fields, take time and 
 pub(super) type Outcome = Result<(Option<Bytes>, Vec<Output>), Failure>;
 
 pub(super) struct Checked {
-    /// That of a replayed kind stays in memory, as on a node that it never leaves, so it keeps what
-    /// saving would lose. Any other is loaded anew after each turn, as if it moved every time.
+    /// The instance of a replayed kind stays in memory, as if it never moved, so it keeps what
+    /// saving would lose. Any other instance is reloaded after each turn, as if it moved every
+    /// time.
     instance: Box<dyn Instance>,
     saved: Vec<u8>,
 }

@@ -1,7 +1,7 @@
 //! Noticing that a handler has read the system's clock.
 //!
-//! Running a handler twice shows that only if the two readings differ in what the handler keeps of
-//! them, and whole seconds or days never do. So on Linux the reading itself is noticed.
+//! Running a handler twice reveals this only if the two runs keep different values, which they
+//! rarely do if they round to seconds or days. So on Linux the call itself is detected.
 
 use std::cell::Cell;
 use std::sync::LazyLock;
@@ -32,7 +32,7 @@ fn noticing<T>(code: impl FnOnce() -> T) -> (T, bool) {
     (code(), WAS_READ.get())
 }
 
-/// Leads this program's calls of `clock_gettime` through a function that notes them.
+/// Redirects this program's calls of `clock_gettime` through a function that records them.
 ///
 /// A program calls the C library through a table of addresses, which the loader fills in and then
 /// makes read-only. Changing that table once a test needs it costs a real node nothing, whereas a

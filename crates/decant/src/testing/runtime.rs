@@ -32,7 +32,7 @@ pub(super) struct Runtime {
     letters: VecDeque<Letter>,
     /// In the order that they were set, which breaks ties.
     alarms: Vec<Alarm>,
-    /// Each with whether its actor still waits for the result.
+    /// The pending effects, each with whether its actor still waits for the result.
     effects: Vec<(Job, Message, bool)>,
     deferred: BTreeMap<(Address, AskId), Asker>,
     /// The answers to the test's own asks, by their numbers.

@@ -36,7 +36,8 @@ impl Failures {
         self.0 = Some(Streak { first, last, error: error.to_string() });
     }
 
-    /// The protocol repeats a write that it still wants, so old failures say nothing.
+    /// The current run of failures, if it is recent. The protocol retries any write that it still
+    /// wants, so an old failure is no sign of a problem.
     fn recent(&self) -> Option<&Streak> {
         self.0.as_ref().filter(|streak| streak.last.elapsed() < FAILING)
     }

@@ -13,7 +13,7 @@ use crate::{
     store::{Change, LINEAGE_KEY, Store, Watch, within},
 };
 
-/// It doubles with each failure: the member may be paused, or the directory may be large.
+/// The deadline doubles with each failure: the etcd member may be paused, or the directory large.
 const FIRST_SNAPSHOT_DEADLINE: Duration = Duration::from_secs(2);
 const LAST_SNAPSHOT_DEADLINE: Duration = Duration::from_secs(32);
 /// How long a watch may say nothing while the store is known to be ahead of it.

@@ -127,7 +127,8 @@ struct Shared {
     trusted: watch::Sender<Option<Mark>>,
     problem: Mutex<Option<String>>,
     failures: Mutex<commit::Failures>,
-    /// Whether the last probe got an answer. While none does, only the probe knocks.
+    /// Whether the last probe got an answer. A failed watch or snapshot is retried only once it
+    /// has.
     answering: watch::Sender<bool>,
     probe_now: Notify,
     reload: Notify,

@@ -105,7 +105,7 @@ fn trust(shared: &Shared, lineage: Lineage, count: u64) {
     }
 }
 
-/// Closes a store that went back, for the sake of nodes that have seen too little to tell.
+/// Marks a store that has lost writes as closed, to warn nodes that have seen too little to notice.
 /// Returns false if `head` was merely a stale read, which etcd 3.4 can give after a pause.
 async fn close<S: Store>(
     store: &S,

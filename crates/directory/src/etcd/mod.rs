@@ -40,7 +40,8 @@ impl Prefix {
         format!("{}{key}", self.0)
     }
 
-    /// Every key under the prefix. It ends in a slash, and the next character is the zero.
+    /// The range of all keys under the prefix. The prefix ends in `/`, and `0` is the next
+    /// character.
     fn all(&self) -> Range {
         Range { key: self.0.clone(), end: format!("{}0", &self.0[..self.0.len() - 1]) }
     }

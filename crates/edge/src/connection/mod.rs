@@ -72,8 +72,8 @@ enum Stage {
     Live,
     /// It is about to be frozen, and is neither read nor written.
     Still,
-    /// The owner knows it as closed. What is left is written, and what comes is thrown away: to
-    /// close with unread input would send a reset, which may overtake our last words.
+    /// The owner treats it as closed. Remaining output is written, and input is read and discarded:
+    /// closing with unread input would send a reset, which could overtake our last output.
     Closing,
 }
 
@@ -81,9 +81,9 @@ enum Stage {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Unread {
     Nothing,
-    /// A short read takes it all, which saves the read that would only fail.
+    /// Only bytes. A short read then shows that none is left, which saves a read that would fail.
     Bytes,
-    /// Bytes perhaps, and behind them the end.
+    /// The end of the stream, possibly after some bytes.
     End,
 }
 
@@ -104,7 +104,7 @@ struct Connection {
     tag: u32,
     /// What was read while it had no tag.
     stranger_bytes: usize,
-    /// Whether its time for a hello was extended.
+    /// Whether its deadline for a hello was extended.
     had_more_time: bool,
     unread: Unread,
     /// Whether the socket refused output, and hasn't reported room since.
@@ -172,7 +172,8 @@ impl Connection {
             }
             return Ok(self.unread != Unread::Nothing);
         }
-        // In a crowd many dials are given up while they wait, and none of those is worth a signature.
+        // Under a rush of connections many clients hang up while they wait. Don't spend a TLS
+        // signature on those.
         if self.unread == Unread::End && reader.acceptor.is_some() && self.stream.tls.is_none() {
             return Err(End::Hangup);
         }

@@ -62,7 +62,7 @@ impl Stream {
         Ok(())
     }
 
-    /// Adds the goodbyes of both layers to the output.
+    /// Adds WebSocket's close frame and TLS's closing alert to the output.
     pub(super) fn end(&mut self, code: u16) {
         self.websocket.close(code);
         if let (Ok(()), Some(tls)) = (self.seal(), &mut self.tls) {

@@ -22,7 +22,7 @@ use crate::{
 };
 
 pub(super) struct Door {
-    /// That of the last action.
+    /// The ownership that the last action was given with.
     pub(super) ownership: Ownership,
     /// For the listener and the tap alike.
     pub(super) token: Token,
@@ -66,7 +66,8 @@ impl Door {
     }
 
     fn pick(&mut self, most: usize, table: &mut Table, kernel: &Kernel) {
-        // Those who wait to be accepted count as left, so find out whether any do.
+        // Connections that wait to be accepted count as still here, so find out whether there are
+        // any.
         self.listener.note();
         let now = Instant::now();
         self.accept(table, now);

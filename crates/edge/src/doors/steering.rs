@@ -42,8 +42,8 @@ enum Destination {
     Target,
 }
 
-/// What the target gets, besides the packets of connections that have moved. It only rises, unless
-/// the move is undone.
+/// Which packets go to the target, besides those of connections that have moved. It only advances
+/// to later variants, unless the move is undone.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Forwarding {
     Nothing,

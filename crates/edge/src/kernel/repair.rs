@@ -73,7 +73,7 @@ pub(crate) fn check_permission() -> io::Result<()> {
     set(&socket, SOL_TCP, libc::TCP_REPAIR, &[REPAIR_ON])
 }
 
-/// Closes the socket without a sound. Returns its image, and the output that it never sent.
+/// Closes the socket without sending a packet. Returns its image, and the output never sent.
 ///
 /// No packet may reach it meanwhile, or it could acknowledge bytes that the image lacks.
 pub(crate) fn freeze(socket: TcpStream) -> io::Result<(TcpImage, BytesMut)> {
@@ -158,8 +158,8 @@ fn read_queue(socket: &TcpStream, queue: Queued) -> io::Result<(u32, BytesMut)> 
     Ok((end.wrapping_sub(length as u32), bytes[start..copied].into()))
 }
 
-/// A restored connection that can't send: it has nothing to retransmit, no timer runs, and it
-/// closes without a sound. No packet may reach it.
+/// A restored connection that can't send: it has nothing to retransmit, no timer runs, and closing
+/// it sends no packet. No packet may reach it.
 pub(crate) struct SilentSocket {
     /// Waking takes it.
     socket: Option<Socket>,

@@ -28,7 +28,7 @@ enum Violation {
     TooLarge,
 }
 
-/// What one [`WebSocket::step`] came to.
+/// The outcome of one [`WebSocket::step`].
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Step {
     /// Nothing can be done without more input.
@@ -36,7 +36,7 @@ pub(crate) enum Step {
     /// Input was used, and completed no message.
     Progress,
     Message(Kind, Bytes),
-    /// The conversation is over, and its last words are in the output.
+    /// The WebSocket has ended, and its last bytes are in the output.
     Ended,
     /// The same, because a message is over the limit.
     TooLarge,

@@ -6,11 +6,11 @@ use decant_admin::{Client, ClientError};
 
 use super::{Area, Examined, Findings};
 
-/// The first question also pays for the connection, and any may meet a queue.
+/// How many times each clock is read. The first read includes connecting, and any may be delayed.
 const QUESTIONS: usize = 4;
-/// Far more than NTP leaves, so it shows that a clock is not kept at all.
+/// This is far more than NTP's error, so it shows that a clock is not synchronised at all.
 const WARN_BEYOND_S: f64 = 0.1;
-/// The grace that tokens get.
+/// The clock skew that the checks on tokens tolerate.
 const FAULT_BEYOND_S: f64 = 5.0;
 
 /// How far a node's clock is ahead of this machine's.

@@ -70,7 +70,7 @@ pub(super) struct Visit {
     pub(super) certificate: Option<CertificateDer<'static>>,
 }
 
-/// Whom the node takes the visitor for.
+/// The client address that the node sees for this connection.
 pub(super) struct Seen {
     pub(super) address: IpAddr,
     pub(super) is_from_proxy: bool,

@@ -23,7 +23,7 @@ use crate::log::Log;
 use crate::snapshots::{Fetched, Fetcher, Image, Place, Snapshot};
 use crate::time::Instant;
 
-/// A page is made in one pass of the loop, for which turns wait.
+/// The most actors on a page. A page is built in one pass of the event loop, which delays turns.
 const PAGE_ACTORS: usize = 500;
 
 pub(super) struct Look {

@@ -1,7 +1,7 @@
 //! An operator's commands about single actors: `looks` at them, and `treatments` that change them.
 //!
-//! A reply waits for the log's next batch. So what it tells is committed, and no deposed node
-//! answers for an actor.
+//! A reply waits until the log's next batch is committed. So it reports only committed state, and a
+//! node that has lost an actor can't answer for it.
 
 mod looks;
 mod treatments;

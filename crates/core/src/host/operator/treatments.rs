@@ -14,7 +14,7 @@ use crate::ids::ActorId;
 use crate::log::Log;
 use crate::time::Instant;
 
-/// One command has so many actors under way at most, since each pass of the loop looks at them.
+/// A command works on at most this many actors at once, since each pass of the loop checks them.
 const AT_ONCE: usize = 64;
 
 pub(super) struct Treatment {
@@ -22,13 +22,13 @@ pub(super) struct Treatment {
     remedy: Remedy,
     deadline: Instant,
     left: Vec<ActorId>,
-    /// Those whose slots were given the remedy.
+    /// The actors whose slots were given the remedy.
     under_way: Vec<ActorId>,
     done: u64,
     refusal: Option<Refusal>,
 }
 
-/// What has become of one actor's remedy, unless that is still open.
+/// The outcome of one actor's remedy, or `None` while it is pending.
 type Progress = Option<Result<(), Refusal>>;
 
 impl Treatment {
@@ -119,7 +119,7 @@ impl Host {
         }
     }
 
-    /// Returns false if it is too early for that.
+    /// Gives the actor the remedy. Returns false if that isn't possible yet.
     fn give_remedy(&mut self, cx: &Context, id: ActorId, remedy: Remedy) -> Result<bool, Refusal> {
         if !self.runs_here(cx, id)? || self.slots.get(id).is_some_and(|it| it.remedy.is_some()) {
             return Ok(false);

@@ -1,7 +1,7 @@
 //! Which connections get a place in the table, and which lose theirs.
 //!
-//! A stranger is a connection that has no tag yet. Strangers never keep anybody out: when places or
-//! files run short, the oldest of the busiest address goes.
+//! A stranger is a connection that has no tag yet. Strangers never keep anybody out: when slots or
+//! files run short, the oldest stranger from the address that has most of them is dropped.
 
 use std::time::Instant;
 
@@ -47,7 +47,7 @@ impl Table {
         false
     }
 
-    /// Counts a stranger against its address. That is the proxy's until the proxy names the client.
+    /// Counts a stranger against its address, which is the proxy's until that reports the client's.
     pub(super) fn count_stranger(&mut self, id: ConnectionId) {
         let Some(connection) = find(&mut self.slots, id) else { return };
         self.strangers.insert(id, connection.origin.address());

@@ -34,11 +34,11 @@ const PLAYER_TIME: Duration = Duration::from_millis(5);
 const NEWCOMER_TIME: (Duration, Duration) = (Duration::from_micros(300), Duration::from_millis(5));
 const READ_BYTES: usize = 32 << 10;
 
-/// How long a client has to take our last words and hang up.
+/// How long a client has to read our last output and close its side.
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(2);
 /// A write that is due goes in the next pass. If none comes by itself, one is made this much later.
 const WRITE_SLACK: Duration = Duration::from_millis(3);
-/// The same for a look at a watched connection, so that many looks share one pass.
+/// The same slack for checking a watched connection, so that many checks share one pass.
 const LOOK_SLACK: Duration = Duration::from_millis(20);
 
 /// A place in the table. Its id has the index in the low half, and counts its uses in the high.

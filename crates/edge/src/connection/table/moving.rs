@@ -35,7 +35,7 @@ struct Image {
     tag: u32,
 }
 
-/// A connection that is restored, and silent.
+/// A connection that has been restored, but sends nothing until it is woken.
 pub(crate) struct Dormant {
     socket: SilentSocket,
     stream: Stream,

@@ -18,9 +18,9 @@ const STEPS_TO_SILENCE: u8 = 4;
 pub(in crate::connection) struct Presence {
     is_watched: bool,
     is_silent: bool,
-    /// The looks since something came.
+    /// How many times it has been checked since it last sent anything.
     looks: u8,
-    /// Whether it is in the queue for a look.
+    /// Whether it is in the queue for a check.
     awaits_look: bool,
 }
 
