@@ -1,14 +1,17 @@
-"""Episodes in which the object store is away. Only waking and recovery may wait for it."""
+"""Episodes about the object store. While it is away, only waking and recovery may wait for it."""
 
 import time
 
 from ..cluster.launcher import wait_for
 from ..cluster.network import STORE
+from ..cluster.store import BUCKET
 from .phases import park
-from .stage import LOST_FOR_S, NO_NODE_LOST_S, NODE_LOST_S, OUTAGE_S
+from .stage import DRAIN_S, LOST_FOR_S, NO_NODE_LOST_S, NODE_LOST_S, OUTAGE_S
 
 # A request to a store that is silent has timed out by then.
 NOTICED_S = 30
+# After a node is given up, every log has its three replicas again within this long.
+REPLICATED_S = 2
 
 
 def lose_store(stage):
@@ -127,5 +130,43 @@ def long_claim(stage):
     stage.sleep(LOST_FOR_S)
 
 
-EPISODES = (outage, drain, death, death_after_drain, restart_all, flapping, cut_one, long_claim)
+def new_replicas(stage):
+    """Logs soon have three replicas again, and those are real: a second disk is lost soon afterwards."""
+    cluster, (first, second, witness) = stage.cluster, stage.nodes[:3]
+
+    def members():
+        return (cluster.get(witness, "/v1/cluster") or {}).get("members", [])
+
+    def is_replicated():
+        logs = [member["replicas"] for member in members() if member["identity"]["name"] != first]
+        return logs and all(len(set(replicas) - {first}) == 3 for replicas in logs)
+
+    stage.promise(NODE_LOST_S)
+    stage.kill(first)
+    stage.spoil_disk(first, "empty")
+    wait_for(lambda: not cluster.is_member(first, witness), NODE_LOST_S, every_s=0.02)
+    since = time.time()
+    if not wait_for(is_replicated, REPLICATED_S, every_s=0.02):
+        stage.flag("unsettled", f"{REPLICATED_S} s after {first} was given up, some log lacks a replica: {members()}")
+    stage.say(f"three replicas after {time.time() - since:.2f} s")
+    stage.sleep(LOST_FOR_S - REPLICATED_S)
+    stage.promise(NODE_LOST_S)
+    stage.kill(second)
+    stage.spoil_disk(second, "empty")
+    stage.sleep(LOST_FOR_S)
+
+
+def backup(stage):
+    """No turn waits for a backup, and neither does a drain. What the backup holds is not checked here."""
+    url, node = f"s3://{BUCKET}/backup-{len(stage.episodes)}", stage.nodes[0]
+    command = stage.background.submit(stage.cluster.command, "backup", url, timeout_s=DRAIN_S)
+    stage.sleep(0, 1)
+    stage.await_safe(node, stage.drain(node))
+    code, text = command.result()
+    stage.say(f"decant backup: {code}")
+    if code != 0:
+        stage.flag("store", f"a backup ended with {code}: {text}")
+
+
+EPISODES = (outage, drain, death, death_after_drain, restart_all, flapping, cut_one, long_claim, new_replicas, backup)
 CATALOGUE = {f"store:{episode.__name__}": episode for episode in EPISODES}
