@@ -27,7 +27,7 @@ STANDARD = [
     *("crowd:(calm|cancel)", "crowd:(death|directory)", "held_up", "roll", "hostile"),
 ]
 # Then it plays all of these. They are not drawn, so that a seed that once found a bug still plays the same episodes first.
-ALWAYS = [*writers.CATALOGUE, "coordinator_cut", "backlog", "directory_lost", "backlog:saved"]
+ALWAYS = [*writers.CATALOGUE, "coordinator_cut", "backlog", "directory_lost", "backlog:saved", "death_after_uncordon"]
 ALWAYS += [*stores.CATALOGUE, *attacks.CATALOGUE, *releases.CATALOGUE]
 GROUPS = ("a", "b", "c")
 

@@ -262,8 +262,10 @@ impl Context {
         }
     }
 
+    /// A time that has passed means now. Otherwise the next pass would seem late by that much, and
+    /// the node would take itself for overloaded.
     pub(crate) fn wake_at(&mut self, when: Instant) {
-        self.wake = self.wake.min(when);
+        self.wake = self.wake.min(when.max(self.facts.now.instant));
     }
 
     /// Whether another piece of bulk work may go now. If not, the node wakes when one may.
@@ -377,5 +379,20 @@ impl Context {
     fn run_txn(&mut self, id: TxnId, txn: Txn) {
         self.counters.directory_writes += 1;
         self.act(Action::Directory(id, txn));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::time::WallTime;
+
+    #[test]
+    fn a_deadline_that_passed_long_ago_does_not_make_the_next_pass_late() {
+        let now = Now { instant: Instant(60_000_000), wall: WallTime(0) };
+        let mut cx = Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
+        cx.begin_pass(now);
+        cx.wake_at(Instant(0));
+        assert_eq!(cx.deadline(), now.instant);
     }
 }

@@ -245,6 +245,18 @@ def death_after_drain(stage):
     stage.sleep(LOST_FOR_S)
 
 
+def death_after_uncordon(stage):
+    """A node whose log stood still while it was drained dies just after it is taken back. It was idle, not overloaded."""
+    node = stage.nodes[0]
+    stage.await_safe(node, stage.drain(node))
+    stage.sleep(5)
+    stage.uncordon(node)
+    stage.sleep(2)
+    stage.promise(NODE_LOST_S)
+    stage.kill(node)
+    stage.sleep(LOST_FOR_S)
+
+
 def death_in_recovery(stage):
     """The first may be back, with a spoiled disk and eager to vote, by the time that the second dies."""
     first, second = stage.nodes[:2]
@@ -340,6 +352,7 @@ SINGLE = (drain, drain_too_many, terminate, moves, pause, cut_pair, cut_from_dir
 OVERLAPPING = (
     *(drain_through_outage, hiccup_in_outage, death_in_outage, death_in_doubt, death_with_member),
     *(death_in_drain, death_after_drain, death_in_recovery, pause_many, restart_all, storm, coordinator_cut),
+    death_after_uncordon,
 )
 CATALOGUE = {
     **{episode.__name__: episode for episode in (*SINGLE, *OVERLAPPING)},
