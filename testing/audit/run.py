@@ -92,11 +92,13 @@ def audit(options, cluster):
     crowd.start()
     time.sleep(2)
     stage = Stage(cluster, findings, [address_of(key) for plan in plans for key in plan.keys()])
+    first_bytes = sum(cluster.store.objects().values())
     unfinished = play(stage, names, options.seed)
     time.sleep(2)
     records = crowd.finish()
     log = "".join(cluster.log(node).read_text(errors="replace") for node in cluster.names)
     if not unfinished:
+        stores.expect_no_garbage(stage, first_bytes)
         probes.lone_tells(stage)
         probes.lose_too_much(stage)
     cluster.kill(*cluster.processes)

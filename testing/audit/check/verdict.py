@@ -82,12 +82,9 @@ def judge_breaks(summary, episodes):
 
 
 def judge_store(summary, episodes, now):
-    """The state hardly grows, so the store's size must level off. A long run must have seen sleeping and garbage collection."""
-    sizes = [episode["stored_bytes"] for episode in episodes if "stored_bytes" in episode]
-    if len(sizes) < 8:
+    """A long run must have seen sleeping and garbage collection."""
+    if len(episodes) < 8:
         return
-    if min(sizes[-3:]) > 2 * max(sizes[:3]):
-        summary.findings.add("store", now, f"its size doesn't level off: {sizes}")
     for what in ("sleeps", "fetches", "objects_collected"):
         if not summary.findings.checked[what]:
             summary.findings.add("store", now, f"the run saw no {what}")

@@ -12,6 +12,8 @@ from .stage import DRAIN_S, LOST_FOR_S, NO_NODE_LOST_S, NODE_LOST_S, OUTAGE_S
 NOTICED_S = 30
 # After a node is given up, every log has its three replicas again within this long.
 REPLICATED_S = 2
+# Six rounds of garbage collection, at the default interval.
+COLLECTED_S = 120
 
 
 def lose_store(stage):
@@ -166,6 +168,20 @@ def backup(stage):
     stage.say(f"decant backup: {code}")
     if code != 0:
         stage.flag("store", f"a backup ended with {code}: {text}")
+
+
+def expect_no_garbage(stage, first_bytes):
+    """Nothing is collected while a node is dead, and absent clients' unread messages add to the state. So this is judged last."""
+    cluster, since = stage.cluster, time.time()
+
+    def sizes():
+        awake = sum((cluster.get(node, "/v1/status") or {}).get("state_bytes", 0) for node in cluster.names)
+        return sum(cluster.store.objects().values()), 2 * (first_bytes + awake)
+
+    if not wait_for(lambda: 0 < (now := sizes())[0] <= now[1], COLLECTED_S, every_s=1):
+        stage.flag("store", "it holds {:,} bytes after the last fault, where {:,} are allowed".format(*sizes()))
+    stage.say("after {:.0f} s the store holds {:,} bytes, of {:,} that are allowed".format(time.time() - since, *sizes()))
+    print(stage.episode["steps"][-1][1], flush=True)
 
 
 EPISODES = (outage, drain, death, death_after_drain, restart_all, flapping, cut_one, long_claim, new_replicas, backup)
