@@ -90,7 +90,7 @@ fn restore(
 }
 
 #[test]
-fn a_new_cluster_starts_from_a_backup_with_every_coin() -> Result<()> {
+fn a_restored_cluster_has_every_coin() -> Result<()> {
     let mut cluster = Cluster::start(plan(4))?;
     let market = Market::open(&cluster, Duration::from_secs(15))?;
     let (backup, store) = (url(&cluster, "backup"), url(&cluster, "new-store"));
