@@ -57,3 +57,4 @@
 - **A door that had failed to open dropped its frozen sockets** when it was opened again in the middle of its move, and the gateway kept their sessions for ever. Now a door leaves only once it is open. Found by the simulator, once in 100,000 seeds; test: `a_door_that_failed_to_open_moves_no_socket_until_it_has`.
 - **Accepting a replay halted an actor that was already moving to its old version,** which couldn't read the state that the new one had saved. Now each way out waits for the other. Found by the simulator, in the run of an unrelated mutant; test: `a_replay_is_not_accepted_for_an_actor_that_is_moving_to_its_old_version`.
 - **A public key in DER whose last byte looked like white space could be declared a secret,** because the file was trimmed before its length was checked. Found by a random key in `no_form_of_a_public_key_is_taken_for_a_secret`, which now has such a key every time.
+- **Sleepers were compacted again and again,** because each compaction packed them with busy actors, whose next checkpoint left that object mostly dead. They now get objects of their own. Found when the traders of a backup test never all slept at once; test: `sleepers_share_no_object_with_awake_actors`.

@@ -252,8 +252,15 @@ fn pack(index: ObjectId, mut records: Vec<u8>, mut items: Vec<Item>, base: Base)
         }
     }
     items.sort_unstable_by_key(|item| item.actor);
-    let mut packer = Packer::after(index);
-    let places: Vec<_> = items.into_iter().map(|item| (item.actor, packer.add(item))).collect();
+    // Sleepers get objects of their own. Among actors that soon change again, they would be left in
+    // a mostly dead object, be compacted into the next such object, and so on for ever.
+    let (awake, asleep): (Vec<_>, _) = items.into_iter().partition(|it| it.wake == Wake::Now);
+    let (mut packer, mut places) = (Packer::after(index), Vec::new());
+    for group in [awake, asleep] {
+        packer.close_object();
+        places.extend(group.into_iter().map(|item| (item.actor, packer.add(item))));
+    }
+    places.sort_by_key(|(actor, _)| *actor);
     for (id, place) in &places {
         encode_into(&mut records, &Record::Stored(*id, place.clone()));
     }
@@ -261,4 +268,23 @@ fn pack(index: ObjectId, mut records: Vec<u8>, mut items: Vec<Item>, base: Base)
     object.seal(INDEX_SEAL, &bytes::Bytes::from(records).into());
     packer.objects.push(object);
     Packed { objects: packer.objects, places }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::NodeId;
+
+    #[test]
+    fn sleepers_share_no_object_with_awake_actors() {
+        let index = ObjectId { written: 0, writer: NodeId(1), checkpoint: 1, part: 0 };
+        let item = |(id, wake)| {
+            let bytes = bytes::Bytes::from_static(b"state").into();
+            Item { actor: ActorId(id), kept: None, bytes, wake }
+        };
+        let items = [(1, Wake::Never), (2, Wake::Now), (3, Wake::Never), (4, Wake::Now)].map(item);
+        let packed = pack(index, Vec::new(), items.into(), Base::Changes(Vec::new()));
+        let parts: Vec<_> = packed.places.iter().map(|(_, it)| it.first.object.part).collect();
+        assert_eq!(parts, [2, 1, 2, 1]);
+    }
 }

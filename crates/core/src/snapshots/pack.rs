@@ -80,16 +80,25 @@ pub(crate) fn unseal(actor: ActorId, mut extent: Bytes) -> Option<Bytes> {
 pub(crate) struct Packer {
     /// The objects are numbered on from this one.
     last: ObjectId,
+    /// Whether the last object takes more items.
+    is_open: bool,
     pub(crate) objects: Vec<Object>,
 }
 
 impl Packer {
     pub(crate) fn after(index: ObjectId) -> Self {
-        Self { last: index, objects: Vec::new() }
+        Self { last: index, is_open: false, objects: Vec::new() }
+    }
+
+    /// Has the next item begin a new object.
+    pub(crate) fn close_object(&mut self) {
+        self.is_open = false;
     }
 
     pub(crate) fn add(&mut self, Item { actor, kept, bytes, wake }: Item) -> Place {
-        if self.objects.last().is_none_or(|object| object.len + bytes.len() > OBJECT_BYTES) {
+        let has_room = |object: &Object| object.len + bytes.len() <= OBJECT_BYTES;
+        if !(self.is_open && self.objects.last().is_some_and(has_room)) {
+            self.is_open = true;
             self.last.part += 1;
             self.objects.push(Object::new(self.last));
         }
