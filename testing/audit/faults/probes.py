@@ -263,7 +263,7 @@ def lose_too_much(stage):
         if n is not None and n <= (before[actor] or 0):
             stage.findings.add("restarted_empty", time.time(), f"{actor} ran turn {before[actor]}, and then turn {n}")
     code, text = cluster.command("status", timeout_s=20)
-    if stopped and not (problems() and code == 6 and "replicas" in text):
+    if stopped and not (problems() and code == 6 and "replicas of its log" in text):
         stage.findings.add("restarted_empty", time.time(), f"{len(stopped)} ledgers stopped, and status gave {code}: {text}")
 
 

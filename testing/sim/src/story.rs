@@ -73,7 +73,9 @@ impl World {
         // Players go on for a while, but not for as long as a slow drain may take.
         self.run_for(2 * SECOND)?;
         self.storming = false;
-        self.close_plain_clients()?;
+        if self.plan.config.doors.doors.is_empty() {
+            self.close_plain_clients()?;
+        }
         self.totals.count("drains without the store", self.operator.drains.len().min(1) as u64);
         self.wait_until("a drain waits for the store", |world| {
             Ok(world
@@ -93,18 +95,18 @@ impl World {
             return Ok(());
         }
         // Sessions that are away are aged in the log, so uploads go on until they have expired.
-        let is_at_rest = self.frees_sessions();
+        if !self.frees_sessions() {
+            self.run_for(self.plan.config.session_timeout.as_micros() as Micros * 3 / 2)?;
+        }
         self.wait_until("the object store doesn't level off", |world| {
             let quiet_for = world.now() - world.objects.last_put;
-            let is_busy = is_at_rest && quiet_for < 2 * SECOND + 2 * round;
-            Ok(world
-                .surplus_objects(is_at_rest)
-                .or_else(|| is_busy.then(|| "uploads go on".into())))
+            let is_busy = quiet_for < 2 * SECOND + 2 * round;
+            Ok(world.surplus_objects().or_else(|| is_busy.then(|| "uploads go on".into())))
         })
     }
 
     /// Only a running node has an index, and at rest each actor is in a few packs at most.
-    fn surplus_objects(&self, is_at_rest: bool) -> Option<String> {
+    fn surplus_objects(&self) -> Option<String> {
         let (indexes, packs): (Vec<_>, Vec<_>) =
             self.objects.stored.keys().partition(|key| key.ends_with("-0"));
         let nodes = self.running().into_iter().filter_map(|host| self.node_on(host));
@@ -113,7 +115,7 @@ impl World {
             return Some(format!("{index} has outlived its node"));
         }
         let most = 4 * (self.plan.actors as usize + 1);
-        (is_at_rest && (packs.len() > most || indexes.len() > 33 * nodes.len()))
+        (packs.len() > most || indexes.len() > 33 * nodes.len())
             .then(|| format!("it has {} packs and {} indexes", packs.len(), indexes.len()))
     }
 

@@ -11,7 +11,7 @@ use decant_e2e::{
 };
 use decant_harness::{
     check,
-    cluster::Cluster,
+    cluster::{Cluster, Plan},
     crowd::Crowd,
     eventually,
     stage::{Line, Stage},
@@ -95,9 +95,22 @@ fn sleepers_are_listed_and_shown_without_waking_and_looking_creates_no_actor() -
 
 #[test]
 fn a_list_of_many_pages_has_each_actor_once_though_nodes_drain_under_load() -> Result<()> {
-    const ACTORS: u64 = 20_000;
+    list_during_a_drain(plan(4).with(&HASTE), |_| Ok(()))
+}
+
+#[test]
+fn a_list_wakes_no_actor() -> Result<()> {
     // Compaction takes sleepers into memory, which would hide whether the list does.
-    let stage = Stage::start(plan(4).with(&HASTE).with(&["protocol.garbage_interval_ms=3600000"]))?;
+    let plan = plan(4).with(&HASTE).with(&["protocol.garbage_interval_ms=3600000"]);
+    list_during_a_drain(plan, |stage| {
+        check!(count(stage).1 >= ACTORS, "the list woke some: {:?}", count(stage))
+    })
+}
+
+const ACTORS: u64 = 20_000;
+
+fn list_during_a_drain(plan: Plan, afterwards: impl Fn(&Stage) -> Result<()>) -> Result<()> {
+    let stage = Stage::start(plan)?;
     let maker = stage.backend(&Puppet::at("maker"))?;
     for first in (0..ACTORS).step_by(1000) {
         maker.ask(Order::Found { first, count: 1000 })?;
@@ -120,7 +133,7 @@ fn a_list_of_many_pages_has_each_actor_once_though_nodes_drain_under_load() -> R
             }
         }
     })?;
-    ensure!(count(&stage).1 >= ACTORS, "the list woke some: {:?}", count(&stage));
+    afterwards(&stage)?;
     crowd.finish_undisturbed()
 }
 

@@ -59,6 +59,7 @@ fn lose(disks: usize) -> Result<(Loss, Vec<Books>)> {
     let before = ask_each(&cluster, AWAKE, |_| Show)?;
     let owner = cluster.locate(&[market::address(0)])?.remove(0).node;
     let losses = kill_and_salvage(&cluster, &replicas_of(&cluster, &owner)?[..disks])?;
+    ensure!(losses.iter().all(|loss| loss.empty.is_empty()), "{losses:?}");
     cluster.wait_settled()?;
 
     let key = cluster.statuses()[0].address_key;

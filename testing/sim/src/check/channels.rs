@@ -155,7 +155,7 @@ fn check_stay(channel: &ChannelLog, stay: &Stay, at_rest: bool) -> Verdict {
     let was_replaced = |it: &Heard| {
         stay.replaceable.contains(it)
             && !channel.heard.contains(it)
-            && !(ended && at_rest && stay.newest_push == Some(*it))
+            && !(at_rest && stay.newest_push == Some(*it))
     };
     let due: Vec<_> = stay.due.iter().copied().filter(|it| !was_replaced(it)).collect();
     // A client that leaves gives up what it hasn't read.
