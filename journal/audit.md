@@ -169,3 +169,49 @@ probe was changed only to say how many it had sent.
 The old probe failed 10 times in 90, and each time it had as many answers as it had sent messages. The new one failed none of 120.
 It is as strict: the rate, the 500 messages after the move, the time limits and the checks are the same, and it noticed each hidden answer.
 The first failure recorded no count, so that it had this cause is inferred: it looked just like these ten, which had 3,491 to 4,072 answers.
+
+## Again, after the core was rewritten
+
+The audit gained both kinds of actor, sleepers, a real S3 server with its faults, releases and a hostile player. It was extended by a reader
+who wrote none of the runtime. Actors sleep after 0.5 s and garbage is collected every second, except in the runs marked *slow*, which have
+the default intervals and sleep after 3 s. The first five runs shared a machine of 32 cores whose load was between 35 and 350, at a raised priority. Each
+of the others had a virtual machine of 8 cores. These are all the runs but two that were stopped within seconds.
+None lost, repeated or reordered a message, or woke a sleeper with a wrong state.
+
+| programs | seed | what | acknowledged | faults, drains | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 33318e6 | 2725673840 | the store | 395,916 | 21, 5 | **failed** (8) |
+| | 2101273434 | attacks and releases, without doors | 631,068 | 7, 22 | **failed** (9) |
+| | 2732753029 | writers without the directory | 442,339 | | unfinished (10); only its histories were judged |
+| abb18f2 | 3812507281 | standard, 55 episodes | 1,824,345 | 75, 59 | passed |
+| | 1432481900 | phases and the store, without doors | 498,902 | 36, 6 | **failed** (9) |
+| b3f5d8b | 1573316795 | the store, attacks and releases, slow | 530,741 | 28, 10 | **failed** (11) |
+| | 532098047 | writers and drains, without doors | 495,238 | 24, 23 | passed |
+| | 411994384 | phases and sockets | 558,018 | 23, 0 | **failed** (11) |
+| | 4138100153 | storms and overlapping deaths | 538,737 | 55, 3 | **failed** (11, 12) |
+| | 3285585201 | kills, cuts and crowds, without doors | 511,808 | 20, 18 | passed |
+| 2876f1e | 3004203667 | three kills and 170 s of calm, slow | 558,949 | 3, 0 | **failed** (11) |
+| | 2636798954 | the same, not slow | 539,857 | 3, 0 | passed |
+| | 1015784945 | `death_in_drain`, 16 times | 361,660 | 16, 16 | passed |
+| | 1236852422 | the same | 369,383 | 16, 16 | passed |
+| | 700305397 | `death_after_uncordon`, three times | 141,655 | 3, 3 | **failed** (12), each time |
+| 7b3ac6a with the fix of b0f6bd1 | 1402547665 | the store and attacks, slow | 436,514 | 26, 7 | passed |
+| | 389956039 | releases, the store and attacks, without doors | 454,118 | 13, 26 | passed |
+| | 411994384 | phases and sockets | 566,319 | 23, 0 | passed |
+| | 4138100153 | storms and overlapping deaths | 535,290 | 55, 3 | passed |
+| | 700305397 | `death_after_uncordon`, kills, cuts and crowds | 480,413 | 13, 18 | **failed** (13, 14) |
+
+8. **Sleepers seemed to wait 6 s after the store's return. The checker was wrong:** it counted a sleeper's timer from the sending of the
+   letter that set it. Now the letter and the timer are each timed.
+9. **One login in each run took 2.2 and 2.3 s, where 2 are allowed.** The machine was starved: in the first, etcd stopped answering for
+   seconds with no fault, and in the second nearly all the time passed before the welcome, while other logins took up to 1.8 s. The same episodes passed on a quiet machine.
+10. **`writer_cut:midway` could no longer place its cut,** because a trim now takes milliseconds. It pauses the store until then; its guard is unchanged.
+11. **The store's size more than doubled during a run.** That check was new, and assumed a constant state. But the unread messages of broken
+    connections took the awake state from 11 MB to as much as 50, and nothing is collected while a node is dead. It was replaced by a bound after the last
+    fault, which nobody else has reviewed. The store does level off, but high: at the default intervals it peaked at 202 MB for 29 MB awake and 72,000
+    sleepers, and then fell. With a fault every 12 s it grew for the whole run, to 418 MB, since a round that meets a dead node is dropped for 20 s.
+12. **A node that died just after it was uncordoned was given up after 6 s,** and players waited 6.2 s where 5 are promised. [That is fixed](bugs.md):
+    `death_after_uncordon` then waited 1.8 s. A node that really was frozen for a second still counts as overloaded for some seconds afterwards.
+13. **`decant roll` refused to begin,** as documented, because the audit had killed one node three times in five minutes. The episode now passes `--despite restarting`.
+14. **Two resuming clients gave their connections up.** Their sockets had moved in the very millisecond in which their source was killed, before the door's
+    address had. The guarantees don't cover that, but the checker excuses only the node that holds the socket. It was left as it is, so it can fail this way again.

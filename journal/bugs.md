@@ -58,3 +58,4 @@
 - **Accepting a replay halted an actor that was already moving to its old version,** which couldn't read the state that the new one had saved. Now each way out waits for the other. Found by the simulator, in the run of an unrelated mutant; test: `a_replay_is_not_accepted_for_an_actor_that_is_moving_to_its_old_version`.
 - **A public key in DER whose last byte looked like white space could be declared a secret,** because the file was trimmed before its length was checked. Found by a random key in `no_form_of_a_public_key_is_taken_for_a_secret`, which now has such a key every time.
 - **Sleepers were compacted again and again,** because each compaction packed them with busy actors, whose next checkpoint left that object mostly dead. They now get objects of their own. Found when the traders of a backup test never all slept at once; test: `sleepers_share_no_object_with_awake_actors`.
+- **A node that died just after it was uncordoned was given up after 6 s, not 1.5.** Its reopened log asked to be woken at a time long past, which counted as a late loop, and so as overload. Found by the [audit](audit.md#again-after-the-core-was-rewritten); tests: its `death_after_uncordon`, and `a_deadline_that_passed_long_ago_does_not_make_the_next_pass_late`.

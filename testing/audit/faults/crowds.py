@@ -77,7 +77,9 @@ def roll(stage):
     """Two batches of two, by the operator's command, which waits for the cluster to settle after each."""
     nodes = stage.nodes[:4]
     since = time.time()
-    code, text = stage.cluster.command("roll", *nodes, "--batch", "2", "--no-restart", "--exec", "true", timeout_s=2 * DRAIN_S)
+    # Earlier episodes may have killed one node so often that status rightly calls it a problem.
+    options = ("--batch", "2", "--no-restart", "--exec", "true", "--despite", "restarting")
+    code, text = stage.cluster.command("roll", *nodes, *options, timeout_s=2 * DRAIN_S)
     stage.say(f"roll {' '.join(nodes)}: {code} after {time.time() - since:.1f} s")
     if code == 0:
         stage.findings.checked["drains"] += len(nodes)
