@@ -42,6 +42,11 @@ impl Copier {
         self.outrun_bytes > 4 * PIECE_BYTES
     }
 
+    /// The bytes of images and turns that wait to go out.
+    pub(crate) fn backlog_bytes(&self) -> usize {
+        self.paced.iter().map(Pieces::bytes_left).sum()
+    }
+
     /// Takes in an actor's entries that were just logged, or none if it was just made.
     pub(crate) fn follow(&mut self, actor: ActorId, entries: &[u8]) {
         if !self.followed.contains(&actor) {

@@ -2,9 +2,12 @@
 
 use decant_core::api::operator::{Command, Phase};
 
-use super::stage::{REPLAYED, SAVED, tell};
-use crate::agenda::SECOND;
+use super::stage::{REPLAYED, SAVED, tell, tell_with};
+use crate::Plan;
+use crate::agenda::{MILLISECOND, Micros, SECOND};
+use crate::check::{Verdict, ensure};
 use crate::game::Deed;
+use crate::world::World;
 
 /// The directory says that the target owns the shard, but only the source has it.
 #[test]
@@ -145,7 +148,45 @@ fn mail_that_waits_through_several_aborted_moves_is_redirected_once_for_each() {
         }
         world.directory.delays_writes_of = None;
         let redirects = world.status(1)?.counters.max_redirects_per_move;
-        crate::check::ensure!(redirects <= 2, Routes, "{redirects} redirects for a move");
+        ensure!(redirects <= 2, Routes, "{redirects} redirects for a move");
         Ok(())
     });
+}
+
+/// New actors and large turns go out like images. Here they come faster than the target can say
+/// that it has followed one, and the move must not wait for a gap between them.
+#[test]
+fn a_move_does_not_wait_for_the_end_of_images_that_keep_coming() {
+    tell_with(slow_network, |world| move_during_large_turns(world, 80 * MILLISECOND));
+}
+
+/// The source always has more to send, so the copy can end only behind the fence.
+#[test]
+fn a_move_ends_though_its_actor_writes_faster_than_the_link_carries() {
+    tell_with(slow_network, |world| move_during_large_turns(world, 20 * MILLISECOND));
+}
+
+fn slow_network(plan: &mut Plan) {
+    plan.latency = 50 * MILLISECOND;
+}
+
+/// Runs a large turn after each `gap`. The move must get past its copying within 7.5 s.
+fn move_during_large_turns(world: &mut World, gap: Micros) -> Verdict {
+    world.place(REPLAYED, 1)?;
+    let seat = world.sit_at(1, REPLAYED)?;
+    let ends =
+        |world: &World| ["fenced", "aborted"].map(|it| world.totals.move_steps.get(it).copied());
+    let before = ends(world);
+    for turn in 0..8 * SECOND / gap {
+        if turn == SECOND / 2 / gap {
+            world.order_move(REPLAYED, 2)?;
+        }
+        world.send_from(seat, Deed::bulk())?;
+        world.run_for(gap)?;
+        if ends(world) != before {
+            break;
+        }
+    }
+    ensure!(ends(world) != before, Progress, "the move is still sending");
+    Ok(())
 }

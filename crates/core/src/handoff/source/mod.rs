@@ -27,6 +27,8 @@ const WINDOW_BYTES: usize = 1 << 20;
 const FENCE_LAG: Duration = Duration::from_millis(3);
 /// The lag that is tolerated grows by the time spent waiting, divided by this.
 const LAG_PER_WAIT: u32 = 50;
+/// If what waits to go out hasn't shrunk in this time, the actors write faster than the link carries.
+const BACKLOG_PATIENCE: Duration = Duration::from_secs(4);
 /// A source that has nothing to send tells the target this often that the move goes on.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
 /// How long the source waits for the outcome of the claim before it races it.
@@ -48,9 +50,12 @@ pub(crate) struct Ended {
 }
 
 enum Step {
-    /// The actors run while their images go out, and the target follows their turns. It has had all
-    /// the images since the time given.
+    /// The actors run while their images go out, and the target follows their turns.
     Copying {
+        /// The last chunk of the first pass through the images. New actors and large turns may add
+        /// images for ever, so those count only towards the target's lag.
+        first_pass: Option<u32>,
+        /// Since when the target has followed that chunk.
         caught_up_on_images: Option<Instant>,
     },
     /// No turn starts. If the target needs their states, these actors are being saved.
@@ -80,6 +85,8 @@ pub(super) struct Departure {
     sends_states: bool,
     /// The last chunk that may take the target long to follow.
     last_image: u32,
+    /// While the copier is outrun: the size of its backlog, and when that must have shrunk.
+    backlog: Option<(usize, Instant)>,
     next_sign: Instant,
     /// When it last sent images.
     pub(super) copied_at: Instant,
@@ -116,10 +123,11 @@ impl Departure {
             },
             sends_states,
             last_image: 0,
+            backlog: None,
             next_sign: cx.after(SIGN_OF_LIFE),
             copied_at: Instant::default(),
             fenced_at: None,
-            step: Step::Copying { caught_up_on_images: None },
+            step: Step::Copying { first_pass: None, caught_up_on_images: None },
         }
     }
 
@@ -152,7 +160,7 @@ impl Departure {
             self.call_off_if_unreachable(parts, ended);
         }
         self.prepare(parts);
-        if self.has_target_caught_up(parts) {
+        if self.has_target_caught_up(parts) || self.is_outrun_for_good(parts) {
             if !holds.parks(parts.cx, id, Phase::Prepared, nodes) {
                 self.fence(parts);
             }
@@ -201,11 +209,13 @@ impl Departure {
         }
     }
 
-    /// Whether the target has every image, and is so close behind that the pause would be short.
+    /// Whether the target has the shard's images, and is so close behind that the pause would be short.
     fn has_target_caught_up(&mut self, Parts { cx, host, .. }: &mut Parts) -> bool {
-        let Step::Copying { caught_up_on_images } = &mut self.step else { return false };
+        let Step::Copying { first_pass, caught_up_on_images } = &mut self.step else {
+            return false;
+        };
         if host.copier(self.before.range).is_some_and(Copier::has_all)
-            && self.transfer.has_followed(self.last_image)
+            && self.transfer.has_followed(*first_pass.get_or_insert(self.last_image))
         {
             caught_up_on_images.get_or_insert(cx.now.instant);
         }
@@ -213,6 +223,21 @@ impl Departure {
             let allowance = cx.now.instant.since(since) / LAG_PER_WAIT;
             self.transfer.lag(cx) < cx.config.commit_interval + FENCE_LAG + allowance
         })
+    }
+
+    /// Whether the copy can end only if the actors stop. Waiting would just lengthen their pause.
+    fn is_outrun_for_good(&mut self, Parts { cx, host, .. }: &mut Parts) -> bool {
+        let is_copying = matches!(self.step, Step::Copying { .. });
+        let outrun = host.copier(self.before.range).filter(|it| is_copying && it.is_outrun());
+        match (outrun, self.backlog) {
+            (None, _) => self.backlog = None,
+            (Some(_), Some((_, deadline))) if !cx.is_past(deadline) => {}
+            (Some(copier), Some((before, _))) if copier.backlog_bytes() >= before => return true,
+            (Some(copier), _) => {
+                self.backlog = Some((copier.backlog_bytes(), cx.after(BACKLOG_PATIENCE)));
+            }
+        }
+        false
     }
 
     /// Step 2: stops the shard, as soon as none of its actors is in a slow turn.

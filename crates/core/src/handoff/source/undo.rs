@@ -31,7 +31,7 @@ impl Departure {
 
     /// Calls the move off if the target can't keep up with the running actors.
     pub(super) fn call_off_if_replay_is_slow(&mut self, parts: &mut Parts, ended: &mut Vec<Ended>) {
-        let Step::Copying { caught_up_on_images: Some(since) } = self.step else { return };
+        let Step::Copying { caught_up_on_images: Some(since), .. } = self.step else { return };
         if parts.cx.now.instant.since(since) > CATCH_UP && !self.sends_states {
             let why = "the actors' turns again as fast as they come";
             self.call_off(parts, Objection::Unfit(why.into()), ended);
