@@ -62,6 +62,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [One harness](one-harness.md): why all tests of real clusters share a launcher, a raw client and a checker.
 - [The audit](audit.md): a judge that shares no code with the rest.
 - [Separate machines](separate-machines.md): power loss, skewed clocks, growth and a roll, on real networks.
+- [Other games](other-games.md): first tries of ten unfamiliar workloads, and the moves that never ended.
 - [Long runs](long-runs.md): the sizes of the checks, and the hours of random faults.
 - [Bugs](bugs.md): what the fault tests found, each with its regression test.
 

@@ -29,7 +29,8 @@ fn seats(more: &str) -> Vec<Seat> {
 #[test]
 fn every_workload_in_the_repository_reads() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-    let paths = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let folders = [folder.join("other-games"), folder];
+    let paths = folders.iter().flat_map(|it| it.read_dir().unwrap()).map(|it| it.unwrap().path());
     let files: Vec<_> = paths.filter(|path| path.extension() == Some("toml".as_ref())).collect();
     assert!(files.len() >= 10);
     for path in files {
