@@ -187,6 +187,10 @@ fn a_cluster_settles_though_a_newer_node_cannot_give_its_surplus_back() -> Resul
     }
     let members = stage.overview()?.members;
     let share = |node| members.iter().find(|it| it.identity.name == node).map(|it| it.share);
-    assert!(share("n1") > Some(0.29) && share("n2") > Some(0.15), "{members:?}");
+    // Unless a target refuses, a drain is even to within two move units, here of 1/48 each.
+    assert!(share("n1") > Some(0.29) && share("n1") < Some(0.375), "{members:?}");
+    // The nodes whose actors n2 can take have given it all of their surplus.
+    let at_most_fair = |node| share(node).is_some_and(|share| share < 0.2501);
+    assert!(at_most_fair("n3") && at_most_fair("n4"), "{members:?}");
     Ok(())
 }
