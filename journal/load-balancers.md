@@ -28,7 +28,7 @@ clients write it themselves.
 
 ## What it costs
 
-[The benchmarks](../docs/benchmarks.md#through-haproxy) have every run. The goal was a main number within twice that of doors, and it was
+[The benchmarks](first-design-benchmarks.md#through-haproxy) have every run. The goal was a main number within twice that of doors, and it was
 met in only 5 of 11 pairs.
 
 The first runs had stalls of 70 to 105 ms, 3 to 5 s after the node was switched off. We guessed that they were log trims, which a

@@ -12,7 +12,7 @@ sed s/400000/100000/ workloads/idle-actors.toml > small.toml      # and the same
 decant-lab run workloads/idle-streams.toml --report large.json    # and with count = 10000
 ```
 
-The tables are from before the change of allocator; [stalls](stalls.md#fresh-memory) and [benchmarks.md](../docs/benchmarks.md) have the later figures.
+The tables are from before the change of allocator; [stalls](stalls.md#fresh-memory) and [first-design-benchmarks.md](first-design-benchmarks.md) have the later figures.
 
 ## An idle actor
 

@@ -17,7 +17,7 @@ profiles had shown none of them.
 | + no node on the core of the disk's interrupts | 14.5, 22, 22, 17 |
 
 The first two rows are from other machines than the rest, and the second row's was slow that day. So the rows show which stalls were
-left, more than what each step is worth. [benchmarks.md](../docs/benchmarks.md) has the runs in turn.
+left, more than what each step is worth. [first-design-benchmarks.md](first-design-benchmarks.md) has the runs in turn.
 
 ## Sockets moved too fast
 

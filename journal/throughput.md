@@ -22,7 +22,7 @@ builds and tests the room's event loop was full, and four pinned runs had p99s o
 
 At that commit eight nodes kept up with 200,000 a second, but missed 25 ms at 150,000. Since the work on [stalls](stalls.md), with a
 longer share for turns, jemalloc and link-time optimization, they serve 180,000 under 25 ms without `--pin`, and 220,000 in two runs of
-three ([benchmarks](../docs/benchmarks.md)). We didn't measure those changes one by one. At 180,000, one run each, `--pin` now loses
+three ([benchmarks](first-design-benchmarks.md)). We didn't measure those changes one by one. At 180,000, one run each, `--pin` now loses
 (22.9 ms against 11.9), and a beat of 4 ms saves a tenth of the CPU but misses (32 ms).
 
 ## The scheduler came first

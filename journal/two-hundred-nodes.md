@@ -18,7 +18,7 @@ Nothing was ever lost, repeated or reordered. Some runs were cut to a shorter wa
 | **+ a slow start; deadlines that grow with the beat; a hot room's image isn't paced** (the same seed) | **22** | **534** | **0** |
 
 `rolling-50` went from drains of 25 s and a main number of 2.6 s to about 200 ms with the first of these changes.
-[benchmarks.md](../docs/benchmarks.md) has the last runs and their controls.
+[first-design-benchmarks.md](first-design-benchmarks.md) has the last runs and their controls.
 
 ## What we learned
 
