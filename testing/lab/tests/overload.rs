@@ -1,6 +1,6 @@
 //! Overload must cost time, never an answer, and must not feed itself.
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
 use decant_harness::cluster::Plan;
 use decant_lab::{
@@ -8,6 +8,7 @@ use decant_lab::{
     workload::Workload,
 };
 use nix::{
+    errno::Errno,
     sched::{CpuSet, sched_getcpu, sched_setaffinity},
     unistd::Pid,
 };
@@ -71,7 +72,12 @@ fn a_surge_with_a_drain_and_a_kill_in_it_is_worked_off() {
     let mut core = CpuSet::new();
     core.set(sched_getcpu().unwrap()).unwrap();
     for node in cluster.running() {
-        sched_setaffinity(Pid::from_raw(cluster.pid(&node).unwrap() as i32), &core).unwrap();
+        // An affinity holds for one thread, and for those that it starts later.
+        for thread in fs::read_dir(format!("/proc/{}/task", cluster.pid(&node).unwrap())).unwrap() {
+            let id = thread.unwrap().file_name().to_str().unwrap().parse().unwrap();
+            let pinned = sched_setaffinity(Pid::from_raw(id), &core);
+            assert!(matches!(pinned, Ok(()) | Err(Errno::ESRCH)), "{pinned:?}");
+        }
     }
 
     let report = run::run_on(&cluster, workload, &options).unwrap();
