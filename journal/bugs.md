@@ -61,3 +61,4 @@
 - **A node that died just after it was uncordoned was given up after 6 s, not 1.5.** Its reopened log asked to be woken at a time long past, which counted as a late loop, and so as overload. Found by the [audit](audit.md#again-after-the-core-was-rewritten); tests: its `death_after_uncordon`, and `a_deadline_that_passed_long_ago_does_not_make_the_next_pass_late`.
 - **A drain took over 90 s, because one move never left its first step.** The source waited for the target to follow its newest image, and new actors kept adding images. Now it waits for the first pass only, and then goes by the target's lag. Found by [another game's workload](other-games.md); test: `a_move_does_not_wait_for_the_end_of_images_that_keep_coming`.
 - **A move never ended if its actors wrote faster than the link carried.** Now the source fences once its backlog hasn't shrunk for 4 s. Found by the test for the last bug; test: `a_move_ends_though_its_actor_writes_faster_than_the_link_carries`.
+- **A node that died soon after a freeze was given up only after 6 s,** so a player waited 6.4 s. Its one late pass counted as a heavy overload. The measure of load now rises in bounded steps. Found by the audit; test: `one_freeze_is_not_taken_for_an_overload_but_many_late_passes_are`.

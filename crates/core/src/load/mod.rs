@@ -21,6 +21,9 @@ const TOLERANCE: Duration = Duration::from_millis(3);
 const SLOWEST_COMMIT: Duration = Duration::from_millis(50);
 /// At each tick, the recorded peak wait shrinks by itself divided by this number.
 const PEAK_DECAY: u32 = 32;
+/// The peak rises by at most this much in a tick. One very late pass is a freeze, not an overload,
+/// and must not delay the recovery of a node that dies soon after.
+const PEAK_RISE: Duration = Duration::from_millis(300);
 /// A deadline is longer by this many times the longest recent wait, but never over four times as
 /// long.
 const PEAKS_PER_DEADLINE: u32 = 5;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{MOST_STRETCH, PEAK_DECAY, PEAKS_PER_DEADLINE, SLOWEST_COMMIT, TOLERANCE};
+use super::{MOST_STRETCH, PEAK_DECAY, PEAK_RISE, PEAKS_PER_DEADLINE, SLOWEST_COMMIT, TOLERANCE};
 
 #[derive(Debug, Default)]
 pub(crate) struct Pressure {
@@ -30,13 +30,13 @@ impl Pressure {
             (std::mem::take(&mut self.commits), std::mem::take(&mut self.lateness));
         self.peak -= self.peak / PEAK_DECAY;
         if let Some(commit) = sum.checked_div(count) {
-            self.wait = commit.max(lateness / 2);
+            self.wait = commit.max(lateness.min(self.peak + PEAK_RISE) / 2);
             // The usual wait follows a fall quickly and a rise slowly, so a burst doesn't raise it.
             let usual = self.usual.unwrap_or(self.wait);
             let parts = if self.wait < usual { 4 } else { 4 * PEAK_DECAY };
             self.usual = Some((usual * (parts - 1) + self.wait.min(SLOWEST_COMMIT)) / parts);
         }
-        self.peak = self.peak.max(self.wait).max(lateness);
+        self.peak = self.wait.max(lateness).clamp(self.peak, self.peak + PEAK_RISE);
     }
 
     /// Whether work now waits clearly longer than it usually does.
@@ -76,6 +76,16 @@ mod tests {
             assert!((0..10).all(|_| tick(pressure, 3 * usual + 4, 0)));
             assert!(!tick(pressure, usual, 0));
         }
+    }
+
+    #[test]
+    fn one_freeze_is_not_taken_for_an_overload_but_many_late_passes_are() {
+        let (pressure, timeout) = (&mut Pressure::default(), Duration::from_millis(1500));
+        tick(pressure, 1, 5000);
+        pressure.tick();
+        assert!(pressure.stretch(timeout, Duration::ZERO) <= 2 * timeout);
+        (0..3).for_each(|_| _ = tick(pressure, 1, 1000));
+        assert_eq!(pressure.stretch(timeout, Duration::ZERO), 4 * timeout);
     }
 
     #[test]
