@@ -62,3 +62,4 @@
 - **A drain took over 90 s, because one move never left its first step.** The source waited for the target to follow its newest image, and new actors kept adding images. Now it waits for the first pass only, and then goes by the target's lag. Found by [another game's workload](other-games.md); test: `a_move_does_not_wait_for_the_end_of_images_that_keep_coming`.
 - **A move never ended if its actors wrote faster than the link carried.** Now the source fences once its backlog hasn't shrunk for 4 s. Found by the test for the last bug; test: `a_move_ends_though_its_actor_writes_faster_than_the_link_carries`.
 - **A node that died soon after a freeze was given up only after 6 s,** so a player waited 6.4 s. Its one late pass counted as a heavy overload. The measure of load now rises in bounded steps. Found by the audit; test: `one_freeze_is_not_taken_for_an_overload_but_many_late_passes_are`.
+- **With five nodes on one core, clients sometimes heard nothing for 2 s and reconnected.** The probable cause is that many workers outweighed the loop and the clients' thread, so all workers now have a lower priority. Found by `a_surge_with_a_drain_and_a_kill_in_it_is_worked_off`, once it pinned every thread.

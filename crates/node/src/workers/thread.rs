@@ -132,12 +132,13 @@ pub(super) fn spawn(pool: Arc<Pool>, number: usize) -> io::Result<()> {
 
 fn work(pool: &Pool, number: usize) -> io::Result<()> {
     let mut runner = Runner::new(pool)?;
-    // When cores are short, the loop and the quick turns go first.
-    match pool.lane {
-        Lane::Quick => {}
-        Lane::Slow => runner.notes.thread.lower_priority(2),
-        Lane::Bulk => runner.notes.thread.lower_priority(5),
-    }
+    // When cores are short, the loop and the clients' sockets go before all workers, or the node
+    // would seem dead. Among the workers, quick turns go first.
+    runner.notes.thread.lower_priority(match pool.lane {
+        Lane::Quick => 5,
+        Lane::Slow => 7,
+        Lane::Bulk => 10,
+    });
 
     let mut result = None;
     while let Some(job) = pool.exchange(number, result) {
