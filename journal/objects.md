@@ -29,6 +29,9 @@ the marker, and doesn't need the store for its next start: otherwise an outage w
 
 - A request gets 3 s, and a second for each 4 MB. Its wait for a connection counts, or a long queue against a frozen server would take minutes
   to fail. It stops waiting after two thirds of that, so that those which do start have time to finish.
+- A delete goes in batches of 100 keys, with 3 s for each. At first it had one deadline, with a millisecond for each key. SeaweedFS deletes
+  one key after the other, and on a busy machine it missed the 4.1 s that this gave it for 1,101 keys. A larger allowance for each key would
+  have made a large delete wait for minutes on a frozen server.
 - Requests of up to 1 MB share 64 connections, and larger ones 16 others. A get whose size is unknown starts among the small, and starts
   again among the large if the answer's header says so.
 - An object goes up in one request, not in parts, because a crash would leave parts that no list shows and that are still paid for. The price is

@@ -11,8 +11,8 @@ use object_store::{
 
 use crate::{Error, Options, bucket, folder, lanes::promptly};
 
-/// What one request to S3 can delete.
-const KEYS_IN_A_DELETE: usize = 1000;
+/// S3 takes a thousand, but some servers delete one after the other, at milliseconds for each.
+const KEYS_IN_A_DELETE: usize = 100;
 
 pub(crate) struct Backend {
     pub(crate) address: String,
@@ -91,15 +91,22 @@ impl Backend {
         Ok(entries)
     }
 
+    /// Each batch has a deadline of its own, so a slow store gets through any number of keys, and
+    /// a frozen one is noticed at once.
     pub(crate) async fn delete(&self, keys: &[String]) -> Result<(), Error> {
-        for some in keys.chunks(KEYS_IN_A_DELETE) {
-            let paths: Vec<_> = some.iter().map(|key| self.path(key)).collect::<Result<_, _>>()?;
-            let mut results = self.store().delete_stream(stream::iter(paths).map(Ok).boxed());
-            while let Some(result) = results.next().await {
-                match result.map_err(Error::from) {
-                    Ok(_) | Err(Error::Missing) => {}
-                    Err(error) => return Err(error),
-                }
+        for batch in keys.chunks(KEYS_IN_A_DELETE) {
+            promptly(self.delete_batch(batch)).await?;
+        }
+        Ok(())
+    }
+
+    async fn delete_batch(&self, keys: &[String]) -> Result<(), Error> {
+        let paths: Vec<_> = keys.iter().map(|key| self.path(key)).collect::<Result<_, _>>()?;
+        let mut results = self.store().delete_stream(stream::iter(paths).map(Ok).boxed());
+        while let Some(result) = results.next().await {
+            match result.map_err(Error::from) {
+                Ok(_) | Err(Error::Missing) => {}
+                Err(error) => return Err(error),
             }
         }
         Ok(())

@@ -21,7 +21,7 @@ pub(crate) const CONNECTIONS: usize = SMALL_CONNECTIONS + LARGE_CONNECTIONS;
 /// The deadline for a request that transfers almost no data.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A transfer that is slower than this counts as failed.
-pub(crate) const LEAST_BYTES_PER_SECOND: u64 = 4_000_000;
+const LEAST_BYTES_PER_SECOND: u64 = 4_000_000;
 
 pub(crate) struct Lanes {
     small: Arc<Semaphore>,

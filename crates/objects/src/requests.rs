@@ -13,15 +13,13 @@ use crate::{
     Error, Marker,
     backend::Backend,
     key,
-    lanes::{LEAST_BYTES_PER_SECOND, Lanes, SMALL_BYTES},
+    lanes::{Lanes, SMALL_BYTES},
 };
 
 /// A range ends here at the latest, since servers read its ends as signed numbers.
 const BEYOND_ANY_OBJECT: u64 = 1 << 50;
 /// The largest object that S3 takes in one request.
 const LARGEST_OBJECT: u64 = 5 << 30;
-/// Each deleted key adds as much to a deadline as transferring this many bytes does.
-const BYTES_FOR_A_DELETE: u64 = LEAST_BYTES_PER_SECOND / 1000;
 
 pub(crate) struct Service {
     pub(crate) backend: Backend,
@@ -75,9 +73,8 @@ impl Service {
             }
             ObjectRequest::Delete { keys } => {
                 keys.iter().try_for_each(|key| key::check(key)).map_err(Error::Options)?;
-                let bytes = keys.len() as u64 * BYTES_FOR_A_DELETE;
-                let delete = async move { this.change(this.backend.delete(&keys)).await };
-                self.lanes.run(began, bytes, delete).await.map(|()| ObjectReply::Deleted)
+                let _connection = self.lanes.enter_small(began).await?;
+                self.change(self.backend.delete(&keys)).await.map(|()| ObjectReply::Deleted)
             }
         }
     }
