@@ -1,17 +1,24 @@
 # Each target installs what it lacks on a Debian machine. See scripts/install-tools.
-export PATH := $(CURDIR)/target/node/node_modules/.bin:$(HOME)/.cargo/bin:$(PATH):/usr/sbin:/sbin
+export PATH := $(CURDIR)/target/tools/bin:$(CURDIR)/target/node/node_modules/.bin:$(HOME)/.cargo/bin:$(PATH):/usr/sbin:/sbin
 
-.PHONY: build test networks packages simulate mutants audit lint demo build-tools lab-tools test-tools
+.PHONY: build test clients networks packages simulate mutants audit demo
+.PHONY: lint formatting clippy rustdoc mutant-patches build-tools lab-tools test-tools
 
 build: lab-tools
 	cargo build --release --locked
 
-test: lint
-	cargo test --workspace --locked --no-fail-fast
-	scripts/check-laptop
-	cd clients/typescript && npm test
-	clients/csharp/build && mono target/csharp/Decant.Tests.exe
-	target/debug/decant-lab run workloads/smoke.toml --report target/smoke.json
+test: test-tools
+	@scripts/test
+
+# The TypeScript and C# clients, with their tests. Each is built only if its sources have changed.
+clients: clients/typescript/dist/built target/csharp/Decant.Tests.exe
+
+clients/typescript/dist/built: $(shell find $(addprefix clients/typescript/,src test *.json))
+	cd clients/typescript && npm run -s build
+	touch $@
+
+target/csharp/Decant.Tests.exe: $(shell find clients/csharp -name '*.cs' -o -name build)
+	clients/csharp/build
 
 packages: test-tools
 	scripts/check-packages
@@ -33,10 +40,18 @@ audit: lab-tools
 	python3 -m unittest testing.audit.check.test_planted
 	python3 -m testing.audit run $(AUDIT)
 
-lint: test-tools
+lint: formatting clippy rustdoc mutant-patches
+
+formatting: test-tools
 	cargo fmt --all --check
+
+clippy: test-tools
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+
+rustdoc: test-tools
 	RUSTDOCFLAGS=-Dwarnings cargo doc --workspace --no-deps --locked
+
+mutant-patches:
 	scripts/mutants --check
 
 build-tools:

@@ -1,6 +1,6 @@
 //! The C# client under Mono, over TLS. Its programs are in `clients/csharp/tests`.
 
-use std::{process::Command, sync::Once, time::Duration};
+use std::{process::Command, time::Duration};
 
 use anyhow::Result;
 use decant_credentials::{Claims, Credentials};
@@ -8,6 +8,7 @@ use decant_harness::cluster::{Cluster, Disk, NetworkKind, Plan};
 use serde_json::json;
 
 use crate::{
+    ROOT,
     faults::lobby_host,
     one_node, plan,
     program::Program,
@@ -15,15 +16,10 @@ use crate::{
     talk::{Order, Report, Talk},
 };
 
-const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const SUBJECT: &str = "csharp";
 
 fn command(cluster: &Cluster, doors: &[String], program: &str) -> Result<Command> {
-    static BUILD: Once = Once::new();
-    BUILD.call_once(|| {
-        let built = Command::new(format!("{ROOT}/clients/csharp/build")).status();
-        assert!(built.is_ok_and(|status| status.success()), "mcs failed; run `make test-tools`");
-    });
+    crate::build_clients();
     let short_lived = Claims::new(SUBJECT, ["lobby/*"], Duration::from_secs(15));
     let settings = json!({
         "name": SUBJECT,

@@ -8,8 +8,23 @@ mod program;
 mod rust_talker;
 mod talk;
 
+use std::process::Command;
+
 use decant_client::Config;
 use decant_harness::cluster::{Cluster, DirectoryKind, NetworkKind, Plan};
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+/// Builds the TypeScript and C# clients if they are out of date. The lock keeps tests in other
+/// processes from doing so at the same time.
+fn build_clients() {
+    let mut make = Command::new("flock");
+    let built = make.args(["clients", "make", "--silent", "clients"]).current_dir(ROOT).status();
+    assert!(
+        built.is_ok_and(|status| status.success()),
+        "`make clients` failed; run `make test-tools`"
+    );
+}
 
 fn plan() -> Plan {
     Plan::new(env!("CARGO_BIN_EXE_scenario-node"))

@@ -3,7 +3,6 @@
 use std::{
     io::{self, BufRead, BufReader, Write},
     process::{Child, ChildStdout, Command, Stdio},
-    sync::Once,
     thread,
 };
 
@@ -19,11 +18,7 @@ const BRIEFLY: std::time::Duration = std::time::Duration::from_secs(10);
 
 /// A command that runs one of them, as the subject `name`, in the calling thread's network.
 pub(crate) fn command(cluster: &Cluster, doors: &[String], name: &str) -> Command {
-    static BUILD: Once = Once::new();
-    BUILD.call_once(|| {
-        let built = Command::new("npm").args(["run", "-s", "build"]).current_dir(PACKAGE).status();
-        assert!(built.is_ok_and(|status| status.success()), "tsc failed; run `make test-tools`");
-    });
+    crate::build_clients();
     let settings = json!({
         "name": name,
         "doors": doors,
