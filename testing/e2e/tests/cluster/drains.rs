@@ -90,9 +90,18 @@ fn a_draining_node_is_never_a_target() -> Result<()> {
 #[test]
 fn a_drain_is_refused_at_once_if_the_others_have_no_room_for_its_actors() -> Result<()> {
     let stage = Stage::start(plan(4, &["max_actors=15"]))?;
-    // The crowd's 60 ledgers fill the four nodes.
-    let crowd = Crowd::start(&stage)?;
-    crowd.finish_undisturbed()?;
+    // A node judges the others' room by how full it is itself. So each gets exactly its 15 actors,
+    // where 60 random ones would leave n1 with too few in one run of ten.
+    let mut players = Vec::new();
+    for node in stage.running() {
+        let is_there = |puppet: &_| stage.location(puppet).is_ok_and(|at| at.node == node);
+        for puppet in (0..1000).map(Puppet::at).filter(is_there).take(15) {
+            let player = stage.player(&format!("player-{}", players.len()), &puppet)?;
+            player.ask(Order::Count)?;
+            players.push(player);
+        }
+        eventually(|| check!(stage.status(&node)?.actors == 15, "{node} is not full"))?;
+    }
 
     let refusal = stage.command("n1", Command::Drain)?;
     assert!(matches!(refusal, Err(Refusal::NoRoom(_))), "{refusal:?}");
