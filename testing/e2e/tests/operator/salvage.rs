@@ -56,7 +56,11 @@ fn run(cluster: &Cluster, line: &str) -> Command {
 fn lose(disks: usize) -> Result<(Loss, Vec<Books>)> {
     let cluster = Cluster::start(plan(6))?;
     let market = Market::open(&cluster, Duration::from_secs(3600))?;
-    let before = ask_each(&cluster, AWAKE, |_| Show)?;
+    // On a slow machine the players need a while to make enough trades that a loss can hit.
+    let before = eventually(|| {
+        let books = ask_each(&cluster, AWAKE, |_| Show)?;
+        check!(total(&books, |it| it.sent) > 1500, "there is hardly any trade").map(|()| books)
+    })?;
     let owner = cluster.locate(&[market::address(0)])?.remove(0).node;
     let losses = kill_and_salvage(&cluster, &replicas_of(&cluster, &owner)?[..disks])?;
     ensure!(losses.iter().all(|loss| loss.empty.is_empty()), "{losses:?}");
