@@ -22,6 +22,9 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Trouble holds the roll at once, but stops it only after lasting this long. Among many nodes,
+/// some disk is likely to stall for a second or two.
+const PASSING_TROUBLE: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 pub(crate) struct Roll {
@@ -108,7 +111,8 @@ impl Roll {
             eprintln!("{}: {}", drained.node, drain::progress(&drained.drain));
         }
         // The last look before machines go down.
-        check_bystanders(before, &self.look(cluster).await?, names)?;
+        let are_well = |now: &Fleet| check_bystanders(before, now, names).map(|()| true);
+        self.wait(cluster, "the other nodes to be well", are_well).await?;
 
         // A command that fails doesn't cut its neighbours short, since they may be half-way.
         let commands = join_all(batch.iter().map(|node| self.execute(node))).await;
@@ -173,19 +177,28 @@ impl Roll {
         .await
     }
 
+    /// Looks until `done` says so. An error of `done` is trouble, which may pass.
     async fn wait(
         &self,
         cluster: &Cluster,
         what: &str,
         done: impl Fn(&Fleet) -> Result<bool, Failure>,
     ) -> Result<Fleet, Failure> {
-        let started = Instant::now();
+        let (started, mut troubled_since) = (Instant::now(), None);
         loop {
             let fleet = self.look(cluster).await?;
-            if done(&fleet)? {
-                return Ok(fleet);
+            let is_late = started.elapsed() > *self.timeout;
+            match done(&fleet) {
+                Ok(true) => return Ok(fleet),
+                Ok(false) => troubled_since = None,
+                Err(trouble) => {
+                    let since = troubled_since.get_or_insert_with(Instant::now);
+                    if is_late || since.elapsed() > PASSING_TROUBLE {
+                        return Err(trouble);
+                    }
+                }
             }
-            if started.elapsed() > *self.timeout {
+            if is_late {
                 let late = Kind::TimedOut.because(format!("waited {} for {what}", self.timeout));
                 return Err(fleet.problems.iter().fold(late, Failure::and));
             }

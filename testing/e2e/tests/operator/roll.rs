@@ -1,6 +1,6 @@
 //! `decant roll`.
 
-use std::{fs, path::Path, process::Child};
+use std::{fs, path::Path, process::Child, thread::sleep, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use decant::Actor;
@@ -93,4 +93,18 @@ fn a_quarantine_is_a_problem_that_a_roll_can_be_told_to_overlook() -> Result<()>
     decant(&cluster, roll).args(["--despite", "quarantined"]).exits_with(0)?;
     decant(&cluster, "quarantine lift counter/1").exits_with(0)?;
     retry(PATIENCE, || decant(&cluster, "status").exits_with(0)).map(drop)
+}
+
+#[test]
+fn a_problem_that_passes_holds_the_roll_without_stopping_it() -> Result<()> {
+    let (cluster, folder) = (Cluster::start(plan(4))?, tempfile::tempdir()?);
+    cluster.player("troublemaker", &Counter::at(1))?.refusal(Hang(()))?;
+    retry(PATIENCE, || has(&decant(&cluster, "status").exits_with(6)?, "quarantined"))?;
+
+    let roll = start(&cluster, "roll n1 --no-restart", folder.path())?;
+    sleep(Duration::from_secs(2));
+    ensure!(cluster.status("n1")?.drain.is_none() && !folder.path().join("n1").exists());
+    decant(&cluster, "quarantine lift counter/1").exits_with(0)?;
+    roll.exits_with(0)?;
+    wait_for_command(folder.path(), "n1")
 }
