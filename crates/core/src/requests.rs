@@ -75,6 +75,11 @@ impl Requests {
         self.replies.remove(&id)
     }
 
+    /// Whether a try of this request has failed, so that it is being repeated.
+    pub(crate) fn is_failing(&self, id: RequestId) -> bool {
+        self.open.get(&id).is_some_and(|open| open.failure.is_some())
+    }
+
     pub(crate) fn abandon(&mut self, id: RequestId) {
         self.open.remove(&id);
         self.replies.remove(&id);

@@ -2,7 +2,8 @@
 //! catalog, in a log, on the wire of a move, or in a backup that is being written.
 //!
 //! Node 0 uploads the object. The last node joins at any time. A node that was declared dead
-//! may still answer the collector, and the collector's view of the members may be any age.
+//! may still answer the collector, and the collector's view of the members may be any age. The
+//! object is uploaded at any time too, so it may be older or newer than a death.
 
 use stateright::{Model, Property};
 
@@ -32,8 +33,12 @@ pub enum Flaw {
     AnswerUnpinned,
     /// The collector trusts its view of the members, without writing to the directory.
     NoConfirmation,
-    /// The collector asks only the members that are alive.
+    /// The collector spares nothing for a dead member.
     IgnoreDead,
+    /// It spares only what was listed after a death, and not what the dead node uploads later.
+    IgnoreLateUpload,
+    /// It goes on though a member has died since the listing.
+    IgnoreLateDeath,
     /// A node forgets a pointer that its log still has.
     ForgetBeforeTrim,
     /// The source of a move forgets a pointer that it has sent.
@@ -62,6 +67,9 @@ struct Node {
     /// Whether it remembers having had the pointer.
     remembers: bool,
     pinned: bool,
+    /// For a dead node, whether the object was in the first listing after its death, as the
+    /// directory has that.
+    was_listed: Option<bool>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -75,6 +83,8 @@ struct Move {
 struct Round {
     listed: bool,
     members: [bool; NODES],
+    /// The members that were known to be dead before the listing, each with its `was_listed`.
+    dead: [Option<bool>; NODES],
     is_confirmed: bool,
     /// The members that have yet to answer in this step.
     awaited: [bool; NODES],
@@ -145,6 +155,12 @@ pub enum Step {
     GiveUp,
 }
 
+impl Life {
+    fn is_dead_member(self) -> bool {
+        matches!(self, Self::Dead | Self::Recovered)
+    }
+}
+
 impl Node {
     fn take_pointer(&mut self) {
         (self.uses, self.logged, self.remembers) = (true, true, true);
@@ -177,16 +193,27 @@ impl Garbage {
             && (state.backup != Some(number) || self.has(Flaw::ForgetDuringBackup))
     }
 
-    /// The members to ask, unless the view has a dead one.
-    fn members(&self, view: [Life; NODES]) -> Option<[bool; NODES]> {
-        let has_dead = view.iter().any(|life| matches!(life, Life::Dead | Life::Recovered));
-        (!has_dead || self.has(Flaw::IgnoreDead)).then(|| view.map(|life| life == Life::Alive))
+    fn has_everyone(&self, round: &Round, view: [Life; NODES]) -> bool {
+        (0..NODES).all(|node| match view[node] {
+            Life::Alive => round.members[node],
+            life if life.is_dead_member() && !self.has(Flaw::IgnoreLateDeath) => {
+                round.dead[node].is_some()
+            }
+            _ => true,
+        })
+    }
+
+    fn is_spared(&self, round: &Round) -> bool {
+        let writer_is_dead = round.dead[0].is_some() && !self.has(Flaw::IgnoreLateUpload);
+        (writer_is_dead || round.dead.contains(&Some(true))) && !self.has(Flaw::IgnoreDead)
     }
 
     fn step_nodes(&self, state: &mut State, step: Step) -> Option<()> {
         match step {
             Step::Upload if !state.uploaded => {
-                state.alive(0)?.take_pointer();
+                // A node that was declared dead writes its log until that is sealed.
+                let writes = |it: &&mut Node| matches!(it.life, Life::Alive | Life::Dead);
+                state.nodes.first_mut().filter(writes)?.take_pointer();
                 state.uploaded = true;
             }
             Step::Replace(node) => state.alive(node)?.uses = false,
@@ -249,9 +276,13 @@ impl Garbage {
         match (step, &mut state.round) {
             (Step::Watch, _) => state.view = lives,
             (Step::Begin, round @ None) => {
-                let (members, listed) = (self.members(state.view)?, state.uploaded);
-                let (is_confirmed, in_use) = (false, false);
-                *round = Some(Round { listed, members, is_confirmed, awaited: members, in_use });
+                let (members, listed) = (state.view.map(|it| it == Life::Alive), state.uploaded);
+                let dead = std::array::from_fn(|node| {
+                    let was_listed = state.nodes[node].was_listed.unwrap_or(listed);
+                    state.view[node].is_dead_member().then_some(was_listed)
+                });
+                let (is_confirmed, awaited, in_use) = (false, members, false);
+                *round = Some(Round { listed, members, dead, is_confirmed, awaited, in_use });
             }
             (Step::Pin(node), Some(round)) if !round.is_confirmed && round.awaited[node] => {
                 (state.nodes[node].pinned, round.awaited[node]) = (true, false);
@@ -261,8 +292,8 @@ impl Garbage {
                 if !self.has(Flaw::NoConfirmation) {
                     state.view = lives;
                 }
-                let mut members = self.members(state.view)?.into_iter().zip(round.members);
-                members.all(|(is_member, is_pinned)| is_pinned || !is_member).then_some(())?;
+                self.has_everyone(round, state.view).then_some(())?;
+                state.nodes.iter_mut().zip(round.dead).for_each(|(it, dead)| it.was_listed = dead);
                 (round.is_confirmed, round.awaited) = (true, round.members);
             }
             (Step::Answer(number), Some(round)) if round.is_confirmed && round.awaited[number] => {
@@ -273,7 +304,7 @@ impl Garbage {
             }
             (Step::Finish, Some(round)) if round.is_confirmed && has_all(round) => {
                 let listed = if self.has(Flaw::ListLast) { state.uploaded } else { round.listed };
-                state.deleted |= listed && !round.in_use;
+                state.deleted |= listed && !round.in_use && !self.is_spared(round);
                 state.round = None;
             }
             (Step::GiveUp, round @ Some(_)) => {

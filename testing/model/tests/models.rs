@@ -107,6 +107,8 @@ fn the_collector_needs_each_of_its_rules() {
         AnswerUnpinned,
         NoConfirmation,
         IgnoreDead,
+        IgnoreLateUpload,
+        IgnoreLateDeath,
         ForgetBeforeTrim,
         ForgetDuringMove,
         ForgetDuringBackup,

@@ -1,10 +1,12 @@
 //! The course of a run: founding, storm, healing, rest, and the verdict.
 
+use std::collections::BTreeSet;
+
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, Violation, check_actors, check_channels, ensure};
 use crate::faults::Fault;
 use crate::game::{REPEATS, address, registrar};
-use crate::world::{Death, Happening, World};
+use crate::world::{Death, Happening, World, is_index};
 
 /// How long a healed cluster has to come to rest, drains included.
 const PATIENCE: Micros = 90 * SECOND;
@@ -108,12 +110,14 @@ impl World {
     /// Only a running node has an index, and at rest each actor is in a few packs at most.
     fn surplus_objects(&self) -> Option<String> {
         let (indexes, packs): (Vec<_>, Vec<_>) =
-            self.objects.stored.keys().partition(|key| key.ends_with("-0"));
+            self.objects.stored.keys().partition(|key| is_index(key));
         let nodes = self.running().into_iter().filter_map(|host| self.node_on(host));
         let nodes: Vec<_> = nodes.map(|node| node.to_string()).collect();
         if let Some(index) = indexes.iter().find(|key| !nodes.iter().any(|it| key.contains(it))) {
             return Some(format!("{index} has outlived its node"));
         }
+        let indexes: BTreeSet<_> =
+            indexes.iter().map(|key| key.trim_end_matches("-copy")).collect();
         let most = 4 * (self.plan.actors as usize + 1);
         (packs.len() > most || indexes.len() > 33 * nodes.len())
             .then(|| format!("it has {} packs and {} indexes", packs.len(), indexes.len()))

@@ -39,6 +39,7 @@ pub(crate) use self::state::Halt;
 use self::state::State;
 #[cfg(test)]
 pub(crate) use self::turn::Entry;
+pub(crate) use self::turn::only_ages;
 pub(crate) use self::visit::{Chores, Report, SLICE, Visit, save_twin};
 use crate::api::game::Game;
 use crate::encoding::encode;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::runtime_state::RuntimeState;
 use super::session::Holder;
 use crate::api::game::{Call, Client, Output, Sender};
+use crate::encoding::take;
 use crate::ids::{ActorId, EffectId, Generation, SessionId, TimerId};
 use crate::mail::{Content, Letter};
 use crate::time::WallTime;
@@ -64,6 +65,11 @@ pub(crate) enum Entry<'a> {
     Interrupted,
     /// The actor went on at this time, after it was interrupted.
     Resumed(WallTime),
+}
+
+/// Whether these encoded entries are one [`Entry::Aged`] and nothing else.
+pub(crate) fn only_ages(mut entries: &[u8]) -> bool {
+    entries.len() == 1 && matches!(take(&mut entries), Ok(Entry::Aged))
 }
 
 /// A turn with all its outputs, so that the runtime state can be rebuilt without the game.

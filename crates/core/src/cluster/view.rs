@@ -187,6 +187,11 @@ impl View {
         parse(self.values.get(key).map(String::as_str))
     }
 
+    /// Such a key as it is now, for a write that expects it to be unchanged.
+    pub(crate) fn entry(&self, key: &str) -> Entry {
+        (key.into(), self.values.get(key).cloned())
+    }
+
     pub(crate) fn is_founded(&self) -> bool {
         self.values.contains_key(records::FOUNDED)
     }

@@ -9,7 +9,8 @@
 //!
 //! An index is a list of the log's own records. It usually holds only what has changed since the
 //! last one, and all of the catalog once those have grown many. It begins with a copy of its
-//! `Checkpoint` record, so that it can be used even if the log is lost.
+//! `Checkpoint` record, so that it can be used even if the log is lost. It is uploaded under two
+//! keys, so that a recovery can do without either.
 
 use std::time::Duration;
 

@@ -18,6 +18,9 @@ impl Host {
         self.retire_released(log);
         let answer = match message {
             GarbageMessage::Pin(round) => {
+                // The pin of a round that was dropped would otherwise keep garbage from this one.
+                self.references.end_other_pin(round);
+                self.forget_retired(cx, log);
                 self.references.pin(round, cx.now.instant);
                 GarbageMessage::Pinned(round)
             }
@@ -35,6 +38,18 @@ impl Host {
     /// The log written so far may still refer to an object that the catalog no longer uses.
     pub(super) fn retire_released(&mut self, log: &Log) {
         self.references.retire(self.catalog.take_released(), log.open_batch());
+    }
+
+    /// Forgets the retired objects that no recovery of this node could need any more.
+    pub(super) fn forget_retired(&mut self, cx: &Context, log: &Log) {
+        let Some(me) = cx.view.member(cx.me.id) else { return };
+        // The pointers that a move has sent are safe only once its target has them.
+        if self.shards().all(|shard| shard.is_idle()) {
+            // A drained node has no log to be recovered from, and no checkpoint would free them.
+            let is_closed = !log.is_open() && me.record.segments.is_empty();
+            let start = if is_closed { log.open_batch().next() } else { me.record.log_start.batch };
+            self.references.forget_before(start, cx.now.instant);
+        }
     }
 
     /// Whether trimming the log up to `start` would let the collector delete anything.

@@ -86,6 +86,8 @@ pub(super) struct Usage {
     pub(super) turns_this_sweep: u32,
     pub(super) time_this_sweep: Duration,
     pub(super) idle_sweeps: u32,
+    /// How many of its last entries in a row did nothing but age its absent sessions.
+    pub(super) ageings: u32,
 }
 
 impl Slot {

@@ -59,16 +59,7 @@ impl Host {
         }
         self.age_newcomers(cx);
         self.retire_released(log);
-        if let Some(me) = cx.view.member(cx.me.id) {
-            // The pointers that a move has sent are safe only once its target has them.
-            if self.shards().all(|shard| shard.is_idle()) {
-                // A drained node has no log to be recovered from, and no checkpoint would free them.
-                let is_closed = !log.is_open() && me.record.segments.is_empty();
-                let start =
-                    if is_closed { log.open_batch().next() } else { me.record.log_start.batch };
-                self.references.forget_before(start, cx.now.instant);
-            }
-        }
+        self.forget_retired(cx, log);
     }
 
     /// Does a little of the sweep.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use super::slot::{Slot, Status};
 use super::{Host, Shard};
-use crate::actor::Report;
+use crate::actor::{Report, only_ages};
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::log::{Log, PIECE_BYTES, Payload, Piece, Pieces};
@@ -129,7 +129,15 @@ impl Host {
     /// Notes that entries were logged, and returns the image that they must be added to.
     fn add_entries(&mut self, log: &mut Log, id: ActorId, entries: &[u8]) -> &mut Image {
         let slot = self.slots.get_mut(id).expect("only an actor that is awake has new entries");
-        self.checkpoints.before_change(id, slot);
+        // A sweep that only ages absent sessions is rarely worth an upload. Moves carry every such
+        // entry, and a recovery that lacks some only lets those sessions expire a little later.
+        slot.usage.ageings = if only_ages(entries) { slot.usage.ageings + 1 } else { 0 };
+        match slot.usage.ageings {
+            ageings if ageings == 0 || (ageings > 1 && ageings.is_power_of_two()) => {
+                self.checkpoints.before_change(id, slot)
+            }
+            _ => self.checkpoints.capture(id, slot),
+        }
         slot.last_batch = log.next_batch();
         if let Some(copier) = self.shards.of(id).and_then(Shard::copier_mut) {
             copier.follow(id, entries);

@@ -14,6 +14,7 @@
 //! makes every decision with a conditional write. So if it dies the next one starts again, and two
 //! coordinators at once only waste work.
 
+mod index;
 mod reassign;
 mod salvage;
 mod seal;
@@ -21,10 +22,11 @@ mod state;
 
 use std::collections::BTreeMap;
 
+pub(crate) use self::index::check_index;
 use self::reassign::{LACKS_A_SHARD, Reassignments};
 use self::salvage::Salvage;
 use self::seal::Sealing;
-pub(crate) use self::state::{Reading, RecoveredState, check_index};
+pub(crate) use self::state::{Reading, RecoveredState};
 use crate::api::Action;
 use crate::api::directory::Txn;
 use crate::api::operator::{Loss, Notice, Standing};

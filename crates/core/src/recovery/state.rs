@@ -8,15 +8,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::{Buf, Bytes};
 
+use super::index::IndexRead;
 use crate::actor::{interruption, time_of};
-use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::cluster::records::{LogStart, ShardRecord};
 use crate::context::{Budget, Context};
 use crate::encoding::take;
 use crate::ids::{ActorId, Generation, Index, Range};
-use crate::log::{Assembly, INDEX_SEAL, Payload, Piece, Reader, Record, Source};
+use crate::log::{Assembly, Payload, Piece, Reader, Record, Source};
 use crate::range_map::RangeMap;
-use crate::snapshots::{Catalog, Image, ObjectId, Parcel, Wake, unseal};
+use crate::snapshots::{Catalog, Image, ObjectId, Parcel, Wake};
 use crate::time::WallTime;
 
 /// How many records are read between two looks at the clock.
@@ -146,9 +146,9 @@ impl RecoveredState {
 
 /// Records that are yet to be applied.
 enum Unapplied {
-    Index(ObjectId, RequestId),
+    Index(IndexRead),
     /// An index that stands in for the log, and whose first record names the others.
-    Checkpoint(ObjectId, RequestId),
+    Checkpoint(IndexRead),
     Records(Bytes),
     Holds(Vec<(Range, Generation)>),
 }
@@ -171,8 +171,7 @@ impl Reading {
     /// Reads the checkpoint that this is the last index of, and no log.
     pub(super) fn of_index(cx: &mut Context, index: ObjectId) -> Self {
         let mut reading = Self::new(cx, LogStart::checkpoint(Index(0)), Vec::new());
-        let get = cx.request(ObjectRequest::Get { key: index.key(), range: None });
-        reading.queue.push_back(Unapplied::Checkpoint(index, get));
+        reading.queue.push_back(Unapplied::Checkpoint(IndexRead::new(cx, index)));
         reading.state.is_from_store = true;
         reading
     }
@@ -195,19 +194,19 @@ impl Reading {
     ) -> Result<Option<RecoveredState>, String> {
         loop {
             match self.queue.pop_front() {
-                Some(Unapplied::Index(object, get)) => {
-                    let Some(reply) = cx.store.reply(get) else {
-                        self.queue.push_front(Unapplied::Index(object, get));
+                Some(Unapplied::Index(mut read)) => {
+                    let Some(records) = read.poll(cx)? else {
+                        self.queue.push_front(Unapplied::Index(read));
                         return Ok(None);
                     };
-                    self.queue.push_front(Unapplied::Records(check_index(&object.key(), reply)?));
+                    self.queue.push_front(Unapplied::Records(records));
                 }
-                Some(Unapplied::Checkpoint(object, get)) => {
-                    let Some(reply) = cx.store.reply(get) else {
-                        self.queue.push_front(Unapplied::Checkpoint(object, get));
+                Some(Unapplied::Checkpoint(mut read)) => {
+                    let Some(records) = read.poll(cx)? else {
+                        self.queue.push_front(Unapplied::Checkpoint(read));
                         return Ok(None);
                     };
-                    self.begin(cx, &check_index(&object.key(), reply)?)?;
+                    self.begin(cx, &records)?;
                 }
                 Some(Unapplied::Records(records)) => self.apply_some(records)?,
                 Some(Unapplied::Holds(holds)) => {
@@ -242,10 +241,7 @@ impl Reading {
             let Record::Checkpoint { index, holds } = take(&mut &batch[..])? else {
                 return Err("its log doesn't begin with a checkpoint".into());
             };
-            for object in index {
-                let get = cx.request(ObjectRequest::Get { key: object.key(), range: None });
-                self.queue.push_back(Unapplied::Index(object, get));
-            }
+            self.queue.extend(index.into_iter().map(|it| Unapplied::Index(IndexRead::new(cx, it))));
             self.queue.push_back(Unapplied::Holds(holds));
         }
         Ok(())
@@ -266,21 +262,11 @@ impl Reading {
 
     pub(crate) fn stop(&self, cx: &mut Context) {
         for unapplied in &self.queue {
-            if let Unapplied::Index(_, get) | Unapplied::Checkpoint(_, get) = unapplied {
-                cx.store.abandon(*get);
+            if let Unapplied::Index(read) | Unapplied::Checkpoint(read) = unapplied {
+                read.stop(cx);
             }
         }
     }
-}
-
-pub(crate) fn check_index(key: &str, reply: Option<ObjectReply>) -> Result<Bytes, String> {
-    let Some(ObjectReply::Data(bytes)) = reply else {
-        return Err(format!(
-            "its index {key} is missing from the object store; restore that object"
-        ));
-    };
-    let damaged = || format!("its index {key} in the object store is damaged; restore that object");
-    unseal(INDEX_SEAL, bytes).ok_or_else(damaged)
 }
 
 #[cfg(test)]

@@ -4,12 +4,14 @@
 //! could miss it. A round therefore has these steps, and is dropped if any node doesn't answer:
 //!
 //! 1. List the objects. Only these may be deleted.
-//! 2. *Pin* every member: from now on it forgets no reference.
-//! 3. Write to the directory, and see that write in the view. If the members at that moment are all
-//!    alive and pinned, then each reference that existed at that moment is held by a pinned node.
+//! 2. *Pin* every live member: from now on it forgets no reference.
+//! 3. Write to the directory, and see that write in the view. If the live members at that moment
+//!    are all pinned, then each reference that they had at that moment is held by a pinned node.
 //! 4. Collect their references, and delete what none has. It can't be referred to again.
 //!
-//! A dead node's references are known only to its log, so nothing is deleted until it is recovered.
+//! A dead node's references are known only to its log. Until it is recovered, the collector spares
+//! every object that the node may refer to: its own, and all that were in the store at its death.
+//! It can't have claimed a shard since, so no pointer to a later object counts in its log.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -28,9 +30,12 @@ use crate::ids::NodeId;
 use crate::peer::Traffic;
 use crate::time::Instant;
 
-/// The directory's key for the number of the last round.
+/// The directory's key for the [`RoundRecord`].
 const ROUND: &str = "garbage-round";
-const ANSWERS_WITHIN: Duration = Duration::from_secs(10);
+const ANSWERS_WITHIN: Duration = Duration::from_secs(5);
+/// A round that a fault has spoiled is repeated after this time, so that frequent faults can't keep
+/// all garbage in the store.
+const REPEAT_AFTER: Duration = Duration::from_secs(1);
 /// An object isn't compacted until it is this many rounds old, because most of what a newer one
 /// holds is about to be replaced anyway.
 const ROUNDS_TO_SETTLE: u32 = 2;
@@ -49,6 +54,21 @@ pub(crate) enum GarbageMessage {
     Compact(Vec<ObjectId>),
 }
 
+/// What the directory has of the last round.
+#[derive(Default, PartialEq, Eq, Serialize, Deserialize)]
+struct RoundRecord {
+    number: u64,
+    /// For each dead member, the newest [`ObjectId::written`] in the first listing after its death.
+    /// An object with a later one came later, whatever the clocks said.
+    spared_until: BTreeMap<NodeId, u32>,
+}
+
+enum Outcome {
+    GoesOn,
+    Dropped,
+    Finished,
+}
+
 enum Step {
     Listing(RequestId),
     Pinning,
@@ -57,11 +77,13 @@ enum Step {
 }
 
 struct Round {
-    number: u64,
+    record: RoundRecord,
     step: Step,
     deadline: Instant,
     /// Each listed object's size.
     listed: BTreeMap<ObjectId, u64>,
+    /// The members that were known to be dead before the listing, and the others.
+    dead: BTreeSet<NodeId>,
     members: BTreeSet<NodeId>,
     /// The members that have answered in this step.
     answered: BTreeSet<NodeId>,
@@ -71,7 +93,11 @@ struct Round {
 #[derive(Default)]
 pub(crate) struct Collector {
     round: Option<Round>,
-    next_round: Option<Instant>,
+    /// When the last round ended, or the node started.
+    rests_since: Option<Instant>,
+    was_dropped: bool,
+    /// The dead members that the last round spared objects for.
+    spared_for: BTreeSet<NodeId>,
     deleting: Option<RequestId>,
 }
 
@@ -79,17 +105,27 @@ impl Collector {
     /// The first active node collects. Two at once would only waste work.
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         self.deleting.take_if(|delete| cx.store.reply(*delete).is_some());
-        let due = *self.next_round.get_or_insert(cx.after(cx.config.garbage_interval));
+        let due = *self.rests_since.get_or_insert(cx.now.instant) + self.pause(cx);
         // Until a cluster is founded, nobody refers to the objects that it is restored from.
         let is_first =
             cx.view.is_founded() && cx.view.active().next().is_some_and(|it| it.id() == cx.me.id);
         if let Some(round) = &mut self.round {
-            if !round.advance(cx, &mut self.deleting) {
-                (self.round, self.next_round) = (None, None);
-            }
+            self.was_dropped = match round.advance(cx, &mut self.deleting) {
+                Outcome::GoesOn => return,
+                Outcome::Dropped => true,
+                Outcome::Finished => false,
+            };
+            self.spared_for = std::mem::take(&mut round.dead);
+            (self.round, self.rests_since) = (None, None);
         } else if is_first && cx.is_past(due) && cx.view.reachable && self.deleting.is_none() {
             self.round = Some(Round::new(cx));
         }
+    }
+
+    fn pause(&self, cx: &Context) -> Duration {
+        let one_is_recovered = self.spared_for.iter().any(|dead| cx.view.member(*dead).is_none());
+        let usual = cx.config.garbage_interval;
+        if self.was_dropped || one_is_recovered { usual.min(REPEAT_AFTER) } else { usual }
     }
 
     pub(crate) fn handle(&mut self, from: NodeId, message: GarbageMessage) {
@@ -97,9 +133,9 @@ impl Collector {
             return;
         };
         match (message, &round.step) {
-            (GarbageMessage::Pinned(number), Step::Pinning) if number == round.number => {}
+            (GarbageMessage::Pinned(number), Step::Pinning) if number == round.record.number => {}
             (GarbageMessage::InUse(number, objects), Step::Collecting)
-                if number == round.number =>
+                if number == round.record.number =>
             {
                 for (object, bytes) in objects {
                     let sum = round.in_use.entry(object).or_default();
@@ -114,55 +150,80 @@ impl Collector {
 
 impl Round {
     fn new(cx: &mut Context) -> Self {
+        let dead = cx.view.members().filter(|it| it.standing == Standing::Dead);
+        let dead = dead.map(|member| member.id()).collect();
         let step = Step::Listing(cx.request(ObjectRequest::List { prefix: PREFIX.into() }));
         let (listed, members, answered, in_use) = Default::default();
-        let (number, deadline) = (cx.random.u64(..), Instant::NEVER);
-        Self { number, step, deadline, listed, members, answered, in_use }
+        let record = RoundRecord { number: cx.random.u64(..), ..RoundRecord::default() };
+        Self { record, step, deadline: Instant::NEVER, listed, dead, members, answered, in_use }
     }
 
-    /// Returns whether the round goes on.
-    fn advance(&mut self, cx: &mut Context, deleting: &mut Option<RequestId>) -> bool {
-        let all_answered = self.answered == self.members;
+    fn advance(&mut self, cx: &mut Context, deleting: &mut Option<RequestId>) -> Outcome {
+        let (number, all_answered) = (self.record.number, self.answered == self.members);
         match self.step {
             Step::Listing(list) => {
-                let Some(reply) = cx.store.reply(list) else { return true };
-                let Some(ObjectReply::Listed(objects)) = reply else { return false };
-                let ours = objects.iter().filter_map(|(key, len)| Some((ObjectId::of(key)?, *len)));
-                self.listed = ours.collect();
-                self.members = cx.view.members().map(|member| member.id()).collect();
-                (self.step, self.deadline) = (Step::Pinning, cx.after(ANSWERS_WITHIN));
-                if self.listed.is_empty() || !self.has_everyone(cx) {
-                    return false;
+                let Some(reply) = cx.store.reply(list) else { return Outcome::GoesOn };
+                let Some(ObjectReply::Listed(objects)) = reply else { return Outcome::Dropped };
+                self.take_listing(cx, &objects);
+                if self.listed.is_empty() {
+                    return Outcome::Finished;
                 }
-                self.ask_all(cx, &GarbageMessage::Pin(self.number));
+                (self.step, self.deadline) = (Step::Pinning, cx.after(ANSWERS_WITHIN));
+                self.ask_all(cx, &GarbageMessage::Pin(number));
             }
             Step::Pinning if all_answered => {
-                let last = cx.view.value::<u64>(ROUND).map(|it| it.to_string());
-                let (expect, write) =
-                    ((ROUND.into(), last), records::entry(ROUND.into(), &self.number));
-                self.step =
-                    Step::Confirming(cx.submit(Txn { expect: vec![expect], write: vec![write] }));
+                let last = cx.view.entry(ROUND);
+                let write = vec![records::entry(ROUND.into(), &self.record)];
+                self.step = Step::Confirming(cx.submit(Txn { expect: vec![last], write }));
             }
-            Step::Confirming(write) if cx.view.value(ROUND) == Some(self.number) => {
+            Step::Confirming(write) if cx.view.value(ROUND).as_ref() == Some(&self.record) => {
                 cx.writes.abandon(write);
                 if !self.has_everyone(cx) {
-                    return false;
+                    return Outcome::Dropped;
                 }
                 self.step = Step::Collecting;
-                self.ask_all(cx, &GarbageMessage::Collect(self.number));
+                self.ask_all(cx, &GarbageMessage::Collect(number));
             }
             Step::Collecting if all_answered => {
                 *deleting = self.finish(cx);
-                return false;
+                return Outcome::Finished;
             }
             Step::Confirming(write) if cx.is_past(self.deadline) => cx.writes.abandon(write),
             _ => {}
         }
-        !cx.is_past(self.deadline)
+        let awaits_the_dead =
+            self.members.difference(&self.answered).any(|it| cx.view.is_dead(*it));
+        if awaits_the_dead || cx.is_past(self.deadline) {
+            Outcome::Dropped
+        } else {
+            Outcome::GoesOn
+        }
     }
 
+    fn take_listing(&mut self, cx: &Context, objects: &[(String, u64)]) {
+        let ours = objects.iter().filter_map(|(key, len)| Some((ObjectId::of(key)?, *len)));
+        self.listed = ours.collect();
+        let members = cx.view.members().map(|member| member.id());
+        self.members = members.filter(|member| !self.dead.contains(member)).collect();
+        // The clock is a second guard, for a store whose listings lag behind its writes.
+        let now = (cx.now.wall.0 / 1_000_000) as u32;
+        let newest = self.listed.keys().map(|object| object.written).fold(now, u32::max);
+        let known = cx.view.value::<RoundRecord>(ROUND).unwrap_or_default().spared_until;
+        let until = |dead: &NodeId| (*dead, known.get(dead).copied().unwrap_or(newest));
+        self.record.spared_until = self.dead.iter().map(until).collect();
+    }
+
+    /// Whether each member is either alive and pinned, or among those that objects are spared for.
     fn has_everyone(&self, cx: &Context) -> bool {
-        cx.view.members().all(|it| it.standing != Standing::Dead && self.members.contains(&it.id()))
+        cx.view.members().all(|it| match it.standing {
+            Standing::Dead => self.dead.contains(&it.id()),
+            _ => self.members.contains(&it.id()),
+        })
+    }
+
+    fn is_spared(&self, object: ObjectId) -> bool {
+        let mut dead = self.record.spared_until.iter();
+        dead.any(|(node, until)| object.writer == *node || object.written <= *until)
     }
 
     fn ask_all(&mut self, cx: &mut Context, message: &GarbageMessage) {
@@ -171,12 +232,14 @@ impl Round {
     }
 
     fn finish(&mut self, cx: &mut Context) -> Option<RequestId> {
+        let listed = std::mem::take(&mut self.listed).into_iter();
+        self.listed = listed.filter(|(object, _)| !self.is_spared(*object)).collect();
         let sparse = self.worth_compacting(cx);
         if !sparse.is_empty() {
             self.ask_all(cx, &GarbageMessage::Compact(sparse));
         }
         let garbage = self.listed.keys().filter(|object| !self.in_use.contains_key(object));
-        let keys: Vec<_> = garbage.map(|object| object.key()).collect();
+        let keys: Vec<_> = garbage.flat_map(|object| object.keys()).collect();
         (!keys.is_empty()).then(|| cx.request(ObjectRequest::Delete { keys }))
     }
 

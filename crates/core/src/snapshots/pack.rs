@@ -65,8 +65,9 @@ impl Object {
         self.parts
     }
 
-    fn into_request(self) -> ObjectRequest {
-        ObjectRequest::Put { key: self.id.key(), parts: self.into_parts() }
+    fn into_requests(self) -> impl Iterator<Item = ObjectRequest> {
+        let (keys, parts) = (self.id.keys(), self.into_parts());
+        keys.map(move |key| ObjectRequest::Put { key, parts: parts.clone() })
     }
 }
 
@@ -129,7 +130,7 @@ impl Upload {
         while self.putting.len() < PUTS_AT_ONCE
             && let Some(object) = self.waiting.pop_front()
         {
-            self.putting.push(cx.request(object.into_request()));
+            self.putting.extend(object.into_requests().map(|put| cx.request(put)));
         }
         self.putting.is_empty()
     }

@@ -7,11 +7,14 @@ use crate::time::WallTime;
 
 /// The prefix of every object's key.
 pub(crate) const PREFIX: &str = "snapshots/";
+/// Ends the key of an index's second copy.
+const COPY: &str = "-copy";
 
 /// The name of an object. It is never used twice, since a node's id is new at every start.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct ObjectId {
-    /// When it was written, in seconds since 1970. This only decides when it is compacted.
+    /// When it was written, in seconds since 1970. A wrong clock only changes how soon it is
+    /// compacted or deleted.
     pub(crate) written: u32,
     pub(crate) writer: NodeId,
     /// Counts the writer's checkpoints.
@@ -26,13 +29,19 @@ impl ObjectId {
         format!("{PREFIX}{writer}-{written}-{checkpoint}-{part}")
     }
 
+    /// Every key that it is stored under. All of a dead node's actors depend on its index, so an
+    /// index is stored twice.
+    pub(crate) fn keys(self) -> impl Iterator<Item = String> {
+        std::iter::once(self.key()).chain((self.part == 0).then(|| self.key() + COPY))
+    }
+
     /// The object with this key, if it is one of ours.
     pub(crate) fn of(key: &str) -> Option<Self> {
         let mut fields = key.strip_prefix(PREFIX)?.split('-');
         let writer = fields.next()?.parse().ok()?;
         let mut number = || fields.next()?.parse().ok();
         let id = Self { writer, written: number()?, checkpoint: number()?, part: number()? };
-        (id.key() == key).then_some(id)
+        id.keys().any(|it| it == key).then_some(id)
     }
 }
 

@@ -47,6 +47,11 @@ impl References {
         self.pinned = Some((round, now + PIN_LASTS));
     }
 
+    /// Ends any pin but that of `round`. The round that it was for then gets no answer.
+    pub(crate) fn end_other_pin(&mut self, round: u64) {
+        self.pinned.take_if(|(pinned, _)| *pinned != round);
+    }
+
     /// Ends the pin of `round`, and returns all that were retired since it began, among others.
     pub(crate) fn unpin(&mut self, round: u64) -> Option<impl Iterator<Item = ObjectId>> {
         self.pinned.take_if(|(pinned, _)| *pinned == round)?;

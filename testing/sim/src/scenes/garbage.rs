@@ -3,6 +3,9 @@
 //! A sleeper is only a pointer into an object. If the collector misses that pointer, the actor is
 //! gone for good.
 
+use std::collections::BTreeSet;
+
+use decant_core::api::config::Config;
 use decant_wire::Code;
 
 use super::stage::{A_ROUND, REPLAYED, SAVED, tell, tell_with};
@@ -66,6 +69,78 @@ fn nothing_is_deleted_while_a_dead_node_awaits_its_recovery() {
         ensure!(world.packs() == packs, Garbage, "of {packs:?}, {:?} are left", world.packs());
         Ok(())
     });
+}
+
+/// The same, but the pointer leads into an object that another node wrote.
+#[test]
+fn what_a_dead_node_got_from_another_is_not_deleted() {
+    tell(|world| {
+        let (_, others) = world.collector_and_others()?;
+        world.place(SAVED, others[1])?;
+        world.put_to_bed(SAVED)?;
+        world.place(SAVED, others[0])?;
+        world.run_for(A_ROUND)?;
+
+        world.objects.fails_gets = true;
+        world.power_off(others[0])?;
+        world.run_for(2 * A_ROUND)
+    });
+}
+
+/// The recovery is stuck for as long as reads fail. Meanwhile another actor is uploaded again and
+/// again, and the collector's node is drained.
+#[test]
+fn the_store_levels_off_while_a_dead_node_awaits_its_recovery() {
+    tell_with(
+        |plan| plan.nodes = 6,
+        |world| {
+            let (collector, others) = world.collector_and_others()?;
+            world.place(SAVED, others[0])?;
+            world.put_to_bed(SAVED)?;
+            world.place(REPLAYED, others[1])?;
+            let seat = world.sit_at(others[1], REPLAYED)?;
+
+            world.objects.fails_gets = true;
+            world.power_off(others[0])?;
+            world.run_for(A_ROUND)?;
+            let spared = world.packs();
+            for turn in 0..40 {
+                if turn == 20 {
+                    world.drain(collector);
+                }
+                world.ask(seat, Deed::Resize(20_000))?;
+                world.run_for(SECOND / 10)?;
+            }
+            world.run_for(2 * A_ROUND)?;
+            let new = world.packs().iter().filter(|pack| !spared.contains(pack)).count();
+            ensure!(new <= 4, Garbage, "{new} packs are kept for one actor");
+            Ok(())
+        },
+    );
+}
+
+/// The round waits for an answer that never comes. The next must not wait for the whole interval.
+#[test]
+fn a_round_that_meets_a_death_is_soon_made_up_for() {
+    tell_with(
+        |plan| plan.config.garbage_interval = std::time::Duration::from_secs(15),
+        |world| {
+            let seat = world.sit(SAVED)?;
+            world.run_for(SECOND)?;
+            world.ask(seat, Deed::Resize(20_000))?;
+            let (collector, others) = world.collector_and_others()?;
+            let dead = world.node_on(others[0]).expect("it runs");
+            world.power_off(others[0])?;
+
+            let (died, round) = (world.now(), world.directory.keys.get("garbage-round").cloned());
+            world.until("a round", |world| {
+                world.directory.keys.get("garbage-round") != round.as_ref()
+            })?;
+            let waited = world.now() - died;
+            ensure!(waited < 5 * SECOND, Garbage, "n{collector} waited {waited} µs for {dead}");
+            Ok(())
+        },
+    );
 }
 
 /// The source has sent a pointer and then uploaded the actor's turns anew. While that pointer is on
@@ -180,6 +255,46 @@ fn a_damaged_object_stops_only_its_own_actors_until_it_is_restored() {
         world.run_for(SECOND)?;
         world.sit(SAVED).map(drop)
     });
+}
+
+/// Either copy of each index is lost or damaged, and stays so.
+#[test]
+fn a_damaged_index_holds_up_no_actor() {
+    tell(|world| {
+        [SAVED, REPLAYED].into_iter().try_for_each(|actor| world.place(actor, 1))?;
+        [SAVED, REPLAYED].into_iter().try_for_each(|actor| world.put_to_bed(actor))?;
+        world.run_for(A_ROUND)?;
+        world.power_off(1)?;
+        let indexes = world.objects.stored.keys().filter(|key| key.ends_with("-0"));
+        for index in indexes.cloned().collect::<Vec<_>>() {
+            let key = if world.rng.bool() { index } else { format!("{index}-copy") };
+            world.objects.damage(&key, &mut world.rng);
+        }
+
+        [SAVED, REPLAYED].into_iter().try_for_each(|actor| world.sit(actor).map(drop))
+    });
+}
+
+/// The client is away for 20 sweeps, and its actor has nothing else to do.
+#[test]
+fn an_absent_client_causes_few_uploads() {
+    tell_with(
+        |plan| plan.config.sleep_after = Config::default().sleep_after,
+        |world| {
+            world.place(SAVED, 1)?;
+            world.sit_at(2, SAVED)?;
+            world.power_off(2)?;
+            world.run_for(15 * SECOND)?;
+
+            let mut uploads = BTreeSet::new();
+            for _ in 0..100 {
+                world.run_for(SECOND)?;
+                uploads.extend(world.packs());
+            }
+            ensure!(uploads.len() <= 6, Garbage, "it was uploaded as {uploads:?}");
+            Ok(())
+        },
+    );
 }
 
 #[test]

@@ -12,7 +12,7 @@ use decant_wire::{Address, Channel};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, Violation, ensure};
 use crate::game::{Deed, address};
-use crate::world::{Death, Host, World, name};
+use crate::world::{Death, Host, World, is_index, name};
 use crate::{Fault, Plan, Trace};
 
 /// An actor that is saved after each turn, and one that chose replay.
@@ -190,7 +190,7 @@ impl World {
 
     /// The packs of images in the store, which leaves out the indexes.
     pub(super) fn packs(&self) -> Vec<String> {
-        self.objects.stored.keys().filter(|key| !key.ends_with("-0")).cloned().collect()
+        self.objects.stored.keys().filter(|key| !is_index(key)).cloned().collect()
     }
 
     pub(super) fn power_off(&mut self, host: Host) -> Verdict {

@@ -26,6 +26,7 @@ use self::connections::{Flow, Socket};
 pub(crate) use self::disk::Disk;
 use self::machine::Machine;
 pub(crate) use self::machine::{Death, Process, name};
+pub(crate) use self::objects::is_index;
 use crate::agenda::{Agenda, Micros, SECOND};
 use crate::backups::Backups;
 use crate::check::{History, Verdict, Violation};

@@ -31,6 +31,11 @@ pub(crate) struct Objects {
     pub(crate) last_lister: Option<NodeId>,
 }
 
+/// Whether this is the key of either copy of an index, rather than of a pack of images.
+pub(crate) fn is_index(key: &str) -> bool {
+    key.trim_end_matches("-copy").ends_with("-0")
+}
+
 impl Objects {
     /// Ends every fault. The operator restores the damaged objects from a copy.
     pub(crate) fn heal(&mut self) {

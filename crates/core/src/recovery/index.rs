@@ -1,0 +1,69 @@
+//! Reads one object of a checkpoint's index, from whichever of its two copies is sound.
+
+use bytes::Bytes;
+
+use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
+use crate::api::operator::Notice;
+use crate::context::Context;
+use crate::log::INDEX_SEAL;
+use crate::snapshots::{ObjectId, unseal};
+
+pub(super) struct IndexRead {
+    /// The copy that is read only if the first can't be.
+    unasked: Option<String>,
+    asked: Vec<(String, RequestId)>,
+    /// What was wrong with the first copy that could not be used.
+    fault: Option<String>,
+}
+
+impl IndexRead {
+    pub(super) fn new(cx: &mut Context, index: ObjectId) -> Self {
+        let mut keys = index.keys();
+        let asked = keys.next().map(|key| get(cx, key)).into_iter().collect();
+        Self { unasked: keys.next(), asked, fault: None }
+    }
+
+    /// Returns the index's records once they have come, or an error if no copy is sound.
+    pub(super) fn poll(&mut self, cx: &mut Context) -> Result<Option<Bytes>, String> {
+        let mut records = None;
+        self.asked.retain(|(key, get)| {
+            let Some(reply) = cx.store.reply(*get) else { return true };
+            match check_index(key, reply) {
+                Ok(sound) => records = Some(sound),
+                Err(why) => _ = self.fault.get_or_insert(why),
+            }
+            false
+        });
+        if records.is_some() {
+            self.stop(cx);
+            if let Some(why) = self.fault.take() {
+                cx.notice(Notice::Info(format!("the other copy of an index was read: {why}")));
+            }
+            return Ok(records);
+        }
+        // Some stores answer with an error, again and again, for an object that they have damaged.
+        if self.asked.iter().all(|(_, get)| cx.store.is_failing(*get)) {
+            self.asked.extend(self.unasked.take().map(|key| get(cx, key)));
+        }
+        match self.fault.take_if(|_| self.asked.is_empty()) {
+            Some(why) => Err(format!("{why}, and so is its copy; restore one of them")),
+            None => Ok(None),
+        }
+    }
+
+    pub(super) fn stop(&self, cx: &mut Context) {
+        self.asked.iter().for_each(|(_, get)| cx.store.abandon(*get));
+    }
+}
+
+fn get(cx: &mut Context, key: String) -> (String, RequestId) {
+    (key.clone(), cx.request(ObjectRequest::Get { key, range: None }))
+}
+
+pub(crate) fn check_index(key: &str, reply: Option<ObjectReply>) -> Result<Bytes, String> {
+    let records = match reply {
+        Some(ObjectReply::Data(bytes)) => unseal(INDEX_SEAL, bytes),
+        _ => None,
+    };
+    records.ok_or_else(|| format!("its index {key} in the object store is missing or damaged"))
+}
