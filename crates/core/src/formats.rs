@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use serde::de::value::{Error, U32Deserializer};
 use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, SeqAccess, Visitor};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -14,8 +15,11 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::actor::{Entry, RuntimeState};
 use crate::api::disk::LOG_FORMAT;
 use crate::api::{PEER_VERSIONS, PeerMessage};
+use crate::encoding::encode;
 use crate::gateway::Connection;
-use crate::log::Record;
+use crate::ids::{ActorId, NodeId};
+use crate::log::{INDEX_SEAL, Record};
+use crate::snapshots::{Item, Object, ObjectId, Packer, Snapshot, Wake};
 
 /// Each walk takes one variant at each place. This many reach them all, many times over.
 const WALKS: u64 = 20_000;
@@ -26,6 +30,41 @@ fn the_log_changes_only_with_its_format() {
     let advice = "raise LOG_FORMAT and PEER_VERSIONS, and go on reading the old records";
     let pinned = (2, [0x2d4ae7e39c3bc028, 0x778d6aa6c3db4285, 0x673f1accde0ecc6d]);
     assert_eq!((LOG_FORMAT, layout), pinned, "{advice}; it is {layout:#x?}");
+}
+
+/// Objects are packed by hand, so this pins the bytes and keys of an example.
+#[test]
+fn objects_change_only_with_the_format() {
+    let index = ObjectId { written: 1_800_000_000, writer: NodeId(0xab), checkpoint: 7, part: 0 };
+    let mut packer = Packer::after(index);
+    let snapshot = Snapshot { runtime: "runtime".into(), state: "state".into() };
+    let bytes = snapshot.encode(Bytes::from("entries").into());
+    let place = packer.add(Item { actor: ActorId(1), kept: None, bytes, wake: Wake::Now });
+    let bytes = Bytes::from("more").into();
+    let place = packer.add(Item { actor: ActorId(1), kept: Some(place), bytes, wake: Wake::Now });
+    let mut records = Object::new(index);
+    records.seal(INDEX_SEAL, &encode(&Record::Stored(ActorId(1), place)).into());
+
+    let objects = packer.objects.into_iter().chain([records]).map(|object| {
+        let keys = Vec::from_iter(object.id.keys()).join(" ");
+        let bytes = object.into_parts().concat().into_iter().map(|byte| format!("{byte:02x}"));
+        format!("{keys}: {}", String::from_iter(bytes))
+    });
+    let pinned = [
+        "snapshots/00000000000000ab-1800000000-7-1: \
+         e453eb830de833d3070000000500000072756e74696d657374617465656e7472696573\
+         fdccc8e04b26f5c76d6f7265",
+        "snapshots/00000000000000ab-1800000000-7-0 snapshots/00000000000000ab-1800000000-7-0-copy: \
+         e94038f8e9d7a83d0101000000000000000000000000000000\
+         80a4a7da06ab0000000000000007010023\
+         0180a4a7da06ab000000000000000701230c00",
+    ];
+    let advice = "raise LOG_FORMAT, and go on reading the old objects";
+    assert_eq!(
+        (LOG_FORMAT, Vec::from_iter(objects)),
+        (2, pinned.map(String::from).into()),
+        "{advice}"
+    );
 }
 
 #[test]

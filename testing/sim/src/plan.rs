@@ -164,6 +164,7 @@ fn with_object_store(config: Config, rng: &mut Rng) -> Config {
         log_limit_bytes: pick(rng, &[64 << 10, 2 << 30, 2 << 30, 2 << 30]),
         letter_backlog_bytes: pick(rng, &[300, 4 << 10, 16 << 20]),
         actor_backlog_bytes: pick(rng, &[3 << 10, 64 << 20, 64 << 20, 64 << 20]),
+        max_idle_bytes: pick(rng, &[0, 2 << 10, 32 << 20]),
         ..config
     }
 }

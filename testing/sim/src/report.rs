@@ -42,6 +42,7 @@ impl Totals {
 
     pub(crate) fn add_counters(&mut self, counters: &Counters) {
         self.count("sleeps", counters.sleeps);
+        self.count("early sleeps", counters.early_sleeps);
         self.count("fetches", counters.fetches);
         self.count("compactions", counters.compactions);
         self.count("backfills", counters.backfills);

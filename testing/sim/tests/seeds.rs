@@ -107,6 +107,7 @@ fn assert_every_rare_path_was_reached(totals: &Totals) {
         "clean stops",
         "compactions",
         "drains without the store",
+        "early sleeps",
         "exports",
         "fetches",
         "hung jobs",

@@ -86,6 +86,8 @@ pub(crate) struct Report {
     pub(crate) was_treated: bool,
     pub(crate) turns: u32,
     pub(crate) handlers: u32,
+    /// If a handler ran on an actor that was at rest, the time since its turn before.
+    pub(crate) rested_for: Option<Duration>,
     pub(crate) took: Duration,
     pub(crate) longest_turn: Duration,
     /// What `entries` add to the time that restoring the actor would take.
@@ -173,6 +175,7 @@ impl Visit {
             actor.ask_gateways_to_reattach(run.report);
         }
         let was_halted = actor.halt().is_some();
+        let rested_for = actor.is_at_rest().then(|| time.since(actor.runtime.time));
         for envelope in self.mail.drain(..) {
             actor.receive(setup.key, envelope, run.report);
         }
@@ -180,6 +183,7 @@ impl Visit {
             actor.sweep(setup, chores.rest, run.report);
         }
         actor.run_turns(run, slice_end);
+        run.report.rested_for = rested_for.filter(|_| run.report.handlers > 0);
         if actor.halt().is_some() {
             actor.empty_mailbox();
         }

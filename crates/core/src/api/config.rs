@@ -143,6 +143,9 @@ pub struct Config {
     pub max_state_bytes: u64,
     /// How long an actor with no client may be idle before it leaves memory.
     pub sleep_after: Duration,
+    /// An idle actor that was used only once sleeps earlier, when others of this total size have
+    /// become idle after it.
+    pub max_idle_bytes: u64,
     /// How often a node uploads what has changed to the object store.
     pub checkpoint_interval: Duration,
     /// How often the cluster deletes the objects that nothing refers to.
@@ -221,6 +224,7 @@ impl Default for Config {
             workers: 2,
             max_state_bytes: u64::MAX,
             sleep_after: Duration::from_secs(30),
+            max_idle_bytes: 32 << 20,
             checkpoint_interval: Duration::from_secs(4),
             garbage_interval: Duration::from_secs(10),
             erase_within: Duration::from_secs(24 * 60 * 60),

@@ -365,6 +365,8 @@ pub struct Counters {
     pub logged_bytes: u64,
     /// Actors that left memory to sleep.
     pub sleeps: u64,
+    /// Those of them that left early, because too many others had become idle.
+    pub early_sleeps: u64,
     /// Actors that were read from the object store.
     pub fetches: u64,
     /// Actors that were uploaded again, because their objects were mostly garbage.

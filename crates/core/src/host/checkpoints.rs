@@ -41,6 +41,8 @@ pub(super) struct Checkpoints {
     changes: Vec<u8>,
     last_cut: Instant,
     is_urgent: bool,
+    /// The size of the actors that wait for the next checkpoint so that they can sleep.
+    awaited_bytes: u64,
     /// The large write that the cut lets finish first, so that it isn't restarted for ever.
     awaited_write: Option<u64>,
     /// The objects of the last index, with their sizes.
@@ -109,6 +111,10 @@ impl Checkpoints {
         self.is_urgent |= replay_time > LONGEST_REPLAY;
     }
 
+    pub(super) fn note_awaited(&mut self, bytes: u64) {
+        self.awaited_bytes += bytes;
+    }
+
     /// The objects of the index, and of the checkpoint under way.
     pub(super) fn objects(&self) -> impl Iterator<Item = ObjectId> {
         let uploading = self.under_way.iter().flat_map(|it| &it.objects);
@@ -140,6 +146,7 @@ impl Host {
         let it = &mut self.checkpoints;
         let has_changes = !it.dirty.is_empty() || !it.changes.is_empty();
         let is_due = it.is_urgent
+            || it.awaited_bytes > cx.config.max_idle_bytes
             || log.nears_its_limit(cx)
             || wanted_from.is_some_and(|first| log.checkpoint() < first)
             || (cx.is_past(it.last_cut + cx.config.checkpoint_interval)
@@ -154,6 +161,7 @@ impl Host {
         }
         self.writes.restart();
         (it.last_cut, it.is_urgent, it.awaited_write) = (cx.now.instant, false, None);
+        it.awaited_bytes = 0;
         let written = (cx.now.wall.0 / 1_000_000) as u32;
         let index = ObjectId { written, writer: cx.me.id, checkpoint: it.number, part: 0 };
         let is_whole = has_changes && it.is_time_for_whole_index();
@@ -215,6 +223,7 @@ impl Host {
             Step::Noting(places) if !places.is_empty() => {
                 for (id, place) in places.split_off(places.len().saturating_sub(ACTORS_PER_LOOK)) {
                     self.note_place(id, place);
+                    self.sleep_if_crowded_out(cx, log, id);
                 }
             }
             Step::Noting(_) => self.finish_checkpoint(log),

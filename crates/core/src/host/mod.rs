@@ -10,6 +10,7 @@ mod agenda;
 mod arriving;
 mod backup;
 mod checkpoints;
+mod crowding;
 mod delivery;
 mod garbage;
 mod leaving;
@@ -34,6 +35,7 @@ use decant_wire::{Address, Code, Failure};
 use self::agenda::Agenda;
 use self::arriving::Arriving;
 use self::checkpoints::Checkpoints;
+use self::crowding::Crowding;
 use self::meter::Newcomer;
 use self::operator::Commands;
 pub(crate) use self::queries::HeadCount;
@@ -82,6 +84,7 @@ pub(crate) struct Host {
     /// Actors whose images are yet to be asked for.
     unfetched: BTreeSet<ActorId>,
     compaction: Compaction,
+    crowding: Crowding,
     sweep: Sweep,
     commands: Commands,
     /// What the last whole sweep found.
@@ -161,6 +164,7 @@ impl Host {
             fetcher: Fetcher::default(),
             unfetched: BTreeSet::new(),
             compaction: Compaction::default(),
+            crowding: Crowding::default(),
             sweep: Sweep::default(),
             commands: Commands::default(),
             census: Census::default(),
@@ -185,6 +189,7 @@ impl Host {
     pub(crate) fn advance_upkeep(&mut self, cx: &mut Context, log: &mut Log, budget: Budget) {
         self.advance_checkpoint(cx, log, budget);
         self.advance_compaction(cx, budget);
+        self.advance_crowding(cx, log, budget);
         self.advance_sweep(cx, log, budget);
         self.fetch(cx);
     }

@@ -41,6 +41,7 @@ pub(super) struct Slot {
     pub(super) is_in_catalog: bool,
     /// Set if it still sleeps, and is only here so that its image can be uploaded anew.
     pub(super) sleeps_until: Option<Wake>,
+    pub(super) stay: Stay,
     pub(super) twin: Twin,
     pub(super) usage: Usage,
 }
@@ -55,6 +56,19 @@ pub(super) enum Status {
     Writing,
     /// Its image is missing or unreadable. The reason is in [`Host::stopped`](super::Host).
     Lost,
+}
+
+/// Whether the actor may stay in memory for all of `sleep_after`. See `crowding`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stay {
+    /// It has yet to become idle.
+    New,
+    /// It has become idle, and may stay until too many others have.
+    Listed,
+    /// It sleeps as soon as the store has it.
+    CrowdedOut,
+    /// It was needed again soon after it became idle, so it may stay.
+    Regular,
 }
 
 /// A copy of a large replayed actor, which is saved in its place.
@@ -108,6 +122,7 @@ impl Slot {
             dirty_for: None,
             is_in_catalog: false,
             sleeps_until: None,
+            stay: Stay::New,
             twin: Twin::None,
             usage: Usage::default(),
         }

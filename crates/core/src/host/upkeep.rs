@@ -7,7 +7,7 @@ use decant_wire::Address;
 use super::Host;
 use super::agenda::Resend;
 use super::meter::Loads;
-use super::slot::Status;
+use super::slot::{Status, Stay};
 use crate::api::config::Config;
 use crate::api::operator::Notice;
 use crate::context::{Budget, Context, TICK};
@@ -138,14 +138,15 @@ impl Host {
 
     fn age(&mut self, cx: &mut Context, log: &mut Log, id: ActorId) {
         // A node that is short of room lets its actors sleep as soon as they can.
-        let is_crowded = self.awake_count() > cx.me.max_actors;
+        let is_crowded = self.awake_count() > cx.me.max_actors
+            || self.census.loads.total().bytes > cx.config.max_state_bytes;
         let sweeps_to_sleep =
             if is_crowded { 1 } else { sweeps_in(&cx.config, cx.config.sleep_after) };
         let Some(slot) = self.slots.get_mut(id) else { return };
         let is_idle = match slot.sleeps_until {
             // It is here to be uploaded anew, which can't happen before it is fetched.
             Some(_) => slot.image.is_loaded(),
-            None => slot.usage.idle_sweeps > sweeps_to_sleep,
+            None => slot.usage.idle_sweeps > sweeps_to_sleep || slot.stay == Stay::CrowdedOut,
         };
         if slot.status == Status::Lost {
             self.unfetched.insert(id);

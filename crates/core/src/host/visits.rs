@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::operator::Inspected;
 use super::scheduler::expected_cost;
-use super::slot::{Slot, Status, Twin};
+use super::slot::{Slot, Status, Stay, Twin};
 use super::snapshotting::LONGEST_OWN_SAVE;
 use super::writes::Then;
 use super::{Gate, Host, Stopped};
@@ -143,6 +143,11 @@ impl Host {
         if report.handlers > 0 {
             usage.idle_sweeps = 0;
         }
+        if report.rested_for.is_some_and(|time| time < cx.config.sleep_after) {
+            slot.stay = Stay::Regular;
+        } else if report.handlers > 0 && slot.stay == Stay::CrowdedOut {
+            slot.stay = Stay::New;
+        }
         let entries = std::mem::take(&mut report.entries);
         self.write_entries(cx, log, id, entries, Then::Report(report));
     }
@@ -194,6 +199,7 @@ impl Host {
         self.note_condition(cx, id);
         self.catch_up_on_letters(cx, log, id);
         self.look_ahead(cx, id);
+        self.note_if_idle(cx, log, id);
     }
 
     /// Puts the actor's next timer on the agenda, and has it visited if it has more to do.

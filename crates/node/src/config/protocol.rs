@@ -22,6 +22,7 @@ pub(crate) struct Protocol {
     actor_backlog_bytes: Option<usize>,
     letter_backlog_bytes: Option<usize>,
     sleep_after_ms: Option<u64>,
+    max_idle_bytes: Option<u64>,
     checkpoint_interval_ms: Option<u64>,
     garbage_interval_ms: Option<u64>,
     erase_within_ms: Option<u64>,
@@ -66,6 +67,7 @@ impl Protocol {
         set(&mut config.actor_backlog_bytes, self.actor_backlog_bytes);
         set(&mut config.letter_backlog_bytes, self.letter_backlog_bytes);
         set(&mut config.sleep_after, self.sleep_after_ms.map(Duration::from_millis));
+        set(&mut config.max_idle_bytes, self.max_idle_bytes);
         set(
             &mut config.checkpoint_interval,
             self.checkpoint_interval_ms.map(Duration::from_millis),

@@ -12,6 +12,7 @@ use super::stage::{A_ROUND, REPLAYED, SAVED, tell, tell_with};
 use crate::agenda::SECOND;
 use crate::check::ensure;
 use crate::game::Deed;
+use crate::world::World;
 
 /// The target answers before it has the pointer, and the source after it has let go. Only the pin
 /// makes the source remember.
@@ -292,6 +293,31 @@ fn an_absent_client_causes_few_uploads() {
                 uploads.extend(world.packs());
             }
             ensure!(uploads.len() <= 6, Garbage, "it was uploaded as {uploads:?}");
+            Ok(())
+        },
+    );
+}
+
+/// Any actor that becomes idle crowds out the one before it, unless that was needed again.
+#[test]
+fn a_burst_of_idle_actors_sleeps_early_but_one_in_use_stays() {
+    tell_with(
+        |plan| {
+            plan.config.sleep_after = Config::default().sleep_after;
+            plan.config.checkpoint_interval = std::time::Duration::from_secs(60);
+            (plan.config.max_idle_bytes, plan.actors) = (0, 8);
+        },
+        |world| {
+            let visit = |world: &mut World, actor| {
+                let seat = world.sit(actor)?;
+                world.stand_up(seat)?;
+                world.run_for(SECOND / 2)?;
+                world.status(1).map(|status| status.asleep)
+            };
+            [0, 1, 3, 4, 6].into_iter().try_for_each(|actor| world.place(actor, 1))?;
+            let asleep = [0, 1, 3, 0, 4, 6].map(|actor| visit(world, actor));
+            let asleep = asleep.into_iter().collect::<Result<Vec<_>, _>>()?;
+            ensure!(asleep == [0, 1, 2, 1, 2, 3], Progress, "so many slept: {asleep:?}");
             Ok(())
         },
     );
