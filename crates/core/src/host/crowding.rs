@@ -27,7 +27,8 @@ pub(super) struct Crowding {
 impl Crowding {
     /// Takes out the oldest actor, if those after it come to more than `limit`.
     fn pop_beyond(&mut self, limit: u64) -> Option<ActorId> {
-        let (id, bytes) = self.idle.pop_front_if(|(_, bytes)| self.bytes - *bytes > limit)?;
+        let &(id, bytes) = self.idle.front().filter(|(_, bytes)| self.bytes - bytes > limit)?;
+        self.idle.pop_front();
         self.bytes -= bytes;
         Some(id)
     }

@@ -1,6 +1,6 @@
 //! `decant salvage`, after more disks of a log are gone than it can bear.
 
-use std::{process::Command, thread::sleep, time::Duration};
+use std::{fs, process::Command, thread::sleep, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use decant::{Actor, Code};
@@ -16,7 +16,7 @@ use decant_harness::{
 
 use crate::{
     command::{Exits, PATIENCE, decant, has},
-    market::{self, AWAKE, Market, ask_each, plan, total},
+    market::{self, ASLEEP, AWAKE, COINS_EACH, Market, ask_each, plan, total},
 };
 
 /// The nodes that keep this node's log, itself first.
@@ -103,6 +103,31 @@ fn actors_go_on_from_the_one_replica_that_is_left() -> Result<()> {
 fn actors_go_on_from_the_store_alone() -> Result<()> {
     let (loss, _) = lose(3)?;
     ensure!(loss.from_store, "{loss:?}");
+    Ok(())
+}
+
+#[test]
+fn a_dead_node_whose_index_is_lost_needs_no_salvage() -> Result<()> {
+    let cluster = Cluster::start(plan(4))?;
+    let market = Market::open(&cluster, Duration::from_secs(3600))?;
+    let owner = cluster.locate(&[market::address(0)])?.remove(0).node;
+    let id = cluster.status(&owner)?.id.to_string();
+    cluster.kill(&owner)?;
+    let mut lost = 0;
+    for object in fs::read_dir(cluster.snapshots_dir().join("snapshots"))? {
+        let name = object?.file_name().to_string_lossy().into_owned();
+        if name.starts_with(&id) && name.ends_with("-0") {
+            let path = cluster.snapshots_dir().join("snapshots").join(name);
+            lost += usize::from(fs::remove_file(path).is_ok());
+        }
+    }
+    ensure!(lost > 0, "{owner} had no index");
+
+    let outcomes = market.close(&cluster)?;
+    ensure!(outcomes.iter().all(|it| it.failure.is_none()), "{outcomes:?}");
+    let mut books = market::books_at_rest(&cluster)?;
+    books.extend(ask_each(&cluster, ASLEEP, |_| Show)?);
+    ensure!(total(&books, |it| it.coins) == COINS_EACH * books.len() as i64, "{books:?}");
     Ok(())
 }
 
