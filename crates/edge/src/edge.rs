@@ -71,6 +71,7 @@ pub struct Edge {
     doors: Option<Doors>,
     table: Table,
     listener: Listener,
+    is_accepting: bool,
     local_address: SocketAddr,
     first_token: usize,
 }
@@ -98,7 +99,14 @@ impl Edge {
             .and_then(|socket| Listener::new(socket, listen, &table, Token(tokens.start)))
             .and_then(|listener| Ok((listener.address()?, listener)))
             .map_err(|error| StartError::Listen(listen, error))?;
-        Ok(Self { doors: None, table, listener, local_address, first_token: tokens.start })
+        Ok(Self {
+            doors: None,
+            table,
+            listener,
+            is_accepting: true,
+            local_address,
+            first_token: tokens.start,
+        })
     }
 
     /// Checks that this process can move sockets and addresses, and makes ready to.
@@ -117,6 +125,17 @@ impl Edge {
     /// Uses this certificate for new handshakes. Open connections are not affected.
     pub fn set_certificate(&mut self, Certificate(acceptor): Certificate) {
         self.table.set_acceptor(acceptor);
+    }
+
+    /// While this is off, a new client at the edge's own address is hung up on before it has had
+    /// any answer. The address stays bound, so that nothing else can take it meanwhile.
+    pub fn set_accepting(&mut self, is_accepting: bool) {
+        self.is_accepting = is_accepting;
+    }
+
+    /// Whether any socket is open, be it in its handshake or closing. It looks at all of them.
+    pub fn has_connections(&self) -> bool {
+        self.table.has_connections()
     }
 
     /// Why connections were turned away since the last call.
@@ -149,7 +168,11 @@ impl Edge {
     pub fn flush(&mut self, now: Instant) {
         self.table.flush(now);
         self.listener.accept(&mut self.table, now, |table, socket, peer| {
-            table.accept(socket, peer.ip(), None, now).map(drop)
+            if self.is_accepting {
+                table.accept(socket, peer.ip(), None, now).map(drop)
+            } else {
+                Ok(())
+            }
         });
         self.doors.iter_mut().for_each(|doors| doors.flush(&mut self.table, now));
     }

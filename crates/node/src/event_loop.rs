@@ -243,6 +243,8 @@ impl EventLoop {
                 Action::Client(connection, action) => {
                     self.clients.command(EdgeCommand::Client(connection, action))
                 }
+                Action::CloseEntrance => self.clients.command(EdgeCommand::CloseEntrance),
+                Action::OpenEntrance => self.clients.command(EdgeCommand::OpenEntrance),
                 Action::Door(ownership, action) => {
                     self.clients.command(EdgeCommand::Door(ownership, action))
                 }

@@ -51,6 +51,8 @@ pub enum Event {
     Hung(work::Hung),
     /// A client connection did something.
     Client(ConnectionId, client::ClientEvent),
+    /// Since [`Action::CloseEntrance`], the clients that were still logging in have had their answer.
+    EntranceClosed,
     /// A door reports.
     Door(door::Ownership, door::DoorEvent),
     /// An effect finished, and `result` is the message for its actor.
@@ -83,6 +85,10 @@ pub enum Action {
     Work(work::Job),
     /// Use a client connection.
     Client(ConnectionId, client::ClientAction),
+    /// Hang up on new clients before their handshake. [`Event::EntranceClosed`] follows.
+    CloseEntrance,
+    /// Accept new clients again.
+    OpenEntrance,
     /// Use a door.
     Door(door::Ownership, door::DoorAction),
     /// Start outside work, and report it with [`Event::EffectDone`].

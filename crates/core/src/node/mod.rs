@@ -135,6 +135,10 @@ impl Node {
                 self.host.change_setup(|setup| setup.quarantined = self.quarantines.all(cx));
             }
             Event::Client(id, event) => self.handle_client(id, event),
+            Event::EntranceClosed => {
+                self.placement.drain.note_entrance_closed();
+                self.replan = true;
+            }
             Event::Door(ownership, event) => {
                 self.doors.handle(cx, &mut self.gateway, ownership, event)
             }

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::takes_from;
+use crate::api::Action;
 use crate::api::directory::Txn;
 use crate::api::operator::{DrainStatus, Notice, Refusal, Standing};
 use crate::cluster::records::{self, ShardRecord, StandingRecord};
@@ -40,9 +41,20 @@ struct Run {
     safe_at: Option<Instant>,
 }
 
+/// Whether new clients are accepted. An empty node stops that before it calls itself safe, or a
+/// switch-off would cut a client in the middle of its handshake.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Entrance {
+    #[default]
+    Open,
+    Closing,
+    Closed,
+}
+
 #[derive(Default)]
 pub(crate) struct Drain {
     run: Option<Run>,
+    entrance: Entrance,
     /// This node's standing as the directory records it.
     record: Option<StandingRecord>,
     writing: Option<(Write, StandingRecord)>,
@@ -67,6 +79,23 @@ impl Drain {
     pub(crate) fn cancel(&mut self, cx: &mut Context) {
         self.run = None;
         cx.set_cordoned(false);
+        self.review_entrance(cx);
+    }
+
+    pub(crate) fn note_entrance_closed(&mut self) {
+        if self.entrance == Entrance::Closing {
+            self.entrance = Entrance::Closed;
+        }
+    }
+
+    fn review_entrance(&mut self, cx: &mut Context) {
+        let (entrance, action) = match (self.is_over(), self.entrance == Entrance::Open) {
+            (true, true) => (Entrance::Closing, Action::CloseEntrance),
+            (false, false) => (Entrance::Open, Action::OpenEntrance),
+            _ => return,
+        };
+        self.entrance = entrance;
+        cx.act(action);
     }
 
     /// How long ago the drain was requested.
@@ -126,11 +155,13 @@ impl Drain {
             .filter(|it| cx.view.standing_record(cx.me.id) == Some(*it));
         if run.empty
             && run.safe_at.is_none()
+            && self.entrance == Entrance::Closed
             && seen.is_some_and(|it| it.standing == Standing::Drained)
         {
             run.safe_at = Some(cx.now.instant);
             cx.notice(Notice::Info("the drain is done: safe to switch off".into()));
         }
+        self.review_entrance(cx);
     }
 
     pub(crate) fn status(

@@ -57,6 +57,8 @@ const UNTAKEN_WAIT: Duration = Duration::from_micros(500);
 pub(crate) enum EdgeCommand {
     Client(ConnectionId, ClientAction),
     Door(Ownership, DoorAction),
+    CloseEntrance,
+    OpenEntrance,
     /// The door's certificate was replaced.
     Certificate(Certificate),
     /// The cluster's own keys for tokens were read again.
@@ -162,6 +164,8 @@ impl ClientLoop {
                         }
                         translator.edge.act(ownership, action);
                     }
+                    EdgeCommand::CloseEntrance => translator.close_entrance(),
+                    EdgeCommand::OpenEntrance => translator.open_entrance(),
                     EdgeCommand::Certificate(certificate) => {
                         translator.edge.set_certificate(certificate)
                     }

@@ -35,6 +35,10 @@ const WELCOMED: u32 = 4;
 /// What a frame counts for beyond its bytes, since even the smallest takes some work.
 const FRAME_BYTES: usize = 64;
 
+/// How long a drained node waits for clients that are in their handshake. A stranger that says
+/// nothing can hold a drain up no longer than this.
+const LAST_HANDSHAKES: Duration = Duration::from_secs(1);
+
 /// Takes a connection's events.
 type Emit<'a> = &'a mut dyn FnMut(ClientEvent);
 
@@ -46,11 +50,37 @@ pub(crate) struct Translator {
     scratch: Vec<u8>,
     /// Until when an acknowledgement may wait for other news to go with.
     pub(super) acks_by: Instant,
+    /// When the entrance that is closing counts as closed, whoever is still connected.
+    closed_by: Option<Instant>,
 }
 
 impl Translator {
     pub(crate) fn new(edge: Edge, logins: Logins, meters: Meters, metrics: Metrics) -> Self {
-        Self { edge, logins, meters, metrics, scratch: Vec::new(), acks_by: Instant::now() }
+        Self {
+            edge,
+            logins,
+            meters,
+            metrics,
+            scratch: Vec::new(),
+            acks_by: Instant::now(),
+            closed_by: None,
+        }
+    }
+
+    pub(super) fn close_entrance(&mut self) {
+        self.edge.set_accepting(false);
+        self.closed_by = Some(Instant::now() + LAST_HANDSHAKES);
+    }
+
+    pub(super) fn open_entrance(&mut self) {
+        self.edge.set_accepting(true);
+        self.closed_by = None;
+    }
+
+    /// How much longer the closing of the entrance takes at most, if it is closing.
+    fn closing_left(&self, now: Instant) -> Option<Duration> {
+        let left = self.closed_by?.saturating_duration_since(now);
+        Some(if self.edge.has_connections() { left } else { Duration::ZERO })
     }
 
     /// Hands what one client did to `handle`. Returns its size, until this pass has no more.
@@ -58,6 +88,11 @@ impl Translator {
         if let Some((waiting, checked)) = self.logins.next_decided() {
             let connection = waiting.connection;
             self.go_on(waiting, checked, &mut |event| handle(Event::Client(connection, event)));
+            return Some(0);
+        }
+        if self.closed_by.is_some() && self.closing_left(Instant::now()) == Some(Duration::ZERO) {
+            self.closed_by = None;
+            handle(Event::EntranceClosed);
             return Some(0);
         }
         let mut size = 0;
@@ -127,7 +162,10 @@ impl Translator {
 
     pub(super) fn timeout(&self, now: Instant) -> Duration {
         let release = self.meters.deadline().map(|at| at.saturating_duration_since(now));
-        self.edge.timeout(now).min(release.unwrap_or(Duration::MAX))
+        [release, self.closing_left(now)]
+            .into_iter()
+            .flatten()
+            .fold(self.edge.timeout(now), Ord::min)
     }
 
     fn hold(&mut self, connection: ConnectionId, held: bool) {

@@ -1,5 +1,6 @@
 //! Drains, named moves and new nodes.
 
+use std::io::Read;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -8,6 +9,7 @@ use decant_core::api::operator::{Command, Phase, Refusal, Standing};
 use decant_e2e::puppet::{Order, Puppet};
 use decant_e2e::troublemaker::{Add, Counter, Gossip, ReplayedCounter};
 use decant_harness::cluster::{Cut, Disk};
+use decant_harness::raw::{self, RawClient};
 
 use crate::support::{Crowd, Stage, eventually, plan};
 
@@ -180,4 +182,21 @@ fn drains_end_while_the_writer_of_a_log_that_they_keep_is_cut_from_the_directory
     stage.heal(&writer)?;
     stage.wait_settled()?;
     crowd.finish_undisturbed()
+}
+
+#[test]
+fn a_node_is_not_safe_while_a_client_is_in_its_handshake_and_then_answers_no_new_one() -> Result<()>
+{
+    let stage = Stage::start(plan(4, &[]))?;
+    let _silent = RawClient::stranger(&stage, "n2");
+    let drain = stage.drain("n2")?;
+    assert!(drain.elapsed_ms >= 1000, "it didn't wait for the handshake: {drain:?}");
+
+    let mut late = raw::dial(&stage.client_url("n2"));
+    assert_eq!(late.read(&mut [0]).map_err(|error| error.kind()), Ok(0), "it must hang up");
+
+    stage.command("n2", Command::Uncordon)??;
+    stage.wait_settled()?;
+    RawClient::stranger(&stage, "n2");
+    Ok(())
 }

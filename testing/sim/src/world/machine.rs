@@ -250,6 +250,9 @@ impl World {
             Action::Export(export) => self.export(id, export),
             Action::Work(job) => self.queue_job(id, job),
             Action::Client(connection, action) => self.serve(connection, action)?,
+            // Simulated clients have no handshake.
+            Action::CloseEntrance => self.post(host, Event::EntranceClosed),
+            Action::OpenEntrance => {}
             Action::Door(ownership, action) => {
                 let moves_sockets = matches!(action, Freeze | Restore(_) | Release | Wake | Yield);
                 self.work_door(id, ownership, action)?;

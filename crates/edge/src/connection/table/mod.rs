@@ -153,6 +153,10 @@ impl Table {
         filled.map(|()| id).inspect_err(|_| self.free_reserved(id))
     }
 
+    pub(crate) fn has_connections(&self) -> bool {
+        self.slots.iter().any(|slot| slot.connection.is_some())
+    }
+
     /// An id with no connection behind it yet.
     pub(crate) fn reserve(&mut self) -> ConnectionId {
         let index = self.free.pop().unwrap_or_else(|| {
