@@ -40,7 +40,7 @@ enum Command {
     },
     /// Plays one part of a run across machines. Start every part with the same files and flags.
     Part {
-        /// director, store, etcd1 and so on, n1 and so on, or load1 and so on.
+        /// director, or a numbered part such as store1, etcd1, n1 or load1.
         part: Part,
         /// The workload.
         file: PathBuf,

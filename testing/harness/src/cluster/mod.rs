@@ -57,7 +57,7 @@ pub use self::{
     process::{Process, Usage, tethered},
     settings::{merge, set},
     site::retry,
-    store::{Store, StoreKind, s3_settings},
+    store::{S3_BUCKET, S3_KEY_ID, S3_PORT, S3_REGION, Store, StoreKind, s3_settings, wait_for_s3},
 };
 
 const DOORS_PER_NODE: usize = 4;

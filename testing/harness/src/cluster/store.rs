@@ -29,14 +29,18 @@ use super::{
 };
 
 /// Where nodes reach the server, or the proxy in front of it.
-const FRONT_PORT: u16 = 7333;
+pub const S3_PORT: u16 = 7333;
 /// Where the server listens if there is a proxy.
 const BACK_PORT: u16 = 7332;
 /// The server's parts. Each but S3 has a port for HTTP after the front port, and all have one for gRPC.
 const PARTS: [&str; 4] = ["s3", "filer", "volume", "master"];
-const BUCKET: &str = "decant";
+/// The bucket of the nodes.
+pub const S3_BUCKET: &str = "decant";
 const PREFIX: &str = "snapshots";
-const ACCESS_KEY_ID: &str = "lab";
+/// The id of their access key.
+pub const S3_KEY_ID: &str = "decant-lab";
+/// The region that they sign their requests for.
+pub const S3_REGION: &str = "us-east-1";
 
 /// Which object store a cluster uses.
 #[derive(
@@ -71,12 +75,36 @@ struct Server {
 /// has the key's secret, because the harness gives the server the cluster's admin token for one.
 pub fn s3_settings(host: IpAddr, credentials: &Path) -> Table {
     toml! {
-        snapshots.url = (format!("s3://{BUCKET}/{PREFIX}"))
-        snapshots.endpoint = (format!("http://{}", SocketAddr::new(host, FRONT_PORT)))
-        snapshots.region = "us-east-1"
-        snapshots.access_key_id = ACCESS_KEY_ID
+        snapshots.url = (format!("s3://{S3_BUCKET}/{PREFIX}"))
+        snapshots.endpoint = (format!("http://{}", SocketAddr::new(host, S3_PORT)))
+        snapshots.region = S3_REGION
+        snapshots.access_key_id = S3_KEY_ID
         snapshots.secret_access_key_file = (credentials.join(file::ADMIN_TOKEN).display().to_string())
     }
+}
+
+/// Waits until the S3 server at this address, which something else has started, serves the bucket.
+pub fn wait_for_s3(address: SocketAddr, secret: &str) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let client = s3_client(address, secret)?;
+    retry(Duration::from_secs(180), || Ok(runtime.block_on(probe(client.clone()))?))
+}
+
+fn s3_client(address: SocketAddr, secret: &str) -> Result<AmazonS3> {
+    Ok(AmazonS3Builder::new()
+        .with_endpoint(format!("http://{address}"))
+        .with_allow_http(true)
+        .with_bucket_name(S3_BUCKET)
+        .with_access_key_id(S3_KEY_ID)
+        .with_secret_access_key(secret)
+        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+        .build()?)
+}
+
+/// Writes an object, and reads it.
+async fn probe(client: AmazonS3) -> object_store::Result<()> {
+    client.put(&"probe".into(), vec![0; 4096].into()).await?;
+    client.get(&"probe".into()).await?.bytes().await.map(drop)
 }
 
 impl Store {
@@ -93,18 +121,11 @@ impl Store {
         secret: &str,
         delay: Duration,
     ) -> Result<Self> {
-        let front = SocketAddr::new(host, FRONT_PORT);
+        let front = SocketAddr::new(host, S3_PORT);
         let address = if delay.is_zero() { front } else { SocketAddr::new(host, BACK_PORT) };
         let proxy = (address != front)
             .then(|| DelayingProxy::start(&site.network.outside, front, address, delay));
-        let client = AmazonS3Builder::new()
-            .with_endpoint(format!("http://{address}"))
-            .with_allow_http(true)
-            .with_bucket_name(BUCKET)
-            .with_access_key_id(ACCESS_KEY_ID)
-            .with_secret_access_key(secret)
-            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-            .build()?;
+        let client = s3_client(address, secret)?;
         let server = Server {
             address,
             first_grpc_port: reserve_grpc_ports(&site)?,
@@ -166,10 +187,6 @@ impl Store {
 
     /// Waits until an object can be written and read. The first write also makes the bucket.
     pub(super) fn wait_until_ready(&self) -> Result<()> {
-        let probe = async |client: AmazonS3| {
-            client.put(&"probe".into(), vec![0; 4096].into()).await?;
-            client.get(&"probe".into()).await?.bytes().await.map(drop)
-        };
         let Some(server) = &self.server else { return Ok(()) };
         let outcome = retry(Duration::from_secs(60), || {
             let status = server.runs.lock().current.as_mut().and_then(|run| run.exit_status());
@@ -225,13 +242,13 @@ impl Server {
             .args(["-s3.port.iceberg=0", "-s3.port.lance=0"])
             .args(["-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock"])
             .env_clear()
-            .env("AWS_ACCESS_KEY_ID", ACCESS_KEY_ID)
+            .env("AWS_ACCESS_KEY_ID", S3_KEY_ID)
             .env("AWS_SECRET_ACCESS_KEY", &self.secret)
             // With a thread for each core, it spends much of its time waking them.
             .env("GOMAXPROCS", "8")
             .envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
         for (part, nth) in PARTS.into_iter().zip(0..) {
-            let port = if nth == 0 { self.address.port() } else { FRONT_PORT + nth };
+            let port = if nth == 0 { self.address.port() } else { S3_PORT + nth };
             command.arg(format!("-{part}.port={port}"));
             command.arg(format!("-{part}.port.grpc={}", self.first_grpc_port + nth));
         }

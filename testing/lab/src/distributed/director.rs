@@ -71,8 +71,7 @@ pub(super) fn direct(setup: &Setup, records: &Path) -> Result<()> {
         idle_ping: setup.options.idle_ping_for(&setup.population),
         history: director.history.into_inner(),
         watch: director.watch.into_inner(),
-        census: traffic.census,
-        timed: traffic.timed,
+        traffic,
     };
     Record { direction: Some(direction), ..Record::new(Part::Director, setup.fingerprint) }
         .write(records)

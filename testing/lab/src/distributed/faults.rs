@@ -55,6 +55,7 @@ fn of_event(
         Ok(victims)
     };
     let members = (1..=layout.directory.len()).map(Part::Directory);
+    let store = (1..=layout.store.len()).map(Part::Store);
     ensure!(event.action.hold_point().is_none(), "only a run on one machine can aim at a move");
     let (blow, victims) = match &event.action {
         Action::Kill { nodes, pick: Pick::Random, disk: DiskFate::Kept, .. } => {
@@ -66,8 +67,8 @@ fn of_event(
         Action::Pause { nodes, pick: Pick::Random, .. } => (Blow::Pause, draw(*nodes)?),
         Action::Directory { fault: DirectoryFault::Down, .. } => (Blow::Kill, members.collect()),
         Action::Directory { fault: DirectoryFault::Pause, .. } => (Blow::Pause, members.collect()),
-        Action::Snapshots { fault: SnapshotsFault::Down, .. } => (Blow::Kill, vec![Part::Store]),
-        Action::Snapshots { fault: SnapshotsFault::Pause, .. } => (Blow::Pause, vec![Part::Store]),
+        Action::Snapshots { fault: SnapshotsFault::Down, .. } => (Blow::Kill, store.collect()),
+        Action::Snapshots { fault: SnapshotsFault::Pause, .. } => (Blow::Pause, store.collect()),
         Action::Kill { .. } | Action::Pause { .. } => {
             bail!("across machines, a fault's pick must be random, and its disk kept or empty")
         }

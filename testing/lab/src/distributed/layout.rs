@@ -12,6 +12,8 @@ use anyhow::{Context, Result, bail, ensure};
 use decant_credentials::Credentials;
 use serde::{Deserialize, Serialize};
 
+use super::garage::REPLICAS;
+
 pub(super) const PEER_PORT: u16 = 7400;
 pub(super) const CLIENT_PORT: u16 = 7442;
 pub(super) const ADMIN_PORT: u16 = 7480;
@@ -24,14 +26,15 @@ pub struct Layout {
     /// The folder with the cluster's keys. A relative path starts at the file's folder.
     pub(super) credentials: PathBuf,
     pub(super) director: IpAddr,
-    pub(super) store: IpAddr,
+    /// One S3 server, or the members of a replicated store.
+    pub(super) store: Vec<IpAddr>,
     /// The members of etcd.
     pub(super) directory: Vec<IpAddr>,
     /// Those that the workload adds come last.
     pub(super) nodes: Vec<IpAddr>,
     /// How many machines run clients. They need no address, since nothing connects to them.
     pub(super) loads: usize,
-    /// How many failure zones the nodes are dealt into, in turn. With 0 they name none.
+    /// How many failure zones the nodes and the store's members are dealt into, in turn. With 0 they name none.
     #[serde(default)]
     pub(super) zones: usize,
 }
@@ -41,8 +44,8 @@ pub struct Layout {
 pub enum Part {
     /// Keeps the others in step, orders drains and moves, and makes the report.
     Director,
-    /// Runs the S3 server.
-    Store,
+    /// Runs the S3 server, or a member of the replicated store.
+    Store(usize),
     /// Runs a member of etcd.
     Directory(usize),
     /// Runs a node.
@@ -58,7 +61,12 @@ impl Layout {
             let mut layout: Self = toml::from_str(&fs::read_to_string(path)?)?;
             layout.credentials = std::path::absolute(path.with_file_name(&layout.credentials))?;
             ensure!(layout.loads > 0, "loads must be at least 1");
-            for (key, addresses) in [("directory", &layout.directory), ("nodes", &layout.nodes)] {
+            let Self { store, directory, nodes, .. } = &layout;
+            ensure!(
+                store.len() == 1 || store.len() >= REPLICAS,
+                "store needs one address, or at least {REPLICAS} to be replicated"
+            );
+            for (key, addresses) in [("store", store), ("directory", directory), ("nodes", nodes)] {
                 let distinct = BTreeSet::from_iter(addresses).len();
                 ensure!(
                     distinct > 0 && distinct == addresses.len(),
@@ -81,8 +89,8 @@ impl Layout {
     pub(super) fn others(&self) -> impl Iterator<Item = Part> {
         let members = (1..=self.directory.len()).map(Part::Directory);
         let nodes = (1..=self.nodes.len()).map(Part::Node);
-        [Part::Store]
-            .into_iter()
+        (1..=self.store.len())
+            .map(Part::Store)
             .chain(members)
             .chain(nodes)
             .chain((1..=self.loads).map(Part::Load))
@@ -90,6 +98,11 @@ impl Layout {
 
     pub(super) fn parts(&self) -> impl Iterator<Item = Part> {
         self.others().chain([Part::Director])
+    }
+
+    /// The member of the store that a node uses. If each zone has as many, it is in the node's zone.
+    pub(super) fn store_of(&self, node: usize) -> IpAddr {
+        self.store[(node - 1) % self.store.len()]
     }
 
     pub(super) fn node_address(&self, number: usize, port: u16) -> SocketAddr {
@@ -101,7 +114,7 @@ impl fmt::Display for Part {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Director => write!(f, "director"),
-            Self::Store => write!(f, "store"),
+            Self::Store(number) => write!(f, "store{number}"),
             Self::Directory(number) => write!(f, "etcd{number}"),
             Self::Node(number) => write!(f, "n{number}"),
             Self::Load(number) => write!(f, "load{number}"),
@@ -116,11 +129,11 @@ impl FromStr for Part {
         let kind = name.trim_end_matches(|letter: char| letter.is_ascii_digit());
         Ok(match (kind, name[kind.len()..].parse()) {
             ("director", Err(_)) => Self::Director,
-            ("store", Err(_)) => Self::Store,
+            ("store", Ok(number)) => Self::Store(number),
             ("etcd", Ok(number)) => Self::Directory(number),
             ("n", Ok(number)) => Self::Node(number),
             ("load", Ok(number)) => Self::Load(number),
-            _ => bail!("a part is director, store, or a name such as etcd1, n1 or load1"),
+            _ => bail!("a part is director, or a name such as store1, etcd1, n1 or load1"),
         })
     }
 }

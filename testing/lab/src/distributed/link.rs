@@ -155,7 +155,9 @@ impl Link {
 
     pub(super) fn hand_in(&self, record: Vec<u8>) -> Result<()> {
         let request = Request::HandIn(self.part, record.into());
-        retry(3 * TIMEOUT, || self.wire.lock().ask(&request)).context(
+        // On a connection of its own, or the posts would stop, and the director would stop waiting.
+        let mut wire = Wire { stream: None, ..*self.wire.lock() };
+        retry(3 * TIMEOUT, || wire.ask(&request)).context(
             "the director didn't take the record; copy it there, and run `decant-lab merge`",
         )
     }

@@ -61,8 +61,7 @@ pub fn merge(folder: &Path, outside: &[OutsideFault]) -> Result<Report> {
         idle_ping,
         mut history,
         mut watch,
-        census,
-        timed,
+        traffic,
     } = direction.context("the director's record is not a director's")?;
     let population = Arc::new(Population::new(Workload::parse(&workload)?.with_seed(seed)));
     let mut parts = Vec::new();
@@ -79,7 +78,7 @@ pub fn merge(folder: &Path, outside: &[OutsideFault]) -> Result<Report> {
     let clock_error = parts.iter().map(|record| record.clock_error).max().unwrap_or_default();
     parts.iter().for_each(|record| add_history(record, clock_error, &mut history));
     outside.iter().for_each(|fault| add_outside_fault(fault, &mut history));
-    watch.readings = readings(&parts, &population.workload, timed);
+    watch.readings = readings(&parts, &population.workload, traffic.timed);
     let nodes = || parts.iter().filter(|record| matches!(record.part, Part::Node(_)));
     let setting = Setting {
         plan: &Plan {
@@ -100,17 +99,7 @@ pub fn merge(folder: &Path, outside: &[OutsideFault]) -> Result<Report> {
     // In a very large block, several loads may have asked the same actor.
     let mut asked = HashSet::new();
     records.summaries.retain(|(actor, _)| asked.insert(*actor));
-    let mut outcome = Outcome {
-        population,
-        records,
-        history,
-        watch,
-        census,
-        actors_checked: 0,
-        timed,
-        idle_ping,
-    };
-    outcome.judge();
+    let outcome = Outcome::judge(population, records, history, watch, traffic, idle_ping);
     Ok(Report::new(outcome, &setting))
 }
 
@@ -149,7 +138,7 @@ fn excuse(victim: Part, from: Time, until: Time, history: &mut History) {
             doors: Vec::new(),
             cut: None,
         }),
-        Part::Store => history.store_outages.push((from, until)),
+        Part::Store(_) => history.store_outages.push((from, until)),
         _ => {}
     }
 }
@@ -168,7 +157,10 @@ fn readings(parts: &[Record], workload: &Workload, (zero, end): (Time, Time)) ->
                 }
                 Part::Directory(_) => reading.directory.extend(&sample.usage),
                 Part::Load(_) => reading.generators.extend(&sample.usage),
-                _ => (reading.store, reading.object_bytes) = (sample.usage[0], sample.stored_bytes),
+                _ => {
+                    reading.store.extend(&sample.usage);
+                    reading.object_bytes += sample.stored_bytes;
+                }
             }
         }
         reading

@@ -7,6 +7,7 @@
 mod board;
 mod director;
 mod faults;
+mod garage;
 mod layout;
 mod link;
 mod load;
@@ -109,6 +110,10 @@ fn check(workload: &Workload, layout: &Layout) -> Result<()> {
     if let Some(block) = workload.actors.iter().find(|block| block.lifetime_s > 0.0) {
         bail!("{:?} has a lifetime_s, which only a run on one machine can do", block.name);
     }
+    ensure!(
+        layout.store.len() == 1 || workload.cluster.snapshot_delay_ms == 0,
+        "only a store on one machine can have a snapshot_delay_ms"
+    );
     let (mut nodes, mut has_upgraded) = (workload.cluster.nodes, false);
     for event in &workload.events {
         match event.action {

@@ -14,7 +14,7 @@ use crate::{
     clock::{self, Time, seconds},
     cluster::Usage,
     load::Records,
-    run::{Census, history::History, watch::Watch},
+    run::{Traffic, history::History, watch::Watch},
     workload::Workload,
 };
 
@@ -42,7 +42,7 @@ pub(super) struct Record {
 pub(super) struct Sample {
     pub(super) at: Time,
     pub(super) usage: Vec<Usage>,
-    /// A node's folder, or the store's objects.
+    /// A node's folder, the S3 server's objects, or the folder of a member of the store.
     pub(super) stored_bytes: u64,
 }
 
@@ -58,8 +58,7 @@ pub(super) struct Direction {
     pub(super) idle_ping: Duration,
     pub(super) history: History,
     pub(super) watch: Watch,
-    pub(super) census: Census,
-    pub(super) timed: (Time, Time),
+    pub(super) traffic: Traffic,
 }
 
 impl Record {

@@ -18,6 +18,7 @@ use super::{
     Part, Setup,
     board::Step,
     faults::{Blow, Fault},
+    garage::Member,
     layout::{ADMIN_PORT, CLIENT_PORT, PEER_PORT},
     link::{LOOK_EVERY, Link},
     record::{self, Record, Sample},
@@ -46,6 +47,7 @@ struct Service<'a> {
 enum Server {
     Node(usize, Daemon),
     Etcd(usize, Daemon),
+    Garage(usize, Daemon),
     Store(Store),
 }
 
@@ -71,12 +73,15 @@ impl<'a> Service<'a> {
         let server = match link.part {
             Part::Node(number) => Server::Node(number, host.daemon(&name)),
             Part::Directory(number) => Server::Etcd(number, host.daemon(&name)),
+            Part::Store(number) if setup.layout.store.len() > 1 => {
+                Server::Garage(number, host.daemon(&name))
+            }
             _ => {
                 let (secret, delay) = (
                     &setup.credentials.admin_token,
                     Duration::from_millis(block.snapshot_delay_ms),
                 );
-                Server::Store(host.s3_server(folder, setup.layout.store, secret, delay)?)
+                Server::Store(host.s3_server(folder, setup.layout.store[0], secret, delay)?)
             }
         };
         (record.cores, record.stores_in_memory) = (block.cores(1), cluster::is_memory(folder));
@@ -134,6 +139,10 @@ impl<'a> Service<'a> {
                 &self.setup.layout.directory,
                 &self.data(),
             )),
+            Server::Garage(number, daemon) => {
+                let member = Member { setup: self.setup, number: *number, folder: self.folder };
+                member.start(daemon, self.link.step() == Step::Starting)
+            }
             Server::Store(store) => store.restart(),
         }?;
         self.link.post(|post| (post.is_running, post.is_paused) = (true, false));
@@ -159,7 +168,10 @@ impl<'a> Service<'a> {
             admin.listen = (listen(ADMIN_PORT))
             directory.etcd = (cluster::etcd_endpoints(&layout.directory))
         };
-        cluster::merge(&mut settings, cluster::s3_settings(layout.store, &layout.credentials));
+        cluster::merge(
+            &mut settings,
+            cluster::s3_settings(layout.store_of(number), &layout.credentials),
+        );
         if let Some(zone) = number.checked_rem(layout.zones) {
             settings.insert("zone".into(), format!("z{zone}").into());
         }
@@ -171,7 +183,9 @@ impl<'a> Service<'a> {
 
     /// Fails if the server exits by itself, and switches a node off as soon as it says that it is safe.
     fn watch(&self) -> Result<()> {
-        let (Server::Node(_, daemon) | Server::Etcd(_, daemon)) = &self.server else {
+        let (Server::Node(_, daemon) | Server::Etcd(_, daemon) | Server::Garage(_, daemon)) =
+            &self.server
+        else {
             return Ok(());
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -227,8 +241,11 @@ impl<'a> Service<'a> {
         match (&self.server, blow) {
             (Server::Store(store), Blow::Pause) => store.pause()?,
             (Server::Store(store), _) => store.kill()?,
-            (Server::Node(_, daemon) | Server::Etcd(_, daemon), Blow::Pause) => daemon.pause()?,
-            (Server::Node(_, daemon) | Server::Etcd(_, daemon), _) => {
+            (
+                Server::Node(_, daemon) | Server::Etcd(_, daemon) | Server::Garage(_, daemon),
+                Blow::Pause,
+            ) => daemon.pause()?,
+            (Server::Node(_, daemon) | Server::Etcd(_, daemon) | Server::Garage(_, daemon), _) => {
                 ensure!(daemon.is_running(), "it is not running");
                 daemon.kill();
             }
@@ -243,7 +260,10 @@ impl<'a> Service<'a> {
     fn relent(&self, blow: Blow) -> Result<()> {
         match (&self.server, blow) {
             (Server::Store(store), Blow::Pause) => store.resume()?,
-            (Server::Node(_, daemon) | Server::Etcd(_, daemon), Blow::Pause) => daemon.resume()?,
+            (
+                Server::Node(_, daemon) | Server::Etcd(_, daemon) | Server::Garage(_, daemon),
+                Blow::Pause,
+            ) => daemon.resume()?,
             (_, Blow::KillAndEmptyDisk) => {
                 return fs::remove_dir_all(self.data())
                     .map_err(Into::into)
@@ -258,18 +278,23 @@ impl<'a> Service<'a> {
     fn sample(&self, zero: Time) -> Vec<Sample> {
         let (mut taken, mut object_bytes) = (0_usize, 0);
         record::sample(self.link, &self.setup.population.workload, zero, |is_last| {
+            let mut now_and_then = |measure: &dyn Fn() -> Option<u64>| {
+                if is_last || taken.is_multiple_of(LIST_OBJECTS_EVERY) {
+                    object_bytes = measure().unwrap_or(object_bytes);
+                }
+                taken += 1;
+                object_bytes
+            };
             match &self.server {
                 Server::Node(_, daemon) if daemon.is_running() => {
                     (vec![daemon.usage()], cluster::used_bytes(&self.data()))
                 }
                 Server::Node(_, daemon) | Server::Etcd(_, daemon) => (vec![daemon.usage()], 0),
+                Server::Garage(_, daemon) => {
+                    (vec![daemon.usage()], now_and_then(&|| Some(cluster::used_bytes(self.folder))))
+                }
                 Server::Store(store) => {
-                    let usage = store.usage();
-                    if is_last || taken.is_multiple_of(LIST_OBJECTS_EVERY) {
-                        object_bytes = store.stored_bytes().unwrap_or(object_bytes);
-                    }
-                    taken += 1;
-                    (vec![usage], object_bytes)
+                    (vec![store.usage()], now_and_then(&|| store.stored_bytes().ok()))
                 }
             }
         })

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     clock::{Time, seconds},
-    load::{Delay, Support},
+    load::{Delay, Support, micros},
     run::{
         Outcome,
         history::{Subject, Window},
@@ -78,8 +78,10 @@ impl<'a> Delays<'a> {
         }
     }
 
-    pub(super) fn worst_since(&self, from: Time) -> f64 {
-        of(self.all.iter().filter(|delay| delay.arrival() >= from), 1.0)
+    /// The worst delay of which some part lies between the two times.
+    pub(super) fn worst_between(&self, from: Time, until: Time) -> f64 {
+        let near = self.between(Time(from.0.saturating_sub(self.longest)), until).iter();
+        of(near.filter(|delay| delay.arrival() >= from).max_by_key(|delay| delay.micros), 1.0)
     }
 
     /// The figures of each `drain` and `move` event.
@@ -112,8 +114,17 @@ impl<'a> Delays<'a> {
             let worsts = worst_of_each(delays.into_iter()).into_values();
             (Vec::from_iter(causes).join(" + "), quantile_ms(worsts, 0.99))
         });
+        let reads = self.outcome.watch.reads.lock();
+        let reads = reads
+            .iter()
+            .filter(|read| windows.iter().any(|w| (w.from..=w.done).contains(&read.due)));
+        let directory_read_p99_ms = quantile_ms(reads.map(|read| micros(read.took)), 0.99);
         EventReport {
             event,
+            control: self.outcome.is_pretended(event),
+            nodes: windows.iter().filter(|w| matches!(w.subject, Subject::Node(..))).count(),
+            slowest_s: windows.iter().map(|w| w.took.as_secs_f64()).fold(0.0, f64::max),
+            directory_read_p99_ms,
             at_s: self.outcome.population.workload.events[event].at_s,
             affected_players: worst_of_each(affected.iter().copied()).len(),
             affected_probes: worsts.len(),

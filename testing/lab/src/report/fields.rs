@@ -108,6 +108,11 @@ pub struct Drains {
 pub struct EventReport {
     pub event: usize,
     pub at_s: f64,
+    /// Whether it has a `control_s`, so that nothing happened.
+    pub control: bool,
+    pub nodes: usize,
+    pub slowest_s: f64,
+    pub directory_read_p99_ms: f64,
     pub affected_players: usize,
     pub affected_probes: usize,
     pub worst_delay_p50_ms: f64,
@@ -214,6 +219,8 @@ pub struct MarkReport {
     pub label: String,
     pub from_s: f64,
     pub until_s: f64,
+    /// For a fault: the worst delay of any player, from its start until 10 s after its end.
+    pub worst_delay_ms: Option<f64>,
 }
 
 #[derive(Debug, Serialize)]

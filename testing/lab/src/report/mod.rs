@@ -7,7 +7,7 @@ mod fields;
 mod html;
 mod summary;
 
-use std::{slice::from_ref, time::Duration};
+use std::time::Duration;
 
 use decant_core::api::operator::Counters;
 use rayon::slice::ParallelSliceMut;
@@ -17,7 +17,7 @@ pub(crate) use self::delays::quantile_ms;
 pub use self::fields::*;
 pub use crate::{check::Check, run::history::MarkKind};
 use crate::{
-    clock::Time,
+    clock::{NEVER, Time},
     cluster::{self, DRAIN_LIMIT, Plan, Usage},
     load::micros,
     run::{
@@ -28,6 +28,7 @@ use crate::{
 };
 
 const MB: f64 = 1e6;
+const FAULT_AFTERMATH: Duration = Duration::from_secs(10);
 
 /// What a run was carried out on.
 pub(crate) struct Setting<'a> {
@@ -51,6 +52,8 @@ impl Report {
             label: mark.label.clone(),
             from_s: seconds_from(*zero, mark.from),
             until_s: seconds_from(*zero, mark.until),
+            worst_delay_ms: (mark.kind == MarkKind::Fault)
+                .then(|| delays.worst_between(mark.from, mark.until + FAULT_AFTERMATH)),
         });
         let false_deaths = watch.incarnations.false_deaths(&history.harms());
         let death_notes = false_deaths.iter().map(|death| {
@@ -80,7 +83,9 @@ impl Report {
             directory: directory(&outcome, delays.quiet_until()),
             faults: Faults {
                 count: history.faults,
-                worst_delay_max_ms: history.first_fault.map_or(0.0, |at| delays.worst_since(at)),
+                worst_delay_max_ms: history
+                    .first_fault
+                    .map_or(0.0, |at| delays.worst_between(at, NEVER)),
                 false_deaths: false_deaths.len(),
             },
             cost: cost(&outcome),
@@ -146,7 +151,8 @@ fn streams(Outcome { records, history, idle_ping, .. }: &Outcome) -> Streams {
 
 fn drains(outcome: &Outcome, events: Vec<EventReport>, is_control: bool) -> Drains {
     let (windows, counters) = (&outcome.history.windows, || outcome.watch.counters.values());
-    let worst = |figure: fn(&EventReport) -> f64| events.iter().map(figure).fold(0.0, f64::max);
+    let real = || events.iter().filter(|event| !event.control);
+    let worst = |figure: fn(&EventReport) -> f64| real().map(figure).fold(0.0, f64::max);
     let total = |counter: fn(&Counters) -> u64| counters().map(counter).sum();
     let describe = |window: &Window| WindowReport {
         event: window.event,
@@ -160,11 +166,10 @@ fn drains(outcome: &Outcome, events: Vec<EventReport>, is_control: bool) -> Drai
         took_s: window.took.as_secs_f64(),
         actors_moved: window.actors_moved,
     };
-    let described: Vec<_> = windows.iter().map(describe).collect();
     Drains {
-        count: described.iter().filter(|window| window.node.is_some() && !is_control).count(),
+        count: if is_control { 0 } else { real().map(|event| event.nodes).sum() },
         actors_moved: windows.iter().map(|window| window.actors_moved).sum(),
-        slowest_s: described.iter().map(|window| window.took_s).fold(0.0, f64::max),
+        slowest_s: worst(|event| event.slowest_s),
         worst_delay_p99_ms: worst(|event| event.worst_delay_p99_ms),
         worst_delay_max_ms: worst(|event| event.worst_delay_max_ms),
         message_p99_ms: worst(|event| event.message_p99_ms),
@@ -174,18 +179,16 @@ fn drains(outcome: &Outcome, events: Vec<EventReport>, is_control: bool) -> Drai
         lookups: total(|counters| counters.lookups),
         moves_aborted: total(|counters| counters.moves_aborted),
         events,
-        windows: described,
+        windows: windows.iter().map(describe).collect(),
     }
 }
 
-fn directory(
-    Outcome { watch, history, timed, .. }: &Outcome,
-    quiet_until: Time,
-) -> DirectoryReport {
+fn directory(outcome: &Outcome, quiet_until: Time) -> DirectoryReport {
+    let Outcome { watch, history, timed, .. } = outcome;
+    let drains = || history.windows.iter().filter(|window| !outcome.is_pretended(window.event));
     let mut reads = watch.reads.lock();
     reads.sort_by_key(|read| read.due);
-    let is_in_drain =
-        |read: &Read| history.windows.iter().any(|w| (w.from..=w.done).contains(&read.due));
+    let is_in_drain = |read: &Read| drains().any(|w| (w.from..=w.done).contains(&read.due));
     let p99 = |wanted: &dyn Fn(&Read) -> bool| {
         quantile_ms(reads.iter().filter(|read| wanted(read)).map(|read| micros(read.took)), 0.99)
     };
@@ -213,7 +216,7 @@ fn cost(Outcome { records, watch, timed: (zero, end), .. }: &Outcome) -> Cost {
     let last = watch.readings.last();
     let cores = first.zip(last).map(|(a, b)| cores_between(a, b)).unwrap_or_default();
     let written = |reading: &Reading| {
-        reading.nodes.iter().chain([&reading.store]).map(|usage| usage.written_bytes).sum::<u64>()
+        reading.nodes.iter().chain(&reading.store).map(|usage| usage.written_bytes).sum::<u64>()
     };
     let messages_per_s = records.answered as f64 / end.since(*zero).as_secs_f64().max(1e-3);
     let largest = |bytes: fn(&Usage) -> u64| {
@@ -281,7 +284,7 @@ fn cores_between(before: &Reading, after: &Reading) -> Cores {
     Cores {
         nodes: cores(&before.nodes, &after.nodes),
         directory: cores(&before.directory, &after.directory),
-        store: cores(from_ref(&before.store), from_ref(&after.store)),
+        store: cores(&before.store, &after.store),
         generators: cores(&before.generators, &after.generators),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{ClusterReport, Cores, DirectoryReport, Faults, Level, Report, Streams};
+use super::{ClusterReport, Cores, DirectoryReport, EventReport, Faults, Level, Report, Streams};
 use crate::cluster::DirectoryKind;
 
 impl Report {
@@ -17,6 +17,7 @@ impl Report {
     pub(super) fn lines(&self) -> Vec<(&'static str, String)> {
         let mut lines = self.setting_lines();
         lines.extend(self.speed_lines());
+        lines.extend(self.event_lines());
         let Streams { wakes, wake_p99_ms, .. } = self.streams;
         if wakes > 0 {
             lines.push(("waking", format!("p99 {wake_p99_ms:.1} ms; {wakes} players returned")));
@@ -67,6 +68,20 @@ impl Report {
             lines.push(("directory", text));
         }
         lines
+    }
+
+    /// A line for each drain or move event, if there are several.
+    fn event_lines(&self) -> impl Iterator<Item = (&'static str, String)> {
+        let events = &self.drains.events;
+        events.iter().filter(|_| events.len() > 1).map(|event| {
+            let EventReport { at_s, nodes, slowest_s, worst_delay_p99_ms, worst_delay_max_ms, .. } = event;
+            let text = format!(
+                "at {at_s} s, {nodes} nodes: main number {worst_delay_p99_ms:.1} ms, \
+                 worst {worst_delay_max_ms:.1} ms; slowest {slowest_s:.2} s; directory p99 {:.1} ms",
+                event.directory_read_p99_ms
+            );
+            (if event.control { "control" } else { "event" }, text)
+        })
     }
 
     fn speed_lines(&self) -> [(&'static str, String); 6] {

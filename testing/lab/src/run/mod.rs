@@ -197,6 +197,7 @@ struct Run<'a> {
 }
 
 /// What the traffic leaves for the report, however far it came.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Traffic {
     pub(crate) census: Census,
     pub(crate) timed: (Time, Time),
@@ -222,19 +223,7 @@ impl Run<'_> {
         let idle_ping = options.idle_ping_for(&population);
         runtime.shutdown_background();
         let (history, watch) = (history.into_inner(), watch.into_inner());
-        let Traffic { census, timed } = traffic;
-        let mut outcome = Outcome {
-            population,
-            records,
-            history,
-            watch,
-            census,
-            actors_checked: 0,
-            timed,
-            idle_ping,
-        };
-        outcome.judge();
-        outcome
+        Outcome::judge(population, records, history, watch, traffic, idle_ping)
     }
 
     /// Does the work unless the run was cut short, and cuts it short if the work fails.
@@ -392,16 +381,28 @@ impl Run<'_> {
 }
 
 impl Outcome {
+    /// Whether the event is a control within the run.
+    pub(crate) fn is_pretended(&self, event: usize) -> bool {
+        self.population.workload.events[event].action.control_s().is_some()
+    }
+
     /// Makes the checks that need all records. States are judged only if they were all collected,
     /// since what one actor should hold depends on what the others say that they sent.
-    pub(crate) fn judge(&mut self) {
-        let Self { records, history, population, timed, .. } = self;
-        let findings = &mut records.findings;
+    pub(crate) fn judge(
+        population: Arc<Population>,
+        mut records: Records,
+        history: History,
+        watch: Watch,
+        Traffic { census, timed }: Traffic,
+        idle_ping: Duration,
+    ) -> Self {
+        let (findings, mut actors_checked) = (&mut records.findings, 0);
         if !history.is_cut_short {
-            findings.merge(check::judge_summaries(population, &records.plays, &records.summaries));
-            self.actors_checked = records.summaries.len();
+            findings.merge(check::judge_summaries(&population, &records.plays, &records.summaries));
+            actors_checked = records.summaries.len();
         }
         std::mem::take(&mut records.owners).judge(findings);
         check::judge_breaks(&records.breaks, &history.excuses, &history.holds, timed.0, findings);
+        Self { population, records, history, watch, census, actors_checked, timed, idle_ping }
     }
 }

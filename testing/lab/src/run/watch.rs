@@ -55,7 +55,7 @@ pub(crate) struct Reading {
     pub(crate) at: Time,
     pub(crate) nodes: Vec<Usage>,
     pub(crate) directory: Vec<Usage>,
-    pub(crate) store: Usage,
+    pub(crate) store: Vec<Usage>,
     pub(crate) generators: Vec<Usage>,
     /// The nodes' folders.
     pub(crate) disk_bytes: u64,
@@ -84,7 +84,7 @@ pub(super) fn look(
         at: clock::now(),
         nodes: cluster.usage(),
         directory: cluster.directory().usage(),
-        store: cluster.store().usage(),
+        store: vec![cluster.store().usage()],
         generators: generators.usage(),
         object_bytes,
         disk_bytes: cluster.running().iter().map(|node| cluster.disk_bytes(node)).sum(),

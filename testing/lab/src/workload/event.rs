@@ -27,6 +27,8 @@ pub(crate) enum Action {
         phase: Option<Phase>,
         #[serde(default)]
         then: Then,
+        /// Makes it a control within the run: no node is drained, and each counts as taking this long.
+        control_s: Option<f64>,
     },
     Add {
         #[serde(default = "one")]
@@ -187,6 +189,11 @@ impl Action {
         pick.needs_a_move().then(|| phase.unwrap_or(Phase::Prepared))
     }
 
+    /// How long each drain counts as taking, if the event only pretends to drain.
+    pub(crate) fn control_s(&self) -> Option<f64> {
+        if let Self::Drain { control_s, .. } = self { *control_s } else { None }
+    }
+
     pub(crate) fn lasts_s(&self) -> Option<f64> {
         match self {
             Self::Surge { for_s, .. }
@@ -215,7 +222,14 @@ impl Event {
             }
         }
         match &self.action {
-            Action::Drain { at_once, .. } => ensure!(*at_once > 0, "at_once must be at least 1"),
+            Action::Drain { at_once, control_s, .. } => {
+                ensure!(*at_once > 0, "at_once must be at least 1");
+                ensure!(
+                    control_s.is_none() || self.action.hold_point().is_none(),
+                    "a control has no moves to pick from"
+                );
+                not_negative(&[("control_s", control_s.unwrap_or(0.0))])?;
+            }
             Action::Move { actors, count, every_s, .. } => {
                 let block = &workload.actors[workload.actor_block(actors)?];
                 ensure!(*count <= block.count as usize, "{actors:?} has fewer than {count} actors");

@@ -21,7 +21,7 @@ const SKEW: Duration = Duration::from_secs(1000);
 /// The store and etcd share the director's machine, and each node and each load has its own.
 const PARTS: [(&str, usize); 11] = [
     ("director", 0),
-    ("store", 0),
+    ("store1", 0),
     ("etcd1", 0),
     ("n1", 1),
     ("n2", 2),
@@ -53,6 +53,11 @@ player_state = 100
 joins = "ticking"
 rate = 1
 payload = 64
+
+[[events]]
+at_s = 0
+do = "drain"
+control_s = 0.5
 
 [[events]]
 at_s = 0.5
@@ -93,7 +98,7 @@ impl Run {
         let (first, nodes) =
             (machines.address(0), (1..=6).map(|node| machines.address(node).to_string()));
         let layout = format!(
-            "credentials = 'keys'\ndirector = '{first}'\nstore = '{first}'\ndirectory = ['{first}']\nnodes = {:?}\nloads = 2",
+            "credentials = 'keys'\ndirector = '{first}'\nstore = ['{first}']\ndirectory = ['{first}']\nnodes = {:?}\nloads = 2",
             Vec::from_iter(nodes)
         );
         fs::write(folder.join("machines.toml"), layout).unwrap();
@@ -191,6 +196,8 @@ fn parts_that_start_by_themselves_run_a_workload_and_merge_their_records() {
         number("/cost/cpu_us_per_message") > 0.0 && number("/cost/stored_mb") > 0.0,
         "{report}"
     );
+    let control = &report["drains"]["events"][0];
+    assert!(control["control"] == true && control["affected_players"] != 0, "{control}");
     // Timers' broadcasts are stamped by the nodes' clocks. Uncorrected, they would miss the timed span.
     let moments = report["delay_over_time"].as_array().unwrap().iter();
     let delays: f64 = moments.flat_map(|moment| moment["delays"].as_f64()).sum();

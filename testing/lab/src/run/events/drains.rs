@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use super::{Director, OTHER_MACHINE, in_parallel};
 use crate::{
     check::Harm,
-    clock::{self, Time},
+    clock::{self, Time, seconds},
     cluster::{self, DRAIN_LIMIT, Disk, retry},
     run::{
         history::{MarkKind, Subject, Window},
@@ -62,13 +62,16 @@ impl Director<'_> {
             picked.insert(node.clone());
             self.stage.draining.lock().insert(node.clone());
             drop(picked);
-            let outcome = match self.options.is_control {
-                true => {
+            let outcome = match (event.action.control_s(), self.options.is_control) {
+                (Some(for_s), _) => {
+                    self.pretend_to_drain(index, nth, &node, Some(clock::now() + seconds(for_s)))
+                }
+                (None, true) => {
                     self.pretend_to_drain(index, nth, &node, copied.map(|w| self.time(w.done_s)))
                 }
-                false => self.drain(index, nth, &node, at_once, then),
+                (None, false) => self.drain(index, nth, &node, at_once, then),
             };
-            if then != Then::Off || !self.options.is_control {
+            if then != Then::Off || !self.options.is_control || event.action.control_s().is_some() {
                 self.stage.draining.lock().remove(&node);
             }
             outcome
