@@ -112,6 +112,15 @@ impl Client {
         links.into_iter().for_each(|link| self.receive(link, true, io, shared));
     }
 
+    /// Does what the session has due. It first reads its sockets, as the session requires: a
+    /// generator that is behind may have left the answer to a ping unread for seconds.
+    pub(super) fn handle_timeout(&mut self, io: &mut Io, shared: &mut Shared) {
+        if self.session.deadline().is_some_and(|due| due <= Instant::now()) {
+            self.receive_all(io, shared);
+            self.session.handle_timeout(Instant::now());
+        }
+    }
+
     pub(super) fn stall(&mut self, is_stalled: bool, io: &mut Io, shared: &mut Shared) {
         self.is_stalled = is_stalled;
         self.session.set_reading(Instant::now(), !is_stalled);

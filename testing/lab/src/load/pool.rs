@@ -229,7 +229,7 @@ impl ClientPool {
         match duty {
             Duty::Session if due == member.session_due => {
                 member.session_due = NEVER;
-                self.with(index, |client, _, _| client.session.handle_timeout(Instant::now()));
+                self.with(index, Client::handle_timeout);
             }
             Duty::Play | Duty::Probe if member.client.player.can_play() => {
                 match duty {
