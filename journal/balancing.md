@@ -39,7 +39,37 @@ that a node takes one hot actor in 15 s. The four scenes of hot rooms gave the s
   of a roll held most. Putting the emptiest node first in that list would do nothing, since the libraries shuffle it. So the first request names only that node.
 
 Left out: the evening out of shares doesn't look at CPU time, because every node must be able to tell from the directory alone that it has ended.
-Doors are evened out by their number, not by their connections, and no client is moved unless its node drains.
+Where there are no doors, no client is moved unless its node drains.
+
+## Recovery by load
+
+A recovery went by shares of ids alone, because the dead node could no longer say what its shards cost. So its two busiest rooms could land on one node that was
+busy already, and stay there until the slow balancing of heavy actors moved them.
+
+| how the coordinator learns the loads | |
+| --- | --- |
+| From the dead node's pongs | Only three nodes get them, and after a restart of everything nobody remembers them. |
+| From the turns in the log | The log has no CPU times, and says nothing of a large actor that is quiet. |
+| **From a record in the log** | Chosen. A node logs the load of each move unit and of its heaviest actors, after each sweep and each checkpoint. |
+
+The coordinator asks up to 32 nodes for their loads while it seals the log, and then picks targets with the drain's own rule. At first it fell back to shares whenever
+the best target was busy, so that no stopped actor would wait. But a target takes eight shards at once and a coordinator offers 32, so that was the usual case.
+In the new test, a node with room for 3.5 MB ended with 8 MB. Now a shard that needs the room waits for it, for a second at most.
+
+## Doors by connections
+
+Doors were evened out by their number alone. The logs of a run of `empires` showed why that isn't enough. A node was killed, and its clients resumed at the other doors. When it
+came back, it was given its four old doors, which then had 20 to 28 connections each, while other doors had about 150.
+
+| option | |
+| --- | --- |
+| Each door's size in the directory, and one plan by sizes | Not built. While clients log in, the sizes are written at different times, and all nodes would act on the difference. |
+| Plan by connections alone | Not built. Empty doors would gather on one node, and DNS fills them again. |
+| **Plan by number, and let the giver choose the door** | Chosen. The directory still shows when doors are settled, and only live figures are used. |
+
+A drain matches its largest doors with the emptiest targets. A node that stays far fuller than one of its next three on the ring gives that one a large door. The rule of numbers
+then sends a door back, which is chosen by size too, so a trade needs no protocol of its own. On a real cluster, a drain of doors with 30, 20, 10 and 0 connections onto nodes
+with 0, 10, 20 and 30 now leaves 30 on each. The tests are in `testing/e2e/tests/cluster/placement.rs`.
 
 ## Declined offers
 

@@ -67,6 +67,8 @@ pub enum DoorAction {
     /// Answer ARP requests for the address, for this long. The time limit ensures that a dead
     /// process stops answering.
     AnswerArp(Duration),
+    /// Count its connections. Reports `Counted`.
+    Count,
     /// Begin to look at every packet, so that any flow can be held. Reports `Diverted`.
     Divert,
     /// Choose a batch of at most this many, stop reading it and hold its packets. Reports `Picked`.
@@ -102,6 +104,8 @@ pub enum DoorEvent {
     Opened { room: usize },
     /// The network was told.
     Announced,
+    /// This many of its connections have logged in.
+    Counted(usize),
     /// No packet reaches its `connections` unseen any more. Of those, `players` have logged in.
     Diverted { connections: usize, players: usize },
     /// The batch, which may be empty. `left` more are here, ready or not. The driver counts

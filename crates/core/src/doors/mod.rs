@@ -13,6 +13,7 @@ mod message;
 mod pace;
 mod plan;
 mod planner;
+mod sizes;
 #[cfg(test)]
 mod tests;
 
@@ -154,6 +155,7 @@ impl Doors {
             return;
         }
         let (ownership, old) = (record.ownership(), self.here.remove(&id));
+        self.planner.sizes.forget(id);
         if let Some(old) = &old {
             self.holds.forget(move_id(old.record.ownership()));
         }
@@ -202,6 +204,9 @@ impl Doors {
         let is_restoring = matches!(role, Role::Arriving(arrival) if arrival.is_restoring());
         match &event {
             DoorEvent::Opened { room } => address.opened(*room),
+            DoorEvent::Counted(size) => {
+                return self.planner.sizes.note(ownership.door, *size as u64);
+            }
             DoorEvent::Announced => address.announced(cx),
             DoorEvent::Failed(reason) if !is_restoring => {
                 address.failed(cx, ownership, reason.clone())
@@ -243,16 +248,21 @@ impl Doors {
     }
 
     /// Starts this node's part of the plan: claims, and moves of its own doors.
-    pub(crate) fn tick(&mut self, cx: &mut Context, drains: Drains) {
+    pub(crate) fn tick(&mut self, cx: &mut Context, drains: Drains, connections: u64) {
         self.lost.clear();
         self.spread = drains.spread;
         if !cx.me.takes_doors || !cx.view.reachable || !cx.view.is_founded() {
             return;
         }
+        if self.planner.sizes.begin_count(cx, connections) {
+            for door in self.here.values().filter(|door| matches!(door.role, Role::Serving)) {
+                cx.act(Action::Door(door.record.ownership(), DoorAction::Count));
+            }
+        }
         let mut departures =
             self.departures().filter(|it| !it.is_idle()).count() + self.writing.len();
         let most = if drains.count > 1 { DEPARTURES_BESIDE_OTHER_DRAINS } else { MAX_DEPARTURES };
-        for (last, next) in self.planner.own_writes(cx, drains.may_go_on) {
+        for (last, next) in self.planner.own_writes(cx, drains) {
             // The plan was made from the view, which may lack this node's last write.
             if self.record(cx, next.door) != last {
                 continue;

@@ -27,11 +27,13 @@ pub(super) struct Assignment {
 }
 
 /// Gives the doors that no eligible node has to those that have fewest. With `even_out`, also moves
-/// doors until no node has two more than another; so no door ever moves back and forth.
+/// doors until no node has two more than another; so no door ever moves back and forth. Among nodes
+/// with equally few, the one of lowest `rank` gets the door.
 pub(super) fn plan(
     doors: &[(DoorId, Place)],
     eligible: &[NodeId],
     even_out: bool,
+    rank: impl Fn(NodeId) -> u64,
 ) -> Vec<Assignment> {
     let mut holdings: BTreeMap<NodeId, (usize, Vec<DoorId>)> =
         eligible.iter().map(|&node| (node, (0, Vec::new()))).collect();
@@ -52,20 +54,22 @@ pub(super) fn plan(
     // One node's doors are placed together, so that they go to different nodes.
     unplaced.sort_unstable();
 
-    let mut by_count: BTreeSet<_> = holdings.iter().map(|(&node, it)| (it.0, node)).collect();
+    let entry = |count: usize, node| (count, rank(node), node);
+    let mut by_count: BTreeSet<_> = holdings.iter().map(|(&node, it)| entry(it.0, node)).collect();
     let mut assignments = Vec::new();
     for (from, door) in unplaced {
-        let Some((count, to)) = by_count.pop_first() else { break };
-        by_count.insert((count + 1, to));
+        let Some((count, _, to)) = by_count.pop_first() else { break };
+        by_count.insert(entry(count + 1, to));
         assignments.push(Assignment { door, from, to });
     }
     while even_out
-        && let (Some((most, from)), Some(&(fewest, to))) = (by_count.pop_last(), by_count.first())
+        && let (Some((most, _, from)), Some(&(fewest, _, to))) =
+            (by_count.pop_last(), by_count.first())
         && most >= fewest + 2
     {
         if let Some(door) = holdings.get_mut(&from).and_then(|(_, movable)| movable.pop()) {
             by_count.pop_first();
-            by_count.extend([(most - 1, from), (fewest + 1, to)]);
+            by_count.extend([entry(most - 1, from), entry(fewest + 1, to)]);
             assignments.push(Assignment { door, from: Some(from), to });
         }
     }
@@ -80,6 +84,10 @@ mod tests {
 
     fn doors(places: impl IntoIterator<Item = Place>) -> Vec<(DoorId, Place)> {
         (0..).map(|n| DoorId(SocketAddrV4::new([10, 0, 0, 1].into(), n))).zip(places).collect()
+    }
+
+    fn plan(doors: &[(DoorId, Place)], eligible: &[NodeId], even_out: bool) -> Vec<Assignment> {
+        super::plan(doors, eligible, even_out, |_| 0)
     }
 
     fn four_each(nodes: u64) -> Vec<(DoorId, Place)> {

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::Drains;
 use super::plan::{self, Assignment, Place};
+use super::sizes::{Comparison, Inquiry, Sizes};
 use crate::api::door::DoorId;
 use crate::api::operator::DoorStatus;
 use crate::cluster::door_record::{DoorRecord, is_gone};
@@ -24,6 +26,11 @@ pub(super) fn eligible_nodes(cx: &Context) -> impl Iterator<Item = NodeId> {
     cx.view.active().filter(|member| member.identity().takes_doors).map(|member| member.id())
 }
 
+/// What the node last reported. One that hasn't comes last.
+fn connections_of(cx: &Context, node: NodeId) -> u64 {
+    cx.reports.get(node).map_or(u64::MAX, |report| report.connections)
+}
+
 fn places(cx: &Context) -> Vec<(DoorId, Place)> {
     let place = |door| match cx.view.door(door).filter(|record| !record.has_no_live_node(&cx.view))
     {
@@ -40,7 +47,7 @@ fn places(cx: &Context) -> Vec<(DoorId, Place)> {
 pub(crate) fn are_settled(cx: &Context) -> bool {
     let (places, eligible) = (places(cx), eligible_nodes(cx).collect::<Vec<_>>());
     places.iter().all(|(_, place)| !matches!(place, Place::Heading(_)))
-        && plan::plan(&places, &eligible, cx.config.rebalance).is_empty()
+        && plan::plan(&places, &eligible, cx.config.rebalance, |_| 0).is_empty()
 }
 
 pub(crate) fn status(cx: &Context) -> Vec<DoorStatus> {
@@ -68,6 +75,9 @@ pub(super) struct Planner {
     unclaimed: BTreeMap<DoorId, Instant>,
     /// Until when each node is passed over.
     avoided: BTreeMap<NodeId, Instant>,
+    pub(super) sizes: Sizes,
+    inquiry: Inquiry,
+    comparison: Comparison,
 }
 
 impl Planner {
@@ -89,20 +99,23 @@ impl Planner {
     /// The records that this node should replace, each with its replacement.
     pub(super) fn own_writes(
         &mut self,
-        cx: &Context,
-        drains_may_go_on: bool,
+        cx: &mut Context,
+        drains: Drains,
     ) -> Vec<(Option<DoorRecord>, DoorRecord)> {
         self.avoided.retain(|_, until| !cx.is_past(*until));
         if self.is_done {
-            return Vec::new();
+            return self.trade(cx, drains).into_iter().collect();
         }
         if !eligible_nodes(cx).eq(self.eligible.iter().copied()) {
             (self.eligible, self.stable_at) = (eligible_nodes(cx).collect(), cx.after(STABLE_FOR));
         }
         let (is_stable, mut places) = (cx.is_past(self.stable_at), places(cx));
         places.retain(|&(door, _)| is_stable || cx.view.door(door).is_some());
-        let is_final = is_stable && !drains_may_go_on;
-        let mut plan = plan::plan(&places, &self.eligible, is_final && cx.config.rebalance);
+        let is_final = is_stable && !drains.may_go_on;
+        // Nodes that drain together must make the same plan, and their reports differ.
+        let drains_alone = cx.is_cordoned() && drains.count <= 1;
+        let rank = |node| if drains_alone { connections_of(cx, node) } else { 0 };
+        let mut plan = plan::plan(&places, &self.eligible, is_final && cx.config.rebalance, rank);
         self.is_done = is_final && plan.is_empty();
         // Each source paces only its own sockets, so a new node is given one door at a time.
         let heading =
@@ -114,6 +127,10 @@ impl Planner {
         let claims = plan.iter().filter(|assignment| assignment.from.is_none());
         let since = |door| self.unclaimed.get(&door).copied().unwrap_or(cx.now.instant);
         self.unclaimed = claims.map(|claim| (claim.door, since(claim.door))).collect();
+        let (mut given, mut plan): (Vec<_>, Vec<_>) =
+            plan.into_iter().partition(|it| it.from == Some(cx.me.id));
+        self.choose_by_size(cx, &mut given);
+        plan.append(&mut given);
         let mine = plan.into_iter().filter_map(|Assignment { door, from, to }| {
             let to = match from {
                 Some(from) => self.target(from, to)?,
@@ -124,6 +141,39 @@ impl Planner {
                 .then(|| (last, DoorRecord::after(door, last, to, from)))
         });
         mine.collect()
+    }
+
+    /// Chooses which of this node's doors go to the nodes that the plan names.
+    fn choose_by_size(&mut self, cx: &mut Context, given: &mut Vec<Assignment>) {
+        if self.eligible.binary_search(&cx.me.id).is_err() {
+            return self.sizes.deal(given, |node| connections_of(cx, node));
+        }
+        // Evening out is in no hurry, so it takes one door at a time.
+        let first = given.drain(..).find(|it| !self.avoided.contains_key(&it.to));
+        given.extend(first.and_then(|it| {
+            let theirs = self.inquiry.connections_of(cx, it.to)?;
+            Some(Assignment { door: self.sizes.evening_door(theirs).unwrap_or(it.door), ..it })
+        }));
+    }
+
+    /// Gives a large door to a neighbour that has far fewer connections, once all else is at rest.
+    fn trade(
+        &mut self,
+        cx: &mut Context,
+        drains: Drains,
+    ) -> Option<(Option<DoorRecord>, DoorRecord)> {
+        if !cx.config.rebalance || drains.may_go_on {
+            return None;
+        }
+        let doors_of = |cx: &Context, node| {
+            let places = places(cx);
+            let is_at_rest = places.iter().all(|(_, place)| matches!(place, Place::At(_)));
+            let doors = places.iter().filter(|(_, place)| *place == Place::At(node)).count();
+            (is_at_rest && !self.avoided.contains_key(&node)).then_some(doors as u64)
+        };
+        let (door, to) = self.comparison.next_trade(cx, &self.sizes, doors_of)?;
+        let last = cx.view.door(door);
+        Some((last, DoorRecord::after(door, last, to, Some(cx.me.id))))
     }
 
     /// The planned node, unless it has just failed. Then a drain takes the next, and evening out

@@ -181,6 +181,7 @@ impl Host {
         };
         it.number += 1;
         it.under_way = Some(UnderWay { batch, record, index, is_whole, objects: Vec::new(), step });
+        self.log_loads(cx, log);
         cx.wake_now();
     }
 

@@ -5,9 +5,11 @@ use std::time::Duration;
 use super::Host;
 use super::snapshotting::LONGEST_OWN_SAVE;
 use super::upkeep::sweep_period;
+use crate::cluster::shares;
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
-use crate::load::{HOT, Load};
+use crate::load::{HOT, Load, Profile};
+use crate::log::{Log, Record};
 use crate::time::Instant;
 
 /// How many of the heaviest actors are remembered, by CPU time and again by size.
@@ -98,6 +100,14 @@ impl Host {
     pub(crate) fn load(&self) -> Load {
         let ranges = self.shards().map(|it| it.record().range).chain(self.arriving.ranges());
         ranges.fold(Load::default(), |sum, range| sum + self.load_in(range))
+    }
+
+    /// Logs how the load is spread, for whoever may have to recover this node.
+    pub(super) fn log_loads(&self, cx: &Context, log: &mut Log) {
+        let unit = shares::move_unit(&cx.view);
+        let parts = self.shards().flat_map(|shard| shard.record().range.parts(unit));
+        let loads = parts.map(|part| (part, self.load_in(part)));
+        log.append(&Record::Loads(Profile::new(loads, self.census.loads.heavy())));
     }
 
     /// An actor whose state a move would have to save, which would keep its shard stopped for long.

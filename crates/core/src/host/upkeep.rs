@@ -77,7 +77,7 @@ impl Host {
                     self.age(cx, log, id);
                 }
                 Some(_) => {}
-                None => self.end_sweep(cx),
+                None => self.end_sweep(cx, log),
             }
             if self.sweep.owed > 0 && !budget() {
                 return cx.wake_now();
@@ -94,10 +94,13 @@ impl Host {
         }
     }
 
-    fn end_sweep(&mut self, cx: &mut Context) {
+    fn end_sweep(&mut self, cx: &mut Context, log: &mut Log) {
         let last = std::mem::replace(&mut self.census, std::mem::take(&mut self.sweep.census));
         if let Some(warning) = self.dear_save().filter(|_| last.dearest.is_none()) {
             cx.notice(Notice::Warning(warning));
+        }
+        if log.is_open() && self.census.loads.total() != last.loads.total() {
+            self.log_loads(cx, log);
         }
         self.sweep.owed = 0;
         self.slots.shrink();

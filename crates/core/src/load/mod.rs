@@ -7,13 +7,15 @@
 
 mod pace;
 mod pressure;
+mod profile;
 mod usage;
 
 use std::time::Duration;
 
 pub(crate) use pace::{Pace, Urgency};
 pub(crate) use pressure::Pressure;
-pub(crate) use usage::{CORE, HOT, Load, LoadMessage, Report, Reports};
+pub(crate) use profile::Profile;
+pub(crate) use usage::{CORE, HOT, Load, LoadMessage, MOVES_ALONE, PATIENCE, Report, Reports};
 
 /// Work may wait this much longer than usual before bulk work backs off.
 const TOLERANCE: Duration = Duration::from_millis(3);

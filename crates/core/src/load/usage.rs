@@ -17,6 +17,12 @@ use crate::time::Instant;
 pub(crate) const CORE: u64 = 1_000_000;
 /// An actor or a shard that takes this much CPU time is *hot*, and is placed by it.
 pub(crate) const HOT: u64 = CORE / 20;
+/// An actor that takes this much CPU time leaves a drained or dead node in a shard of its own. Two
+/// such are then placed apart, and no other actor waits while a target catches up with them.
+pub(crate) const MOVES_ALONE: u64 = CORE / 4;
+/// A move that evens out loads must have looked worthwhile for this long, so that a short burst
+/// moves nothing.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
 /// A node's load report expires after this long.
 const REPORT_LASTS: Duration = Duration::from_secs(3);
 

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Rope, encode_into};
 use crate::ids::{ActorId, Generation, Range};
+use crate::load::Profile;
 use crate::snapshots::{ObjectId, Place};
 
 /// Large payloads are cut up, so that other actors' turns can go between the pieces.
@@ -36,6 +37,8 @@ pub(crate) enum Record<'a> {
         index: Vec<ObjectId>,
         holds: Vec<(Range, Generation)>,
     },
+    /// What the writer's actors cost at this time. It only guides where a recovery puts them.
+    Loads(Profile),
 }
 
 /// All or part of a payload. The payload takes effect with its last piece.

@@ -226,7 +226,7 @@ impl Node {
             spread: cx.drain_spread(),
             may_go_on: cx.drains.may_go_on(cx.now.instant),
         };
-        self.doors.tick(cx, drains);
+        self.doors.tick(cx, drains, self.gateway.connection_count());
         self.send_clients_away();
     }
 

@@ -13,11 +13,9 @@ use crate::context::Context;
 use crate::handoff::{Handoffs, Purpose};
 use crate::host::Host;
 use crate::ids::{ActorId, NodeId, Range};
-use crate::load::Load;
+use crate::load::{Load, PATIENCE};
 use crate::time::Instant;
 
-/// A move must have looked worthwhile for this long, so that a short burst of load moves nothing.
-const PATIENCE: Duration = Duration::from_secs(30);
 /// After a move, the next must look worth it for this long.
 const PAUSE: Duration = Duration::from_secs(15);
 /// After the move, the target's fullness must be at most this fraction of what the source's was.

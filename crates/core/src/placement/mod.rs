@@ -29,13 +29,10 @@ use crate::context::Context;
 use crate::handoff::{Ended, Handoffs, Objection, Plan, Purpose};
 use crate::host::{Host, Shard};
 use crate::ids::{ActorId, NodeId, Range};
-use crate::load::CORE;
+use crate::load::MOVES_ALONE;
 
 /// Two, so that one shard is copied while the other waits for the directory.
 const DEPARTURES_AT_ONCE: usize = 2;
-/// An actor that takes this much CPU time leaves a drain in a shard of its own. Two such are then
-/// placed apart, and no other actor waits while a target catches up with them.
-const MOVES_ALONE: u64 = CORE / 4;
 
 /// What to do next with one of this node's shards.
 enum Choice {

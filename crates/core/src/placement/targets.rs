@@ -48,7 +48,7 @@ impl Targets {
 
     /// Picks the target for a shard that has to leave. A hot shard goes to the node that would have
     /// most capacity left. Others are placed by shares, on a node that they wouldn't overfill.
-    pub(super) fn pick_for_load(
+    pub(crate) fn pick_for_load(
         &mut self,
         cx: &mut Context,
         load: Load,

@@ -1,5 +1,6 @@
 //! Hands a dead node's shards to live nodes.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -10,7 +11,8 @@ use crate::cluster::shares;
 use crate::cluster::writes::Write;
 use crate::context::{Budget, Context};
 use crate::handoff::{Objection, Offer, Purpose, ToSource, ToTarget, Transfer};
-use crate::ids::{ActorId, MoveId};
+use crate::ids::{ActorId, MoveId, Range};
+use crate::load::MOVES_ALONE;
 use crate::log::Copier;
 use crate::placement::targets::Targets;
 use crate::time::Instant;
@@ -124,7 +126,13 @@ impl Reassignments {
             .shards()
             .filter(|it| it.owner == self.dead.id && !self.under_way.contains_key(&it.range.first));
         let room = AT_ONCE.saturating_sub(self.under_way.len());
-        for shard in left.copied().take(room).collect::<Vec<_>>() {
+        // The heaviest go first, while the new owners still have room for them.
+        let mut left: Vec<_> = left.copied().collect();
+        left.sort_by_cached_key(|shard| {
+            let load = self.state.loads.load_in(shard.range);
+            Reverse((load.cpu, load.bytes))
+        });
+        for shard in left.into_iter().take(room) {
             match self.begin(cx, shard) {
                 Ok(reassignment) => {
                     self.under_way.extend(reassignment.map(|it| (shard.range.first, (shard, it))))
@@ -149,7 +157,7 @@ impl Reassignments {
             txn.write.extend(self.state.is_salvaged.then_some(warning));
             return Ok(Some(Reassignment::Writing(cx.submit(txn))));
         }
-        let parts = shard.split(shard.range.parts(shares::move_unit(&cx.view)));
+        let parts = shard.split(self.parts_of(cx, shard.range));
         if parts.len() > 1 && shard.source.is_none() {
             return Ok(Some(Reassignment::Writing(cx.submit(records::swap(&[shard], &parts)))));
         }
@@ -175,10 +183,12 @@ impl Reassignments {
                 _ => None,
             });
         let able = |it: &Identity| rank(it) == Some(best);
-        let Some(target) = self.targets.pick(cx, sending, able) else {
+        let load = self.state.loads.load_in(shard.range);
+        let Some((target, _)) = self.targets.pick_for_load(cx, load, sending, able) else {
             return Ok(None);
         };
-        let (actors, load, halted) = Default::default();
+        cx.reports.add(target, load, 0);
+        let (actors, halted) = Default::default();
         let offer = Offer {
             record: shard,
             purpose: Purpose::Recovery,
@@ -194,6 +204,15 @@ impl Reassignments {
             copier: Box::new(Copier::new(shard.range)),
             fenced: false,
         }))
+    }
+
+    /// Cuts a range into move units, or else around an actor that is to be placed by itself.
+    fn parts_of(&self, cx: &Context, range: Range) -> Vec<Range> {
+        let units = range.parts(shares::move_unit(&cx.view));
+        match self.state.loads.heavy_in(range).find(|(_, load)| load.cpu >= MOVES_ALONE) {
+            Some((actor, _)) if units.len() == 1 => range.around(Range::only(actor)),
+            _ => units,
+        }
     }
 
     pub(super) fn stop(&mut self, cx: &mut Context) {

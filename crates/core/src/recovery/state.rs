@@ -14,6 +14,7 @@ use crate::cluster::records::{LogStart, ShardRecord};
 use crate::context::{Budget, Context};
 use crate::encoding::take;
 use crate::ids::{ActorId, Generation, Index, Range};
+use crate::load::Profile;
 use crate::log::{Assembly, Payload, Piece, Reader, Record, Source};
 use crate::range_map::RangeMap;
 use crate::snapshots::{Catalog, Image, ObjectId, Parcel, Wake};
@@ -29,6 +30,7 @@ pub(crate) struct RecoveredState {
     /// The actors that the store lacks something of.
     images: BTreeMap<ActorId, Image>,
     holds: RangeMap<Generation>,
+    pub(super) loads: Profile,
     assembly: Assembly,
     /// Actors with turns but no image. A log that was closed and opened again may begin with the
     /// uncommitted end of a move that was called off, which a later record voids.
@@ -107,6 +109,7 @@ impl RecoveredState {
             }
             // It may never have been uploaded, and the records before it say the same.
             Record::Checkpoint { index, .. } => self.last_index = index.last().copied(),
+            Record::Loads(loads) => self.loads = loads,
         }
         Ok(())
     }

@@ -137,8 +137,7 @@ impl Doors {
                 DoorEvent::Opened { room: table.room() }
             }
             (Report::Diverted, Some(Door { diversion: Some(diversion), .. })) => {
-                let here = table.at_door(ownership.door.0);
-                let players = here.filter(|&(id, _)| table.tag(id) != Some(0)).count();
+                let players = players_at(table, ownership.door);
                 DoorEvent::Diverted { connections: diversion.left(Instant::now()), players }
             }
             (Report::HalfOpen(found_some), door) => {
@@ -176,6 +175,10 @@ impl Doors {
                 if let Announcer::Arp(arp) = &self.announcer {
                     arp.hold(*address.ip(), Instant::now() + span);
                 }
+            }
+            DoorAction::Count => {
+                let counted = DoorEvent::Counted(players_at(table, ownership.door));
+                table.events.push_back(EdgeEvent::Door(ownership, counted));
             }
             DoorAction::Divert => self.worker.submit(ownership, Job::Divert),
             DoorAction::Pick(most) => {
@@ -234,6 +237,11 @@ impl Doors {
         let connections: Vec<_> = table.at_door(id.0).collect();
         connections.into_iter().for_each(|(connection, _)| table.abandon(connection));
     }
+}
+
+/// How many of the door's connections have logged in.
+fn players_at(table: &Table, door: DoorId) -> usize {
+    table.at_door(door.0).filter(|&(id, _)| table.tag(id) != Some(0)).count()
 }
 
 impl Drop for Doors {

@@ -1,24 +1,23 @@
-//! Where a drain puts CPU time, memory and connections.
+//! Where a drain or a recovery puts CPU time, memory and connections.
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use decant::Actor;
+use decant::{Actor, Ref};
 use decant_core::api::operator::Command;
 use decant_core::ids::Range;
 use decant_e2e::hazards::arena::{Arena, Play};
 use decant_e2e::troublemaker::{Counter, Ponder};
-use decant_harness::cluster::{NetworkKind, Plan};
+use decant_harness::cluster::{Cluster, NetworkKind, Plan, retry};
 
-use crate::support::{Crowd, Line, Stage, actor_on, eventually, plan, plan_of, replace};
+use crate::support::{Crowd, Line, RawClient, Stage, actor_on, eventually, plan, plan_of, replace};
 
 /// Leaves the placing of heavy actors to the test and to drains.
 const NO_REBALANCING: &str = "protocol.rebalance=false";
 
-#[test]
-fn a_drain_sends_rooms_of_few_slow_turns_to_the_nodes_that_can_carry_them() -> Result<()> {
-    let stage = Stage::start(plan(6, &["cores=1", NO_REBALANCING]))?;
-    let crowd = Crowd::start(&stage)?;
+/// Puts two rooms of half a core on `n1`, and one on each of the next three nodes. Then has `leave`
+/// empty `n1`, whose rooms must go to the two idle nodes.
+fn slow_rooms_go_where_they_fit(stage: &Stage, leave: impl FnOnce() -> Result<()>) -> Result<()> {
     let rooms = ["a", "b", "c", "d", "e"].map(Counter::at);
     let homes = ["n1", "n1", "n2", "n3", "n4"];
     for (room, node) in rooms.iter().zip(homes) {
@@ -30,19 +29,48 @@ fn a_drain_sends_rooms_of_few_slow_turns_to_the_nodes_that_can_carry_them() -> R
         check!(loads[0] > 0.9 && loads[1..4].iter().all(|cpu| *cpu > 0.45), "{loads:?}")
     })?;
 
-    stage.drain("n1")?;
+    leave()?;
     let mut nodes = [stage.location(&rooms[0])?.node, stage.location(&rooms[1])?.node];
     nodes.sort();
-    assert_eq!(nodes, ["n5", "n6"]);
+    check!(nodes == ["n5", "n6"], "the rooms went to {nodes:?}")
+}
+
+fn kill_owner_and_await_recovery<A>(stage: &Stage, actor: &Ref<A>) -> Result<()> {
+    let node = &stage.location(actor)?.node;
+    // The last measurement of the loads is committed once any later join is.
+    stage.player("bob", actor)?;
+    stage.kill(node)?;
+    eventually(|| {
+        let ranges = stage.statuses().into_iter().flat_map(|status| status.ranges);
+        check!(ranges.map(Range::share).sum::<f64>() > 1.0 - 1e-9, "{node} is not recovered")
+    })?;
+    stage.wait_settled()
+}
+
+#[test]
+fn a_drain_sends_rooms_of_few_slow_turns_to_the_nodes_that_can_carry_them() -> Result<()> {
+    let stage = Stage::start(plan(6, &["cores=1", NO_REBALANCING]))?;
+    let crowd = Crowd::start(&stage)?;
+    slow_rooms_go_where_they_fit(&stage, || stage.drain("n1").map(drop))?;
     crowd.finish_undisturbed()
+}
+
+#[test]
+fn a_recovery_sends_rooms_of_few_slow_turns_to_the_nodes_that_can_carry_them() -> Result<()> {
+    let stage = Stage::start(plan(6, &["cores=1", NO_REBALANCING]))?;
+    let crowd = Crowd::start(&stage)?;
+    slow_rooms_go_where_they_fit(&stage, || {
+        kill_owner_and_await_recovery(&stage, &Counter::at("a"))
+    })?;
+    crowd.finish().map(drop)
 }
 
 fn load(arena: &Line, map_bytes: usize) -> Result<u64> {
     arena.ask(Play::Load { map_bytes, trace: "/dev/null".into() })
 }
 
-#[test]
-fn a_drain_gives_no_node_more_state_than_it_has_room_for() -> Result<()> {
+/// Has `leave` empty `n1` of so much state that the other nodes are then all but full.
+fn states_go_where_they_fit(leave: impl FnOnce(&Stage) -> Result<()>) -> Result<Stage> {
     const LIMIT: u64 = 3_500_000;
     let settings = [&format!("max_state_bytes={LIMIT}"), NO_REBALANCING];
     let stage = Stage::start(plan_of("hazards-1", 5, &settings))?;
@@ -63,11 +91,24 @@ fn a_drain_gives_no_node_more_state_than_it_has_room_for() -> Result<()> {
     };
     sizes_once_measured()?;
 
-    stage.drain("n1")?;
-    stage.kill("n1")?;
+    leave(&stage)?;
     let sizes = sizes_once_measured()?;
     ensure!(sizes.iter().all(|size| *size <= LIMIT), "{sizes:?}");
+    Ok(stage)
+}
 
+#[test]
+fn a_recovery_gives_no_node_more_state_than_it_has_room_for() -> Result<()> {
+    states_go_where_they_fit(|stage| kill_owner_and_await_recovery(stage, &Arena::<false>::at(0)))
+        .map(drop)
+}
+
+#[test]
+fn a_drain_gives_no_node_more_state_than_it_has_room_for() -> Result<()> {
+    let stage = states_go_where_they_fit(|stage| {
+        stage.drain("n1")?;
+        stage.kill("n1")
+    })?;
     stage.command("n2", Command::Drain)??;
     eventually(|| {
         let blocked = stage.status("n2")?.drain.and_then(|drain| drain.blocked);
@@ -89,6 +130,55 @@ fn a_roll_piles_no_connections_on_any_node() -> Result<()> {
     let counts: Vec<_> = stage.statuses().iter().map(|status| status.connections).collect();
     assert_eq!(counts.iter().sum::<u64>(), CLIENTS);
     check!(counts.iter().all(|count| *count <= CLIENTS / 4 + 3), "{counts:?}")
+}
+
+/// Connects so many clients to each of the node's doors.
+fn fill_doors(cluster: &Cluster, node: &str, sizes: &[usize]) -> Result<Vec<RawClient>> {
+    let doors = cluster.overview()?.doors.into_iter();
+    let doors = doors.filter(|door| door.owner.as_deref() == Some(node));
+    let urls = doors.zip(sizes).flat_map(|(door, size)| vec![door.url; *size]);
+    let connect = |(number, url): (usize, String)| {
+        let mut client = RawClient::stranger_at(cluster, &url);
+        client.hello(&cluster.token(&format!("{node}-{number}"), &["*"], false), None)?;
+        Ok(client)
+    };
+    urls.enumerate().map(connect).collect()
+}
+
+fn connections(cluster: &Cluster) -> Vec<u64> {
+    cluster.statuses().iter().map(|status| status.connections).collect()
+}
+
+#[test]
+fn a_drain_gives_its_largest_doors_to_the_nodes_with_fewest_connections() -> Result<()> {
+    let stage = Stage::start(plan(5, &[]))?;
+    if stage.skips_without_root() {
+        return Ok(());
+    }
+    let sizes: [&[_]; 4] = [&[10, 30, 0, 20], &[30], &[20], &[10]];
+    let fill = |(node, sizes): (&String, _)| fill_doors(&stage, node, sizes);
+    let _clients: Vec<_> = stage.running().iter().zip(sizes).map(fill).collect::<Result<_>>()?;
+    stage.drain("n1")?;
+    assert_eq!(connections(&stage), [0, 30, 30, 30, 30]);
+    Ok(())
+}
+
+#[test]
+fn a_node_with_far_more_connections_trades_a_large_door_for_a_small_one() -> Result<()> {
+    // It only waits, and so needs no turn on the stage.
+    let cluster = Cluster::start(plan(3, &[]))?;
+    if cluster.skips_without_root() {
+        return Ok(());
+    }
+    let _clients = [fill_doors(&cluster, "n1", &[40; 4])?, fill_doors(&cluster, "n2", &[30; 4])?];
+    retry(Duration::from_secs(180), || {
+        let counts = connections(&cluster);
+        check!(counts[2] >= 30 && counts.iter().sum::<u64>() == 280, "{counts:?}")
+    })?;
+    cluster.wait_settled()?;
+    let doors = cluster.overview()?.doors;
+    assert_eq!(doors.iter().filter(|door| door.owner.as_deref() == Some("n3")).count(), 4);
+    check!(connections(&cluster)[2] >= 30, "the large door came back")
 }
 
 #[test]

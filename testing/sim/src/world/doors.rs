@@ -103,6 +103,7 @@ impl World {
                 self.doors.answering_until.insert(key, self.now() + span.as_micros() as Micros);
                 None
             }
+            Count => Some(DoorEvent::Counted(self.live_at(host, ownership.door).len())),
             Probe => {
                 let reached = self.route_to(ownership.door).map(|(node, _)| node);
                 if reached == Some(node) {
