@@ -1,0 +1,34 @@
+# Making `make test` short and steady
+
+**Problem.** On a fresh clone, `make test` failed after 1,186 s, and had not yet reached the steps after `cargo test`. Cargo runs one test
+program after another, and a program ends with its slowest test, so most cores were idle for most of the time.
+
+**Options.**
+- A `make` target for each suite, run with `-j`. Each suite limits only its own clusters, so nothing would limit their sum.
+- Keeping the clusters' files in memory. That would end all stalls of the disk, but the tests are meant to meet real syncs.
+- cargo-nextest, which we chose. It runs each test in a process of its own from one queue, and a test can ask for several slots.
+
+**How the machine is shared** (`scripts/test` and `.config/nextest.toml`). All builds run first, side by side, and the disk is flushed
+before any cluster starts. Then a cluster under load takes three slots and a quiet one two, so 32 cores carry 10 to 16 clusters. Before,
+some suites ran 4 at once and others 32. The two tests that hold nodes to one core run alone. We measured each test with `time`: together
+they use 78 minutes of CPU and write 30 GB. The five that write most in the shortest time, up to 2 GB each, run one at a time.
+
+**Results.** We had no quiet machine, so these times are upper bounds. Other work kept the load average of its 32 cores between 100 and 220.
+
+| run | builds | Rust tests | in all | failed |
+| --- | --- | --- | --- | --- |
+| Rust tests only | | 570 s | | 3 of 689 |
+| fresh clone | 431 s | 509 s | 1,005 s | none |
+
+**What failed, and why.**
+- A delete of 1,101 objects had one deadline for all of them. See [the object store](objects.md).
+- A node estimates the others' room from how full it is itself. The test of a refused drain spread 60 actors at random, and in 2 runs
+  of 24 the node got so few that it rightly saw room. The test now fills each node exactly.
+- `decant roll` stopped at the first look that showed a problem, such as a log that had not committed for a second. Three tests of rolls
+  failed in 4 runs of 9, at least two of them for this reason, on the loaded machine. A real roll would stop as easily, so it now waits 10 s for a problem to pass.
+- The tests of salvage assumed that players make 1,000 trades while the cluster starts. They now wait for the trades. We found this by
+  reading, and did not see it fail.
+
+**Left as it is.** If the shared disk stalls etcd for over 0.7 s, nodes refuse a drain, as they should, and a test that orders one at
+that moment fails. That happened once, at a load average of 170. In another such run a client of a roll's test lost its connection, and we
+did not find out why. We don't retry failed tests, because that would also hide real faults.
