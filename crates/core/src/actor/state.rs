@@ -65,7 +65,8 @@ pub(super) struct State {
     pub(super) is_ahead: bool,
     instance: Option<Box<dyn Instance>>,
     halt: Option<Box<Halt>>,
-    /// How long the last save took, or else the load.
+    /// The CPU time of the last save, or else of the load. By the wall clock, a busy node would take
+    /// small actors for large ones, and add their twins to its load.
     pub(super) save_time: Duration,
 }
 
@@ -101,13 +102,13 @@ impl State {
         if self.is_loaded() || self.saved.is_empty() || self.is_ahead || self.halt.is_some() {
             return;
         }
-        let (game, began) = (&runner.setup.game, runner.worker.now());
+        let (game, began) = (&runner.setup.game, runner.worker.cpu_time());
         let loaded = runner.run(address, LOAD, || game.load(address, &self.saved));
         match loaded.map_err(|why| why.reason).flatten() {
             Ok(instance) => self.instance = Some(instance),
             Err(why) => self.stop(Halt::Broken(format!("its state can't be loaded: {why}"))),
         }
-        self.save_time = runner.worker.now().since(began);
+        self.save_time = runner.worker.cpu_time().since(began);
     }
 
     /// Runs a handler on the loaded state, or on a new one. If the handler may have left the state
@@ -161,9 +162,9 @@ impl State {
         let instance = self.instance.as_ref();
         let instance = instance.ok_or_else(|| unsaved(Code::Halted, "it is not loaded".into()))?;
         let mut bytes = Vec::with_capacity(self.saved.len() + self.saved.len() / 32 + 16);
-        let began = runner.worker.now();
+        let began = runner.worker.cpu_time();
         let result = runner.run(address, SAVE, || instance.save(&mut bytes));
-        self.save_time = runner.worker.now().since(began);
+        self.save_time = runner.worker.cpu_time().since(began);
         result.map_err(|why| why.reason).flatten().map_err(|why| unsaved(Code::Panicked, why))?;
         if bytes.len() > MAX_STATE_BYTES {
             let why = format!("it has {} bytes, and {MAX_STATE_BYTES} is the limit", bytes.len());

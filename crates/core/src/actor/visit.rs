@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::export::Mirror;
 use super::restore::Replay;
 use super::run::Run;
 use super::sessions::Sessions;
@@ -40,6 +41,8 @@ pub(crate) struct Visit {
     pub(crate) slice: Duration,
     pub(crate) chores: Chores,
     pub(crate) remedy: Option<Remedy>,
+    /// What the target of a move has, once there was an export.
+    pub(crate) mirror: Option<Mirror>,
 }
 
 /// What a visit does besides turns.
@@ -61,7 +64,7 @@ pub(crate) struct Chores {
     pub(crate) snapshot: bool,
     /// Only the runtime state's half of a snapshot. A twin makes the other.
     pub(crate) runtime: bool,
-    /// Give the state to the target of a move, which then has nothing to replay.
+    /// After any turns, give the state to the target of a move, which then has nothing to replay.
     pub(crate) export: bool,
 }
 
@@ -81,6 +84,7 @@ pub(crate) struct Report {
     pub(crate) runtime: Option<Bytes>,
     /// Entries for the target of a move only.
     pub(crate) exported: Vec<u8>,
+    pub(crate) mirror: Option<Mirror>,
     pub(crate) unreadable: String,
     /// Whether the visit had a remedy to apply.
     pub(crate) was_treated: bool,
@@ -104,7 +108,13 @@ impl Visit {
                     report.restore_time = runner.worker.now().since(began);
                 }
                 self.serve(&mut actor, runner, &mut report);
-                self.save(&mut actor, runner, &mut report);
+                let exported = self.export(&mut actor, runner, &mut report);
+                if let Err(why) = exported.and_then(|()| self.save(&mut actor, runner, &mut report))
+                {
+                    actor.state.stop(Halt::Broken(why));
+                    actor.empty_mailbox();
+                    actor.ask_gateways_to_reattach(&mut report);
+                }
                 report.actor = Some(actor);
             }
             Err(why) => report.unreadable = why,
@@ -192,36 +202,52 @@ impl Visit {
         }
     }
 
-    fn save(&self, actor: &mut Actor, runner: &mut GameRunner, report: &mut Report) {
-        let (chores, address) = (self.chores, actor.runtime.address.clone());
-        let mut outcome = Ok(());
+    /// Keeps the mirror in step with this visit's entries, and exports the state if that is asked.
+    fn export(
+        &mut self,
+        actor: &mut Actor,
+        runner: &mut GameRunner,
+        report: &mut Report,
+    ) -> Result<(), String> {
+        let exports = self.chores.export && actor.can_be_saved();
+        let mirror = match (self.mirror.take(), &self.image) {
+            (Some(mirror), _) => report.mirror.insert(mirror),
+            (None, Some((snapshot, entries))) if exports && actor.is_ahead() => {
+                let mut mirror = Mirror::of_snapshot(snapshot.state.clone());
+                mirror.follow(&entries.joined())?;
+                report.mirror.insert(mirror)
+            }
+            (None, _) => return Ok(()),
+        };
+        mirror.follow(&report.entries)?;
+        if exports && mirror.is_behind() {
+            let state = actor.state.bytes(runner, &actor.runtime.address);
+            mirror.export(state.map_err(|why| why.reason)?, &mut report.exported);
+        }
+        Ok(())
+    }
+
+    fn save(
+        &self,
+        actor: &mut Actor,
+        runner: &mut GameRunner,
+        report: &mut Report,
+    ) -> Result<(), String> {
+        let chores = self.chores;
         if chores.snapshot && actor.can_be_saved() {
-            outcome = actor.state.bytes(runner, &address).map(|state| {
-                report.covered_turns = actor.is_ahead();
-                actor.state.set_saved(state.clone());
-                actor.runtime.letters.ended_a_stream = false;
-                report.snapshot = Some(Snapshot { runtime: actor.encode_runtime_state(), state });
-            });
+            let state = actor.state.bytes(runner, &actor.runtime.address);
+            let state = state.map_err(|why| why.reason)?;
+            report.covered_turns = actor.is_ahead();
+            actor.state.set_saved(state.clone());
+            actor.runtime.letters.ended_a_stream = false;
+            report.snapshot = Some(Snapshot { runtime: actor.encode_runtime_state(), state });
         } else if chores.runtime && actor.halt().is_none() {
             report.runtime = Some(actor.encode_runtime_state());
-        }
-        if let Some((snapshot, entries)) = self.image.as_ref().filter(|_| chores.export)
-            && actor.can_be_saved()
-            && let Ok(theirs) = Actor::restore(runner, snapshot, &entries.joined(), Replay::Nothing)
-        {
-            outcome = actor.state.bytes(runner, &address).map(|state| {
-                let change = delta::between(&theirs.state.saved, &state);
-                encode_into(&mut report.exported, &Entry::State(&change));
-            });
-        }
-        if let Err(why) = outcome {
-            actor.state.stop(Halt::Broken(why.reason));
-            actor.empty_mailbox();
-            actor.ask_gateways_to_reattach(report);
         }
         if chores.rest && !actor.state.is_ahead && actor.state.save_time < SLICE {
             actor.state.unload();
         }
+        Ok(())
     }
 }
 

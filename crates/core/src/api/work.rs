@@ -38,6 +38,11 @@ pub trait Worker {
     /// The node's monotonic clock.
     fn now(&mut self) -> Instant;
 
+    /// A clock that stands still while the thread waits for a core, where there is such a clock.
+    fn cpu_time(&mut self) -> Instant {
+        self.now()
+    }
+
     /// The game's code is about to run `task` for `actor`. The task is the name of a handler, or
     /// one of [`LOAD`], [`SAVE`] and [`REPLAY`].
     fn enter(&mut self, actor: &Address, task: &str);

@@ -4,7 +4,7 @@
 //!  source (owner at g)                         target                      directory
 //!  1 prepare    Offer ───────────────────────▶ agrees
 //!               Chunk: images, new turns ────▶ logs and follows them
-//!  2 fence      stops dispatch
+//!  2 fence      stops slow actors, then all
 //!  3 transfer   last Chunk, Fence, the mail ─▶ queues the mail
 //!  4 claim                                     logs Hold ────────────────▶ (target, g+2, source)
 //!  5 open       redirects ◀──────── Opened ─── runs the queue
@@ -12,7 +12,8 @@
 //!               lets go ◀──────────────────────────────────────────────────┘
 //! ```
 //!
-//! Players wait only from 2 to 5, and the one sync in there is the directory's. `source` and
+//! Players wait only from 2 to 5, and the one sync in there is the directory's. The slow actors stop
+//! first, so the others don't wait while the target catches up with those. `source` and
 //! `target` each tell their side of this from top to bottom; `transfer` and `intake` are the two
 //! ends of the stream of chunks.
 //!
@@ -45,6 +46,7 @@ use self::source::Departure;
 pub(crate) use self::source::{Ended, Plan};
 use self::target::Arrival;
 pub(crate) use self::transfer::Transfer;
+use crate::actor::Exported;
 use crate::api::operator::MoveStatus;
 use crate::cluster::records::ShardRecord;
 use crate::cluster::shares::Shares;
@@ -104,8 +106,8 @@ pub(crate) struct Offer {
     pub(crate) load: Load,
     /// Actors that can't run on the source either, and so are no reason to refuse.
     pub(crate) halted: BTreeSet<ActorId>,
-    /// Whether the target replays no turn, and gets the states that they led to after the fence.
-    pub(crate) sends_states: bool,
+    /// The actors whose turns the target doesn't replay, because it gets the states that they led to.
+    pub(crate) exported: Exported,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Host;
 use super::slot::{Slot, Status};
 use super::writes::Then;
-use crate::actor::Halt;
+use crate::actor::{Exported, Halt};
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::log::{Assembly, Log, Payload, Record};
@@ -14,8 +14,7 @@ use crate::snapshots::{Image, Wake};
 
 pub(super) struct Arrival {
     range: Range,
-    /// Whether turns are replayed. If not, the source sends the states at the end.
-    pub(super) replays: bool,
+    pub(super) exported: Exported,
     /// Whether every state is loaded, because another version of the game saved it.
     pub(super) checks_states: bool,
     assembly: Assembly,
@@ -69,14 +68,21 @@ impl Host {
         cx: &mut Context,
         log: &mut Log,
         range: Range,
-        (replays, checks_states): (bool, bool),
+        (exported, checks_states): (Exported, bool),
     ) {
         let mut known = self.shards().map(|it| it.record().range).chain(self.arriving.ranges());
         assert!(!known.any(|other| other.overlaps(range)), "{range:?} is here already");
         drop(known);
         self.clear(cx, log, range);
         let (assembly, behind) = Default::default();
-        self.arriving.0.push(Arrival { range, replays, checks_states, assembly, chunk: 0, behind });
+        self.arriving.0.push(Arrival {
+            range,
+            exported,
+            checks_states,
+            assembly,
+            chunk: 0,
+            behind,
+        });
     }
 
     /// Forgets a shard that won't come after all.

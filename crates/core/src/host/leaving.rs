@@ -7,9 +7,9 @@ use bytes::Bytes;
 
 use super::Host;
 use super::shard::Shard;
-use super::slot::Status;
+use super::slot::{Slot, Status};
 use super::visits::START_WITHIN;
-use crate::actor::SLICE;
+use crate::actor::{Exported, SLICE};
 use crate::api::work::Lane;
 use crate::cluster::records::ShardRecord;
 use crate::context::Context;
@@ -24,6 +24,11 @@ const LONG_VISIT: Duration = SLICE.saturating_mul(5);
 /// A move gives up a visit that has taken this long. The turn runs again at the target.
 const LONGEST_VISIT: Duration = START_WITHIN.saturating_mul(2);
 
+/// A turn that is shorter than this costs less than the rest of its visit.
+const DEAR_TURN: Duration = Duration::from_micros(100);
+/// An export is saved, compared, applied and loaded.
+const SAVES_IN_AN_EXPORT: u32 = 4;
+
 /// Of an actor that is far behind, only this many messages are sent on: enough to keep it busy until
 /// their senders, who still have them all, have heard of the move.
 const FORWARDED_PER_ACTOR: usize = 64;
@@ -32,6 +37,16 @@ impl Host {
     /// The actors in `range` that can't run.
     pub(crate) fn stopped_in(&self, range: Range) -> BTreeSet<ActorId> {
         self.stopped.range(range.ids()).map(|(id, _)| *id).collect()
+    }
+
+    /// The replayed actors in `range` whose turns cost clearly more than saving them does.
+    pub(crate) fn dear_to_replay(&self, range: Range) -> BTreeSet<ActorId> {
+        let is_dear = |slot: &Slot| {
+            slot.usage.slowness > DEAR_TURN.max(slot.usage.save_time * SAVES_IN_AN_EXPORT)
+                && !slot.is_dear_to_save()
+                && slot.address.as_ref().is_some_and(|it| self.setup.game.replays(it))
+        };
+        self.slots.within(range).filter(|(_, slot)| is_dear(slot)).map(|(id, _)| id).collect()
     }
 
     pub(crate) fn begin_copy(&mut self, range: Range) {
@@ -43,25 +58,45 @@ impl Host {
         self.shards.get(range.first)?.copier()
     }
 
-    /// Copies about one piece of images, and returns the number of bytes. With `early_sleep`, an
-    /// idle actor that the store has goes as a pointer.
-    pub(crate) fn copy(&mut self, cx: &Context, range: Range, early_sleep: bool) -> usize {
+    /// Copies about one piece of images, and returns the number of bytes.
+    ///
+    /// The state of an `exported` actor follows its image, and from then on each of its visits,
+    /// unless that is slow.
+    pub(crate) fn copy(&mut self, cx: &Context, range: Range, exported: &Exported) -> usize {
         let Self { shards, slots, catalog, .. } = self;
         let Some(copier) = shards.of(range.first).and_then(Shard::copier_mut) else {
             return 0;
         };
-        copier.copy(|left| {
+        // An idle actor that the store has can go as a pointer. But that needs a working store,
+        // and a new version of the game gets no chance to check that it can load the actor.
+        let early_sleep = *exported != Exported::All && cx.store.trouble(cx.now.instant).is_none();
+        let mut to_export = Vec::new();
+        let bytes = copier.copy(|left| {
             let stored = catalog.within(left).next();
             let is_first = |id: &ActorId| stored.as_ref().is_none_or(|(other, _)| id <= other);
             let Some(id) = slots.ids(left).next().filter(is_first) else {
                 return stored.map(|(id, place)| Parcel::pointer(id, place));
             };
             let slot = slots.get_mut(id)?;
-            let asleep_at = slot.place_to_sleep(cx).filter(|_| early_sleep);
-            Some(
-                asleep_at.map_or_else(|| slot.image.parcel(id), |place| Parcel::pointer(id, place)),
-            )
-        })
+            if let Some(place) = slot.place_to_sleep(cx).filter(|_| early_sleep) {
+                return Some(Parcel::pointer(id, place));
+            }
+            let parcel = slot.image.parcel(id);
+            slot.export = (exported.includes(id) && parcel.image.is_some()).then(Box::default);
+            to_export.extend((!slot.is_dear_to_save()).then_some(id));
+            Some(parcel)
+        });
+        to_export.into_iter().for_each(|id| _ = self.ask_for_export(id));
+        bytes
+    }
+
+    /// Returns whether the actor owes the target an export.
+    fn ask_for_export(&mut self, id: ActorId) -> bool {
+        let owes = |slot: &&mut Slot| slot.owes_export() && !self.stopped.contains_key(&id);
+        let Some(slot) = self.slots.get_mut(id).filter(owes) else { return false };
+        slot.chores.export = true;
+        self.make_ready(id);
+        true
     }
 
     /// The records that are ready to be sent to the target.
@@ -69,16 +104,19 @@ impl Host {
         self.shards.of(range.first)?.copier_mut()?.take()
     }
 
-    /// Lets no more slow visits begin. Returns whether none is under way, so that a fence would
-    /// hold the other actors up only briefly.
-    pub(crate) fn close(&mut self, cx: &Context, range: Range) -> bool {
+    /// Stops the actors whose turns or exports are slow.
+    pub(crate) fn close(&mut self, range: Range) {
         self.shards.of(range.first).into_iter().for_each(Shard::close);
+    }
+
+    /// Whether no slow visit is under way in a shard that is closing.
+    pub(crate) fn has_only_quick_visits(&mut self, cx: &Context, range: Range) -> bool {
         self.give_up_older(cx, range, LONGEST_VISIT);
         let mut running = self.scheduler.running_in(range).map(|(_, it)| it);
         running.all(|it| it.lane == Lane::Quick && !cx.is_past(it.since + LONG_VISIT))
     }
 
-    /// Stops dispatch.
+    /// Stops all other actors.
     pub(crate) fn fence(&mut self, range: Range) {
         self.shards.of(range.first).into_iter().for_each(Shard::fence);
     }
@@ -89,29 +127,20 @@ impl Host {
         self.scheduler.running_in(range).next().is_none() && !self.writes.any_in(range)
     }
 
-    /// Has each actor that would otherwise need a replay saved for the target. The shard's turns
-    /// must all have ended. Returns those actors.
-    pub(crate) fn export_states(&mut self, range: Range) -> Vec<ActorId> {
-        let slots = self.slots.within(range).filter(|(id, slot)| {
-            let is_ahead = slot.actor.as_ref().is_none_or(|actor| actor.is_ahead());
-            is_ahead
-                && slot.image.is_loaded()
-                && slot.sleeps_until.is_none()
-                && !self.stopped.contains_key(id)
-        });
-        let ahead: Vec<_> = slots.map(|(id, _)| id).collect();
-        for &id in &ahead {
-            let slot = self.slots.get_mut(id).expect("it was just found");
-            (slot.chores.export, slot.status) = (true, Status::Idle);
-            self.make_ready(id);
-        }
-        ahead
+    /// Asks for all exports that the target lacks, and returns the actors that owe them.
+    pub(crate) fn ask_for_exports(&mut self, range: Range) -> Vec<ActorId> {
+        let exported = self.slots.within(range).filter(|(_, slot)| slot.export.is_some());
+        let mut actors: Vec<_> = exported.map(|(id, _)| id).collect();
+        actors.retain(|id| self.ask_for_export(*id));
+        actors
     }
 
     pub(crate) fn has_exported(&self, actor: ActorId) -> bool {
-        self.slots
-            .get(actor)
-            .is_none_or(|slot| !slot.chores.export && slot.status != Status::Visited)
+        self.slots.get(actor).is_none_or(|slot| {
+            let is_visited = matches!(slot.status, Status::Visited | Status::Writing);
+            // A quick actor is nearly always being visited, and each of its visits exports.
+            !(slot.chores.export || is_visited && slot.owes_export())
+        })
     }
 
     /// Sends the target the mail that waits, and from now on all that comes.

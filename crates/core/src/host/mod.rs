@@ -218,7 +218,7 @@ impl Host {
         for id in self.slots.ids(record.range).collect::<Vec<_>>() {
             let slot = self.slots.get_mut(id).expect("it was just listed");
             slot.chores.resend |= slot.actor.as_ref().is_none_or(|it| it.has_unfinished_outputs());
-            slot.chores.export = false;
+            (slot.chores.export, slot.export) = (false, None);
             slot.chores.load |= self.setup.saves_all && !slot.is_logged;
             if slot.sleeps_until.is_none() {
                 self.look_ahead(cx, id);

@@ -32,7 +32,7 @@ pub(crate) struct Shard {
 /// What happens to a shard's mail.
 pub(super) enum Gate {
     Open,
-    /// Slow actors get no more turns, so that the fence needn't wait for one.
+    /// Slow actors get no more turns, so that the others needn't wait for them behind the fence.
     Closing,
     /// No turn starts. Mail is queued, and after the transfer also sent on to the target.
     Fenced {
@@ -162,7 +162,7 @@ impl Shard {
     /// Lets no more slow visits begin.
     pub(super) fn close(&mut self) {
         assert!(
-            self.copier.is_some() && self.takes_turns(),
+            self.copier.is_some() && matches!(self.gate, Gate::Open),
             "{:?} is not being copied",
             self.record
         );

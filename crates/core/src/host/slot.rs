@@ -7,7 +7,8 @@ use decant_wire::Address;
 use rustc_hash::FxHashMap;
 
 use super::shard::Queue;
-use crate::actor::{Actor, Chores};
+use super::snapshotting::LONGEST_OWN_SAVE;
+use crate::actor::{Actor, Chores, Mirror};
 use crate::api::actors::Remedy;
 use crate::api::work::JobId;
 use crate::ids::{ActorId, Index, Range};
@@ -43,6 +44,8 @@ pub(super) struct Slot {
     pub(super) sleeps_until: Option<Wake>,
     pub(super) stay: Stay,
     pub(super) twin: Twin,
+    /// Present once the actor has been sent to a target that needs its exports.
+    pub(super) export: Option<Box<Export>>,
     pub(super) usage: Usage,
 }
 
@@ -80,6 +83,13 @@ pub(super) enum Twin {
     Saving(JobId),
     /// The twin could not reproduce the actor's state, so the actor itself must be saved.
     Failed,
+}
+
+#[derive(Default)]
+pub(super) struct Export {
+    pub(super) mirror: Option<Mirror>,
+    /// Whether a visit has begun in this move. One from before it knows nothing of this target.
+    pub(super) was_visited: bool,
 }
 
 #[derive(Debug, Default)]
@@ -124,6 +134,7 @@ impl Slot {
             sleeps_until: None,
             stay: Stay::New,
             twin: Twin::None,
+            export: None,
             usage: Usage::default(),
         }
     }
@@ -131,6 +142,23 @@ impl Slot {
     /// The actor, if nothing is being done with it or waits to be.
     pub(super) fn idle_actor(&self) -> Option<&Actor> {
         self.actor.as_deref().filter(|_| self.status == Status::Idle)
+    }
+
+    /// Whether saving it takes so long that its players would notice.
+    pub(super) fn is_dear_to_save(&self) -> bool {
+        self.usage.save_time > LONGEST_OWN_SAVE
+    }
+
+    /// Whether its state goes to the target of a move only once, when it has stopped.
+    pub(super) fn is_slow_to_export(&self) -> bool {
+        self.export.is_some() && self.is_dear_to_save()
+    }
+
+    /// Whether the target of a move may have turns of it that it can't replay.
+    pub(super) fn owes_export(&self) -> bool {
+        let Some(export) = &self.export else { return false };
+        let is_ahead = self.actor.as_ref().is_none_or(|actor| actor.is_ahead());
+        self.sleeps_until.is_none() && export.mirror.as_ref().map_or(is_ahead, Mirror::is_behind)
     }
 
     /// Whether a visit would have anything to do, timers aside.

@@ -5,7 +5,6 @@ use std::time::Duration;
 use super::operator::Inspected;
 use super::scheduler::expected_cost;
 use super::slot::{Slot, Status, Stay, Twin};
-use super::snapshotting::LONGEST_OWN_SAVE;
 use super::writes::Then;
 use super::{Gate, Host, Stopped};
 use crate::actor::{Chores, Replay, Report, SLICE, Visit};
@@ -53,11 +52,17 @@ impl Host {
                     continue;
                 };
                 (slot.status, slot.usage.virtual_end) = (Status::Idle, start);
-                match self.shards.get(id).map(|shard| shard.gate()) {
-                    Some(Gate::Open | Gate::Closing) if !may_run => _ = self.paused.insert(id),
-                    Some(Gate::Closing) if lane != Lane::Quick => {}
-                    Some(Gate::Fenced { .. } | Gate::Handed) if !slot.chores.export => {}
-                    _ => self.visit(cx, log, id, lane),
+                let gate = self.shards.get(id).map(|shard| shard.gate());
+                let is_stopped = gate.is_some_and(|gate| stops(gate, slot, lane));
+                if slot.chores.export && lane != lane_for(slot) {
+                    // It was queued before it had that to do.
+                    self.make_ready(id);
+                } else if is_stopped && !slot.chores.export {
+                    continue;
+                } else if gate.is_some() && !is_stopped && !may_run {
+                    self.paused.insert(id);
+                } else {
+                    self.visit(cx, log, id, lane);
                 }
             }
         }
@@ -66,7 +71,7 @@ impl Host {
     fn visit(&mut self, cx: &mut Context, log: &Log, id: ActorId, lane: Lane) {
         let slot = self.slots.get_mut(id).expect("the actor was ready");
         let deadline = log.lease_until().min(cx.after(START_WITHIN));
-        let running = self.shards.get(id).filter(|shard| shard.takes_turns());
+        let running = self.shards.get(id).filter(|shard| !stops(shard.gate(), slot, lane));
         let lease = running.map(|shard| (shard.record().generation, deadline));
         let (actor, followed) = (slot.actor.take(), std::mem::take(&mut slot.followed));
         let mut visit = Visit {
@@ -77,15 +82,19 @@ impl Host {
             slice: if lane == Lane::Quick { SLICE } else { LONG_SLICE },
             replay: Replay::OwnVersion,
             mail: Vec::new(),
-            chores: Chores { export: std::mem::take(&mut slot.chores.export), ..Chores::default() },
+            chores: Chores::default(),
+            mirror: None,
             remedy: None,
             actor,
             followed,
             lease,
         };
-        let mut rebuilds = visit.chores.export;
+        let is_asked_to_export = std::mem::take(&mut slot.chores.export);
+        let mut rebuilds = is_asked_to_export;
         if let Some(arrival) = self.arriving.of(id) {
-            visit.replay = if arrival.replays { Replay::OwnVersion } else { Replay::Nothing };
+            if arrival.exported.includes(id) {
+                visit.replay = Replay::Nothing;
+            }
             // Loading the state now proves that this version can read it, and keeps the load from
             // delaying a large actor's first turn.
             visit.chores.load = arrival.checks_states || slot.image.bytes() > LARGE_BYTES / 16;
@@ -93,8 +102,14 @@ impl Host {
         } else if lease.is_some() {
             (visit.mail, visit.chores) = (slot.mail.take(), std::mem::take(&mut slot.chores));
             visit.remedy = slot.remedy;
-            rebuilds =
+            rebuilds |=
                 visit.remedy.is_some() || visit.actor.as_ref().is_some_and(|it| it.needs_replay());
+        }
+        let is_dear = slot.is_dear_to_save();
+        if let Some(export) = &mut slot.export {
+            (visit.mirror, export.was_visited) = (export.mirror.clone(), true);
+            visit.chores.export = is_asked_to_export || !is_dear;
+            rebuilds |= visit.chores.export && visit.mirror.is_none();
         }
         if rebuilds || visit.actor.is_none() {
             visit.image = slot.image.contents();
@@ -182,9 +197,12 @@ impl Host {
         }
         if let Some(shard) = self.shards.of(id) {
             log.hold(cx, slot.last_batch.max(shard.hold()), &mut report.outputs);
-            if let Some(copier) = shard.copier_mut().filter(|_| !report.exported.is_empty()) {
-                copier.follow(id, &report.exported);
-                cx.counters.exports += 1;
+            if let Some(export) = slot.export.as_mut().filter(|it| it.was_visited) {
+                export.mirror = report.mirror.take();
+                if let Some(copier) = shard.copier_mut().filter(|_| !report.exported.is_empty()) {
+                    copier.follow(id, &report.exported);
+                    cx.counters.exports += 1;
+                }
             }
         }
 
@@ -259,14 +277,23 @@ impl Host {
     }
 }
 
+/// Whether a move keeps the actor from running turns.
+fn stops(gate: &Gate, slot: &Slot, lane: Lane) -> bool {
+    match gate {
+        Gate::Open => false,
+        Gate::Closing => lane != Lane::Quick || slot.is_slow_to_export(),
+        Gate::Fenced { .. } | Gate::Handed => true,
+    }
+}
+
 fn lane_for(slot: &Slot) -> Lane {
     let actor = slot.actor.as_deref();
     let Chores { snapshot, export, .. } = slot.chores;
     let restores = slot.remedy.is_some() || actor.is_none_or(|it| it.needs_replay());
     let saves = export || (snapshot && actor.is_some_and(|it| it.is_ahead()));
     let loads = restores || actor.is_some_and(|it| !it.is_loaded());
-    let is_dear = actor.is_some_and(|it| it.save_time() > LONGEST_OWN_SAVE);
-    if (loads && slot.image.bytes() > LARGE_BYTES) || (saves && is_dear) {
+
+    if (loads && slot.image.bytes() > LARGE_BYTES) || (saves && slot.is_dear_to_save()) {
         Lane::Bulk
     } else if slot.usage.slowness > 2 * SLICE
         || slot.usage.visits_behind >= VISITS_TO_FALL_BEHIND

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::state::RecoveredState;
+use crate::actor::Exported;
 use crate::api::config::Identity;
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::shares;
@@ -195,7 +196,7 @@ impl Reassignments {
             actors,
             load,
             halted,
-            sends_states: false,
+            exported: Exported::NONE,
         };
         let id = MoveId(cx.random.u64(..));
         let transfer = Transfer::offer(cx, id, target, offer);

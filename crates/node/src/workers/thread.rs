@@ -100,6 +100,11 @@ impl Worker for Runner {
         self.clock.instant(std::time::Instant::now())
     }
 
+    #[cfg(linux)]
+    fn cpu_time(&mut self) -> Instant {
+        Instant::default() + super::thread_state::own_cpu_time()
+    }
+
     fn enter(&mut self, actor: &Address, task: &str) {
         let mut call = self.notes.call();
         call.number += 1;

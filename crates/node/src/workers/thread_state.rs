@@ -34,3 +34,9 @@ impl Thread {
         Some(ThreadState { waiting, cpu: Duration::from_millis(millis) })
     }
 }
+
+/// The CPU time that the calling thread has used.
+pub(super) fn own_cpu_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    Duration::try_from(time).unwrap_or_default()
+}

@@ -8,6 +8,7 @@ use bytes::Bytes;
 
 use super::repair::Repair;
 use super::{Objection, Offer, Parts, Purpose, ToSource, ToTarget, Transfer};
+use crate::actor::Exported;
 use crate::api::operator::{MoveStatus, Notice, Phase};
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::writes::Write;
@@ -58,7 +59,14 @@ enum Step {
         /// Since when the target has followed that chunk.
         caught_up_on_images: Option<Instant>,
     },
-    /// No turn starts. If the target needs their states, these actors are being saved.
+    /// Slow actors have stopped, and the others run until the target has caught up with those.
+    Closing {
+        /// The actors whose states the target needs, and that are being saved for it.
+        exporting: Vec<ActorId>,
+        /// The chunk with the last slow turn or export.
+        last_slow: Option<u32>,
+    },
+    /// No turn starts.
     Fenced {
         until: Instant,
         exporting: Option<Vec<ActorId>>,
@@ -81,8 +89,7 @@ pub(super) struct Departure {
     claim: ShardRecord,
     hold: Duration,
     urgency: Urgency,
-    /// See [`Offer::sends_states`].
-    sends_states: bool,
+    exported: Exported,
     /// The last chunk that may take the target long to follow.
     last_image: u32,
     /// While the copier is outrun: the size of its backlog, and when that must have shrunk.
@@ -105,12 +112,16 @@ impl Departure {
         let shard = host.shard(range.first).expect("only a shard that is here leaves");
         // Another version of the game may do something else in the same turn.
         let version = cx.view.member(plan.target).map(|target| target.identity().game_version);
-        let sends_states = shard.replay_failed() || version != Some(cx.me.game_version);
+        let exported = if shard.replay_failed() || version != Some(cx.me.game_version) {
+            Exported::All
+        } else {
+            Exported::Only(host.dear_to_replay(range))
+        };
         let (record, purpose) = (shard.record(), plan.purpose);
         let (actors, halted) = (host.awake_in(range), host.stopped_in(range));
         let load = host.load_in(range);
         cx.reports.add(plan.target, load, 0);
-        let offer = Offer { record, purpose, actors, load, halted, sends_states };
+        let offer = Offer { record, purpose, actors, load, halted, exported: exported.clone() };
         host.begin_copy(range);
         Self {
             before: record,
@@ -121,7 +132,7 @@ impl Departure {
                 Purpose::Balance(_) => Urgency::Routine,
                 _ => Urgency::Awaited,
             },
-            sends_states,
+            exported,
             last_image: 0,
             backlog: None,
             next_sign: cx.after(SIGN_OF_LIFE),
@@ -160,12 +171,16 @@ impl Departure {
             self.call_off_if_unreachable(parts, ended);
         }
         self.prepare(parts);
-        if self.has_target_caught_up(parts) || self.is_outrun_for_good(parts) {
+        let is_outrun = self.is_outrun_for_good(parts);
+        if self.has_target_caught_up(parts) || is_outrun {
             if !holds.parks(parts.cx, id, Phase::Prepared, nodes) {
-                self.fence(parts);
+                self.close(parts);
             }
         } else if has_deadlines {
             self.call_off_if_replay_is_slow(parts, ended);
+        }
+        if self.has_target_followed_slow_actors(parts, is_outrun) {
+            self.fence(parts);
         }
         if self.send_last_turns(parts) && !holds.parks(parts.cx, id, Phase::Fenced, nodes) {
             self.transfer(parts);
@@ -186,16 +201,14 @@ impl Departure {
             return;
         };
         let urgency = if cx.is_cordoned() { Urgency::Awaited } else { self.urgency };
-        let players_wait = self.fenced_at.is_some() || copier.is_outrun();
+        let has_stopped = !matches!(self.step, Step::Copying { .. });
+        let players_wait = has_stopped || copier.is_outrun();
         let mut bytes = 0;
         if !copier.has_all()
             && self.transfer.unlogged_bytes() < WINDOW_BYTES
             && (players_wait || cx.may_do_bulk(urgency))
         {
-            // An actor that is sent as a pointer needs a working store, and a new version of the
-            // game gets no chance to check that it can load it.
-            let early_sleep = !self.sends_states && cx.store.trouble(cx.now.instant).is_none();
-            bytes = host.copy(cx, range, early_sleep);
+            bytes = host.copy(cx, range, &self.exported);
             cx.spend_bulk(bytes);
             self.copied_at = cx.now.instant;
             cx.wake_now();
@@ -203,8 +216,7 @@ impl Departure {
         let sign = cx.is_past(self.next_sign).then(Bytes::new);
         if let Some(records) = host.take_copied(range).or(sign) {
             let chunk = self.transfer.flush(cx, Some(records), bytes);
-            let is_export = self.sends_states && self.fenced_at.is_some();
-            self.last_image = if bytes > 0 || is_export { chunk } else { self.last_image };
+            self.last_image = if bytes > 0 { chunk } else { self.last_image };
             self.next_sign = cx.after(SIGN_OF_LIFE);
         }
     }
@@ -227,7 +239,7 @@ impl Departure {
 
     /// Whether the copy can end only if the actors stop. Waiting would just lengthen their pause.
     fn is_outrun_for_good(&mut self, Parts { cx, host, .. }: &mut Parts) -> bool {
-        let is_copying = matches!(self.step, Step::Copying { .. });
+        let is_copying = matches!(self.step, Step::Copying { .. } | Step::Closing { .. });
         let outrun = host.copier(self.before.range).filter(|it| is_copying && it.is_outrun());
         match (outrun, self.backlog) {
             (None, _) => self.backlog = None,
@@ -240,14 +252,38 @@ impl Departure {
         false
     }
 
-    /// Step 2: stops the shard, as soon as none of its actors is in a slow turn.
-    fn fence(&mut self, Parts { cx, host, .. }: &mut Parts) {
-        if host.close(cx, self.before.range) {
-            host.fence(self.before.range);
-            self.fenced_at = Some(cx.now.instant);
-            self.transfer.notice(cx, "fenced");
-            self.step = Step::Fenced { until: cx.after(self.hold), exporting: None };
+    /// Step 2 begins with the actors that are slow to run or to export, so that only their own
+    /// players wait for them.
+    fn close(&mut self, Parts { host, .. }: &mut Parts) {
+        if let Step::Copying { .. } = self.step {
+            let range = self.before.range;
+            host.close(range);
+            let exporting = host.ask_for_exports(range);
+            self.step = Step::Closing { exporting, last_slow: None };
         }
+    }
+
+    /// If the copy `is_outrun`, the target can't get that far while any actor runs.
+    fn has_target_followed_slow_actors(&mut self, parts: &mut Parts, is_outrun: bool) -> bool {
+        let (range, Parts { cx, host, .. }) = (self.before.range, parts);
+        let Step::Closing { exporting, last_slow } = &mut self.step else { return false };
+        exporting.retain(|actor| !host.has_exported(*actor));
+        if !host.has_only_quick_visits(cx, range) || !exporting.is_empty() {
+            *last_slow = None;
+            return false;
+        }
+        if last_slow.is_none() && host.copier(range).is_some_and(Copier::has_all) {
+            *last_slow = Some(self.transfer.flush(cx, host.take_copied(range), 0));
+        }
+        is_outrun || last_slow.is_some_and(|chunk| self.transfer.has_followed(chunk))
+    }
+
+    /// Step 2 ends when the rest of the shard stops.
+    fn fence(&mut self, Parts { cx, host, .. }: &mut Parts) {
+        host.fence(self.before.range);
+        self.fenced_at = Some(cx.now.instant);
+        self.transfer.notice(cx, "fenced");
+        self.step = Step::Fenced { until: cx.after(self.hold), exporting: None };
     }
 
     /// Sends what the shard's last turns did. Returns whether the target has all that is slow to
@@ -259,19 +295,18 @@ impl Departure {
             parts.cx.wake_at(*until);
             return false;
         }
-        if exporting.is_none() && parts.host.is_still(parts.cx, range) {
-            *exporting =
-                Some(if self.sends_states { parts.host.export_states(range) } else { Vec::new() });
+        let has_all = |host: &Host| host.copier(range).is_some_and(Copier::has_all);
+        if exporting.is_none() && parts.host.is_still(parts.cx, range) && has_all(parts.host) {
+            *exporting = Some(parts.host.ask_for_exports(range));
             parts.cx.wake_now();
         }
         let Some(exporting) = exporting else { return false };
         exporting.retain(|actor| !parts.host.has_exported(*actor));
-        if !exporting.is_empty() {
+        if !exporting.is_empty() || !parts.host.is_still(parts.cx, range) {
             return false;
         }
         self.prepare(parts);
-        parts.host.copier(range).is_some_and(Copier::has_all)
-            && self.transfer.has_followed(self.last_image)
+        has_all(parts.host) && self.transfer.has_followed(self.last_image)
     }
 
     /// Step 3: tells the target that it has every turn, and sends it the mail that waits.
@@ -368,7 +403,7 @@ impl Departure {
 
     pub(super) fn status(&self, cx: &Context) -> MoveStatus {
         let step = match self.step {
-            Step::Copying { .. } => "sending",
+            Step::Copying { .. } | Step::Closing { .. } => "sending",
             Step::Fenced { .. } => "fenced",
             Step::Transferred { .. } => "transferred",
             Step::Handed | Step::Over => "handed",

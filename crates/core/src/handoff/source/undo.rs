@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use super::{Departure, Ended, Step};
+use crate::actor::Exported;
 use crate::cluster::records::ShardRecord;
 use crate::cluster::writes::Verdict;
 use crate::handoff::repair::Repair;
@@ -19,7 +20,7 @@ const CATCH_UP: Duration = Duration::from_secs(4);
 impl Departure {
     /// Calls the move off if the target or the directory is out of reach, unless it is too late.
     pub(super) fn call_off_if_unreachable(&mut self, parts: &mut Parts, ended: &mut Vec<Ended>) {
-        if !matches!(self.step, Step::Copying { .. } | Step::Fenced { .. }) {
+        if !matches!(self.step, Step::Copying { .. } | Step::Closing { .. } | Step::Fenced { .. }) {
             return;
         }
         if self.transfer.is_lost(parts.cx) {
@@ -32,7 +33,7 @@ impl Departure {
     /// Calls the move off if the target can't keep up with the running actors.
     pub(super) fn call_off_if_replay_is_slow(&mut self, parts: &mut Parts, ended: &mut Vec<Ended>) {
         let Step::Copying { caught_up_on_images: Some(since), .. } = self.step else { return };
-        if parts.cx.now.instant.since(since) > CATCH_UP && !self.sends_states {
+        if parts.cx.now.instant.since(since) > CATCH_UP && self.exported != Exported::All {
             let why = "the actors' turns again as fast as they come";
             self.call_off(parts, Objection::Unfit(why.into()), ended);
         }
@@ -60,7 +61,7 @@ impl Departure {
     /// Undoes a move whose target was never told of the fence, and so can't have claimed.
     pub(super) fn call_off(&mut self, parts: &mut Parts, why: Objection, ended: &mut Vec<Ended>) {
         assert!(
-            matches!(self.step, Step::Copying { .. } | Step::Fenced { .. }),
+            matches!(self.step, Step::Copying { .. } | Step::Closing { .. } | Step::Fenced { .. }),
             "a move can't be called off once its target may claim"
         );
         self.transfer.send(parts.cx, ToTarget::Abort);

@@ -78,8 +78,8 @@ impl Arrival {
         // A state that another version can't read should stop the release, and stay where it runs.
         let checks_states =
             offer.purpose != Purpose::Recovery && version != Some(cx.me.game_version);
-        let replays = !offer.sends_states;
-        host.expect(cx, log, offer.record.range, (replays, checks_states));
+
+        host.expect(cx, log, offer.record.range, (offer.exported.clone(), checks_states));
         host.expect_load(offer.record.range, offer.load);
         let arrival = Self {
             id,

@@ -1,0 +1,72 @@
+//! Giving a replayed actor's state to the target of a move, which then needn't replay its turns.
+//!
+//! An *export* is a log entry with the changes to the state, which only the target gets. So the
+//! source keeps a *mirror* of the saved state that the target has.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::delta;
+use super::turn::Entry;
+use crate::encoding::{encode_into, take};
+use crate::ids::ActorId;
+
+/// Which actors of a shard are exported.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Exported {
+    /// The target is of another version, or has failed to replay the shard before.
+    All,
+    /// Saving these costs less than running their turns again.
+    Only(BTreeSet<ActorId>),
+}
+
+impl Exported {
+    pub(crate) const NONE: Self = Self::Only(BTreeSet::new());
+
+    pub(crate) fn includes(&self, actor: ActorId) -> bool {
+        match self {
+            Self::All => true,
+            Self::Only(actors) => actors.contains(&actor),
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Mirror {
+    saved: Bytes,
+    /// Whether the target has turns since then, which it can't apply.
+    is_behind: bool,
+}
+
+impl Mirror {
+    pub(super) fn of_snapshot(saved: Bytes) -> Self {
+        Self { saved, is_behind: false }
+    }
+
+    pub(crate) fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
+    /// Applies entries as the target does.
+    pub(super) fn follow(&mut self, mut entries: &[u8]) -> Result<(), String> {
+        while !entries.is_empty() {
+            match take(&mut entries)? {
+                Entry::Turn(turn) if turn.ends_actor() => *self = Self::of_snapshot(Bytes::new()),
+                Entry::Turn(turn) => self.is_behind |= turn.replay.is_some(),
+                Entry::State(change) => {
+                    *self = Self::of_snapshot(delta::apply(&self.saved, change)?.into());
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the entry that brings the target to `state`.
+    pub(super) fn export(&mut self, state: Bytes, entries: &mut Vec<u8>) {
+        encode_into(entries, &Entry::State(&delta::between(&self.saved, &state)));
+        *self = Self::of_snapshot(state);
+    }
+}
