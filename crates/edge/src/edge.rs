@@ -164,6 +164,12 @@ impl Edge {
         self.table.events.pop_front()
     }
 
+    /// The clients that should be sent a sign of life, because it will be long before they are
+    /// read. Call it before each [`flush`](Self::flush).
+    pub fn take_neglected(&mut self, now: Instant) -> Vec<ConnectionId> {
+        self.table.take_neglected(now)
+    }
+
     /// Ends a pass: writes once to each connection that has output, and accepts some new ones.
     pub fn flush(&mut self, now: Instant) {
         self.table.flush(now);

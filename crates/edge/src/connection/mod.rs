@@ -6,6 +6,7 @@ mod table;
 use std::{
     io::{self, ErrorKind, Read, Write},
     net::{Shutdown, SocketAddrV4},
+    time::Instant,
 };
 
 use bytes::{Buf, Bytes};
@@ -116,6 +117,7 @@ struct Connection {
     awaits_turn: bool,
     /// Whether it is in the list of connections to write to.
     awaits_write: bool,
+    written_at: Option<Instant>,
 }
 
 impl Connection {
@@ -142,6 +144,7 @@ impl Connection {
             presence: Presence::default(),
             awaits_turn: false,
             awaits_write: false,
+            written_at: None,
         }
     }
 

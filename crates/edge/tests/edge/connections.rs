@@ -224,3 +224,23 @@ fn a_player_is_served_during_an_endless_flood_of_control_frames() {
     });
     assert_echoes(&mut flooder, "and so is the flooder");
 }
+
+#[test]
+fn a_client_that_waits_to_be_read_is_named_until_something_is_written_to_it() {
+    let server = server();
+    let (_client, id) = server.connect();
+    // No connection is read while this runs, as on a node that is far behind.
+    let named = server.with(move |edge| {
+        edge.pause(id);
+        edge.resume(id);
+        let began = Instant::now();
+        let is_named = |edge: &mut decant_edge::Edge, second| {
+            edge.take_neglected(began + Duration::from_secs(second)).contains(&id)
+        };
+        let before = is_named(edge, 1);
+        edge.send(id, Kind::Text, b"alive");
+        edge.flush(began + Duration::from_secs(2));
+        [before, is_named(edge, 2), is_named(edge, 3)]
+    });
+    assert_eq!(named, [true, false, true]);
+}

@@ -156,6 +156,11 @@ impl Translator {
         while let Some(connection) = self.meters.next_released(now) {
             self.edge.resume(connection);
         }
+        for connection in self.edge.take_neglected(now) {
+            if self.welcomed(connection) {
+                self.act(connection, ClientAction::Send(DoorFrame::Pong));
+            }
+        }
         self.edge.flush(now);
         self.edge.take_refusals().for_each(|what| self.metrics.count_refusal(what));
     }

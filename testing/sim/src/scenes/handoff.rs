@@ -130,6 +130,48 @@ fn snapshots_that_fall_due_during_a_move_confuse_no_target() {
     });
 }
 
+const SLOW_CALL: Micros = 40 * MILLISECOND;
+
+fn slow_game(plan: &mut Plan) {
+    plan.turn_time = Some(SLOW_CALL);
+}
+
+/// The actor's last turn ends just before the fence. The target replays it first, because behind
+/// the fence the whole shard would wait for that.
+#[test]
+fn a_slow_turn_is_replayed_before_the_fence() {
+    tell_with(slow_game, |world| {
+        world.place(REPLAYED, 1)?;
+        let seat = world.sit(REPLAYED)?;
+        (0..150).try_for_each(|_| world.send_from(seat, Deed::Nothing))?;
+        move_with_a_short_pause(world)
+    });
+}
+
+/// The same goes for a state that the source is slow to save, and the next version slow to load.
+#[test]
+fn a_slow_export_is_loaded_before_the_fence() {
+    tell_with(slow_game, |world| {
+        world.place(REPLAYED, 1)?;
+        let seat = world.sit(REPLAYED)?;
+        world.operator.upgraded = true;
+        world.stop_cleanly(2);
+        world.run_for(4 * SECOND)?;
+        (0..150).try_for_each(|_| world.send_from(seat, Deed::Nothing))?;
+        move_with_a_short_pause(world)
+    });
+}
+
+fn move_with_a_short_pause(world: &mut World) -> Verdict {
+    world.order_move(REPLAYED, 2)?;
+    world.until_step("fenced")?;
+    let fenced_at = world.now();
+    world.until_step("handed")?;
+    let pause = world.now() - fenced_at;
+    ensure!(pause < SLOW_CALL, Progress, "the shard was fenced for {pause} µs");
+    Ok(())
+}
+
 /// The message waits at the source through three moves, and each target sends it back.
 #[test]
 fn mail_that_waits_through_several_aborted_moves_is_redirected_once_for_each() {

@@ -1,6 +1,7 @@
 //! All connections of a node, and whose turn it is.
 
 mod admission;
+mod backlog;
 #[cfg(linux)]
 pub(super) mod moving;
 pub(super) mod presence;
@@ -69,6 +70,8 @@ pub(crate) struct Table {
     /// Waiting for a turn to read: those with a tag, and those without.
     players: VecDeque<ConnectionId>,
     newcomers: VecDeque<ConnectionId>,
+    /// When all players had last been read, or else looked at for neglect.
+    served_at: Instant,
     /// Had a turn in this pass, and want one in the next.
     unfinished: Vec<ConnectionId>,
     turns_left: usize,
@@ -114,6 +117,7 @@ impl Table {
             behind_at: None,
             players: VecDeque::new(),
             newcomers: VecDeque::new(),
+            served_at: Instant::now(),
             unfinished: Vec::new(),
             turns_left: TURNS_PER_PASS,
             turns_end: None,
