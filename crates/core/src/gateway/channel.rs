@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use decant_wire::{Address, Binding, Message};
 use serde::{Deserialize, Serialize};
 
+use super::watchlist::Place;
 use crate::api::game::Client;
 use crate::context::Context;
 use crate::ids::{ActorId, SessionId};
@@ -50,7 +51,7 @@ pub(super) struct ChannelState {
     #[serde(skip)]
     pub(super) probing: bool,
     #[serde(skip)]
-    pub(super) watched: bool,
+    pub(super) watched: Option<Place>,
     #[serde(skip)]
     pub(super) silent_ticks: u32,
 }
@@ -97,7 +98,7 @@ impl ChannelState {
             attaching: false,
             asked_after: 0,
             probing: false,
-            watched: false,
+            watched: None,
             silent_ticks: 0,
         }
     }
@@ -166,6 +167,17 @@ impl ChannelState {
             self.note_reported();
             self.post(cx, SessionMail::Received(self.received));
         }
+    }
+
+    /// Looks at a watched channel, and returns whether it still needs watching.
+    pub(super) fn tick(&mut self, cx: &mut Context, epoch: Epoch) -> bool {
+        self.report_received(cx);
+        self.silent_ticks += 1;
+        if self.is_waiting() && cx.should_resend(self.actor, self.silent_ticks) {
+            self.attach(cx, epoch);
+            self.probing = true;
+        }
+        self.is_waiting()
     }
 
     pub(super) fn leave_if_done(&self, cx: &mut Context) {

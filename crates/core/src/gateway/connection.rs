@@ -6,6 +6,7 @@ use decant_wire::{Address, Channel, ClientFrame, Code, DoorFrame, Failure, Messa
 use serde::{Deserialize, Serialize};
 
 use super::channel::{ChannelState, Presence, Stage, Unacked};
+use super::watchlist::Watchlist;
 use super::{Indexes, send, superseded};
 use crate::api::Action;
 use crate::api::client::{ClientAction, Grant};
@@ -18,8 +19,6 @@ use crate::time::{Instant, WallTime};
 /// A connection isn't read while it has more messages, or more bytes, unacknowledged than this.
 pub(super) const WINDOW: usize = 4096;
 const WINDOW_BYTES: usize = (2 << 20) + WINDOW * 128;
-
-type Watched = Vec<(ConnectionId, Channel)>;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Connection {
@@ -250,6 +249,8 @@ impl Connection {
         }
         if state.attaching || state.owes_report() {
             self.watch(id, channel, &mut indexes.watched);
+        } else if !state.is_waiting() {
+            indexes.watched.remove(state);
         }
         if starts_watching {
             self.watch_presence(cx, id, channel, indexes);
@@ -285,10 +286,10 @@ impl Connection {
         }
     }
 
-    fn watch(&mut self, id: ConnectionId, channel: Channel, watched: &mut Watched) {
-        if let Some(state) = self.channels.get_mut(&channel).filter(|state| !state.watched) {
-            (state.watched, state.silent_ticks) = (true, 0);
-            watched.push((id, channel));
+    fn watch(&mut self, id: ConnectionId, channel: Channel, watched: &mut Watchlist) {
+        if let Some(state) = self.channels.get_mut(&channel).filter(|it| it.watched.is_none()) {
+            state.silent_ticks = 0;
+            watched.add(id, channel, state);
         }
     }
 
@@ -297,26 +298,13 @@ impl Connection {
         cx: &mut Context,
         id: ConnectionId,
         channel: Channel,
-        watched: &mut Watched,
+        watched: &mut Watchlist,
     ) {
         if let Some(state) = self.channels.get_mut(&channel) {
             state.attach(cx, self.epoch);
             state.send_from(cx, 0);
             self.watch(id, channel, watched);
         }
-    }
-
-    /// Looks at a watched channel, and returns whether it still needs watching.
-    pub(super) fn tick(&mut self, cx: &mut Context, channel: Channel) -> bool {
-        let Some(state) = self.channels.get_mut(&channel) else { return false };
-        state.report_received(cx);
-        state.watched = state.is_waiting();
-        state.silent_ticks += 1;
-        if state.watched && cx.should_resend(state.actor, state.silent_ticks) {
-            state.attach(cx, self.epoch);
-            state.probing = true;
-        }
-        state.watched
     }
 
     /// Asks for the deliveries that were dropped while the client wasn't reading.

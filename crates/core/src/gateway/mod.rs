@@ -11,6 +11,7 @@ mod handover;
 mod presence;
 mod renewal;
 mod subjects;
+mod watchlist;
 
 use std::collections::BTreeSet;
 
@@ -21,6 +22,7 @@ use rustc_hash::FxHashMap;
 pub(crate) use self::connection::Connection;
 use self::connection::WINDOW;
 use self::subjects::Subjects;
+use self::watchlist::Watchlist;
 use crate::api::Action;
 use crate::api::access::{Buckets, SubjectId};
 use crate::api::client::{ClientAction, ClientEvent, Grant};
@@ -56,8 +58,7 @@ pub(crate) struct Gateway {
 #[derive(Default)]
 struct Indexes {
     by_actor: BTreeSet<(ActorId, ConnectionId, Channel)>,
-    /// Those that may be waiting for their actors, which each tick looks at.
-    watched: Vec<(ConnectionId, Channel)>,
+    watched: Watchlist,
 }
 
 impl Gateway {
@@ -174,9 +175,15 @@ impl Gateway {
         self.send_reminders(cx);
         self.close_replaced(cx);
         self.report_failed_handovers(cx);
-        self.indexes.watched.retain(|&(id, channel)| {
-            self.connections.get_mut(&id).is_some_and(|connection| connection.tick(cx, channel))
-        });
+        for (place, id, channel) in self.indexes.watched.take() {
+            let Some(connection) = self.connections.get_mut(&id) else { continue };
+            let Some(state) = connection.channels.get_mut(&channel) else { continue };
+            if state.watched.take_if(|it| *it == place).is_some()
+                && state.tick(cx, connection.epoch)
+            {
+                self.indexes.watched.add(id, channel, state);
+            }
+        }
         let ticks =
             (cx.config.session_timeout / REFRESHES_PER_TIMEOUT).as_millis() / TICK.as_millis();
         let first = self.refreshed_upto;

@@ -86,7 +86,12 @@ impl Host {
             self.resend(cx, log, id, reason);
         }
         let actor = self.slots.get(id).and_then(|slot| slot.actor.as_ref());
-        self.agenda.writing.extend(actor.is_some_and(|it| it.has_unacked_letters()).then_some(id));
+        if actor.is_some_and(|it| it.has_unacked_letters()) {
+            self.agenda.writing.insert(id);
+        } else if actor.is_some() {
+            // Left for the next tick, it would be fetched into the processor's cache for nothing.
+            self.agenda.writing.remove(&id);
+        }
     }
 
     fn resend(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, reason: Resend) {
