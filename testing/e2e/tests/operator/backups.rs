@@ -212,10 +212,13 @@ fn a_node_writes_many_actors_in_several_batches() -> Result<()> {
     ask_each(&cluster, AWAKE, |first| Trade(route(first).collect()))?;
     let (last, all) = (EACH * AWAKE.end, (EACH + 1) * AWAKE.end);
     let wait_for_all = |cluster: &Cluster| {
-        eventually(|| {
-            let actors: u64 = cluster.statuses().iter().map(|status| status.actors).sum();
-            check!(actors == u64::from(all), "there are {actors} actors")
-        })
+        let count = || cluster.statuses().iter().map(|status| status.actors).sum::<u64>();
+        // Each step of a route waits for a commit, so a slow disk gets time while the count grows.
+        let mut seen = 0;
+        while seen < u64::from(all) {
+            seen = eventually(|| Some(count()).filter(|now| *now > seen).context("no new actors"))?;
+        }
+        eventually(|| check!(count() == u64::from(all), "there are {} actors", count()))
     };
     wait_for_all(&cluster)?;
     let (backup, store) = (url(&cluster, "backup"), url(&cluster, "new-store"));
