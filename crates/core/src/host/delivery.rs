@@ -33,6 +33,9 @@ impl Host {
         if slot.status == Status::Lost {
             self.refuse_for_lost(cx, log, &envelope);
         } else {
+            if !slot.image.is_loaded() {
+                self.fetcher.hurry(id);
+            }
             slot.mail.push(envelope);
             self.make_ready(id);
         }

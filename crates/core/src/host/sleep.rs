@@ -67,11 +67,16 @@ impl Host {
         if !self.unfetched.is_empty() {
             let is_here = |id: &ActorId| self.shards.get(*id).is_some();
             for id in self.unfetched.extract_if(.., is_here) {
-                let missing = self.slots.get(id).map(|slot| slot.image.missing());
-                if let Some(missing) =
-                    missing.filter(|it| !it.is_empty() && !self.fetcher.is_fetching(id))
-                {
+                let Some(slot) = self.slots.get(id) else { continue };
+                let missing = slot.image.missing();
+                if missing.is_empty() || self.fetcher.is_fetching(id) {
+                    continue;
+                }
+                let was_awake = || self.catalog.get(id).is_some_and(|it| it.wake == Wake::Now);
+                if !slot.mail.envelopes().is_empty() || slot.remedy.is_some() || was_awake() {
                     self.fetcher.fetch(id, missing);
+                } else {
+                    self.fetcher.fetch_ahead(id, missing);
                 }
             }
         }

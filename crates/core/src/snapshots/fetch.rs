@@ -2,8 +2,12 @@
 //!
 //! An object has its actors in the order of their ids, so a recovered shard's lie side by side, and
 //! one request gets many. Small requests go first, so that none waits for a large actor.
+//!
+//! Actors that are loaded *ahead*, for a timer or for compaction, can come by the thousand. They
+//! get only a part of the requests, so that a player who returns meanwhile needn't queue.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -14,8 +18,13 @@ use crate::api::operator::Ticket;
 use crate::api::work::Lane;
 use crate::context::Context;
 use crate::ids::ActorId;
+use crate::time::TrueSince;
 
 const GETS_AT_ONCE: usize = 64;
+/// How many of them may load ahead: at first, and once those loads have been behind for a while.
+/// Fewer requests are not much slower, since the extents that wait are joined.
+const GETS_AHEAD: (usize, usize) = (8, 48);
+const AHEAD_PATIENCE: Duration = Duration::from_millis(500);
 /// Reading over a gap of this size costs less than another request.
 const GAP_BYTES: u64 = 256 << 10;
 /// A request that joins neighbouring extents reads at most this many bytes.
@@ -37,6 +46,11 @@ pub(crate) struct Fetcher {
     /// Whether it fetches only the first bytes of extents, so that checksums can't be verified.
     peeks: bool,
     unasked: Wanted,
+    /// The extents that are yet to be asked for, of the actors that nobody waits for.
+    ahead: BTreeMap<ActorId, Vec<Extent>>,
+    /// Since when some of those have waited, and since when none of them was asked for.
+    is_behind: TrueSince,
+    is_starved: TrueSince,
     getting: BTreeMap<RequestId, Wanted>,
     /// For each actor, its extents and those of them that have come.
     gathering: BTreeMap<ActorId, Vec<(Extent, Option<Bytes>)>>,
@@ -67,7 +81,20 @@ impl Fetcher {
         self.gathering.insert(actor, extents.into_iter().map(|extent| (extent, None)).collect());
     }
 
+    /// Fetches an actor that nobody waits for yet.
+    pub(crate) fn fetch_ahead(&mut self, actor: ActorId, extents: Vec<Extent>) {
+        self.gathering.insert(actor, extents.iter().map(|extent| (*extent, None)).collect());
+        self.ahead.insert(actor, extents);
+    }
+
+    /// Notes that somebody waits for the actor now.
+    pub(crate) fn hurry(&mut self, actor: ActorId) {
+        let extents = self.ahead.remove(&actor).into_iter().flatten();
+        self.unasked.extend(extents.map(|extent| (extent, actor)));
+    }
+
     pub(crate) fn cancel(&mut self, actor: ActorId) {
+        self.ahead.remove(&actor);
         self.gathering.remove(&actor);
     }
 
@@ -96,16 +123,39 @@ impl Fetcher {
                 false
             });
         }
-        if !self.unasked.is_empty() && self.getting.len() <= GETS_AT_ONCE / 2 {
-            self.ask(cx);
+        // Each call of `ask` sorts all that waits, so a long queue waits for many free requests.
+        let is_short = self.getting.len() + self.unasked.len() <= GETS_AT_ONCE;
+        if !self.unasked.is_empty() && (is_short || self.getting.len() <= GETS_AT_ONCE / 2) {
+            let wanted = std::mem::take(&mut self.unasked);
+            self.unasked = self.ask(cx, wanted, GETS_AT_ONCE);
         }
+        self.ask_ahead(cx);
     }
 
-    fn ask(&mut self, cx: &mut Context) {
-        self.unasked.retain(|(_, actor)| self.gathering.contains_key(actor));
-        self.unasked.sort_unstable();
+    fn ask_ahead(&mut self, cx: &mut Context) {
+        let is_late = self.is_behind.has_lasted(AHEAD_PATIENCE, cx.now.instant);
+        let most = if is_late { GETS_AHEAD.1 } else { GETS_AHEAD.0 };
+        // However many actors are waited for, timers must fire.
+        let is_starved = self.is_starved.has_lasted(AHEAD_PATIENCE, cx.now.instant);
+        if !self.ahead.is_empty() && (self.getting.len() <= most / 2 || is_starved) {
+            let most = most.max(if is_starved { self.getting.len() + GETS_AHEAD.0 } else { 0 });
+            self.is_starved = TrueSince::default();
+            let ahead = std::mem::take(&mut self.ahead).into_iter();
+            let wanted = ahead.flat_map(|(actor, all)| all.into_iter().map(move |it| (it, actor)));
+            for (extent, actor) in self.ask(cx, wanted.collect(), most) {
+                self.ahead.entry(actor).or_default().push(extent);
+            }
+        }
+        self.is_behind.note(cx.now.instant, !self.ahead.is_empty());
+        self.is_starved.note(cx.now.instant, !self.ahead.is_empty());
+    }
+
+    /// Makes requests until `most` are under way. Returns the extents that are left.
+    fn ask(&mut self, cx: &mut Context, mut wanted: Wanted, most: usize) -> Wanted {
+        wanted.retain(|(_, actor)| self.gathering.contains_key(actor));
+        wanted.sort_unstable();
         let mut gets: Vec<Wanted> = Vec::new();
-        for (extent, actor) in self.unasked.drain(..) {
+        for (extent, actor) in wanted.drain(..) {
             match gets.last_mut().filter(|get| can_join(get, extent)) {
                 Some(get) => get.push((extent, actor)),
                 None => gets.push(vec![(extent, actor)]),
@@ -113,13 +163,14 @@ impl Fetcher {
         }
         gets.sort_by_key(|get| span(get).end - span(get).start);
         for get in gets {
-            if self.getting.len() == GETS_AT_ONCE {
-                self.unasked.extend(get);
+            if self.getting.len() >= most {
+                wanted.extend(get);
             } else {
                 let (key, range) = (get[0].0.object.key(), Some(span(&get)));
                 self.getting.insert(cx.request(ObjectRequest::Get { key, range }), get);
             }
         }
+        wanted
     }
 
     /// Takes in checked extents. Returns the actors that are complete now, or can't be.
@@ -179,4 +230,44 @@ fn check(
         unseal(actor, bytes).ok_or_else(|| format!("the object {key} in the store is damaged"))
     };
     wanted.into_iter().map(|(extent, actor)| (extent, actor, cut(extent, actor))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::Action;
+    use crate::api::config::{Config, Identity};
+    use crate::ids::NodeId;
+    use crate::snapshots::ObjectId;
+    use crate::time::{Instant, Now, WallTime};
+
+    /// Each actor is in an object of its own, so no two share a request.
+    fn extent(actor: u32) -> Extent {
+        let object = ObjectId { written: 0, writer: NodeId(1), checkpoint: actor, part: 1 };
+        Extent { object, offset: 0, len: 100 + actor }
+    }
+
+    fn asked(fetcher: &mut Fetcher, cx: &mut Context) -> Vec<String> {
+        fetcher.advance(cx);
+        let key = |action| match action {
+            Action::Object(_, ObjectRequest::Get { key, .. }) => Some(key),
+            _ => None,
+        };
+        std::iter::from_fn(|| cx.poll_action()).filter_map(key).collect()
+    }
+
+    #[test]
+    fn an_actor_that_is_waited_for_passes_those_that_are_loaded_ahead() {
+        let now = Now { instant: Instant(1_000_000), wall: WallTime(0) };
+        let cx = &mut Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
+        let fetcher = &mut Fetcher::default();
+        (0..1000).for_each(|it| fetcher.fetch_ahead(ActorId(it.into()), vec![extent(it)]));
+        assert_eq!(asked(fetcher, cx).len(), GETS_AHEAD.0);
+        cx.facts_mut().now.instant = cx.after(AHEAD_PATIENCE * 2);
+        assert_eq!(asked(fetcher, cx).len(), GETS_AHEAD.1 - GETS_AHEAD.0);
+
+        fetcher.fetch(ActorId(2000), vec![extent(2000)]);
+        fetcher.hurry(ActorId(999));
+        assert_eq!(asked(fetcher, cx), [999, 2000].map(|it| extent(it).object.key()));
+    }
 }
