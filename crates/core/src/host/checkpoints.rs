@@ -115,6 +115,10 @@ impl Checkpoints {
         self.awaited_bytes += bytes;
     }
 
+    pub(super) fn awaited_bytes(&self) -> u64 {
+        self.awaited_bytes
+    }
+
     /// The objects of the index, and of the checkpoint under way.
     pub(super) fn objects(&self) -> impl Iterator<Item = ObjectId> {
         let uploading = self.under_way.iter().flat_map(|it| &it.objects);

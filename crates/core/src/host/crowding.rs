@@ -4,8 +4,11 @@
 //! large it is. Only actors that were used once are sent to sleep early. One that is needed again
 //! within `sleep_after` is a *regular*, and keeps its whole time, even if it had to wake for that.
 //! So a large set of actors that are in use isn't loaded over and over.
+//!
+//! An actor leaves memory only once the object store has it. If the store falls behind, actors that
+//! are new or asleep wait for it, and those in memory go on.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use super::Host;
 use super::slot::Stay;
@@ -22,6 +25,8 @@ pub(super) struct Crowding {
     /// used again since, or have left.
     idle: VecDeque<(ActorId, u64)>,
     bytes: u64,
+    /// New actors whose first turn waits for the store to catch up.
+    pub(super) held_back: BTreeSet<ActorId>,
 }
 
 impl Crowding {
@@ -35,6 +40,14 @@ impl Crowding {
 }
 
 impl Host {
+    /// Whether so much waits for the next checkpoint that no more actors should come into memory.
+    /// A store that is away won't catch up, so then new actors are served while there is room.
+    pub(super) fn is_overcrowded(&self, cx: &Context) -> bool {
+        let awaited = self.checkpoints.awaited_bytes();
+        awaited > cx.config.max_idle_bytes.saturating_mul(2)
+            && (awaited > cx.config.max_state_bytes || cx.store.trouble(cx.now.instant).is_none())
+    }
+
     /// Looks at an actor after a visit.
     pub(super) fn note_if_idle(&mut self, cx: &mut Context, log: &mut Log, id: ActorId) {
         let Some(slot) = self.slots.get_mut(id) else { return };
@@ -51,6 +64,12 @@ impl Host {
 
     /// Sends the oldest idle actors to sleep, until the rest fit into `max_idle_bytes`.
     pub(super) fn advance_crowding(&mut self, cx: &mut Context, log: &mut Log, budget: Budget) {
+        if !self.crowding.held_back.is_empty() && !self.is_overcrowded(cx) {
+            std::mem::take(&mut self.crowding.held_back)
+                .into_iter()
+                .for_each(|id| self.make_ready(id));
+            cx.wake_now();
+        }
         while let Some(id) = self.crowding.pop_beyond(cx.config.max_idle_bytes) {
             let listed = self.slots.get_mut(id).filter(|it| it.stay == Stay::Listed);
             let Some(slot) = listed else { continue };

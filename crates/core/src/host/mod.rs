@@ -83,6 +83,8 @@ pub(crate) struct Host {
     fetcher: Fetcher,
     /// Actors whose images are yet to be asked for.
     unfetched: BTreeSet<ActorId>,
+    /// Actors that were awake on a dead node, and are being fetched. Crowding doesn't delay them.
+    recovering: BTreeSet<ActorId>,
     compaction: Compaction,
     crowding: Crowding,
     sweep: Sweep,
@@ -163,6 +165,7 @@ impl Host {
             references: References::default(),
             fetcher: Fetcher::default(),
             unfetched: BTreeSet::new(),
+            recovering: BTreeSet::new(),
             compaction: Compaction::default(),
             crowding: Crowding::default(),
             sweep: Sweep::default(),
@@ -262,6 +265,7 @@ impl Host {
             self.agenda.note(id, &mut slot.alarm, None);
             self.fetcher.cancel(id);
             self.unfetched.remove(&id);
+            self.recovering.remove(&id);
             self.tombstones.remove(&id);
             self.stopped.remove(&id);
             removed.push(slot);

@@ -72,14 +72,16 @@ impl Host {
                 if missing.is_empty() || self.fetcher.is_fetching(id) {
                     continue;
                 }
-                let was_awake = || self.catalog.get(id).is_some_and(|it| it.wake == Wake::Now);
-                if !slot.mail.envelopes().is_empty() || slot.remedy.is_some() || was_awake() {
+                let was_awake = self.catalog.get(id).is_some_and(|it| it.wake == Wake::Now);
+                self.recovering.extend(was_awake.then_some(id));
+                if !slot.mail.envelopes().is_empty() || slot.remedy.is_some() || was_awake {
                     self.fetcher.fetch(id, missing);
                 } else {
                     self.fetcher.fetch_ahead(id, missing);
                 }
             }
         }
+        self.fetcher.is_paused = self.is_overcrowded(cx) && self.recovering.is_empty();
         self.fetcher.advance(cx);
     }
 
@@ -88,6 +90,7 @@ impl Host {
             return self.take_fetched_for_look(cx, fetched);
         }
         for (id, extents) in self.fetcher.gather(fetched) {
+            self.recovering.remove(&id);
             let Some(slot) = self.slots.get_mut(id).filter(|it| !it.image.is_loaded()) else {
                 continue;
             };

@@ -161,6 +161,11 @@ impl Slot {
         self.sleeps_until.is_none() && export.mirror.as_ref().map_or(is_ahead, Mirror::is_behind)
     }
 
+    /// Whether the actor was made here, and has had no visit yet.
+    pub(super) fn is_new(&self) -> bool {
+        self.address.is_none() && self.actor.is_some()
+    }
+
     /// Whether a visit would have anything to do, timers aside.
     pub(super) fn has_work(&self) -> bool {
         let of_actor =

@@ -43,6 +43,7 @@ impl Host {
         if may_run {
             std::mem::take(&mut self.paused).into_iter().for_each(|id| self.make_ready(id));
         }
+        let is_overcrowded = self.is_overcrowded(cx);
         for lane in Lane::ALL {
             while log.has_room()
                 && let Some((id, start)) = self.scheduler.pop(lane, cx.config.workers)
@@ -61,6 +62,8 @@ impl Host {
                     continue;
                 } else if gate.is_some() && !is_stopped && !may_run {
                     self.paused.insert(id);
+                } else if is_overcrowded && slot.is_new() && self.shards.is_at_home(id) {
+                    self.crowding.held_back.insert(id);
                 } else {
                     self.visit(cx, log, id, lane);
                 }

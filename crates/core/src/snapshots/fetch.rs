@@ -45,6 +45,8 @@ pub(crate) struct Fetcher {
     ticket: Option<Ticket>,
     /// Whether it fetches only the first bytes of extents, so that checksums can't be verified.
     peeks: bool,
+    /// Whether it makes no new request for now.
+    pub(crate) is_paused: bool,
     unasked: Wanted,
     /// The extents that are yet to be asked for, of the actors that nobody waits for.
     ahead: BTreeMap<ActorId, Vec<Extent>>,
@@ -122,6 +124,9 @@ impl Fetcher {
                 });
                 false
             });
+        }
+        if self.is_paused {
+            return;
         }
         // Each call of `ask` sorts all that waits, so a long queue waits for many free requests.
         let is_short = self.getting.len() + self.unasked.len() <= GETS_AT_ONCE;

@@ -323,6 +323,31 @@ fn a_burst_of_idle_actors_sleeps_early_but_one_in_use_stays() {
     );
 }
 
+/// Uploads take 2 s, and all that time new actors are made, used once and left.
+#[test]
+fn new_actors_come_no_faster_than_a_slow_store_takes_the_idle_ones() {
+    tell_with(
+        |plan| {
+            plan.config.sleep_after = Config::default().sleep_after;
+            (plan.config.max_idle_bytes, plan.actors) = (30_000, 90);
+        },
+        |world| {
+            let actors = (0..90).filter(|actor| actor % 3 != 2);
+            actors.clone().try_for_each(|actor| world.place(actor, 1))?;
+            world.objects.puts_take = 2 * SECOND;
+            for actor in actors {
+                let seat = world.sit(actor)?;
+                world.ask(seat, Deed::Resize(20_000))?;
+                world.stand_up(seat)?;
+                let status = world.status(1)?;
+                let awake = status.actors - status.asleep;
+                ensure!(awake < 15, Progress, "{awake} actors are in memory");
+            }
+            Ok(())
+        },
+    );
+}
+
 #[test]
 fn a_sleeper_wakes_while_the_directory_is_away() {
     tell(|world| {

@@ -28,6 +28,8 @@ pub(crate) struct Objects {
     /// In a story, whether every read fails, and how long one takes at least.
     pub(crate) fails_gets: bool,
     pub(crate) gets_take: Micros,
+    /// In a story, how long a write takes at least.
+    pub(crate) puts_take: Micros,
     pub(crate) last_lister: Option<NodeId>,
 }
 
@@ -40,7 +42,7 @@ impl Objects {
     /// Ends every fault. The operator restores the damaged objects from a copy.
     pub(crate) fn heal(&mut self) {
         (self.down_until, self.slow_until, self.flaky_until) = (0, 0, 0);
-        (self.fails_gets, self.gets_take) = (false, 0);
+        (self.fails_gets, self.gets_take, self.puts_take) = (false, 0, 0);
         self.stored.append(&mut self.damaged);
     }
 
@@ -92,7 +94,12 @@ impl World {
     pub(super) fn request(&mut self, node: NodeId, id: RequestId, request: ObjectRequest) {
         let Objects { down_until, flaky_until, fails_gets, gets_take, .. } = self.objects;
         let is_get = matches!(request, ObjectRequest::Get { .. });
-        let delay = self.store_delay() + if is_get { gets_take } else { 0 };
+        let least = match request {
+            ObjectRequest::Get { .. } => gets_take,
+            ObjectRequest::Put { .. } => self.objects.puts_take,
+            _ => 0,
+        };
+        let delay = self.store_delay() + least;
         let is_down = down_until.max(self.machines[self.hosts[&node]].no_store_until) > self.now()
             || (is_get && fails_gets);
         if !is_down && (flaky_until <= self.now() || self.rng.bool()) {
