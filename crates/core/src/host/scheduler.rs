@@ -4,9 +4,12 @@
 //! the clock's present time if that is later, and the earliest start runs first. So an actor that
 //! has used little time overtakes those with a backlog. Workers are given only a little work in
 //! advance, so that this order holds.
+//!
+//! Actors that are moving here get every second visit instead. Their move waits for each of them,
+//! and among thousands of actors with backlogs a fair share would take seconds to come.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use super::slot::Usage;
@@ -25,6 +28,9 @@ struct LaneQueue {
     clock: Duration,
     /// The ready actors, ordered by virtual start and then by arrival.
     ready: BinaryHeap<Reverse<(Duration, u64, ActorId)>>,
+    /// The ready actors of shards that are moving here, and whether one of them had the last visit.
+    arriving: VecDeque<ActorId>,
+    arrival_was_last: bool,
     /// What the visits under way are expected to cost.
     handed_out: Duration,
 }
@@ -59,11 +65,20 @@ impl Scheduler {
         queue.ready.push(Reverse((start, self.queued, actor)));
     }
 
+    pub(super) fn push_arriving(&mut self, lane: Lane, actor: ActorId) {
+        self.lanes[lane as usize].arriving.push_back(actor);
+    }
+
     /// The next actor and its virtual start, if the lane has room. The entry may be stale.
     pub(super) fn pop(&mut self, lane: Lane, workers: usize) -> Option<(ActorId, Duration)> {
         let queue = &mut self.lanes[lane as usize];
         if queue.handed_out >= SLICE * SLICES_AHEAD * workers as u32 {
             return None;
+        }
+        queue.arrival_was_last =
+            !queue.arriving.is_empty() && (!queue.arrival_was_last || queue.ready.is_empty());
+        if queue.arrival_was_last {
+            return Some((queue.arriving.pop_front()?, queue.clock));
         }
         let Reverse((start, _, actor)) = queue.ready.pop()?;
         queue.clock = queue.clock.max(start);
@@ -100,6 +115,7 @@ impl Scheduler {
 
     pub(super) fn waiting(&self) -> impl Iterator<Item = ActorId> {
         let ready = self.lanes.iter().flat_map(|queue| &queue.ready).map(|Reverse((.., id))| *id);
-        ready.chain(self.running.values().map(|running| running.actor))
+        let arriving = self.lanes.iter().flat_map(|queue| &queue.arriving).copied();
+        ready.chain(arriving).chain(self.running.values().map(|running| running.actor))
     }
 }

@@ -33,7 +33,10 @@ impl Host {
         slot.sleeps_until = None;
         if slot.status == Status::Idle && slot.image.is_loaded() {
             slot.status = Status::Ready;
-            self.scheduler.push(lane_for(slot), id, &slot.usage);
+            match self.arriving.of(id) {
+                Some(_) => self.scheduler.push_arriving(lane_for(slot), id),
+                None => self.scheduler.push(lane_for(slot), id, &slot.usage),
+            }
         }
     }
 

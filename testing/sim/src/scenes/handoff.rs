@@ -9,6 +9,33 @@ use crate::check::{Verdict, ensure};
 use crate::game::Deed;
 use crate::world::World;
 
+fn one_slow_worker(plan: &mut Plan) {
+    (plan.turn_time, plan.config.workers) = (Some(20 * MILLISECOND), 1);
+}
+
+/// Here the target is n0, whose worker needs seconds to give each of its own actors one turn.
+#[test]
+fn a_move_does_not_wait_behind_the_backlog_of_its_target() {
+    tell_with(one_slow_worker, |world| {
+        world.place(REPLAYED, 1)?;
+        let mover = world.sit(REPLAYED)?;
+        world.ask(mover, Deed::Resize(200_000))?;
+        let seats = (10..90).map(|actor| world.place(actor, 0).and_then(|()| world.sit(actor)));
+        for seat in seats.collect::<Result<Vec<_>, _>>()? {
+            (0..4).try_for_each(|_| world.send_from(seat, Deed::Nothing))?;
+        }
+        // With this much to replay, it is rebuilt in the same lane as those with the backlogs.
+        world.ask(mover, Deed::Bulk(vec![0; 8 << 10].into()))?;
+
+        let began = world.now();
+        world.order_move(REPLAYED, 0)?;
+        world.until_step("handed")?;
+        let took = world.now() - began;
+        ensure!(took < SECOND / 2, Progress, "the move took {took} µs");
+        Ok(())
+    });
+}
+
 /// The directory says that the target owns the shard, but only the source has it.
 #[test]
 fn a_target_that_dies_between_its_claim_and_its_commit_hands_the_shard_back() {
