@@ -264,6 +264,9 @@ impl EventLoop {
                     match notice {
                         Notice::Commit(took) => stalls::note(took, || "a batch committed".into()),
                         Notice::Pause(took) => stalls::note(took, || "a shard was fenced".into()),
+                        Notice::EarlyPause(took) => stalls::note(took, || {
+                            "a shard's slow actors waited for its target".into()
+                        }),
                         _ => {}
                     }
                     self.metrics.observe(&notice);

@@ -93,7 +93,7 @@ pub(crate) fn log(notice: &Notice) {
         ),
         Notice::Info(text) => tracing::info!("{text}"),
         Notice::Warning(text) => tracing::warn!("{text}"),
-        Notice::Pause(_) | Notice::Commit(_) | Notice::Refused(_) => {}
+        Notice::Pause(_) | Notice::EarlyPause(_) | Notice::Commit(_) | Notice::Refused(_) => {}
     }
 }
 

@@ -30,7 +30,7 @@ use bytes::Bytes;
 use decant_wire::Address;
 
 use self::clock::Clock;
-pub(crate) use self::export::{Exported, Mirror};
+pub(crate) use self::export::{Exported, HeadStart, Mirror};
 pub(crate) use self::inspection::{ADDRESS_BYTES, address_in, inspect};
 pub(crate) use self::interruption::{interruption, time_of};
 use self::mailbox::Mailbox;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::export::Mirror;
+use super::export::{HeadStart, Mirror};
 use super::restore::Replay;
 use super::run::Run;
 use super::sessions::Sessions;
@@ -43,6 +43,7 @@ pub(crate) struct Visit {
     pub(crate) remedy: Option<Remedy>,
     /// What the target of a move has, once there was an export.
     pub(crate) mirror: Option<Mirror>,
+    pub(crate) head_start: Option<HeadStart>,
 }
 
 /// What a visit does besides turns.
@@ -212,10 +213,8 @@ impl Visit {
         let exports = self.chores.export && actor.can_be_saved();
         let mirror = match (self.mirror.take(), &self.image) {
             (Some(mirror), _) => report.mirror.insert(mirror),
-            (None, Some((snapshot, entries))) if exports && actor.is_ahead() => {
-                let mut mirror = Mirror::of_snapshot(snapshot.state.clone());
-                mirror.follow(&entries.joined())?;
-                report.mirror.insert(mirror)
+            (None, Some(image)) if exports && actor.is_ahead() => {
+                report.mirror.insert(Mirror::of_image(image, self.head_start.take())?)
             }
             (None, _) => return Ok(()),
         };

@@ -387,6 +387,8 @@ pub enum Notice {
     Move { id: MoveId, range: Range, peer: NodeId, step: &'static str },
     /// A shard was fenced for this long, as its source saw it.
     Pause(Duration),
+    /// For how long before that its slow actors, if it had any, were stopped.
+    EarlyPause(Duration),
     /// A batch took this long from being sent until it was committed.
     Commit(Duration),
     /// A client was turned away.

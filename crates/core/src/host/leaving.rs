@@ -9,8 +9,8 @@ use super::Host;
 use super::shard::Shard;
 use super::slot::{Slot, Status};
 use super::visits::START_WITHIN;
-use crate::actor::{Exported, SLICE};
-use crate::api::work::Lane;
+use crate::actor::{Exported, HeadStart, SLICE};
+use crate::api::work::{JobId, Lane};
 use crate::cluster::records::ShardRecord;
 use crate::context::Context;
 use crate::ids::{ActorId, NodeId, Range};
@@ -62,7 +62,7 @@ impl Host {
     ///
     /// The state of an `exported` actor follows its image, and from then on each of its visits,
     /// unless that is slow.
-    pub(crate) fn copy(&mut self, cx: &Context, range: Range, exported: &Exported) -> usize {
+    pub(crate) fn copy(&mut self, cx: &mut Context, range: Range, exported: &Exported) -> usize {
         let Self { shards, slots, catalog, .. } = self;
         let Some(copier) = shards.of(range.first).and_then(Shard::copier_mut) else {
             return 0;
@@ -83,11 +83,27 @@ impl Host {
             }
             let parcel = slot.image.parcel(id);
             slot.export = (exported.includes(id) && parcel.image.is_some()).then(Box::default);
-            to_export.extend((!slot.is_dear_to_save()).then_some(id));
+            to_export.extend(slot.owes_export().then_some(id));
             Some(parcel)
         });
-        to_export.into_iter().for_each(|id| _ = self.ask_for_export(id));
+        to_export.into_iter().for_each(|id| self.begin_exports(cx, id));
         bytes
+    }
+
+    fn begin_exports(&mut self, cx: &mut Context, id: ActorId) {
+        let slot = self.slots.get_mut(id).expect("it was just copied");
+        if !slot.is_dear_to_save() {
+            self.ask_for_export(id);
+        } else if let Some((image, export)) = slot.image.contents().zip(slot.export.as_mut()) {
+            export.reader = Some(cx.spawn(Lane::Bulk, move |_| (id, HeadStart::read(&image))));
+        }
+    }
+
+    pub(super) fn take_head_start(&mut self, job: JobId, (id, read): (ActorId, Option<HeadStart>)) {
+        let export = self.slots.get_mut(id).and_then(|slot| slot.export.as_mut());
+        if let Some(export) = export.filter(|it| it.reader == Some(job)) {
+            export.head_start = read;
+        }
     }
 
     /// Returns whether the actor owes the target an export.

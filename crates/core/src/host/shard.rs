@@ -248,6 +248,11 @@ impl Shards {
         self.get(actor).is_some_and(Shard::takes_turns)
     }
 
+    /// Whether it does so, and no move has begun to stop its actors.
+    pub(super) fn is_open(&self, actor: ActorId) -> bool {
+        self.get(actor).is_some_and(|shard| matches!(shard.gate, Gate::Open))
+    }
+
     /// Whether the actor's image may be replaced or dropped. A move's target follows it entry by
     /// entry, and would no longer agree with it.
     pub(super) fn is_at_home(&self, actor: ActorId) -> bool {

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::shard::Queue;
 use super::snapshotting::LONGEST_OWN_SAVE;
-use crate::actor::{Actor, Chores, Mirror};
+use crate::actor::{Actor, Chores, HeadStart, Mirror};
 use crate::api::actors::Remedy;
 use crate::api::work::JobId;
 use crate::ids::{ActorId, Index, Range};
@@ -88,6 +88,10 @@ pub(super) enum Twin {
 #[derive(Default)]
 pub(super) struct Export {
     pub(super) mirror: Option<Mirror>,
+    /// For an actor that is exported only once: the job that reads its image in advance, and then
+    /// what that found.
+    pub(super) reader: Option<JobId>,
+    pub(super) head_start: Option<HeadStart>,
     /// Whether a visit has begun in this move. One from before it knows nothing of this target.
     pub(super) was_visited: bool,
 }
@@ -99,6 +103,8 @@ pub(super) struct Usage {
     pub(super) last_visit: Duration,
     /// How many visits in a row have ended with messages left.
     pub(super) visits_behind: u32,
+    /// How many visits in a row have had a slow turn.
+    pub(super) slow_visits: u32,
     /// The time of its longest recent turn. It halves with each visit.
     pub(super) slowness: Duration,
     pub(super) save_time: Duration,

@@ -20,6 +20,10 @@ pub(super) const LARGE_BYTES: usize = 1 << 20;
 /// gets longer slices, since each trip through the event loop leaves it idle for a moment.
 const VISITS_TO_FALL_BEHIND: u32 = 3;
 const LONG_SLICE: Duration = SLICE.saturating_mul(4);
+const SLOW_TURN: Duration = SLICE.saturating_mul(2);
+/// One slow turn may only mean that its thread had to wait for a core, so a move stops an actor
+/// early only after this many. While a shard closes, they needn't be in a row.
+const SLOW_VISITS_TO_STOP: u32 = 2;
 /// Replaying more than this many bytes of entries may be slow.
 const FEW_ENTRY_BYTES: usize = 4 << 10;
 /// A visit starts no turn later than this after it was handed out. So a visit that is abandoned
@@ -90,6 +94,7 @@ impl Host {
             mail: Vec::new(),
             chores: Chores::default(),
             mirror: None,
+            head_start: None,
             remedy: None,
             actor,
             followed,
@@ -115,6 +120,7 @@ impl Host {
         if let Some(export) = &mut slot.export {
             (visit.mirror, export.was_visited) = (export.mirror.clone(), true);
             visit.chores.export = is_asked_to_export || !is_dear;
+            visit.head_start = export.head_start.take_if(|_| visit.chores.export);
             rebuilds |= visit.chores.export && visit.mirror.is_none();
         }
         if rebuilds || visit.actor.is_none() {
@@ -132,6 +138,7 @@ impl Host {
             return;
         };
         let Err(done) = done.take().map(|saved| self.take_twin(cx, job, *saved)) else { return };
+        let Err(done) = done.take().map(|read| self.take_head_start(job, *read)) else { return };
         let Err(done) = done.take().map(|fetched| self.take_fetched(cx, log, *fetched)) else {
             return;
         };
@@ -153,6 +160,12 @@ impl Host {
         let usage = &mut slot.usage;
         (usage.last_visit, usage.virtual_end) = (report.took, usage.virtual_end + report.took);
         usage.slowness = report.longest_turn.max(usage.slowness / 2);
+        let is_open = self.shards.is_open(id);
+        if report.longest_turn > SLOW_TURN || (!is_open && running.lane != Lane::Quick) {
+            usage.slow_visits += 1;
+        } else if report.handlers > 0 && is_open {
+            usage.slow_visits = 0;
+        }
         let is_behind = report.actor.as_ref().is_some_and(|actor| actor.waiting() > 0);
         usage.visits_behind = if is_behind { usage.visits_behind + 1 } else { 0 };
         usage.restore_time += report.restore_time;
@@ -287,7 +300,12 @@ impl Host {
 fn stops(gate: &Gate, slot: &Slot, lane: Lane) -> bool {
     match gate {
         Gate::Open => false,
-        Gate::Closing => lane != Lane::Quick || slot.is_slow_to_export(),
+        Gate::Closing => {
+            lane == Lane::Bulk
+                || slot.is_slow_to_export()
+                || slot.usage.visits_behind >= VISITS_TO_FALL_BEHIND
+                || slot.usage.slow_visits >= SLOW_VISITS_TO_STOP
+        }
         Gate::Fenced { .. } | Gate::Handed => true,
     }
 }
@@ -301,7 +319,7 @@ fn lane_for(slot: &Slot) -> Lane {
 
     if (loads && slot.image.bytes() > LARGE_BYTES) || (saves && slot.is_dear_to_save()) {
         Lane::Bulk
-    } else if slot.usage.slowness > 2 * SLICE
+    } else if slot.usage.slowness > SLOW_TURN
         || slot.usage.visits_behind >= VISITS_TO_FALL_BEHIND
         || (restores && slot.image.entry_bytes() > FEW_ENTRY_BYTES)
         || (!slot.followed.is_empty() && slot.usage.last_visit > SLICE)

@@ -267,7 +267,7 @@ impl World {
                 self.agenda.after(delay, Happening::EffectEnds(id, effect, done));
             }
             Action::Reply(ticket, reply) => self.hear_reply(host, ticket, reply)?,
-            Action::Notice(Notice::Commit(_) | Notice::Pause(_)) => {}
+            Action::Notice(Notice::Commit(_) | Notice::Pause(_) | Notice::EarlyPause(_)) => {}
             Action::Notice(notice) => {
                 self.note(|| format!("n{host} {notice:?}"));
                 if let Notice::Warning(warning) = &notice {

@@ -61,9 +61,11 @@ enum Step {
     },
     /// Slow actors have stopped, and the others run until the target has caught up with those.
     Closing {
+        since: Instant,
         /// The actors whose states the target needs, and that are being saved for it.
         exporting: Vec<ActorId>,
-        /// The chunk with the last slow turn or export.
+        /// The chunk with their last turns and exports. It is chosen once, or a busy node would never
+        /// get past it.
         last_slow: Option<u32>,
     },
     /// No turn starts.
@@ -254,22 +256,21 @@ impl Departure {
 
     /// Step 2 begins with the actors that are slow to run or to export, so that only their own
     /// players wait for them.
-    fn close(&mut self, Parts { host, .. }: &mut Parts) {
+    fn close(&mut self, Parts { cx, host, .. }: &mut Parts) {
         if let Step::Copying { .. } = self.step {
             let range = self.before.range;
             host.close(range);
             let exporting = host.ask_for_exports(range);
-            self.step = Step::Closing { exporting, last_slow: None };
+            self.step = Step::Closing { since: cx.now.instant, exporting, last_slow: None };
         }
     }
 
     /// If the copy `is_outrun`, the target can't get that far while any actor runs.
     fn has_target_followed_slow_actors(&mut self, parts: &mut Parts, is_outrun: bool) -> bool {
         let (range, Parts { cx, host, .. }) = (self.before.range, parts);
-        let Step::Closing { exporting, last_slow } = &mut self.step else { return false };
+        let Step::Closing { exporting, last_slow, .. } = &mut self.step else { return false };
         exporting.retain(|actor| !host.has_exported(*actor));
         if !host.has_only_quick_visits(cx, range) || !exporting.is_empty() {
-            *last_slow = None;
             return false;
         }
         if last_slow.is_none() && host.copier(range).is_some_and(Copier::has_all) {
@@ -280,6 +281,9 @@ impl Departure {
 
     /// Step 2 ends when the rest of the shard stops.
     fn fence(&mut self, Parts { cx, host, .. }: &mut Parts) {
+        if let Step::Closing { since, .. } = self.step {
+            cx.notice(Notice::EarlyPause(cx.now.instant.since(since)));
+        }
         host.fence(self.before.range);
         self.fenced_at = Some(cx.now.instant);
         self.transfer.notice(cx, "fenced");
