@@ -9,16 +9,21 @@ program after another, and a program ends with its slowest test, so most cores w
 - cargo-nextest, which we chose. It runs each test in a process of its own from one queue, and a test can ask for several slots.
 
 **How the machine is shared** (`scripts/test` and `.config/nextest.toml`). All builds run first, side by side, and the disk is flushed
-before any cluster starts. Then a cluster under load takes three slots and a quiet one two, so 32 cores carry 10 to 16 clusters. Before,
-some suites ran 4 at once and others 32. The two tests that hold nodes to one core run alone. We measured each test with `time`: together
+before any cluster starts. Then a cluster under load takes three or four slots and a quiet one two, so 32 cores carry 8 to 16 clusters. Before,
+some suites ran 4 at once and others 32. The tests that hold nodes to one core, or log 5,000 clients in, run alone. We measured each test with `time`: together
 they use 78 minutes of CPU and write 30 GB. The five that write most in the shortest time, up to 2 GB each, run one at a time.
 
-**Results.** We had no quiet machine, so these times are upper bounds. Other work kept the load average of its 32 cores between 100 and 220.
+**Results.** We had no quiet machine, so these times are upper bounds. Other work kept the load average of its 32 cores between 65 and 250.
 
 | run | builds | Rust tests | in all | failed |
 | --- | --- | --- | --- | --- |
 | Rust tests only | | 570 s | | 3 of 689 |
 | fresh clone | 431 s | 509 s | 1,005 s | none |
+| Rust tests only | | 591 s | | 8 of 698 |
+| fresh clone | 332 s | 594 s | 980 s | 15 of 708 |
+
+In the last two runs, benchmarks with a higher priority ran beside the tests. Most of those failures were clients that gave up on nodes
+which had stalled for seconds. We have not yet seen a whole run on a quiet machine.
 
 **What failed, and why.**
 - A delete of 1,101 objects had one deadline for all of them. See [the object store](objects.md).
@@ -28,7 +33,10 @@ they use 78 minutes of CPU and write 30 GB. The five that write most in the shor
   failed in 4 runs of 9, at least two of them for this reason, on the loaded machine. A real roll would stop as easily, so it now waits 10 s for a problem to pass.
 - The tests of salvage assumed that players make 1,000 trades while the cluster starts. They now wait for the trades. We found this by
   reading, and did not see it fail.
+- The test of a large backup gave 700 commits in a row 30 s, and now waits while they make progress. The test of erasure looked for its
+  secrets in the logs so late that a slow machine had overwritten them, and now looks right after each write.
+- A drained node could be switched off in the middle of a new client's handshake. It now stops accepting clients before it calls itself safe.
 
 **Left as it is.** If the shared disk stalls etcd for over 0.7 s, nodes refuse a drain, as they should, and a test that orders one at
-that moment fails. That happened once, at a load average of 170. In another such run a client of a roll's test lost its connection, and we
-did not find out why. We don't retry failed tests, because that would also hide real faults.
+that moment fails. That happened once, at a load average of 170. Three more tests each failed once under such load, and we did not find out why: a roll
+lost one connection, 1 of 617 logins over a lossy link failed, and a drain gave its four doors to only three nodes. We don't retry failed tests, because that would also hide real faults.

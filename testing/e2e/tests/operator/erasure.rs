@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use decant::{Actor, Ref};
 use decant_e2e::hazards::{
     arena::{Arena, Play},
@@ -57,10 +57,16 @@ fn no_file_holds_a_deleted_actors_data_after_the_stated_time() -> Result<()> {
     // These share objects with the others, and outweigh them, so that those don't become sparse.
     let neighbours: Vec<_> = (0..24).map(Member::at).collect();
     let motto = "x".repeat(4000);
+    // Logs are overwritten as time passes, so each secret is looked for as soon as it is written.
+    let is_logged = |secret: String| {
+        check!(!on_disks(&stage, &secret).is_empty(), "the search can't see {secret:?} in a log")
+    };
     for member in [&sleeper, &reborn, &deserted] {
         visit(&stage, member, Prompt::SetMotto(secret(member)))?;
+        is_logged(secret(member))?;
     }
     visit(&stage, &saved, Play::Load { map_bytes: 0, trace: secret(&saved).into() })?;
+    is_logged(secret(&saved))?;
     for neighbour in &neighbours {
         visit(&stage, neighbour, Prompt::SetMotto(motto.clone()))?;
     }
@@ -71,7 +77,6 @@ fn no_file_holds_a_deleted_actors_data_after_the_stated_time() -> Result<()> {
     deserter.post(Some(1), "prompt", Prompt::Show);
     let secrets = [secret(&sleeper), secret(&reborn), secret(&deserted), secret(&saved)];
     for secret in &secrets {
-        ensure!(!on_disks(&stage, secret).is_empty(), "the search can't see {secret:?} in a log");
         let is_stored = || !files_with(&stage.snapshots_dir(), secret).is_empty();
         eventually(|| check!(is_stored(), "the search can't see {secret:?} in the store"))?;
     }
