@@ -50,7 +50,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [Benchmarks of the first design](first-design-benchmarks.md): every run from before the object store and the workers, and which commits were compared since.
 - [The floor](floor.md): a bare echo and a bare sync, and our ratio to them.
 - [Top rates](throughput.md): one room, eight nodes, and a drain beside Pekko.
-- [Memory](memory.md): an idle actor and an idle stream.
+- [Memory](memory.md): an idle actor, a burst of them, and an idle stream.
 
 **How we know**
 

@@ -210,6 +210,7 @@ None lost, repeated or reordered a message, or woke a sleeper with a wrong state
     connections took the awake state from 11 MB to as much as 50, and nothing is collected while a node is dead. It was replaced by a bound after the last
     fault, which nobody else has reviewed. The store does level off, but high: at the default intervals it peaked at 202 MB for 29 MB awake and 72,000
     sleepers, and then fell. With a fault every 12 s it grew for the whole run, to 418 MB, since a round that meets a dead node is dropped for 20 s.
+    [That has been changed](checkpoints.md#garbage-while-a-node-is-dead).
 12. **A node that died just after it was uncordoned was given up after 6 s,** and players waited 6.2 s where 5 are promised. [That is fixed](bugs.md):
     `death_after_uncordon` then waited 1.8 s. A node that really was frozen for a second still counts as overloaded for some seconds afterwards.
 13. **`decant roll` refused to begin,** as documented, because the audit had killed one node three times in five minutes. The episode now passes `--despite restarting`.

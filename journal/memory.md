@@ -35,6 +35,39 @@ takes about 1.0 KB, and up to 1.4 KB with what the allocator keeps.
   (354 MB against 341, one run each), and was dropped.
 - Not tried: an actor with no session, timer or letter could keep only its snapshot, and drop its ledger and mailbox.
 
+## A burst of idle actors
+
+Creating 2 GB of players on a node took 4.2 GB of memory, and `sleepers.toml` peaked at 2.6 GB and ended at 694 MB. We suspected
+fragmentation. To see, we built jemalloc with its `stats` feature and had it print its totals (`MALLOC_CONF=stats_interval:400000000`).
+
+The peak is live data. Every actor stayed for `sleep_after`, and a new one holds its state three times: as the game's structs, as saved
+bytes, and in its log entries. While 400,000 players were created on four nodes, one node's live heap rose to 288 MB, and fell to 127 as
+they went to sleep. The pages in use were never more than 25 MB above that, so fragmentation was small at this size. We didn't repeat
+this at full size, and so don't know how much of the 694 MB it was.
+
+Now an idle actor sleeps early once 32 MB of others have become idle after it (`host/crowding.rs`). It is first cut down to one snapshot,
+and a checkpoint comes as soon as 32 MB wait for one. If 64 MB wait, new and sleeping actors are held back until the store catches up.
+Without that last rule, a story in the simulator with a slow store had idle actors pile up.
+
+| run, on a very busy machine | before | now |
+| --- | --- | --- |
+| creating 400,000 small players on four nodes: largest live heap of one node | 296 MB | 145 MB, and level |
+| `stored-2gb.toml`: jemalloc's largest resident size on three nodes, up to the final check | 4,170 MB for the whole process and run | 310 MB |
+| 6,000 returning players and 750 rooms on each of three nodes, which is what `sleepers.toml` ends with: largest node at the end | | 351 MB |
+
+The first two runs were stopped after four minutes, before their verdict, and all three came before the rule that holds actors back.
+The last has few sleepers; those of `sleepers.toml` would add about 18 MB.
+
+Two simpler rules were rejected by argument:
+
+- *Sleeping early only beyond `max_state_bytes`.* That is a third of the machine, and a burst triples it. It is kept as a second limit.
+- *A plain limit on all idle actors.* A game whose actors get a letter every ten seconds would load them again for each letter, however much
+  memory it had. So an actor that is needed again within `sleep_after` is exempt. Its snapshot has the time of its last turn, so this
+  works even if it was asleep meanwhile.
+
+Our first version asked for the checkpoint when it picked an actor. The checkpoint then came before the actor's snapshot, and the actor
+waited for the next one.
+
 ## An idle stream
 
 The connection alone takes 15.3 KB ([doors](doors.md); `crates/edge/tests/memory.rs` holds it to 20). A client of the lab

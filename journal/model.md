@@ -33,12 +33,12 @@ one. That finds dead ends, but not a protocol that could finish and keeps choosi
 
 A fourth model follows one object while its pointer is replaced, moved, recovered and backed up, among three nodes of which one joins late.
 The collector's view may be any age, and a node that was given up may still answer it. Nothing that a catalog, a log, a move or a backup needs
-is ever deleted, and an unused object can always be. The tests check one move and one death, in 1,119,534 states, which adds about 25 s.
-Two moves and two deaths were checked once, in 18,222,107 states. Eight weakened rules each give a counterexample of 8 to 14 steps.
+is ever deleted, and an unused object can always be. The tests check one move and one death, in 1,416,388 states, which adds about 25 s.
+Two moves and two deaths were checked once, in 18,222,107 states, when nothing was yet deleted while a node was dead. Ten weakened rules each give a counterexample.
 
 ## Teeth
 
-22 flaws each break one rule (the `Flaw` enums), and a test demands a counterexample for each. Two showed that the model
+24 flaws each break one rule (the `Flaw` enums), and a test demands a counterexample for each. Two showed that the model
 was too weak at first. The flaw of item 1 passed, because *some* reading could still find the shard; now every reading
 must. Trusting an old hold passed with two nodes, because there was no heir.
 
