@@ -53,9 +53,10 @@ Without that last rule, a story in the simulator with a slow store had idle acto
 | --- | --- | --- |
 | creating 400,000 small players on four nodes: largest live heap of one node | 296 MB | 145 MB, and level |
 | `stored-2gb.toml`: jemalloc's largest resident size on three nodes, up to the final check | 4,170 MB for the whole process and run | 310 MB |
+| `stored-512mb.toml`, which passed: largest node at its peak | 1,219 MB | 192 MB |
 | 6,000 returning players and 750 rooms on each of three nodes, which is what `sleepers.toml` ends with: largest node at the end | | 351 MB |
 
-The first two runs were stopped after four minutes, before their verdict, and all three came before the rule that holds actors back.
+The first two runs were stopped after four minutes, before their verdict, and only the third had the rule that holds actors back.
 The last has few sleepers; those of `sleepers.toml` would add about 18 MB.
 
 Two simpler rules were rejected by argument:

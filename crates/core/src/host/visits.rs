@@ -61,7 +61,9 @@ impl Host {
                 };
                 (slot.status, slot.usage.virtual_end) = (Status::Idle, start);
                 let gate = self.shards.get(id).map(|shard| shard.gate());
-                let is_stopped = gate.is_some_and(|gate| stops(gate, slot, lane));
+                // An export is no turn, so a move gets it even while the log lets none start.
+                let only_exports = slot.chores.export && !may_run;
+                let is_stopped = gate.is_some_and(|gate| only_exports || stops(gate, slot, lane));
                 if slot.chores.export && lane != lane_for(slot) {
                     // It was queued before it had that to do.
                     self.make_ready(id);
@@ -72,16 +74,16 @@ impl Host {
                 } else if is_overcrowded && slot.is_new() && self.shards.is_at_home(id) {
                     self.crowding.held_back.insert(id);
                 } else {
-                    self.visit(cx, log, id, lane);
+                    self.visit(cx, log, id, lane, is_stopped);
                 }
             }
         }
     }
 
-    fn visit(&mut self, cx: &mut Context, log: &Log, id: ActorId, lane: Lane) {
+    fn visit(&mut self, cx: &mut Context, log: &Log, id: ActorId, lane: Lane, is_stopped: bool) {
         let slot = self.slots.get_mut(id).expect("the actor was ready");
         let deadline = log.lease_until().min(cx.after(START_WITHIN));
-        let running = self.shards.get(id).filter(|shard| !stops(shard.gate(), slot, lane));
+        let running = self.shards.get(id).filter(|_| !is_stopped);
         let lease = running.map(|shard| (shard.record().generation, deadline));
         let (actor, followed) = (slot.actor.take(), std::mem::take(&mut slot.followed));
         let mut visit = Visit {
