@@ -48,6 +48,11 @@ const LAZY_BYTES: usize = 1000;
 /// A message that is due to be sent waits this much longer for a pass, before the loop is woken for
 /// it.
 const LAZY_SLACK: Duration = Duration::from_millis(3);
+/// After many small messages, Linux may offer a window of under 60 KB. On a network whose packets
+/// are larger than that, a move would then crawl at one packet in 200 ms, with the players' mail
+/// behind it. The listener's limit holds for both directions of every link.
+#[cfg(linux)]
+const MAX_SEGMENT_BYTES: u32 = 16 << 10;
 const COMPLAINT_GAP: Duration = Duration::from_secs(1);
 
 /// Messages stay in order within a lane. On a link that is behind, the fast lane overtakes.
@@ -108,6 +113,8 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
         let mut listener = TcpListener::bind(address)?;
         // A node that joins is dialled by the whole cluster at once.
         socket2::SockRef::from(&listener).listen(4096)?;
+        #[cfg(linux)]
+        socket2::SockRef::from(&listener).set_tcp_mss(MAX_SEGMENT_BYTES)?;
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
         let now = Instant::now();
         Ok(Self {
