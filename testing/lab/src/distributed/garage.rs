@@ -37,12 +37,26 @@ impl Member<'_> {
     /// Starts it on the data that it had, and waits until it serves the nodes' bucket.
     pub(super) fn start(&self, daemon: &Daemon, is_new: bool) -> Result<()> {
         self.configure()?;
+        // Garage doesn't sync the file that says who the members are, and serves nothing without it.
+        let (layout, kept) = (self.folder.join("meta/cluster_layout"), self.folder.join("layout"));
+        if kept.exists() {
+            fs::copy(&kept, &layout)?;
+        }
         daemon.start(self.command("server")?)?;
         if is_new && self.number == 1 {
             self.form_cluster()?;
         }
         let address = SocketAddr::new(self.setup.layout.store[self.number - 1], S3_PORT);
-        wait_for_s3(address, &self.setup.credentials.admin_token)
+        wait_for_s3(address, &self.setup.credentials.admin_token)?;
+        if is_new {
+            // It may be rewriting the file just now.
+            retry(self.setup.options.patience, || {
+                ensure!(fs::copy(&layout, &kept)? > 0, "Garage has written no layout");
+                Ok(())
+            })?;
+            nix::unistd::syncfs(fs::File::open(&kept)?)?;
+        }
+        Ok(())
     }
 
     /// Tells the members their zones, and makes the bucket. One member does this, once.
@@ -74,6 +88,9 @@ impl Member<'_> {
             data_fsync = true
             // The lab's states can't be compressed.
             compression_level = "none"
+            // A read asks the third replica only once another has failed, which by default takes a
+            // member without power two minutes. That is too long for the loss of a zone.
+            rpc_timeout_msec = (if self.setup.layout.zones > 0 { 1000 } else { 300_000 })
             allow_world_readable_secrets = true
             rpc_secret = (hex(&self.secret("peers")))
             rpc_bind_addr = (address(self.number, PEER_PORT))

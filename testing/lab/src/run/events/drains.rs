@@ -131,14 +131,15 @@ impl Director<'_> {
 
     /// Switches a drained node off, or waits until its own machine has.
     fn switch_off(&self, node: &str, then: Then, switch_offs_before: u64) -> Result<()> {
+        // Another machine notes the exact time, but its record is lost if it later loses power.
+        let (number, now) = (cluster::number(node)? as u32, clock::now());
+        self.history.lock().switch_offs.push(Harm { node: number, from: now, until: now });
         let Control::Here(cluster) = self.cluster.control() else {
             return retry(OTHER_MACHINE, || {
                 ensure!(self.switch_offs(node) > switch_offs_before, "{node} wasn't switched off");
                 Ok(())
             });
         };
-        let (number, now) = (cluster::number(node)? as u32, clock::now());
-        self.history.lock().switch_offs.push(Harm { node: number, from: now, until: now });
         cluster.switch_off(node, if then == Then::Off { Disk::Empty } else { Disk::Kept })
     }
 
