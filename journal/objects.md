@@ -27,6 +27,7 @@ the marker, and doesn't need the store for its next start: otherwise an outage w
 
 ## Deadlines and connections
 
+- Uploads get more time after others were late: [an overloaded store](lab-across-machines.md#what-fifty-machines-found) otherwise stored nothing.
 - A request gets 3 s, and a second for each 4 MB. Its wait for a connection counts, or a long queue against a frozen server would take minutes
   to fail. It stops waiting after two thirds of that, so that those which do start have time to finish.
 - A delete goes in batches of 100 keys, with 3 s for each. At first it had one deadline, with a millisecond for each key. SeaweedFS deletes

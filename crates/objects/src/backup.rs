@@ -130,7 +130,7 @@ async fn put(to: &Arc<Service>, key: String, parts: Vec<Bytes>) -> Result<(), Er
     patiently(|| {
         let (this, key, parts) = (to.clone(), key.clone(), parts.clone());
         let bytes = requests::size(&parts);
-        to.lanes.run(Instant::now(), bytes, async move { this.backend.put(&key, parts).await })
+        to.lanes.upload(Instant::now(), bytes, async move { this.backend.put(&key, parts).await })
     })
     .await
 }

@@ -2,7 +2,13 @@
 //!
 //! Small requests have connections of their own, so that an actor can wake during a large upload.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use tokio::{
     runtime::Handle,
@@ -22,16 +28,24 @@ pub(crate) const CONNECTIONS: usize = SMALL_CONNECTIONS + LARGE_CONNECTIONS;
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A transfer that is slower than this counts as failed.
 const LEAST_BYTES_PER_SECOND: u64 = 4_000_000;
+/// Uploads to a slow store get at most this many times their usual time.
+const LONGEST_STRETCH: u32 = 16;
 
 pub(crate) struct Lanes {
     small: Arc<Semaphore>,
     large: Arc<Semaphore>,
+    /// How many times its usual time the next upload gets.
+    stretch: AtomicU32,
 }
 
 impl Lanes {
     pub(crate) fn new() -> Self {
         let lane = |connections| Arc::new(Semaphore::new(connections));
-        Self { small: lane(SMALL_CONNECTIONS), large: lane(LARGE_CONNECTIONS) }
+        Self {
+            small: lane(SMALL_CONNECTIONS),
+            large: lane(LARGE_CONNECTIONS),
+            stretch: AtomicU32::new(1),
+        }
     }
 
     /// Runs work that moves `bytes`, for a request that was made at `began`.
@@ -41,8 +55,37 @@ impl Lanes {
         bytes: u64,
         work: impl Future<Output = Result<T, Error>> + Send + 'static,
     ) -> Result<T, Error> {
-        let transfer = Duration::from_secs_f64(bytes as f64 / LEAST_BYTES_PER_SECOND as f64);
-        let allowed = PATIENCE + transfer;
+        self.run_within(began, usual_time(bytes), bytes, work).await
+    }
+
+    /// The same for an upload, which gets more time after others were late.
+    ///
+    /// A store that many nodes overload is too slow for each of them. If all gave up halfway and
+    /// began again, it would stay overloaded for ever, and store nothing. Reads keep their short
+    /// deadline, because players wait for them, and a new connection may well be quicker.
+    pub(crate) async fn upload(
+        &self,
+        began: Instant,
+        bytes: u64,
+        work: impl Future<Output = Result<(), Error>> + Send + 'static,
+    ) -> Result<(), Error> {
+        let (usual, stretch) = (usual_time(bytes), self.stretch.load(Relaxed));
+        let outcome = self.run_within(began, usual * stretch, bytes, work).await;
+        if outcome.is_err() && began.elapsed() >= usual * stretch {
+            self.stretch.fetch_max((stretch * 2).min(LONGEST_STRETCH), Relaxed);
+        } else if outcome.is_ok() && began.elapsed() < usual * stretch / 4 {
+            self.stretch.store((stretch / 2).max(1), Relaxed);
+        }
+        outcome
+    }
+
+    async fn run_within<T: Send + 'static>(
+        &self,
+        began: Instant,
+        allowed: Duration,
+        bytes: u64,
+        work: impl Future<Output = Result<T, Error>> + Send + 'static,
+    ) -> Result<T, Error> {
         let small = bytes <= SMALL_BYTES;
         let connection =
             enter(if small { &self.small } else { &self.large }, began, allowed).await?;
@@ -65,6 +108,10 @@ impl Lanes {
     }
 }
 
+fn usual_time(bytes: u64) -> Duration {
+    PATIENCE + Duration::from_secs_f64(bytes as f64 / LEAST_BYTES_PER_SECOND as f64)
+}
+
 /// A request stops waiting while it still has a third of its time. Otherwise, in a long queue,
 /// every one would start just before its deadline, and none would finish.
 async fn enter(
@@ -82,4 +129,23 @@ pub(crate) async fn promptly<T>(
     call: impl Future<Output = Result<T, impl Into<Error>>>,
 ) -> Result<T, Error> {
     timeout(PATIENCE, call).await.map_err(|_| Error::late())?.map_err(Into::into)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn uploads_get_through_to_a_slow_store_and_a_quick_one_gets_the_short_deadline_back() {
+        let lanes = Lanes::new();
+        let mut outcomes = Vec::new();
+        for seconds in [10, 10, 10, 10, 0, 0, 10] {
+            let upload = async move {
+                tokio::time::sleep(Duration::from_secs(seconds)).await;
+                Ok(())
+            };
+            outcomes.push(lanes.upload(Instant::now(), 1000, upload).await.is_ok());
+        }
+        assert_eq!(outcomes, [false, false, true, true, true, true, false]);
+    }
 }

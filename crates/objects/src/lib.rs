@@ -139,7 +139,8 @@ impl Objects {
     }
 
     /// Starts a request. It is tried once, and ends within three seconds, plus a second for each
-    /// 4 MB that it moves. A list gets three seconds for each thousand keys that it finds, and a
+    /// 4 MB that it moves. Uploads get up to sixteen times that after others were late.
+    /// A list gets three seconds for each thousand keys that it finds, and a
     /// delete for each hundred keys.
     pub fn submit(&self, id: RequestId, request: ObjectRequest) {
         let (service, on_finished) = (self.service.clone(), self.on_finished.clone());

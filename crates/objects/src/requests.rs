@@ -61,7 +61,7 @@ impl Service {
                 key::check(&key).map_err(Error::Options)?;
                 let bytes = size(&parts);
                 let put = async move { this.change(this.backend.put(&key, parts)).await };
-                self.lanes.run(began, bytes, put).await.map(|()| ObjectReply::Stored)
+                self.lanes.upload(began, bytes, put).await.map(|()| ObjectReply::Stored)
             }
             ObjectRequest::Get { key, range } => {
                 key::check(&key).map_err(Error::Options)?;
