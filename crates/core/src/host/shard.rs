@@ -248,9 +248,9 @@ impl Shards {
         self.get(actor).is_some_and(Shard::takes_turns)
     }
 
-    /// Whether it does so, and no move has begun to stop its actors.
-    pub(super) fn is_open(&self, actor: ActorId) -> bool {
-        self.get(actor).is_some_and(|shard| matches!(shard.gate, Gate::Open))
+    /// Whether a move has stopped only the slow actors of its shard.
+    pub(super) fn is_closing(&self, actor: ActorId) -> bool {
+        self.get(actor).is_some_and(|shard| matches!(shard.gate, Gate::Closing))
     }
 
     /// Whether the actor's image may be replaced or dropped. A move's target follows it entry by

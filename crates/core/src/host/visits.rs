@@ -162,10 +162,10 @@ impl Host {
         let usage = &mut slot.usage;
         (usage.last_visit, usage.virtual_end) = (report.took, usage.virtual_end + report.took);
         usage.slowness = report.longest_turn.max(usage.slowness / 2);
-        let is_open = self.shards.is_open(id);
-        if report.longest_turn > SLOW_TURN || (!is_open && running.lane != Lane::Quick) {
+        let is_closing = self.shards.is_closing(id);
+        if report.longest_turn > SLOW_TURN || (is_closing && running.lane != Lane::Quick) {
             usage.slow_visits += 1;
-        } else if report.handlers > 0 && is_open {
+        } else if report.handlers > 0 && !is_closing {
             usage.slow_visits = 0;
         }
         let is_behind = report.actor.as_ref().is_some_and(|actor| actor.waiting() > 0);
