@@ -134,11 +134,12 @@ fn a_sleeper_that_wakes_while_it_moves_arrives_with_its_new_turns() {
     });
 }
 
-/// The target runs another version, so it gets the state as a change from the image that it was
-/// sent. A snapshot falls due meanwhile, and must not replace that image at the source.
+/// The target runs another version, so it gets the state of this slow actor as one change from the
+/// image that it was sent. A snapshot falls due meanwhile, and must not replace that image at the
+/// source.
 #[test]
 fn snapshots_that_fall_due_during_a_move_confuse_no_target() {
-    tell(|world| {
+    tell_with(slow_game, |world| {
         world.place(REPLAYED, 1)?;
         let seat = world.sit(REPLAYED)?;
         world.operator.upgraded = true;
