@@ -1,9 +1,9 @@
 //! Shares the workers fairly among actors, by start-time fair queuing.
 //!
 //! Each lane has a virtual clock. A visit's virtual start is the end of the actor's last visit, or
-//! the clock's present time if that is later, and the earliest start runs first. So an actor that
-//! has used little time overtakes those with a backlog. Workers are given only a little work in
-//! advance, so that this order holds.
+//! a little before the clock's present time if that is later, and the earliest start runs first. So
+//! an actor that has used little time overtakes those with a backlog. Workers are given only a
+//! little work in advance, so that this order holds.
 //!
 //! Actors that are moving here get every second visit instead. Their move waits for each of them,
 //! and among thousands of actors with backlogs a fair share would take seconds to come.
@@ -20,6 +20,10 @@ use crate::time::Instant;
 
 /// How many slices of work each worker is given in advance.
 const SLICES_AHEAD: u32 = 2;
+/// How much unused time an actor can save up. Among a hundred actors with backlogs, a virtual
+/// millisecond lasts a hundred times as long. Without savings, one visit whose thread had to wait for
+/// a core would cost a quiet actor's players half a second.
+const SAVINGS: Duration = SLICE.saturating_mul(32);
 /// The least cost that is assumed for a visit.
 const SHORTEST_VISIT: Duration = Duration::from_micros(5);
 
@@ -59,8 +63,7 @@ pub(super) fn expected_cost(lane: Lane, usage: &Usage) -> Duration {
 impl Scheduler {
     pub(super) fn push(&mut self, lane: Lane, actor: ActorId, usage: &Usage) {
         let queue = &mut self.lanes[lane as usize];
-        // Its last visit may have been in another lane, whose clock says nothing here.
-        let start = usage.virtual_end.clamp(queue.clock, queue.clock + usage.last_visit);
+        let start = usage.virtual_ends[lane as usize].max(queue.clock.saturating_sub(SAVINGS));
         self.queued += 1;
         queue.ready.push(Reverse((start, self.queued, actor)));
     }
@@ -78,11 +81,11 @@ impl Scheduler {
         queue.arrival_was_last =
             !queue.arriving.is_empty() && (!queue.arrival_was_last || queue.ready.is_empty());
         if queue.arrival_was_last {
-            return Some((queue.arriving.pop_front()?, queue.clock));
+            return Some((queue.arriving.pop_front()?, queue.clock.saturating_sub(SAVINGS)));
         }
         let Reverse((start, _, actor)) = queue.ready.pop()?;
         queue.clock = queue.clock.max(start);
-        Some((actor, queue.clock))
+        Some((actor, start))
     }
 
     pub(super) fn begin(
@@ -117,5 +120,34 @@ impl Scheduler {
         let ready = self.lanes.iter().flat_map(|queue| &queue.ready).map(|Reverse((.., id))| *id);
         let arriving = self.lanes.iter().flat_map(|queue| &queue.arriving).copied();
         ready.chain(arriving).chain(self.running.values().map(|running| running.actor))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quiet_actor_goes_first_though_its_last_visit_was_long() {
+        let (mut scheduler, lane) = (Scheduler::default(), Lane::Slow);
+        let mut usages: [Usage; 11] = Default::default();
+        // Runs the next visit. All actors but the first have backlogs.
+        let visit = |scheduler: &mut Scheduler, usages: &mut [Usage], took: Duration| {
+            let (actor, start) = scheduler.pop(lane, 1).expect("an actor is ready");
+            let usage = &mut usages[actor.0 as usize];
+            usage.virtual_ends[lane as usize] = start + took;
+            if actor.0 > 0 {
+                scheduler.push(lane, actor, usage);
+            }
+            actor
+        };
+        (1..=10).for_each(|it| scheduler.push(lane, ActorId(it), &usages[it as usize]));
+        (0..200).for_each(|_| _ = visit(&mut scheduler, &mut usages, 4 * SLICE));
+
+        let mut is_next = || {
+            scheduler.push(lane, ActorId(0), &usages[0]);
+            visit(&mut scheduler, &mut usages, 20 * SLICE) == ActorId(0)
+        };
+        assert_eq!([is_next(), is_next(), is_next()], [true, true, false]);
     }
 }

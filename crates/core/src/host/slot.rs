@@ -10,7 +10,7 @@ use super::shard::Queue;
 use super::snapshotting::LONGEST_OWN_SAVE;
 use crate::actor::{Actor, Chores, HeadStart, Mirror};
 use crate::api::actors::Remedy;
-use crate::api::work::JobId;
+use crate::api::work::{JobId, Lane};
 use crate::ids::{ActorId, Index, Range};
 use crate::snapshots::{Image, Wake};
 use crate::time::{Instant, WallTime};
@@ -98,8 +98,8 @@ pub(super) struct Export {
 
 #[derive(Debug, Default)]
 pub(super) struct Usage {
-    /// Where its last visit ended on the scheduler's virtual clock.
-    pub(super) virtual_end: Duration,
+    /// Where its last visit in each lane ended, on that lane's virtual clock.
+    pub(super) virtual_ends: [Duration; Lane::ALL.len()],
     pub(super) last_visit: Duration,
     /// How many visits in a row have ended with messages left.
     pub(super) visits_behind: u32,

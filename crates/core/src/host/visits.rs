@@ -59,7 +59,7 @@ impl Host {
                 else {
                     continue;
                 };
-                (slot.status, slot.usage.virtual_end) = (Status::Idle, start);
+                (slot.status, slot.usage.virtual_ends[lane as usize]) = (Status::Idle, start);
                 let gate = self.shards.get(id).map(|shard| shard.gate());
                 // An export is no turn, so a move gets it even while the log lets none start.
                 let only_exports = slot.chores.export && !may_run;
@@ -160,7 +160,8 @@ impl Host {
         let Some(running) = self.scheduler.end(job) else { return cx.discard(report) };
         let (id, slot) = (running.actor, self.slots.get_mut(running.actor).expect("it is visited"));
         let usage = &mut slot.usage;
-        (usage.last_visit, usage.virtual_end) = (report.took, usage.virtual_end + report.took);
+        usage.last_visit = report.took;
+        usage.virtual_ends[running.lane as usize] += report.took;
         usage.slowness = report.longest_turn.max(usage.slowness / 2);
         let is_closing = self.shards.is_closing(id);
         if report.longest_turn > SLOW_TURN || (is_closing && running.lane != Lane::Quick) {

@@ -145,12 +145,14 @@ fn snapshots_that_fall_due_during_a_move_confuse_no_target() {
         world.operator.upgraded = true;
         world.stop_cleanly(2);
         world.run_for(4 * SECOND)?;
+        world.ask(seat, Deed::Nothing)?;
         world.order(1, Command::Park(Phase::Prepared));
         world.order_move(REPLAYED, 2)?;
         world.until_step("accepted")?;
         for deed in [Deed::Resize(500), Deed::bulk(), Deed::Nothing, Deed::Nothing] {
             world.ask(seat, deed)?;
         }
+        world.run_for(SECOND)?;
 
         world.order(1, Command::Unpark);
         world.until_step("handed")?;
