@@ -64,7 +64,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [Making `make test` short and steady](test-time.md): how the tests share a machine, and why some were flaky.
 - [The audit](audit.md): a judge that shares no code with the rest.
 - [Separate machines](separate-machines.md): power loss, skewed clocks, growth and a roll, on real networks.
-- [Other games](other-games.md): first tries of ten unfamiliar workloads, and the moves that never ended.
+- [Other games](other-games.md): first tries of thirteen unfamiliar workloads, moves that never ended, and clients that gave up.
 - [Long runs](long-runs.md): the sizes of the checks, and the hours of random faults.
 - [Bugs](bugs.md): what the fault tests found, each with its regression test.
 

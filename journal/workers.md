@@ -27,8 +27,25 @@ measured the result only on 32 cores (main number 50.4 ms, drain 3.9 s), so that
 **Large audiences.** With turns off the loop, `audience` was bound by one thread that encrypted and wrote to every socket. A broadcast's writes are now shared
 among threads, 64 sockets or more to each. The main number went from 237 to 63 ms, the p99 without a drain from 81 to 38 ms, and the drain from 5.9 to 3.9 s.
 
+**Cores, large states and busy actors.** All of these figures were taken on a busy machine, with a load average of 65 to 85 on 32 cores. They show that the
+things work, and are no benchmark.
+
+| command | what | result |
+| --- | --- | --- |
+| `scripts/heavy-turns` | Turns of 2 ms in a second, on 1, 2 and 8 cores | 318, 575 and 1,857, which is 5.85 times the first |
+| `decant-lab run workloads/giants.toml` | The drain of a replayed room of 256 MB of structs, with 500 messages a second | 4.5 s; its players' worst delay was 60 ms |
+| | The drain of an actor of 256 MB that is saved after each turn | 7.5 s; its own two clients were checked but not timed |
+| `decant-lab run workloads/hard-to-move.toml` | Three moves of a replayed room of 32 MB of structs | fenced for 3 to 4 ms; worst delay 59 ms |
+| | Three moves of such an actor that is saved after each turn | fenced for 4 to 6 ms; worst delay 184 ms, with the turn's own save |
+| | Three moves of a room that needs four fifths of a core | fenced for 3 to 9 ms, and each was over within 40 ms |
+
+That last room didn't get the CPU time that it needed. It was seconds behind before its first move, so its players' delays (up to 23 s) say nothing about the moves.
+The limit of a state is 512 MiB, and `testing/e2e/tests/hazards/large_states.rs` shows what happens beyond it.
+
 **Wrong guesses.**
 
 - We thought that the loop was spinning, because `top -H` showed the main thread as busy. It was showing the total of the process there.
+- We thought that the room of four fifths of a core fell behind because it waits for the loop between its slices. Slices of 24 ms changed nothing, in two runs side by side.
+  All nodes together got 0.56 cores in each.
 - `postcard::to_io` looked free, but its small copies were 16% of the loop's time. A flavor that appends to the buffer removed them.
 - The warning about dear saves fired for tiny actors, because their thread had been preempted. It now goes by the quickest save of a sweep.
