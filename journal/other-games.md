@@ -65,7 +65,7 @@ a timeout, and the lab's driver didn't. Now it does. The same four restarts then
 ## Empires again: a drain behind its targets' backlogs
 
 Two further runs, on a machine with a load average of 68 to 177, failed differently. The nodes got too few cores for the game, and a drain took over 90 s.
-Moves to a node that had just started took about 2 s or less. Moves to the overloaded nodes were called off after up to 22 s, again and again.
+Moves to a node that had just started mostly took under 3 s. Moves to the overloaded nodes were called off after up to 26 s, again and again.
 
 A target rebuilds each arriving actor on its workers, which are shared fairly. Among thousands of actors that all have a backlog, a fair share comes once in several seconds, and a move needs it several times.
 Now arriving actors get every second visit to a worker.
