@@ -50,6 +50,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [Benchmarks of the first design](first-design-benchmarks.md): every run from before the object store and the workers, and which commits were compared since.
 - [The floor](floor.md): a bare echo and a bare sync, and our ratio to them.
 - [Top rates](throughput.md): one room, eight nodes, and a drain beside Pekko.
+- [Pekko and Restate](peers.md): one load with durable state on all three, and what made it hard to be fair.
 - [Memory](memory.md): an idle actor, a burst of them, and an idle stream.
 
 **How we know**

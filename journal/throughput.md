@@ -80,4 +80,4 @@ Apache Pekko 1.7.0 Cluster Sharding without persistence or TLS, as one of four n
 | CPU for a message | 135 µs | 137 µs |
 
 The main number is an eighth of Pekko's p99, against a goal of a third. Our quiet p99 comes from a stall before the drain,
-whose cause wasn't found.
+whose cause wasn't found. [A later comparison](peers.md) gave Pekko durable state too.
