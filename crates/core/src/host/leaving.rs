@@ -43,7 +43,8 @@ impl Host {
     pub(crate) fn dear_to_replay(&self, range: Range) -> BTreeSet<ActorId> {
         let is_dear = |slot: &Slot| {
             slot.usage.slowness > DEAR_TURN.max(slot.usage.save_time * SAVES_IN_AN_EXPORT)
-                && !slot.is_dear_to_save()
+                // An actor that has never been saved may be of any size.
+ && !slot.usage.save_time.is_zero() && !slot.is_dear_to_save()
                 && slot.address.as_ref().is_some_and(|it| self.setup.game.replays(it))
         };
         self.slots.within(range).filter(|(_, slot)| is_dear(slot)).map(|(id, _)| id).collect()
@@ -127,9 +128,14 @@ impl Host {
 
     /// Whether no slow visit is under way in a shard that is closing.
     pub(crate) fn has_only_quick_visits(&mut self, cx: &Context, range: Range) -> bool {
-        self.give_up_older(cx, range, LONGEST_VISIT);
+        self.give_up_long_turns(cx, range);
         let mut running = self.scheduler.running_in(range).map(|(_, it)| it);
         running.all(|it| it.lane == Lane::Quick && !cx.is_past(it.since + LONG_VISIT))
+    }
+
+    /// An export may take as long as it needs, since the move can't end without it.
+    fn give_up_long_turns(&mut self, cx: &Context, range: Range) {
+        self.give_up_in(cx, range, |it| it.runs_turns && cx.is_past(it.since + LONGEST_VISIT));
     }
 
     /// Stops all other actors.
@@ -139,7 +145,7 @@ impl Host {
 
     /// Whether every turn of a fenced shard has ended and is logged.
     pub(crate) fn is_still(&mut self, cx: &Context, range: Range) -> bool {
-        self.give_up_older(cx, range, LONGEST_VISIT);
+        self.give_up_long_turns(cx, range);
         self.scheduler.running_in(range).next().is_none() && !self.writes.any_in(range)
     }
 

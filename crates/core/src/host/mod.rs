@@ -271,7 +271,7 @@ impl Host {
             removed.push(slot);
         }
         if !removed.is_empty() {
-            self.give_up_older(cx, range, std::time::Duration::ZERO);
+            self.give_up_in(cx, range, |_| true);
             cx.discard(removed);
         }
     }

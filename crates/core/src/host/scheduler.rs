@@ -45,7 +45,9 @@ pub(super) struct Running {
     pub(super) actor: ActorId,
     pub(super) lane: Lane,
     pub(super) since: Instant,
-    expected: Duration,
+    /// If not, it only saves or follows its actor.
+    pub(super) runs_turns: bool,
+    pub(super) expected: Duration,
 }
 
 #[derive(Default)]
@@ -88,15 +90,9 @@ impl Scheduler {
         Some((actor, start))
     }
 
-    pub(super) fn begin(
-        &mut self,
-        job: JobId,
-        actor: ActorId,
-        (lane, expected): (Lane, Duration),
-        since: Instant,
-    ) {
-        self.lanes[lane as usize].handed_out += expected;
-        self.running.insert(job, Running { actor, lane, since, expected });
+    pub(super) fn begin(&mut self, job: JobId, running: Running) {
+        self.lanes[running.lane as usize].handed_out += running.expected;
+        self.running.insert(job, running);
     }
 
     /// Returns whose visit it was, unless that was given up before.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::operator::Inspected;
-use super::scheduler::expected_cost;
+use super::scheduler::{Running, expected_cost};
 use super::slot::{Slot, Status, Stay, Twin};
 use super::writes::Then;
 use super::{Gate, Host, Stopped};
@@ -131,7 +131,8 @@ impl Host {
         slot.status = Status::Visited;
         let expected = expected_cost(lane, &slot.usage);
         let job = cx.spawn_expecting(lane, expected, move |worker| visit.run(worker));
-        self.scheduler.begin(job, id, (lane, expected), cx.now.instant);
+        let (since, runs_turns) = (cx.now.instant, lease.is_some());
+        self.scheduler.begin(job, Running { actor: id, lane, since, runs_turns, expected });
     }
 
     pub(crate) fn handle_done(&mut self, cx: &mut Context, log: &mut Log, done: Done) {
@@ -290,9 +291,14 @@ impl Host {
         self.look_ahead(cx, running.actor);
     }
 
-    /// Gives up the visits in `range` that began at least `age` ago.
-    pub(super) fn give_up_older(&mut self, cx: &Context, range: Range, age: Duration) {
-        let old = self.scheduler.running_in(range).filter(|(_, it)| cx.is_past(it.since + age));
+    /// Gives up these visits in `range`.
+    pub(super) fn give_up_in(
+        &mut self,
+        cx: &Context,
+        range: Range,
+        which: impl Fn(&Running) -> bool,
+    ) {
+        let old = self.scheduler.running_in(range).filter(|(_, it)| which(it));
         for job in old.map(|(job, _)| job).collect::<Vec<_>>() {
             self.give_up(cx, job);
         }

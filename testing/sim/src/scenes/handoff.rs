@@ -192,8 +192,35 @@ fn a_slow_export_is_loaded_before_the_fence() {
     });
 }
 
+/// A move gives up a turn of this length, but must wait for an export, and only once.
+#[test]
+fn an_export_of_over_a_second_is_not_begun_again_behind_the_fence() {
+    tell_with(slow_game, |world| {
+        world.place(REPLAYED, 1)?;
+        let seat = world.sit(REPLAYED)?;
+        world.operator.upgraded = true;
+        world.stop_cleanly(2);
+        world.run_for(4 * SECOND)?;
+        world.order(1, Command::Park(Phase::Prepared));
+        world.order_move(REPLAYED, 2)?;
+        world.until_step("accepted")?;
+        world.ask(seat, Deed::Nothing)?;
+        world.run_for(SECOND / 10)?;
+
+        world.plan.turn_time = Some(3 * SECOND / 2);
+        world.order(1, Command::Unpark);
+        world.run_for(SECOND / 10)?;
+        slow_game(&mut world.plan);
+        expect_a_short_pause(world)
+    });
+}
+
 fn move_with_a_short_pause(world: &mut World) -> Verdict {
     world.order_move(REPLAYED, 2)?;
+    expect_a_short_pause(world)
+}
+
+fn expect_a_short_pause(world: &mut World) -> Verdict {
     world.until_step("fenced")?;
     let fenced_at = world.now();
     world.until_step("handed")?;
