@@ -288,6 +288,9 @@ impl Host {
         let Some(running) = self.scheduler.end(job) else { return };
         let Some(slot) = self.slots.get_mut(running.actor) else { return };
         (slot.status, slot.chores.resend, slot.chores.reattach) = (Status::Idle, true, true);
+        // If a move let it begin another turn, it would have to give that one up too, for ever.
+        slot.usage.slow_visits = SLOW_VISITS_TO_STOP;
+        slot.chores.export |= slot.owes_export();
         self.look_ahead(cx, running.actor);
     }
 

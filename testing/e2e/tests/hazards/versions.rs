@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use decant::{Actor, Ref};
+use decant_e2e::hazards::board::{Board, ENTRY_BYTES, Enrol};
 use decant_e2e::hazards::purse::{NEW_PRICE, OLD_PRICE, Purse, Spent, Use};
 use decant_harness::{
     check,
@@ -156,5 +157,19 @@ fn after_a_clean_stop_of_every_node_the_next_version_starts_with_nothing_changed
 
     saved.clone().try_for_each(|purse| check_upgraded(&stage.backend(&purse)?))?;
     replayed.iter().try_for_each(|purse| check_upgraded(&stage.backend(purse)?))?;
+    await_no_problems(&stage)
+}
+
+/// Its export is far larger than any chunk, and in a debug build takes over a second.
+#[test]
+fn a_replayed_leaderboard_of_40_mb_drains_to_the_next_version() -> Result<()> {
+    let stage = nearly_upgraded()?;
+    let board = actor_on::<Board<true>>(&stage, "n4")?;
+    let line = stage.player("ann", &board)?;
+    let before = line.ask(Enrol(40_000_000 / ENTRY_BYTES))?;
+
+    eventually(|| stage.drain("n4"))?;
+    stage.switch_off("n4", Disk::Empty)?;
+    assert_eq!(line.ask(Enrol(0))?, before);
     await_no_problems(&stage)
 }

@@ -192,9 +192,9 @@ fn a_slow_export_is_loaded_before_the_fence() {
     });
 }
 
-/// A move gives up a turn of this length, but must wait for an export, and only once.
+/// A move gives up a turn of this length, but can't end without the export.
 #[test]
-fn an_export_of_over_a_second_is_not_begun_again_behind_the_fence() {
+fn a_move_waits_for_an_export_of_over_a_second() {
     tell_with(slow_game, |world| {
         world.place(REPLAYED, 1)?;
         let seat = world.sit(REPLAYED)?;
@@ -209,9 +209,29 @@ fn an_export_of_over_a_second_is_not_begun_again_behind_the_fence() {
 
         world.plan.turn_time = Some(3 * SECOND / 2);
         world.order(1, Command::Unpark);
-        world.run_for(SECOND / 10)?;
+        expect_a_short_pause(world)?;
         slow_game(&mut world.plan);
-        expect_a_short_pause(world)
+        Ok(())
+    });
+}
+
+/// Nothing is known of the actor's turns yet, and the move gives each of them up.
+#[test]
+fn a_move_to_the_next_version_ends_though_every_turn_takes_too_long() {
+    tell(|world| {
+        world.place(REPLAYED, 1)?;
+        let seat = world.sit(REPLAYED)?;
+        world.operator.upgraded = true;
+        world.stop_cleanly(2);
+        world.run_for(4 * SECOND)?;
+        world.plan.turn_time = Some(3 * SECOND / 2);
+        (0..30).try_for_each(|_| world.send_from(seat, Deed::Nothing))?;
+        world.run_for(SECOND / 10)?;
+
+        world.order_move(REPLAYED, 2)?;
+        world.until_step("handed")?;
+        world.plan.turn_time = None;
+        Ok(())
     });
 }
 
