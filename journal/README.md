@@ -7,6 +7,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 
 - [Delivery](delivery.md): exactly once and in order, with nothing left on a drained node.
 - [The handoff](handoff.md): what lies inside the pause, and stop-and-copy against copying ahead.
+- [Two stops](two-stops.md): keeping a slow actor from holding up its shard, and sending states in place of replays.
 - [Saved or replayed](saved-or-replayed.md): why a state is saved after each turn by default, and what that costs.
 - [Where turns run](workers.md): workers, fair shares, and cheap turns on the loop's own thread.
 - [State at rest](checkpoints.md): checkpoints, sleeping actors and garbage in the object store.

@@ -19,3 +19,16 @@ but its drain took 90 s, and 35,000 clients reconnected.
 
 **Finding the cause of a bad run.** Each node now records its longest stalls with their cause, and the lab prints those that overlap the worst delays.
 That is how we know the part of the disk in these figures.
+
+## Overload that fed itself
+
+`testing/lab/tests/overload.rs` holds five nodes to one core, and it sometimes failed with reconnects. A profile and the recorded stalls showed three things.
+
+- **Twins of small actors.** About 15% of the core went to replaying turns in twins, which are meant for states that take over 2 ms to save. Saves were timed by the wall
+  clock, so one preemption made a room of 20 KB look large for good. They are now timed in CPU time.
+- **Pings that waited to be read.** A node answers a ping when it reads it, and one round through its sockets could take longer than the client's 1.5 s. A node that
+  is behind now writes to the waiting clients unasked, which costs much less than reading their backlog.
+- **A core that is taken away altogether** for over a second, by other programs. Nothing in the node helps then: with the machine's load average at 240, three of four
+  runs still had reconnects, as did three of four without the change. So those runs don't show a gain, and the reason for the change is its reasoning and its test.
+
+Sockets that are frozen for a door's move can't be written to. On a starved machine batches were held for up to 1.6 s, and their clients reconnected.

@@ -49,3 +49,10 @@ The limit of a state is 512 MiB, and `testing/e2e/tests/hazards/large_states.rs`
   All nodes together got 0.56 cores in each.
 - `postcard::to_io` looked free, but its small copies were 16% of the loop's time. A flavor that appends to the buffer removed them.
 - The warning about dear saves fired for tiny actors, because their thread had been preempted. It now goes by the quickest save of a sweep.
+
+## Where a message's CPU time goes
+
+We profiled three nodes under `drain-one`'s mix, on a machine so busy that they fell behind. The loop had 40% of the nodes' samples, the clients' thread 26%, workers 23%, and the shared writes 7%.
+No function of ours had over 3% of the total. Most samples were the first touch of a connection, a channel, a slot or a session, and on these virtual machines a miss of the
+cache costs about 400 ns ([stalls](stalls.md)). Two walks at each tick touched every channel and every sender that had been active, only to find them answered. Those now leave their
+lists with the answer. What the first design didn't pay for is a save and a comparison after each turn of a saved kind, an image beside each actor, and the uploads.
