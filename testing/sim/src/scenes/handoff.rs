@@ -2,10 +2,10 @@
 
 use decant_core::api::operator::{Command, Phase};
 
-use super::stage::{REPLAYED, SAVED, tell, tell_with};
+use super::stage::{REPLAYED, SAVED, Seat, tell, tell_with};
 use crate::Plan;
 use crate::agenda::{MILLISECOND, Micros, SECOND};
-use crate::check::{Verdict, ensure};
+use crate::check::{Verdict, Violation, ensure};
 use crate::game::Deed;
 use crate::world::World;
 
@@ -140,11 +140,7 @@ fn a_sleeper_that_wakes_while_it_moves_arrives_with_its_new_turns() {
 #[test]
 fn snapshots_that_fall_due_during_a_move_confuse_no_target() {
     tell_with(slow_game, |world| {
-        world.place(REPLAYED, 1)?;
-        let seat = world.sit(REPLAYED)?;
-        world.operator.upgraded = true;
-        world.stop_cleanly(2);
-        world.run_for(4 * SECOND)?;
+        let seat = sit_beside_the_next_version(world)?;
         world.ask(seat, Deed::Nothing)?;
         world.order(1, Command::Park(Phase::Prepared));
         world.order_move(REPLAYED, 2)?;
@@ -158,6 +154,16 @@ fn snapshots_that_fall_due_during_a_move_confuse_no_target() {
         world.until_step("handed")?;
         world.ask(seat, Deed::Nothing)
     });
+}
+
+/// Seats a player at a replayed actor on the source, and upgrades the target.
+fn sit_beside_the_next_version(world: &mut World) -> Result<Seat, Violation> {
+    world.place(REPLAYED, 1)?;
+    let seat = world.sit(REPLAYED)?;
+    world.operator.upgraded = true;
+    world.stop_cleanly(2);
+    world.run_for(4 * SECOND)?;
+    Ok(seat)
 }
 
 const SLOW_CALL: Micros = 40 * MILLISECOND;
@@ -182,11 +188,7 @@ fn a_slow_turn_is_replayed_before_the_fence() {
 #[test]
 fn a_slow_export_is_loaded_before_the_fence() {
     tell_with(slow_game, |world| {
-        world.place(REPLAYED, 1)?;
-        let seat = world.sit(REPLAYED)?;
-        world.operator.upgraded = true;
-        world.stop_cleanly(2);
-        world.run_for(4 * SECOND)?;
+        let seat = sit_beside_the_next_version(world)?;
         (0..150).try_for_each(|_| world.send_from(seat, Deed::Nothing))?;
         move_with_a_short_pause(world)
     });
@@ -196,11 +198,7 @@ fn a_slow_export_is_loaded_before_the_fence() {
 #[test]
 fn a_move_waits_for_an_export_of_over_a_second() {
     tell_with(slow_game, |world| {
-        world.place(REPLAYED, 1)?;
-        let seat = world.sit(REPLAYED)?;
-        world.operator.upgraded = true;
-        world.stop_cleanly(2);
-        world.run_for(4 * SECOND)?;
+        let seat = sit_beside_the_next_version(world)?;
         world.order(1, Command::Park(Phase::Prepared));
         world.order_move(REPLAYED, 2)?;
         world.until_step("accepted")?;
@@ -219,11 +217,7 @@ fn a_move_waits_for_an_export_of_over_a_second() {
 #[test]
 fn a_move_to_the_next_version_ends_though_every_turn_takes_too_long() {
     tell(|world| {
-        world.place(REPLAYED, 1)?;
-        let seat = world.sit(REPLAYED)?;
-        world.operator.upgraded = true;
-        world.stop_cleanly(2);
-        world.run_for(4 * SECOND)?;
+        let seat = sit_beside_the_next_version(world)?;
         world.plan.turn_time = Some(3 * SECOND / 2);
         (0..30).try_for_each(|_| world.send_from(seat, Deed::Nothing))?;
         world.run_for(SECOND / 10)?;
