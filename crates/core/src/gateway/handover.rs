@@ -1,6 +1,6 @@
 //! Asks clients to reconnect to another node, when their sockets can't be moved.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use decant_wire::{Code, DoorFrame, Failure};
@@ -9,7 +9,7 @@ use super::{Connection, Gateway, other_doors, refuse, send, superseded};
 use crate::api::Action;
 use crate::api::client::ClientAction;
 use crate::context::Context;
-use crate::ids::ConnectionId;
+use crate::ids::{ConnectionId, NodeId};
 use crate::load::Load;
 use crate::time::Instant;
 
@@ -24,14 +24,15 @@ pub(super) type Replaced = VecDeque<(Instant, ConnectionId)>;
 impl Gateway {
     /// Asks up to `count` clients that can resume to do so elsewhere, unless they were just asked.
     pub(crate) fn hand_over(&mut self, cx: &mut Context, count: usize) {
-        let now = cx.now.instant;
+        let (now, mut targets) = (cx.now.instant, Targets::new(count, cx.drains.size()));
         let able =
             self.connections.iter_mut().filter(|(_, it)| !it.plain && it.ask_again_at <= now);
         for (&id, connection) in able.take(count) {
             (connection.asked, connection.ask_again_at) =
                 (connection.asked + 1, cx.after(ASK_AGAIN_AFTER));
             // A client that is asked again may be unable to reach the node that it was sent to.
-            let emptiest = (connection.asked == 1).then(|| emptiest_node(cx)).flatten();
+            let emptiest =
+                (connection.asked == 1).then(|| emptiest_node(cx, &mut targets)).flatten();
             let doors = emptiest.map_or_else(|| other_doors(cx), |url| vec![url]);
             send(cx, id, DoorFrame::Handover { doors });
         }
@@ -94,20 +95,62 @@ impl Gateway {
     }
 }
 
+/// The nodes that one round of requests has sent clients to.
+///
+/// All nodes that drain at once see the same nodes as the emptiest. So each takes only its part of a
+/// round, and together they send a node no more clients at a time than a lone drain would.
+struct Targets {
+    most_for_each: usize,
+    named: BTreeMap<NodeId, usize>,
+}
+
+impl Targets {
+    fn new(round: usize, drains: usize) -> Self {
+        Self { most_for_each: round.div_ceil(drains.max(1)), named: BTreeMap::new() }
+    }
+
+    /// Takes the nodes with their counts of connections.
+    fn name_emptiest(&mut self, nodes: impl Iterator<Item = (u64, NodeId)>) -> Option<NodeId> {
+        let has_room =
+            |node: &NodeId| self.named.get(node).is_none_or(|it| *it < self.most_for_each);
+        let (_, node) = nodes.filter(|(_, node)| has_room(node)).min()?;
+        *self.named.entry(node).or_default() += 1;
+        Some(node)
+    }
+}
+
 /// The URL of the node with the fewest connections, if clients dial nodes directly. In a roll that
 /// is the one that has just come back. Sent at random, clients would pile up on the last nodes to
 /// go.
-fn emptiest_node(cx: &mut Context) -> Option<String> {
+fn emptiest_node(cx: &mut Context, targets: &mut Targets) -> Option<String> {
     if cx.config.balancer.is_some() || !cx.config.doors.doors.is_empty() {
         return None;
     }
     let view = &cx.view;
-    let active = |node| view.member(node).filter(|it| it.takes_actors());
-    let counts = cx.reports.iter().filter_map(|(node, it)| Some((it.connections, active(node)?)));
-    let (_, member) = counts.min_by_key(|(connections, _)| *connections)?;
-    let (node, url) = (member.id(), member.identity().client_url.clone());
+    let active = cx
+        .reports
+        .iter()
+        .filter(|(node, _)| view.member(*node).is_some_and(|it| it.takes_actors()));
+    let node = targets.name_emptiest(active.map(|(node, it)| (it.connections, node)))?;
+    let url = view.member(node)?.identity().client_url.clone();
     // Every node that drains at this time makes the same choice.
     let connections = cx.drains.size().max(1) as u64;
     cx.reports.add(node, Load::default(), connections);
     Some(url)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn drains_that_run_together_send_an_empty_node_no_more_clients_at_a_time_than_a_lone_one() {
+        let sent_to_the_empty_node = |drains| {
+            let nodes = || (0..150).map(|node| (if node == 7 { 0 } else { 5000 }, NodeId(node)));
+            let mut targets = Targets::new(200, drains);
+            let named = (0..200).map(|_| targets.name_emptiest(nodes()).expect("there is room"));
+            named.filter(|node| *node == NodeId(7)).count() * drains
+        };
+        assert_eq!([1, 5, 50].map(sent_to_the_empty_node), [200; 3]);
+    }
 }
