@@ -61,7 +61,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [Two hundred nodes](two-hundred-nodes.md): what gave out on one machine.
 - [A thousand nodes](thousand-nodes.md): what grows with the cluster, simulated.
 - [The lab](lab.md): how real clusters are checked and cleaned up.
-- [The lab across machines](lab-across-machines.md): how parts keep in step and on one clock, and a rehearsal.
+- [The lab across machines](lab-across-machines.md): how parts keep in step and on one clock, and what 50 and 200 machines found.
 - [One harness](one-harness.md): why all tests of real clusters share a launcher, a raw client and a checker.
 - [Making `make test` short and steady](test-time.md): how the tests share a machine, and why some were flaky.
 - [The audit](audit.md): a judge that shares no code with the rest.

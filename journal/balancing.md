@@ -37,6 +37,7 @@ that a node takes one hot actor in 15 s. The four scenes of hot rooms gave the s
   between versions, a replayed actor that takes over 4 ms to save.
 - **Connections.** A handover named a few nodes at random, so a node that had just come back empty got no more than the full ones, and the last nodes
   of a roll held most. Putting the emptiest node first in that list would do nothing, since the libraries shuffle it. So the first request names only that node.
+  Fifty drains at once then overwhelmed a few empty nodes, so drains that run together now [share each target's rate](lab-across-machines.md#what-two-hundred-machines-found).
 
 Left out: the evening out of shares doesn't look at CPU time, because every node must be able to tell from the directory alone that it has ended.
 Where there are no doors, no client is moved unless its node drains.

@@ -33,3 +33,70 @@ The clocks were set within 3.3 ms in both. The first run's records took 38 MB.
 
 **An overloaded run ends.** `stampede.toml` on one machine of 4 cores, which is far too few, ended after 207 s with a report: a drain of 46 s,
 delays of up to 104 s, 7,314 reconnects, and no message lost.
+
+## A store that survives a loss of power
+
+SeaweedFS, as the lab starts it, neither syncs nor replicates. Garage has a setting for each, so the lab runs that across machines, and SeaweedFS's own
+settings weren't tried. Garage cost several runs:
+
+- It doesn't sync the file that lists its members. After a loss of power everywhere, it served nothing, and all actors waited. The lab now keeps a synced copy.
+- It needed two minutes to give up on members without power, and reads that had asked them hung meanwhile. With zones, the lab now gives its requests 1 s.
+- It reads a whole block of 1 MB for each actor that wakes, so checking 200,000 actors took 157 s on six members. Blocks of 128 KB made its writes too slow.
+
+The nodes uploaded about 2 MB a second each, or 700 bytes for each message of 64 bytes. Most rooms change in every checkpoint. That was left as it is.
+
+## What fifty machines found
+
+**A drained node cut a handshake.** The first rehearsal's one reconnect was a client that reached a node as it was switched off. An empty node now hangs
+up on new clients before it answers them, and waits up to a second for the handshakes under way before it calls itself safe.
+
+**A move could stall a link for 5 s.** In two runs, a few players waited 4.8 to 5.7 s during a drain, and no node had recorded a stall. All of them had
+their stream on a move's target and their actor on its source. That network carries packets of 60,000 bytes, and `ss` showed that after many small
+messages a link's window had shrunk to 56,320. We infer that TCP then sent one packet for each probe, every 200 ms, with the players' mail behind the move. Links
+now use segments of at most 16 KB. In the first 51 drains of the later run of 200, the worst delay was 2.0 s.
+
+**An overloaded store stored nothing.** Each upload had 3 s and a second for each 4 MB. When 50 nodes together were too much for the store, all gave up
+halfway and began again, and after 110 s without any traffic their uploads still failed. Uploads now get more time after others were late. That has a test, but the
+overload wasn't repeated on machines.
+
+A wrong guess came first. Reads timed out too after the loss of a zone, so each late request cost the node one of its connections to the store. The worst
+delay rose from 34 s to 90 s. Probably those reads hung on dead members and not on load, and the few connections that were left hung with them. That was taken out.
+Reads still have a fixed deadline, and a store that is too slow for it wastes much of its work.
+
+**Left alone.** If two of a node's three watchers die with it, it is declared dead only in a second or third round. When a zone was lost, the last one took 5.6 s.
+Clients that vanish without closing their connections hold a drain by handover until TCP gives them up, unless `clients.cut_after_ms` is set.
+
+## What two hundred machines found
+
+[The benchmarks](../docs/benchmarks.md#on-separate-machines) have the figures.
+
+**Many drains overwhelmed the emptiest nodes.** A drain asks 2,000 clients a second to hand over, and named the emptiest node to each. Just after a roll, 50 drains all
+named the same few nodes. Their commits took up to 4.8 s, one was taken for dead, and 4,172 clients gave their connections up. Now each drain names a node only for its own part of a
+round, so that all together send it no more than one drain would. On 12 nodes, five drains at once had a main number of 82 ms before and 73 ms after, in one run each.
+That shows no harm and little else. There was no second run of 200.
+
+**The tunnels set the limit.** Each VM's tunnel is one thread. With 31,000 streams on a generator's machine, all of those threads were full, and with 19,000 a quarter
+were. With 11,000 the run of 50 worked, so the other clients were put beside the nodes. On 200 machines the same share was too much at the full rate.
+We didn't find out there whether the generators' tunnels or the nodes' gave out first.
+
+## Every run
+
+Nodes had VMs of 4 cores. Unless a row says otherwise, each had 12,000 actors, 5,000 streams and 2,500 messages a second or a little more, and the idle ping was 1 s.
+Two more runs ended at their start, because the store wasn't ready.
+
+| nodes | run | outcome |
+| --- | --- | --- |
+| 10 | Five drains. | Passed, with 2,582,748 messages. The quiet median was 17 ms. |
+| 50 | 31,000 streams for each generator's machine. | Stopped: the tunnels were full. |
+| 50 | 19,000 streams for each. | Stopped: three tunnels of 13 were full, and four drains took over 90 s. |
+| 50 | 11,000 for each, and the rest beside the nodes; 43 drains and a loss of power. | Passed, with 19,015,993 messages. It showed the stalled link. |
+| 50 | Three zones, and the loss of one. | Failed. No error in 9,498,640 messages, and a worst delay of 34 s, but the check of the states timed out. |
+| 50 | The same, with fewer connections to a late store. | Failed, with a worst delay of 90 s. Clients gave up after 30 s without answers, so 29,359 messages count as unanswered and 7,906 as lost. The five examples of the latter were all sent through the player's own actor, which a goodbye to the room can overtake. The states weren't checked. |
+| 50 | Three zones, 60% of the load, 25 drains, and then no power anywhere. | Failed: Garage lost its list of members. |
+| 50 | The same, with that list kept. | Failed with 27 reconnects, and no other error in 7,791,093 messages. The roll's main number was 132 ms, and the worst delay after the fault 42 s. |
+| 50 | Three zones, and a store with blocks of 128 KB. | Failed before its traffic: the store was overloaded. |
+| 200 | Half a million messages a second. | Stopped, with drains of up to 45 s and one that hadn't ended. |
+| 200 | 353,000 a second, and a ping of 5 s; 111 drains and a loss of power. | Failed with 4,172 reconnects, and no other error in 75,119,600 messages. |
+| 12 | Three zones, and the loss of one. | Passed, with 2,564,265 messages. |
+| 12 | Three zones, and no power anywhere. | Passed, with 2,051,997 messages. |
+| 12 | One drain and then five at once, before and after drains shared their targets. | Both passed. |
