@@ -89,21 +89,44 @@ fn a_draining_node_is_never_a_target() -> Result<()> {
     crowd.finish_undisturbed()
 }
 
-#[test]
-fn a_drain_is_refused_at_once_if_the_others_have_no_room_for_its_actors() -> Result<()> {
-    let stage = Stage::start(plan(4, &["max_actors=15"]))?;
-    // A node judges the others' room by how full it is itself. So each gets exactly its 15 actors,
-    // where 60 random ones would leave n1 with too few in one run of ten.
+/// Gives n1 this many actors, and every other node the 15 that it may have. Returns their players.
+fn fill(stage: &Stage, at_n1: u64) -> Result<Vec<impl Sized>> {
     let mut players = Vec::new();
     for node in stage.running() {
+        let count = if node == "n1" { at_n1 } else { 15 };
         let is_there = |puppet: &_| stage.location(puppet).is_ok_and(|at| at.node == node);
-        for puppet in (0..1000).map(Puppet::at).filter(is_there).take(15) {
+        for puppet in (0..1000).map(Puppet::at).filter(is_there).take(count as usize) {
             let player = stage.player(&format!("player-{}", players.len()), &puppet)?;
             player.ask(Order::Count)?;
             players.push(player);
         }
-        eventually(|| check!(stage.status(&node)?.actors == 15, "{node} is not full"))?;
+        eventually(|| check!(stage.status(&node)?.actors == count, "{node} is not full"))?;
     }
+    Ok(players)
+}
+
+/// A node judges the others' room by how full it is itself, so this one may accept the order.
+#[test]
+fn a_node_with_few_actors_soon_says_that_the_others_have_no_room() -> Result<()> {
+    let stage = Stage::start(plan(4, &["max_actors=15"]))?;
+    let _players = fill(&stage, 8)?;
+
+    let ordered = Instant::now();
+    if let Err(refusal) = stage.command("n1", Command::Drain)? {
+        return check!(matches!(refusal, Refusal::NoRoom(_)), "{refusal:?}");
+    }
+    eventually(|| {
+        let drain = stage.status("n1")?.drain;
+        let why = drain.as_ref().and_then(|drain| drain.blocked.as_ref());
+        check!(why.is_some_and(|why| why.contains("max_actors")), "{drain:?}")
+    })?;
+    check!(ordered.elapsed() < Duration::from_secs(5), "it took {:?}", ordered.elapsed())
+}
+
+#[test]
+fn a_drain_is_refused_at_once_if_the_others_have_no_room_for_its_actors() -> Result<()> {
+    let stage = Stage::start(plan(4, &["max_actors=15"]))?;
+    let _players = fill(&stage, 15)?;
 
     let refusal = stage.command("n1", Command::Drain)?;
     assert!(matches!(refusal, Err(Refusal::NoRoom(_))), "{refusal:?}");

@@ -211,15 +211,15 @@ fn a_node_writes_many_actors_in_several_batches() -> Result<()> {
     let route = |first: u32| (1..=EACH).map(move |step| first + step * AWAKE.end);
     ask_each(&cluster, AWAKE, |first| Trade(route(first).collect()))?;
     let (last, all) = (EACH * AWAKE.end, (EACH + 1) * AWAKE.end);
+    let count = |cluster: &Cluster| cluster.statuses().iter().map(|it| it.actors).sum::<u64>();
     let wait_for_all = |cluster: &Cluster| {
-        let count = || cluster.statuses().iter().map(|status| status.actors).sum::<u64>();
-        // Each step of a route waits for a commit, so a slow disk gets time while the count grows.
-        let mut seen = 0;
-        while seen < u64::from(all) {
-            seen = eventually(|| Some(count()).filter(|now| *now > seen).context("no new actors"))?;
-        }
-        eventually(|| check!(count() == u64::from(all), "there are {} actors", count()))
+        eventually(|| check!(count(cluster) == u64::from(all), "{} actors", count(cluster)))
     };
+    // Each step of a route waits for a commit, so a slow disk gets time while the count grows.
+    let mut seen = 0;
+    while seen < u64::from(all) {
+        seen = eventually(|| Some(count(&cluster)).filter(|it| *it > seen).context("none is new"))?;
+    }
     wait_for_all(&cluster)?;
     let (backup, store) = (url(&cluster, "backup"), url(&cluster, "new-store"));
     let manifest = decant(&cluster, &format!("backup --json {backup}")).json(0)?;

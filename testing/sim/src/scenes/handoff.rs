@@ -142,18 +142,54 @@ fn snapshots_that_fall_due_during_a_move_confuse_no_target() {
     tell_with(slow_game, |world| {
         let seat = sit_beside_the_next_version(world)?;
         world.ask(seat, Deed::Nothing)?;
+        move_while_a_snapshot_falls_due(world, seat, SECOND)
+    });
+}
+
+/// The same for a quick actor, whose state the target gets again and again.
+#[test]
+fn snapshots_that_fall_due_between_exports_confuse_no_target() {
+    tell(|world| {
+        let seat = sit_beside_the_next_version(world)?;
+        move_while_a_snapshot_falls_due(world, seat, 0)
+    });
+}
+
+/// The same for a slow actor so busy that no twin keeps up with it, which then saves itself.
+#[test]
+fn a_snapshot_that_no_twin_could_take_confuses_no_target() {
+    tell_with(slow_game, |world| {
+        let seat = sit_beside_the_next_version(world)?;
+        world.ask(seat, Deed::Nothing)?;
         world.order(1, Command::Park(Phase::Prepared));
         world.order_move(REPLAYED, 2)?;
         world.until_step("accepted")?;
-        for deed in [Deed::Resize(500), Deed::bulk(), Deed::Nothing, Deed::Nothing] {
-            world.ask(seat, deed)?;
+        for size in 0..100 {
+            world.ask(seat, Deed::Resize(500 + 10 * size))?;
         }
-        world.run_for(SECOND)?;
 
         world.order(1, Command::Unpark);
         world.until_step("handed")?;
         world.ask(seat, Deed::Nothing)
     });
+}
+
+fn move_while_a_snapshot_falls_due(
+    world: &mut World,
+    seat: Seat,
+    rest: Micros,
+) -> Result<(), Violation> {
+    world.order(1, Command::Park(Phase::Prepared));
+    world.order_move(REPLAYED, 2)?;
+    world.until_step("accepted")?;
+    for deed in [Deed::Resize(500), Deed::bulk(), Deed::Nothing, Deed::Nothing] {
+        world.ask(seat, deed)?;
+    }
+    world.run_for(rest)?;
+
+    world.order(1, Command::Unpark);
+    world.until_step("handed")?;
+    world.ask(seat, Deed::Nothing)
 }
 
 /// Seats a player at a replayed actor on the source, and upgrades the target.
