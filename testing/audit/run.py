@@ -13,10 +13,10 @@ from .client.crowd import Load
 from .client.load import Plan, address_of
 from .cluster import network
 from .cluster.launcher import Cluster, wait_for
-from .faults import attacks, crowds, episodes, phases, probes, releases, stores, writers
+from .faults import attacks, crowds, damage, episodes, phases, probes, releases, stores, writers
 from .faults.stage import Missed, Stage, Stuck
 
-FAMILIES = (episodes, phases, crowds, probes, writers, stores, attacks, releases)
+FAMILIES = (episodes, phases, crowds, probes, writers, stores, attacks, releases, damage)
 CATALOGUE = {name: episode for family in FAMILIES for name, episode in family.CATALOGUE.items()}
 # A standard run draws one episode from the catalogue for each of these patterns.
 STANDARD = [
@@ -28,7 +28,7 @@ STANDARD = [
 ]
 # Then it plays all of these. They are not drawn, so that a seed that once found a bug still plays the same episodes first.
 ALWAYS = [*writers.CATALOGUE, "coordinator_cut", "backlog", "directory_lost", "backlog:saved", "death_after_uncordon"]
-ALWAYS += [*stores.CATALOGUE, *attacks.CATALOGUE, *releases.CATALOGUE]
+ALWAYS += [*stores.CATALOGUE, *attacks.CATALOGUE, *releases.CATALOGUE, *damage.CATALOGUE]
 GROUPS = ("a", "b", "c")
 
 
@@ -82,7 +82,7 @@ def audit(options, cluster):
     if not wait_for(cluster.settled, 60):
         raise SystemExit(f"The cluster did not start. Its logs are in {cluster.folder}/logs.")
     share = {"rate": options.rate / len(GROUPS), "jars": options.nodes * options.idle_actors // len(GROUPS)}
-    share["plain"] = bool(cluster.doors)
+    share.update(plain=bool(cluster.doors), slow_ledgers=options.slow_ledgers)
     plans = [
         Plan(cluster.urls(), str(cluster.credentials), group, options.seed, record=str(cluster.folder / f"{group}.record"), **share)
         for group in GROUPS
@@ -100,7 +100,9 @@ def audit(options, cluster):
     if not unfinished:
         stores.expect_no_garbage(stage, first_bytes)
         probes.lone_tells(stage)
-        probes.lose_too_much(stage)
+        damage.salvage(stage, lambda: probes.lose_too_much(stage))
+        if stage.last_backup:
+            damage.restore(stage, records)
     cluster.kill(*cluster.processes)
 
     summary = verdict.judge_files(records)

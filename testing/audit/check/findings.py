@@ -29,6 +29,7 @@ PROMISES = {
     "effect": "11",
     "bad_input": "12",
     "access": "13",
+    "backup": "14",
     "store": "the object store",
     "release": "releases",
 }

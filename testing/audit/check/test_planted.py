@@ -8,8 +8,9 @@ import lzma
 import unittest
 from pathlib import Path
 
-from . import verdict
-from .record import Break, Wait
+from . import restored, verdict
+from .findings import Findings
+from .record import Break, Record, Wait
 
 LINES = lzma.decompress(Path(__file__).with_name("honest.record.xz").read_bytes()).splitlines()
 
@@ -153,6 +154,28 @@ class Planted(unittest.TestCase):
             summary.breaks = [Break(4, 5, "player", False, "n1", "reset")]
             verdict.judge_breaks(summary, [{"start": 0, "end": end, "victims": victims}])
             self.assertEqual(summary.findings.violations["connection_broke"], count)
+
+    def test_a_restored_ledger(self):
+        histories = Record(LINES, Findings()).histories
+        key, end = next(iter(histories)), self.events[-1][0]
+        half = histories[key][len(histories[key]) // 2]
+
+        def standing(entries):
+            last, ticks = entries[max(entries)], sum(entry.kind == "tick" for entry in entries.values())
+            return {"entries": last.n, "ticks": ticks, "generation": 1 << 50, "restored_after": [last.n, last.chain]}
+
+        honest = {name: standing(entries) for name, entries in histories.items()}
+        self.assertFalse(restored.judge_lines(LINES, end, honest).violations)
+        for text, began, change in [
+            ("knew of before the backup", end, {"restored_after": [half.n, half.chain]}),
+            ("the turn that caused it", 0, {"restored_after": [half.n, half.chain]}),
+            ("never had", end, {"restored_after": [honest[key]["entries"], 7]}),
+            ("not above the old", end, {"generation": 1}),
+            ("besides its ticks", end, {"entries": honest[key]["entries"] + 1}),
+        ]:
+            summary = verdict.Summary()
+            summary.findings = restored.judge_lines(LINES, began, {**honest, key: {**honest[key], **change}})
+            self.expect("backup", text, summary)
 
     def test_a_wait_beyond_its_bound(self):
         for end, spared, count in ((5.9, [], 0), (6.1, [], 1), (6.1, ["n1"], 0), (6.1, ["n3"], 1)):

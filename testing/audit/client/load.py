@@ -22,6 +22,8 @@ DEEDS = {
 SLEEPERS = 200
 MOST_UNANSWERED = 200
 LARGE_CELLS = 1 << 20
+# What the slow ledgers take, by their place in a group. Those at even places are replayed.
+SLOW = {2: {"turn_ms": 4}, 3: {"turn_ms": 4}, 4: {"save_ms": 30}, 5: {"save_ms": 4}, 6: {"turn_ms": 4, "save_ms": 30}}
 
 
 def key_of(name, index):
@@ -44,6 +46,7 @@ class Plan:
     ledgers: int = 24
     jars: int = 0
     large_ledger: bool = False
+    slow_ledgers: bool = False
     plain: bool = True
     quirks: bool = True
     patience_s: float = 45
@@ -114,7 +117,8 @@ class World:
     async def witness(self, key, cells):
         client = await self.client(ResumingClient, "witness")
         client.on_push = self.count_owed
-        client.send(client.join(address_of(key), True), "open", {"every_ms": 250, "cells": cells})
+        costs = SLOW.get(self.keys.index(key), {}) if self.plan.slow_ledgers else {}
+        client.send(client.join(address_of(key), True), "open", {"every_ms": 250, "cells": cells, **costs})
         return client
 
     async def shelf(self):

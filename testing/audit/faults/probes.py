@@ -204,14 +204,18 @@ class Prober:
 
     async def turns(self, actors):
         """The number of each actor's next turn, for those that answer."""
+        return {actor: entry and entry["n"] for actor, entry in (await self.ask_each(actors, "note", NOTE)).items()}
+
+    async def ask_each(self, actors, name, body):
+        """Each actor's answer, or None if it gave none."""
 
         async def one(actor):
-            frames = (self.hello(), {"type": "join", "actor": actor}, {"type": "ask", "name": "note", "body": NOTE})
+            frames = (self.hello(), {"type": "join", "actor": actor}, {"type": "ask", "name": name, "body": body})
             try:
                 until = await asyncio.wait_for(self.open(*frames), 5)
             except (OSError, asyncio.TimeoutError):
                 return None
-            return (await until("answer", "closed", patience_s=3)).get("body", {}).get("n")
+            return (await until("answer", "closed", patience_s=3)).get("body")
 
         return dict(zip(actors, await asyncio.gather(*map(one, actors))))
 

@@ -28,6 +28,7 @@ class Stage:
         self.episodes = []
         self.first_disks = {node: cluster.copy_disk(node) for node in cluster.names}
         self.objects, self.counters = {}, {}
+        self.last_backup = None
         self.background = ThreadPoolExecutor(8)
 
     def play(self, name, episode, random):
@@ -66,7 +67,7 @@ class Stage:
         for node in self.cluster.names:
             if status := self.cluster.get(node, "/v1/status"):
                 self.counters[status["id"]] = status["counters"]
-        for counter in ("sleeps", "fetches", "compactions", "backfills"):
+        for counter in ("sleeps", "fetches", "compactions", "backfills", "exports", "early_sleeps"):
             checked[counter] = sum(counters[counter] for counters in self.counters.values())
 
     def identities(self):

@@ -159,8 +159,9 @@ def new_replicas(stage):
 
 
 def backup(stage):
-    """No turn waits for a backup, and neither does a drain. What the backup holds is not checked here."""
+    """No turn waits for a backup, and neither does a drain. The last backup is restored at the end of the run."""
     url, node = f"s3://{BUCKET}/backup-{len(stage.episodes)}", stage.nodes[0]
+    began = time.time()
     command = stage.background.submit(stage.cluster.command, "backup", url, timeout_s=DRAIN_S)
     stage.sleep(0, 1)
     stage.await_safe(node, stage.drain(node))
@@ -168,10 +169,12 @@ def backup(stage):
     stage.say(f"decant backup: {code}")
     if code != 0:
         stage.flag("store", f"a backup ended with {code}: {text}")
+    else:
+        stage.last_backup = url, began
 
 
 def expect_no_garbage(stage, first_bytes):
-    """Nothing is collected while a node is dead, and absent clients' unread messages add to the state. So this is judged last."""
+    """Old objects are spared while a node is dead, and absent clients' unread messages add to the state. So this is judged last."""
     cluster, since = stage.cluster, time.time()
 
     def sizes():

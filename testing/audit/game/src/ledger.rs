@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use decant::{
     Actor, Address, Client, Context, Failure, Handle, HandleAnswer, Inbox, Job, TimerId, message,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::sleeper::{Count, Sleeper};
 use crate::{is_replayed, version};
@@ -21,6 +21,27 @@ pub(crate) struct Ledger<const REPLAYED: bool> {
     /// State of any size. Each turn rewrites one cell, and the last entry gives their sum.
     cells: Vec<u32>,
     ticker: Option<TimerId>,
+    ticks: u64,
+    generation: u64,
+    /// The number and link of the last turn before a restore. No client can witness the next one.
+    restored_after: Option<(u64, u32)>,
+    turn_ms: u64,
+    save_ms: SaveTime,
+}
+
+/// A restored cluster counts its generations from the time in microseconds.
+const RESTORED_GENERATIONS: u64 = 1 << 48;
+
+/// Makes a state take this many milliseconds to save.
+#[derive(Default, Deserialize)]
+#[serde(transparent)]
+struct SaveTime(u64);
+
+impl Serialize for SaveTime {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        std::thread::sleep(Duration::from_millis(self.0));
+        self.0.serialize(serializer)
+    }
 }
 
 /// What caused a turn. `id` names the client's message that it all began with.
@@ -53,6 +74,10 @@ struct Open {
     id: String,
     every_ms: u64,
     cells: u32,
+    #[serde(default)]
+    turn_ms: u64,
+    #[serde(default)]
+    save_ms: u64,
 }
 message!(Open, "open" => Entry);
 
@@ -71,6 +96,19 @@ struct Close {
 }
 message!(Close, "close" => Entry);
 
+/// Asks how far a ledger has come, and adds nothing to its history.
+#[derive(Serialize, Deserialize)]
+struct Look {}
+message!(Look, "look" => Standing);
+
+#[derive(Serialize, Deserialize)]
+struct Standing {
+    entries: u64,
+    ticks: u64,
+    generation: u64,
+    restored_after: Option<(u64, u32)>,
+}
+
 // Letters, timers and the results of effects all arrive as a bare cause. The reply is its id.
 message!(Cause, "cause" => String);
 
@@ -87,6 +125,7 @@ impl<const REPLAYED: bool> Actor for Ledger<REPLAYED> {
             .public::<Open>()
             .public::<Note>()
             .public::<Close>()
+            .public::<Look>()
             .internal::<Cause>()
             .answer::<Cause>();
     }
@@ -132,6 +171,12 @@ impl<const REPLAYED: bool> Ledger<REPLAYED> {
     }
 
     fn enter(&mut self, cause: Cause, cx: &mut Context<Self>) -> Entry {
+        std::thread::sleep(Duration::from_millis(self.turn_ms));
+        if self.generation < RESTORED_GENERATIONS && cx.generation() >= RESTORED_GENERATIONS {
+            self.restored_after = Some((self.entries, self.chain));
+        }
+        self.generation = cx.generation();
+        self.ticks += u64::from(cause.kind == "tick");
         self.entries += 1;
         let (n, node, generation) = (self.entries, cx.node(), cx.generation());
         let at = micros(cx);
@@ -153,6 +198,7 @@ impl<const REPLAYED: bool> Ledger<REPLAYED> {
 impl<const REPLAYED: bool> Handle<Open> for Ledger<REPLAYED> {
     fn handle(&mut self, open: Open, cx: &mut Context<Self>) -> Entry {
         self.cells = (0..open.cells).map(|index| index.wrapping_mul(2_654_435_761)).collect();
+        (self.turn_ms, self.save_ms) = (open.turn_ms, SaveTime(open.save_ms));
         if open.every_ms > 0 {
             self.ticker =
                 Some(cx.every(Duration::from_millis(open.every_ms), Cause::new("tick", "", "")));
@@ -206,6 +252,13 @@ impl<const REPLAYED: bool> Handle<Close> for Ledger<REPLAYED> {
         }
         let sum = self.cells.iter().copied().map(u64::from).sum();
         self.enter(Cause::from_client("close", &close.id, sum, cx), cx)
+    }
+}
+
+impl<const REPLAYED: bool> Handle<Look> for Ledger<REPLAYED> {
+    fn handle(&mut self, _: Look, cx: &mut Context<Self>) -> Standing {
+        let Self { entries, ticks, restored_after, .. } = *self;
+        Standing { entries, ticks, generation: cx.generation(), restored_after }
     }
 }
 
