@@ -32,6 +32,14 @@ impl Directory {
         self.keys.clone().into_iter().filter(|(key, _)| key.starts_with(QUARANTINE))
     }
 
+    /// Whether the node was a live member once, and is so no longer.
+    pub(crate) fn has_deposed(&self, node: NodeId) -> bool {
+        let id = node.to_string();
+        let names_it = |value: &Option<String>| value.as_ref().is_some_and(|it| it.contains(&id));
+        self.has_given_up(node)
+            && self.written.iter().any(|(key, value)| key.starts_with("live/") && names_it(value))
+    }
+
     /// Whether the node is no longer a live member.
     pub(crate) fn has_given_up(&self, node: NodeId) -> bool {
         let node = node.to_string();

@@ -302,9 +302,9 @@ impl World {
     fn hear_warning(&mut self, host: Host, warning: &str) -> Verdict {
         if warning.contains("it waits for version") {
             self.totals.count("actors that waited for a version", 1);
-            // A node that is given up while it is paused has died, though its process has yet to stop.
+            // A node that is given up while paused or cut off has died, though its process still runs.
             let mut processes = self.machines.iter().filter_map(|it| it.process.as_ref());
-            let has_died = processes.any(|it| !it.upgraded && self.directory.has_given_up(it.id));
+            let has_died = processes.any(|it| !it.upgraded && self.directory.has_deposed(it.id));
             let is_excused = self.operator.left_turns || has_died;
             ensure!(is_excused, Contained, "after clean stops, n{host}: {warning}");
         } else if warning.contains("from the store") || warning.contains("in the store is damaged")
