@@ -216,3 +216,41 @@ None lost, repeated or reordered a message, or woke a sleeper with a wrong state
 13. **`decant roll` refused to begin,** as documented, because the audit had killed one node three times in five minutes. The episode now passes `--despite restarting`.
 14. **Two resuming clients gave their connections up.** Their sockets had moved in the very millisecond in which their source was killed, before the door's
     address had. The guarantees don't cover that, but the checker excuses only the node that holds the socket. It was left as it is, so it can fail this way again.
+
+## Again, with exports, damaged objects, a salvage and a restore
+
+Another reader, who wrote none of the runtime, added three episodes that spoil objects, a salvage and a restore at the end of a run, and
+`--slow-ledgers`, with which moves export states and stop actors early. These are all the runs. Each had 10 cores of a machine of 32, which it shared
+with two long fault runs, and the first five also with builds or a second audit. The machine's load was between 30 and 75, and the earlier rounds had 8 cores to themselves.
+
+**No run lost, repeated or reordered a message, or showed a wrong state, two owners or a late drain. But the first five broke the bounds on time.**
+The last two had less competition, and kept them. A standard run on a quiet machine is still owed.
+
+| programs | seed | what | acknowledged | faults, drains | longest stall of the clients | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| c35fd38 | 3988627402 | standard, the 58 earlier episodes | 1,788,393 | 81, 59 | 3.9 s | **failed** (15, 16, 17) |
+| | 2368621152 | releases, phases and the store; slow ledgers | 782,435 | 20, 28 | 4.9 s | **failed** (15) |
+| | 2392878299 | damage and a restore; slow ledgers, early sleep | 143,390 | 6, 2 | 1.1 s | **failed** (15) |
+| | 2130214051 | `stale_routes`, moves and drains, three times; slow ledgers, 900 messages a second | 82,168 | 3, 10 | 1.0 s | **failed** (15) |
+| | 2880330444 | the store, attacks, releases, damage and a restore; slow ledgers, early sleep, no doors | 946,428 | 42, 29 | 0.8 s | **failed** (15, 18) |
+| d10f2e9 | 3988627402 | `pause_many` and `attack:absent`, five times | 274,171 | 25, 0 | 0.6 s | passed |
+| | 1810636330 | ten episodes: a release and its rollback, a cut, deaths, the store, strangers and a restore; slow ledgers | 459,321 | 7, 20 | 0.8 s | passed |
+
+The seed 3988627402 had once broken promise 8 in `attack:absent` after `pause_many`. That episode kept its bound in both runs with this seed.
+Each restore gave all 72 ledgers a state from their recorded histories, and 97, 128 and 174 letters, timers and effects that were in flight each came once.
+
+15. **Waits went over their bounds**: in 31, 21, 2, 7 and 8 stretches of the first five runs, and the longest took 27 s, in the second. Many were logins. Three of those were traced, and
+    each had spent over 2 s before its welcome, while the client's own process stalled again and again. In the third run, delays were over 2 s before any episode began.
+    So the shortage of cores is the likely cause, but the other waits were not traced.
+16. **Eight logins in `writer_cut:stale_routes` were hung up on,** all at one moment. Other clients logged in at the same node within 1.6 s meanwhile.
+    Probably the probe's process was too starved to say `hello` within the 5 s that it has. That is not proved, and it did not happen in four more such episodes.
+17. **Five resuming clients lost their connections, as in 14.** Their sockets had moved about 0.1 s before their source was switched off, and their door's address had not.
+    The guarantees name this case, so no promise was broken. The checker still reports it.
+18. **A slow ledger fell up to 6 s behind.** The one that was traced takes 4 ms for a turn and 30 ms to save. It ran 60 to 80 turns a second while it was behind, through a move too,
+    and that was barely more than it was sent. Why it ran no faster was not found out.
+
+The same reader checked the tests that had been changed since the last round. Three had become weaker, and are as strict again:
+- The test of a refused drain had come to fill every node equally. A node with few actors, among full ones, has its own test again: it must say within 5 s that there is no room.
+- The test of a large backup had dropped its time limit for the restore, as well as for the setup that needed that.
+- The mutant `snapshot-during-a-copy` had been widened to remove the guard everywhere. The old one, which removes it in one place, survived all 59 tests of the simulator's library.
+  It is back as `own-snapshot-during-a-copy`, with a story that catches it. The story with a quick actor is back too.
