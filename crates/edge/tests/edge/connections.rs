@@ -237,6 +237,7 @@ fn a_client_that_waits_to_be_read_is_named_until_something_is_written_to_it() {
         let is_named = |edge: &mut decant_edge::Edge, second| {
             edge.take_neglected(began + Duration::from_secs(second)).contains(&id)
         };
+        assert!(!is_named(edge, 0), "one full pass is no backlog");
         let before = is_named(edge, 1);
         edge.send(id, Kind::Text, b"alive");
         edge.flush(began + Duration::from_secs(2));

@@ -31,6 +31,8 @@ const SPEAKS_BINARY: u32 = 1;
 const SPEAKS_JSON: u32 = 2;
 /// Added once it has its `Welcome`, which no `Pong` may overtake.
 const WELCOMED: u32 = 4;
+/// Added if it named a session. Only such a client reconnects by itself when it hears nothing.
+const RESUMES: u32 = 8;
 
 /// What a frame counts for beyond its bytes, since even the smallest takes some work.
 const FRAME_BYTES: usize = 64;
@@ -157,7 +159,7 @@ impl Translator {
             self.edge.resume(connection);
         }
         for connection in self.edge.take_neglected(now) {
-            if self.welcomed(connection) {
+            if self.welcomed(connection) && self.has_flag(connection, RESUMES) {
                 self.act(connection, ClientAction::Send(DoorFrame::Pong));
             }
         }
@@ -187,12 +189,16 @@ impl Translator {
     }
 
     fn welcomed(&self, connection: ConnectionId) -> bool {
-        self.edge.tag(connection).is_some_and(|tag| tag & WELCOMED != 0)
+        self.has_flag(connection, WELCOMED)
+    }
+
+    fn has_flag(&self, connection: ConnectionId, flag: u32) -> bool {
+        self.edge.tag(connection).is_some_and(|tag| tag & flag != 0)
     }
 
     /// The kind of message that the client said `Hello` in.
     fn kind_of(&self, connection: ConnectionId) -> Option<Kind> {
-        match self.edge.tag(connection)? & !WELCOMED {
+        match self.edge.tag(connection)? & !(WELCOMED | RESUMES) {
             SPEAKS_BINARY => Some(Kind::Binary),
             SPEAKS_JSON => Some(Kind::Text),
             _ => None,
@@ -261,7 +267,8 @@ impl Translator {
         };
         let payer = Payer { subject: SubjectId::of(&grant.subject), backend: grant.backend };
         self.meters.admit(connection, payer)?;
-        self.edge.set_tag(connection, if kind == Kind::Text { SPEAKS_JSON } else { SPEAKS_BINARY });
+        let speaks = if kind == Kind::Text { SPEAKS_JSON } else { SPEAKS_BINARY };
+        self.edge.set_tag(connection, if session.is_some() { speaks | RESUMES } else { speaks });
         emit(ClientEvent::Opened { grant, session, epoch });
         Ok(true)
     }

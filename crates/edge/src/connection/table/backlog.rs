@@ -15,10 +15,13 @@ const ROUND: Duration = Duration::from_millis(400);
 impl Table {
     /// The clients that wait to be read and have heard nothing lately. Call it once in each pass.
     pub(crate) fn take_neglected(&mut self, now: Instant) -> Vec<ConnectionId> {
-        if !self.players.is_empty() && now < self.served_at + ROUND {
+        if self.players.is_empty() {
+            self.next_round = None;
+            return Vec::new();
+        } else if now < *self.next_round.get_or_insert(now + ROUND) {
             return Vec::new();
         }
-        self.served_at = now;
+        self.next_round = Some(now + ROUND);
         let is_neglected = |id: &ConnectionId| {
             let connection = find(&mut self.slots, *id);
             connection.is_some_and(|it| it.written_at.is_none_or(|at| at + ROUND <= now))

@@ -70,8 +70,8 @@ pub(crate) struct Table {
     /// Waiting for a turn to read: those with a tag, and those without.
     players: VecDeque<ConnectionId>,
     newcomers: VecDeque<ConnectionId>,
-    /// When all players had last been read, or else looked at for neglect.
-    served_at: Instant,
+    /// While players are left waiting by every pass: when they are next looked at for neglect.
+    next_round: Option<Instant>,
     /// Had a turn in this pass, and want one in the next.
     unfinished: Vec<ConnectionId>,
     turns_left: usize,
@@ -117,7 +117,7 @@ impl Table {
             behind_at: None,
             players: VecDeque::new(),
             newcomers: VecDeque::new(),
-            served_at: Instant::now(),
+            next_round: None,
             unfinished: Vec::new(),
             turns_left: TURNS_PER_PASS,
             turns_end: None,
