@@ -1,6 +1,13 @@
 # Long runs
 
-These runs are from before state moved to the object store and turns to workers. The hour of random faults has not been repeated since.
+## With the object store and workers
+
+| check | result |
+| --- | --- |
+| Simulator | Of 100,000 seeds at d10f2e9, four failed, all on the same mistake of the checker. It took a wait for an old version as a fault, though that version's node had been given up while it was paused or cut off. The corrected check was reviewed by someone else, and those four seeds pass it. |
+| Mutants | All 53 were caught at c49fa3d. |
+
+All runs below are from before state moved to the object store and turns to workers.
 
 ## Counts
 

@@ -40,3 +40,10 @@ which had stalled for seconds. We have not yet seen a whole run on a quiet machi
 **Left as it is.** If the shared disk stalls etcd for over 0.7 s, nodes refuse a drain, as they should, and a test that orders one at
 that moment fails. That happened once, at a load average of 170. Three more tests each failed once under such load, and we did not find out why: a roll
 lost one connection, 1 of 617 logins over a lossy link failed, and a drain gave its four doors to only three nodes. We don't retry failed tests, because that would also hide real faults.
+
+**Two later runs in fresh clones** took 13.5 minutes each, again beside other work. In the first, 1 of 714 tests failed, on a real bug ([two stops](two-stops.md)). In the second,
+3 of 724 failed:
+- A plain WebSocket got a pong that it had not asked for. Those now go only to clients that can resume, and only during a lasting backlog.
+- `pause_source::claimed` had three reconnects at a moving door, on a machine so starved that its quiet delay was 389 ms. That is not mended.
+- `a_recovery_gives_no_node_more_state_than_it_has_room_for` put 4 MB on a node with room for 3.5. That is not mended either, and six more runs didn't show it again. We suspect that a
+  target's report of its load overwrites what the coordinator has just added for an offer that is still on its way.
