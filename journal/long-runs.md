@@ -6,6 +6,7 @@
 | --- | --- |
 | Simulator | Of 100,000 seeds at d10f2e9, four failed, all on the same mistake of the checker. It took a wait for an old version as a fault, though that version's node had been given up while it was paused or cut off. The corrected check was reviewed by someone else, and those four seeds pass it. |
 | Mutants | All 53 were caught at c49fa3d. |
+| An hour of random faults, twice | Seeds 20271 and 20272 passed at c35fd38, side by side on a busy machine and with their files in memory: 122 and 117 faults, 16.4 million messages each, no error, and no wait over 3.5 s. Memory, disks and objects stayed level. An earlier pair was stopped after ten minutes, to take in two fixes. |
 
 All runs below are from before state moved to the object store and turns to workers.
 
