@@ -21,7 +21,8 @@ pub trait Actor: Default + Serialize + DeserializeOwned + Send + 'static {
     /// The [version of the game](crate::Game::new) that last changed the shape of this state.
     ///
     /// Older states go through [`migrate`](Self::migrate). A newer one is never loaded, because the
-    /// fields that this version doesn't know would be lost.
+    /// fields that this version doesn't know would be lost. A cluster refuses a build that changes
+    /// the shape and not this, even by a field with a default.
     const VERSION: u32 = 1;
 
     /// Whether it is recovered and moved by running its turns again.

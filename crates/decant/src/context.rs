@@ -10,6 +10,7 @@ use decant_core::time::WallTime;
 use decant_wire::typed;
 use serde::Serialize;
 
+use crate::shapes::Shapes;
 use crate::{
     Actor, Address, Asker, Client, EffectId, HandleAnswer, HandleLater, Inbox, Message, Ref, Rng,
     Sender, SessionId, TimerId,
@@ -77,6 +78,10 @@ impl<'a, A: Actor> Context<'a, A> {
             open_ask: None,
             answer: None,
         }
+    }
+
+    pub(crate) fn shapes(&self) -> &'a Shapes {
+        &self.inbox.shapes
     }
 
     /// Names the sender of the turn's message, which waits for an answer if it `asks`.

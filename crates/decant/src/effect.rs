@@ -3,9 +3,10 @@
 use std::{collections::BTreeMap, pin::Pin, sync::Arc};
 
 use decant_node::EffectRunner;
-use decant_wire::typed;
+use decant_schema::{Part, Reader, Schema};
 
 use crate::context::pack;
+use crate::shapes::read_whole;
 use crate::{Address, EffectId, Message};
 
 /// Which piece of outside work this is.
@@ -20,11 +21,11 @@ pub struct Job {
 }
 
 type Attempt = Pin<Box<dyn Future<Output = decant_wire::Message> + Send>>;
-type Worker = Arc<dyn Fn(&[u8], Job) -> Result<Attempt, typed::BodyError> + Send + Sync>;
+type Worker = Arc<dyn Fn(&[u8], Job) -> Result<Attempt, String> + Send + Sync>;
 
 /// The game's functions for outside work, by the name of the work.
 #[derive(Clone, Default)]
-pub(crate) struct Effects(BTreeMap<&'static str, Worker>);
+pub(crate) struct Effects(BTreeMap<&'static str, (Worker, Arc<Reader>)>);
 
 impl Effects {
     #[track_caller]
@@ -33,17 +34,26 @@ impl Effects {
         E: Message<Reply: Message>,
         F: Future<Output = E::Reply> + Send + 'static,
     {
+        let reader = Arc::new(Reader::of::<E>());
+        let described = reader.clone();
         let worker: Worker = Arc::new(move |body, job| {
-            let reply = run(typed::decode(body)?, job);
+            let reply = run(read_whole(&reader, body)?, job);
             Ok(Box::pin(async move { pack(&reply.await) }))
         });
-        assert!(self.0.insert(E::NAME, worker).is_none(), "two effects are named {:?}", E::NAME);
+        let taken = self.0.insert(E::NAME, (worker, described));
+        assert!(taken.is_none(), "two effects are named {:?}", E::NAME);
+    }
+
+    pub(crate) fn describe(&self, schema: &mut Schema) {
+        for (name, (_, reader)) in &self.0 {
+            schema.insert(Part::Effect { name: name.to_string() }, reader.clone());
+        }
     }
 
     /// Runs the work once. Every failure is a panic inside the future, which a node answers by
     /// running it again: giving up would leave its actor waiting for ever.
     pub(crate) fn attempt(&self, job: Job, work: decant_wire::Message) -> Attempt {
-        let worker = self.0.get(&*work.name).cloned();
+        let worker = self.0.get(&*work.name).map(|(worker, _)| worker.clone());
         Box::pin(async move {
             let name = work.name;
             let Some(worker) = worker else {

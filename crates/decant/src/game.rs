@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, path::Path, process::ExitCode, sync::Arc};
 
 use decant_core::api::game::{self as protocol, Instance, catching};
 use decant_node::{App, Config};
+use decant_schema::Schema;
 
 use crate::effect::Effects;
 use crate::instance::Kind;
@@ -100,15 +101,18 @@ impl Game {
         decant_node::run(Config::load(config.as_ref())?, self.into_app())
     }
 
+    /// The shapes of its states, messages and replies. A cluster refuses a build whose shapes
+    /// conflict with those of an earlier one.
+    pub fn schema(&self) -> Schema {
+        let mut schema = Schema::default();
+        self.kinds.0.values().for_each(|kind| kind.describe(&mut schema));
+        self.effects.describe(&mut schema);
+        schema
+    }
+
     fn into_app(self) -> App {
-        let Self { version, kinds, effects } = self;
-        let versions = kinds.0.iter().map(|(name, kind)| (name.to_string(), kind.version()));
-        App {
-            kinds: versions.collect(),
-            game: Arc::new(kinds),
-            version,
-            effects: Arc::new(effects),
-        }
+        let (schema, Self { version, kinds, effects }) = (self.schema(), self);
+        App { game: Arc::new(kinds), version, schema, effects: Arc::new(effects) }
     }
 }
 

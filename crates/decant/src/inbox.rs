@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use decant_wire::typed;
 
+use crate::shapes::{Role, Shapes};
 use crate::state::State;
 use crate::{Actor, Code, Context, Failure, HandleAnswer, HandleLater, Message, Sender};
 
@@ -15,6 +16,7 @@ pub struct Inbox<A: Actor> {
     // one.
     handlers: Vec<Handler<A>>,
     answers: Vec<(&'static str, RunAnswer<A>)>,
+    pub(crate) shapes: Shapes,
 }
 
 struct Handler<A: Actor> {
@@ -71,6 +73,8 @@ impl<A: Actor> Inbox<A> {
     {
         assert!(!self.takes_answer(M::NAME), "{} lists two answers to {:?}", A::KIND, M::NAME);
         self.answers.push((M::NAME, run_answer::<A, M>));
+        self.shapes.add::<M::Reply>(Role::Answer, M::NAME);
+        self.shapes.add::<A::Then>(Role::Then, M::NAME);
         self
     }
 
@@ -81,11 +85,14 @@ impl<A: Actor> Inbox<A> {
     {
         assert!(!self.takes(M::NAME), "{} lists two messages named {:?}", A::KIND, M::NAME);
         self.handlers.push(Handler { name: M::NAME, audience, run: run::<A, M> });
+        self.shapes.add::<M>(Role::Message, M::NAME);
+        self.shapes.add::<M::Reply>(Role::Reply, M::NAME);
         self
     }
 
     pub(crate) fn of_kind() -> Self {
-        let mut inbox = Self { handlers: Vec::new(), answers: Vec::new() };
+        let shapes = Shapes::of_state::<A>();
+        let mut inbox = Self { handlers: Vec::new(), answers: Vec::new(), shapes };
         A::register(&mut inbox);
         inbox
     }
@@ -133,7 +140,13 @@ fn run<A: HandleLater<M>, M: Message>(
 ) -> Result<Option<Bytes>, Failure> {
     // The body is decoded before the actor starts, because returning an error promises that the
     // state is unchanged.
-    let message = typed::decode(body).map_err(|error| malformed("body of", M::NAME, error))?;
+    let message = match cx.sender() {
+        // A client may be ahead of the game, and nothing can keep its message until the game is.
+        Sender::Session(..) => {
+            typed::decode(body).map_err(|why| Role::Message.malformed(M::NAME, &why.to_string()))?
+        }
+        _ => cx.shapes().read_whole(Role::Message, M::NAME, body)?,
+    };
     let actor = state.start(cx);
     let asker = cx.begin_ask(ask);
     actor.handle_later(message, asker, cx);
@@ -146,16 +159,12 @@ fn run_answer<A: HandleAnswer<M>, M: Message>(
     then: &[u8],
     cx: &mut Context<A>,
 ) -> Result<(), Failure> {
-    let then = typed::decode(then).map_err(|error| malformed("`Then` of", M::NAME, error))?;
-    let answer = answer.map_err(Failure::clone).and_then(|body| {
-        typed::decode(body).map_err(|error| malformed("answer to", M::NAME, error))
-    });
+    let then = cx.shapes().read_whole(Role::Then, M::NAME, then)?;
+    // The ask has run. To hand the actor a failure in place of its answer would say that it hasn't.
+    let answer = match answer {
+        Ok(body) => Ok(cx.shapes().read_whole(Role::Answer, M::NAME, body)?),
+        Err(why) => Err(why.clone()),
+    };
     actor.handle_answer(answer, then, cx);
     Ok(())
-}
-
-fn malformed(part: &str, name: &str, error: typed::BodyError) -> Failure {
-    // The error can quote the body, which may be large.
-    let error = error.to_string();
-    Failure::new(Code::Malformed, format!("the {part} {name:?} can't be read: {error:.200}"))
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use decant_core::api::game::{Call, Instance, Turn};
+use decant_schema::Schema;
 
 use crate::state::State;
 use crate::{Actor, Code, Context, Failure, Inbox, Sender};
@@ -16,6 +17,7 @@ pub(crate) trait Kind: Send + Sync {
     fn replays(&self) -> bool;
     fn watches_presence(&self) -> bool;
     fn version(&self) -> u32;
+    fn describe(&self, schema: &mut Schema);
 }
 
 impl<A: Actor> Kind for Inbox<A> {
@@ -31,12 +33,16 @@ impl<A: Actor> Kind for Inbox<A> {
         A::VERSION
     }
 
+    fn describe(&self, schema: &mut Schema) {
+        self.shapes.describe::<A>(schema);
+    }
+
     fn create(self: Arc<Self>) -> Box<dyn Instance> {
         Box::new(Typed { state: State::default(), inbox: self })
     }
 
     fn load(self: Arc<Self>, state: &[u8]) -> Result<Box<dyn Instance>, String> {
-        Ok(Box::new(Typed { state: State::load(state)?, inbox: self }))
+        Ok(Box::new(Typed { state: State::load(state, &self.shapes.state)?, inbox: self }))
     }
 }
 

@@ -41,6 +41,7 @@ mod inbox;
 mod instance;
 mod later;
 mod reference;
+mod shapes;
 mod state;
 pub mod testing;
 
@@ -49,6 +50,7 @@ pub use context::{Backlogged, Context};
 pub use decant_core::api::game::{Client, Sender};
 pub use decant_core::ids::{EffectId, SessionId, TimerId};
 pub use decant_node::Error as NodeError;
+pub use decant_schema as schema;
 pub use decant_wire::typed::Message;
 pub use decant_wire::{Address, Code, Failure, message};
 pub use effect::Job;

@@ -1,5 +1,6 @@
 //! An actor's state as bytes: its version, whether it has started, then MessagePack.
 
+use decant_schema::Reader;
 use serde::de::DeserializeOwned;
 
 use crate::{Actor, Context};
@@ -23,6 +24,17 @@ impl Saved<'_> {
     /// Reads it as a `T`, matching fields by name.
     pub fn decode<T: DeserializeOwned>(&self) -> Result<T, String> {
         rmp_serde::from_slice(self.fields).map_err(|error| error.to_string())
+    }
+
+    /// A cluster admits only one shape for a version, so only an opaque part can hide a change.
+    fn decode_whole<A: Actor>(&self, reader: &Reader) -> Result<A, String> {
+        let actor = self.decode()?;
+        if reader.shape().is_partly_opaque() {
+            reader.require_whole(self.fields, &actor).map_err(|why| {
+                format!("{why}; a build that changes a state must raise its `Actor::VERSION`")
+            })?;
+        }
+        Ok(actor)
     }
 }
 
@@ -51,7 +63,7 @@ impl<A: Actor> State<A> {
             .map_err(|error| format!("the state of a {} can't be saved: {error}", A::KIND))
     }
 
-    pub(crate) fn load(bytes: &[u8]) -> Result<Self, String> {
+    pub(crate) fn load(bytes: &[u8], reader: &Reader) -> Result<Self, String> {
         let Some((&[a, b, c, d, started], fields)) = bytes.split_first_chunk::<HEADER_BYTES>()
         else {
             return Err(format!("the state of a {} is cut short", A::KIND));
@@ -59,7 +71,7 @@ impl<A: Actor> State<A> {
         let saved = Saved { version: u32::from_le_bytes([a, b, c, d]), fields };
         let actor = match saved.version {
             version if version < A::VERSION => A::migrate(saved),
-            version if version == A::VERSION => saved.decode(),
+            version if version == A::VERSION => saved.decode_whole(reader),
             _ => Err(format!("this node knows only version {}; upgrade it", A::VERSION)),
         };
         let actor = actor.map_err(|why| {

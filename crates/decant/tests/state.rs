@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Instant, SystemTime};
 
 use decant::testing::World;
-use decant::{Actor, Context, Game, Handle, Inbox, Saved, message};
+use decant::{Actor, Code, Context, Game, Handle, Inbox, Saved, message};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -227,4 +227,45 @@ fn the_kit_catches_a_state_that_saves_but_does_not_load() {
         *count == 1
     }
     poked::<Lopsided>(1);
+}
+
+#[test]
+fn a_letter_with_a_field_of_a_newer_build_does_not_run_but_a_clients_message_does() {
+    #[derive(Serialize, Deserialize)]
+    struct Tip {}
+    message!(Tip, "tip");
+
+    #[derive(Serialize, Deserialize)]
+    struct NewerTip {
+        gems: u64,
+    }
+    message!(NewerTip, "tip");
+
+    #[derive(Default, Serialize, Deserialize)]
+    struct Jar(u64);
+
+    impl Actor for Jar {
+        const KIND: &str = "jar";
+
+        fn register(inbox: &mut Inbox<Self>) {
+            inbox.public::<Tip>();
+        }
+    }
+
+    impl Handle<Tip> for Jar {
+        fn handle(&mut self, _: Tip, _: &mut Context<Self>) {
+            self.0 += 1;
+        }
+    }
+
+    impl Handle<NewerTip> for Jar {
+        fn handle(&mut self, _: NewerTip, _: &mut Context<Self>) {}
+    }
+
+    let mut world = World::new(Game::new(1).actor::<Jar>());
+    let why = world.ask_as_actor(&Jar::at(1), NewerTip { gems: 5 }).unwrap_err();
+    assert!(why.code == Code::Malformed && why.reason.contains("`gems`"), "{why}");
+    let session = world.join(&Jar::at(1), "ann").unwrap();
+    world.ask(&session, NewerTip { gems: 5 }).unwrap();
+    assert_eq!(world.state(&Jar::at(1)).unwrap().0, 1);
 }

@@ -83,11 +83,12 @@ impl Backups {
             return Err(too_late());
         }
         let mut manifest = self.copy(url, me).await.map_err(refuse)?;
-        let bans = std::mem::take(&mut manifest.bans).into_iter();
-        let mut entries: Vec<_> = bans.map(|(key, value)| (key, Some(value))).collect();
+        let [schemas, mut entries] = [&mut manifest.schemas, &mut manifest.bans]
+            .map(|kept| Vec::from_iter(kept.drain(..).map(|(key, value)| (key, Some(value)))));
         let text = serde_json::to_string(&manifest).expect("a manifest is plain data");
         entries.push((RESTORED.into(), Some(text)));
-        for some in entries.chunks(WRITES_IN_A_TXN) {
+        // One record of schemas may be as much as a transaction should carry.
+        for some in schemas.chunks(1).chain(entries.chunks(WRITES_IN_A_TXN)) {
             let expect = vec![(RESTORED.into(), None), (FOUNDED.into(), None)];
             let txn = Txn { expect, write: some.to_vec() };
             loop {

@@ -57,9 +57,8 @@ pub struct App {
     pub game: Arc<dyn Game + Send + Sync>,
     /// Only the same version replays a turn.
     pub version: u32,
-    /// The kinds of actor, each with the version of its state. Actors move only to nodes that can
-    /// read them all.
-    pub kinds: std::collections::BTreeMap<String, u32>,
+    /// The shapes of its states and messages.
+    pub schema: decant_schema::Schema,
     /// The outside work.
     pub effects: Arc<dyn EffectRunner>,
 }

@@ -117,6 +117,7 @@ impl Services {
                 backups: backups.clone(),
                 health: health.clone(),
                 data_dir: config.data_dir.clone(),
+                mode,
             };
 
             let leave = Leave::default();

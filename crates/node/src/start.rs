@@ -76,7 +76,7 @@ impl Started {
             client_url: client_url(config, edge.local_address()),
             max_actors: config.max_actors,
             game_version: app.version,
-            kinds: app.kinds,
+            kinds: app.schema.kinds(),
             cores: config.settings().workers,
             canary_millionths: config.canary_share.map(|share| (share * 1e6).round() as u32),
             takes_doors,
@@ -108,7 +108,7 @@ impl Started {
             pending: Pending::default(),
         };
         announce(config, &identity);
-        services.runtime.spawn(admission.run(identity.clone()));
+        services.runtime.spawn(admission.run(identity.clone(), app.schema));
         Ok(Self {
             identity,
             health,

@@ -53,6 +53,8 @@ pub struct BodyError(String);
 
 const NULL: &[u8] = &[0xc0];
 const EMPTY_MAP: &[u8] = &[0x80];
+/// This is how a unit struct is written.
+const EMPTY_LIST: &[u8] = &[0x90];
 
 /// The message as it travels: its name and its body.
 pub fn pack<M: Message>(message: &M) -> Result<crate::Message, BodyError> {
@@ -76,6 +78,7 @@ pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, BodyError> {
     read(body)
         .or_else(|error| match body {
             NULL => read(EMPTY_MAP),
+            EMPTY_LIST => read(EMPTY_MAP).or_else(|_| read(NULL)).map_err(|_| error),
             EMPTY_MAP => read(NULL).map_err(|_| error),
             _ => Err(error),
         })
@@ -107,6 +110,15 @@ mod tests {
             assert!(decode::<Add>(body).unwrap_err().to_string().contains("`amount`"));
         }
         assert_eq!(decode(&encode(&Unit).unwrap()), Ok(Unit));
+    }
+
+    #[test]
+    fn a_message_without_fields_can_gain_an_optional_one() {
+        #[derive(Debug, PartialEq, Deserialize)]
+        struct Later {
+            note: Option<u8>,
+        }
+        assert_eq!(decode(&encode(&Unit).unwrap()), Ok(Later { note: None }));
     }
 
     #[test]

@@ -4,6 +4,7 @@
 
 pub mod guest;
 pub mod hazards;
+pub mod lots;
 pub mod pitch;
 pub mod puppet;
 pub mod trader;
@@ -28,7 +29,7 @@ pub fn game(name: &str) -> Option<Game> {
         }
         "hazards-1" => return Some(hazards::game::<OLD_PRICE>(1)),
         "hazards-2" => return Some(hazards::game::<NEW_PRICE>(2)),
-        _ => return None,
+        _ => return lots::game(name),
     };
     let game = troublemaker::add_to(game).actor::<guest::Guest>();
     let game = game.actor::<Trader<false>>().actor::<Trader<true>>();

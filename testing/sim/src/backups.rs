@@ -80,6 +80,7 @@ impl Attempt {
             generation: shards.map(|(_, generation)| *generation).max()?,
             parts,
             bans: Default::default(),
+            schemas: Default::default(),
         })
     }
 }

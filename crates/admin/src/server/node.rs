@@ -12,7 +12,10 @@ use std::{
 use decant_core::api::operator::{
     ClusterStatus, Command, Location, MemberStatus, NodeStatus, Refusal, Reply, Standing,
 };
-use decant_core::api::{backup::Manifest, directory::BAN};
+use decant_core::api::{
+    backup::Manifest,
+    directory::{BAN, SCHEMA},
+};
 use decant_directory::Directory;
 use decant_wire::Address;
 use futures_util::future::join_all;
@@ -75,8 +78,9 @@ impl Node {
     }
 
     pub(super) async fn close_backup(&self, request: CloseBackupRequest) -> Answer<()> {
-        let bans = self.directory()?.entries(BAN);
-        let manifest = request.manifest.map(|manifest| Manifest { bans, ..manifest });
+        let directory = self.directory()?;
+        let (bans, schemas) = (directory.entries(BAN), directory.entries(SCHEMA));
+        let manifest = request.manifest.map(|manifest| Manifest { bans, schemas, ..manifest });
         let closed = self.handle.close_backup(request.url, manifest).await;
         Ok(closed.map_err(Refusal::BadBackup)?)
     }

@@ -107,6 +107,7 @@ impl Backup {
             generation: shards.map(|(_, generation)| *generation).max().unwrap_or_default(),
             parts,
             bans: Vec::new(),
+            schemas: Vec::new(),
         })
     }
 }

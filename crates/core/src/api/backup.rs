@@ -136,6 +136,8 @@ pub struct Manifest {
     pub parts: Vec<Part>,
     /// The directory's entries for banned subjects. The node that writes the manifest adds them.
     pub bans: Vec<(String, String)>,
+    /// The directory's entries for the shapes of the game's states and messages, added likewise.
+    pub schemas: Vec<(String, String)>,
 }
 
 /// An object for the driver to store in a backup. It answers with

@@ -12,6 +12,9 @@ pub const SHARD: &str = "shard/";
 pub const QUARANTINE: &str = "quarantine/";
 /// `ban/SUBJECT` holds a [`Ban`](super::access::Ban), which keeps that subject off every node.
 pub const BAN: &str = "ban/";
+/// `schema/NUMBER` holds shapes of states and messages that a build of the game was admitted with.
+/// They are numbered from 0, and never change.
+pub const SCHEMA: &str = "schema/";
 
 /// Holds the cluster's [`AddressKey`](crate::ids::AddressKey), once the first shard was made.
 pub const FOUNDED: &str = "founded";

@@ -53,6 +53,7 @@ use std::marker::PhantomData;
 use std::time::Duration;
 
 use decant_core::api::game::Sender;
+use decant_schema::Reader;
 use decant_wire::typed;
 
 use self::runtime::Runtime;
@@ -199,7 +200,7 @@ impl World {
 
     /// A copy of an actor's state, unless it hasn't started or has ended.
     pub fn state<A: Actor>(&self, actor: &Ref<A>) -> Option<A> {
-        let state = State::<A>::load(self.runtime.saved(actor.address())?);
+        let state = State::<A>::load(self.runtime.saved(actor.address())?, &Reader::of::<A>());
         let state = state.unwrap_or_else(|why| panic!("{why}"));
         state.started.then_some(state.actor)
     }

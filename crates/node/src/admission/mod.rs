@@ -5,6 +5,7 @@
 
 mod members;
 mod release;
+mod schema;
 mod snapshots;
 
 use std::{
@@ -16,11 +17,12 @@ use std::{
 
 use decant_core::api::{Event, config::Identity, directory::DirectoryEvent};
 use decant_directory::Directory;
+use decant_schema::Schema;
 use tokio::{sync::Notify, time::sleep};
 
 pub(crate) use self::snapshots::SnapshotStore;
 use crate::{
-    Error,
+    Error, Mode,
     backups::Backups,
     health::Health,
     inbox::{Inbox, Input},
@@ -74,20 +76,21 @@ pub(crate) struct Admission {
     pub(crate) backups: Backups,
     pub(crate) health: Health,
     pub(crate) data_dir: PathBuf,
+    pub(crate) mode: Mode,
 }
 
 impl Admission {
     /// Opens the gate and then defends the node's name, or ends the node with the reason why not.
-    pub(crate) async fn run(self, me: Identity) {
+    pub(crate) async fn run(self, me: Identity, schema: Schema) {
         let Self { gate, directory, health, .. } = &self;
-        if let Err(error) = self.check(&me).await {
+        if let Err(error) = self.check(&me, &schema).await {
             return gate.inbox.post(Input::Failed(io::Error::other(error)));
         }
         gate.open();
         members::answer_calls(directory, &me, &gate.roll_call, health).await;
     }
 
-    async fn check(&self, me: &Identity) -> Result<(), Error> {
+    async fn check(&self, me: &Identity, schema: &Schema) -> Result<(), Error> {
         let Self { directory, store, health, data_dir, .. } = self;
         let cluster = loop {
             match directory.cluster() {
@@ -100,6 +103,8 @@ impl Admission {
         store.recognise(directory, cluster).await?;
         self.backups.restore(directory, me).await?;
         members::require_free_name(directory, me, health.last_run).await?;
+        // This comes last, because the shapes of a build that never joins must bind no later one.
+        schema::admit(directory, schema, me.game_version, self.mode).await?;
         release::note(me, data_dir);
         Ok(())
     }

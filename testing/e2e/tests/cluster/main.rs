@@ -14,5 +14,6 @@ mod placement;
 mod realtime;
 mod releases;
 mod replicas;
+mod schemas;
 mod support;
 mod upgrades;

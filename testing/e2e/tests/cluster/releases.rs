@@ -11,28 +11,16 @@ use decant_e2e::hazards::purse::{NEW_PRICE, OLD_PRICE, Purse, Spent, Use};
 use decant_e2e::troublemaker::{Add, Read, ReplayedCounter};
 use decant_harness::cluster::Disk;
 
-use crate::support::{Crowd, NODE, Stage, actor_on, eventually, plan, plan_of, replace, share};
+use crate::support::{
+    Crowd, NODE, Stage, actor_on, eventually, plan, plan_of, refusal, replace, share,
+    wait_for_problem,
+};
 
 fn replace_all(stage: &Stage, nodes: &[&str], game: &str) -> Result<()> {
     nodes.iter().try_for_each(|node| {
         replace(stage, node, game)?;
         stage.wait_settled()
     })
-}
-
-fn wait_for_problem(stage: &Stage, words: &str) -> Result<()> {
-    eventually(|| {
-        let problems = stage.problems()?;
-        check!(problems.iter().any(|text| text.contains(words)), "{problems:?}")
-    })
-}
-
-/// Starts the node with this game, and returns what it says as it refuses.
-fn refusal(stage: &Stage, node: &str, game: &str) -> Result<String> {
-    stage.restart_with(node, NODE, &[game])?;
-    eventually(|| check!(stage.check_processes().is_err(), "{node} runs on"))?;
-    stage.kill(node)?;
-    Ok(stage.log(node).lines().last().unwrap_or_default().into())
 }
 
 #[test]

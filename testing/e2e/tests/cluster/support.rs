@@ -40,3 +40,18 @@ pub(crate) fn actor_on<A: Actor>(stage: &Stage, node: &str) -> Result<Ref<A>> {
     let is_there = |actor: &Ref<A>| stage.location(actor).is_ok_and(|at| at.node == node);
     (0..1000).map(A::at).find(is_there).with_context(|| format!("{node} has no share"))
 }
+
+pub(crate) fn wait_for_problem(stage: &Stage, words: &str) -> Result<()> {
+    eventually(|| {
+        let problems = stage.problems()?;
+        check!(problems.iter().any(|text| text.contains(words)), "{problems:?}")
+    })
+}
+
+/// Starts the node with this game, and returns what it says as it refuses.
+pub(crate) fn refusal(stage: &Stage, node: &str, game: &str) -> Result<String> {
+    stage.restart_with(node, NODE, &[game])?;
+    eventually(|| check!(stage.check_processes().is_err(), "{node} runs on"))?;
+    stage.kill(node)?;
+    Ok(stage.log(node).lines().last().unwrap_or_default().into())
+}

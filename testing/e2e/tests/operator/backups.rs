@@ -3,12 +3,13 @@
 use std::{collections::BTreeMap, fs, path::PathBuf, thread::sleep, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use decant::Code;
+use decant::{Actor, Code};
 use decant_client::Error;
 use decant_core::api::{
     backup::{BackupOrder, BackupStatus, BackupStep, CutNumber, Manifest, divide},
     operator::{Command, Phase, Reply},
 };
+use decant_e2e::lots::{Bid, Lot};
 use decant_e2e::trader::{Books, Mint, Show, Trade};
 use decant_harness::{
     check,
@@ -41,6 +42,11 @@ fn obey(cluster: &Cluster, node: &str, order: BackupOrder) -> Result<BackupStatu
 
 /// Destroys every node, every disk and the directory, and starts anew with another store.
 fn start_anew(cluster: &mut Cluster, store: &str, backup: &str) -> Result<()> {
+    // Another version of the game would halt any actor that had turns to replay.
+    start_anew_with(cluster, store, backup, "arcade-2")
+}
+
+fn start_anew_with(cluster: &mut Cluster, store: &str, backup: &str, game: &str) -> Result<()> {
     let nodes = cluster.running();
     cluster.kill_together(&nodes)?;
     cluster.directory().destroy()?;
@@ -52,9 +58,8 @@ fn start_anew(cluster: &mut Cluster, store: &str, backup: &str) -> Result<()> {
     cluster
         .change_settings(&[&format!("snapshots.url={store}"), &format!("restore_from={backup}")]);
     nodes.iter().try_for_each(|node| cluster.set_disk(node, Disk::Empty))?;
-    // Another version of the game would halt any actor that had turns to replay.
     let program = &cluster.plan().program;
-    nodes.iter().try_for_each(|node| cluster.restart_with(node, program, &["arcade-2"]))
+    nodes.iter().try_for_each(|node| cluster.restart_with(node, program, &[game]))
 }
 
 /// Checks that every payment has arrived once and in order, and that every old player has left.
@@ -244,4 +249,24 @@ fn a_backup_that_lacks_an_object_is_refused() -> Result<()> {
     fs::remove_file(objects.next().context("the backup is empty")??.path())?;
     start_anew(&mut cluster, &store, &backup)?;
     eventually(|| has(&cluster.log("n1"), "is missing or has the wrong size"))
+}
+
+#[test]
+fn a_restored_cluster_still_knows_the_shapes_of_its_states() -> Result<()> {
+    let mut cluster = Cluster::start(Plan { arguments: vec!["lots-1".into()], ..plan(3) })?;
+    cluster.player("ann", &<Lot>::at(1))?.ask(Bid(1))?;
+    let (backup, store) = (url(&cluster, "backup"), url(&cluster, "new-store"));
+    decant(&cluster, &format!("backup {backup}")).exits_with(0)?;
+
+    start_anew_with(&mut cluster, &store, &backup, "lots-2-gems-unversioned")?;
+    for node in ["n1", "n2", "n3"] {
+        eventually(|| has(&cluster.log(node), "`purse.gems` is new"))?;
+        cluster.kill(node)?;
+    }
+    for node in ["n1", "n2", "n3"] {
+        cluster.restart_with(node, &cluster.plan().program, &["lots-2-gems"])?;
+    }
+    cluster.wait_settled()?;
+    assert_eq!(cluster.player("ann", &<Lot>::at(1))?.ask(Bid(1))?, (2, Some(1)));
+    Ok(())
 }

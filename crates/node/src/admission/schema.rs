@@ -1,0 +1,82 @@
+//! Whether this build's states and messages fit those of every build that the cluster has admitted.
+//!
+//! The directory keeps those shapes as a list of records that only grows. A build appends what is
+//! new in it, on condition that the list is still as long as when it was checked. So of two builds
+//! that start at once, the second is checked against the first.
+
+use std::time::Duration;
+
+use decant_core::api::directory::{Outcome, SCHEMA, Txn};
+use decant_directory::Directory;
+use decant_schema::{History, Record, Schema};
+use tokio::time::sleep;
+
+use crate::{ConfigError, Mode};
+
+/// Well below the 1.5 MiB that etcd takes in one request.
+const RECORD_BYTES: usize = 256 << 10;
+const RETRY: Duration = Duration::from_millis(250);
+
+pub(super) async fn admit(
+    directory: &Directory,
+    schema: &Schema,
+    game_version: u32,
+    mode: Mode,
+) -> Result<(), ConfigError> {
+    let mut records: Vec<_> = directory.entries(SCHEMA).into_iter().map(|it| it.1).collect();
+    loop {
+        let history = add_up(&records)?;
+        object(&history, schema, mode)?;
+        let Some(record) = next_record(&history, schema, game_version) else {
+            history.brief(schema, game_version);
+            return Ok(());
+        };
+        let key = format!("{SCHEMA}{:08}", records.len());
+        let (expect, write) = (vec![(key.clone(), None)], vec![(key, Some(record.clone()))]);
+        match directory.transact(Txn { expect, write }).await {
+            Outcome::Won => records.push(record),
+            Outcome::Lost(found) => records.extend(found.into_iter().find_map(|it| it.1)),
+            Outcome::Unknown => sleep(RETRY).await,
+        }
+    }
+}
+
+fn add_up(records: &[String]) -> Result<History, ConfigError> {
+    let mut history = History::default();
+    for (number, text) in records.iter().enumerate() {
+        history.push(serde_json::from_str(text).map_err(|why| {
+            ConfigError::key(
+                "directory",
+                format!("its key {SCHEMA}{number:08} is unreadable: {why}"),
+            )
+        })?);
+    }
+    Ok(history)
+}
+
+/// Whoever develops a game changes its types all day, and has no players to lose anything.
+fn object(history: &History, schema: &Schema, mode: Mode) -> Result<(), ConfigError> {
+    let conflicts: Vec<_> = history.conflicts(schema).iter().map(ToString::to_string).collect();
+    if mode == Mode::Cluster && !conflicts.is_empty() {
+        let all = conflicts.join(". Also, ");
+        return Err(ConfigError::Release(format!("this build can't join the cluster: {all}")));
+    }
+    conflicts.iter().for_each(|it| tracing::warn!("a cluster would refuse this build: {it}"));
+    Ok(())
+}
+
+fn next_record(history: &History, schema: &Schema, game_version: u32) -> Option<String> {
+    let (mut record, mut bytes) = (Record { game_version, parts: Vec::new() }, 0);
+    for (part, shape) in history.news(schema) {
+        bytes += encode(shape).len();
+        record.parts.push((part.clone(), shape.clone()));
+        if bytes > RECORD_BYTES {
+            break;
+        }
+    }
+    (!record.parts.is_empty()).then(|| encode(&record))
+}
+
+fn encode(value: &impl serde::Serialize) -> String {
+    serde_json::to_string(value).expect("shapes are plain data")
+}

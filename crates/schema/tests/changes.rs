@@ -1,0 +1,215 @@
+//! Which changes to a type are refused, and which losses are noticed.
+
+#![allow(dead_code, reason = "most of these types are only traced")]
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::net::IpAddr;
+use std::num::NonZeroU8;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use decant_schema::{Format, History, Part, Reader, Record, Schema, Shape};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+macro_rules! types {
+    ($($item:item)*) => {$(
+        #[derive(Serialize, Deserialize)]
+        $item
+    )*};
+}
+
+types! {
+    struct Gold { gold: u32 }
+    struct Renamed { gold: Coins }
+    struct Coins(u32);
+    struct Wide { gold: u64 }
+    struct Text { gold: String }
+    struct Gems { gold: u32, #[serde(default)] gems: u32 }
+    struct NeedsGems { gold: u32, gems: u32 }
+    struct MaybeGems { gold: u32, gems: Option<u32> }
+    struct Aliased { #[serde(alias = "gold")] coins: u32 }
+    struct Nothing;
+    struct Empty {}
+    struct Optional { gems: Option<u32> }
+    struct Bag<T> { items: BTreeMap<String, Vec<T>> }
+    enum Two { Rest, Move { x: i8 } }
+    enum Three { Rest, Move { x: i8 }, Jump(u8, u8) }
+    enum Tree<T> { Fork(Box<Tree<T>>, Box<Tree<T>>), Leaf(T) }
+    struct Flat<T> { id: u8, #[serde(flatten)] rest: T }
+    #[serde(untagged)] enum Untagged<T> { Number(u8), Other(T) }
+    #[serde(tag = "type")] enum Tagged<T> { Only(T) }
+    #[derive(PartialEq, Eq, Hash)] #[serde(try_from = "String")] struct Address(String);
+    #[serde(try_from = "String")] struct Picky(String);
+    struct After<T, U> { first: T, rest: U }
+    struct Before<T> { first: T }
+}
+
+impl TryFrom<String> for Address {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        if text.contains('/') { Ok(Self(text)) } else { Err("no address") }
+    }
+}
+
+impl TryFrom<String> for Picky {
+    type Error = &'static str;
+
+    fn try_from(_: String) -> Result<Self, Self::Error> {
+        Err("nothing will do")
+    }
+}
+
+fn state() -> Part {
+    Part::State { kind: "lot".into(), version: 1 }
+}
+
+fn message() -> Part {
+    Part::Message { kind: "lot".into(), name: "close".into() }
+}
+
+fn build<T: DeserializeOwned>(part: Part) -> (Schema, Arc<Reader>) {
+    let (mut schema, reader) = (Schema::default(), Arc::new(Reader::of::<T>()));
+    schema.insert(part, reader.clone());
+    (schema, reader)
+}
+
+fn admit(history: &mut History, schema: &Schema, game_version: u32) {
+    let parts = history.news(schema).map(|(part, shape)| (part.clone(), shape.clone())).collect();
+    let stored = serde_json::to_string(&Record { game_version, parts }).unwrap();
+    history.push(serde_json::from_str(&stored).unwrap());
+}
+
+/// Why `New` may not follow `Old`, or nothing.
+fn refusal<Old: DeserializeOwned, New: DeserializeOwned>(part: Part) -> String {
+    let mut history = History::default();
+    admit(&mut history, &build::<Old>(part.clone()).0, 1);
+    history.conflicts(&build::<New>(part).0).iter().map(ToString::to_string).collect()
+}
+
+macro_rules! cases {
+    ($part:expr; $($old:ty => $new:ty: $words:literal,)*) => {$(
+        let said = refusal::<$old, $new>($part);
+        let is_right = said.contains($words) && said.is_empty() == $words.is_empty();
+        assert!(is_right, "{}: {said:?}", stringify!($old => $new));
+    )*};
+}
+
+#[test]
+fn a_state_must_keep_its_shape_but_not_the_names_of_its_types() {
+    cases! { state();
+        Gold => Renamed: "",
+        Tree<Gold> => Tree<Renamed>: "",
+        BTreeMap<u8, Gold> => HashMap<u8, Gold>: "",
+        Gold => Gems: "a lot at version 1 had another shape in version 1 of the game: the field `gems` is new",
+        Gems => Gold: "`gems` is gone",
+        Gold => Wide: "`gold` was u32, and is u64",
+        Gold => Aliased: "`coins` is new",
+        Two => Three: "variant `Jump` is new",
+        Bag<Gold> => Bag<Gems>: "`items[][].gems` is new",
+        Tree<Gold> => Tree<Gems>: "`Leaf.gems` is new",
+        After<Bag<u8>, Bag<Gold>> => After<Bag<u8>, Bag<Gems>>: "`rest.items[][].gems` is new",
+        After<Picky, Gold> => After<Picky, Gems>: "`rest.gems` is new",
+        After<serde_json::Value, Gold> => After<serde_json::Value, Gems>: "`rest.gems` is new",
+        HashMap<Address, (Address, Gold)> => HashMap<Address, (Address, Gems)>: "gems` is new",
+        Gold => Flat<Gold>: "can't be known",
+    }
+}
+
+#[test]
+fn a_message_must_stay_readable() {
+    cases! { message();
+        Gold => Gems: "",
+        Gold => MaybeGems: "",
+        NeedsGems => Gold: "",
+        Gold => Wide: "",
+        Gold => Aliased: "",
+        Gold => Option<Gold>: "",
+        Nothing => Optional: "",
+        Empty => Nothing: "",
+        Two => Three: "",
+        Gold => Flat<Gold>: "",
+        Gold => NeedsGems: "\"close\" to a lot can't be read as version 1 of the game wrote it: the field `gems` is new, and has no default",
+        Nothing => Gold: "`gold` is new",
+        Gold => Nothing: "was a struct, and is nothing",
+        Wide => Gold: "`gold` was u64, and is u32",
+        Gold => Text: "`gold` was u32, and is a string",
+        Option<Gold> => Gold: "was an option",
+        Three => Two: "variant `Jump` is gone",
+        Result<Gold, Two> => Result<NeedsGems, Two>: "`Ok.gems` is new",
+        Empty => Before<Picky>: "`first` is new",
+        Before<Address> => After<Address, u8>: "`rest` is new",
+        Before<Tree<u8>> => After<Tree<u8>, u8>: "`rest` is new",
+        Before<(SystemTime, IpAddr, NonZeroU8, f32)> => After<(SystemTime, IpAddr, NonZeroU8, f32), u8>: "`rest` is new",
+    }
+}
+
+#[test]
+fn a_shape_that_was_admitted_is_never_refused_and_a_new_one_must_read_them_all() {
+    let mut history = History::default();
+    admit(&mut history, &build::<Gold>(message()).0, 1);
+    admit(&mut history, &build::<Gems>(message()).0, 2);
+    assert_eq!(history.conflicts(&build::<NeedsGems>(message()).0).len(), 1);
+    admit(&mut history, &build::<Wide>(message()).0, 3);
+    assert_eq!(history.conflicts(&build::<Gold>(message()).0), []);
+}
+
+#[test]
+fn only_types_that_look_at_their_values_are_opaque() {
+    type Ordinary = (Duration, Tree<Three>, [[[u8; 32]; 32]; 32], HashSet<Address>, Aliased, u128);
+    assert!(!Shape::of::<Ordinary>().is_partly_opaque());
+    for shape in
+        [Shape::of::<Flat<Gold>>(), Shape::of::<Untagged<Gold>>(), Shape::of::<Tagged<Gold>>()]
+    {
+        assert_eq!(shape.root, Format::Opaque);
+    }
+    types! { #[serde(transparent)] struct Endless(Vec<(Endless, Endless)>); }
+    assert!(Shape::of::<Endless>().is_partly_opaque());
+}
+
+fn loss<T: Serialize + DeserializeOwned>(reader: &Reader, value: impl Serialize) -> String {
+    let bytes = rmp_serde::to_vec_named(&value).unwrap();
+    let read: T = rmp_serde::from_slice(&bytes).unwrap();
+    reader.require_whole(&bytes, &read).err().unwrap_or_default()
+}
+
+fn loss_as<T: Serialize + DeserializeOwned>(value: impl Serialize) -> String {
+    loss::<T>(&Reader::of::<T>(), value)
+}
+
+const GEMS: Gems = Gems { gold: 1, gems: 2 };
+
+#[test]
+fn a_field_that_was_skipped_is_noticed_even_inside_an_opaque_type() {
+    for said in [
+        loss_as::<Gold>(GEMS),
+        loss_as::<Flat<Gold>>(Flat { id: 1, rest: GEMS }),
+        loss_as::<Vec<Untagged<Gold>>>([Untagged::Number(1), Untagged::Other(GEMS)]),
+        loss_as::<BTreeMap<u8, Tagged<Gold>>>(BTreeMap::from([(1, Tagged::Only(GEMS))])),
+    ] {
+        assert!(said.ends_with("gems`"), "{said:?}");
+    }
+}
+
+#[test]
+fn a_value_that_is_only_written_differently_has_lost_nothing() {
+    assert_eq!(loss_as::<Gold>(MaybeGems { gold: 1, gems: None }), "");
+    assert_eq!(loss_as::<Aliased>(Gold { gold: 1 }), "");
+    assert_eq!(loss_as::<Gems>(Gold { gold: 1 }), "");
+    let many: HashMap<_, _> = (0..100).map(|n| (n.to_string(), n)).collect();
+    assert_eq!(loss_as::<Flat<HashMap<String, u8>>>(Flat { id: 1, rest: many }), "");
+    assert_eq!(loss_as::<serde_json::Value>(GEMS), "");
+}
+
+#[test]
+fn a_later_build_drops_a_field_on_purpose_and_an_earlier_one_does_not() {
+    let mut history = History::default();
+    admit(&mut history, &build::<Gold>(message()).0, 1);
+    admit(&mut history, &build::<Gems>(message()).0, 2);
+    // With the same version, the build that was admitted first is the earlier one.
+    for (version, is_lost) in [(1, true), (2, true), (3, false)] {
+        let (schema, reader) = build::<Gold>(message());
+        history.brief(&schema, version);
+        assert_eq!(!loss::<Gold>(&reader, GEMS).is_empty(), is_lost, "version {version}");
+    }
+}

@@ -1,0 +1,173 @@
+//! Lots at an auction, in releases that change their state or their timer, carefully or not.
+
+use std::marker::PhantomData;
+use std::time::Duration;
+
+use decant::{Actor, Context, Game, Handle, Inbox, Message, message};
+use decant_harness::ledger::Ledger;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// The release of this name.
+pub fn game(name: &str) -> Option<Game> {
+    Some(match name {
+        "lots-1" => release::<Gold, Close, 1>(1),
+        "lots-2-gems" => release::<Gems, Close, 2>(2),
+        "lots-2-gems-unversioned" => release::<Gems, Close, 1>(2),
+        "lots-2-pearls" => release::<Pearls, Close, 2>(2),
+        "lots-2-reason" => release::<Gold, CloseWithReason, 1>(2),
+        "lots-2-optional-reason" => release::<Gold, CloseWithOptionalReason, 1>(2),
+        "lots-1-opaque" => release::<Flattened<Gold>, Close, 1>(1),
+        "lots-2-opaque" => release::<Flattened<Gems>, Close, 1>(2),
+        _ => return None,
+    })
+}
+
+fn release<P: Purse, C: Closing, const VERSION: u32>(version: u32) -> Game {
+    let game = Game::new(version).actor::<Ledger>();
+    game.actor::<Lot<false, P, C, VERSION>>().actor::<Lot<true, P, C, VERSION>>()
+}
+
+/// What a lot has been bid.
+pub trait Purse: Default + Serialize + DeserializeOwned + Send + 'static {
+    /// Adds to the gold, and to the gems if it has a place for them. Returns both.
+    fn add(&mut self, amount: u64) -> (u64, Option<u64>);
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Gold {
+    gold: u64,
+}
+
+impl Purse for Gold {
+    fn add(&mut self, amount: u64) -> (u64, Option<u64>) {
+        self.gold += amount;
+        (self.gold, None)
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Gems {
+    gold: u64,
+    #[serde(default)]
+    gems: u64,
+}
+
+impl Purse for Gems {
+    fn add(&mut self, amount: u64) -> (u64, Option<u64>) {
+        (self.gold, self.gems) = (self.gold + amount, self.gems + amount);
+        (self.gold, Some(self.gems))
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Pearls {
+    gold: u64,
+    pearls: Option<u64>,
+}
+
+impl Purse for Pearls {
+    fn add(&mut self, amount: u64) -> (u64, Option<u64>) {
+        self.gold += amount;
+        (self.gold, None)
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Flattened<P> {
+    #[serde(flatten)]
+    purse: P,
+}
+
+impl<P: Purse> Purse for Flattened<P> {
+    fn add(&mut self, amount: u64) -> (u64, Option<u64>) {
+        self.purse.add(amount)
+    }
+}
+
+/// The message of the timer that closes a lot.
+pub trait Closing: Message<Reply = ()> + Default + Send {}
+
+impl<C: Message<Reply = ()> + Default + Send> Closing for C {}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Close {}
+message!(Close, "close");
+
+#[derive(Default, Serialize, Deserialize)]
+struct CloseWithReason {
+    reason: String,
+}
+message!(CloseWithReason, "close");
+
+#[derive(Default, Serialize, Deserialize)]
+struct CloseWithOptionalReason {
+    #[serde(default)]
+    reason: String,
+}
+message!(CloseWithOptionalReason, "close");
+
+/// Is answered with the gold and the gems so far.
+#[derive(Serialize, Deserialize)]
+pub struct Bid(pub u64);
+message!(Bid, "bid" => (u64, Option<u64>));
+
+#[derive(Serialize, Deserialize)]
+pub struct CloseIn(pub Duration);
+message!(CloseIn, "close_in");
+
+#[derive(Serialize, Deserialize)]
+pub struct IsClosed;
+message!(IsClosed, "is_closed" => bool);
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "P: Purse")]
+pub struct Lot<const REPLAY: bool = false, P = Gold, C = Close, const VERSION: u32 = 1> {
+    purse: P,
+    is_closed: bool,
+    #[serde(skip)]
+    timer: PhantomData<C>,
+}
+
+impl<const R: bool, P: Purse, C: Closing, const V: u32> Actor for Lot<R, P, C, V> {
+    const KIND: &str = if R { "replayed-lot" } else { "lot" };
+    const VERSION: u32 = V;
+    const REPLAY: bool = R;
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.public::<Bid>().public::<CloseIn>().public::<IsClosed>().internal::<Timer<C>>();
+    }
+}
+
+/// Keeps the handler for any closing apart from the others.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(transparent)]
+struct Timer<C>(C);
+
+impl<C: Closing> Message for Timer<C> {
+    const NAME: &'static str = C::NAME;
+    type Reply = ();
+}
+
+impl<const R: bool, P: Purse, C: Closing, const V: u32> Handle<Bid> for Lot<R, P, C, V> {
+    fn handle(&mut self, Bid(amount): Bid, _: &mut Context<Self>) -> (u64, Option<u64>) {
+        self.purse.add(amount)
+    }
+}
+
+impl<const R: bool, P: Purse, C: Closing, const V: u32> Handle<CloseIn> for Lot<R, P, C, V> {
+    fn handle(&mut self, CloseIn(delay): CloseIn, cx: &mut Context<Self>) {
+        cx.after(delay, Timer::<C>::default());
+    }
+}
+
+impl<const R: bool, P: Purse, C: Closing, const V: u32> Handle<Timer<C>> for Lot<R, P, C, V> {
+    fn handle(&mut self, _: Timer<C>, _: &mut Context<Self>) {
+        self.is_closed = true;
+    }
+}
+
+impl<const R: bool, P: Purse, C: Closing, const V: u32> Handle<IsClosed> for Lot<R, P, C, V> {
+    fn handle(&mut self, _: IsClosed, _: &mut Context<Self>) -> bool {
+        self.is_closed
+    }
+}
