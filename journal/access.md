@@ -46,6 +46,7 @@ a round trip into every login. JSON bodies are now packed in one pass, without a
 **An expired token may still open a connection**, if it names a session and a later epoch. It can only resume channels whose binding it knows. The
 other way, a pass that the old node signs for a handover, would not help after a crash. The price is that a leaked, expired token can hold that
 subject's idle connections until it is banned. The door tells the client when to renew, so no library needs a clock or a JWT parser.
+That price proved too high, and [How access ends](access-ends.md) replaces this decision.
 
 **A secret must say that it is one.** A list of the forms of public keys can't be complete: a bare Ed25519 key in hex looks just like the secrets that we
 used to generate. So generated secrets begin with `decant-secret-`, and any other needs a setting.
@@ -61,5 +62,4 @@ tokens of their shapes. Credentials are reloaded by comparing the files every 2 
 ## What is left
 
 - WebSocket's own pings, and fragments that complete no message, don't count against a subject's bytes. They get only their fair turn on the thread.
-- A connection whose token was signed by a key that has since been removed can't hand over.
 - The object store's access key is read only at the start.

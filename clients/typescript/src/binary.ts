@@ -91,7 +91,7 @@ function readFrame(input: Reader): DoorFrame {
     case 0x88:
       return { type: "moved", node: input.text() };
     case 0x89:
-      return { type: "handover", doors: input.texts() };
+      return { type: "handover", doors: input.texts(), pass: input.text() };
     case 0x8a:
       return { type: "pong" };
     case 0x8b:

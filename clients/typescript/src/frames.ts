@@ -67,7 +67,7 @@ export type DoorFrame =
   | Delivery
   | ({ type: "closed"; channel: number; ack: number } & Failure)
   | { type: "moved"; node: string }
-  | { type: "handover"; doors: string[] }
+  | { type: "handover"; doors: string[]; pass?: string }
   | { type: "pong" }
   | ({ type: "error" } & Failure)
   | TokenNews;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use decant_core::api::actors::{ActorDetails, ActorName, ActorPage, ListRequest};
 use decant_core::api::backup::Manifest;
 use decant_core::api::{
-    access::Ban,
+    access::{Ban, ConnectionFilter, ConnectionList},
     operator::{ClusterStatus, Command, Location, NodeStatus, Reply},
 };
 use decant_credentials::PEER_NAME;
@@ -98,6 +98,15 @@ impl Client {
     /// The status of the node with this name.
     pub async fn node_status(&self, node: &str) -> Answer<NodeStatus> {
         self.get(&node_path(node, "status")).await
+    }
+
+    /// The clients' connections at the node with this name.
+    pub async fn connections(
+        &self,
+        node: &str,
+        filter: &ConnectionFilter,
+    ) -> Answer<ConnectionList> {
+        self.post(&node_path(node, "connections"), filter).await
     }
 
     /// Whether this node takes clients.

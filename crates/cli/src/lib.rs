@@ -12,7 +12,8 @@ use clap::{Parser, Subcommand};
 use crate::{
     cluster::Access,
     commands::{
-        actor, actors, backup, bans, credentials, directory, doctor, drain, roll, salvage, status,
+        actor, actors, backup, bans, connections, credentials, directory, doctor, drain, roll,
+        salvage, status,
     },
     failure::{EXIT_CODES, Failure},
     output::Output,
@@ -54,6 +55,8 @@ enum Command {
     Roll(roll::Roll),
     /// List the actors that are kept from running because a turn never ended
     Quarantine(actors::Quarantine),
+    /// List the clients' connections, with their subjects and keys
+    Connections(connections::Connections),
     /// Disconnect a subject from every node, and keep it out
     Ban(bans::Ban),
     /// Let a banned subject back in
@@ -96,6 +99,7 @@ async fn run(command: Command, access: &Access, output: Output) -> Result<(), Fa
         Command::Uncordon(it) => it.run(&access.connect().await?, output).await,
         Command::Roll(it) => it.run(&access.connect().await?, output).await,
         Command::Quarantine(it) => it.run(&access.connect().await?, output).await,
+        Command::Connections(it) => it.run(&access.connect().await?, output).await,
         Command::Ban(it) => it.run(&access.connect().await?, output).await,
         Command::Unban(it) => it.run(&access.connect().await?, output).await,
         Command::Bans => bans::list(&access.connect().await?, output).await,

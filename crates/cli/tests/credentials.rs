@@ -18,6 +18,7 @@ fn credentials_are_made_once_and_sign_tokens() {
     let made = decant("token ada room/* --credentials keys --json", 0);
     let made: serde_json::Value = serde_json::from_slice(&made).unwrap();
     let key = Credentials::read(&folder.path().join("keys")).unwrap().token_key;
-    let claims = Verifier::new(key).unwrap().verify(made["token"].as_str().unwrap()).unwrap();
+    let claims =
+        Verifier::new(key).unwrap().verify(made["token"].as_str().unwrap()).unwrap().claims;
     assert!(claims.subject == "ada" && claims.actors == ["room/*"] && !claims.backend);
 }

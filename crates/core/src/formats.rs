@@ -71,7 +71,7 @@ fn objects_change_only_with_the_format() {
 fn what_peers_say_changes_only_with_their_version() {
     let layout = [layout::<PeerMessage>(), layout::<Connection>()];
     let advice = "raise PEER_VERSIONS, and go on speaking the last release's";
-    let pinned = (3, [0x6d58faf570f8a4e2, 0x9822a0056e719910]);
+    let pinned = (4, [0x33e367519d359387, 0x8f416cd5c684533b]);
     assert_eq!((PEER_VERSIONS.1, layout), pinned, "{advice}; it is {layout:#x?}");
 }
 

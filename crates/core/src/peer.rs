@@ -18,7 +18,7 @@ use crate::snapshots::GarbageMessage;
 /// The oldest and the newest version of the peer protocol that this build speaks. A release that
 /// changes the protocol must also speak the previous release's, so that a cluster can be upgraded
 /// one node at a time.
-pub const PEER_VERSIONS: (u16, u16) = (3, 3);
+pub const PEER_VERSIONS: (u16, u16) = (4, 4);
 
 /// A message between nodes. The driver only encodes it, with serde. It also tells of its sender's
 /// last cut for a backup.

@@ -28,6 +28,8 @@ pub mod file {
     pub const DOOR_CERTIFICATE: &str = "door.pem";
     pub const DOOR_KEY: &str = "door.key";
     pub const TOKEN_KEY: &str = "token.key";
+    /// No new folder has this one.
+    pub const REVOKED_KEYS: &str = "revoked.keys";
     pub const ADMIN_TOKEN: &str = "admin.token";
 }
 

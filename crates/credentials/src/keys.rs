@@ -3,8 +3,9 @@
 //! A key alone decides which algorithms it checks. If a token could, or if any text were taken for a
 //! secret, then everybody who knows a public key could sign with it.
 
+use aws_lc_rs::digest::{SHA256, digest};
 use jsonwebtoken::{
-    Algorithm, AlgorithmFamily, DecodingKey, Header, Validation,
+    Algorithm, AlgorithmFamily, DecodingKey, DecodingKeyKind, Header, Validation,
     errors::ErrorKind,
     jwk::{Jwk, PublicKeyUse},
 };
@@ -44,9 +45,11 @@ pub enum BadKey {
 pub struct Keys(Vec<Key>);
 
 #[derive(Clone)]
-struct Key {
+pub(crate) struct Key {
     /// Its `kid`, if it has one.
-    id: Option<String>,
+    pub(crate) id: Option<String>,
+    /// A short hash of the key itself, which no change to the rest of its file affects.
+    pub(crate) fingerprint: String,
     key: DecodingKey,
 }
 
@@ -93,19 +96,24 @@ impl Keys {
         if keys.is_empty() { Err(BadKey::NoPublicKey) } else { Ok(Self(keys)) }
     }
 
+    /// What each of the keys is called, if they are the cluster's own.
+    pub fn fingerprints(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().map(|key| key.fingerprint.as_str())
+    }
+
     /// Whether a key has this `kid`.
     pub(crate) fn has(&self, id: &str) -> bool {
         self.0.iter().any(|key| key.id.as_deref() == Some(id))
     }
 
-    /// The token's claims, if one of the keys signed it, it is not for the future, and it is for
+    /// The token's claims and key, if one of the keys signed it, it is not for the future, and it is for
     /// one of `audiences`. With none, it must name no audience. It may have expired.
     pub(crate) fn open<T: DeserializeOwned>(
         &self,
         token: &str,
         header: &Header,
         audiences: &[String],
-    ) -> Result<T, BadToken> {
+    ) -> Result<(T, &Key), BadToken> {
         let mut validation = Validation::new(header.alg);
         (validation.validate_exp, validation.validate_nbf) = (false, true);
         validation.leeway = LEEWAY_SECONDS;
@@ -113,9 +121,10 @@ impl Keys {
             validation.set_audience(audiences);
             validation.set_required_spec_claims(&["exp", "aud"]);
         }
-        for Key { key, .. } in self.0.iter().filter(|key| key.fits(header)) {
-            match jsonwebtoken::decode(token, key, &validation).map_err(|why| why.into_kind()) {
-                Ok(token) => return Ok(token.claims),
+        for key in self.0.iter().filter(|key| key.fits(header)) {
+            match jsonwebtoken::decode(token, &key.key, &validation).map_err(|why| why.into_kind())
+            {
+                Ok(token) => return Ok((token.claims, key)),
                 Err(ErrorKind::InvalidAudience) => return Err(BadToken::Audience),
                 Err(ErrorKind::MissingRequiredClaim(claim)) if claim == "aud" => {
                     return Err(BadToken::Audience);
@@ -132,6 +141,15 @@ impl Keys {
 }
 
 impl Key {
+    fn new(id: Option<String>, key: DecodingKey) -> Self {
+        let hash = match key.kind() {
+            DecodingKeyKind::SecretOrDer(bytes) => digest(&SHA256, bytes),
+            DecodingKeyKind::RsaModulusExponent { n, .. } => digest(&SHA256, n),
+        };
+        let fingerprint = hash.as_ref()[..8].iter().map(|byte| format!("{byte:02x}")).collect();
+        Self { id, fingerprint, key }
+    }
+
     fn fits(&self, header: &Header) -> bool {
         let family = self.key.family();
         let algorithms =
@@ -147,21 +165,21 @@ fn pem_key(text: &str) -> Result<Key, BadKey> {
     let key = (DecodingKey::from_ed_pem(pem))
         .or_else(|_| DecodingKey::from_ec_pem(pem))
         .or_else(|_| DecodingKey::from_rsa_pem(pem));
-    Ok(Key { id: None, key: key.map_err(|_| BadKey::NoPublicKey)? })
+    Ok(Key::new(None, key.map_err(|_| BadKey::NoPublicKey)?))
 }
 
 fn jwk_key(json: &Value) -> Option<Key> {
     let jwk: Jwk = serde_json::from_value(json.clone()).ok()?;
     let signs = jwk.common.public_key_use.as_ref().is_none_or(|it| *it == PublicKeyUse::Signature);
     let key = DecodingKey::from_jwk(&jwk).ok()?;
-    (signs && key.family() != AlgorithmFamily::Hmac).then_some(Key { id: jwk.common.key_id, key })
+    (signs && key.family() != AlgorithmFamily::Hmac).then(|| Key::new(jwk.common.key_id, key))
 }
 
 /// The first `known` bytes of the secret are the same for everybody.
 fn secret_key(secret: &[u8], known: usize) -> Result<Key, BadKey> {
     let key = DecodingKey::from_secret(secret).ok();
     let key = key.filter(|_| secret.len() >= known + MIN_SECRET_BYTES);
-    Ok(Key { id: None, key: key.ok_or(BadKey::ShortSecret)? })
+    Ok(Key::new(None, key.ok_or(BadKey::ShortSecret)?))
 }
 
 /// Whether this is a public key, or the address of one, in any usual form.

@@ -9,5 +9,5 @@ mod validity;
 pub use folder::{Credentials, CredentialsError, PEER_NAME, file};
 pub use keys::{BadKey, Keys, SECRET_PREFIX};
 pub use oidc::{BadPattern, Pattern, Provider, Rule};
-pub use token::{BadToken, Claims, Minter, Verifier};
+pub use token::{BadToken, Claims, Genuine, MAX_SUBJECT_BYTES, Minter, Verifier};
 pub use validity::validities;

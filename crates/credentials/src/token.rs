@@ -11,6 +11,9 @@ use crate::{BadKey, Keys, Provider, SECRET_PREFIX};
 /// Claims that only matter for checking a token. An actor keeps the rest for each of its sessions.
 const OF_NO_USE_TO_A_GAME: [&str; 7] = ["aud", "iat", "nbf", "jti", "nonce", "at_hash", "c_hash"];
 
+/// Longer subjects are refused, so that each can be named in a ban. OIDC allows half of this.
+pub const MAX_SUBJECT_BYTES: usize = 512;
+
 /// What a token says.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claims {
@@ -94,6 +97,17 @@ pub enum BadToken {
     NotYetValid,
     #[error("a token must be a signed JWT with `sub`, `exp` and, unless it is from OIDC, `actors`")]
     Malformed,
+    #[error("the token's `sub` must have from 1 to {MAX_SUBJECT_BYTES} bytes")]
+    Subject,
+}
+
+/// A token whose signature is good.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Genuine {
+    /// What it says.
+    pub claims: Claims,
+    /// The key that signed it: the fingerprint of one of the cluster's own, or else `ISSUER#KID`.
+    pub key: String,
 }
 
 /// Checks tokens.
@@ -113,29 +127,36 @@ impl Verifier {
 
     /// What a genuine token says. The caller must look at `expires`: an expired token is genuine
     /// too, and may still resume a session.
-    pub fn verify(&self, token: &str) -> Result<Claims, BadToken> {
+    pub fn verify(&self, token: &str) -> Result<Genuine, BadToken> {
         let header = jsonwebtoken::decode_header(token).map_err(|_| BadToken::Malformed)?;
         let issuer = if self.providers.is_empty() { None } else { claimed_issuer(token) };
         let named = self.providers.iter().position(|(it, _)| Some(&it.issuer) == issuer.as_ref());
-        let mut claims = match named {
+        let Genuine { mut claims, key } = match named {
             Some(provider) => self.verify_for(provider, token, &header)?,
             None => {
                 let own = self.own.as_ref().ok_or(BadToken::Signature);
-                own.and_then(|keys| keys.open(token, &header, &[])).map_err(|why| match why {
+                let opened = own.and_then(|keys| keys.open(token, &header, &[]));
+                let (claims, key) = opened.map_err(|why| match why {
                     BadToken::Signature if issuer.is_some() => BadToken::Issuer,
                     why => why,
-                })?
+                })?;
+                Genuine { claims, key: key.fingerprint.clone() }
             }
         };
+        if !(1..=MAX_SUBJECT_BYTES).contains(&claims.subject.len()) {
+            return Err(BadToken::Subject);
+        }
         claims.others.retain(|name, _| !OF_NO_USE_TO_A_GAME.contains(&name.as_str()));
-        Ok(claims)
+        Ok(Genuine { claims, key })
     }
 
-    fn verify_for(&self, index: usize, token: &str, header: &Header) -> Result<Claims, BadToken> {
+    fn verify_for(&self, index: usize, token: &str, header: &Header) -> Result<Genuine, BadToken> {
         let (provider, keys) = &self.providers[index];
         let keys = keys.as_ref().filter(|keys| header.kid.as_ref().is_none_or(|id| keys.has(id)));
         let keys = keys.ok_or(BadToken::UnknownKey { provider: index })?;
-        provider.grant(keys.open(token, header, &provider.audiences)?)
+        let (claims, key) = keys.open(token, header, &provider.audiences)?;
+        let key = format!("{}#{}", provider.issuer, key.id.as_ref().unwrap_or(&key.fingerprint));
+        Ok(Genuine { claims: provider.grant(claims)?, key })
     }
 }
 

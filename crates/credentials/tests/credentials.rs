@@ -13,7 +13,7 @@ fn claims() -> Claims {
 }
 
 fn verify(token: &str) -> Result<Claims, BadToken> {
-    Verifier::new(format!("{SECRET}\n")).unwrap().verify(token)
+    Verifier::new(format!("{SECRET}\n")).unwrap().verify(token).map(|genuine| genuine.claims)
 }
 
 #[test]
@@ -55,7 +55,7 @@ fn a_public_key_checks_tokens_and_cannot_sign_them() {
         let token = jsonwebtoken::encode(&Header::new(algorithm), &claims, &key.unwrap()).unwrap();
 
         let verifier = Verifier::new(pair.public_key_pem()).unwrap();
-        assert_eq!(verifier.verify(&token).as_ref(), Ok(&claims));
+        assert_eq!(verifier.verify(&token).unwrap().claims, claims);
         let forged = Minter::new(pair.public_key_pem()).unwrap().mint(&claims);
         assert_eq!(verifier.verify(&forged), Err(BadToken::Signature));
         assert_eq!(Verifier::new(private).err(), Some(BadKey::Private));

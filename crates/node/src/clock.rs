@@ -16,8 +16,11 @@ impl Clock {
 
     /// The protocol's form of `now`, with the wall clock beside it.
     pub(crate) fn read(&self, now: Instant) -> Now {
-        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Now { instant: self.instant(now), wall: WallTime::default() + wall }
+        Now { instant: self.instant(now), wall: Self::wall() }
+    }
+
+    pub(crate) fn wall() -> WallTime {
+        WallTime::default() + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
     }
 
     pub(crate) fn instant(&self, now: Instant) -> time::Instant {

@@ -74,7 +74,8 @@ pub enum DoorFrame {
     /// This connection is now held by `node`. Only for display.
     Moved { node: String },
     /// This node is leaving and can't take the socket along: resume at one of `doors`, then close.
-    Handover { doors: Vec<String> },
+    /// A `pass` takes the token's place in that `Hello`, since the token may no longer be accepted.
+    Handover { doors: Vec<String>, pass: Option<String> },
     /// Answers `Ping`.
     Pong,
     /// The connection is about to be closed.

@@ -130,7 +130,7 @@ class Client:
         if kind == "error":
             return self.broke(text)
         if kind == "handover":
-            return self.hand_over(frame["doors"])
+            return self.hand_over(frame["doors"], frame.get("pass"))
         if channel := self.channels.get(frame.get("channel")):
             self.update(channel, frame)
 
@@ -161,7 +161,7 @@ class Client:
         """Our own process was stalled, so the silence says nothing about the door."""
         self.heard, self.pinged = time.time(), None
 
-    def hand_over(self, doors):
+    def hand_over(self, doors, handover_pass):
         pass
 
 
@@ -202,10 +202,12 @@ class ResumingClient(Client):
         self.session = f"{world.random.getrandbits(64):016x}"
         self.epoch = 0
         self.dialling = None
+        self.handover_pass = None
 
     def hello(self):
         self.epoch += 1
-        return {"type": "hello", "token": self.token, "session": self.session, "epoch": self.epoch}
+        token = (self.socket and self.handover_pass) or self.token
+        return {"type": "hello", "token": token, "session": self.session, "epoch": self.epoch}
 
     def continue_channels(self):
         for channel in self.channels.values():
@@ -262,7 +264,8 @@ class ResumingClient(Client):
         if self.socket:
             self.broke("on purpose", event="dropped")
 
-    def hand_over(self, doors):
+    def hand_over(self, doors, handover_pass):
+        self.handover_pass = handover_pass
         self.dial(self.world.random.sample(doors, len(doors)) + self.world.doors, "handover")
 
     def dial(self, urls, cause):

@@ -85,7 +85,13 @@ impl RawClient {
         self.greet(token.into(), session.map(Into::into), 1)
     }
 
-    fn greet(&mut self, token: String, session: Option<String>, epoch: u32) -> Result<(), Failure> {
+    /// Logs in as connection number `epoch` of a session.
+    pub fn greet(
+        &mut self,
+        token: String,
+        session: Option<String>,
+        epoch: u32,
+    ) -> Result<(), Failure> {
         self.send(&ClientFrame::Hello { token, session, epoch });
         self.wait_for(|frame| match frame {
             DoorFrame::Welcome { .. } => Some(()),

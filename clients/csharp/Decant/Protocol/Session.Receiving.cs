@@ -21,7 +21,7 @@ namespace Decant.Protocol
             // A refused handover leaves the old connection, which still works.
             var error = current == null ? frame as DoorFrame.Error : null;
             if (frame is DoorFrame.Welcome welcome) Connect(now, link, welcome);
-            else if (error != null && (error.Code == Code.Denied || IsOurFault(error))) Fail(error.Code, error.Reason);
+            else if (error != null && IsFinal(error)) Fail(error.Code, error.Reason);
             else HangUp(now, link);
         }
 
@@ -45,13 +45,14 @@ namespace Decant.Protocol
             else if (frame is DoorFrame.Notice notice) Events.Enqueue(new SessionEvent.Noticed { Notice = notice });
             else if (frame is DoorFrame.Handover handover) StartHandover(now, handover);
             else if (frame is DoorFrame.Pong) silences = channels.IsExpecting ? silences : 0;
-            else if (frame is DoorFrame.Error error && IsOurFault(error)) Fail(error.Code, error.Reason);
+            else if (frame is DoorFrame.Error error && IsFinal(error)) Fail(error.Code, error.Reason);
             else HangUp(now, current.Link);
         }
 
         void StartHandover(double now, DoorFrame.Handover handover)
         {
             if (handover.Doors.Length == 0) return;
+            pass = handover.Pass;
             dialer.Offer(handover.Doors);
             if (dialer.Deadline == Never) dialer.Start(now);
             Dial(now);
@@ -106,6 +107,7 @@ namespace Decant.Protocol
         }
 
         /// <summary>Whether the same frames would be refused again on a new connection.</summary>
-        static bool IsOurFault(DoorFrame.Error error) => error.Code == Code.Malformed || error.Code == Code.TooLarge;
+        static bool IsFinal(DoorFrame.Error error) =>
+            error.Code == Code.Denied || error.Code == Code.Malformed || error.Code == Code.TooLarge;
     }
 }

@@ -42,8 +42,10 @@ namespace Decant.Protocol
         readonly List<Addressed> frames = new List<Addressed>();
         Connection current;
         string token;
-        /// <summary>Whether the token was replaced after the last hello.</summary>
+        /// <summary>Whether the token was replaced after the last hello that had it.</summary>
         bool tokenIsNew;
+        /// <summary>What the last request for a handover gave, to show in the token's place.</summary>
+        string pass;
         bool wasConnected, failed;
         /// <summary>
         /// Connections given up as silent since the last progress. A slow network can take long over one large
@@ -123,9 +125,10 @@ namespace Decant.Protocol
                 frames.RemoveAll(frame => frame.Link == rival);
                 Events.Enqueue(new SessionEvent.Hangup { Link = rival });
             }
-            var hello = new ClientFrame.Hello { Token = token, Session = name, Epoch = link };
+            var showsPass = NextCause == Cause.Handover && !string.IsNullOrEmpty(pass);
+            var hello = new ClientFrame.Hello { Token = showsPass ? pass : token, Session = name, Epoch = link };
             frames.Add(new Addressed { Link = link, Frame = hello });
-            tokenIsNew = false;
+            tokenIsNew &= showsPass;
         }
 
         /// <summary>A dial failed, or a socket broke or was closed.</summary>

@@ -79,6 +79,8 @@ namespace Decant.Wire
         public sealed class Handover : DoorFrame
         {
             public string[] Doors;
+            /// <summary>Empty if the client is to show its token.</summary>
+            public string Pass;
         }
 
         public sealed class Pong : DoorFrame { }

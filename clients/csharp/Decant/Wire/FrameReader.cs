@@ -54,7 +54,7 @@ namespace Decant.Wire
                 case 0x88:
                     return new DoorFrame.Moved { Node = Text() };
                 case 0x89:
-                    return new DoorFrame.Handover { Doors = Texts() };
+                    return new DoorFrame.Handover { Doors = Texts(), Pass = Text() };
                 case 0x8a:
                     return new DoorFrame.Pong();
                 case 0x8b:

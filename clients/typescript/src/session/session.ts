@@ -33,8 +33,10 @@ const STABLE_MS = 1000;
 export class Session {
   readonly events = new Queue<SessionEvent>();
   #token: string;
-  /** Whether the token was replaced after the last hello. */
+  /** Whether the token was replaced after the last hello that had it. */
   #tokenIsNew = false;
+  /** What the last request for a handover gave, to show in the token's place. */
+  #pass: string | undefined;
   readonly #channels = new Channels();
   readonly #dialer: Dialer;
   #current: { link: number; openedAt: number; heartbeat: Heartbeat } | undefined;
@@ -107,8 +109,9 @@ export class Session {
     this.#frames = this.#frames.filter(([to]) => !rivals.includes(to));
     for (const rival of rivals) this.events.push({ type: "hangup", link: rival });
     const session = this.options.name;
-    this.#frames.push([link, { type: "hello", token: this.#token, session, epoch: link }]);
-    this.#tokenIsNew = false;
+    const pass = this.#current && this.#pass;
+    this.#frames.push([link, { type: "hello", token: pass || this.#token, session, epoch: link }]);
+    if (!pass) this.#tokenIsNew = false;
   }
 
   /** A dial failed, or a socket broke or was closed. */
@@ -142,6 +145,7 @@ export class Session {
         return this.events.push(frame);
       case "handover":
         if (frame.doors.length === 0) return;
+        this.#pass = frame.pass;
         this.#dialer.offer(frame.doors);
         if (this.#dialer.deadline === Infinity) this.#dialer.start(now);
         return this.#dial(now);
@@ -149,7 +153,7 @@ export class Session {
         if (!this.#channels.isExpecting) this.#silences = 0;
         return;
       case "error":
-        return isOurFault(frame) ? this.fail(frame) : this.#hangUp(now, link);
+        return isFinal(frame) ? this.fail(frame) : this.#hangUp(now, link);
       case "welcome":
         return this.#hangUp(now, link);
       default:
@@ -182,13 +186,7 @@ export class Session {
       return this.events.push({ type: "connected", link, node: frame.node, cause });
     }
     // A refused handover leaves the old connection, which still works.
-    if (
-      frame.type === "error" &&
-      !this.#current &&
-      (frame.code === "denied" || isOurFault(frame))
-    ) {
-      return this.fail(frame);
-    }
+    if (frame.type === "error" && !this.#current && isFinal(frame)) return this.fail(frame);
     this.#hangUp(now, link);
   }
 
@@ -274,6 +272,6 @@ export class Session {
 }
 
 /** Whether the same frames would be refused again on a new connection. */
-function isOurFault({ code }: Failure): boolean {
-  return code === "malformed" || code === "too_large";
+function isFinal({ code }: Failure): boolean {
+  return code === "denied" || code === "malformed" || code === "too_large";
 }

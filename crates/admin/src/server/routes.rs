@@ -11,7 +11,7 @@ use axum::{
     routing::{get, post},
 };
 use decant_core::api::{
-    access::Ban,
+    access::{Ban, ConnectionFilter, ConnectionList},
     actors::{ActorDetails, ActorPage, ListRequest, Remedy},
     directory::QUARANTINE,
     operator::{ClusterStatus, Command, Location, NodeStatus, Refusal, Reply},
@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
     dashboard,
-    node::{Answer, Node, as_status},
+    node::{Answer, Node, as_status, unexpected},
 };
 use crate::{
     AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Fleet, Quarantined,
@@ -53,6 +53,7 @@ pub(super) fn router(node: Node, token: AdminToken) -> Router {
         .route("/v1/actors/accept-replay", post(accept_replay))
         .route("/v1/command", post(command))
         .route("/v1/nodes/{name}/status", get(node_status))
+        .route("/v1/nodes/{name}/connections", post(connections))
         .route("/v1/nodes/{name}/drain", post(|here, name| order(here, name, Command::Drain)))
         .route("/v1/nodes/{name}/uncordon", post(|here, name| order(here, name, Command::Uncordon)))
         .route("/v1/nodes/{name}/park", post(park))
@@ -159,6 +160,17 @@ async fn command(State(node): Here, Body(body): Body<CommandRequest>) -> Answer<
 
 async fn node_status(State(node): Here, Path(name): Path<String>) -> Answer<Json<NodeStatus>> {
     as_status(node.ask_node(&name, Command::Status).await?).map(Json)
+}
+
+async fn connections(
+    State(node): Here,
+    Path(name): Path<String>,
+    Body(filter): Body<ConnectionFilter>,
+) -> Answer<Json<ConnectionList>> {
+    match node.ask_node(&name, Command::Connections(filter)).await? {
+        Reply::Connections(list) => Ok(Json(list)),
+        other => Err(unexpected(&other)),
+    }
 }
 
 async fn order(State(node): Here, Path(name): Path<String>, command: Command) -> Answer<Json<()>> {

@@ -72,7 +72,7 @@ pub(crate) async fn list(cluster: &Cluster, output: Output) -> Result<(), Failur
     Ok(())
 }
 
-fn date(time: WallTime) -> String {
+pub(super) fn date(time: WallTime) -> String {
     /// The format ends with the year 9999.
     const LAST: Duration = Duration::from_secs(253_402_300_799);
     let time = SystemTime::UNIX_EPOCH + time.since(WallTime::default()).min(LAST);

@@ -4,6 +4,7 @@ pub(crate) mod actor;
 pub(crate) mod actors;
 pub(crate) mod backup;
 pub(crate) mod bans;
+pub(crate) mod connections;
 pub(crate) mod credentials;
 pub(crate) mod directory;
 pub(crate) mod doctor;

@@ -46,8 +46,10 @@ struct Current {
 pub struct Session {
     name: String,
     token: String,
-    /// Whether the token was replaced after the last hello.
+    /// Whether the token was replaced after the last hello that had it.
     token_is_new: bool,
+    /// What the last request for a handover gave, to show in the token's place.
+    pass: Option<String>,
     timing: Timing,
     channels: Channels,
     dialer: Dialer,
@@ -74,6 +76,7 @@ impl Session {
             name: options.name,
             token: options.token,
             token_is_new: false,
+            pass: None,
             timing: options.timing,
             channels: Channels::new(),
             dialer: Dialer::new(options.doors, options.seed),
@@ -160,8 +163,10 @@ impl Session {
             let rivals = self.dialer.choose(link, now + self.timing.dial);
             self.frames.retain(|(to, _)| !rivals.contains(to));
             self.events.extend(rivals.into_iter().map(|link| Event::Hangup { link }));
-            self.token_is_new = false;
-            let (token, session) = (self.token.clone(), Some(self.name.clone()));
+            let pass = self.pass.clone().filter(|_| self.cause() == Cause::Handover);
+            self.token_is_new &= pass.is_some();
+            let token = pass.unwrap_or_else(|| self.token.clone());
+            let session = Some(self.name.clone());
             self.frames.push_back((link, ClientFrame::Hello { token, session, epoch: link.0 }));
         }
     }

@@ -39,8 +39,9 @@ impl Session {
                 self.events.extend(known.map(|ack| Event::Closed { channel, ack, why }));
             }
             DoorFrame::Moved { node } => self.events.push_back(Event::Moved { node }),
-            DoorFrame::Handover { doors } if doors.is_empty() => {}
-            DoorFrame::Handover { doors } => {
+            DoorFrame::Handover { doors, .. } if doors.is_empty() => {}
+            DoorFrame::Handover { doors, pass } => {
+                self.pass = pass;
                 self.dialer.offer(doors);
                 if self.dialer.deadline().is_none() {
                     self.dialer.start(now);
@@ -55,10 +56,7 @@ impl Session {
             }
             DoorFrame::Renewed => self.events.push_back(Event::Renewed),
             DoorFrame::RenewFailed { why } => self.events.push_back(Event::RenewFailed(why)),
-            // The same frames would be sent again, and refused again.
-            DoorFrame::Error { why } if matches!(why.code, Code::Malformed | Code::TooLarge) => {
-                self.fail(why);
-            }
+            DoorFrame::Error { why } if is_final(&why) => self.fail(why),
             DoorFrame::Error { .. } | DoorFrame::Welcome { .. } => self.hang_up(now, link),
         }
     }
@@ -78,12 +76,7 @@ impl Session {
                 self.events.push_back(Event::Connected { link, node, cause });
             }
             // A refused handover leaves the old connection, which still works.
-            DoorFrame::Error { why }
-                if self.current.is_none()
-                    && matches!(why.code, Code::Denied | Code::Malformed | Code::TooLarge) =>
-            {
-                self.fail(why);
-            }
+            DoorFrame::Error { why } if self.current.is_none() && is_final(&why) => self.fail(why),
             _ => self.hang_up(now, link),
         }
     }
@@ -142,4 +135,9 @@ impl Session {
         let links = self.current.take().map(|old| old.link).into_iter().chain(self.dialer.stop());
         self.events.extend(links.map(|link| Event::Hangup { link }));
     }
+}
+
+/// Whether a new connection would send the same, and be refused again.
+fn is_final(why: &Failure) -> bool {
+    matches!(why.code, Code::Denied | Code::Malformed | Code::TooLarge)
 }

@@ -15,7 +15,7 @@ use super::turn::{Entry, Input, TurnRecord};
 use super::{Actor, Halt, Report};
 use crate::encoding::encode_into;
 use crate::ids::{ActorId, AddressKey, Generation, NodeId, SessionId};
-use crate::mail::{Content, Envelope, Letter, Mail, SessionMail};
+use crate::mail::{Content, Envelope, Letter, Mail, News, Outgoing, SessionMail};
 use crate::time::WallTime;
 
 #[derive(Debug, Default)]
@@ -122,6 +122,9 @@ impl Actor {
             SessionMail::Received(received) => {
                 sessions.with(id, |session, feed| session.hear(feed, received));
             }
+            SessionMail::Inquire => sessions.with(id, |session, feed| {
+                report.outputs.push(Outgoing::news(via, session.receipt(feed), News::Reattach));
+            }),
             SessionMail::Away(epoch) => sessions.with(id, |session, _| {
                 if epoch >= session.holder.epoch {
                     session.going_away = true;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::trust::KeyName;
 use crate::time::{Instant, WallTime};
 
 /// The limits for each of the two kinds of token. Every node applies them by itself.
@@ -14,6 +15,8 @@ pub struct AccessLimits {
     pub player: SubjectLimits,
     /// For each of the game's own servers.
     pub backend: SubjectLimits,
+    /// How long after its expiry a token can still resume a session whose connection broke.
+    pub resume_after_expiry: Duration,
 }
 
 /// What one subject may use of one node.
@@ -44,6 +47,7 @@ impl Default for AccessLimits {
                 bytes_per_second: 256 << 20,
                 new_actors_per_hour: 10_000_000,
             },
+            resume_after_expiry: Duration::from_secs(3600),
         }
     }
 }
@@ -135,6 +139,46 @@ impl Ban {
     }
 }
 
+/// Some of a node's connections, for an operator.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConnectionList {
+    /// The first of those that were asked for, by subject.
+    pub connections: Vec<ConnectionInfo>,
+    /// How many more there are.
+    pub more: usize,
+}
+
+/// Which connections an operator wants to see.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ConnectionFilter {
+    /// Only this subject's.
+    pub subject: Option<String>,
+    /// Only those whose token this key signed.
+    pub key: Option<KeyName>,
+    /// Only those of backends.
+    pub backends: bool,
+    /// No more than this.
+    pub most: Option<usize>,
+}
+
+/// One client's connection.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConnectionInfo {
+    /// The `sub` of its token.
+    pub subject: String,
+    /// Whether that is a backend's.
+    pub backend: bool,
+    /// The key that signed it.
+    pub key: KeyName,
+    /// When it expires, or did.
+    pub expires: WallTime,
+    /// Whether the client can resume and hand over.
+    pub resumes: bool,
+    /// How many channels it has open.
+    pub channels: usize,
+}
+
 /// A hash that stands for a token's subject in tables.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct SubjectId(u64);
@@ -144,6 +188,11 @@ impl SubjectId {
     pub fn of(subject: &str) -> Self {
         let hash = blake3::hash(subject.as_bytes());
         Self(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
+    }
+
+    /// Stands for whoever shows the subject's expired tokens, and must not use up its budgets.
+    pub fn with_expired_token(self) -> Self {
+        Self(!self.0)
     }
 }
 

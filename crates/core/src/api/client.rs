@@ -6,6 +6,7 @@ use decant_wire::{Address, ClientFrame, DoorFrame, Failure};
 use serde::{Deserialize, Serialize};
 
 use super::access::SubjectId;
+use super::trust::KeyName;
 use crate::time::WallTime;
 
 /// Allows for a clock that is ahead of that of the token's issuer.
@@ -24,16 +25,26 @@ pub struct Grant {
     pub expires: WallTime,
     /// What the game can read as [`Client::claims`](super::game::Client::claims).
     pub claims: String,
+    /// The key that signed it.
+    pub key: KeyName,
 }
 
 impl Grant {
     /// A player's grant for every actor and for ever, as simulations need.
     pub fn unrestricted(subject: String) -> Self {
         let (actors, expires) = (vec!["*".into()], WallTime(u64::MAX));
-        Self { subject, actors, backend: false, expires, claims: String::new() }
+        Self {
+            subject,
+            actors,
+            backend: false,
+            expires,
+            claims: String::new(),
+            key: KeyName::default(),
+        }
     }
 
-    pub(crate) fn has_expired(&self, now: WallTime) -> bool {
+    /// Whether it opens no new channel any more.
+    pub fn has_expired(&self, now: WallTime) -> bool {
         now > self.expires + EXPIRY_LEEWAY
     }
 
@@ -50,8 +61,9 @@ impl Grant {
 #[derive(Debug)]
 #[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum ClientEvent {
-    /// It said `Hello` with a genuine token, which may have expired. This is the first event.
-    Opened { grant: Grant, session: Option<String>, epoch: u32 },
+    /// It said `Hello` with a genuine token, which may have expired, or with a good pass. This is
+    /// the first event.
+    Opened { grant: Grant, has_pass: bool, session: Option<String>, epoch: u32 },
     /// It sent `Renew`, and this is what came of checking the token.
     Renewal(Result<Grant, Failure>),
     /// It sent any other frame.

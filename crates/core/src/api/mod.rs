@@ -21,6 +21,7 @@ pub mod game;
 pub mod objects;
 pub mod operator;
 pub mod strangers;
+pub mod trust;
 pub mod work;
 
 use decant_wire::{Address, Message};
@@ -51,6 +52,9 @@ pub enum Event {
     Hung(work::Hung),
     /// A client connection did something.
     Client(ConnectionId, client::ClientEvent),
+    /// The node has read its credentials. Until this first comes it accepts every grant, and gives
+    /// out no pass.
+    Trust(trust::Trust),
     /// Since [`Action::CloseEntrance`], the clients that were still logging in have had their answer.
     EntranceClosed,
     /// A door reports.

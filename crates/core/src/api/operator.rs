@@ -5,7 +5,7 @@ use std::time::Duration;
 use decant_wire::Address;
 use serde::{Deserialize, Serialize};
 
-use super::access::Refused;
+use super::access::{ConnectionFilter, ConnectionList, Refused};
 use super::actors::{ActorDetails, ActorName, ActorPage, ListRequest, Remedy};
 use super::backup::{BackupOrder, BackupStatus};
 use super::config::Identity;
@@ -41,6 +41,8 @@ pub enum Command {
     ListActors(ListRequest),
     /// Replies with [`ActorDetails`]. It neither creates nor wakes the actor.
     ShowActor(ActorName),
+    /// Replies with a [`ConnectionList`] of this node.
+    Connections(ConnectionFilter),
     /// Applies a remedy to an actor of this node, and replies once that is committed.
     Treat(ActorName, Remedy),
     /// Cancels or ends a drain, so that the node takes its share again.
@@ -91,6 +93,7 @@ pub enum Reply {
     Loss(Loss),
     Actors(ActorPage),
     Actor(Box<ActorDetails>),
+    Connections(ConnectionList),
     /// So many actors that waited run again.
     Resumed(u64),
 }

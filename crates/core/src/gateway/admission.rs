@@ -1,4 +1,4 @@
-//! Who may open a connection or a channel: the token, the bans and the subject's limits.
+//! Who may open a connection or a channel: the token and the subject's limits.
 //!
 //! Only what is new is refused. A socket that moves here and a channel that is resumed are taken
 //! whatever the limits say, so that no limit can hold up a drain or cost a message.
@@ -7,13 +7,12 @@ use std::time::Duration;
 
 use decant_wire::{Address, ClientFrame, Code, DoorFrame, Failure};
 
-use super::{Connection, Gateway, refuse, send};
-use crate::api::access::{Ban, Rate, Refused, SubjectId};
-use crate::api::directory::BAN;
+use super::expiry::Standing;
+use super::{Connection, Gateway, send};
+use crate::api::access::{Rate, Refused, SubjectId};
 use crate::api::operator::Notice;
 use crate::context::Context;
 use crate::ids::ConnectionId;
-use crate::mail::SessionMail;
 
 /// How many channels one connection may have open.
 const PLAYER_CHANNELS: usize = 64;
@@ -24,16 +23,22 @@ const PLAYER_JOINS: Rate = Rate { amount: 256, per: Duration::from_millis(12_800
 
 impl Gateway {
     /// Decides on a hello.
-    pub(super) fn admit(&self, cx: &mut Context, new: &Connection) -> Result<(), Failure> {
-        check_ban(cx, &new.grant.subject)?;
-        // A session's later connections resume its channels, which outlive the token.
-        let resumes = !new.plain && new.epoch.connection > 1;
-        if new.grant.has_expired(cx.now.wall) && !resumes {
-            return Err(expired(cx));
+    pub(super) fn admit(
+        &mut self,
+        cx: &mut Context,
+        new: &mut Connection,
+        has_pass: bool,
+    ) -> Result<(), Failure> {
+        self.check_grant(cx, &new.grant)?;
+        if new.grant.has_expired(cx.now.wall) && !has_pass {
+            Self::put_on_trial(cx, new)?;
         }
+        let subject = SubjectId::of(&new.grant.subject);
         let most = cx.config.access.of(new.grant.backend).connections;
-        let open = self.subjects.connections(SubjectId::of(&new.grant.subject)).len();
-        if open >= most && !self.by_session.contains_key(&new.session) {
+        let has_room = self.subjects.connections(subject).len() < most
+            || self.by_session.contains_key(&new.session)
+            || (new.standing == Standing::Admitted && self.make_room(cx, subject));
+        if !has_room {
             let reason = format!("a subject may have {most} connections to one node");
             return Err(refusal(cx, Refused::Connections, Code::Limited, reason));
         }
@@ -83,8 +88,10 @@ impl Gateway {
         }
         let (subject, most) =
             (SubjectId::of(&grant.subject), cx.config.access.of(grant.backend).sessions);
-        let connections = self.subjects.connections(subject).iter();
-        let open: usize = connections.map(|id| self.connections[id].channels.len()).sum();
+        let connections = self.subjects.connections(subject).iter().map(|id| &self.connections[id]);
+        // Whoever holds an old token must not use up the sessions of a good one.
+        let current = connections.filter(|it| !it.grant.has_expired(cx.now.wall));
+        let open: usize = current.map(|it| it.channels.len()).sum();
         if open + self.subjects.dropped_sessions(subject) >= most {
             let reason = format!(
                 "a subject may have {most} sessions on one node; \
@@ -98,22 +105,14 @@ impl Gateway {
         }
         Ok(())
     }
-
-    /// Ends the subject's connections and their sessions, if it is banned.
-    pub(crate) fn enforce_ban(&mut self, cx: &mut Context, subject: &str) {
-        for id in self.subjects.connections(SubjectId::of(subject)).to_vec() {
-            let Err(why) = check_ban(cx, subject) else { return };
-            let Some(connection) = self.remove(id) else { continue };
-            connection.channels.values().for_each(|state| state.post(cx, SessionMail::Leave));
-            refuse(cx, id, why);
-        }
-    }
 }
 
 fn check_channel(cx: &mut Context, of: &Connection, actor: &Address) -> Result<(), Failure> {
     if !of.grant.covers(actor) {
-        let reason = format!("the token doesn't cover {actor}");
-        return Err(refusal(cx, Refused::NotCovered, Code::Denied, reason));
+        return Err(not_covered(cx, actor));
+    }
+    if of.standing == Standing::AwaitsVerdict {
+        return Err(expired(cx));
     }
     let most = if of.grant.backend { BACKEND_CHANNELS } else { PLAYER_CHANNELS };
     if of.channels.len() >= most {
@@ -123,13 +122,8 @@ fn check_channel(cx: &mut Context, of: &Connection, actor: &Address) -> Result<(
     Ok(())
 }
 
-fn check_ban(cx: &mut Context, subject: &str) -> Result<(), Failure> {
-    match cx.view.value::<Ban>(&format!("{BAN}{subject}")) {
-        Some(ban) if ban.holds_at(cx.now.wall) => {
-            Err(refusal(cx, Refused::Banned, Code::Denied, format!("banned: {}", ban.reason)))
-        }
-        _ => Ok(()),
-    }
+pub(super) fn not_covered(cx: &mut Context, actor: &Address) -> Failure {
+    refusal(cx, Refused::NotCovered, Code::Denied, format!("the token doesn't cover {actor}"))
 }
 
 pub(super) fn expired(cx: &mut Context) -> Failure {

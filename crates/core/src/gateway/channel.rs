@@ -24,6 +24,7 @@ pub(super) struct Unacked {
 pub(super) struct ChannelState {
     pub(super) session: SessionId,
     pub(super) actor: ActorId,
+    pub(super) address: Address,
     pub(super) stage: Stage,
     /// The last of the client's messages that came, and the last that is committed.
     pub(super) last_seq: u64,
@@ -37,6 +38,8 @@ pub(super) struct ChannelState {
     /// The weight of what was delivered since the actor was last told of all.
     pub(super) unreported_bytes: usize,
     pub(super) leaving: bool,
+    /// Whether it is leaving because a new token doesn't cover its actor.
+    pub(super) is_withdrawn: bool,
     pub(super) presence: Presence,
     /// Whether the actor has deliveries that didn't get through.
     #[serde(skip)]
@@ -59,7 +62,10 @@ pub(super) struct ChannelState {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Stage {
     /// Messages wait here, so that none can run under one binding and again under another.
-    Joining(Box<(Address, Client)>),
+    Joining(Box<Client>),
+    /// A client with an expired token says that it has this session. Its messages wait here until
+    /// the actor confirms that.
+    Claimed(Binding),
     Bound(Binding),
 }
 
@@ -76,7 +82,7 @@ pub(super) enum Presence {
 impl ChannelState {
     pub(super) fn new(
         session: SessionId,
-        actor: ActorId,
+        (actor, address): (ActorId, Address),
         stage: Stage,
         ack: u64,
         received: u64,
@@ -84,6 +90,7 @@ impl ChannelState {
         Self {
             session,
             actor,
+            address,
             stage,
             last_seq: ack,
             ack,
@@ -93,6 +100,7 @@ impl ChannelState {
             reported: 0,
             unreported_bytes: 0,
             leaving: false,
+            is_withdrawn: false,
             presence: Presence::Ignored,
             behind: false,
             attaching: false,
@@ -116,12 +124,20 @@ impl ChannelState {
     pub(super) fn attach(&mut self, cx: &mut Context, epoch: Epoch) {
         (self.attaching, self.behind, self.asked_after) = (true, false, self.delivered);
         self.note_reported();
-        if let Stage::Joining(joining) = &self.stage {
-            let (actor, client) = (**joining).clone();
-            cx.post(self.actor, Mail::Join { session: self.session, epoch, actor, client });
-        }
-        let (delivered, received, is_silent) = (self.delivered, self.received, self.is_silent());
-        self.post(cx, SessionMail::Attach { epoch, delivered, received, is_silent });
+        let (session, is_silent) = (self.session, self.is_silent());
+        let (delivered, received) = (self.delivered, self.received);
+        let mail = match &self.stage {
+            Stage::Joining(client) => {
+                let (actor, client) = (self.address.clone(), Client::clone(client));
+                Mail::Join { session, epoch, actor, client }
+            }
+            Stage::Claimed(binding) => Mail::Session(session, *binding, SessionMail::Inquire),
+            Stage::Bound(binding) => {
+                let attach = SessionMail::Attach { epoch, delivered, received, is_silent };
+                Mail::Session(session, *binding, attach)
+            }
+        };
+        cx.post(self.actor, mail);
     }
 
     /// Sends the unacknowledged messages from the one at `position` on, and then the leave.

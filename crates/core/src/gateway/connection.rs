@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use decant_wire::{Address, Channel, ClientFrame, Code, DoorFrame, Failure, Message};
 use serde::{Deserialize, Serialize};
 
+use super::admission::not_covered;
 use super::channel::{ChannelState, Presence, Stage, Unacked};
+use super::expiry::Standing;
 use super::watchlist::Watchlist;
 use super::{Indexes, send, superseded};
 use crate::api::Action;
@@ -28,6 +30,7 @@ pub(crate) struct Connection {
     /// Whether the client can't resume, so that the gateway acknowledges deliveries for it.
     pub(super) plain: bool,
     pub(super) grant: Grant,
+    pub(super) standing: Standing,
     pub(super) channels: BTreeMap<Channel, Box<ChannelState>>,
     /// Whether its client is silent, or nothing if no actor wants to know.
     pub(super) silence: Option<bool>,
@@ -57,6 +60,7 @@ impl Connection {
             epoch: Epoch { connection: epoch, hops: 0 },
             plain,
             grant,
+            standing: Standing::Admitted,
             channels: BTreeMap::new(),
             silence: None,
             unacked: (0, 0),
@@ -80,17 +84,14 @@ impl Connection {
             ClientFrame::Join { channel, actor, subscribe: subscribed } => {
                 let Grant { subject, backend, claims, .. } = self.grant.clone();
                 let client = Client { subject, backend, subscribed, claims };
-                let joining = Box::new((actor.clone(), client));
-                self.add(cx, id, indexes, (channel, &actor), (Stage::Joining(joining), 0, 0))?;
+                let stage = Stage::Joining(Box::new(client));
+                self.add(cx, id, indexes, (channel, actor), (stage, 0, 0))?;
             }
             ClientFrame::Resume { channel, actor, binding, ack, received } => {
-                self.add(
-                    cx,
-                    id,
-                    indexes,
-                    (channel, &actor),
-                    (Stage::Bound(binding), ack, received),
-                )?;
+                let is_doubted = self.grant.has_expired(cx.now.wall);
+                let stage =
+                    if is_doubted { Stage::Claimed(binding) } else { Stage::Bound(binding) };
+                self.add(cx, id, indexes, (channel, actor), (stage, ack, received))?;
             }
             ClientFrame::Send { channel, seq, received, ask, message } => {
                 self.note_received(channel, received);
@@ -104,11 +105,7 @@ impl Connection {
                     .for_each(|it| it.report_received(cx));
             }
             ClientFrame::Leave { channel } => {
-                if let Some(state) = self.channels.get_mut(&channel).filter(|it| !it.leaving) {
-                    state.leaving = true;
-                    state.leave_if_done(cx);
-                    self.watch(id, channel, &mut indexes.watched);
-                }
+                self.leave(cx, id, channel, &mut indexes.watched);
             }
             ClientFrame::Hello { .. } | ClientFrame::Renew { .. } => {
                 return Err(malformed("a token must be checked before it reaches the gateway"));
@@ -124,18 +121,32 @@ impl Connection {
         cx: &mut Context,
         id: ConnectionId,
         indexes: &mut Indexes,
-        (channel, address): (Channel, &Address),
+        (channel, address): (Channel, Address),
         (stage, ack, received): (Stage, u64, u64),
     ) -> Result<(), Failure> {
         if self.channels.contains_key(&channel) {
             return Err(malformed(format!("channel {} is open already", channel.0)));
         }
-        let (session, actor) = (self.session.with_channel(channel), cx.view.id_of(address));
-        self.channels
-            .insert(channel, Box::new(ChannelState::new(session, actor, stage, ack, received)));
+        let (session, actor) = (self.session.with_channel(channel), cx.view.id_of(&address));
+        let state = ChannelState::new(session, (actor, address), stage, ack, received);
+        self.channels.insert(channel, Box::new(state));
         indexes.by_actor.insert((actor, id, channel));
         self.resend(cx, id, channel, &mut indexes.watched);
         Ok(())
+    }
+
+    pub(super) fn leave(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        channel: Channel,
+        watched: &mut Watchlist,
+    ) {
+        if let Some(state) = self.channels.get_mut(&channel).filter(|it| !it.leaving) {
+            state.leaving = true;
+            state.leave_if_done(cx);
+            self.watch(id, channel, watched);
+        }
     }
 
     fn note_received(&mut self, channel: Channel, received: u64) -> Option<&mut ChannelState> {
@@ -152,7 +163,9 @@ impl Connection {
         ask: bool,
         message: Message,
     ) -> Result<(), Failure> {
-        let Some(state) = self.channels.get_mut(&channel) else { return Ok(()) };
+        let Some(state) = self.channels.get_mut(&channel).filter(|it| !it.is_withdrawn) else {
+            return Ok(());
+        };
         let expected = state.last_seq.saturating_add(1);
         let seq = seq.unwrap_or(expected);
         if seq > expected.max(state.ack.saturating_add(1)) || state.leaving {
@@ -179,6 +192,9 @@ impl Connection {
         let Some(state) = self.channels.get_mut(&channel) else { return Ok(()) };
         if !bind(cx, id, state, receipt, news) {
             return Ok(());
+        }
+        if matches!(state.stage, Stage::Bound(_)) {
+            self.standing = Standing::Admitted;
         }
         let mut owes_ack = receipt.ack > state.ack;
         if owes_ack {
@@ -234,7 +250,9 @@ impl Connection {
                 state.probing = true;
             }
             News::Closed(why) if receipt.seq <= state.delivered => {
-                send(cx, id, DoorFrame::Closed { channel, ack, why: why.clone() });
+                let is_withdrawn = state.is_withdrawn && why.code == Code::Left;
+                let why = if is_withdrawn { not_covered(cx, &state.address) } else { why.clone() };
+                send(cx, id, DoorFrame::Closed { channel, ack, why });
                 self.remove(cx, id, indexes, channel);
                 return Ok(());
             }
@@ -349,6 +367,9 @@ fn bind(
 ) -> bool {
     match (&state.stage, news) {
         (Stage::Bound(binding), _) => return *binding == receipt.binding,
+        (Stage::Claimed(binding), _) if *binding != receipt.binding => return false,
+        (Stage::Claimed(_), News::Closed(_)) => {}
+        (&Stage::Claimed(binding), _) => state.stage = Stage::Bound(binding),
         (Stage::Joining(_), News::Closed(_)) if receipt.seq == 0 => {}
         (Stage::Joining(_), _) => {
             let (channel, binding) = (receipt.session.channel(), receipt.binding);

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use decant_wire::{Code, DoorFrame, Failure};
 
+use super::expiry::Standing;
 use super::{Connection, Gateway, other_doors, refuse, send, superseded};
 use crate::api::Action;
 use crate::api::client::ClientAction;
+use crate::api::trust::{MAX_TOKEN_BYTES, Pass, Trust};
 use crate::context::Context;
 use crate::ids::{ConnectionId, NodeId};
 use crate::load::Load;
@@ -17,6 +19,8 @@ use crate::time::Instant;
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(3);
 /// How long a client that has handed over to this very node has to close its old connection.
 const TIME_TO_CLOSE: Duration = Duration::from_secs(5);
+/// Each request brings a new pass, so this only has to cover a dial and the nodes' clocks.
+const PASS_LIFE: Duration = Duration::from_secs(120);
 
 /// Old connections that their clients are about to close, each with its deadline.
 pub(super) type Replaced = VecDeque<(Instant, ConnectionId)>;
@@ -34,7 +38,8 @@ impl Gateway {
             let emptiest =
                 (connection.asked == 1).then(|| emptiest_node(cx, &mut targets)).flatten();
             let doors = emptiest.map_or_else(|| other_doors(cx), |url| vec![url]);
-            send(cx, id, DoorFrame::Handover { doors });
+            let pass = self.trust.as_ref().and_then(|trust| pass_for(cx, connection, trust));
+            send(cx, id, DoorFrame::Handover { doors, pass });
         }
     }
 
@@ -93,6 +98,16 @@ impl Gateway {
             None => format!("{why}; clients.cut_after_ms would end the wait"),
         })
     }
+}
+
+/// A pass, unless the client's token is sure to be accepted by the next node.
+fn pass_for(cx: &Context, connection: &Connection, trust: &Trust) -> Option<String> {
+    let Connection { grant, session, standing, .. } = connection;
+    let until = cx.now.wall + PASS_LIFE;
+    let may_be_refused = grant.expires < until || grant.key.issuer().is_some();
+    let pass = (may_be_refused && *standing == Standing::Admitted)
+        .then(|| trust.pass_key.seal(&Pass { grant: grant.clone(), session: *session, until }));
+    pass.filter(|text| text.len() <= MAX_TOKEN_BYTES)
 }
 
 /// The nodes that one round of requests has sent clients to.

@@ -7,9 +7,11 @@
 mod admission;
 mod channel;
 mod connection;
+mod expiry;
 mod handover;
 mod presence;
 mod renewal;
+mod revocation;
 mod subjects;
 mod watchlist;
 
@@ -26,6 +28,7 @@ use self::watchlist::Watchlist;
 use crate::api::Action;
 use crate::api::access::{Buckets, SubjectId};
 use crate::api::client::{ClientAction, ClientEvent, Grant};
+use crate::api::trust::Trust;
 use crate::cluster::door_record::{DoorRecord, is_gone};
 use crate::context::{Context, TICK};
 use crate::encoding::encode_into;
@@ -44,6 +47,8 @@ pub(crate) struct Gateway {
     by_session: FxHashMap<SessionId, ConnectionId>,
     indexes: Indexes,
     subjects: Subjects,
+    trust: Option<Trust>,
+    trials: expiry::Trials,
     /// How many joins each player has left.
     joins: Buckets,
     /// When each connection is next told that its token expires.
@@ -66,9 +71,14 @@ impl Gateway {
         self.connections.len() as u64
     }
 
+    pub(crate) fn has(&self, id: ConnectionId) -> bool {
+        self.connections.contains_key(&id)
+    }
+
     pub(crate) fn handle(&mut self, cx: &mut Context, id: ConnectionId, event: ClientEvent) {
-        if let ClientEvent::Opened { grant, session, epoch } = event {
-            return self.open(cx, id, grant, session, epoch);
+        if let ClientEvent::Opened { grant, has_pass, session, epoch } = event {
+            let connection = Connection::new(cx, grant, session, epoch);
+            return self.open(cx, id, connection, has_pass);
         }
         if matches!(&event, ClientEvent::Frame(frame) if !self.lets_through(cx, id, frame)) {
             return;
@@ -94,12 +104,10 @@ impl Gateway {
         &mut self,
         cx: &mut Context,
         id: ConnectionId,
-        grant: Grant,
-        name: Option<String>,
-        epoch: u32,
+        mut connection: Connection,
+        has_pass: bool,
     ) {
-        let connection = Connection::new(cx, grant, name, epoch);
-        if let Err(why) = self.admit(cx, &connection) {
+        if let Err(why) = self.admit(cx, &mut connection, has_pass) {
             refuse(cx, id, why);
         } else if self.insert(cx, id, connection) {
             let (node, doors) = (cx.me.name.clone(), other_doors(cx));
@@ -120,6 +128,7 @@ impl Gateway {
         self.subjects.add(SubjectId::of(&connection.grant.subject), id);
         self.connections.insert(id, Box::new(connection));
         self.plan_reminder(cx, id);
+        self.begin_trial(cx, id);
         true
     }
 
@@ -173,6 +182,7 @@ impl Gateway {
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         self.subjects.expire(cx.now.instant);
         self.send_reminders(cx);
+        self.end_trials(cx);
         self.close_replaced(cx);
         self.report_failed_handovers(cx);
         for (place, id, channel) in self.indexes.watched.take() {
@@ -215,12 +225,12 @@ impl Gateway {
         {
             let node = cx.me.name.clone();
             send(cx, id, DoorFrame::Moved { node });
-            let Grant { subject: name, backend, .. } = connection.grant.clone();
-            let subject = SubjectId::of(&name);
+            let Grant { subject, backend, .. } = &connection.grant;
+            let (subject, backend) = (SubjectId::of(subject), *backend);
             cx.act(Action::Client(id, ClientAction::Meter { subject, backend }));
             connection.settle_in(cx, id, &mut self.indexes);
-            // The ban may have come while the connection was on its way.
-            self.enforce_ban(cx, &name);
+            // Its grant may have been withdrawn while the connection was on its way.
+            self.review(cx, id);
         }
     }
 
@@ -256,6 +266,10 @@ fn send(cx: &mut Context, id: ConnectionId, frame: DoorFrame) {
 pub(crate) fn refuse(cx: &mut Context, id: ConnectionId, why: Failure) {
     send(cx, id, DoorFrame::Error { why });
     cx.act(Action::Client(id, ClientAction::Close));
+}
+
+pub(crate) fn unavailable() -> Failure {
+    Failure::new(Code::Unavailable, "this node is starting or leaving; try another door")
 }
 
 fn superseded() -> Failure {

@@ -7,7 +7,9 @@ use std::time::Duration;
 use decant_wire::{Code, DoorFrame, Failure};
 
 use super::admission::{expired, refusal};
-use super::{Gateway, send};
+use super::expiry::Standing;
+use super::watchlist::Watchlist;
+use super::{Connection, Gateway, send};
 use crate::api::access::Refused;
 use crate::api::client::Grant;
 use crate::context::Context;
@@ -28,14 +30,16 @@ impl Gateway {
         id: ConnectionId,
         checked: Result<Grant, Failure>,
     ) {
+        let checked = checked.and_then(|new| self.check_grant(cx, &new).map(|()| new));
         let Some(connection) = self.connections.get_mut(&id) else { return };
         match checked.and_then(|new| check_successor(cx, &connection.grant, new)) {
             Ok(grant) => {
                 // If the login service hands out the same token again, the client must not be made
                 // to ask it in a loop.
                 let lasts_longer = grant.expires > connection.grant.expires;
-                connection.grant = grant;
+                (connection.grant, connection.standing) = (grant, Standing::Admitted);
                 send(cx, id, DoorFrame::Renewed);
+                connection.leave_what_is_not_covered(cx, id, &mut self.indexes.watched);
                 if lasts_longer {
                     self.plan_reminder(cx, id);
                 }
@@ -67,6 +71,24 @@ impl Gateway {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         self.reminders.remove(&(std::mem::replace(&mut connection.remind_at, due), id));
         self.reminders.insert((due, id));
+    }
+}
+
+impl Connection {
+    /// These channels take no more messages. They close as if the client had left them, so that it
+    /// learns exactly which of its messages ran.
+    fn leave_what_is_not_covered(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        watched: &mut Watchlist,
+    ) {
+        let mut withdrawn = Vec::new();
+        for (channel, state) in &mut self.channels {
+            state.is_withdrawn |= !self.grant.covers(&state.address);
+            withdrawn.extend(state.is_withdrawn.then_some(*channel));
+        }
+        withdrawn.into_iter().for_each(|channel| self.leave(cx, id, channel, watched));
     }
 }
 

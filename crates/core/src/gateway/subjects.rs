@@ -60,6 +60,7 @@ impl Subjects {
             let binding = match state.stage {
                 Stage::Bound(binding) => Some(binding),
                 Stage::Joining(_) => None,
+                Stage::Claimed(_) => continue,
             };
             let key = (state.session, state.actor);
             if self.dropped.insert(key, Dropped { subject, binding, until }).is_none() {

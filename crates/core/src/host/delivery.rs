@@ -10,8 +10,8 @@ use crate::context::Context;
 use crate::encoding::Rope;
 use crate::ids::ActorId;
 use crate::log::{Log, Payload, Piece};
-use crate::mail::{Envelope, Mail, Outgoing};
-use crate::snapshots::Image;
+use crate::mail::{Envelope, Mail, Outgoing, SessionMail};
+use crate::snapshots::{Image, Wake};
 
 impl Host {
     /// Takes mail in, or gives it back if its shard isn't here.
@@ -45,11 +45,14 @@ impl Host {
     /// Wakes or makes the actor that mail is for. Returns whether it has a slot now.
     fn bring_in(&mut self, cx: &mut Context, log: &mut Log, envelope: &Envelope) -> bool {
         let id = envelope.to;
+        // A sleeper has no open session, unless it was awake when it was stored.
+        let is_in_vain = matches!(envelope.mail, Mail::Session(.., SessionMail::Inquire))
+            && self.catalog.get(id).is_none_or(|place| place.wake != Wake::Now);
         match &envelope.mail {
             // An actor that waits for either of these neither sleeps nor ends, so this mail is
             // stale.
             Mail::LettersRan { .. } | Mail::EffectDone { .. } => return false,
-            _ if self.wake(id) => {}
+            _ if !is_in_vain && self.wake(id) => {}
             Mail::Join { actor: address, .. } | Mail::Letter { to: address, .. } => {
                 if let Some(refusal) = self.new_actors.refusal(cx, envelope) {
                     // A node that has lost the shard doesn't know of newer actors. So the refusal

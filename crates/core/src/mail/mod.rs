@@ -68,6 +68,8 @@ pub(crate) enum SessionMail {
         message: Message,
     },
     Received(u64),
+    /// Asks whether the session exists, and wakes no sleeper for that. [`News::Reattach`] says yes.
+    Inquire,
     /// The client of the holder with this epoch has dropped out, and may yet resume.
     Away(Epoch),
     Leave,
@@ -138,7 +140,7 @@ pub(crate) enum News {
         watches_presence: bool,
     },
     Ack,
-    /// The actor has lost the mail that it had not run yet.
+    /// The actor has the session, but may lack mail that it has not run yet.
     Reattach,
     Deliver(Delivery),
     /// Newer messages have replaced all deliveries after this one, up to the receipt's.

@@ -6,8 +6,6 @@
 
 use std::time::Duration;
 
-use decant_wire::{Code, Failure};
-
 use super::Node;
 use crate::api::client::ClientEvent;
 use crate::api::operator::Notice;
@@ -29,17 +27,15 @@ const BALANCER_SILENCE: Duration = Duration::from_secs(3);
 
 impl Node {
     pub(super) fn handle_client(&mut self, id: ConnectionId, event: ClientEvent) {
-        if matches!(event, ClientEvent::Opened { .. }) {
-            if !self.takes_clients() {
-                let why = Failure::new(
-                    Code::Unavailable,
-                    "this node is starting or leaving; try another door",
-                );
-                return gateway::refuse(&mut self.cx, id, why);
-            }
-            self.last_login = self.cx.now.instant;
+        let is_login = matches!(event, ClientEvent::Opened { .. });
+        if is_login && !self.takes_clients() {
+            return gateway::refuse(&mut self.cx, id, gateway::unavailable());
         }
         self.gateway.handle(&mut self.cx, id, event);
+        // Whoever was turned away loses nothing by a switch-off, and must not hold a drain.
+        if is_login && self.gateway.has(id) {
+            self.last_login = self.cx.now.instant;
+        }
     }
 
     fn takes_clients(&self) -> bool {

@@ -26,6 +26,9 @@ impl Node {
         match command {
             Command::Status => return Ok(Some(Reply::Status(Box::new(self.status())))),
             Command::Cluster => return Ok(Some(Reply::Cluster(status::cluster(cx)))),
+            Command::Connections(filter) => {
+                return Ok(Some(Reply::Connections(self.gateway.list(&filter))));
+            }
             Command::Park(_) if !cx.config.hold_points => return Err(Refusal::HoldPointsOff),
             Command::Park(phase) => self.set_hold_point(Some(phase)),
             Command::Unpark => self.set_hold_point(None),

@@ -135,6 +135,7 @@ impl Node {
                 self.host.change_setup(|setup| setup.quarantined = self.quarantines.all(cx));
             }
             Event::Client(id, event) => self.handle_client(id, event),
+            Event::Trust(trust) => self.gateway.set_trust(cx, trust),
             Event::EntranceClosed => {
                 self.placement.drain.note_entrance_closed();
                 self.replan = true;

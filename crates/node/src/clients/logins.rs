@@ -8,19 +8,20 @@ use std::{sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use decant_core::{
-    api::{access::Refused, client::Grant},
+    api::{
+        access::Refused,
+        client::Grant,
+        trust::{KeyName, MAX_TOKEN_BYTES, PassKey, Trust},
+    },
     ids::ConnectionId,
     time::WallTime,
 };
-use decant_credentials::{BadToken, Claims, Keys, Verifier};
+use decant_credentials::{BadToken, Claims, Genuine, Keys, Verifier};
 use decant_edge::Kind;
 use decant_wire::{Code, Failure};
 use serde_json::Value;
 use tokio::sync::Notify;
 
-/// Limiting the size of a token limits what it costs to check one from a client that has not logged
-/// in.
-const MAX_TOKEN_BYTES: usize = 8 << 10;
 /// The message with the hello has room for a few more frames.
 pub(crate) const MAX_HELLO_BYTES: usize = MAX_TOKEN_BYTES + (2 << 10);
 /// Beyond this, clients are told to try again.
@@ -61,6 +62,7 @@ pub(super) struct Waiting {
 
 pub(crate) struct Logins {
     verifier: Verifier,
+    trust: Trust,
     /// Each asks for a fetch from the provider in the same place.
     wishes: Vec<Arc<Notify>>,
     waiting: Vec<Waiting>,
@@ -69,8 +71,29 @@ pub(crate) struct Logins {
 }
 
 impl Logins {
-    pub(crate) fn new(verifier: Verifier, wishes: Vec<Arc<Notify>>) -> Self {
-        Self { verifier, wishes, waiting: Vec::new(), decided: Vec::new() }
+    pub(crate) fn new(verifier: Verifier, trust: Trust, wishes: Vec<Arc<Notify>>) -> Self {
+        Self { verifier, trust, wishes, waiting: Vec::new(), decided: Vec::new() }
+    }
+
+    /// Checks what a hello shows, which may be a pass in a token's place.
+    pub(super) fn check_hello(&self, token: &str, session: Option<&str>, now: WallTime) -> Verdict {
+        if !PassKey::is_pass(token) {
+            return self.check(token);
+        }
+        // The client's token may still be good, so it must not take this for final.
+        let why = || Failure::new(Code::Unavailable, "this node doesn't accept the pass");
+        match session.and_then(|session| self.trust.pass_key.open(token, session, now)) {
+            Some(grant) => self.unless_revoked(grant),
+            None => Verdict::Refused((Refused::BadToken, why())),
+        }
+    }
+
+    /// The gateway would refuse it too, but only after it has used up one of its subject's logins.
+    fn unless_revoked(&self, grant: Grant) -> Verdict {
+        match self.trust.accepts(&grant.key) {
+            true => Verdict::Granted(grant),
+            false => Verdict::Refused(denied(&BadToken::Signature)),
+        }
     }
 
     pub(super) fn check(&self, token: &str) -> Verdict {
@@ -79,7 +102,7 @@ impl Logins {
             return Verdict::Refused((Refused::BadToken, Failure::new(Code::TooLarge, reason)));
         }
         match self.verifier.verify(token) {
-            Ok(claims) => Verdict::Granted(grant(claims)),
+            Ok(genuine) => self.unless_revoked(grant(genuine)),
             Err(BadToken::UnknownKey { provider }) => Verdict::Undecided(provider),
             Err(why) => Verdict::Refused(denied(&why)),
         }
@@ -105,8 +128,8 @@ impl Logins {
         self.decided.pop()
     }
 
-    pub(super) fn set_own_keys(&mut self, keys: Option<Keys>) {
-        self.verifier.own = keys;
+    pub(super) fn set_trust(&mut self, own: Option<Keys>, trust: Trust) {
+        (self.verifier.own, self.trust) = (own, trust);
     }
 
     pub(super) fn take_keys(&mut self, Fetched { provider, asked_at, keys }: Fetched) {
@@ -131,9 +154,11 @@ impl Logins {
     }
 }
 
-fn grant(Claims { subject, expires, actors, backend, others }: Claims) -> Grant {
+fn grant(Genuine { claims, key }: Genuine) -> Grant {
+    let Claims { subject, expires, actors, backend, others } = claims;
     let claims = if others.is_empty() { String::new() } else { Value::Object(others).to_string() };
-    Grant { subject, actors, backend, expires: WallTime(expires.saturating_mul(1_000_000)), claims }
+    let expires = WallTime(expires.saturating_mul(1_000_000));
+    Grant { subject, actors, backend, expires, claims, key: KeyName(key) }
 }
 
 fn denied(why: &BadToken) -> Refusal {

@@ -26,6 +26,7 @@ use decant_core::{
         Event,
         client::ClientAction,
         door::{DoorAction, Ownership},
+        trust::Trust,
     },
     ids::ConnectionId,
 };
@@ -61,8 +62,8 @@ pub(crate) enum EdgeCommand {
     OpenEntrance,
     /// The door's certificate was replaced.
     Certificate(Certificate),
-    /// The cluster's own keys for tokens were read again.
-    TokenKeys(Option<Keys>),
+    /// The cluster's own keys for tokens were read again, with the rest of its credentials.
+    TokenKeys(Option<Keys>, Trust),
     ProviderKeys(Fetched),
     Stop,
 }
@@ -169,7 +170,7 @@ impl ClientLoop {
                     EdgeCommand::Certificate(certificate) => {
                         translator.edge.set_certificate(certificate)
                     }
-                    EdgeCommand::TokenKeys(keys) => translator.logins.set_own_keys(keys),
+                    EdgeCommand::TokenKeys(own, trust) => translator.logins.set_trust(own, trust),
                     EdgeCommand::ProviderKeys(fetched) => translator.logins.take_keys(fetched),
                     EdgeCommand::Stop => {
                         translator.flush(Instant::now());

@@ -12,6 +12,7 @@ use decant_core::{
         access::{Refused, SubjectId},
         client::{ClientAction, ClientEvent, Grant},
         door::DoorEvent,
+        trust::PassKey,
     },
     ids::ConnectionId,
 };
@@ -24,6 +25,7 @@ use super::{
     logins::{Logins, Refusal, Request, Verdict, Waiting},
     meters::{Meters, Payer},
 };
+use crate::clock::Clock;
 
 /// The connection has not said `Hello`.
 const STRANGER: u32 = 0;
@@ -255,7 +257,8 @@ impl Translator {
             let why = Failure::new(Code::Denied, "say hello, with a token, first");
             return Err((Refused::BadFrame, why));
         };
-        let grant = match self.logins.check(&token) {
+        let (has_pass, now) = (PassKey::is_pass(&token), Clock::wall());
+        let grant = match self.logins.check_hello(&token, session.as_deref(), now) {
             Verdict::Granted(grant) => grant,
             Verdict::Refused(refusal) => return Err(refusal),
             Verdict::Undecided(provider) => {
@@ -265,11 +268,14 @@ impl Translator {
                 return Ok(false);
             }
         };
-        let payer = Payer { subject: SubjectId::of(&grant.subject), backend: grant.backend };
+        let mut payer = Payer { subject: SubjectId::of(&grant.subject), backend: grant.backend };
+        if grant.has_expired(now) && !has_pass {
+            payer.subject = payer.subject.with_expired_token();
+        }
         self.meters.admit(connection, payer)?;
         let speaks = if kind == Kind::Text { SPEAKS_JSON } else { SPEAKS_BINARY };
         self.edge.set_tag(connection, if session.is_some() { speaks | RESUMES } else { speaks });
-        emit(ClientEvent::Opened { grant, session, epoch });
+        emit(ClientEvent::Opened { grant, has_pass, session, epoch });
         Ok(true)
     }
 

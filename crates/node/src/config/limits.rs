@@ -1,6 +1,9 @@
 //! The `[limits]` table.
 
-use std::num::{NonZeroU64, NonZeroUsize};
+use std::{
+    num::{NonZeroU64, NonZeroUsize},
+    time::Duration,
+};
 
 use decant_core::api::access::{AccessLimits, SubjectLimits};
 use serde::{Deserialize, Deserializer};
@@ -14,6 +17,7 @@ pub(crate) struct Limits {
     pub(crate) hello_ms: u64,
     pub(crate) silence_ms: u64,
     pub(crate) stuck_turn_ms: u64,
+    resume_after_expiry_s: u64,
     #[serde(deserialize_with = "player")]
     player: SubjectLimits,
     #[serde(deserialize_with = "backend")]
@@ -30,6 +34,7 @@ impl Default for Limits {
             hello_ms: edge.handshake_timeout.as_millis() as u64,
             silence_ms: edge.silence.as_millis() as u64,
             stuck_turn_ms: 5000,
+            resume_after_expiry_s: subjects.resume_after_expiry.as_secs(),
             player: subjects.player,
             backend: subjects.backend,
         }
@@ -38,7 +43,8 @@ impl Default for Limits {
 
 impl Limits {
     pub(crate) fn access(&self) -> AccessLimits {
-        AccessLimits { player: self.player, backend: self.backend }
+        let resume_after_expiry = Duration::from_secs(self.resume_after_expiry_s);
+        AccessLimits { player: self.player, backend: self.backend, resume_after_expiry }
     }
 }
 

@@ -3,6 +3,7 @@
 use std::{fs, path::PathBuf};
 
 use decant_admin::AdminToken;
+use decant_core::api::trust::{KeyName, PassKey, Trust};
 use decant_credentials::{Keys, file};
 use decant_edge::TlsIdentity;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
@@ -22,6 +23,7 @@ pub(crate) struct Files {
     token_key: Option<PathBuf>,
     #[serde(default)]
     token_key_is_secret: bool,
+    revoked_keys: Option<PathBuf>,
     admin_token: Option<PathBuf>,
 }
 
@@ -33,6 +35,7 @@ pub(crate) struct Secrets {
     pub(crate) door: Option<TlsIdentity>,
     /// Absent when all tokens come from OIDC providers.
     token_key: Option<Vec<u8>>,
+    revoked_keys: Vec<KeyName>,
     admin_token: String,
 }
 
@@ -47,20 +50,39 @@ pub(crate) struct Certificates {
 impl Secrets {
     pub(crate) fn load(config: &Config) -> Result<Self, ConfigError> {
         let files = &config.credentials;
-        let token_key = (config.oidc.is_empty() || files.has_token_key())
+        let token_key = (config.oidc.is_empty() || files.has(&files.token_key, file::TOKEN_KEY))
             .then(|| files.read("token_key", &files.token_key, file::TOKEN_KEY));
         let admin_token = files.read("admin_token", &files.admin_token, file::ADMIN_TOKEN)?;
+        let revoked_keys =
+            files.read_if_any("revoked_keys", &files.revoked_keys, file::REVOKED_KEYS)?;
         Ok(Self {
             certificates: config.tls.then(|| files.certificates()).transpose()?,
             door: config.clients_use_tls().then(|| files.door()).transpose()?,
             token_key: token_key.transpose()?,
+            revoked_keys: (revoked_keys.iter().flat_map(|text| text.lines()))
+                .map(|line| KeyName(line.trim().into()))
+                .collect(),
             admin_token: String::from_utf8_lossy(admin_token.trim_ascii()).into_owned(),
         })
     }
 
-    pub(crate) fn token_keys(&self, config: &Config) -> Result<Option<Keys>, ConfigError> {
+    /// The cluster's own keys for tokens, and all that the node trusts.
+    pub(crate) fn trust(&self, config: &Config) -> Result<(Option<Keys>, Trust), ConfigError> {
         let read = if config.credentials.token_key_is_secret { Keys::secret } else { Keys::parse };
-        self.token_key.as_ref().map(read).transpose().map_err(|why| bad("token_key", why))
+        let own =
+            self.token_key.as_ref().map(read).transpose().map_err(|why| bad("token_key", why))?;
+        let trust = Trust {
+            own_keys: own
+                .iter()
+                .flat_map(Keys::fingerprints)
+                .map(|it| KeyName(it.into()))
+                .collect(),
+            issuers: config.oidc.iter().map(|provider| provider.issuer.clone()).collect(),
+            revoked_keys: self.revoked_keys.clone(),
+            // It is the one secret that every node has, with or without TLS and keys of its own.
+            pass_key: PassKey::derive(self.admin_token.as_bytes()),
+        };
+        Ok((own, trust))
     }
 
     pub(crate) fn admin_token(&self) -> Result<AdminToken, ConfigError> {
@@ -74,12 +96,21 @@ impl Secrets {
 }
 
 impl Files {
-    fn has_token_key(&self) -> bool {
-        let is_in_folder = |folder: &PathBuf| folder.join(file::TOKEN_KEY).exists();
-        self.token_key.is_some() || self.dir.as_ref().is_some_and(is_in_folder)
+    fn has(&self, path: &Option<PathBuf>, default: &str) -> bool {
+        path.is_some() || self.dir.as_ref().is_some_and(|folder| folder.join(default).exists())
     }
 
-    pub(super) fn paths_mut(&mut self) -> [&mut Option<PathBuf>; 8] {
+    fn read_if_any(
+        &self,
+        key: &str,
+        path: &Option<PathBuf>,
+        default: &str,
+    ) -> Result<Option<String>, ConfigError> {
+        let bytes = self.has(path, default).then(|| self.read(key, path, default)).transpose()?;
+        Ok(bytes.map(|bytes| String::from_utf8_lossy(&bytes).into_owned()))
+    }
+
+    pub(super) fn paths_mut(&mut self) -> [&mut Option<PathBuf>; 9] {
         [
             &mut self.dir,
             &mut self.ca,
@@ -88,6 +119,7 @@ impl Files {
             &mut self.door_certificate,
             &mut self.door_key,
             &mut self.token_key,
+            &mut self.revoked_keys,
             &mut self.admin_token,
         ]
     }

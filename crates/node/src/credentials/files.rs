@@ -6,6 +6,7 @@
 use std::{fs, time::Duration};
 
 use decant_admin::Reloader;
+use decant_core::api::Event;
 use decant_edge::Certificate;
 use tokio::sync::watch;
 
@@ -50,7 +51,7 @@ impl Reload {
         if new == *self.secrets.borrow() {
             return Ok(());
         }
-        let token_keys = new.token_keys(&self.config)?;
+        let (token_keys, trust) = new.trust(&self.config)?;
         let peers = new.certificates.as_ref().map(PeerTls::new).transpose()?;
         let door = new.door.as_ref().map(Certificate::new).transpose();
         let door = door.map_err(|why| ConfigError::key("credentials.door_key", why))?;
@@ -59,7 +60,9 @@ impl Reload {
 
         self.inbox.post_all(peers.map(Input::PeerTls));
         self.clients.post_all(door.map(EdgeCommand::Certificate));
-        self.clients.post(EdgeCommand::TokenKeys(token_keys));
+        // The event loop goes first, so that it knows a new key before any client shows it.
+        self.inbox.post(Input::Event(Event::Trust(trust.clone())));
+        self.clients.post(EdgeCommand::TokenKeys(token_keys, trust));
         self.secrets.send_replace(new);
         tracing::info!("reloaded the credentials");
         Ok(())

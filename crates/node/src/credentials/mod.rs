@@ -12,6 +12,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
+use decant_core::api::Event;
 use decant_credentials::Verifier;
 use tokio::sync::{Notify, oneshot};
 
@@ -19,7 +20,7 @@ use self::{files::Reload, providers::Fetcher};
 use crate::{
     Config, Error,
     clients::{EdgeCommand, Logins},
-    inbox::{Inbox, Queue},
+    inbox::{Inbox, Input, Queue},
     services::{self, Services},
 };
 
@@ -37,7 +38,8 @@ impl Upkeep {
         clients: Queue<EdgeCommand>,
     ) -> Result<(Self, Logins), Error> {
         let secrets = services.secrets.clone();
-        let own = secrets.borrow().token_keys(config)?;
+        let (own, trust) = secrets.borrow().trust(config)?;
+        inbox.post(Input::Event(Event::Trust(trust.clone())));
         let (runtime, stop) = services::spawn_runtime("credentials")?;
         let (findings, mut wishes) = (services.findings.clone(), Vec::new());
         for (index, provider) in config.oidc.iter().enumerate() {
@@ -52,7 +54,7 @@ impl Upkeep {
         let (admin, settings) = (services.admin.clone(), config.clone());
         runtime.spawn(Reload { config: settings, secrets, inbox, clients, admin, findings }.run());
         let providers = config.oidc.iter().map(|it| (it.provider(), None)).collect();
-        Ok((Self { _stop: stop }, Logins::new(Verifier { own, providers }, wishes)))
+        Ok((Self { _stop: stop }, Logins::new(Verifier { own, providers }, trust, wishes)))
     }
 }
 

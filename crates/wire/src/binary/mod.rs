@@ -136,7 +136,9 @@ pub fn encode_door(frame: &DoorFrame, out: &mut Vec<u8>) {
             out.byte(CLOSED).number(channel.0).number(*ack).failure(why)
         }
         DoorFrame::Moved { node } => out.byte(MOVED).text(node),
-        DoorFrame::Handover { doors } => out.byte(HANDOVER).texts(doors),
+        DoorFrame::Handover { doors, pass } => {
+            out.byte(HANDOVER).texts(doors).text(pass.as_deref().unwrap_or_default())
+        }
         DoorFrame::Pong => out.byte(PONG),
         DoorFrame::Error { why } => out.byte(ERROR).failure(why),
         DoorFrame::Renewed => out.byte(RENEWED),
@@ -173,7 +175,10 @@ pub fn decode_door(input: &mut Bytes) -> Result<DoorFrame, DecodeError> {
             why: input.failure()?,
         },
         MOVED => DoorFrame::Moved { node: input.text("node")? },
-        HANDOVER => DoorFrame::Handover { doors: input.texts("doors")? },
+        HANDOVER => DoorFrame::Handover {
+            doors: input.texts("doors")?,
+            pass: Some(input.text("pass")?).filter(|pass| !pass.is_empty()),
+        },
         PONG => DoorFrame::Pong,
         ERROR => DoorFrame::Error { why: input.failure()? },
         RENEWED => DoorFrame::Renewed,

@@ -9,21 +9,72 @@ use crate::{Binding, Channel, Code, DecodeError, Delivery, DoorFrame, Failure, M
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub(super) enum Object {
-    Welcome { node: String, doors: Vec<String>, window: u32 },
-    Joined { channel: Channel, binding: Binding },
-    Ack { channel: Channel, ack: u64 },
-    Answer { channel: Channel, seq: u64, ack: u64, to: u64, body: Value },
-    Failed { channel: Channel, seq: u64, ack: u64, to: u64, code: Code, reason: String },
-    Push { channel: Channel, seq: u64, ack: u64, name: String, body: Value },
-    Closed { channel: Channel, ack: u64, code: Code, reason: String },
-    Moved { node: String },
-    Handover { doors: Vec<String> },
+    Welcome {
+        node: String,
+        doors: Vec<String>,
+        window: u32,
+    },
+    Joined {
+        channel: Channel,
+        binding: Binding,
+    },
+    Ack {
+        channel: Channel,
+        ack: u64,
+    },
+    Answer {
+        channel: Channel,
+        seq: u64,
+        ack: u64,
+        to: u64,
+        body: Value,
+    },
+    Failed {
+        channel: Channel,
+        seq: u64,
+        ack: u64,
+        to: u64,
+        code: Code,
+        reason: String,
+    },
+    Push {
+        channel: Channel,
+        seq: u64,
+        ack: u64,
+        name: String,
+        body: Value,
+    },
+    Closed {
+        channel: Channel,
+        ack: u64,
+        code: Code,
+        reason: String,
+    },
+    Moved {
+        node: String,
+    },
+    Handover {
+        doors: Vec<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pass: Option<String>,
+    },
     Pong,
-    Error { code: Code, reason: String },
+    Error {
+        code: Code,
+        reason: String,
+    },
     Renewed,
-    RenewFailed { code: Code, reason: String },
-    Expiring { seconds: u32 },
-    Skip { channel: Channel, seq: u64 },
+    RenewFailed {
+        code: Code,
+        reason: String,
+    },
+    Expiring {
+        seconds: u32,
+    },
+    Skip {
+        channel: Channel,
+        seq: u64,
+    },
 }
 
 impl From<DoorFrame> for Object {
@@ -47,7 +98,7 @@ impl From<DoorFrame> for Object {
                 Self::Closed { channel, ack, code, reason }
             }
             DoorFrame::Moved { node } => Self::Moved { node },
-            DoorFrame::Handover { doors } => Self::Handover { doors },
+            DoorFrame::Handover { doors, pass } => Self::Handover { doors, pass },
             DoorFrame::Pong => Self::Pong,
             DoorFrame::Error { why: Failure { code, reason } } => Self::Error { code, reason },
             DoorFrame::Renewed => Self::Renewed,
@@ -84,7 +135,9 @@ impl TryFrom<Object> for DoorFrame {
                 Self::Closed { channel, ack, why: Failure { code, reason } }
             }
             Object::Moved { node } => Self::Moved { node },
-            Object::Handover { doors } => Self::Handover { doors },
+            Object::Handover { doors, pass } => {
+                Self::Handover { doors, pass: pass.filter(|pass| !pass.is_empty()) }
+            }
             Object::Pong => Self::Pong,
             Object::Error { code, reason } => Self::Error { why: Failure { code, reason } },
             Object::Renewed => Self::Renewed,

@@ -15,7 +15,7 @@ use decant_harness::{
     eventually,
     raw::{RawClient, dial},
 };
-use decant_wire::Code;
+use decant_wire::{ClientFrame, Code, DoorFrame};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tungstenite::Connector;
 
@@ -64,6 +64,9 @@ fn token_keys_and_the_admin_token_change_and_no_connection_notices() -> Result<(
     install(&cluster, &[(file::TOKEN_KEY, &format!("{}\n{}\n", new.token_key, old.token_key))])?;
     log_in(&cluster, "n1", &old.mint(&claims))?;
     log_in(&cluster, "n1", decant(&cluster, "token ada *").exits_with(0)?.lines().next().unwrap())?;
+    // Taking the old key out revokes it, so a connection must have renewed by then.
+    early.send(&ClientFrame::Renew { token: new.mint(&Claims::new("player", ["*"], DAY)) });
+    early.wait_for(|frame| matches!(frame, DoorFrame::Renewed).then_some(()))?;
     install(&cluster, &[(file::TOKEN_KEY, &new.token_key)])?;
     is_refused(log_in(&cluster, "n1", &old.mint(&claims)), Code::Denied, "not signed")?;
     log_in(&cluster, "n1", &new.mint(&claims))?;

@@ -192,7 +192,7 @@ impl World {
                 Some(ClientFrame::Hello { token, session, epoch }) => {
                     self.flows[flow].greeted = true;
                     let grant = Grant::unrestricted(token);
-                    ClientEvent::Opened { grant, session, epoch }
+                    ClientEvent::Opened { grant, has_pass: false, session, epoch }
                 }
                 Some(frame) => ClientEvent::Frame(frame),
             };

@@ -1,0 +1,184 @@
+//! Somebody has found a token that has expired, or has been banned and keeps trying.
+
+use std::{thread, time::Duration};
+
+use anyhow::{Result, ensure};
+use decant::Actor;
+use decant_e2e::troublemaker::{Add, Counter};
+use decant_harness::{
+    check,
+    cluster::{Cluster, NetworkKind, Plan},
+    eventually,
+    raw::RawClient,
+    stage::{Line, Stage},
+};
+use decant_wire::{Binding, Channel, ClientFrame, Code, DoorFrame, Message};
+
+use crate::{
+    command::{Exits, decant},
+    siege::{Siege, TARGET},
+    support::{attempt, come_back, connect, is_refused, join, log_in, plan, start, token_for},
+};
+
+const YEAR: i64 = 365 * 86_400;
+const KNOCKING: Duration = Duration::from_millis(300);
+
+/// Resumes a channel that never existed, and sends a message on it.
+fn make_up_channel(client: &mut RawClient, number: u32, actor: &str) {
+    let (channel, actor) = (Channel(number), actor.parse().unwrap());
+    client.send(&ClientFrame::Resume { channel, actor, binding: Binding(1), ack: 0, received: 0 });
+    let message = Message { name: "add".into(), body: vec![0xc0].into() };
+    client.send(&ClientFrame::Send { channel, seq: Some(1), received: 0, ask: false, message });
+}
+
+/// Waits until a token that was good for this many seconds has expired.
+fn outlive(seconds: u64) {
+    thread::sleep(Duration::from_secs(seconds + 1));
+}
+
+#[test]
+fn a_token_that_expired_long_ago_opens_no_connection() -> Result<()> {
+    let cluster = start(&[])?;
+    let (siege, old) = (Siege::begin(&cluster)?, token_for(&cluster, "ann", -YEAR));
+    is_refused(come_back(&cluster, TARGET, &old, "made-up"), Code::Denied, "expired")?;
+    siege.end()
+}
+
+#[test]
+fn an_expired_token_takes_none_of_its_owners_connections_logins_or_sessions() -> Result<()> {
+    let cluster = start(&["limits.player.sessions=8"])?;
+    let (siege, old) = (Siege::begin(&cluster)?, token_for(&cluster, "ann", -60));
+    let mut held = Vec::new();
+    for number in 0..100 {
+        let Ok(mut thief) = come_back(&cluster, TARGET, &old, &number.to_string()) else {
+            continue;
+        };
+        (0..8).for_each(|channel| make_up_channel(&mut thief, channel, "counter/1"));
+        // The first few hang up with their resumes unanswered.
+        held.extend((number >= 4).then_some(thief));
+    }
+    ensure!(held.len() >= 16, "the thief got only {} connections", held.len());
+    log_in(&cluster, TARGET, &token_for(&cluster, "ann", 600))?.join("counter/1")?;
+    siege.end()
+}
+
+#[test]
+fn connections_that_outlived_their_token_make_room_for_one_with_a_good_token() -> Result<()> {
+    let cluster = start(&["limits.player.connections=2", "limits.player.sessions=2"])?;
+    let (siege, fading) = (Siege::begin(&cluster)?, token_for(&cluster, "ann", 4));
+    let mut held = [log_in(&cluster, TARGET, &fading)?, log_in(&cluster, TARGET, &fading)?];
+    held.iter_mut().try_for_each(|thief| join(thief, 1, "counter/1"))?;
+    outlive(4);
+    let mut ann = log_in(&cluster, TARGET, &token_for(&cluster, "ann", 600))?;
+    (1..=2).try_for_each(|channel| join(&mut ann, channel, "counter/1"))?;
+    drop((ann, held));
+    siege.end()
+}
+
+#[test]
+fn made_up_resumes_wake_no_sleeper_and_end_their_connection() -> Result<()> {
+    const SLEEPERS: u32 = 60;
+    let cluster = start(&["protocol.sleep_after_ms=1000", "protocol.checkpoint_interval_ms=500"])?;
+    let mut seeder = log_in(&cluster, "n1", &token_for(&cluster, "seeder", 600))?;
+    (0..SLEEPERS).try_for_each(|key| join(&mut seeder, key, &format!("counter/{key}")))?;
+    drop(seeder);
+    let total = |cluster: &Cluster, of: fn(&decant_core::api::operator::NodeStatus) -> u64| {
+        cluster.statuses().iter().map(of).sum::<u64>()
+    };
+    eventually(|| {
+        check!(total(&cluster, |it| it.counters.sleeps) >= SLEEPERS.into(), "some are awake")
+    })?;
+    let siege = Siege::begin(&cluster)?;
+    let fetches = total(&cluster, |it| it.counters.fetches);
+
+    let mut thief = come_back(&cluster, TARGET, &token_for(&cluster, "ann", -60), "made-up")?;
+    (0..SLEEPERS).for_each(|key| make_up_channel(&mut thief, key, &format!("counter/{key}")));
+    for _ in 0..SLEEPERS {
+        is_refused(thief.wait_for(|_| None::<()>), Code::Expired, "")?;
+    }
+    let woken = total(&cluster, |it| it.counters.fetches) - fetches;
+    ensure!(woken == 0, "{woken} sleepers were woken");
+    is_refused(thief.wait_for(|_| None::<()>), Code::Denied, "expired")?;
+    siege.end()
+}
+
+#[test]
+fn an_expired_token_that_keeps_coming_back_holds_no_drain() -> Result<()> {
+    let cluster = start(&[])?;
+    let (siege, old) = (Siege::begin(&cluster)?, token_for(&cluster, "ann", -60));
+    let mut held = vec![come_back(&cluster, TARGET, &old, "first")?];
+    siege.end_under(KNOCKING, || {
+        held.extend(attempt(|| come_back(&cluster, TARGET, &old, &fastrand::u64(..).to_string())));
+    })
+}
+
+#[test]
+fn a_banned_subject_that_keeps_knocking_holds_no_drain_behind_a_load_balancer() -> Result<()> {
+    let cluster = Stage::start(Plan { network: NetworkKind::HaproxyPassthrough, ..plan(&[]) })?;
+    let (siege, token) = (Siege::begin(&cluster)?, token_for(&cluster, "troll", 600));
+    decant(&cluster, "ban troll").exits_with(0)?;
+    // It stands for a load balancer whose connections to the node outlast its health check.
+    let knock = || {
+        let mut troll = RawClient::stranger(&cluster, TARGET);
+        troll.hello(&token, None)
+    };
+    is_refused(knock(), Code::Denied, "banned")?;
+    siege.end_under(KNOCKING, || _ = attempt(knock))
+}
+
+#[test]
+fn a_session_is_resumed_only_by_its_owner_and_only_for_a_while_after_the_expiry() -> Result<()> {
+    let cluster = start(&[])?;
+    let (siege, actor) = (Siege::begin(&cluster)?, "counter/1".parse()?);
+    let mut ann = RawClient::stranger(&cluster, "n1");
+    ann.hello(&token_for(&cluster, "ann", 600), Some("phone"))?;
+    let binding = ann.join("counter/1")?;
+    drop(ann);
+    let resume = |subject, seconds| {
+        let mut client =
+            come_back(&cluster, "n3", &token_for(&cluster, subject, seconds), "phone")?;
+        client.resume(&actor, binding);
+        client.ask("add").map(|count| (client, count))
+    };
+    is_refused(resume("eve", -60), Code::Expired, "")?;
+    is_refused(resume("ann", -7200), Code::Denied, "expired")?;
+    let (mut ann, count) = resume("ann", -60)?;
+    // Its trial has ended by then.
+    outlive(5);
+    ensure!((count, ann.ask("add")?) == (1, 2));
+    siege.end()
+}
+
+#[test]
+fn a_connected_client_hands_over_when_its_token_could_resume_nothing() -> Result<()> {
+    let cluster = start(&["limits.resume_after_expiry_s=0"])?;
+    let (siege, token) = (Siege::begin(&cluster)?, token_for(&cluster, "ann", 4));
+    let [ann, idle] = [connect(&cluster, TARGET, &token)?, connect(&cluster, TARGET, &token)?];
+    let counter = Line::join(cluster.tasks(), &ann, &Counter::at(1))?;
+    let mut snoop = RawClient::stranger(&cluster, TARGET);
+    snoop.hello(&token, Some("snoop"))?;
+    outlive(4);
+    is_refused(come_back(&cluster, "n1", &token, "snoop"), Code::Denied, "expired")?;
+
+    thread::scope(|scope| {
+        let drain = scope.spawn(|| siege.end());
+        let pass = snoop.wait_for(|frame| match frame {
+            DoorFrame::Handover { pass, .. } => pass,
+            _ => None,
+        })?;
+        is_refused(come_back(&cluster, "n1", &pass, "another"), Code::Unavailable, "pass")?;
+        is_refused(
+            come_back(&cluster, "n1", &pass, "snoop")?.join("counter/2"),
+            Code::Denied,
+            "expired",
+        )?;
+        drop(snoop);
+        drain.join().unwrap()
+    })?;
+    outlive(5);
+    ensure!(counter.ask(Add(None))? == 1);
+    for status in [ann, idle].map(|client| client.status().borrow().clone()) {
+        ensure!((status.handovers, status.resumes, &status.ended) == (1, 0, &None), "{status:?}");
+    }
+    Ok(())
+}

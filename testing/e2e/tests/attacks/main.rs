@@ -1,0 +1,13 @@
+//! What a hostile player tries. Each attack runs within a [`siege::Siege`], which checks that
+//! nobody else was harmed.
+
+#[path = "../operator/command.rs"]
+#[allow(dead_code, reason = "the operator's tests use the rest")]
+mod command;
+mod expired_tokens;
+#[path = "../access/provider.rs"]
+#[allow(dead_code, reason = "the tests of access use the rest")]
+mod provider;
+mod revocation;
+mod siege;
+mod support;

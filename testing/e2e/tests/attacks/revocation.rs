@@ -1,0 +1,133 @@
+//! A key has leaked, or a player has lost a right, and the connections are already open.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use decant::Actor;
+use decant_credentials::{Claims, Credentials, file};
+use decant_e2e::troublemaker::{Add, Counter};
+use decant_harness::{
+    check,
+    cluster::{Cluster, NetworkKind, Plan},
+    eventually,
+    raw::RawClient,
+    stage::{Line, Stage},
+};
+use decant_wire::{ClientFrame, Code, DoorFrame};
+use serde_json::json;
+
+use crate::{
+    command::{Exits, decant, has},
+    provider::{Key, Provider},
+    siege::{Siege, TARGET},
+    support::{connect, install, is_refused, join, log_in, plan, start},
+};
+
+const FOR_EVER: Duration = Duration::from_secs(1_000_000_000);
+
+/// Reads until the connection or a channel is closed, which must be for this reason.
+fn is_closed(client: &mut RawClient, words: &str) -> Result<()> {
+    is_refused(client.wait_for(|_| None::<()>), Code::Denied, words)
+}
+
+/// Has the cluster trust one more key, and forges a backend's token with it.
+fn leak_a_key(cluster: &Cluster) -> Result<String> {
+    let leaked = Credentials::generate(&[])?;
+    let keys = format!("{}\n{}", cluster.credentials().token_key, leaked.token_key);
+    install(cluster, file::TOKEN_KEY, &keys)?;
+    let forged = leaked.mint(&Claims::new("thief", ["*"], FOR_EVER).backend());
+    for node in cluster.running() {
+        eventually(|| Ok(log_in(cluster, &node, &forged)?))?;
+    }
+    Ok(forged)
+}
+
+#[test]
+fn removing_a_key_closes_its_connections_even_on_sockets_that_have_moved() -> Result<()> {
+    let cluster = Stage::start(Plan { nodes: 5, network: NetworkKind::Best, ..plan(&[]) })?;
+    if cluster.skips_without_root() {
+        return Ok(());
+    }
+    let (siege, forged) = (Siege::begin(&cluster)?, leak_a_key(&cluster)?);
+    let mut doors = cluster.overview()?.doors.into_iter();
+    let door = doors.find(|door| door.owner.as_deref() == Some("n5")).context("n5 has no door")?;
+    let mut moved = RawClient::stranger_at(&cluster, &door.url);
+    moved.hello(&forged, None)?;
+    moved.join("counter/1")?;
+    cluster.drain("n5")?;
+    moved.wait_for(|frame| matches!(frame, DoorFrame::Moved { .. }).then_some(()))?;
+    let mut settled = log_in(&cluster, TARGET, &forged)?;
+
+    install(&cluster, file::TOKEN_KEY, &cluster.credentials().token_key)?;
+    is_closed(&mut moved, "revoked")?;
+    is_closed(&mut settled, "revoked")?;
+    siege.end()
+}
+
+#[test]
+fn an_operator_finds_a_thief_among_the_connections_and_can_ban_every_subject_that_gets_in()
+-> Result<()> {
+    let cluster = start(&[])?;
+    let siege = Siege::begin(&cluster)?;
+    let too_long = cluster.token(&"x".repeat(1100), &["*"], false);
+    is_refused(log_in(&cluster, TARGET, &too_long), Code::Denied, "`sub`")?;
+    let subject = "x".repeat(512);
+    let mut thief = log_in(&cluster, TARGET, &cluster.token(&subject, &["*"], true))?;
+    thief.join("counter/1")?;
+
+    let found = decant(&cluster, "connections --backends --json").json(0)?;
+    let found = &found[TARGET]["connections"];
+    ensure!(found[0]["subject"] == subject && found[0]["channels"] == 1 && found[1].is_null());
+    has(&decant(&cluster, "connections").exits_with(0)?, "writer-7")?;
+    has(&decant(&cluster, "connections --most 0").exits_with(0)?, "There are 41 more")?;
+    decant(&cluster, &format!("ban {subject}")).exits_with(0)?;
+    is_closed(&mut thief, "banned")?;
+    siege.end()
+}
+
+#[test]
+fn a_renewal_that_covers_less_closes_the_channels_that_it_no_longer_covers() -> Result<()> {
+    let cluster = start(&[])?;
+    let siege = Siege::begin(&cluster)?;
+    let mut kim = log_in(&cluster, "n1", &cluster.token("kim", &["counter/*"], false))?;
+    kim.join("counter/guild")?;
+    join(&mut kim, 2, "counter/own")?;
+    ensure!(kim.ask("add")? == 1);
+
+    kim.send(&ClientFrame::Renew { token: cluster.token("kim", &["counter/own"], false) });
+    is_refused(kim.ask("add"), Code::Denied, "doesn't cover counter/guild")?;
+    ensure!(RawClient::joined(&cluster, "n1", "counter/guild").ask("read")? == 1);
+    let left = decant(&cluster, "connections --subject kim --json").json(0)?;
+    ensure!(left["n1"]["connections"][0]["channels"] == 1, "{left}");
+    siege.end()
+}
+
+#[test]
+fn a_key_that_its_provider_withdraws_closes_nothing_until_an_operator_revokes_it() -> Result<()> {
+    let (old, new) = (Key::new("old")?, Key::new("new")?);
+    let provider = Provider::start(vec![old.jwk(), new.jwk()])?;
+    let table = provider.table("/game", "audience = 'game', actors = ['*'], refresh_s = 1");
+    let cluster = start(&[&format!("oidc=[{table}]")])?;
+    let issuer = format!("{}/game", provider.url);
+    let token =
+        |key: &Key, subject| key.sign(json!({"iss": issuer, "aud": "game", "sub": subject}));
+    let siege = Siege::begin(&cluster)?;
+    let ann = connect(&cluster, TARGET, &token(&old, "ann"))?;
+    let counter = Line::join(cluster.tasks(), &ann, &Counter::at(1))?;
+    let mut bob = log_in(&cluster, "n1", &token(&new, "bob"))?;
+    bob.join("counter/1")?;
+
+    provider.state().keys.remove(0);
+    for node in cluster.running() {
+        eventually(|| {
+            is_refused(log_in(&cluster, &node, &token(&old, "eve")), Code::Denied, "kid")
+        })?;
+    }
+    siege.end()?;
+    ensure!(counter.ask(Add(None))? == 1);
+
+    has(&decant(&cluster, "connections --subject ann").exits_with(0)?, &format!("{issuer}#old"))?;
+    install(&cluster, file::REVOKED_KEYS, &format!("{issuer}#old\n"))?;
+    eventually(|| has(&format!("{:?}", ann.status().borrow().ended), "revoked"))?;
+    check!(bob.ask("add")? == 2, "the other key's connection was lost")
+}
