@@ -1,4 +1,5 @@
 using System;
+using System.Linq;
 using Decant.Bodies;
 
 namespace Decant
@@ -6,6 +7,8 @@ namespace Decant
     /// <summary>The contents of a message, an answer or a push: one MessagePack value.</summary>
     public sealed class Body
     {
+        static readonly byte[] ErrKey = { 0x81, 0xa3, (byte)'E', (byte)'r', (byte)'r' };
+
         /// <summary>Wraps bytes that another MessagePack library wrote. They must not change afterwards.</summary>
         public Body(byte[] bytes) => Bytes = bytes ?? throw new ArgumentNullException(nameof(bytes));
 
@@ -23,8 +26,22 @@ namespace Decant
         /// Decodes the value, and skips keys that <typeparamref name="T"/> has no member for. As <c>object</c>,
         /// a map is a <c>Dictionary&lt;object, object&gt;</c>, an array an <c>object[]</c>, and an integer a long.
         /// </summary>
-        /// <exception cref="FormatException">The value doesn't fit the type.</exception>
+        /// <exception cref="FormatException">
+        /// The value doesn't fit the type, lacks one of its members, or has keys of which none is a member.
+        /// </exception>
         public T As<T>() => (T)Mapper.Map(Unpacker.Unpack(Bytes), typeof(T));
+
+        /// <summary>What is inside, if this is Rust's <c>Err</c>: a map with that one key.</summary>
+        internal Body Error =>
+            Bytes.Take(ErrKey.Length).SequenceEqual(ErrKey) ? new Body(Bytes.Skip(ErrKey.Length).ToArray()) : null;
+
+        internal T AsAnswer<T>() => (T)Mapper.MapAnswer(Unpacker.Unpack(Bytes), typeof(T));
+    }
+
+    /// <summary>Lets a <see cref="Body"/> lack this member, which then keeps its default. A nullable number always may.</summary>
+    [AttributeUsage(AttributeTargets.Field | AttributeTargets.Property)]
+    public sealed class MayBeAbsentAttribute : Attribute
+    {
     }
 
     /// <summary>Gives a member of a class or of an enum another name in a <see cref="Body"/>.</summary>

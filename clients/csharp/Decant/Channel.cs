@@ -66,6 +66,7 @@ namespace Decant
         public long Tell(string name, object body = null) => Send(new ClientFrame.Tell(), name, body);
 
         /// <summary>Sends a message and waits for its answer, however long a move or a recovery takes.</summary>
+        /// <exception cref="AnswerException">The handler answered with an <c>Err</c>.</exception>
         public Task<Body> Ask(string name, object body = null)
         {
             var answer = new TaskCompletionSource<Body>();
@@ -80,7 +81,7 @@ namespace Decant
             return answer.Task;
         }
 
-        /// <summary>The same, and decodes the answer.</summary>
+        /// <summary>The same, and decodes the answer, or what is inside it if it is an <c>Ok</c>.</summary>
         public Task<T> Ask<T>(string name, object body = null) => Decode<T>(Ask(name, body));
 
         /// <summary>Waits until the turns of all messages sent so far are committed.</summary>
@@ -93,15 +94,10 @@ namespace Decant
         /// <summary>Closes the channel, and waits until all that was sent on it has run.</summary>
         public Task Leave()
         {
-            StartLeaving();
-            return Until(() => Ended != null && costs.Count == 0);
-        }
-
-        internal void StartLeaving()
-        {
             driver.CheckThread();
             driver.Session.Leave(number);
             driver.Flush();
+            return Until(() => Ended != null && costs.Count == 0);
         }
 
         internal void Handle(SessionEvent.OfChannel news)
@@ -129,7 +125,7 @@ namespace Decant
             Closed?.Invoke(why);
         }
 
-        static async Task<T> Decode<T>(Task<Body> answer) => (await answer).As<T>();
+        static async Task<T> Decode<T>(Task<Body> answer) => (await answer).AsAnswer<T>();
 
         long Send(ClientFrame.Message message, string name, object body)
         {
@@ -156,7 +152,12 @@ namespace Decant
             }
             var to = ((DoorFrame.Outcome)delivery).To;
             if (asks.TryGetValue(to, out var ask)) asks.Remove(to);
-            if (delivery is DoorFrame.Answer answer) ask?.SetResult(answer.Body);
+            if (delivery is DoorFrame.Answer answer)
+            {
+                var refusal = answer.Body.Error;
+                if (refusal == null) ask?.SetResult(answer.Body);
+                else ask?.SetException(new AnswerException(refusal));
+            }
             if (!(delivery is DoorFrame.Failed failed)) return;
             var error = new DecantException(Scope.Message, failed.Code, failed.Reason);
             if (ask != null) ask.SetException(error);

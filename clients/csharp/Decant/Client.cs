@@ -108,13 +108,13 @@ namespace Decant
         /// <summary>
         /// Leaves every channel, and disconnects once all that was sent has run. Go on polling until then. If the
         /// cluster can't be reached it gives up after two minutes, and what is open ends as Expired.
+        /// The task fails unless every message of the open channels has run.
         /// </summary>
         public Task Close()
         {
             driver.CheckThread();
             closeBy = Math.Min(closeBy, driver.Now + LingerMs);
-            foreach (var channel in channels.Values) channel.StartLeaving();
-            return ended.Task;
+            return Task.WhenAll(channels.Values.Select(channel => channel.Leave()).Concat(new[] { ended.Task }));
         }
 
         /// <summary>Disconnects at once, and fails the tasks that still wait. Unacknowledged messages may be lost.</summary>

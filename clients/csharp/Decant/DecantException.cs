@@ -59,4 +59,13 @@ namespace Decant
         /// <summary>The reason, for programs.</summary>
         public Code Code { get; }
     }
+
+    /// <summary>An ask ran, and its handler answered with Rust's <c>Err</c>. The turn counts, with all that it changed.</summary>
+    public sealed class AnswerException : Exception
+    {
+        internal AnswerException(Body error) : base("the actor answered with an error") => Error = error;
+
+        /// <summary>What was inside the <c>Err</c>.</summary>
+        public Body Error { get; }
+    }
 }

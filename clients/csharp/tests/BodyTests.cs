@@ -26,6 +26,28 @@ namespace Decant.Tests
             public IDictionary<int, byte[]> Items { get; set; }
         }
 
+#pragma warning disable 649 // The mapper sets these.
+        sealed class Sparse
+        {
+            public string PlayerName;
+            public int? Level;
+            [MayBeAbsent] public string Title;
+        }
+
+        /// <summary>These members are called ok and err in a body, so they fit no Rust Result.</summary>
+        sealed class Naive
+        {
+            public int? Ok;
+            public string Err;
+        }
+
+        sealed class Outcome
+        {
+            [WireName("Ok")] public int? Ok;
+            [WireName("Err"), MayBeAbsent] public string Err;
+        }
+#pragma warning restore 649
+
         static string Times(int count, string hex) => string.Concat(Enumerable.Repeat(hex, count));
 
         static Dictionary<int, bool> Map(int count) => Enumerable.Range(0, count).ToDictionary(key => key, key => true);
@@ -83,7 +105,21 @@ namespace Decant.Tests
                 "{best_http_score: 7, items: {3: [4]}, path: [{x: 1, y: 2}], player_name: \"ann\", " +
                 "seen: [\"Up\"], type: \"down\"}");
             Check.Same(Body.From(body.As<Profile>()).Bytes, body.Bytes);
-            Check.Same(Body.From(new { player_name = "bob", extra = 1 }).As<Profile>().PlayerName, "bob");
+            Check.Same(Body.From(new { player_name = "bob", extra = 1 }).As<Sparse>().PlayerName, "bob");
+        }
+
+        static Body Variant(string name, object value) => Body.From(new Dictionary<string, object> { [name] = value });
+
+        public static void ABodyOfAnotherShapeIsNeverReadAsDefaults()
+        {
+            Check.Throws<FormatException>(() => Variant("Err", "poor").As<Naive>());
+            Check.Throws<FormatException>(() => Variant("Other", 1).As<Outcome>());
+            Check.Throws<FormatException>(() => Body.From(new { secs = 1, nanos = 2 }).As<DateTime>());
+            Check.Throws<FormatException>(() => Body.From(65).As<char>());
+            var missing = Check.Throws<FormatException>(() => Body.From(new { x = 1 }).As<Point>());
+            Check.That(missing.Message.StartsWith("y is missing"), missing.Message);
+            Check.Throws<FormatException>(() => Body.From(new { level = 1 }).As<Sparse>());
+            Check.Same(Variant("Err", "poor").As<Outcome>().Err, "poor");
         }
 
         public static void AValueThatDoesNotFitIsAnErrorThatNamesItsMember()

@@ -43,6 +43,27 @@ namespace Decant.Tests
             Check.Same(Check.Throws<DecantException>(() => client.Join("lobby/late")).Scope, Scope.Session);
         }
 
+        public static async Task AnAnswerOfErrFailsItsAsk()
+        {
+            var shop = GameLoop.Connect().Join("shop/csharp");
+            Check.Same(await shop.Ask<int>("buy", 3), 3);
+            foreach (var ask in new Task[] { shop.Ask("buy", 1000), shop.Ask<At>("buy", 1000) })
+            {
+                await Task.WhenAny(ask);
+                var refusal = Check.Throws<AnswerException>(() => ask.GetAwaiter().GetResult());
+                Check.Same(refusal.Error.As<string>(), "too dear");
+            }
+        }
+
+        public static async Task ClosingFailsIfAMessageNeverRan()
+        {
+            var client = GameLoop.Connect();
+            var shop = client.Join("shop/csharp-closing");
+            shop.Tell("shut");
+            shop.Tell("buy", 1);
+            await Check.Fails(client.Close(), Scope.Channel, Code.Ended);
+        }
+
         public static async Task ASenderSeesItsBacklogAndClosingSendsTheRest()
         {
             var heard = new List<string>();

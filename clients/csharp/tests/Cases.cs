@@ -36,7 +36,11 @@ namespace Decant.Tests
             fields = new Fields(fields);
             if (fields.TryGetValue("code", out var code))
                 fields["code"] = Enum.GetNames(typeof(Code)).Single(name => Member.SnakeCase(name) == (string)code);
-            return (T)Mapper.Map(fields, type);
+            // The files leave out what doesn't matter to a case.
+            var frame = Activator.CreateInstance(type);
+            foreach (var member in Member.Of(type).Where(it => fields.ContainsKey(it.Name)))
+                member.Set(frame, Mapper.Map(fields[member.Name], member.Type));
+            return (T)frame;
         }
 
         /// <summary>A frame or an event, in the form that the files have.</summary>

@@ -2,7 +2,7 @@
 
 import { decode, encode } from "@msgpack/msgpack";
 import type { Driver, News } from "./driver.js";
-import { DecantError } from "./error.js";
+import { AnswerError, DecantError } from "./error.js";
 import type { Delivery } from "./frames.js";
 import { Queue } from "./queue.js";
 import { MAX_SEND_BYTES } from "./session/session.js";
@@ -33,7 +33,10 @@ export interface Listeners<P extends Protocol> {
 export interface Actor<P extends Protocol = Protocol> {
   /** Sends a message that needs no answer, and returns its number. Throws if it can't be sent. */
   tell<N extends Name<P>>(name: N, body: Body<P, N>): number;
-  /** Sends a message and waits for its answer, however long a move or a recovery takes. */
+  /**
+   * Sends a message and waits for its answer, however long a move or a recovery takes. An answer of
+   * Rust's `Err` rejects, with an `AnswerError`.
+   */
   ask<N extends Name<P>>(name: N, body: Body<P, N>): Promise<Answer<P, N>>;
   /** Waits while 1 MiB or 1,024 messages are unacknowledged. A fast sender awaits it before each. */
   ready(): Promise<void>;
@@ -159,7 +162,7 @@ export class Channel<P extends Protocol> implements Actor<P> {
       return ask ? ask.reject(error) : onFailed(delivery.to, error);
     }
     try {
-      ask?.resolve(decode(delivery.body));
+      ask?.resolve(unlessErr(decode(delivery.body)));
     } catch (error) {
       ask?.reject(error);
     }
@@ -172,6 +175,12 @@ export class Channel<P extends Protocol> implements Actor<P> {
       else this.#waiters.set({ resolve, reject }, isDone);
     });
   }
+}
+
+function unlessErr(answer: unknown): unknown {
+  const isErr = answer instanceof Object && "Err" in answer && Object.keys(answer).length === 1;
+  if (isErr) throw new AnswerError(answer.Err);
+  return answer;
 }
 
 function tooLarge(reason: string): DecantError {

@@ -116,13 +116,16 @@ export class Client {
   /**
    * Leaves every channel, waits until all that was sent has run, and disconnects. If the cluster
    * can't be reached, it gives up after two minutes, and what is open ends as `expired`.
+   * It rejects unless every message of the open channels has run.
    */
   async close(): Promise<void> {
     const unconfirmed: Failure = { code: "expired", reason: "no door confirmed the close" };
     const timer = setTimeout(() => this.#fail(unconfirmed), LINGER_MS);
-    await Promise.allSettled([...this.#channels.values()].map((channel) => channel.leave()));
+    const leaves = [...this.#channels.values()].map((channel) => channel.leave());
+    await Promise.allSettled(leaves);
     clearTimeout(timer);
     this.#fail({ code: "left", reason: "the client was closed" });
+    await Promise.all(leaves);
   }
 
   async #open<P extends Protocol>(

@@ -18,3 +18,13 @@ export class DecantError extends Error {
     this.code = code;
   }
 }
+
+/** An ask ran, and its handler answered with Rust's `Err`. The turn counts, with all that it changed. */
+export class AnswerError extends Error {
+  override readonly name = "AnswerError";
+
+  /** `error` is what was inside the `Err`. */
+  constructor(readonly error: unknown) {
+    super("the actor answered with an error", { cause: error });
+  }
+}

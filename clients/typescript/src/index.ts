@@ -1,6 +1,6 @@
 export type { Actor, Listeners, Protocol, Push } from "./actor.js";
 export { Client, type Config, type Status } from "./client.js";
 export type { Socket } from "./driver.js";
-export { DecantError } from "./error.js";
+export { AnswerError, DecantError } from "./error.js";
 export type { Code } from "./frames.js";
 export type { Timing } from "./session/api.js";

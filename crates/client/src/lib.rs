@@ -18,7 +18,7 @@
 //! if let Some(add) = counter.next_push().await?.read::<Add>()? {
 //!     println!("someone added {}", add.amount);
 //! }
-//! client.close().await;
+//! client.close().await?;
 //! # Ok(()) }
 //! ```
 //!

@@ -53,6 +53,8 @@ pub struct BodyError(String);
 
 const NULL: &[u8] = &[0xc0];
 const EMPTY_MAP: &[u8] = &[0x80];
+/// How a map begins whose only key is `Err`.
+const ERR: &[u8] = b"\x81\xa3Err";
 /// This is how a unit struct is written.
 const EMPTY_LIST: &[u8] = &[0x90];
 
@@ -70,11 +72,6 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, BodyError> {
 
 /// Reads a body. For a type that needs no fields, `null` and `{}` mean the same.
 pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, BodyError> {
-    let read = |body| {
-        let mut reader = rmp_serde::Deserializer::from_read_ref(body);
-        reader.set_max_depth(MAX_DEPTH);
-        T::deserialize(&mut reader)
-    };
     read(body)
         .or_else(|error| match body {
             NULL => read(EMPTY_MAP),
@@ -83,6 +80,23 @@ pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, BodyError> {
             _ => Err(error),
         })
         .map_err(|error| BodyError(error.to_string()))
+}
+
+/// Reads what an actor wrote. It had the type in hand, so a body that only just fits is of another.
+///
+/// In particular an `Err` is never read as a struct whose fields all have defaults.
+pub fn decode_exactly<T: Serialize + DeserializeOwned>(body: &[u8]) -> Result<T, BodyError> {
+    let value = read(body).map_err(|error| BodyError(error.to_string()))?;
+    if body.starts_with(ERR) && !encode(&value)?.starts_with(ERR) {
+        return Err(BodyError("the body is an `Err`, and the expected type is no `Result`".into()));
+    }
+    Ok(value)
+}
+
+fn read<T: DeserializeOwned>(body: &[u8]) -> Result<T, rmp_serde::decode::Error> {
+    let mut reader = rmp_serde::Deserializer::from_read_ref(body);
+    reader.set_max_depth(MAX_DEPTH);
+    T::deserialize(&mut reader)
 }
 
 #[cfg(test)]
@@ -119,6 +133,15 @@ mod tests {
             note: Option<u8>,
         }
         assert_eq!(decode(&encode(&Unit).unwrap()), Ok(Later { note: None }));
+    }
+
+    #[test]
+    fn an_answer_of_another_shape_is_never_read_as_a_default() {
+        let refusal = encode(&Err::<u8, _>("poor")).unwrap();
+        assert!(decode_exactly::<Empty>(&refusal).is_err());
+        assert_eq!(decode_exactly(&refusal), Ok(Err::<u8, String>("poor".into())));
+        assert!(decode_exactly::<Empty>(NULL).is_err());
+        assert!(decode_exactly::<Option<u8>>(EMPTY_MAP).is_err());
     }
 
     #[test]

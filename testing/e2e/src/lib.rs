@@ -7,6 +7,7 @@ pub mod hazards;
 pub mod lots;
 pub mod pitch;
 pub mod puppet;
+pub mod shop;
 pub mod trader;
 pub mod troublemaker;
 pub mod upgrade;
@@ -31,7 +32,7 @@ pub fn game(name: &str) -> Option<Game> {
         "hazards-2" => return Some(hazards::game::<NEW_PRICE>(2)),
         _ => return lots::game(name),
     };
-    let game = troublemaker::add_to(game).actor::<guest::Guest>();
+    let game = troublemaker::add_to(game).actor::<guest::Guest>().actor::<shop::Shop>();
     let game = game.actor::<Trader<false>>().actor::<Trader<true>>();
     let game = game.actor::<pitch::Pitch>().effect(pitch::wait_for_gate);
     Some(game.actor::<Ledger>().actor::<puppet::Puppet>().effect(puppet::do_chore))

@@ -23,6 +23,19 @@ namespace Decant.Bodies
             return FromNumber(value, type);
         }
 
+        /// <summary>The same for an answer. Rust's <c>Ok</c> is looked through, unless the type has room for it.</summary>
+        public static object MapAnswer(object value, Type type)
+        {
+            var takesOk = type == typeof(object) || type == typeof(Body) || IsDictionary(type)
+                || Member.Of(type).Any(member => member.Name == "Ok");
+            var map = value as Dictionary<object, object>;
+            var isOk = map != null && map.Count == 1 && map.ContainsKey("Ok");
+            return Map(isOk && !takesOk ? map["Ok"] : value, type);
+        }
+
+        static bool IsDictionary(Type type) =>
+            typeof(IEnumerable).IsAssignableFrom(type) && type.GetGenericArguments().Length == 2;
+
         static object FromText(string text, Type type)
         {
             if (type == typeof(Guid)) return new Guid(text);
@@ -35,7 +48,8 @@ namespace Decant.Bodies
         {
             var takesFractions = type == typeof(float) || type == typeof(double);
             var isNumber = value is long || value is ulong || (value is double && takesFractions);
-            if (!isNumber || !type.IsPrimitive || type == typeof(bool)) throw Misfit(value, type);
+            if (!isNumber || !type.IsPrimitive || type == typeof(bool) || type == typeof(char))
+                throw Misfit(value, type);
             try
             {
                 return Convert.ChangeType(value, type, CultureInfo.InvariantCulture);
@@ -61,7 +75,7 @@ namespace Decant.Bodies
         static object FromMap(Dictionary<object, object> map, Type type)
         {
             var arguments = type.GetGenericArguments();
-            if (typeof(IEnumerable).IsAssignableFrom(type) && arguments.Length == 2)
+            if (IsDictionary(type))
             {
                 var concrete = type.IsInterface ? typeof(Dictionary<,>).MakeGenericType(arguments) : type;
                 var result = Create(concrete) as IDictionary ?? throw Misfit(map, type);
@@ -70,12 +84,20 @@ namespace Decant.Bodies
             }
             if (type.IsPrimitive || type.IsEnum || type.IsAbstract || typeof(IEnumerable).IsAssignableFrom(type))
                 throw Misfit(map, type);
+            return ToRecord(map, type);
+        }
+
+        /// <summary>A member that kept its default without a word would pass for something that the actor said.</summary>
+        static object ToRecord(Dictionary<object, object> map, Type type)
+        {
             var record = Create(type);
-            foreach (var member in Member.Of(type))
-            {
-                if (map.TryGetValue(member.Name, out var value)) member.Set(record, MapMember(value, member));
-            }
-            return record;
+            var present = Member.Of(type).Where(member => map.ContainsKey(member.Name)).ToList();
+            if (present.Count == 0 && map.Count > 0)
+                throw new FormatException($"{type} has no member for any of: {string.Join(", ", map.Keys)}");
+            foreach (var member in present) member.Set(record, MapMember(map[member.Name], member));
+            var missing = Member.Of(type).Except(present).FirstOrDefault(member => !member.IsOptional);
+            if (missing == null) return record;
+            throw new FormatException($"{missing.Name} is missing; if it may be, mark it in {type} as [MayBeAbsent]");
         }
 
         static object MapMember(object value, Member member)

@@ -17,6 +17,8 @@ namespace Decant.Bodies
 
         public readonly string Name;
         public readonly Type Type;
+        /// <summary>Whether a body may lack it.</summary>
+        public readonly bool IsOptional;
         public readonly Func<object, object> Get;
         public readonly Action<object, object> Set;
 
@@ -25,6 +27,7 @@ namespace Decant.Bodies
             // Rust spells a variant as C# does, and a field in snake case.
             Name = GivenName(field) ?? (field.IsLiteral ? field.Name : SnakeCase(field.Name));
             Type = field.FieldType;
+            IsOptional = MayBeAbsent(field, Type);
             Get = field.GetValue;
             Set = field.SetValue;
         }
@@ -33,6 +36,7 @@ namespace Decant.Bodies
         {
             Name = GivenName(property) ?? SnakeCase(property.Name);
             Type = property.PropertyType;
+            IsOptional = MayBeAbsent(property, Type);
             Get = property.GetValue;
             Set = property.SetValue;
         }
@@ -51,6 +55,9 @@ namespace Decant.Bodies
                 .Where(it => it.CanRead && (it.CanWrite || isAnonymous) && it.GetIndexParameters().Length == 0);
             return fields.Select(it => new Member(it)).Concat(properties.Select(it => new Member(it)));
         }
+
+        static bool MayBeAbsent(MemberInfo member, Type type) =>
+            Nullable.GetUnderlyingType(type) != null || member.IsDefined(typeof(MayBeAbsentAttribute), true);
 
         static string GivenName(MemberInfo member) => member.GetCustomAttribute<WireNameAttribute>()?.Name;
     }

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Client, type DecantError } from "../../src/index.js";
+import { AnswerError, Client, type DecantError } from "../../src/index.js";
 import { config, type Lobby, settings } from "./harness.js";
 
 test("a token is renewed before it expires, and a bad one ends nothing", async () => {
@@ -50,6 +50,25 @@ test("a failure costs only its own message or channel", async () => {
   assert.throws(() => lobby.tell("say", { text: "late" }), { code: "left" });
   await client.close();
   await assert.rejects(client.join("lobby/late"), { scope: "session" });
+});
+
+test("an answer of Err rejects its ask", async () => {
+  const client = await Client.connect(config);
+  const shop = await client.join("shop/typescript");
+  const answers = await Promise.allSettled([shop.ask("buy", 3), shop.ask("buy", 1000)]);
+  await client.close();
+  assert.deepEqual(answers, [
+    { status: "fulfilled", value: { Ok: 3 } },
+    { status: "rejected", reason: new AnswerError("too dear") },
+  ]);
+});
+
+test("closing rejects if a message never ran", async () => {
+  const client = await Client.connect(config);
+  const shop = await client.join("shop/typescript-closing");
+  shop.tell("shut", {});
+  shop.tell("buy", 1);
+  await assert.rejects(client.close(), { scope: "channel", code: "ended" });
 });
 
 test("a sender that awaits ready() is held back, and closing sends the rest", async () => {

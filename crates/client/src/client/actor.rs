@@ -3,7 +3,10 @@
 use std::{
     marker::PhantomData,
     pin::Pin,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     task::{Context, Poll, ready},
 };
 
@@ -33,6 +36,8 @@ struct Handle {
     room: Arc<Semaphore>,
     progress: watch::Receiver<Progress>,
     unread: Mutex<mpsc::UnboundedReceiver<Unread>>,
+    /// The last failed tell that the caller has been told of.
+    reported: AtomicU64,
 }
 
 impl Drop for Handle {
@@ -51,8 +56,8 @@ impl Actor {
         let progress = waiters.progress.subscribe();
         let channel = client.driver().join(actor, subscribe, waiters)?;
         let room = Arc::new(Semaphore::new(CHANNEL_ROOM));
-        let actor =
-            Self(Arc::new(Handle { client, channel, room, progress, unread: unread.into() }));
+        let (unread, reported) = (unread.into(), AtomicU64::new(0));
+        let actor = Self(Arc::new(Handle { client, channel, room, progress, unread, reported }));
         actor.wait_until(|progress| progress.joined).await?;
         Ok(actor)
     }
@@ -78,9 +83,16 @@ impl Actor {
     }
 
     /// Waits until the turns of all messages sent so far are committed.
+    ///
+    /// It fails if a tell is known to have failed, and no call has said so yet. So a caller that
+    /// never reads pushes learns of that too.
     pub async fn flush(&self) -> Result<(), Error> {
         let sent = self.0.progress.borrow().sent;
-        self.wait_until(|progress| progress.ack >= sent).await
+        self.wait_until(|progress| progress.ack >= sent).await?;
+        match self.0.progress.borrow().failed_tell.clone() {
+            Some(failed) if self.is_news(&failed) => Err(failed),
+            _ => Ok(()),
+        }
     }
 
     /// The next push or broadcast. It is safe to cancel.
@@ -89,12 +101,13 @@ impl Actor {
     /// error is final. A channel that leaves 4 MiB unread is closed as `TooSlow`.
     pub async fn next_push(&self) -> Result<Push, Error> {
         match self.0.unread.lock().await.recv().await {
-            Some((push, _room)) => push.map(Push),
+            Some((push, _room)) => push.map(Push).inspect_err(|failed| _ = self.is_news(failed)),
             None => Err(self.closed().await),
         }
     }
 
-    /// Closes the channel, and waits until all that was sent on it has run.
+    /// Closes the channel, and waits until all that was sent on it has run. It fails as
+    /// [`Self::flush`] does.
     pub async fn leave(&self) -> Result<(), Error> {
         self.0.client.driver().drive(|state| state.session.leave(self.0.channel));
         self.closed().await;
@@ -104,6 +117,11 @@ impl Actor {
     /// Waits until the channel is over, and says why.
     pub async fn closed(&self) -> Error {
         self.wait_until(|_| false).await.expect_err("only the end of the channel ends this wait")
+    }
+
+    /// Whether the caller has yet to be told of this failure, which it now is.
+    fn is_news(&self, error: &Error) -> bool {
+        matches!(*error, Error::Failed { seq, .. } if self.0.reported.fetch_max(seq, Relaxed) < seq)
     }
 
     async fn send(
@@ -152,7 +170,7 @@ impl<M: Message> Future for Answer<M> {
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let answer = ready!(Pin::new(&mut self.answer).poll(context));
         let body = answer.expect("a channel's waiters are closed before they are dropped")?;
-        Poll::Ready(Ok(typed::decode(&body)?))
+        Poll::Ready(Ok(typed::decode_exactly(&body)?))
     }
 }
 
@@ -168,6 +186,6 @@ impl Push {
 
     /// The message if it is an `M`, and `None` if it has another name.
     pub fn read<M: Message>(&self) -> Result<Option<M>, Error> {
-        Ok((self.0.name == M::NAME).then(|| typed::decode(&self.0.body)).transpose()?)
+        Ok((self.0.name == M::NAME).then(|| typed::decode_exactly(&self.0.body)).transpose()?)
     }
 }

@@ -92,9 +92,17 @@ impl Client {
 
     /// Leaves every channel, waits until all that was sent has run, and disconnects. If the cluster
     /// can't be reached, it gives up after two minutes, and what is open ends as `Expired`.
-    pub async fn close(&self) {
+    /// It fails unless every message of the open channels has run.
+    pub async fn close(&self) -> Result<(), Error> {
+        let open: Vec<_> = (self.driver())
+            .drive(|state| state.waiters.values().map(|it| it.progress.subscribe()).collect());
         self.driver().close();
         drop(self.status().wait_for(|status| status.ended.is_some()).await);
+        for mut progress in open {
+            let last = progress.wait_for(|progress| progress.closed.is_some()).await;
+            last.ok().and_then(|last| last.loss()).map_or(Ok(()), Err)?;
+        }
+        Ok(())
     }
 
     fn driver(&self) -> &Arc<Driver> {

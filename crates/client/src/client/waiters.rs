@@ -22,7 +22,16 @@ pub(super) struct Progress {
     pub(super) joined: bool,
     pub(super) sent: u64,
     pub(super) ack: u64,
+    /// The last tell that failed.
+    pub(super) failed_tell: Option<Error>,
     pub(super) closed: Option<Error>,
+}
+
+impl Progress {
+    /// Why the channel ended, if that was before all its messages had run.
+    pub(super) fn loss(&self) -> Option<Error> {
+        self.closed.clone().filter(|_| self.ack < self.sent)
+    }
 }
 
 /// A push or a failed tell, and the room that it takes until it is read.
@@ -81,7 +90,10 @@ impl Waiters {
         };
         match (self.asks.remove(&to), outcome) {
             (Some(ask), outcome) => drop(ask.send(outcome)),
-            (None, Err(failed)) => return self.keep(0, Err(failed)),
+            (None, Err(failed)) => {
+                self.progress.send_modify(|progress| progress.failed_tell = Some(failed.clone()));
+                return self.keep(0, Err(failed));
+            }
             (None, Ok(_)) => {}
         }
         true

@@ -121,7 +121,7 @@ fn a_backend_resumes_as_many_channels_as_it_may_have() -> Result<()> {
         for (number, answer) in answers {
             assert_eq!(answer.await?.name, number.to_string());
         }
-        client.close().await;
+        client.close().await?;
         assert!(client.status().borrow().resumes >= 1);
         Ok(())
     })

@@ -8,6 +8,7 @@ use arcade::{
     player::GetProfile,
 };
 use decant_client::{Client, Code, Config, Error, Failure};
+use decant_e2e::shop::{Buy, Shut};
 use decant_harness::cluster::Cluster;
 
 use crate::{config, one_node, program};
@@ -15,7 +16,7 @@ use crate::{config, one_node, program};
 fn with_backend(test: impl AsyncFnOnce(&Cluster, Client) -> Result<()>) -> Result<()> {
     let cluster = one_node()?;
     cluster.tasks().block_on(async {
-        let token = cluster.token("backend", &["lobby/*", "player/*"], true);
+        let token = cluster.token("backend", &["lobby/*", "player/*", "shop/*"], true);
         test(&cluster, Client::connect(config(&cluster, token)).await?).await
     })
 }
@@ -72,6 +73,37 @@ fn a_failure_costs_only_its_own_message_or_channel() -> Result<()> {
 }
 
 #[test]
+fn no_failure_is_taken_for_a_success() -> Result<()> {
+    /// A client that is behind the game, and doesn't know that buying can fail.
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct OldBuy(u64);
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Receipt {
+        change: Option<u64>,
+    }
+    decant::message!(OldBuy, "buy" => Receipt);
+
+    with_backend(async |cluster, client| {
+        let shop = client.join("shop/1".parse()?).await?;
+        assert_eq!(shop.ask(&Buy(1000)).await?, Err("too dear".into()));
+        assert!(matches!(shop.ask(&OldBuy(1000)).await, Err(Error::Body(_))));
+
+        shop.tell(&GetProfile {}).await?;
+        assert!(matches!(shop.flush().await, Err(Error::Failed { seq: 3, .. })));
+        shop.flush().await?;
+
+        // Both messages and the leave are on their way before the shop shuts.
+        cluster.pause("n1")?;
+        shop.tell(&Shut {}).await?;
+        shop.tell(&Buy(1)).await?;
+        let (closed, resumed) =
+            tokio::join!(biased; client.close(), async { cluster.resume("n1") });
+        assert!(matches!(closed, Err(Error::Closed(Failure { code: Code::Ended, .. }))));
+        resumed
+    })
+}
+
+#[test]
 fn a_sender_waits_while_nothing_is_acknowledged_and_closing_sends_the_rest() -> Result<()> {
     with_backend(async |cluster, client| {
         let token = cluster.token("listener", &["lobby/*"], false);
@@ -90,7 +122,7 @@ fn a_sender_waits_while_nothing_is_acknowledged_and_closing_sends_the_rest() -> 
         for number in said..5000 {
             lobby.tell(&say(number)).await?;
         }
-        client.close().await;
+        client.close().await?;
         for number in 0..5000 {
             let said = listener.next_push().await?.read::<Said>()?.unwrap();
             assert_eq!(said.text, number.to_string());

@@ -24,7 +24,7 @@ fn command(cluster: &Cluster, doors: &[String], program: &str) -> Result<Command
     let settings = json!({
         "name": SUBJECT,
         "doors": doors,
-        "token": cluster.token(SUBJECT, &["lobby/*", "room/*"], false),
+        "token": cluster.token(SUBJECT, &["lobby/*", "room/*", "shop/*"], false),
         "short_token": cluster.credentials().mint(&short_lived),
         "certificate": cluster.credentials().door_certificate,
         "other_certificate": Credentials::generate(&[])?.door_certificate,

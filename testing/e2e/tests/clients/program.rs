@@ -22,7 +22,7 @@ pub(crate) fn command(cluster: &Cluster, doors: &[String], name: &str) -> Comman
     let settings = json!({
         "name": name,
         "doors": doors,
-        "token": cluster.token(name, &["lobby/*", "room/*"], false),
+        "token": cluster.token(name, &["lobby/*", "room/*", "shop/*"], false),
         "briefToken": cluster.credentials().mint(&Claims::new(name, ["lobby/*"], BRIEFLY)),
         "ca": cluster.credentials().ca,
         "certificate": cluster.credentials().door_certificate,

@@ -47,7 +47,7 @@ pub(crate) fn visit<A, M: decant::Message>(
 ) -> Result<M::Reply> {
     let client = cluster.connect("backend", true)?;
     let reply = Line::join(cluster.tasks(), &client, actor)?.ask(message);
-    cluster.tasks().block_on(client.close());
+    cluster.tasks().block_on(client.close())?;
     reply
 }
 

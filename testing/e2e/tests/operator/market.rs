@@ -108,7 +108,7 @@ impl Market {
         self.stop.send_replace(true);
         let finish = async |(client, game): (Client, JoinHandle<Outcome>)| {
             let outcome = timeout(PATIENCE, game).await.context("a player hangs")??;
-            client.close().await;
+            client.close().await?;
             Ok(outcome)
         };
         self.players.into_iter().map(|it| cluster.tasks().block_on(finish(it))).collect()
