@@ -49,7 +49,8 @@ pub struct Pattern {
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error(
     "write an address such as \"lobby/main\", a prefix such as \"room/*\", or either with one \
-     claim in its key, such as \"player/{{sub}}\""
+     claim in its key, such as \"player/{{sub}}\"; between a claim and a * put a separator, as in \
+     \"room/{{sub}}/*\""
 )]
 pub struct BadPattern;
 
@@ -64,7 +65,7 @@ impl TryFrom<String> for Pattern {
         let (name, after) = claim.unwrap_or_default();
         let whole = text.strip_suffix('*').unwrap_or(&text);
         let is_sound = (before.contains('/') || text == "*")
-            && claim.is_none_or(|_| !name.is_empty())
+            && claim.is_none_or(|_| !name.is_empty() && after != "*")
             && !whole.contains('*')
             && ![before, name, after].iter().any(|part| part.contains(['{', '}']));
         let claim = claim.map(|(name, after)| (name.to_owned(), after.to_owned()));
@@ -73,8 +74,17 @@ impl TryFrom<String> for Pattern {
 }
 
 impl Pattern {
+    /// The characters that a value must not have, if its addresses are to be told from those of
+    /// other values. Under `room/{sub}-*`, `bob` would reach the rooms of `bob-2`.
+    fn separators<'a>(&self, all: impl Iterator<Item = &'a Self>) -> Vec<char> {
+        let alike = all.filter(|other| other.before == self.before);
+        let tails: Vec<_> = alike.flat_map(|it| &it.claim).map(|(_, after)| after).collect();
+        let is_ambiguous = tails.iter().any(|tail| tail.ends_with('*') || *tail != tails[0]);
+        tails.iter().filter(|_| is_ambiguous).filter_map(|tail| tail.chars().next()).collect()
+    }
+
     /// One for each value of its claim, and none if the token lacks the claim.
-    fn expand(&self, claims: &Map<String, Value>) -> Vec<String> {
+    fn expand(&self, claims: &Map<String, Value>, separators: &[char]) -> Vec<String> {
         let Some((name, after)) = &self.claim else { return vec![self.before.clone()] };
         let texts = values(claims, name).into_iter().filter_map(|value| match value {
             Value::String(text) => Some(text),
@@ -82,7 +92,8 @@ impl Pattern {
             _ => None,
         });
         // Users choose some of their claims, and must not make a prefix of an address that way.
-        let plain = texts.filter(|text| !text.is_empty() && !text.contains('*'));
+        let plain = texts
+            .filter(|text| !text.is_empty() && !text.contains('*') && !text.contains(separators));
         plain.map(|text| format!("{}{text}{after}", self.before)).collect()
     }
 }
@@ -99,7 +110,8 @@ impl Provider {
         let applies = |rule: &&Rule| values(&claims, &rule.claim).contains(&rule.has);
         let rules: Vec<_> = self.rules.iter().filter(applies).collect();
         let patterns = self.actors.iter().chain(rules.iter().flat_map(|rule| &rule.actors));
-        let actors = patterns.flat_map(|pattern| pattern.expand(&claims)).collect();
+        let all = || self.actors.iter().chain(self.rules.iter().flat_map(|rule| &rule.actors));
+        let actors = patterns.flat_map(|it| it.expand(&claims, &it.separators(all()))).collect();
         let backend = rules.iter().any(|rule| rule.backend);
         claims.remove("sub");
         Ok(Claims { subject, expires, actors, backend, others: claims })
@@ -108,13 +120,14 @@ impl Provider {
 
 /// The claim's value, or its items if it is a list. OAuth writes the list `scope` with spaces.
 fn values(claims: &Map<String, Value>, name: &str) -> Vec<Value> {
-    // Auth0 names custom claims by URLs, whose dots are not steps of a path.
     let by_path = || {
         let mut steps = name.split('.');
         let first = claims.get(steps.next()?)?;
         steps.try_fold(first, |value, step| value.get(step))
     };
-    match claims.get(name).or_else(by_path) {
+    // Auth0 names custom claims by URLs, whose dots are not steps of a path. A name is only ever
+    // read one way, or a claim that a user has named could stand in for the real one.
+    match if name.contains([':', '/']) { claims.get(name) } else { by_path() } {
         Some(Value::Array(items)) => items.clone(),
         Some(Value::String(words)) if name == "scope" => {
             words.split(' ').map(Value::from).collect()

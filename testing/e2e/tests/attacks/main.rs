@@ -1,6 +1,7 @@
 //! What a hostile player tries. Each attack runs within a [`siege::Siege`], which checks that
 //! nobody else was harmed.
 
+mod claims;
 #[path = "../operator/command.rs"]
 #[allow(dead_code, reason = "the operator's tests use the rest")]
 mod command;
