@@ -28,6 +28,8 @@ pub enum ClientError {
     Refused(#[from] Refusal),
     #[error("the admin token is missing or wrong; use the cluster's admin.token")]
     Unauthorized,
+    #[error("this token only reads the cluster's status; use the cluster's admin.token")]
+    ReadOnly,
     #[error("the cluster has no node named {0}")]
     UnknownNode(String),
     #[error("the node's event loop doesn't answer: {0}")]

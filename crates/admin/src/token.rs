@@ -2,15 +2,23 @@
 
 use std::fmt;
 
-use hyper::header::HeaderValue;
+use hyper::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 
 use crate::Error;
 
-/// The cluster's admin token. It has no `Display`, and its `Debug` hides it.
+/// The cluster's admin token, and the digest of the one that only reads. It has no `Display`, and its `Debug` hides it.
 #[derive(Clone)]
 pub struct AdminToken {
     header: HeaderValue,
     digest: blake3::Hash,
+    reader: Option<blake3::Hash>,
+}
+
+/// What a request's token allows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Rights {
+    Read,
+    All,
 }
 
 impl AdminToken {
@@ -25,7 +33,12 @@ impl AdminToken {
         let mut header =
             HeaderValue::try_from(format!("Bearer {token}")).map_err(|_| Error::WeakToken)?;
         header.set_sensitive(true);
-        Ok(Self { digest: blake3::hash(header.as_bytes()), header })
+        Ok(Self { digest: blake3::hash(header.as_bytes()), header, reader: None })
+    }
+
+    /// Has a server also accept `reader`, for what monitoring needs.
+    pub fn with_reader(self, reader: &Self) -> Self {
+        Self { reader: Some(reader.digest), ..self }
     }
 
     pub(crate) fn header(&self) -> HeaderValue {
@@ -33,12 +46,14 @@ impl AdminToken {
     }
 
     pub(crate) fn is_same(&self, other: &Self) -> bool {
-        self.digest == other.digest
+        (self.digest, self.reader) == (other.digest, other.reader)
     }
 
     /// Digests are compared, in constant time, so the time taken shows nothing of the token.
-    pub(crate) fn admits(&self, authorization: &HeaderValue) -> bool {
-        blake3::hash(authorization.as_bytes()) == self.digest
+    pub(crate) fn rights(&self, headers: &HeaderMap) -> Option<Rights> {
+        let given = blake3::hash(headers.get(AUTHORIZATION)?.as_bytes());
+        let reads = (Some(given) == self.reader).then_some(Rights::Read);
+        (given == self.digest).then_some(Rights::All).or(reads)
     }
 }
 

@@ -68,7 +68,7 @@ impl From<ClientError> for Failure {
             ClientError::Refused(Refusal::NoSuchActor) => Kind::Usage,
             ClientError::Refused(Refusal::TimedOut(_)) => Kind::TimedOut,
             ClientError::Refused(_) => Kind::Refused,
-            ClientError::Unauthorized => Kind::Unauthorized,
+            ClientError::Unauthorized | ClientError::ReadOnly => Kind::Unauthorized,
             ClientError::UnknownNode(_) | ClientError::BadRequest(_) => Kind::Usage,
             ClientError::Stuck(_) | ClientError::Unreachable { .. } => Kind::Unreachable,
             ClientError::BadAnswer(_) => Kind::Failed,

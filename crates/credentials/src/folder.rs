@@ -31,6 +31,7 @@ pub mod file {
     /// No new folder has this one.
     pub const REVOKED_KEYS: &str = "revoked.keys";
     pub const ADMIN_TOKEN: &str = "admin.token";
+    pub const READ_TOKEN: &str = "read.token";
 }
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -56,6 +57,8 @@ pub struct Credentials {
     pub token_key: String,
     /// The admin API's bearer token.
     pub admin_token: String,
+    /// Another, which only reads, for Prometheus and the dashboard.
+    pub read_token: String,
 }
 
 /// Credentials could not be made, written or read.
@@ -105,6 +108,7 @@ impl Credentials {
             door_key,
             token_key: format!("{SECRET_PREFIX}{}", secret()),
             admin_token: secret(),
+            read_token: secret(),
         })
     }
 
@@ -120,6 +124,7 @@ impl Credentials {
             (file::DOOR_KEY, &self.door_key),
             (file::TOKEN_KEY, &self.token_key),
             (file::ADMIN_TOKEN, &self.admin_token),
+            (file::READ_TOKEN, &self.read_token),
         ];
         // Half of a new set beside half of an old one would fit nothing.
         if let Some(old) = files.iter().map(|(name, _)| folder.join(name)).find(|it| it.exists()) {
@@ -152,6 +157,7 @@ impl Credentials {
             door_key: read(file::DOOR_KEY)?,
             token_key: read(file::TOKEN_KEY)?,
             admin_token: read(file::ADMIN_TOKEN)?,
+            read_token: read(file::READ_TOKEN)?,
         })
     }
 

@@ -12,7 +12,7 @@ use crate::Error;
 pub fn replace(path: &Path, contents: &[u8]) -> Result<(), Error> {
     let draft = path.with_extension(format!("{:08x}.draft", fastrand::u32(..)));
     let write = || -> io::Result<()> {
-        let mut file = File::create(&draft)?;
+        let mut file = create_private(&draft)?;
         file.write_all(contents)?;
         file.sync_all()?;
         fs::rename(&draft, path)?;
@@ -21,6 +21,14 @@ pub fn replace(path: &Path, contents: &[u8]) -> Result<(), Error> {
         folder.map_or(Ok(()), |folder| File::open(folder)?.sync_all())
     };
     write().map_err(Error::file(path)).inspect_err(|_| drop(fs::remove_file(&draft)))
+}
+
+/// Makes or empties a file that only its user may read.
+pub(crate) fn create_private(path: &Path) -> io::Result<File> {
+    let mut options = File::options();
+    #[cfg(unix)]
+    std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+    options.write(true).create(true).truncate(true).open(path)
 }
 
 /// Reads a file that need not exist.

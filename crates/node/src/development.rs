@@ -25,6 +25,7 @@ pub(crate) fn inheritance() -> Option<(&'static str, &'static PathBuf)> {
 
 /// With no folder to keep, the run begins empty and leaves nothing behind.
 pub(crate) fn run(port: u16, kept: Option<PathBuf>, app: App) -> Result<(), Error> {
+    crate::process::keep_files_private();
     let is_kept = kept.is_some();
     let folder = match kept.or_else(|| env::var_os(FOLDER_VARIABLE).map(PathBuf::from)) {
         Some(folder) => folder,

@@ -127,12 +127,13 @@ pub fn main(app: App) -> ExitCode {
 
 /// Runs a node, until SIGTERM has come and the node has drained.
 ///
-/// The node takes the process over: it handles signals, and if the cluster gives it up it executes
-/// the program anew, with the same arguments.
+/// The node takes the process over: it handles signals, makes new files private to their user, and
+/// if the cluster gives it up it executes the program anew, with the same arguments.
 pub fn run(config: Config, app: App) -> Result<(), Error> {
     if !cfg!(linux) {
         return Err(Error::DevelopmentOnly);
     }
+    process::keep_files_private();
     in_process(&config, || Started::new(&config, Mode::Cluster, app)?.run())
 }
 

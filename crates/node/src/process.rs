@@ -20,6 +20,34 @@ pub(crate) fn raise_file_limit() -> u64 {
     rlimit::increase_nofile_limit(u64::MAX).unwrap_or(USUAL_FILE_LIMIT)
 }
 
+/// Keeps every file and folder that the process makes from now on private to its user.
+///
+/// Libraries make some of them, and take no mode.
+pub(crate) fn keep_files_private() {
+    #[cfg(unix)]
+    {
+        use rustix::{fs::Mode, process::umask};
+
+        let others = Mode::RWXG | Mode::RWXO;
+        umask(umask(others) | others);
+    }
+}
+
+/// Takes all capabilities from the calling thread for good, and so from the threads and programs
+/// that it starts.
+#[cfg(linux)]
+pub(crate) fn drop_capabilities() -> std::io::Result<()> {
+    use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities, set_no_new_privs};
+
+    // Otherwise a program that root starts would get them all back.
+    set_no_new_privs(true)?;
+    let none = CapabilitySet::empty();
+    Ok(set_capabilities(
+        None,
+        CapabilitySets { effective: none, permitted: none, inheritable: none },
+    )?)
+}
+
 /// Runs the program again in this process, so that a supervisor sees nothing. To the cluster it is
 /// a crash, which needs no tidying up.
 #[cfg(unix)]

@@ -15,7 +15,6 @@ use decant_core::api::{access::Refused, strangers::Strangers};
 use hyper::{
     Request,
     body::Incoming,
-    header::AUTHORIZATION,
     server::conn::http1,
     service::{Service, service_fn},
 };
@@ -113,7 +112,7 @@ async fn greet(stream: TcpStream, site: Site, trust: Trust) {
 async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, site: Site, trust: Trust) {
     let (router, token) = (TowerToHyperService::new(site.router), site.token);
     let service = service_fn(move |request: Request<Incoming>| {
-        if request.headers().get(AUTHORIZATION).is_some_and(|given| token.admits(given)) {
+        if token.rights(request.headers()).is_some() {
             trust.store(true, Relaxed);
         }
         router.call(request)

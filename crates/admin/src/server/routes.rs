@@ -4,8 +4,8 @@ use std::{sync::Arc, time::SystemTime};
 
 use axum::{
     Json, Router,
-    extract::{FromRequest, Path, Query, Request, State},
-    http::{HeaderMap, StatusCode, header},
+    extract::{FromRequest, MatchedPath, Path, Query, Request, State},
+    http::{HeaderMap, Method, StatusCode, header},
     middleware::{self, Next},
     response::{IntoResponse, Response},
     routing::{get, post},
@@ -30,9 +30,14 @@ use crate::{
         LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, SubjectRequest,
         WhereRequest,
     },
+    token::Rights,
 };
 
 type Here = State<Arc<Node>>;
+
+/// What the token that only reads may get. No actor's state is among it.
+const MONITORING: [&str; 5] =
+    ["/metrics", "/v1/cluster", "/v1/fleet", "/v1/status", "/v1/nodes/{name}/status"];
 
 pub(super) fn router(node: Node, token: AdminToken) -> Router {
     let guarded = Router::new()
@@ -71,11 +76,17 @@ pub(super) fn router(node: Node, token: AdminToken) -> Router {
 }
 
 async fn guard(State(token): State<AdminToken>, request: Request, next: Next) -> Response {
-    if request.headers().get(header::AUTHORIZATION).is_some_and(|given| token.admits(given)) {
-        return next.run(request).await;
+    let path = request.extensions().get::<MatchedPath>().map(MatchedPath::as_str);
+    let only_reads =
+        request.method() == Method::GET && path.is_some_and(|it| MONITORING.contains(&it));
+    match token.rights(request.headers()) {
+        Some(Rights::Read) if !only_reads => ClientError::ReadOnly.into_response(),
+        Some(_) => next.run(request).await,
+        None => {
+            let headers = [(header::WWW_AUTHENTICATE, "Bearer"), (header::CONNECTION, "close")];
+            (headers, ClientError::Unauthorized).into_response()
+        }
     }
-    let headers = [(header::WWW_AUTHENTICATE, "Bearer"), (header::CONNECTION, "close")];
-    (headers, ClientError::Unauthorized).into_response()
 }
 
 /// These two need no token, so they give no detail.
@@ -276,6 +287,7 @@ impl IntoResponse for ClientError {
             Self::Refused(Refusal::NoSuchActor) => StatusCode::NOT_FOUND,
             Self::Refused(_) => StatusCode::CONFLICT,
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
+            Self::ReadOnly => StatusCode::FORBIDDEN,
             Self::UnknownNode(_) => StatusCode::NOT_FOUND,
             Self::Stuck(_) => StatusCode::SERVICE_UNAVAILABLE,
             Self::Unreachable { .. } | Self::BadAnswer(_) => StatusCode::BAD_GATEWAY,

@@ -27,7 +27,7 @@ pub(super) struct Keyspace {
 impl Keyspace {
     pub(super) fn open(folder: &Path) -> Result<Self, Error> {
         fs::create_dir_all(folder).map_err(Error::file(folder))?;
-        let lock = File::create(folder.join("lock")).map_err(Error::file(folder))?;
+        let lock = files::create_private(&folder.join("lock")).map_err(Error::file(folder))?;
         let taken = |_| io::Error::other("another directory server uses this folder");
         lock.try_lock().map_err(taken).map_err(Error::file(folder))?;
 

@@ -25,6 +25,7 @@ pub(crate) struct Files {
     token_key_is_secret: bool,
     revoked_keys: Option<PathBuf>,
     admin_token: Option<PathBuf>,
+    read_token: Option<PathBuf>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -37,6 +38,7 @@ pub(crate) struct Secrets {
     token_key: Option<Vec<u8>>,
     revoked_keys: Vec<KeyName>,
     admin_token: String,
+    read_token: Option<String>,
 }
 
 /// All in PEM.
@@ -63,6 +65,7 @@ impl Secrets {
                 .map(|line| KeyName(line.trim().into()))
                 .collect(),
             admin_token: String::from_utf8_lossy(admin_token.trim_ascii()).into_owned(),
+            read_token: files.read_if_any("read_token", &files.read_token, file::READ_TOKEN)?,
         })
     }
 
@@ -86,7 +89,16 @@ impl Secrets {
     }
 
     pub(crate) fn admin_token(&self) -> Result<AdminToken, ConfigError> {
-        AdminToken::new(&self.admin_token).map_err(|why| bad("admin_token", why))
+        let token = AdminToken::new(&self.admin_token).map_err(|why| bad("admin_token", why))?;
+        match &self.read_token {
+            None => Ok(token),
+            Some(text) if text.trim() == self.admin_token => {
+                Err(bad("read_token", "it is the admin token, and so would allow everything"))
+            }
+            Some(text) => {
+                Ok(token.with_reader(&AdminToken::new(text).map_err(|why| bad("read_token", why))?))
+            }
+        }
     }
 
     pub(crate) fn admin_tls(&self) -> Option<decant_admin::Tls> {
@@ -110,7 +122,7 @@ impl Files {
         Ok(bytes.map(|bytes| String::from_utf8_lossy(&bytes).into_owned()))
     }
 
-    pub(super) fn paths_mut(&mut self) -> [&mut Option<PathBuf>; 9] {
+    pub(super) fn paths_mut(&mut self) -> [&mut Option<PathBuf>; 10] {
         [
             &mut self.dir,
             &mut self.ca,
@@ -121,6 +133,7 @@ impl Files {
             &mut self.token_key,
             &mut self.revoked_keys,
             &mut self.admin_token,
+            &mut self.read_token,
         ]
     }
 

@@ -75,6 +75,9 @@ pub(crate) struct Runner {
 
 impl Runner {
     pub(super) fn new(pool: &Pool) -> io::Result<Self> {
+        // Only doors need them. The event loop comes through here, and starts the effects' threads.
+        #[cfg(linux)]
+        crate::process::drop_capabilities()?;
         let notes = Arc::new(Notes { thread: Thread::current(), call: Mutex::default() });
         let (inbox, roster, clock) = (pool.inbox.clone(), pool.roster.clone(), pool.clock);
         let _stack = aborts::catch_aborts_in_turns()?;

@@ -1,0 +1,108 @@
+//! Somebody has the monitoring's token, another account on a node's machine, or a hole in the game.
+
+use std::{fs, os::unix::fs::PermissionsExt, path::Path};
+
+use anyhow::{Result, ensure};
+use decant_admin::{AdminToken, BanRequest, Client, ClientError};
+use decant_core::api::operator::Command;
+use decant_credentials::file;
+use decant_harness::{check, eventually, raw::RawClient, say_skipped};
+
+use crate::{
+    command::{Exits, decant},
+    siege::{Siege, TARGET},
+    support::start,
+};
+
+#[test]
+fn the_token_that_only_reads_sees_the_fleet_and_neither_changes_it_nor_sees_a_state() -> Result<()>
+{
+    let cluster = start(&[])?;
+    let siege = Siege::begin(&cluster)?;
+    let token =
+        AdminToken::new(fs::read_to_string(cluster.credentials_dir().join(file::READ_TOKEN))?)?;
+    let address = cluster.admin_address(TARGET).to_string();
+    let reader = Client::new(&address, token, Some(cluster.credentials().ca.as_bytes()))?;
+    cluster.wait(async move {
+        ensure!(reader.fleet().await?.nodes.iter().all(|node| node.status.is_some()));
+        ensure!(reader.node_status("n3").await?.name == "n3");
+        let ban = BanRequest { subject: "writer-1".into(), seconds: None, reason: None };
+        let refusals = [
+            reader.drain("n1").await.err(),
+            reader.command(Command::Drain).await.err(),
+            reader.ban(&ban).await.err(),
+            reader.bans().await.err(),
+            reader.show_actor(&"ledger/1".parse()?).await.err(),
+            reader.delete_actor(&"ledger/1".parse()?).await.err(),
+            reader.connections("n1", &Default::default()).await.err(),
+        ];
+        check!(refusals.iter().all(|it| *it == Some(ClientError::ReadOnly)), "{refusals:?}")
+    })?;
+    siege.end()
+}
+
+/// Fails if other users may use anything in the folder, and returns how many files it has.
+fn count_private_files(folder: &Path) -> Result<usize> {
+    let mut files = 0;
+    // The cluster may delete any of them meanwhile.
+    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+        let Ok(metadata) = entry.metadata() else { continue };
+        let mode = metadata.permissions().mode();
+        ensure!(mode & 0o077 == 0, "{} has the mode {mode:o}", entry.path().display());
+        files += if metadata.is_dir() { count_private_files(&entry.path())? } else { 1 };
+    }
+    Ok(files)
+}
+
+#[test]
+fn logs_stores_backups_and_an_embedded_directory_are_private_to_their_user() -> Result<()> {
+    let cluster = start(&[])?;
+    let (siege, scratch) = (Siege::begin(&cluster)?, tempfile::tempdir()?);
+    let [backup, directory] = ["backup", "directory"].map(|name| scratch.path().join(name));
+    fs::create_dir(&backup)?;
+    decant(&cluster, &format!("backup file://{}", backup.display())).exits_with(0)?;
+    let serve = format!("directory serve --listen 127.0.0.1:0 --data {}", directory.display());
+    let _server = cluster.spawn(decant(&cluster, &serve))?;
+    for folder in [cluster.data_dir(TARGET), cluster.snapshots_dir(), backup, directory] {
+        eventually(|| {
+            check!(count_private_files(&folder).map_or(true, |it| it > 0), "{folder:?} is empty")
+        })?;
+        count_private_files(&folder)?;
+    }
+    siege.end()
+}
+
+#[test]
+fn the_threads_that_run_the_games_code_have_no_capabilities() -> Result<()> {
+    const NONE: &str = "CapPrm:\t0000000000000000";
+    if fs::read_to_string("/proc/self/status")?.contains(NONE) {
+        say_skipped("its nodes would have no capabilities to lose, so run it as root");
+        return Ok(());
+    }
+    let cluster = start(&[])?;
+    let siege = Siege::begin(&cluster)?;
+    let mut player = RawClient::joined(&cluster, "n1", "counter/1");
+    cluster.move_actor(&"counter/1".parse()?, TARGET, Default::default())?;
+    player.ask("blocking_effect")?;
+    // After a slow turn, the next goes to a worker.
+    for _ in 0..2 {
+        player.post(None, "dawdle", "/dev/null");
+        player.answer()?;
+    }
+
+    let threads = fs::read_dir(format!("/proc/{}/task", cluster.pid(TARGET)?))?.flatten();
+    let threads: Vec<_> =
+        threads.flat_map(|it| fs::read_to_string(it.path().join("status"))).collect();
+    let named = |name: &str| {
+        let line = format!("Name:\t{name}");
+        threads.iter().filter(move |status| status.starts_with(&line))
+    };
+    for name in ["loop", "slow", "effects"] {
+        ensure!(named(name).count() > 0, "no thread is called {name}");
+    }
+    for status in ["loop", "quick", "slow", "bulk", "effects"].into_iter().flat_map(named) {
+        ensure!(status.contains(NONE) && status.contains("NoNewPrivs:\t1"), "{status}");
+    }
+    ensure!(named("clients").all(|status| !status.contains(NONE)), "doors need theirs");
+    siege.end()
+}
