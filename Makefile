@@ -1,7 +1,7 @@
 # Each target installs what it lacks on a Debian machine. See scripts/install-tools.
 export PATH := $(CURDIR)/target/tools/bin:$(CURDIR)/target/node/node_modules/.bin:$(HOME)/.cargo/bin:$(PATH):/usr/sbin:/sbin
 
-.PHONY: build test clients networks packages simulate mutants audit demo
+.PHONY: build test clients networks packages dependencies simulate mutants audit demo
 .PHONY: lint formatting clippy rustdoc mutant-patches build-tools lab-tools test-tools
 
 build: lab-tools
@@ -22,6 +22,9 @@ target/csharp/Decant.Tests.exe: $(shell find clients/csharp -name '*.cs' -o -nam
 
 packages: test-tools
 	scripts/check-packages
+
+dependencies: test-tools
+	scripts/check-dependencies
 
 networks: test-tools
 	cargo test --locked -p decant-e2e --test networks -- --include-ignored --nocapture
