@@ -8,7 +8,7 @@ use decant_schema::Schema;
 
 use crate::effect::Effects;
 use crate::instance::Kind;
-use crate::state::HEADER_BYTES;
+use crate::state::{HEADER_BYTES, version_of};
 use crate::{Actor, Address, Code, Failure, Inbox, Job, Message, NodeError};
 
 /// Everything that a node runs. Build it in `main`, or hand it to a
@@ -24,8 +24,9 @@ pub struct Game {
 impl Game {
     /// A game with no actors yet.
     ///
-    /// Raise `version` with each release that changes a state or what a handler does. A release can
-    /// be rolled back unless it raises a kind's [`VERSION`](Actor::VERSION) or adds a kind.
+    /// Raise `version` with each release that changes a state or what a handler does. If a release
+    /// raises a kind's [`VERSION`](Actor::VERSION) or adds a kind, then going back from it stops the
+    /// actors of that kind that it has saved, until it returns.
     pub fn new(version: u32) -> Self {
         Self { version, kinds: Kinds::default(), effects: Effects::default() }
     }
@@ -130,6 +131,11 @@ impl Kinds {
 impl protocol::Game for Kinds {
     fn replays(&self, address: &Address) -> bool {
         self.0.get(address.kind()).is_some_and(|kind| kind.replays())
+    }
+
+    fn foreign_version(&self, address: &Address, state: &[u8]) -> Option<u32> {
+        let known = self.0.get(address.kind()).map(|kind| kind.version());
+        version_of(state).filter(|saved| Some(*saved) > known)
     }
 
     fn fields<'a>(&self, state: &'a [u8]) -> &'a [u8] {

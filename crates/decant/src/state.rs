@@ -8,6 +8,11 @@ use crate::{Actor, Context};
 /// The version, and whether it has started.
 pub(crate) const HEADER_BYTES: usize = 5;
 
+/// The [`Actor::VERSION`] that saved a state.
+pub(crate) fn version_of(state: &[u8]) -> Option<u32> {
+    state.first_chunk().copied().map(u32::from_le_bytes)
+}
+
 /// A state that an older version of the game saved, for [`Actor::migrate`].
 #[derive(Debug, Clone, Copy)]
 pub struct Saved<'a> {

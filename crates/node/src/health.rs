@@ -1,5 +1,5 @@
 //! Finds the problems that the protocol can't see: repeated crashes, a disk that doesn't answer,
-//! and another machine that tries to use this node's name.
+//! another machine that tries to use this node's name, and a signal to stop that can't be obeyed.
 
 use std::{
     fs,
@@ -46,6 +46,7 @@ pub(crate) struct Health {
     runs_path: PathBuf,
     disk: Wait,
     namesake: Arc<Mutex<Option<(String, Instant)>>>,
+    refused_stop: Arc<Mutex<Option<String>>>,
 }
 
 impl Health {
@@ -56,8 +57,8 @@ impl Health {
         let before: Runs = before.unwrap_or_default();
         let restarts = before.recent_restarts().chain(before.unfinished.then(SystemTime::now));
         let runs = Runs { last: Some(me), unfinished: true, restarts: restarts.collect() };
-        let health =
-            Self { last_run: before.last, runs, runs_path, disk, namesake: Arc::default() };
+        let (namesake, refused_stop) = Default::default();
+        let health = Self { last_run: before.last, runs, runs_path, disk, namesake, refused_stop };
         health.save(&health.runs);
         health
     }
@@ -70,11 +71,17 @@ impl Health {
     /// Another machine, at this address, has tried to start under this node's name.
     pub(crate) fn note_namesake(&self, address: &str) {
         tracing::warn!(address, "another machine tried to start under this node's name");
-        *self.namesake() = Some((address.into(), Instant::now()));
+        *lock(&self.namesake) = Some((address.into(), Instant::now()));
+    }
+
+    /// Why the drain that a signal has ordered can't begin, if it can't.
+    pub(crate) fn note_refused_stop(&self, why: Option<String>) {
+        *lock(&self.refused_stop) = why;
     }
 
     pub(crate) fn problems(&self) -> Vec<String> {
-        let mut problems = Vec::new();
+        let blocked = |why| format!("it was told to stop, and its drain is blocked: {why}");
+        let mut problems = Vec::from_iter(lock(&self.refused_stop).as_ref().map(blocked));
         if self.runs.recent_restarts().count() >= LOOP_RUNS {
             let why = process::last_restart().unwrap_or("it crashed or was killed".into());
             let minutes = LOOP_TIME.as_secs() / 60;
@@ -87,7 +94,7 @@ impl Health {
                 .push("its disk doesn't finish a write; drain the node, and check the disk".into());
         }
         if let Some((address, _)) =
-            self.namesake().as_ref().filter(|it| it.1.elapsed() < NAMESAKE_SHOWN)
+            lock(&self.namesake).as_ref().filter(|it| it.1.elapsed() < NAMESAKE_SHOWN)
         {
             problems.push(format!(
                 "another machine, with the address {address}, tried to start under this name"
@@ -101,8 +108,8 @@ impl Health {
     fn save(&self, runs: &Runs) {
         let _ = serde_json::to_vec(runs).map(|text| fs::write(&self.runs_path, text));
     }
+}
 
-    fn namesake(&self) -> MutexGuard<'_, Option<(String, Instant)>> {
-        self.namesake.lock().unwrap_or_else(PoisonError::into_inner)
-    }
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
 }

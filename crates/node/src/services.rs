@@ -118,6 +118,7 @@ impl Services {
                 health: health.clone(),
                 data_dir: config.data_dir.clone(),
                 mode,
+                allows_rollback: config.allow_rollback,
             };
 
             let leave = Leave::default();
@@ -131,7 +132,8 @@ impl Services {
             };
             let after_watchdog = leave.clone();
             tokio::spawn(async move { after_watchdog.or_restart(&watchdog.run().await) });
-            tokio::spawn(obey_signals(Signals::new()?, mode, inbox.clone(), leave.clone()));
+            let (signals, health) = (Signals::new()?, health.clone());
+            tokio::spawn(obey_signals(signals, mode, inbox.clone(), health, leave.clone()));
             let runtime = Handle::current();
             let services = Self {
                 directory,
@@ -206,14 +208,20 @@ async fn start_admin(
     Ok(running)
 }
 
-async fn obey_signals(mut signals: Signals, mode: Mode, inbox: Inbox, leave: Leave) {
+async fn obey_signals(
+    mut signals: Signals,
+    mode: Mode,
+    inbox: Inbox,
+    health: Health,
+    leave: Leave,
+) {
     signals.next().await;
     leave.0.store(true, Ordering::Relaxed);
     let in_good_order = async {
         // A development node has nobody to drain to.
         if mode == Mode::Cluster {
             tracing::info!("told to stop; draining first");
-            shutdown::drain(&inbox).await;
+            shutdown::drain(&inbox, &health).await;
         } else {
             shutdown::save_all(&inbox).await;
         }

@@ -12,7 +12,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::signal::windows::{CtrlBreak, CtrlC, ctrl_break, ctrl_c};
 use tokio::time::sleep;
 
-use crate::inbox::Inbox;
+use crate::{health::Health, inbox::Inbox};
 
 const LOOK_GAP: Duration = Duration::from_millis(50);
 /// A node that has had nowhere to drain to for this long is probably stopping with all the others.
@@ -57,9 +57,10 @@ impl Signals {
 
 /// Returns once the node can be switched off. A drain that is refused or cancelled is ordered
 /// again.
-pub(crate) async fn drain(inbox: &Inbox) {
+pub(crate) async fn drain(inbox: &Inbox, health: &Health) {
     let (mut last_obstacle, mut unblocked_at) = (None, Instant::now());
     while let Some(status) = inbox.status().await {
+        let has_begun = status.drain.is_some();
         let obstacle = match status.drain {
             Some(drain) if drain.safe => return tracing::info!("drained; safe to switch off"),
             Some(drain) => drain.blocked,
@@ -69,6 +70,8 @@ pub(crate) async fn drain(inbox: &Inbox) {
                 Ok(Ok(_)) | Err(_) => None,
             },
         };
+        // A drain that has begun shows in the status by itself.
+        health.note_refused_stop(obstacle.clone().filter(|_| !has_begun));
         if !obstacle
             .as_ref()
             .is_some_and(|why| why.starts_with(&Refusal::NoRoom(String::new()).to_string()))

@@ -62,6 +62,7 @@ pub enum Fault {
     /// A machine is gone for good, with its disk. It counts as the one lost disk.
     Destroy,
     /// A machine is killed and comes back with a newer game, as do all that start later.
+    /// Now and then the next one undoes the release.
     Upgrade,
     /// Several machines restart with empty disks, which is more than the promises assume.
     LoseManyDisks,
@@ -218,6 +219,9 @@ impl World {
             }
             Fault::LoseDisk => self.lose_disk(host, span)?,
             Fault::Destroy => self.destroy(host)?,
+            Fault::Upgrade if self.operator.upgraded && self.rng.u8(..3) == 0 => {
+                self.go_back(span)?
+            }
             Fault::Upgrade => {
                 self.operator.upgraded = true;
                 self.crash(host, span)?;
@@ -272,7 +276,7 @@ impl World {
         self.agenda.after(span, Happening::Unpark(host));
     }
 
-    fn crash(&mut self, host: Host, span: Micros) -> Verdict {
+    pub(crate) fn crash(&mut self, host: Host, span: Micros) -> Verdict {
         let death = pick(&mut self.rng, &[Death::Killed, Death::PowerLoss]);
         self.agenda.after(span, Happening::Start(host));
         self.stop(host, death)

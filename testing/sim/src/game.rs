@@ -21,6 +21,9 @@ use crate::check::{History, Input, Record, TurnId};
 /// How often a repeating timer fires before its actor cancels it.
 pub(crate) const REPEATS: u8 = 3;
 
+/// The kind whose state the newer game has changed.
+pub(crate) const CHANGED_KIND: &str = "room";
+
 /// The actor that is told when another ends, so that the last turn of a life is seen.
 pub(crate) fn registrar() -> Address {
     Address::new("room", "registrar").expect("the address is short")
@@ -131,6 +134,11 @@ impl Game for Witness {
         is_real_time(address)
     }
 
+    fn foreign_version(&self, _: &Address, state: &[u8]) -> Option<u32> {
+        let state: State = postcard::from_bytes(state).ok()?;
+        (state.version > self.version).then_some(state.version)
+    }
+
     fn create(&self, _: &Address) -> Result<Box<dyn Instance>, Failure> {
         let state = State { checksum: xxh3_64(&[]), ..State::default() };
         Ok(Box::new(Actor { witness: self.clone(), state }))
@@ -152,7 +160,7 @@ struct State {
     last: Option<TurnId>,
     /// Each timer, with how often it is still to fire.
     timers: Vec<(TimerId, u8)>,
-    /// The version of the game that ran the last turn. An older one can't load the state.
+    /// The version of its kind in the game that ran the last turn. An older one can't load it.
     version: u32,
     /// Random bytes that give the state its size, and their checksum.
     ballast: Bytes,
@@ -182,7 +190,8 @@ impl Instance for Actor {
         let (parent, Witness { node, version, .. }) = (self.state.last, &self.witness);
         let by_input = TurnId::of(parent, &input, turn);
         let id = self.witness.history().begin(by_input, turn.address, (*node, *version));
-        (self.state.last, self.state.version) = (Some(id), *version);
+        let has_changed = turn.address.kind() == CHANGED_KIND;
+        (self.state.last, self.state.version) = (Some(id), if has_changed { *version } else { 1 });
         let session = match input {
             Input::Client { session, .. } => Some(session),
             _ => None,

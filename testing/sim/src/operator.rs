@@ -45,6 +45,11 @@ pub(crate) struct Operator {
     pub(crate) saved: BTreeSet<NodeId>,
     /// Whether a node of the old game has stopped without saying so.
     pub(crate) left_turns: bool,
+    /// The same for the newer game, and whether a node of it has stopped without a drain.
+    pub(crate) left_new_turns: bool,
+    pub(crate) left_new_states: bool,
+    /// Whether the release was undone at some time.
+    pub(crate) went_back: bool,
     /// Whether actors that wait for the old game are replayed by the new one, and when one last waited.
     pub(crate) accepts_replays: bool,
     pub(crate) last_waiting: Micros,
@@ -222,6 +227,14 @@ impl World {
             }
         }
         self.run_for(MILLISECOND)
+    }
+
+    /// Asks the nodes, and names a dead one that still has shards.
+    pub(crate) fn unrecovered(&mut self) -> Result<Option<String>, Violation> {
+        self.ask_for_statuses()?;
+        let mut members = self.operator.doubts.values().flatten().flat_map(|view| &view.members);
+        let dead = members.find(|it| it.standing == Standing::Dead && it.shards > 0);
+        Ok(dead.map(|member| format!("{member:?}")))
     }
 
     /// Asks the nodes, and says what keeps the cluster from being at rest.

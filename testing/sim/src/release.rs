@@ -1,13 +1,61 @@
-//! A release of a newer game: clean stops, and the two ways out for actors that wait for the old one.
+//! A release of a newer game: clean stops, going back, and the ways out for actors that wait for a
+//! build that no node runs.
 
 use decant_core::api::operator::Command;
 use decant_core::ids::NodeId;
 
-use crate::agenda::{MILLISECOND, SECOND};
-use crate::check::Verdict;
+use crate::agenda::{MILLISECOND, Micros, SECOND};
+use crate::check::{Verdict, ensure};
+use crate::game::CHANGED_KIND;
 use crate::world::{Death, Happening, Host, Process, World};
 
+/// How a node says that an actor needs another build.
+pub(crate) const WAITS: &str = "it waits for";
+const WAITS_FOR_OLD_GAME: &str = "it waits for version 1";
+
 impl World {
+    /// Undoes the release the hard way: kills its nodes, and starts the old game on them.
+    pub(crate) fn go_back(&mut self, span: Micros) -> Verdict {
+        self.note(|| "the release is undone".into());
+        (self.operator.upgraded, self.operator.went_back) = (false, true);
+        self.outdated().into_iter().try_for_each(|host| self.crash(host, span))
+    }
+
+    /// If the release stands undone, demands that the old game alone recovers every shard. Then
+    /// makes the release again, for the actors that wait for it.
+    pub(crate) fn come_forward_again(&mut self) -> Verdict {
+        if self.operator.upgraded || !self.operator.went_back {
+            return Ok(());
+        }
+        self.run_for(SECOND)?;
+        self.wait_until("the old game doesn't take over", Self::unrecovered)?;
+        self.totals.count("releases undone", 1);
+        self.operator.upgraded = true;
+        self.heal()
+    }
+
+    /// An actor may wait only for a build of which a node has died with what the actor needs.
+    pub(crate) fn hear_of_waiting_actor(&mut self, host: Host, warning: &str) -> Verdict {
+        let operator = &self.operator;
+        let (what, upgraded, was_left) = if warning.contains(WAITS_FOR_OLD_GAME) {
+            ("actors that waited for a version", false, operator.left_turns)
+        } else if warning.contains("it waits for version") {
+            ("actors that waited for a version", true, operator.left_new_turns)
+        } else {
+            let has_changed = warning.starts_with(&format!("halted {CHANGED_KIND}/"));
+            ensure!(has_changed, Contained, "its kind is unchanged, n{host}: {warning}");
+            ("actors that waited for a reader", true, operator.left_new_states)
+        };
+        self.totals.count(what, 1);
+        self.operator.last_waiting = self.now();
+        // A node that is given up while paused or cut off has died, though its process still runs.
+        let mut processes = self.machines.iter().filter_map(|it| it.process.as_ref());
+        let has_died =
+            processes.any(|it| it.upgraded == upgraded && self.directory.has_deposed(it.id));
+        ensure!(was_left || has_died, Contained, "after clean stops, n{host}: {warning}");
+        Ok(())
+    }
+
     /// Has the node save every actor. It restarts the moment that it says it has.
     pub(crate) fn stop_cleanly(&mut self, host: Host) {
         let now = self.now();
@@ -64,8 +112,10 @@ impl World {
             return Ok(());
         }
         self.ask_for_statuses()?;
-        for (host, _) in self.waiting_actors() {
+        if !self.actors_that(WAITS).is_empty() {
             self.operator.last_waiting = self.now();
+        }
+        for (host, _) in self.actors_that(WAITS_FOR_OLD_GAME) {
             if self.operator.accepts_replays {
                 self.history().may_replay_others.extend(self.node_on(host));
                 self.order(host, Command::AcceptReplay(1));
@@ -81,9 +131,9 @@ impl World {
         Ok(())
     }
 
-    /// The machines whose status names an actor that waits for a version, and what it says.
-    pub(crate) fn waiting_actors(&self) -> Vec<(Host, String)> {
-        let waits = |problem: &&String| problem.contains("it waits for version");
+    /// The machines whose status names an actor with these words, and what it says.
+    pub(crate) fn actors_that(&self, words: &str) -> Vec<(Host, String)> {
+        let waits = |problem: &&String| problem.contains(words);
         let statuses = self.operator.statuses.iter();
         statuses
             .filter_map(|(host, it)| Some((*host, it.problems.iter().find(waits)?.clone())))
@@ -99,7 +149,7 @@ impl World {
         self.run_for(SECOND)?;
         self.wait_until("the release doesn't end", |world| {
             let unrest = world.unrest()?;
-            let waiting = world.waiting_actors().pop().map(|(_, problem)| problem);
+            let waiting = world.actors_that(WAITS).pop().map(|(_, problem)| problem);
             let old = world.outdated().pop().map(|host| world.operator.statuses.get(&host));
             Ok(unrest.or(waiting).or(old.map(|status| format!("the old game runs: {status:?}"))))
         })

@@ -32,6 +32,7 @@ impl World {
             self.run_for(SECOND)?;
             return self.judge(false);
         }
+        self.come_forward_again()?;
         self.wait_until("the players can't finish", Self::players_left)?;
         self.wait_until("the cluster doesn't come to rest", Self::unrest)?;
         self.run_for(self.lingers_until.saturating_sub(self.now()))?;

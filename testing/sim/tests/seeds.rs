@@ -112,6 +112,7 @@ fn a_door_that_failed_to_open_moves_no_socket_until_it_has() {
 fn assert_every_rare_path_was_reached(totals: &Totals) {
     let rare = [
         "accepted replays",
+        "actors that waited for a reader",
         "backfills",
         "clean stops",
         "compactions",
@@ -123,6 +124,7 @@ fn assert_every_rare_path_was_reached(totals: &Totals) {
         "letters held back",
         "objects deleted",
         "old versions brought back",
+        "releases undone",
         "restores",
         "sleeps",
         "twin saves",

@@ -12,7 +12,7 @@ use super::interruption::{VOID, went_back};
 use super::session::{Attachment, Holder};
 use super::sessions::expired;
 use super::turn::{Entry, Input, TurnRecord};
-use super::{Actor, Halt, Report};
+use super::{Actor, Report};
 use crate::encoding::encode_into;
 use crate::ids::{ActorId, AddressKey, Generation, NodeId, SessionId};
 use crate::mail::{Content, Envelope, Letter, Mail, News, Outgoing, SessionMail};
@@ -83,7 +83,7 @@ impl Actor {
         };
         let known = self.runtime.sessions.get(id).filter(|it| Some(it.binding) == binding);
         let why = match self.halt() {
-            Some(Halt::WaitsForVersion(_)) => return false,
+            Some(halt) if halt.is_wait() => return false,
             Some(halt) => Failure::new(Code::Halted, format!("{}: {halt}", self.runtime.address)),
             None if binding.is_some() && known.is_none() => match self.runtime.sessions.get(id) {
                 Some(session) if session.binding == VOID => went_back(),

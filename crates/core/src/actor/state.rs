@@ -17,7 +17,16 @@ use crate::time::WallTime;
 pub(crate) enum Halt {
     /// It has turns that only this other version of the game may replay.
     WaitsForVersion(u32),
+    /// Its state is at this version of its kind, which only another build can read.
+    WaitsForReader(u32),
     Broken(String),
+}
+
+impl Halt {
+    /// Whether another build of the game would run the actor as it is.
+    pub(crate) fn is_wait(&self) -> bool {
+        matches!(self, Self::WaitsForVersion(_) | Self::WaitsForReader(_))
+    }
 }
 
 impl fmt::Display for Halt {
@@ -25,6 +34,9 @@ impl fmt::Display for Halt {
         match self {
             Self::WaitsForVersion(version) => {
                 write!(f, "it waits for version {version} of the game to replay its last turns")
+            }
+            Self::WaitsForReader(version) => {
+                write!(f, "it waits for a build that reads its kind at state version {version}")
             }
             Self::Broken(why) => f.write_str(why),
         }
@@ -97,9 +109,23 @@ impl State {
         self.instance = None;
     }
 
+    fn is_yet_to_load(&self) -> bool {
+        !(self.is_loaded() || self.saved.is_empty() || self.is_ahead || self.halt.is_some())
+    }
+
+    /// Stops the actor if only another build can read its saved state.
+    pub(super) fn stop_if_foreign(&mut self, setup: &Setup, address: &Address) {
+        if self.is_yet_to_load()
+            && let Some(version) = setup.game.foreign_version(address, &self.saved)
+        {
+            self.stop(Halt::WaitsForReader(version));
+        }
+    }
+
     /// Reads the saved state, if there is one and that is yet to be done. A failure halts.
     pub(super) fn load(&mut self, runner: &mut GameRunner, address: &Address) {
-        if self.is_loaded() || self.saved.is_empty() || self.is_ahead || self.halt.is_some() {
+        self.stop_if_foreign(runner.setup, address);
+        if !self.is_yet_to_load() {
             return;
         }
         let (game, began) = (&runner.setup.game, runner.worker.cpu_time());

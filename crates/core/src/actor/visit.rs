@@ -146,6 +146,8 @@ impl Visit {
                 actor
             }
         };
+        // An operator should hear of it now, and not at its next turn.
+        actor.state.stop_if_foreign(runner.setup, &actor.runtime.address);
         if self.chores.load || self.resumes() {
             actor.state.load(runner, &actor.runtime.address);
         }

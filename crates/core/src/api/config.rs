@@ -60,9 +60,14 @@ impl Identity {
         writer.kinds.iter().find(is_unreadable).map(|(kind, _)| kind.as_str())
     }
 
-    /// Whether this node may take over the actors of `owner`, those that sleep included.
+    /// Whether this node can read whatever `owner` saves. Only a death gives it actors otherwise.
     pub fn can_follow(&self, owner: &Self) -> bool {
         self.unreadable_kind(owner).is_none()
+    }
+
+    /// Whether the two nodes can run the same actors.
+    pub fn is_alike(&self, other: &Self) -> bool {
+        self.game_version == other.game_version && self.kinds == other.kinds
     }
 
     /// If the node is a canary, the part of all actors that it is given, from 0 to 1.

@@ -29,6 +29,12 @@ pub trait Game {
     /// The actor whose state [`Instance::save`] wrote, in this or an older version of the game.
     fn load(&self, address: &Address, state: &[u8]) -> Result<Box<dyn Instance>, String>;
 
+    /// The version of a state that only another build of the game can load, because it is newer
+    /// than this one's or of a kind that this one lacks. It must be cheap.
+    fn foreign_version(&self, _address: &Address, _state: &[u8]) -> Option<u32> {
+        None
+    }
+
     /// Whether the actor's kind is recovered by running its turns again. If not, its state is saved
     /// after each turn, and no handler ever runs twice.
     fn replays(&self, address: &Address) -> bool;

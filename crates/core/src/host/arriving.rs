@@ -107,9 +107,16 @@ impl Host {
 
     /// Why an actor of the shard can't run here, leaving out those that couldn't at the source.
     pub(crate) fn unfit(&self, range: Range, excused: &BTreeSet<ActorId>) -> Option<String> {
+        let checks_states = self.arriving.0.iter().any(|it| it.range == range && it.checks_states);
         let mut stopped = self.stopped.range(range.ids()).filter(|(id, it)| {
             let is_readable = self.slots.get(**id).is_some_and(is_followable);
-            is_readable && matches!(it.why, Halt::Broken(_)) && !excused.contains(id)
+            let is_unfit = match it.why {
+                Halt::WaitsForVersion(_) => false,
+                // A source of this version can't run it either, though it may not have noticed yet.
+                Halt::WaitsForReader(_) => checks_states,
+                Halt::Broken(_) => true,
+            };
+            is_readable && is_unfit && !excused.contains(id)
         });
         stopped.next().map(|(id, it)| it.describe(*id))
     }

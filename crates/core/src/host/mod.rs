@@ -116,6 +116,9 @@ impl Stopped {
             Halt::WaitsForVersion(version) => format!(
                 "start a node of that version with `canary_share = 0`, or run `decant actor accept-replay --version {version}`"
             ),
+            Halt::WaitsForReader(_) => {
+                "start a node of such a build, and it goes on by itself".into()
+            }
             Halt::Broken(_) => {
                 format!("see `decant actor show {name}`, and then resume, reset or delete it")
             }

@@ -22,10 +22,7 @@ impl Node {
         NodeStatus {
             name: cx.me.name.clone(),
             id: cx.me.id,
-            ready: self.membership.is_joined()
-                && self.log.is_open()
-                && !self.is_stranded()
-                && !most_actors_have_no_node(cx),
+            ready: self.membership.is_joined() && self.log.is_open() && !self.is_stranded(),
             ranges: host.shards().map(|shard| shard.record().range).collect(),
             address_key: cx.view.address_key(),
             actors,
@@ -115,17 +112,6 @@ impl Node {
         }
         problems
     }
-}
-
-/// Whether most actors belong to dead nodes whose states no live node can read. For a smaller
-/// part nodes stay ready, or a load balancer would turn an outage of some players into one of all.
-fn most_actors_have_no_node(cx: &Context) -> bool {
-    let dead = cx.view.members().filter(|it| it.standing == Standing::Dead);
-    let has_heir = |dead: &Member| {
-        let mut live = cx.view.members().filter(|it| it.is_working());
-        live.any(|it| it.identity().can_follow(dead.identity()))
-    };
-    dead.filter(|it| !has_heir(it)).map(|it| cx.view.holding(it.id()).share).sum::<f64>() > 0.5
 }
 
 pub(super) fn cluster(cx: &Context) -> ClusterStatus {

@@ -58,9 +58,7 @@ fn is_within(view: &View, units: f64) -> bool {
     // For each release of the game, the node with the largest surplus.
     let mut fullest: Vec<&Identity> = Vec::new();
     for node in shares::regular(view) {
-        let is_alike =
-            |it: &&mut &Identity| it.game_version == node.game_version && it.kinds == node.kinds;
-        match fullest.iter_mut().find(is_alike) {
+        match fullest.iter_mut().find(|it| it.is_alike(node)) {
             Some(other) if shares.surplus(node) > shares.surplus(other) => *other = node,
             Some(_) => {}
             None => fullest.push(node),

@@ -9,9 +9,9 @@ mod heavy;
 mod move_requests;
 mod survey;
 pub(crate) mod targets;
+mod waiting;
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use self::balance::Balancer;
@@ -20,7 +20,6 @@ pub(crate) use self::drain::{Drain, Remains};
 use self::move_requests::MoveRequest;
 use self::survey::Survey;
 use self::targets::Targets;
-use crate::actor::Halt;
 use crate::api::config::Identity;
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::shares;
@@ -75,7 +74,7 @@ impl Placement {
         }
         while look_again && self.may_begin(cx, handoffs) {
             let choice =
-                next_for_replay(cx, host, &mut self.targets).or_else(|| match cx.is_cordoned() {
+                waiting::next(cx, host, &mut self.targets).or_else(|| match cx.is_cordoned() {
                     true => self.next_for_drain(cx, host, handoffs),
                     false => self.balancer.next(cx, host, handoffs, &mut self.targets),
                 });
@@ -165,22 +164,6 @@ impl Placement {
     pub(crate) fn is_idle(&self) -> bool {
         self.reshaping.is_none()
     }
-}
-
-/// Sends an actor that waits for another version of the game to a node that runs it.
-fn next_for_replay(cx: &mut Context, host: &Host, targets: &mut Targets) -> Option<Choice> {
-    let versions: BTreeSet<_> = cx.view.active().map(|it| it.identity().game_version).collect();
-    let (actor, version, shard) = host.stopped().find_map(|(actor, stopped)| {
-        let Halt::WaitsForVersion(version) = stopped.why else { return None };
-        let shard = host.shard(actor).filter(|it| it.is_idle() && versions.contains(&version))?;
-        (!host.is_being_treated(actor)).then(|| (actor, version, shard.record()))
-    })?;
-    let range = Range::only(actor);
-    if shard.range != range {
-        return Some(Choice::isolate(shard, actor));
-    }
-    let target = targets.pick(cx, std::iter::empty(), |it| it.game_version == version)?;
-    Some(Choice::Move { range, target, purpose: Purpose::Required })
 }
 
 impl Choice {

@@ -162,22 +162,18 @@ impl Reassignments {
         if parts.len() > 1 && shard.source.is_none() {
             return Ok(Some(Reassignment::Writing(cx.submit(records::swap(&[shard], &parts)))));
         }
-        // Only the same version may replay turns. On another, the actors that have such turns wait.
-        // A canary gets more than its share only if that is the lesser evil.
+        // Any node is better than none. On one that can't read every state, or can't replay the
+        // turns of this version, only the actors that need that wait. A canary gets more than its
+        // share only if that is the lesser evil.
         let dead = &self.dead;
         let rank = |node: &Identity| {
             let is_other_version = node.game_version != dead.game_version;
+            let flaws = (!node.can_follow(dead), is_other_version, node.canary_share().is_some());
             // A source keeps its own copy until the record lets it go, so it would refuse.
-            let is_able = node.can_follow(dead) && Some(node.id) != shard.source;
-            is_able.then_some((is_other_version, node.canary_share().is_some()))
+            (Some(node.id) != shard.source).then_some(flaws)
         };
-        let Some(best) = cx.view.active().filter_map(|it| rank(it.identity())).min() else {
-            let version = dead.game_version;
-            return Err(format!(
-                "no active node could take them; start one with version {version} of the game, \
-                 or a newer one"
-            ));
-        };
+        let best = cx.view.active().filter_map(|it| rank(it.identity())).min();
+        let best = best.ok_or("no active node could take them; start one")?;
         let sending =
             self.under_way.values().filter_map(|(shard, reassignment)| match reassignment {
                 Reassignment::Sending { transfer, .. } => Some((transfer.target, shard.range)),

@@ -49,7 +49,7 @@ impl Call {
 }
 
 /// Whoever has each name, as far as the directory knows.
-fn live_members(directory: &Directory) -> impl Iterator<Item = Identity> {
+pub(super) fn live_members(directory: &Directory) -> impl Iterator<Item = Identity> {
     let live = directory.entries(LIVE).into_iter();
     live.filter_map(|(_, id)| identity(directory, serde_json::from_str(&id).ok()?))
 }

@@ -77,6 +77,7 @@ pub(crate) struct Admission {
     pub(crate) health: Health,
     pub(crate) data_dir: PathBuf,
     pub(crate) mode: Mode,
+    pub(crate) allows_rollback: bool,
 }
 
 impl Admission {
@@ -99,7 +100,9 @@ impl Admission {
             }
         };
         members::require_enough_replicas(directory, me)?;
-        release::require_readable_states(directory, me, data_dir)?;
+        if !self.allows_rollback {
+            release::require_readable_states(directory, me, data_dir)?;
+        }
         store.recognise(directory, cluster).await?;
         self.backups.restore(directory, me).await?;
         members::require_free_name(directory, me, health.last_run).await?;

@@ -1,8 +1,7 @@
 //! Whether this node's release of the game can read the cluster's states.
 //!
-//! Placement never gives a node a state that it can't read, so this check guards no data. It stops
-//! a rollback that can't work at its first node, before it has piled every actor on the last new
-//! one.
+//! An actor whose state a node can't read only waits there, so this check guards no data. It stops
+//! a rollback that would halt actors at its first node, while they still run.
 
 use std::{collections::BTreeSet, fs, path::Path};
 
@@ -25,7 +24,12 @@ pub(super) fn require_readable_states(
     data_dir: &Path,
 ) -> Result<(), ConfigError> {
     let owners = owners(directory);
-    let mut unreadable = owners.iter().filter_map(|it| Some((it, me.unreadable_kind(it)?)));
+    let has_company = owners.iter().any(|it| me.can_follow(it));
+    // What a dead node or this one's last run has saved will wait whether this node joins or not.
+    let living: BTreeSet<_> = members::live_members(directory).map(|it| it.id).collect();
+    let matters = |it: &&Identity| !has_company || (it.name != me.name && living.contains(&it.id));
+    let mut unreadable =
+        owners.iter().filter(matters).filter_map(|it| Some((it, me.unreadable_kind(it)?)));
     let Some((owner, kind)) = unreadable.next() else { return Ok(()) };
     let last = fs::read(data_dir.join(NOTE_FILE)).ok();
     let last = last.and_then(|text| serde_json::from_slice::<Identity>(&text).ok());
@@ -35,7 +39,7 @@ pub(super) fn require_readable_states(
         // A restart is no rollback, and the cluster may need the logs on this disk.
         Some(last) => me.can_follow(&last),
         // A new machine may join a roll forward that has yet to end.
-        None => owners.iter().any(|it| me.can_follow(it)),
+        None => has_company,
     };
     if is_needed {
         return Ok(());
@@ -53,7 +57,8 @@ pub(super) fn require_readable_states(
     Err(ConfigError::Release(format!(
         "version {mine} of the game can't take over from version {theirs}: the release on {name} \
          {change}. Start version {theirs}, or release the old handlers with the new states under a \
-         higher version. To replay turns that wait for version {mine}, set `canary_share = 0`"
+         higher version. To go back though such actors will stop until version {theirs} returns, \
+         set `allow_rollback = true`. To replay turns that wait for version {mine}, set `canary_share = 0`"
     )))
 }
 

@@ -59,6 +59,8 @@ pub struct Config {
     pub(crate) max_actors: u64,
     pub(crate) max_state_bytes: Option<std::num::NonZeroU64>,
     pub(crate) canary_share: Option<f64>,
+    #[serde(default)]
+    pub(crate) allow_rollback: bool,
     pub(crate) cores: Option<std::num::NonZeroUsize>,
     #[serde(default = "default_tls")]
     pub(crate) tls: bool,

@@ -4,15 +4,18 @@
 
 use std::{thread, time::Duration};
 
-use anyhow::{Result, ensure};
-use decant::Actor;
+use anyhow::{Context, Result, ensure};
+use decant::{Actor, Ref};
 use decant_core::api::operator::{Command, Refusal};
 use decant_e2e::hazards::purse::{NEW_PRICE, OLD_PRICE, Purse, Spent, Use};
+use decant_e2e::lots::{Bid, Lot};
 use decant_e2e::troublemaker::{Add, Read, ReplayedCounter};
 use decant_harness::cluster::Disk;
+use decant_harness::ledger::{Account, Enter, Ledger};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::{
-    Crowd, NODE, Stage, actor_on, eventually, plan, plan_of, refusal, replace, share,
+    Crowd, Line, NODE, Stage, actor_on, eventually, plan, plan_of, refusal, replace, share,
     wait_for_problem,
 };
 
@@ -150,23 +153,92 @@ fn an_old_version_without_a_share_may_always_join_to_replay_its_turns() -> Resul
     Ok(())
 }
 
-#[test]
-fn a_node_is_not_ready_while_most_actors_have_no_node_that_can_read_them() -> Result<()> {
-    let stage = Stage::start(plan(4, &[]))?;
-    stage.set_own_settings("n4", &["canary_share=0.8"])?;
-    replace_all(&stage, &["n4"], "arcade-2")?;
-    let is_ready = || {
-        let admin = stage.admin("n1");
-        anyhow::Ok(stage.wait(async move { admin.ready().await })?)
-    };
-    ensure!(is_ready()?);
+/// Lines to some actors of this kind on the node.
+fn lines_on<A: Actor>(stage: &Stage, node: &str) -> Result<Vec<(String, Line)>> {
+    let is_there = |actor: &Ref<A>| stage.location(actor).is_ok_and(|at| at.node == node);
+    let actors = (0..1000).map(A::at).filter(is_there).take(4);
+    actors.map(|it| Ok((it.address().to_string(), stage.player("ann", &it)?))).collect()
+}
 
-    stage.kill("n4")?;
-    wait_for_problem(&stage, "start one with version 2")?;
-    eventually(|| check!(!is_ready()?, "/readyz says 200"))?;
-    stage.restart("n4")?;
+/// Upgrades one node of four to a new state, and undoes that as `stop` does.
+fn go_back_from_a_changed_state(stop: fn(&Stage) -> Result<()>) -> Result<()> {
+    let stage = Stage::start(plan_of("lots-1", 4, &[]))?;
+    let crowd = Crowd::start(&stage)?;
+    let untouched = stage.player("ann", &<Lot>::at("untouched"))?;
+    untouched.ask(Bid(1))?;
+    replace_all(&stage, &["n4"], "lots-2-gems")?;
+    stage.move_actor(<Lot>::at("untouched").address(), "n4", Duration::ZERO)?;
+    let other_kind = stage.player("ann", &actor_on::<Ledger>(&stage, "n4")?)?;
+    let entry = |number| Enter { writer: "ann".into(), number, copy_to: None };
+    other_kind.ask(entry(1))?;
+    let mut changed = lines_on::<Lot<false>>(&stage, "n4")?;
+    changed.extend(lines_on::<Lot<true>>(&stage, "n4")?);
+    changed.iter().try_for_each(|(_, line)| line.ask(Bid(1)).map(drop))?;
+
+    stop(&stage)?;
+    stage.restart_with("n4", NODE, &["lots-1"])?;
+    eventually(|| check!(stage.status("n4")?.ready, "the old build doesn't join"))?;
     stage.wait_settled()?;
-    check!(is_ready()?, "/readyz still fails")
+    assert_eq!(untouched.ask(Bid(1))?, (2, None));
+    assert_eq!(other_kind.ask(entry(2))?.0, Account::clean(2));
+    eventually(|| {
+        let problems = stage.problems()?;
+        let is_named = |actor| problems.iter().any(|it| it.contains(&format!("{actor}: it waits")));
+        let are_named = changed.iter().all(|(actor, _)| is_named(actor));
+        check!(are_named && problems.len() == changed.len(), "{problems:?}")
+    })?;
+
+    thread::scope(|scope| {
+        let bids = changed.iter().map(|(_, line)| scope.spawn(|| line.ask(Bid(1))));
+        let bids: Vec<_> = bids.collect();
+        ensure!(stage.terminate("n4")?.success(), "n4 didn't drain");
+        stage.restart_with("n4", NODE, &["lots-2-gems"])?;
+        let mut answers = bids.into_iter().map(|bid| bid.join().expect("it doesn't panic"));
+        answers.try_for_each(|answer| check!(answer? == (2, Some(2)), "a bid was lost"))
+    })?;
+    eventually(|| {
+        let problems = stage.problems()?;
+        check!(problems.is_empty(), "{problems:?}")
+    })?;
+    crowd.finish().map(drop)
+}
+
+#[test]
+fn undoing_a_changed_state_as_kubernetes_does_stops_only_what_the_old_build_cannot_read()
+-> Result<()> {
+    go_back_from_a_changed_state(|stage| {
+        let pid = Pid::from_raw(stage.pid("n4")?.try_into()?).context("no process")?;
+        kill_process(pid, Signal::TERM)?;
+        wait_for_problem(stage, "told to stop, and its drain is blocked")?;
+        eventually(|| check!(stage.status("n4")?.all_saved, "n4 is still saving"))?;
+        stage.kill("n4")
+    })
+}
+
+#[test]
+fn replayed_actors_of_a_changed_kind_wait_for_the_release_that_crashed_with_their_turns()
+-> Result<()> {
+    go_back_from_a_changed_state(|stage| stage.kill("n4"))
+}
+
+#[test]
+fn an_operator_may_insist_on_going_back_from_a_release_that_every_node_runs() -> Result<()> {
+    let stage = Stage::start(plan_of("lots-2-gems", 3, &[]))?;
+    let crowd = Crowd::start(&stage)?;
+    stage.player("ann", &<Lot>::at(1))?.ask(Bid(1))?;
+    stage.kill_together(&stage.running())?;
+    let said = refusal(&stage, "n1", "lots-1")?;
+    ensure!(said.contains("allow_rollback"), "{said}");
+
+    for node in ["n1", "n2", "n3"] {
+        stage.set_own_settings(node, &["allow_rollback=true"])?;
+        stage.restart_with(node, NODE, &["lots-1"])?;
+    }
+    wait_for_problem(&stage, "lot/1: it waits for a build")?;
+    assert_eq!(stage.player("ann", &<Lot>::at(2))?.ask(Bid(1))?, (1, None));
+    stage.add_with(1, &["lots-2-gems".into()])?;
+    assert_eq!(stage.player("ann", &<Lot>::at(1))?.ask(Bid(1))?, (2, Some(2)));
+    crowd.finish().map(drop)
 }
 
 #[test]

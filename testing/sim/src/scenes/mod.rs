@@ -4,6 +4,7 @@ mod balancing;
 mod garbage;
 mod handoff;
 mod recovery;
+mod releases;
 mod stage;
 
 use decant_core::api::operator::{Command, Phase};

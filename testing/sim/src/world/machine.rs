@@ -16,8 +16,9 @@ use super::directory::Watch;
 use super::{Disk, Happening, Host, Trace, World};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, ensure};
-use crate::game::{Note, Witness};
+use crate::game::{CHANGED_KIND, Note, Witness};
 use crate::plan::pick;
+use crate::release::WAITS;
 
 /// The wall clock when a run begins.
 const EPOCH: Micros = 1_800_000_000 * SECOND;
@@ -112,7 +113,7 @@ impl World {
             client_url: name(host),
             max_actors: 1_000_000,
             game_version: version,
-            kinds: [("room".into(), version)].into(),
+            kinds: [(CHANGED_KIND.into(), version), ("match".into(), 1)].into(),
             cores: self.plan.config.workers,
             canary_millionths: self.machines[host].canary_millionths,
             takes_doors: !self.plan.config.doors.doors.is_empty(),
@@ -145,6 +146,8 @@ impl World {
         let Some(process) = machine.process.take() else { return Ok(()) };
         let was_saved = self.operator.saved.remove(&process.id);
         self.operator.left_turns |= !process.upgraded && !was_saved;
+        self.operator.left_new_turns |= process.upgraded && !was_saved;
+        self.operator.left_new_states |= process.upgraded && !(was_saved && machine.retired);
         machine.paused_until = 0;
         self.operator.restarted |= !machine.retired;
         machine.disk.interrupt(&mut self.rng)?;
@@ -300,13 +303,8 @@ impl World {
 
     /// An actor may halt only for a reason that the run has given it.
     fn hear_warning(&mut self, host: Host, warning: &str) -> Verdict {
-        if warning.contains("it waits for version") {
-            self.totals.count("actors that waited for a version", 1);
-            // A node that is given up while paused or cut off has died, though its process still runs.
-            let mut processes = self.machines.iter().filter_map(|it| it.process.as_ref());
-            let has_died = processes.any(|it| !it.upgraded && self.directory.has_deposed(it.id));
-            let is_excused = self.operator.left_turns || has_died;
-            ensure!(is_excused, Contained, "after clean stops, n{host}: {warning}");
+        if warning.contains(WAITS) {
+            self.hear_of_waiting_actor(host, warning)?;
         } else if warning.contains("from the store") || warning.contains("in the store is damaged")
         {
             // What only a deposed node points to is garbage.

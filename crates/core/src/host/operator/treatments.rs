@@ -129,7 +129,7 @@ impl Host {
             // It may be on its way to the old version, which couldn't read the new one's state.
             (Remedy::AcceptReplay, _) if !self.shards.is_at_home(id) => return Ok(false),
             (Remedy::Resume | Remedy::AcceptReplay, None) => return Err(Refusal::NotHalted),
-            (Remedy::Resume, Some(it)) if matches!(it.why, Halt::WaitsForVersion(_)) => {
+            (Remedy::Resume, Some(it)) if it.why.is_wait() => {
                 return Err(Refusal::StillStopped(it.advise(id)));
             }
             _ => {}

@@ -1,0 +1,61 @@
+//! Sends actors that wait for another build of the game to a node that runs it.
+
+use super::targets::Targets;
+use super::{Choice, takes_from};
+use crate::actor::Halt;
+use crate::api::config::Identity;
+use crate::cluster::shares;
+use crate::context::Context;
+use crate::handoff::Purpose;
+use crate::host::{Host, Stopped};
+use crate::ids::Range;
+
+pub(super) fn next(cx: &mut Context, host: &Host, targets: &mut Targets) -> Option<Choice> {
+    host.stopped().next()?;
+    let others = other_builds(cx);
+    others.first()?;
+    let (actor, stopped, shard) = host.stopped().find_map(|(actor, stopped)| {
+        others.iter().find(|it| can_run(it, stopped))?;
+        let shard = host.shard(actor).filter(|it| it.is_idle())?;
+        (!host.is_being_treated(actor)).then(|| (actor, stopped, shard.record()))
+    })?;
+    // A dead node leaves thousands of them side by side. They go together, with the actors between
+    // them, if there is a node that may be given any actor.
+    let takes_any = takes_from(&cx.me);
+    let takes_all = |node: &Identity| can_run(node, stopped) && takes_any(node);
+    let go_together = cx.view.active().any(|it| takes_all(it.identity()));
+    let unit = shares::move_unit(&cx.view);
+    let alike = host.stopped().filter(|(id, it)| *id > actor && it.why == stopped.why);
+    let range = alike
+        .map(|(last, _)| Range { first: actor, last })
+        .take_while(|it| go_together && shard.range.contains(it.last) && it.share() <= unit)
+        .last()
+        .unwrap_or(Range::only(actor));
+    if shard.range != range {
+        return Some(Choice::split(shard, shard.range.around(range)));
+    }
+    let fits = |node: &Identity| if go_together { takes_all(node) } else { can_run(node, stopped) };
+    let target = targets.pick(cx, std::iter::empty(), fits)?;
+    Some(Choice::Move { range, target, purpose: Purpose::Required })
+}
+
+/// One active node of each build but this node's.
+fn other_builds(cx: &Context) -> Vec<&Identity> {
+    let mut others: Vec<&Identity> = Vec::new();
+    for node in cx.view.active().map(|it| it.identity()) {
+        if !node.is_alike(&cx.me) && !others.iter().any(|it| it.is_alike(node)) {
+            others.push(node);
+        }
+    }
+    others
+}
+
+fn can_run(node: &Identity, stopped: &Stopped) -> bool {
+    match (&stopped.why, &stopped.address) {
+        (Halt::WaitsForVersion(version), _) => node.game_version == *version,
+        (Halt::WaitsForReader(version), Some(address)) => {
+            node.kinds.get(address.kind()) >= Some(version)
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,98 @@
+//! Going back from a release that changed the state of a room. In each story, n1 alone has run it.
+
+use std::time::Duration;
+
+use super::stage::{A_ROUND, REPLAYED, SAVED, Seat, tell, tell_with};
+use crate::agenda::SECOND;
+use crate::check::{Verdict, Violation, ensure};
+use crate::game::{Deed, address};
+use crate::release::WAITS;
+use crate::world::World;
+
+/// A saved actor of the kind that has not changed, and a room that the release never ran.
+const MATCH: u32 = 5;
+const UNTOUCHED: u32 = 3;
+
+fn upgrade(world: &mut World, host: usize) -> Verdict {
+    world.operator.upgraded = true;
+    world.stop_cleanly(host);
+    world.run_for(A_ROUND)
+}
+
+fn sit_on_n1(world: &mut World, actor: u32) -> Result<Seat, Violation> {
+    world.place(actor, 1)?;
+    world.sit(actor)
+}
+
+fn go_back(world: &mut World) -> Verdict {
+    world.go_back(SECOND)?;
+    world.run_for(2 * SECOND)?;
+    world.wait_until("the old game doesn't take over", World::unrest)?;
+    world.run_for(SECOND)
+}
+
+/// Demands that the statuses name just these actors as waiting.
+fn expect_waiting(world: &mut World, actors: &[u32]) -> Verdict {
+    world.ask_for_statuses()?;
+    let problems = world.operator.statuses.values().flat_map(|it| &it.problems);
+    let waiting: Vec<_> = problems.filter(|it| it.contains(WAITS)).collect();
+    let is_named = |actor| waiting.iter().any(|it| it.contains(&format!("{}:", address(actor))));
+    let is_right = waiting.len() == actors.len() && actors.iter().copied().all(is_named);
+    ensure!(is_right, Contained, "{actors:?} should wait, and not {waiting:?}");
+    Ok(())
+}
+
+#[test]
+fn going_back_stops_only_what_the_old_game_cannot_read_until_the_release_returns() {
+    tell_with(
+        |plan| (plan.actors, plan.config.sleep_after) = (6, Duration::from_secs(600)),
+        |world| {
+            let untouched = world.sit(UNTOUCHED)?;
+            upgrade(world, 1)?;
+            world.place(UNTOUCHED, 1)?;
+            let (saved, replayed) = (sit_on_n1(world, SAVED)?, sit_on_n1(world, REPLAYED)?);
+            let other_kind = sit_on_n1(world, MATCH)?;
+
+            go_back(world)?;
+            expect_waiting(world, &[SAVED, REPLAYED])?;
+            world.send_from(saved, Deed::Nothing)?;
+            world.send_from(replayed, Deed::Nothing)?;
+            world.ask(other_kind, Deed::Tell(SAVED, Deed::Nothing.into()))?;
+            world.ask(untouched, Deed::Nothing)?;
+
+            upgrade(world, 2)?;
+            world.ask(saved, Deed::Nothing)?;
+            world.ask(replayed, Deed::Nothing)?;
+            world.run_for(2 * A_ROUND)?;
+            expect_waiting(world, &[])
+        },
+    );
+}
+
+/// Nobody looks at a sleeper's state, so it is found to be too new only when it wakes.
+#[test]
+fn a_sleeper_that_wakes_on_the_old_game_goes_to_a_node_that_reads_it() {
+    tell(|world| {
+        upgrade(world, 1)?;
+        world.place(SAVED, 1)?;
+        world.put_to_bed(SAVED)?;
+        go_back(world)?;
+        let canary = world.add_machine();
+        world.machines[canary].canary_millionths = Some(0);
+        world.operator.upgraded = true;
+        world.start(canary);
+        world.run_for(SECOND)?;
+
+        world.sit(SAVED)?;
+        ensure!(world.owner(SAVED)? == canary, Contained, "an old node runs it");
+        let ranges = world.status(canary)?.ranges;
+        ensure!(
+            ranges.iter().all(|it| it.first == it.last),
+            Contained,
+            "the canary has {ranges:?}"
+        );
+        world.machines[canary].canary_millionths = None;
+        world.stop_cleanly(canary);
+        world.run_for(A_ROUND)
+    });
+}
