@@ -10,8 +10,7 @@ use crate::mail::Envelope;
 use crate::peer::Traffic;
 use crate::time::Instant;
 
-/// Beyond this a queue takes no more. Nothing is lost by that: senders keep what isn't
-/// acknowledged.
+/// Beyond this a queue takes only mail that nobody would send again.
 const QUEUE_BYTES: usize = 64 << 20;
 
 pub(crate) struct Shard {
@@ -52,7 +51,7 @@ pub(crate) struct Queue {
 
 impl Queue {
     pub(crate) fn push(&mut self, envelope: Envelope) {
-        if self.bytes < QUEUE_BYTES {
+        if self.bytes < QUEUE_BYTES || !envelope.mail.is_kept_by_its_sender() {
             self.bytes += envelope.weight();
             self.envelopes.push(envelope);
         }

@@ -189,6 +189,18 @@ impl Envelope {
     }
 }
 
+impl Mail {
+    /// Whether its sender sends it again until it has had its effect, so that it may be dropped.
+    pub(crate) fn is_kept_by_its_sender(&self) -> bool {
+        match self {
+            Self::Join { .. } | Self::Session(..) | Self::Letter { .. } => true,
+            // The letters come again, and are acknowledged again.
+            Self::LettersRan { .. } => true,
+            Self::EffectDone { .. } => false,
+        }
+    }
+}
+
 impl Content {
     pub(crate) fn weight(&self) -> usize {
         match self {
