@@ -28,7 +28,7 @@ const WALKS: u64 = 20_000;
 fn the_log_changes_only_with_its_format() {
     let layout = [layout::<Record>(), layout::<Entry>(), layout::<RuntimeState>()];
     let advice = "raise LOG_FORMAT and PEER_VERSIONS, and go on reading the old records";
-    let pinned = (2, [0xece35e0d6be4109e, 0x778d6aa6c3db4285, 0x673f1accde0ecc6d]);
+    let pinned = (3, [0xa1a6ad54e45468d7, 0x778d6aa6c3db4285, 0x673f1accde0ecc6d]);
     assert_eq!((LOG_FORMAT, layout), pinned, "{advice}; it is {layout:#x?}");
 }
 
@@ -62,7 +62,7 @@ fn objects_change_only_with_the_format() {
     let advice = "raise LOG_FORMAT, and go on reading the old objects";
     assert_eq!(
         (LOG_FORMAT, Vec::from_iter(objects)),
-        (2, pinned.map(String::from).into()),
+        (3, pinned.map(String::from).into()),
         "{advice}"
     );
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::snapshots::Sleep;
 use crate::time::{Instant, Now, WallTime};
 
 /// An actor's clock that is ahead of the wall clock runs slower by one part in this many, until the
@@ -11,7 +12,7 @@ const SLEW: u32 = 16;
 /// It is the wall clock, unless the actor has seen a later time: on another node, or before this
 /// node's clock was set back. Waiting for the wall clock would then stop its timers for as long as
 /// a clock was wrong, so it goes on from that time by the monotonic clock.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Clock {
     /// The actor's time at `since`.
     was: WallTime,
@@ -19,6 +20,13 @@ pub(crate) struct Clock {
 }
 
 impl Clock {
+    /// The clock of an actor that sleeps. It runs on, as it would if the actor were awake.
+    pub(crate) fn of_sleeper(sleep: Sleep, now: Now) -> Self {
+        let at_the_start = Self { was: sleep.own_time, since: Instant(0) };
+        let slept = Instant(0) + now.wall.since(sleep.wall_time);
+        Self { was: at_the_start.own(slept), since: now.instant }
+    }
+
     /// Never reads less than `time` from now on.
     pub(crate) fn reach(&mut self, time: WallTime, now: Instant) {
         if time > self.own(now) {

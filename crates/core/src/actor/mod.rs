@@ -29,7 +29,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use decant_wire::Address;
 
-use self::clock::Clock;
+pub(crate) use self::clock::Clock;
 pub(crate) use self::export::{Exported, HeadStart, Mirror};
 pub(crate) use self::inspection::{ADDRESS_BYTES, address_in, inspect};
 pub(crate) use self::interruption::{interruption, time_of};
@@ -47,7 +47,7 @@ use crate::api::game::Game;
 use crate::encoding::encode;
 use crate::ids::{ActorId, AddressKey, NodeId};
 use crate::mail::Outgoing;
-use crate::snapshots::Snapshot;
+use crate::snapshots::{Sleep, Snapshot, Wake};
 use crate::time::{Instant, Now, WallTime};
 
 /// The game and the settings that all of a node's actors run with. Workers share it, so a change
@@ -149,6 +149,12 @@ impl Actor {
     pub(crate) fn alarm(&self, now: Now) -> Option<(WallTime, Instant)> {
         let (due, _) = self.runtime.next_timer().filter(|_| self.halt().is_none())?;
         Some((due, self.clock.when(due, now)))
+    }
+
+    /// What would wake it, if it went to sleep now.
+    pub(crate) fn wake(&self, now: Now) -> Wake {
+        let Some((due, _)) = self.alarm(now) else { return Wake::Never };
+        Wake::Later(Sleep { due: Some(due), own_time: self.clock.read(now), wall_time: now.wall })
     }
 
     /// Whether the game has no state here, and only the runtime state is kept, for late resends.

@@ -12,7 +12,7 @@ use super::run::Run;
 use super::sessions::Sessions;
 use super::state::{GameRunner, Halt};
 use super::turn::{Entry, Input};
-use super::{Actor, Setup, delta};
+use super::{Actor, Clock, Setup, delta};
 use crate::api::actors::Remedy;
 use crate::api::work::Worker;
 use crate::encoding::{Rope, encode, encode_into};
@@ -28,6 +28,8 @@ pub(crate) struct Visit {
     pub(crate) setup: Arc<Setup>,
     pub(crate) now: Now,
     pub(crate) seed: u64,
+    /// The actor's clock as it ran on during a sleep.
+    pub(crate) clock: Option<Clock>,
     pub(crate) actor: Option<Box<Actor>>,
     /// The snapshot and the entries since, if the actor or its state is to be rebuilt from them.
     pub(crate) image: Option<(Snapshot, Rope)>,
@@ -160,7 +162,8 @@ impl Visit {
 
     fn serve(&mut self, actor: &mut Actor, runner: &mut GameRunner, report: &mut Report) {
         let (setup, chores, now) = (runner.setup, self.chores, self.now);
-        actor.clock.reach(actor.runtime.time, now.instant);
+        let after_sleep = self.clock.map(|clock| clock.read(now)).unwrap_or_default();
+        actor.clock.reach(actor.runtime.time.max(after_sleep), now.instant);
         let Some((generation, deadline)) = self.lease else { return };
         actor.runtime.watches_presence = setup.game.watches_presence(actor.address());
         let time = actor.clock.read(now);

@@ -13,7 +13,7 @@ use crate::encoding::take;
 use crate::host::Host;
 use crate::log::{Log, Record};
 use crate::recovery::check_index;
-use crate::snapshots::Wake;
+use crate::snapshots::{Sleep, Wake};
 
 /// The actors that were awake wake this far apart, unless mail comes for them sooner. Otherwise all
 /// of a large cluster's would be loaded by the founder, before it could hand any on.
@@ -49,9 +49,10 @@ impl Restore {
             };
             if place.wake == Wake::Now {
                 self.wakes_in += WAKE_GAP;
-                place.wake = Wake::At(cx.now.wall + self.wakes_in);
+                let due = Some(cx.now.wall + self.wakes_in);
+                place.wake = Wake::Later(Sleep { due, ..Sleep::default() });
             }
-            host.log_place(log, actor, place);
+            host.log_place(cx, log, actor, place);
         }
         self.records.advance(self.records.len() - rest.len());
         let Some(key) = self.indexes.last().filter(|_| self.records.is_empty()) else {

@@ -169,7 +169,7 @@ impl Packed {
             let (mut bytes, wake) =
                 (image.unwrap_or_default(), place.map_or(Wake::Now, |it| it.wake));
             bytes.append(entries);
-            // The image of a sleeping actor is already a snapshot alone, and has no sessions.
+            // The image of a sleeping actor needs no replay as it is.
             if wake == Wake::Now {
                 let image = Image::decode(bytes.joined())?.contents().expect("it is in memory");
                 match save_twin(setup, worker, &image) {
@@ -177,8 +177,8 @@ impl Packed {
                     Err(why) if self.part.halted.len() < HALTED_NAMED => self.part.halted.push(why),
                     Err(_) => {}
                 }
-                bytes.push(interruption());
             }
+            bytes.push(interruption());
             let place = self.packer.add(Item { actor, kept: None, bytes, wake });
             encode_into(&mut self.records, &Record::Stored(actor, place));
             self.part.actors += 1;

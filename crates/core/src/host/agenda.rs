@@ -1,17 +1,29 @@
 //! Actors' timers, and their letters that wait for an acknowledgement.
+//!
+//! A sleeper's alarm is set with its row of the catalog, and stays until the actor is in memory in
+//! a shard that runs. So a move, a recovery or a restore has nothing to set again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::Host;
+use crate::actor::Clock;
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::log::Log;
-use crate::time::{Instant, WallTime};
+use crate::snapshots::Wake;
+use crate::time::{Instant, Now, WallTime};
 
-/// An entry may be stale: it is checked when its time comes.
+/// A sleeper is loaded this long before its timer is due, so that the timer isn't late.
+pub(super) const WAKE_EARLY: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(super) struct Agenda {
     alarms: BTreeSet<(Instant, ActorId)>,
+    /// The actors whose alarms rang while their shards ran no turns.
+    overdue: BTreeSet<ActorId>,
+    /// The clock of each sleeper that has an alarm, and when that rings.
+    sleepers: BTreeMap<ActorId, (Clock, Instant)>,
     /// The actors that have unacknowledged letters.
     writing: BTreeSet<ActorId>,
     /// The resends that fell due while a worker had the actor.
@@ -42,12 +54,35 @@ impl Agenda {
         }
     }
 
-    pub(super) fn wake_sleeper(&mut self, id: ActorId, when: Instant) {
-        self.alarms.insert((when, id));
+    /// Replaces the alarm of an actor that has a new row in the catalog.
+    pub(super) fn note_row(&mut self, id: ActorId, wake: Wake, now: Now) {
+        self.forget_sleep(id);
+        if let Wake::Later(sleep) = wake
+            && let Some(due) = sleep.due
+        {
+            let clock = Clock::of_sleeper(sleep, now);
+            let left = clock.when(due, now).since(now.instant);
+            let rings = now.instant + left.saturating_sub(WAKE_EARLY);
+            self.sleepers.insert(id, (clock, rings));
+            self.alarms.insert((rings, id));
+        }
+    }
+
+    pub(super) fn clock_of_sleeper(&self, id: ActorId) -> Option<Clock> {
+        self.sleepers.get(&id).map(|(clock, _)| *clock)
+    }
+
+    pub(super) fn forget_sleep(&mut self, id: ActorId) {
+        if let Some((_, rings)) = self.sleepers.remove(&id) {
+            self.alarms.remove(&(rings, id));
+        }
     }
 
     pub(super) fn forget(&mut self, range: Range) {
-        self.alarms.retain(|(_, actor)| !range.contains(*actor));
+        for (id, (_, rings)) in self.sleepers.extract_if(range.ids(), |_, _| true) {
+            self.alarms.remove(&(rings, id));
+        }
+        self.overdue.extract_if(range.ids(), |_| true).for_each(drop);
     }
 }
 
@@ -61,11 +96,26 @@ impl Host {
             }
             self.agenda.alarms.pop_first();
             if let Some(slot) = self.slots.get_mut(id) {
-                slot.alarm = None;
+                slot.alarm.take_if(|(_, rings)| *rings == due);
             }
-            if self.shards.runs(id) && (self.slots.get(id).is_some() || self.wake(id)) {
-                self.make_ready(id);
-            }
+            self.ring(id);
+        }
+    }
+
+    pub(super) fn ring_overdue_alarms(&mut self) {
+        let running = self.shards.iter().filter(|shard| shard.takes_turns());
+        let due = running.flat_map(|it| self.agenda.overdue.range(it.record().range.ids()));
+        for id in due.copied().collect::<Vec<_>>() {
+            self.agenda.overdue.remove(&id);
+            self.ring(id);
+        }
+    }
+
+    fn ring(&mut self, id: ActorId) {
+        if !self.shards.runs(id) {
+            self.agenda.overdue.insert(id);
+        } else if self.slots.get(id).is_some() || self.wake(id) {
+            self.make_ready(id);
         }
     }
 

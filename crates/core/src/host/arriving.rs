@@ -136,7 +136,7 @@ impl Host {
                 arrival.behind.remove(&id);
                 self.remove_slots(cx, Range::only(id));
                 let is_awake = place.wake == Wake::Now;
-                self.log_place(log, id, place);
+                self.log_place(cx, log, id, place);
                 if is_awake {
                     self.wake(id);
                 }

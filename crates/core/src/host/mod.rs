@@ -212,9 +212,6 @@ impl Host {
         assert_eq!(record.owner, cx.me.id, "only the owner runs a shard");
         self.arriving.end(record.range);
         self.shards.insert(Shard::new(record, hold, cx.now.instant));
-        for (id, due) in self.catalog.timers(record.range).collect::<Vec<_>>() {
-            self.wake_sleeper_at(cx, id, due);
-        }
         self.start(cx, log, record, queue);
     }
 
@@ -283,6 +280,7 @@ impl Host {
     fn forget(&mut self, cx: &mut Context, log: &mut Log, id: ActorId) {
         self.remove_slots(cx, Range::only(id));
         self.catalog.remove(Range::only(id));
+        self.agenda.forget(Range::only(id));
         self.checkpoints.log_change(log, &Record::Gone(id));
     }
 

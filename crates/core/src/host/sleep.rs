@@ -1,8 +1,8 @@
 //! Lets idle actors leave memory, and loads them again from the object store.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
+use super::agenda::WAKE_EARLY;
 use super::delivery::refuse;
 use super::slot::{Slot, Status};
 use super::{Host, Stopped};
@@ -13,10 +13,7 @@ use crate::ids::{self, ActorId, Range};
 use crate::log::{Log, Record};
 use crate::mail::{Envelope, Mail};
 use crate::snapshots::{Fetched, Image, ObjectId, Place, Wake};
-use crate::time::WallTime;
 
-/// A sleeper is loaded this long before its timer is due, so that the timer isn't late.
-const WAKE_EARLY: Duration = Duration::from_secs(1);
 /// How many bytes are loaded from mostly unused objects for one checkpoint to upload again.
 const COMPACTED_BYTES: u64 = 64 << 20;
 const ROWS_PER_LOOK: usize = 256;
@@ -37,9 +34,8 @@ impl Slot {
             return self.sleeps_until;
         }
         let actor = self.idle_actor().filter(|it| it.is_at_rest() && !self.has_work())?;
-        let Some((_, rings)) = actor.alarm(cx.now) else { return Some(Wake::Never) };
-        let left = rings.since(cx.now.instant);
-        (left > cx.config.sleep_after / 4 + WAKE_EARLY).then(|| Wake::At(cx.now.wall + left))
+        let too_soon = cx.after(cx.config.sleep_after / 4 + WAKE_EARLY);
+        actor.alarm(cx.now).is_none_or(|(_, rings)| rings > too_soon).then(|| actor.wake(cx.now))
     }
 
     /// The actor's place in the object store, if it could go to sleep without another upload.
@@ -140,11 +136,8 @@ impl Host {
     pub(super) fn put_to_sleep(&mut self, cx: &mut Context, log: &mut Log, id: ActorId) {
         let Some(slot) = self.slots.get_mut(id) else { return };
         if let Some(place) = slot.place_to_sleep(cx) {
-            if let Wake::At(due) = place.wake {
-                self.wake_sleeper_at(cx, id, due);
-            }
             self.remove_slots(cx, Range::only(id));
-            self.log_place(log, id, place);
+            self.log_place(cx, log, id, place);
             cx.counters.sleeps += 1;
         } else if slot.wake_if_asleep(cx).is_some()
             && let Some(actor) = &slot.actor
@@ -154,11 +147,8 @@ impl Host {
         }
     }
 
-    pub(super) fn wake_sleeper_at(&mut self, cx: &Context, id: ActorId, due: WallTime) {
-        self.agenda.wake_sleeper(id, cx.after(due.since(cx.now.wall).saturating_sub(WAKE_EARLY)));
-    }
-
-    pub(crate) fn log_place(&mut self, log: &mut Log, id: ActorId, place: Place) {
+    pub(crate) fn log_place(&mut self, cx: &Context, log: &mut Log, id: ActorId, place: Place) {
+        self.agenda.note_row(id, place.wake, cx.now);
         self.checkpoints.log_change(log, &Record::Stored(id, place.clone()));
         self.catalog.insert(id, place);
     }

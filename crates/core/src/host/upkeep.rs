@@ -52,6 +52,7 @@ pub(super) struct Sweep {
 impl Host {
     pub(crate) fn tick(&mut self, cx: &mut Context, log: &mut Log) {
         self.resend_letters(cx, log, Resend::Tick);
+        self.ring_overdue_alarms();
         let period = sweep_period(&cx.config);
         let ticks = (period.as_millis() / TICK.as_millis()).max(1) as usize;
         if self.sweep.cursor.is_some() || cx.is_past(self.sweep.began + period) {

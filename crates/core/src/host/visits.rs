@@ -90,6 +90,7 @@ impl Host {
             setup: self.setup.clone(),
             now: cx.now,
             seed: cx.random.u64(..),
+            clock: self.agenda.clock_of_sleeper(id),
             image: None,
             slice: if lane == Lane::Quick { SLICE } else { LONG_SLICE },
             replay: Replay::OwnVersion,
@@ -248,6 +249,7 @@ impl Host {
         let Some(slot) = self.slots.get_mut(id) else { return };
         let runs = self.shards.runs(id);
         if let Some(actor) = slot.actor.as_ref().filter(|_| runs) {
+            self.agenda.forget_sleep(id);
             self.agenda.note(id, &mut slot.alarm, actor.alarm(cx.now));
         }
         let follows = !slot.followed.is_empty() || slot.actor.is_none();

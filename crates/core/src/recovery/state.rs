@@ -77,9 +77,9 @@ impl RecoveredState {
 
     pub(crate) fn first_in(&mut self, range: Range) -> Option<Parcel> {
         let mut parcel = self.first_as_logged(range)?;
-        // A sleeping actor has no session and no stream of letters, so none of its sequence numbers
-        // is in use.
-        if self.is_salvaged && parcel.place.as_ref().is_none_or(|it| it.wake == Wake::Now) {
+        // An actor that sleeps for good has no session, no stream of letters and no timer, so it has
+        // nothing to set right.
+        if self.is_salvaged && parcel.place.as_ref().is_none_or(|it| it.wake != Wake::Never) {
             parcel.entries.push(interruption());
         }
         Some(parcel)

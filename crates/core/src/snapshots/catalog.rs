@@ -4,9 +4,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::{Extent, ObjectId, Place, Wake};
+use super::{Extent, ObjectId, Place, Sleep, Wake};
 use crate::ids::{ActorId, Range};
-use crate::time::WallTime;
 
 const ROWS_PER_PAGE: usize = 256;
 const ROWS_PER_GROWTH: usize = 16;
@@ -30,7 +29,7 @@ pub(crate) struct Catalog {
     pages: BTreeMap<ActorId, Arc<Vec<Row>>>,
     len: usize,
     more: BTreeMap<ActorId, Vec<Extent>>,
-    timers: BTreeMap<ActorId, WallTime>,
+    sleeps: BTreeMap<ActorId, Sleep>,
     objects: Objects,
 }
 
@@ -65,11 +64,6 @@ impl Catalog {
         self.slices(range).map(<[Row]>::len).sum()
     }
 
-    /// The actors in `range` that sleep until a timer is due.
-    pub(crate) fn timers(&self, range: Range) -> impl Iterator<Item = (ActorId, WallTime)> {
-        self.timers.range(range.ids()).map(|(actor, due)| (*actor, *due))
-    }
-
     /// How many bytes of each object are in use.
     pub(crate) fn objects(&self) -> impl Iterator<Item = (ObjectId, u64)> {
         self.objects.in_use.iter().map(|(object, (_, bytes))| (*object, *bytes))
@@ -86,8 +80,8 @@ impl Catalog {
         place.more.iter().for_each(|extent| _ = self.objects.add(*extent));
         self.remove(Range::only(actor));
         self.more.extend((!place.more.is_empty()).then_some((actor, place.more)));
-        if let Wake::At(due) = wake {
-            self.timers.insert(actor, due);
+        if let Wake::Later(sleep) = wake {
+            self.sleeps.insert(actor, sleep);
         }
         let object = if wake == Wake::Now { number | AWAKE } else { number };
         let key = self.page_of(actor).or(self.pages.keys().next().copied());
@@ -119,7 +113,7 @@ impl Catalog {
             rows.shrink_to(rows.len() + ROWS_PER_GROWTH);
             self.pages.extend(rows.first().map(|row| row.actor).map(|first| (first, page)));
         }
-        self.timers.extract_if(range.ids(), |_, _| true).for_each(drop);
+        self.sleeps.extract_if(range.ids(), |_, _| true).for_each(drop);
         for (_, extents) in self.more.extract_if(range.ids(), |_, _| true) {
             extents.into_iter().for_each(|extent| self.objects.subtract(extent));
         }
@@ -144,7 +138,7 @@ impl Catalog {
 
     fn place(&self, row: &Row) -> Place {
         let actor = row.actor;
-        let asleep = || self.timers.get(&actor).map_or(Wake::Never, |due| Wake::At(*due));
+        let asleep = || self.sleeps.get(&actor).copied().map_or(Wake::Never, Wake::Later);
         let wake = if row.object & AWAKE != 0 { Wake::Now } else { asleep() };
         let more = self.more.get(&actor).cloned().unwrap_or_default();
         Place { first: self.objects.extent(row), more, wake }
@@ -203,7 +197,7 @@ mod tests {
         let (first, more) = (extent(), vec![extent()]);
         match random.u8(..3) {
             0 => Place { first, more, wake: Wake::Now },
-            1 => Place { first, more: Vec::new(), wake: Wake::At(WallTime(7)) },
+            1 => Place { first, more: Vec::new(), wake: Wake::Later(Sleep::default()) },
             _ => Place { first, more: Vec::new(), wake: Wake::Never },
         }
     }

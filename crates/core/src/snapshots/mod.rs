@@ -18,5 +18,5 @@ pub(crate) use collector::{Collector, GarbageMessage};
 pub(crate) use fetch::{Fetched, Fetcher};
 pub(crate) use image::{Image, Parcel, Snapshot};
 pub(crate) use pack::{Item, Object, Packer, Upload, unseal};
-pub(crate) use place::{Extent, ObjectId, PREFIX, Place, Wake};
+pub(crate) use place::{Extent, ObjectId, PREFIX, Place, Sleep, Wake};
 pub(crate) use references::References;

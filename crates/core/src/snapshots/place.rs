@@ -80,6 +80,17 @@ impl Place {
 pub(crate) enum Wake {
     /// It was awake.
     Now,
-    At(WallTime),
+    /// It has a timer.
+    Later(Sleep),
     Never,
+}
+
+/// What the owner of a sleeping actor must know of it, without loading it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Sleep {
+    /// When it next has something to do, by its own clock.
+    pub(crate) due: Option<WallTime>,
+    /// When it fell asleep, by its own clock and by the wall clock. Its own may be ahead.
+    pub(crate) own_time: WallTime,
+    pub(crate) wall_time: WallTime,
 }
