@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use decant_core::api::actors::{ActorDetails, ActorName, ActorPage, ListRequest};
+use decant_core::api::actors::{ActorDetails, ActorName, ActorPage, ListRequest, ParkedOrder};
 use decant_core::api::backup::Manifest;
 use decant_core::api::{
     access::{Ban, ConnectionFilter, ConnectionList},
@@ -25,7 +25,8 @@ use crate::{
     AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Error, Fleet, Quarantined,
     messages::{
         AcceptReplayRequest, Accepted, ActorRequest, CloseBackupRequest, CommandRequest,
-        LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, SubjectRequest, WhereRequest,
+        LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkedRequest, SubjectRequest,
+        WhereRequest,
     },
     server::{ACTOR_TIME, IDLE_TIMEOUT, extra_time, move_time},
     tls,
@@ -163,6 +164,12 @@ impl Client {
     /// The same, and also drops what its clients haven't read.
     pub async fn delete_actor(&self, actor: &ActorName) -> Answer<()> {
         self.about_actor("delete", actor).await
+    }
+
+    /// Retries, returns or discards an actor's parked inputs.
+    pub async fn treat_parked(&self, actor: &ActorName, order: ParkedOrder) -> Answer<()> {
+        let request = ParkedRequest { actor: actor.clone(), order };
+        self.allowing(ACTOR_TIME).post("/v1/actors/parked", &request).await
     }
 
     /// Lets the actors that wait for this version of the game be replayed by another, and says how

@@ -1,6 +1,6 @@
 //! The bodies of requests and answers, beyond those that the protocol defines.
 
-use decant_core::api::actors::ActorName;
+use decant_core::api::actors::{ActorName, ParkedOrder};
 use decant_core::api::backup::Manifest;
 use decant_core::api::{
     access::Ban,
@@ -181,6 +181,13 @@ pub(crate) struct CloseBackupRequest {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ActorRequest {
     pub(crate) actor: ActorName,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ParkedRequest {
+    pub(crate) actor: ActorName,
+    #[serde(flatten)]
+    pub(crate) order: ParkedOrder,
 }
 
 #[derive(Serialize, Deserialize)]

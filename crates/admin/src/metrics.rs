@@ -157,6 +157,7 @@ fn gauges(node: &NodeStatus, cluster: &ClusterStatus) -> Vec<Figure<f64>> {
         ("state_bytes", "The size of the actors' last snapshots", node.state_bytes as f64),
         ("connections", "Client connections on this node", node.connections as f64),
         ("backlog", "Messages that wait for a turn", node.backlog as f64),
+        ("parked_inputs", "Inputs whose turns couldn't run", node.parked_inputs as f64),
         ("moves", "Moves under way, in or out", node.moves.len() as f64),
         ("oldest_move_seconds", "The age of the oldest of them", oldest_move_ms as f64 / 1e3),
         ("drain_seconds", "The age of an unfinished drain", drain_ms as f64 / 1e3),

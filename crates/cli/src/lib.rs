@@ -12,8 +12,8 @@ use clap::{Parser, Subcommand};
 use crate::{
     cluster::Access,
     commands::{
-        actor, actors, backup, bans, connections, credentials, directory, doctor, drain, roll,
-        salvage, status,
+        actor, actors, backup, bans, connections, credentials, directory, doctor, drain, parked,
+        roll, salvage, status,
     },
     failure::{EXIT_CODES, Failure},
     output::Output,
@@ -57,6 +57,8 @@ enum Command {
     Quarantine(actors::Quarantine),
     /// List the clients' connections, with their subjects and keys
     Connections(connections::Connections),
+    /// List the timers, results and letters whose turns can't run; or retry, return or discard them
+    Parked(parked::Parked),
     /// Disconnect a subject from every node, and keep it out
     Ban(bans::Ban),
     /// Let a banned subject back in
@@ -100,6 +102,7 @@ async fn run(command: Command, access: &Access, output: Output) -> Result<(), Fa
         Command::Roll(it) => it.run(&access.connect().await?, output).await,
         Command::Quarantine(it) => it.run(&access.connect().await?, output).await,
         Command::Connections(it) => it.run(&access.connect().await?, output).await,
+        Command::Parked(it) => it.run(&access.connect().await?, output).await,
         Command::Ban(it) => it.run(&access.connect().await?, output).await,
         Command::Unban(it) => it.run(&access.connect().await?, output).await,
         Command::Bans => bans::list(&access.connect().await?, output).await,

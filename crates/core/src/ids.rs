@@ -92,6 +92,10 @@ opaque_id! {
     EffectId(u128)
 }
 
+/// A parked input, within its actor. They count from 1, in the order in which they were parked.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ParkedId(pub u64);
+
 opaque_id! {
     /// A cluster's secret for hashing addresses, so that no client can aim actors at one node.
     AddressKey(u128)

@@ -126,12 +126,6 @@ pub trait Actor: Default + Serialize + DeserializeOwned + Send + 'static {
         cx: &mut Context<Self>,
     ) {
     }
-
-    /// A [`tell`](Context::tell) of the message called `name` failed at `to`, and changed nothing
-    /// there: its handler panicked, or it has none. By default this is logged.
-    fn on_undelivered(&mut self, to: &Address, name: &str, why: &Failure, cx: &mut Context<Self>) {
-        tracing::warn!(from = %cx.address(), %to, name, %why, "a message between actors failed");
-    }
 }
 
 /// An actor's handler for one type of message. List it in [`Actor::register`] too.
@@ -163,4 +157,40 @@ pub trait HandleAnswer<M: Message>: Actor {
         then: Self::Then,
         cx: &mut Context<Self>,
     );
+}
+
+/// An actor's handler for its own [tells](Context::tell) of one type of message that come back.
+/// List it with [`Inbox::undelivered`] too.
+///
+/// A tell comes back if its handler panicked, or if its receiver couldn't run it in time, as when
+/// no build knows it. It has then changed nothing there, so this is the place to refund. One that
+/// has no such handler is parked at its sender, where an operator sees it, until a build has one.
+///
+/// ```
+/// # use decant::*;
+/// # use serde::{Deserialize, Serialize};
+/// # #[derive(Default, Serialize, Deserialize)] struct Hero { coins: u64 }
+/// # #[derive(Serialize, Deserialize)] struct Gift { coins: u64 }
+/// # message!(Gift, "gift");
+/// impl Actor for Hero {
+///     const KIND: &str = "hero";
+///
+///     fn register(inbox: &mut Inbox<Self>) {
+///         inbox.undelivered::<Gift>();
+///     }
+/// }
+///
+/// impl HandleUndelivered<Gift> for Hero {
+///     fn on_undelivered(&mut self, gift: Gift, _: &Address, _: &Failure, _: &mut Context<Self>) {
+///         self.coins += gift.coins;
+///     }
+/// }
+/// ```
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` has no handler for a `{M}` that comes back",
+    note = "implement `HandleUndelivered<{M}>` for `{Self}`"
+)]
+pub trait HandleUndelivered<M: Message>: Actor {
+    /// Runs one turn, once for each tell that didn't run at `to`.
+    fn on_undelivered(&mut self, message: M, to: &Address, why: &Failure, cx: &mut Context<Self>);
 }

@@ -152,7 +152,8 @@ impl<'a, A: Actor> Context<'a, A> {
 /// What a turn does.
 impl<A: Actor> Context<'_, A> {
     /// Sends a message to an actor, starting it if need be. It runs there exactly once, after all
-    /// that this actor sent there before. If it fails, [`Actor::on_undelivered`] is called.
+    /// that this actor sent there before. If it can't, it
+    /// [comes back](crate::HandleUndelivered).
     ///
     /// # Errors
     ///

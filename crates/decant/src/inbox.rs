@@ -5,7 +5,10 @@ use decant_wire::typed;
 
 use crate::shapes::{Role, Shapes};
 use crate::state::State;
-use crate::{Actor, Code, Context, Failure, HandleAnswer, HandleLater, Message, Sender};
+use crate::{
+    Actor, Address, Code, Context, Failure, HandleAnswer, HandleLater, HandleUndelivered, Message,
+    Sender,
+};
 
 /// The messages that the actors of one kind take, filled in by [`Actor::register`].
 ///
@@ -17,6 +20,7 @@ pub struct Inbox<A: Actor> {
     handlers: Vec<Handler<A>>,
     answers: Vec<(&'static str, RunAnswer<A>)>,
     pub(crate) shapes: Shapes,
+    returns: Vec<(&'static str, RunUndelivered<A>)>,
 }
 
 struct Handler<A: Actor> {
@@ -36,6 +40,8 @@ enum Audience {
 type Run<A> = fn(&mut State<A>, &[u8], bool, &mut Context<A>) -> Result<Option<Bytes>, Failure>;
 type RunAnswer<A> =
     fn(&mut A, Result<&Bytes, &Failure>, &[u8], &mut Context<A>) -> Result<(), Failure>;
+type RunUndelivered<A> =
+    fn(&mut A, &[u8], &Address, &Failure, &mut Context<A>) -> Result<(), Failure>;
 
 impl<A: Actor> Inbox<A> {
     /// Takes `M` from every client with a session, and from backends and actors.
@@ -78,6 +84,19 @@ impl<A: Actor> Inbox<A> {
         self
     }
 
+    /// Takes back this actor's [tells](Context::tell) of `M` that didn't run at their receivers.
+    #[track_caller]
+    pub fn undelivered<M: Message>(&mut self) -> &mut Self
+    where
+        A: HandleUndelivered<M>,
+    {
+        let is_new = self.undelivered_handler(M::NAME).is_err();
+        assert!(is_new, "{} lists two handlers for an undelivered {:?}", A::KIND, M::NAME);
+        self.shapes.add::<M>(Role::Undelivered, M::NAME);
+        self.returns.push((M::NAME, run_undelivered::<A, M>));
+        self
+    }
+
     #[track_caller]
     fn add<M: Message>(&mut self, audience: Audience) -> &mut Self
     where
@@ -92,7 +111,8 @@ impl<A: Actor> Inbox<A> {
 
     pub(crate) fn of_kind() -> Self {
         let shapes = Shapes::of_state::<A>();
-        let mut inbox = Self { handlers: Vec::new(), answers: Vec::new(), shapes };
+        let mut inbox =
+            Self { handlers: Vec::new(), answers: Vec::new(), returns: Vec::new(), shapes };
         A::register(&mut inbox);
         inbox
     }
@@ -128,6 +148,17 @@ impl<A: Actor> Inbox<A> {
         let found = self.answers.iter().find(|(asked, _)| *asked == name);
         found.map(|(_, run)| *run).ok_or_else(|| {
             Failure::new(Code::Unknown, format!("a {} takes no answer to {name:?}", A::KIND))
+        })
+    }
+
+    pub(crate) fn undelivered_handler(&self, name: &str) -> Result<RunUndelivered<A>, Failure> {
+        let found = self.returns.iter().find(|(told, _)| *told == name);
+        found.map(|(_, run)| *run).ok_or_else(|| {
+            let reason = format!(
+                "a {} doesn't take {name:?} back; list it with `inbox.undelivered`",
+                A::KIND
+            );
+            Failure::new(Code::Unknown, reason)
         })
     }
 }
@@ -166,5 +197,17 @@ fn run_answer<A: HandleAnswer<M>, M: Message>(
         Err(why) => Err(why.clone()),
     };
     actor.handle_answer(answer, then, cx);
+    Ok(())
+}
+
+fn run_undelivered<A: HandleUndelivered<M>, M: Message>(
+    actor: &mut A,
+    body: &[u8],
+    to: &Address,
+    why: &Failure,
+    cx: &mut Context<A>,
+) -> Result<(), Failure> {
+    let message = cx.shapes().read_whole(Role::Undelivered, M::NAME, body)?;
+    actor.on_undelivered(message, to, why, cx);
     Ok(())
 }

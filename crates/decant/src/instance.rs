@@ -73,7 +73,10 @@ impl<A: Actor> Instance for Typed<A> {
             Call::Answer { then, answer, .. } => {
                 inbox.answer_handler(&then.name)?(&mut state.actor, answer, &then.body, cx)?;
             }
-            Call::Undelivered { to, name, why } => state.actor.on_undelivered(to, name, why, cx),
+            Call::Undelivered { to, message, why } => {
+                let run = inbox.undelivered_handler(&message.name)?;
+                run(&mut state.actor, &message.body, to, why, cx)?;
+            }
         }
         Ok(None)
     }

@@ -32,6 +32,10 @@
 //! A handler that panics fails that one message. Its sender is told, nothing that it sent leaves,
 //! and the state is as before it. A refusal that the game expects is better off as a `Result` in
 //! the [reply](Message::Reply).
+//!
+//! Nothing that an actor has accepted is dropped. A letter whose handler panics
+//! [goes back](HandleUndelivered) with its body. A timer, an effect's result or a letter that can't
+//! run is *parked* with its actor, shows in `decant status`, and runs once a build can run it.
 
 mod actor;
 mod context;
@@ -45,7 +49,7 @@ mod shapes;
 mod state;
 pub mod testing;
 
-pub use actor::{Actor, Handle, HandleAnswer};
+pub use actor::{Actor, Handle, HandleAnswer, HandleUndelivered};
 pub use context::{Backlogged, Context};
 pub use decant_core::api::game::{Client, Sender};
 pub use decant_core::ids::{EffectId, SessionId, TimerId};

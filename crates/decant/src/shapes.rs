@@ -15,6 +15,7 @@ pub(crate) enum Role {
     Reply,
     Answer,
     Then,
+    Undelivered,
 }
 
 pub(crate) struct Shapes {
@@ -41,6 +42,7 @@ impl Shapes {
                 Role::Reply => Part::Reply { kind, name },
                 Role::Answer => Part::Answer { kind, name },
                 Role::Then => Part::Then { kind, name },
+                Role::Undelivered => Part::Undelivered { kind, name },
             };
             schema.insert(part, reader.clone());
         }
@@ -71,7 +73,7 @@ pub(crate) fn read_whole<T: Serialize + DeserializeOwned>(
 impl Role {
     pub(crate) fn malformed(self, name: &str, why: &str) -> Failure {
         let part = match self {
-            Self::Message => "body of",
+            Self::Message | Self::Undelivered => "body of",
             Self::Reply | Self::Answer => "answer to",
             Self::Then => "`Then` of",
         };

@@ -62,6 +62,7 @@ impl Actor for Diary {
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Do>().backend::<Audit>().internal::<Note>().answer::<Note>();
+        inbox.undelivered::<Note>();
     }
 
     fn admit(&self, _: &Address, client: &Client) -> Result<(), String> {
@@ -75,9 +76,11 @@ impl Actor for Diary {
     fn on_leave(&mut self, _: SessionId, client: &Client, why: &Failure, _: &mut Context<Self>) {
         self.lines.push(format!("{} {:?}", client.subject, why.code));
     }
+}
 
-    fn on_undelivered(&mut self, to: &Address, name: &str, why: &Failure, _: &mut Context<Self>) {
-        self.lines.push(format!("{name} to {to} {:?}", why.code));
+impl decant::HandleUndelivered<Note> for Diary {
+    fn on_undelivered(&mut self, _: Note, to: &Address, why: &Failure, _: &mut Context<Self>) {
+        self.lines.push(format!("note to {to} {:?}", why.code));
     }
 }
 

@@ -23,6 +23,8 @@ pub enum Part {
     Answer { kind: String, name: String },
     /// What its asking turn leaves for the answer's.
     Then { kind: String, name: String },
+    /// A tell of this name, when it comes back to the kind that sent it.
+    Undelivered { kind: String, name: String },
     /// The request of an effect.
     Effect { name: String },
 }
@@ -62,6 +64,9 @@ impl fmt::Display for Part {
             Self::Reply { kind, name } => write!(f, "the reply of a {kind} to {name:?}"),
             Self::Answer { kind, name } => write!(f, "the answer that a {kind} gets to {name:?}"),
             Self::Then { kind, name } => write!(f, "the `Then` of a {kind} that asks {name:?}"),
+            Self::Undelivered { kind, name } => {
+                write!(f, "the {name:?} that comes back to a {kind}")
+            }
             Self::Effect { name } => write!(f, "the effect {name:?}"),
         }
     }

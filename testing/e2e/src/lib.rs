@@ -2,6 +2,7 @@
 
 #![allow(missing_docs, reason = "the fields of messages are described with their types")]
 
+pub mod gifts;
 pub mod guest;
 pub mod hazards;
 pub mod lots;
@@ -30,7 +31,7 @@ pub fn game(name: &str) -> Option<Game> {
         }
         "hazards-1" => return Some(hazards::game::<OLD_PRICE>(1)),
         "hazards-2" => return Some(hazards::game::<NEW_PRICE>(2)),
-        _ => return lots::game(name),
+        _ => return lots::game(name).or_else(|| gifts::game(name)),
     };
     let game = troublemaker::add_to(game).actor::<guest::Guest>().actor::<shop::Shop>();
     let game = game.actor::<Trader<false>>().actor::<Trader<true>>();

@@ -3,8 +3,8 @@
 use std::{fs, io::Write, path::PathBuf, time::Duration};
 
 use decant::{
-    Actor, Address, Client, Code, Context, Failure, Handle, HandleAnswer, Inbox, Job, Ref,
-    SessionId, TimerId, message,
+    Actor, Address, Client, Code, Context, Failure, Handle, HandleAnswer, HandleUndelivered, Inbox,
+    Job, Ref, SessionId, TimerId, message,
 };
 use decant_harness::ledger::{Enter, Ledger};
 use serde::{Deserialize, Serialize};
@@ -101,14 +101,16 @@ impl Actor for Puppet {
     const KIND: &str = "puppet";
 
     fn register(inbox: &mut Inbox<Self>) {
-        inbox.public::<Order>().internal::<ChoreDone>().answer::<Order>();
+        inbox.public::<Order>().internal::<ChoreDone>().answer::<Order>().undelivered::<Order>();
     }
 
     fn on_leave(&mut self, _: SessionId, client: &Client, why: &Failure, _: &mut Context<Self>) {
         self.departures.push((client.subject.clone(), why.code));
     }
+}
 
-    fn on_undelivered(&mut self, _: &Address, _: &str, why: &Failure, _: &mut Context<Self>) {
+impl HandleUndelivered<Order> for Puppet {
+    fn on_undelivered(&mut self, _: Order, _: &Address, why: &Failure, _: &mut Context<Self>) {
         self.failures.push(why.code);
     }
 }

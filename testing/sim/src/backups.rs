@@ -169,6 +169,7 @@ impl World {
         let plan = Plan { nodes, faults, early: false, seed: !self.plan.seed, ..self.plan.clone() };
         let mut restored = World::new(plan, self.trace.min(Trace::Story));
         restored.history().restored_from = Some(BTreeMap::new());
+        restored.history().is_mended = true;
         restored.operator.upgraded = self.operator.upgraded;
         for key in manifest.parts.iter().flat_map(|part| part.keys()) {
             restored.objects.stored.extend(self.backups.objects.remove_entry(&key));

@@ -24,6 +24,9 @@ pub(crate) const REPEATS: u8 = 3;
 /// The kind whose state the newer game has changed.
 pub(crate) const CHANGED_KIND: &str = "room";
 
+/// No timer is further off than this.
+pub(crate) const LONG_TIMER_MS: u16 = 6000;
+
 /// The actor that is told when another ends, so that the last turn of a life is seen.
 pub(crate) fn registrar() -> Address {
     Address::new("room", "registrar").expect("the address is short")
@@ -80,6 +83,23 @@ pub(crate) enum Deed {
     Panic,
     /// Never returns. It has a handler of its own, which is then quarantined.
     Hang,
+    /// Panics until the game's bugs are mended.
+    Bug,
+    /// Only this version of the game can read it: the second has added it, or has changed it.
+    OnlyIn(u32),
+    /// Does the deed when a timer, a result, an answer or a returned letter comes.
+    Later(Occasion, Box<Deed>),
+    /// Panics, and has its sender do the deed when it comes back.
+    Bounce(Box<Deed>),
+}
+
+/// An input that an actor brings on itself.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Occasion {
+    Timer { ms: u16, repeats: bool },
+    Result,
+    AnswerOf(u32),
+    ReturnFrom(u32),
 }
 
 impl Deed {
@@ -89,6 +109,22 @@ impl Deed {
 
     pub(crate) fn fails(&self) -> bool {
         matches!(self, Self::Refuse | Self::Panic | Self::Hang)
+    }
+
+    /// Whether it fails even when the bugs are mended, and every node runs this version.
+    pub(crate) fn never_runs_in(&self, version: u32) -> bool {
+        match self {
+            Self::OnlyIn(only) => *only != version,
+            other => other.always_fails(),
+        }
+    }
+
+    pub(crate) fn always_fails(&self) -> bool {
+        matches!(self, Self::Refuse | Self::Panic | Self::Bounce(_))
+    }
+
+    pub(crate) fn may_fail(&self) -> bool {
+        self.always_fails() || matches!(self, Self::Hang | Self::Bug | Self::OnlyIn(_))
     }
 }
 
@@ -178,12 +214,19 @@ impl Instance for Actor {
         if deed == Deed::Refuse {
             return Err(Failure::new(Code::Denied, "refused as asked"));
         }
-        if deed == Deed::Panic {
+        let is_mended = self.witness.history().is_mended;
+        if let Deed::OnlyIn(version) = deed
+            && version != self.witness.version
+        {
+            let code = if version > self.witness.version { Code::Unknown } else { Code::Malformed };
+            return Err(Failure::new(code, "another version wrote it"));
+        }
+        if matches!(deed, Deed::Panic | Deed::Bounce(_)) || (deed == Deed::Bug && !is_mended) {
             // The damage must not outlive the panic. This way of panicking prints nothing.
             self.state.last = Some(TurnId(0));
             std::panic::resume_unwind(Box::new("panicked as asked"));
         }
-        if deed == Deed::Hang {
+        if deed == Deed::Hang && !is_mended {
             self.witness.history().hangs = true;
             return Err(Failure::new(Code::Denied, "nobody should ever see this"));
         }
@@ -227,12 +270,16 @@ fn read(call: Call<'_>) -> (Input, Deed) {
         Call::Leave { session, .. } => Input::Leave(session),
         Call::Away { session, .. } => Input::Away(session),
         Call::Back { session, .. } => Input::Back(session),
-        Call::Answer { from, then, answer } => Input::Answer {
-            from: from.clone(),
-            to: Note::read(&then.body).stamp,
-            answer: answer.ok().map(|body| Note::read(body).stamp),
-        },
-        Call::Undelivered { to, .. } => Input::Undelivered(to.clone()),
+        Call::Answer { from, then, answer } => {
+            let Note { stamp: to, deed } = Note::read(&then.body);
+            let answer = answer.ok().map(|body| Note::read(body).stamp);
+            return (Input::Answer { from: from.clone(), to, answer }, deed);
+        }
+        Call::Undelivered { to, message, .. } => {
+            let Note { stamp, deed } = Note::read(&message.body);
+            let deed = if let Deed::Bounce(deed) = deed { *deed } else { Deed::Nothing };
+            return (Input::Undelivered { to: to.clone(), stamp }, deed);
+        }
     };
     (input, Deed::Nothing)
 }
@@ -257,9 +304,12 @@ impl Actor {
             if is_renamed { Message { name: "memo".into(), ..message } } else { message }
         };
         let output = match (deed, session) {
-            (Deed::Tell(to, _) | Deed::Ask(to, _), _)
-                if turn.backlogged.contains(&address(*to)) =>
-            {
+            (
+                Deed::Tell(to, _)
+                | Deed::Ask(to, _)
+                | Deed::Later(Occasion::AnswerOf(to) | Occasion::ReturnFrom(to), _),
+                _,
+            ) if turn.backlogged.contains(&address(*to)) => {
                 return self.witness.history().backlogged += 1;
             }
             (Deed::Push, Some(_)) | (Deed::Broadcast, _)
@@ -284,10 +334,23 @@ impl Actor {
                 return (0..12).for_each(|_| self.act(&tell, id, session, turn));
             }
             (&Deed::Timer { ms, repeats }, _) => {
+                let later = Deed::Later(Occasion::Timer { ms, repeats }, Deed::Broadcast.into());
+                return self.act(&later, id, session, turn);
+            }
+            (Deed::Later(Occasion::Result, deed), _) => {
+                Output::Effect { id: EffectId(turn.random.u128(..)), work: note(deed) }
+            }
+            (Deed::Later(Occasion::AnswerOf(to), deed), _) => {
+                Output::Ask { to: address(*to), message: note(&Deed::Nothing), then: note(deed) }
+            }
+            (Deed::Later(Occasion::ReturnFrom(to), deed), _) => {
+                Output::Tell { to: address(*to), message: note(&Deed::Bounce(deed.clone())) }
+            }
+            (&Deed::Later(Occasion::Timer { ms, repeats }, ref deed), _) => {
                 let (id, after) = (TimerId(turn.random.u64(..)), Duration::from_millis(ms.into()));
                 self.state.timers.push((id, if repeats { REPEATS } else { 1 }));
                 let every = repeats.then_some(after);
-                Output::SetTimer { id, after, every, message: note(&Deed::Broadcast) }
+                Output::SetTimer { id, after, every, message: note(deed) }
             }
             (Deed::CancelTimer, _) => match self.state.timers.pop() {
                 Some((id, _)) => Output::CancelTimer(id),

@@ -13,6 +13,7 @@ mod check;
 mod faults;
 mod game;
 mod operator;
+mod parked;
 mod plan;
 mod players;
 mod release;

@@ -31,6 +31,8 @@ pub(crate) struct Operator {
     /// For each node that was asked, what it finds unsettled about the cluster.
     doubts: BTreeMap<Host, Option<ClusterStatus>>,
     pub(crate) locations: Vec<Location>,
+    /// The answer to the last question about an actor, or why there is none.
+    pub(crate) shown: Option<Result<Reply, Refusal>>,
     routes: BTreeMap<(Option<NodeId>, Address), Generation>,
     /// Whether a disk has lost synced data, which the promises allow one to do.
     pub(crate) disk_lost: bool,
@@ -160,6 +162,13 @@ impl World {
                 self.hear_locations(host, found)?
             }
             (Command::Where(_), Ok(Reply::Locations(found))) => self.operator.locations = found,
+            (Command::ShowActor(_) | Command::Treat(..), reply) => {
+                self.operator.shown = Some(reply)
+            }
+            // The new game can't read one of the turns, so the old one must come back.
+            (Command::AcceptReplay(_), Err(Refusal::StillStopped(_))) if self.plan.flawed => {
+                self.operator.accepts_replays = false;
+            }
             (_, Ok(Reply::Backup(status))) => self.hear_backup(status),
             (Command::Where(_) | Command::Backup(_) | Command::SaveAll, _) => {}
             (Command::Move { .. }, Ok(_)) => self.totals.named_moves += 1,

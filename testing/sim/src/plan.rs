@@ -49,6 +49,10 @@ pub struct Plan {
     pub encode: bool,
     /// Whether some messages and states are larger than the runtime's windows and pieces.
     pub heavy: bool,
+    /// Whether timers, results, answers and letters fail: by a bug, or in one version of the game.
+    pub flawed: bool,
+    /// Whether some timers are so far off that their actors sleep until then.
+    pub long_timers: bool,
     /// Whether the storm begins before the cluster is founded.
     pub early: bool,
 }
@@ -79,12 +83,15 @@ impl Plan {
             ambush_percent: pick(rng, &[0, 1, 3, 10]),
             encode: rng.u8(..8) == 0,
             heavy: rng.u8(..16) == 0,
+            flawed: false,
+            long_timers: false,
             early: false,
             turn_time: None,
         };
         plan.early = !plan.is_gentle() && rng.u8(..8) == 0;
         plan.config = with_object_store(plan.config, &mut Rng::with_seed(seed ^ 0x7374_6f72));
         plan.add_faults_of_state(&mut Rng::with_seed(seed ^ 0x7374_6174));
+        plan.add_flaws(&mut Rng::with_seed(seed ^ 0x666c_6177));
         if !plan.is_ruinous() && rng.u8(..25) == 0 {
             (plan.config.replicas, plan.nodes) = (1, plan.nodes - 2);
             plan.faults.retain(|fault| !matches!(fault, Fault::LoseDisk | Fault::Destroy));
@@ -110,6 +117,15 @@ impl Plan {
         if rng.u8(..5) == 0 && !self.is_ruinous() {
             self.faults.push(Fault::Backup);
         }
+    }
+
+    fn add_flaws(&mut self, rng: &mut Rng) {
+        let has_release =
+            self.faults.iter().any(|it| matches!(it, Fault::Upgrade | Fault::CleanUpgrade));
+        self.flawed = rng.u8(..8) < if has_release { 4 } else { 2 };
+        self.long_timers = self.config.sleep_after.as_secs() < 2 && rng.bool();
+        self.config.parked_letter_bytes = pick(rng, &[300, 16 << 20, 16 << 20]);
+        self.config.parked_letter_timeout = Duration::from_secs(pick(rng, &[2, 3600]));
     }
 
     /// Whether nothing in the plan excuses a failover or a reconnect.

@@ -45,6 +45,8 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
         encode: false,
         heavy: false,
         early: false,
+        flawed: false,
+        long_timers: false,
         turn_time: None,
     };
     let mut world = World::new(plan, Trace::Off);

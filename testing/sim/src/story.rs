@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, Violation, check_actors, check_channels, ensure};
 use crate::faults::Fault;
-use crate::game::{REPEATS, address, registrar};
+use crate::game::{LONG_TIMER_MS, REPEATS, address, registrar};
 use crate::world::{Death, Happening, World, is_index};
 
 /// How long a healed cluster has to come to rest, drains included.
@@ -17,7 +17,7 @@ const AFTERMATH: Micros = 15 * SECOND;
 /// An actor that can't run drops its letters, and their senders try again this often.
 const LONGEST_RESEND: Micros = 4 * SECOND;
 
-/// No timer of the game is further off than this.
+/// No timer of the game is further off than this, unless the plan has long ones.
 const LONGEST_TIMER: Micros = REPEATS as u64 * SECOND;
 
 impl World {
@@ -39,7 +39,10 @@ impl World {
         self.wait_until("a backup goes on", |world| Ok(world.is_backing_up().then(String::new)))?;
         self.finish_release()?;
         self.run_for((self.last_stall() + LONGEST_RESEND).saturating_sub(self.now()))?;
+        self.mend_the_game()?;
         self.wait_until("the actors don't come to rest", Self::actors_busy)?;
+        self.history().is_at_rest = true;
+        self.check_count_of_parked()?;
         self.empty_limbo()?;
         self.objects.empty_limbo();
         self.collect_garbage()?;
@@ -47,6 +50,7 @@ impl World {
             self.lose_all_memory()?;
         }
         self.hear_from_every_actor()?;
+        self.take_stock_of_parked()?;
         self.judge(true)?;
         self.restore_backup()
     }
@@ -185,12 +189,14 @@ impl World {
     }
 
     /// Waits for timers, effects and letters, and for sessions that nobody will resume.
-    fn actors_busy(&mut self) -> Result<Option<String>, Violation> {
+    pub(crate) fn actors_busy(&mut self) -> Result<Option<String>, Violation> {
         let turns = self.history().len();
         let timeout = self.plan.config.session_timeout.as_micros() as Micros;
         let wait = if self.frees_sessions() { timeout + timeout / 2 } else { 0 };
         // An actor's time never goes back, so a clock that was ahead can delay its timers.
         let skew = if self.plan.faults.contains(&Fault::ClockJump) { 5 * SECOND } else { 0 };
+        let long_timer = Micros::from(LONG_TIMER_MS) * MILLISECOND + SECOND;
+        let wait = if self.plan.long_timers { wait.max(long_timer) } else { wait };
         self.run_for(wait.max(LONGEST_TIMER) + skew)?;
         let more = self.history().len() - turns;
         Ok((more > 0).then(|| format!("{more} more turns ran")))
@@ -211,6 +217,7 @@ impl World {
             ("replays", history.replays),
             ("accepted replays", history.accepted_replays),
             ("letters held back", history.backlogged),
+            ("inputs left parked", history.parked.len() as u64),
         ];
         drop(history);
         covered.into_iter().for_each(|(what, count)| self.totals.count(what, count));

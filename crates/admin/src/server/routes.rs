@@ -27,8 +27,8 @@ use crate::{
     AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Fleet, Quarantined,
     messages::{
         AcceptReplayRequest, Accepted, ActorRequest, CloseBackupRequest, CommandRequest,
-        LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, SubjectRequest,
-        WhereRequest,
+        LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, ParkedRequest,
+        SubjectRequest, WhereRequest,
     },
     token::Rights,
 };
@@ -55,6 +55,7 @@ pub(super) fn router(node: Node, token: AdminToken) -> Router {
         .route("/v1/actors/resume", post(|here, body| treat(here, body, Remedy::Resume)))
         .route("/v1/actors/reset", post(|here, body| treat(here, body, Remedy::Reset)))
         .route("/v1/actors/delete", post(|here, body| treat(here, body, Remedy::Delete)))
+        .route("/v1/actors/parked", post(treat_parked))
         .route("/v1/actors/accept-replay", post(accept_replay))
         .route("/v1/command", post(command))
         .route("/v1/nodes/{name}/status", get(node_status))
@@ -230,6 +231,10 @@ async fn treat(
 ) -> Answer<Json<()>> {
     tracing::info!(actor = %body.actor, ?remedy, "an operator gave an order");
     node.treat_actor(body.actor, remedy).await.map(Json)
+}
+
+async fn treat_parked(here: Here, Body(body): Body<ParkedRequest>) -> Answer<Json<()>> {
+    treat(here, Body(ActorRequest { actor: body.actor }), Remedy::Parked(body.order)).await
 }
 
 async fn accept_replay(

@@ -41,6 +41,7 @@ pub(crate) struct World {
 
 fn halted(actor: Address, node: &str) -> ActorDetails {
     let summary = ActorSummary {
+        parked_inputs: 0,
         actor: Some(actor),
         id: ActorId(7),
         node: node.into(),

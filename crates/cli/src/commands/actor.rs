@@ -106,24 +106,14 @@ fn explain(error: ClientError, actor: &ActorName, done: &str) -> Failure {
 impl List {
     /// Prints each page as it comes, since there may be millions of actors.
     async fn run(self, node: &Client, output: Output) -> Result<(), Failure> {
-        let mut request = ListRequest { stopped: self.stopped, ..ListRequest::default() };
-        let (mut missing, mut is_empty) = (BTreeSet::new(), true);
-        loop {
-            let page = node.list_actors(request).await?;
-            let wanted: Vec<_> = page.actors.iter().filter(|it| self.wants(it)).collect();
+        let request = ListRequest { stopped: self.stopped, ..ListRequest::default() };
+        let (mut pages, mut is_empty) = (Pages::new(node, request), true);
+        while let Some(page) = pages.next().await? {
+            let wanted: Vec<_> = page.iter().filter(|it| self.wants(it)).collect();
             is_empty &= wanted.is_empty();
             if !output.rows(&wanted, |it| line(it)) {
                 return Ok(());
             }
-            missing.extend(page.missing);
-            let Some(next) = page.next else { break };
-            request.from = next;
-        }
-        if !missing.is_empty() {
-            let nodes = Vec::from_iter(missing).join(", ");
-            return Err(Kind::Unreachable.because(format!(
-                "the list lacks actors of {nodes}, which gave no answer; see `decant status`"
-            )));
         }
         if is_empty && !output.json {
             eprintln!("There are no such actors.");
@@ -134,6 +124,36 @@ impl List {
     fn wants(&self, it: &ActorSummary) -> bool {
         // One whose image can't be read may be of any kind.
         self.kind.as_ref().zip(it.actor.as_ref()).is_none_or(|(kind, it)| it.kind() == kind)
+    }
+}
+
+/// A list of actors, a page at a time.
+pub(super) struct Pages<'a> {
+    node: &'a Client,
+    next: Option<ListRequest>,
+    missing: BTreeSet<String>,
+}
+
+impl<'a> Pages<'a> {
+    pub(super) fn new(node: &'a Client, request: ListRequest) -> Self {
+        Self { node, next: Some(request), missing: BTreeSet::new() }
+    }
+
+    /// Fails after the last page, if some nodes' actors were missing.
+    pub(super) async fn next(&mut self) -> Result<Option<Vec<ActorSummary>>, Failure> {
+        if let Some(request) = self.next {
+            let page = self.node.list_actors(request).await?;
+            self.missing.extend(page.missing);
+            self.next = page.next.map(|from| ListRequest { from, ..request });
+            Ok(Some(page.actors))
+        } else if self.missing.is_empty() {
+            Ok(None)
+        } else {
+            let nodes = Vec::from_iter(self.missing.clone()).join(", ");
+            Err(Kind::Unreachable.because(format!(
+                "the list lacks actors of {nodes}, which gave no answer; see `decant status`"
+            )))
+        }
     }
 }
 
@@ -157,6 +177,7 @@ fn describe(ActorDetails { summary, quarantined, contents }: &ActorDetails) -> S
         lines.push(format!("sessions\t{}", it.sessions));
         lines.push(format!("timers\t{}", it.timers));
         lines.push(format!("effects\t{}", it.effects));
+        lines.extend(it.parked.iter().map(|input| format!("parked {}\t{input}", input.id.0)));
         lines.extend(it.caveat.iter().map(|caveat| format!("caveat\t{caveat}")));
         lines.push(format!("state\t{}", HumanBytes(it.state_bytes as u64)));
         lines.extend((!it.state.is_null()).then(|| format!("{:#}", it.state)));

@@ -9,6 +9,7 @@ pub(crate) mod credentials;
 pub(crate) mod directory;
 pub(crate) mod doctor;
 pub(crate) mod drain;
+pub(crate) mod parked;
 pub(crate) mod roll;
 pub(crate) mod salvage;
 pub(crate) mod status;

@@ -9,6 +9,7 @@ use std::{
 
 use clap::{Args, builder::NonEmptyStringValueParser};
 use decant_admin::Fleet;
+use decant_core::api::actors::SEE_PARKED;
 use decant_core::api::{config::Identity, operator::Standing};
 use futures_util::future::join_all;
 use serde_json::json;
@@ -163,6 +164,8 @@ impl Roll {
     /// The fleet, without the problems that are to be overlooked.
     async fn look(&self, cluster: &Cluster) -> Result<Fleet, Failure> {
         let mut fleet = cluster.fleet().await?;
+        // A release parks letters that only its nodes know, until it has reached their receivers.
+        fleet.problems.retain(|it| !it.text.ends_with(SEE_PARKED));
         fleet.problems.retain(|it| !self.despite.iter().any(|words| it.text.contains(words)));
         Ok(fleet)
     }

@@ -19,6 +19,7 @@ struct Summary {
     nodes: Standings,
     actors: u64,
     connections: u64,
+    parked_inputs: u64,
     doors: usize,
     doors_without_owner: usize,
     moves: usize,
@@ -52,6 +53,7 @@ pub(crate) async fn summary(cluster: &Cluster, output: Output) -> Result<(), Fai
         },
         actors: total(|node| node.actors),
         connections: total(|node| node.connections),
+        parked_inputs: total(|node| node.parked_inputs),
         doors: fleet.cluster.doors.len(),
         doors_without_owner: fleet.cluster.doors.iter().filter(|door| door.owner.is_none()).count(),
         moves: moves.len(),
@@ -98,6 +100,8 @@ fn describe(summary: &Summary, fleet: &Fleet) -> String {
         format!("logs\t{replicas}"),
         format!("directory\t{directory}"),
     ];
+    let parked = summary.parked_inputs;
+    lines.extend((parked > 0).then(|| format!("parked inputs\t{}", count(parked))));
     for node in statuses(fleet) {
         lines.extend(
             node.drain.as_ref().map(|it| format!("drain\t{}: {}", node.name, progress(it))),

@@ -2,11 +2,16 @@
 
 use decant_wire::{Address, json};
 
+use super::parking::{Parked, Unrun};
 use super::state::{GameRunner, Halt};
 use super::{Actor, Replay, Setup};
-use crate::api::actors::{ActorContents, MAX_SHOWN_BYTES};
+use crate::api::actors::{
+    ActorContents, MAX_SHOWN_BYTES, MAX_SHOWN_INPUTS, ParkedInput, ParkedSort,
+};
 use crate::api::work::Worker;
 use crate::encoding::{Rope, take};
+use crate::ids::ParkedId;
+use crate::mail::Content;
 use crate::snapshots::Snapshot;
 
 /// An encoded runtime state begins with its address, which takes this much at most.
@@ -49,6 +54,53 @@ pub(crate) fn inspect(
         sessions: runtime.sessions.all.values().filter(|it| it.is_open()).count(),
         timers: runtime.timers.len(),
         effects: runtime.effects.len(),
+        parked: show_parked(&copy),
     };
     Ok((address, contents))
+}
+
+/// The oldest parked inputs, with as many of their bodies as fit into [`MAX_SHOWN_BYTES`].
+fn show_parked(actor: &Actor) -> Vec<ParkedInput> {
+    let mut room = MAX_SHOWN_BYTES;
+    let oldest = actor.runtime.parking.iter().take(MAX_SHOWN_INPUTS);
+    oldest.map(|(id, parked)| show_input(id, parked, &mut room)).collect()
+}
+
+fn show_input(id: ParkedId, parked: &Parked, room: &mut usize) -> ParkedInput {
+    let (sort, message) = match &parked.input {
+        Unrun::Timer { message, .. } => (ParkedSort::Timer, Some(message)),
+        Unrun::Result { result, .. } => (ParkedSort::Result, Some(result)),
+        Unrun::Leave { .. } => (ParkedSort::Leave, None),
+        Unrun::Letter { content, .. } => match content {
+            Content::Tell(message) => (ParkedSort::Tell, Some(message)),
+            Content::Ask { message, .. } => (ParkedSort::Ask, Some(message)),
+            Content::Answer { then, .. } => (ParkedSort::Answer, Some(then)),
+            Content::Undelivered { message, .. } => (ParkedSort::Undelivered, Some(message)),
+            Content::Goodbye => unreachable!("a goodbye has no handler that could fail"),
+        },
+    };
+    let body = message.map(|it| &it.body).filter(|body| body.len() <= *room);
+    *room -= body.map_or(0, |body| body.len());
+    ParkedInput {
+        id,
+        sort,
+        name: message.map_or("on_leave", |it| &it.name).into(),
+        other: match &parked.input {
+            Unrun::Letter { from, .. } => Some(from.to_string()),
+            Unrun::Leave { client, .. } => Some(client.subject.clone()),
+            _ => None,
+        },
+        body: body.map(|body| json::from_message_pack(body)).unwrap_or_default(),
+        times: if let Unrun::Timer { firings, .. } = parked.input { firings } else { 1 },
+        since: parked.since,
+        why: parked.why.reason.clone(),
+    }
+}
+
+impl Actor {
+    /// Names its newest parked input and the reason, for the node's log.
+    pub(crate) fn describe_parked(&self) -> Option<String> {
+        let (id, parked) = self.runtime.parking.iter().last()?;
+        Some(format!("parked at {}: {}", self.address(), show_input(id, parked, &mut 0)))
+    }
 }

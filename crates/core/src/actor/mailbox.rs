@@ -15,7 +15,7 @@ use super::turn::{Entry, Input, TurnRecord};
 use super::{Actor, Report};
 use crate::encoding::encode_into;
 use crate::ids::{ActorId, AddressKey, Generation, NodeId, SessionId};
-use crate::mail::{Content, Envelope, Letter, Mail, News, Outgoing, SessionMail};
+use crate::mail::{Envelope, Letter, Mail, News, Outgoing, SessionMail};
 use crate::time::WallTime;
 
 #[derive(Debug, Default)]
@@ -31,10 +31,11 @@ impl Mailbox {
         self.from_clients.len() + self.from_within.len()
     }
 
-    /// Puts an input back, to run before all others of its kind. A timer is still due anyway.
+    /// Puts an input back, to run before all others of its kind. One that the runtime state
+    /// keeps is still due anyway.
     pub(super) fn put_back(&mut self, input: Input) {
         match input {
-            Input::Timer(_) => {}
+            Input::Timer(_) | Input::Retry(_) | Input::GiveUp(_) | Input::Discard(_) => {}
             Input::Letter(_) | Input::EffectDone { .. } | Input::CloseStream(_) => {
                 self.from_within.push_front(input);
             }
@@ -159,13 +160,18 @@ impl Actor {
     }
 
     pub(super) fn next_input(&mut self, now: WallTime, report: &mut Report) -> Option<Input> {
-        let timer = self.runtime.next_timer().filter(|(due, _)| *due <= now);
+        let retry = self.runtime.parking.next_to_try();
+        // A letter that may run now isn't given up before it has been tried.
+        let is_due = |(due, input): &(WallTime, Input)| {
+            *due <= now && (retry.is_none() || matches!(input, Input::Timer(_)))
+        };
+        let mut due = self.runtime.next_due().filter(is_due).map(|(_, input)| input);
         loop {
             let mailbox = &mut self.mailbox;
             mailbox.rotation = (mailbox.rotation + 1) % 3;
             let input = (0..3).find_map(|step| match (mailbox.rotation + step) % 3 {
-                0 => timer.map(|(_, id)| Input::Timer(id)),
-                1 => mailbox.from_within.pop_front(),
+                0 => due.take(),
+                1 => retry.map(Input::Retry).or_else(|| mailbox.from_within.pop_front()),
                 _ => mailbox.from_clients.pop_front(),
             })?;
             if self.still_applies(&input, report) {
@@ -186,9 +192,7 @@ impl Actor {
                 let session = self.runtime.sessions.get(id).filter(|it| it.is_open());
                 session.is_some_and(|it| last_in_group.unwrap_or(it.ran) + 1 == seq)
             }
-            Input::Letter(Letter { ref content, .. }) => {
-                matches!(content, Content::Tell(_) | Content::Ask { .. })
-            }
+            Input::Letter(Letter { ref content, .. }) => content.can_go_back(),
             _ => false,
         };
         let Mailbox { from_clients, from_within, .. } = &mut self.mailbox;
@@ -221,6 +225,7 @@ impl Actor {
             Input::Back(session) => open(session).is_some_and(|it| it.away.is_some()),
             Input::EffectDone { effect, .. } => self.runtime.effects.contains_key(&effect),
             Input::CloseStream(receiver) => self.runtime.letters.can_close(receiver),
+            Input::Retry(_) | Input::GiveUp(_) | Input::Discard(_) => true,
             Input::Letter(_) | Input::Timer(_) | Input::Reset | Input::Delete => true,
         }
     }

@@ -6,12 +6,14 @@
 mod clock;
 mod delta;
 mod export;
+mod failures;
 mod feed;
 mod inspection;
 mod interruption;
 mod letters;
 mod mailbox;
 mod newest;
+mod parking;
 mod restore;
 mod run;
 mod runtime_state;
@@ -61,6 +63,8 @@ pub(crate) struct Setup {
     pub(crate) session_backlog_bytes: usize,
     pub(crate) actor_backlog_bytes: usize,
     pub(crate) letter_backlog_bytes: usize,
+    pub(crate) parked_letter_bytes: usize,
+    pub(crate) parked_letter_timeout: Duration,
     pub(crate) sweeps_to_expire: u32,
     /// For each quarantined actor, the handler or other task that hung.
     pub(crate) quarantined: BTreeMap<Address, String>,
@@ -142,19 +146,27 @@ impl Actor {
     }
 
     pub(crate) fn waiting(&self) -> usize {
-        self.mailbox.len()
+        self.mailbox.len() + self.runtime.parking.untried()
+    }
+
+    /// How many of its inputs are parked.
+    pub(crate) fn parked(&self) -> u32 {
+        self.runtime.parking.len() as u32
     }
 
     /// When its next timer is due by its own clock, and by the node's.
     pub(crate) fn alarm(&self, now: Now) -> Option<(WallTime, Instant)> {
-        let (due, _) = self.runtime.next_timer().filter(|_| self.halt().is_none())?;
+        let (due, _) = self.runtime.next_due().filter(|_| self.halt().is_none())?;
         Some((due, self.clock.when(due, now)))
     }
 
     /// What would wake it, if it went to sleep now.
     pub(crate) fn wake(&self, now: Now) -> Wake {
-        let Some((due, _)) = self.alarm(now) else { return Wake::Never };
-        Wake::Later(Sleep { due: Some(due), own_time: self.clock.read(now), wall_time: now.wall })
+        let (due, parked) = (self.alarm(now).map(|(due, _)| due), self.parked());
+        if due.is_none() && parked == 0 {
+            return Wake::Never;
+        }
+        Wake::Later(Sleep { due, parked, own_time: self.clock.read(now), wall_time: now.wall })
     }
 
     /// Whether the game has no state here, and only the runtime state is kept, for late resends.
@@ -172,12 +184,13 @@ impl Actor {
             && !self.has_anything_to_age()
             && self.runtime.effects.is_empty()
             && self.waiting() == 0
+            && self.parked() == 0
     }
 
     /// Whether nothing but a timer or new mail would make it do anything.
     pub(crate) fn is_at_rest(&self) -> bool {
         let RuntimeState { started, sessions, letters, effects, .. } = &self.runtime;
-        *started
+        (*started || self.parked() > 0)
             && self.halt().is_none()
             && self.waiting() == 0
             && effects.is_empty()

@@ -4,6 +4,7 @@
 //! for a kind that chose replay, and only in the version of the game that first ran it.
 
 use super::Actor;
+use super::parking::may_run_later;
 use super::runtime_state::{RuntimeState, Sink};
 use super::state::{GameRunner, Halt, State};
 use super::turn::{Entry, TurnRecord};
@@ -54,7 +55,7 @@ impl Actor {
                         self.replay(runner, &turn, replay);
                     }
                     let key = runner.setup.key;
-                    self.runtime.apply(turn, &mut Sink { key, out: &mut unseen, is_live: false });
+                    self.runtime.apply(turn, &mut Sink::new(key, &mut unseen, false));
                     if ends {
                         self.state = State::default();
                     }
@@ -90,6 +91,12 @@ impl Actor {
             let name = call.name();
             match result {
                 _ if result == turn.result => {}
+                // An operator accepts another outcome, but not that the turn is left out.
+                Err(why)
+                    if may_run_later(&why) && setting.game_version != runner.setup.game_version =>
+                {
+                    state.stop(Halt::WaitsForVersion(setting.game_version));
+                }
                 _ if replay != Replay::OwnVersion && state.is_loaded() => {}
                 Err(why) => state.stop(Halt::Broken(format!("replaying {name} failed: {why}"))),
                 Ok(_) => state.stop(Halt::Broken(format!(

@@ -11,9 +11,10 @@ use super::runtime_state::Sink;
 use super::state::{GameRunner, State};
 use super::turn::{Entry, Input, Setting, TurnRecord, TurnResult};
 use super::{Actor, Report, delta};
+use crate::api::actors::{ParkedAction, ParkedOrder};
 use crate::api::game::{Call, Output};
 use crate::encoding::encode_into;
-use crate::ids::Generation;
+use crate::ids::{Generation, ParkedId};
 use crate::mail::Outgoing;
 use crate::time::{Instant, WallTime};
 
@@ -129,8 +130,9 @@ impl Actor {
     fn run_handler(&mut self, run: &mut Run, input: Input) -> Option<TurnRecord> {
         let (Self { runtime, state, .. }, setup) = (self, run.runner.setup);
         let (time, seed) = (run.time.max(runtime.time), run.random.u64(..));
-        let Some(call) = runtime.call_for(&input) else {
-            let result = Ok(TurnResult::default());
+        let obstacle = runtime.obstacle(&input);
+        let Some(call) = runtime.call_for(&input).filter(|_| obstacle.is_none()) else {
+            let result = obstacle.map_or(Ok(TurnResult::default()), Err);
             return Some(TurnRecord { time, seed, input, result, replay: None });
         };
         state.load(run.runner, &runtime.address);
@@ -156,13 +158,14 @@ impl Actor {
         if let (Err(why), Input::Join { session, holder, .. }) = (&turn.result, &turn.input) {
             out.push(Outgoing::refusal(holder.node, *session, why.clone()));
         } else {
-            if turn.replay.is_none() {
-                turn.input.strip();
+            if let Err(why) = &mut turn.result {
+                self.runtime.check_room(run.runner.setup, &turn.input, why);
             }
+            turn.strip();
             let (ends, entry) = (turn.ends_actor(), Entry::Turn(turn));
             encode_into(entries, &entry);
             let Entry::Turn(turn) = entry else { unreachable!("it was just made") };
-            self.runtime.apply(turn, &mut Sink { key: run.runner.setup.key, out, is_live: true });
+            self.runtime.apply(turn, &mut Sink::new(run.runner.setup.key, out, true));
             *turns += 1;
             if ends {
                 self.state = State::default();
@@ -175,7 +178,27 @@ impl Actor {
 
     /// Ends the actor as `cx.end()` would, whatever has become of its state.
     pub(super) fn end(&mut self, run: &mut Run, input: Input) {
-        let result = Ok(TurnResult { outputs: vec![Output::End], ..TurnResult::default() });
+        self.book_without_handler(run, input, vec![Output::End]);
+    }
+
+    /// Does what an operator has ordered for the parked inputs.
+    pub(super) fn treat_parked(
+        &mut self,
+        run: &mut Run,
+        ParkedOrder { action, only }: ParkedOrder,
+    ) {
+        let parking = &mut self.runtime.parking;
+        let input: fn(ParkedId) -> Input = match action {
+            ParkedAction::Retry => return parking.try_all_again(),
+            ParkedAction::Return => Input::GiveUp,
+            ParkedAction::Discard => Input::Discard,
+        };
+        let ids = only.map_or_else(|| parking.clear_lines(action), |id| vec![id]);
+        ids.into_iter().for_each(|id| self.book_without_handler(run, input(id), Vec::new()));
+    }
+
+    fn book_without_handler(&mut self, run: &mut Run, input: Input, outputs: Vec<Output>) {
+        let result = Ok(TurnResult { outputs, ..TurnResult::default() });
         let (time, seed) = (run.time.max(self.runtime.time), run.random.u64(..));
         self.book(run, TurnRecord { time, seed, input, result, replay: None });
     }

@@ -1,5 +1,5 @@
-//! The runtime's part of an actor: counters, unacknowledged outputs, timers, effects and the asks
-//! that it has yet to answer.
+//! The runtime's part of an actor: counters, unacknowledged outputs, timers, effects, parked inputs
+//! and the asks that it has yet to answer.
 //!
 //! Logged entries change it, and applying them again gives the same changes. Between entries it
 //! only forgets what was acknowledged; no turn depends on that, so it needs no record.
@@ -12,6 +12,7 @@ use decant_wire::{Address, Binding, Code, Delivery, Failure, Message};
 use serde::{Deserialize, Serialize};
 
 use super::letters::{Letters, Post};
+use super::parking::{Parking, Unrun};
 use super::session::Session;
 use super::sessions::Sessions;
 use super::turn::{Input, TurnRecord, TurnResult};
@@ -40,7 +41,7 @@ pub(super) struct Effect {
 
 /// Who waits for the answer to an ask.
 #[derive(Debug, Serialize, Deserialize)]
-enum Asker {
+pub(super) enum Asker {
     Client { session: SessionId, binding: Binding, seq: u64 },
     Actor { address: Address, then: Message },
 }
@@ -66,6 +67,10 @@ pub(crate) struct RuntimeState {
     pub(super) has_past_life: bool,
     /// The asks that a later turn is to answer, each with its deadline.
     deferred: BTreeMap<AskId, Box<(WallTime, Asker)>>,
+    pub(super) parking: Parking,
+    /// How long this node lets a parked letter wait.
+    #[serde(skip)]
+    pub(super) parked_letter_timeout: Duration,
     /// What the running version of the game says of this kind.
     #[serde(skip)]
     pub(super) watches_presence: bool,
@@ -77,6 +82,14 @@ pub(super) struct Sink<'a> {
     pub(super) out: &'a mut Vec<Outgoing>,
     /// False while an actor is restored, when nobody will see the outputs.
     pub(super) is_live: bool,
+    /// For new bindings and streams. It isn't the handler's, so that the game can't leak a binding.
+    random: fastrand::Rng,
+}
+
+impl<'a> Sink<'a> {
+    pub(super) fn new(key: AddressKey, out: &'a mut Vec<Outgoing>, is_live: bool) -> Self {
+        Self { key, out, is_live, random: fastrand::Rng::with_seed(0) }
+    }
 }
 
 impl RuntimeState {
@@ -93,12 +106,17 @@ impl RuntimeState {
             is_interrupted: false,
             has_past_life: false,
             deferred: BTreeMap::new(),
+            parking: Parking::default(),
+            parked_letter_timeout: Duration::ZERO,
             watches_presence: false,
         }
     }
 
-    pub(super) fn next_timer(&self) -> Option<(WallTime, TimerId)> {
-        self.schedule.first().copied()
+    /// The next input that time alone brings, and when: a timer, or the end of a letter's wait.
+    pub(super) fn next_due(&self) -> Option<(WallTime, Input)> {
+        let timer = self.schedule.first().map(|&(due, id)| (due, Input::Timer(id)));
+        let end = self.parking.next_end(self.parked_letter_timeout);
+        timer.into_iter().chain(end).min_by_key(|(due, _)| *due)
     }
 
     /// The letters, with what they need to send.
@@ -126,17 +144,16 @@ impl RuntimeState {
     pub(super) fn apply(&mut self, turn: TurnRecord, sink: &mut Sink) {
         let TurnRecord { time, seed, input, result, .. } = turn;
         self.time = self.time.max(time);
-        // This doesn't come from the handler's random numbers, so that the game can't leak a
-        // binding.
-        let random = &mut fastrand::Rng::with_seed(!seed);
-        self.consume(&input, random, sink);
-        let (answer, mut outputs) = match result {
-            Ok(TurnResult { handled, answer, outputs }) => {
-                self.started |= handled;
-                (Ok(answer.unwrap_or(NIL)), outputs)
-            }
-            Err(why) => (Err(why), Vec::new()),
+        sink.random.seed(!seed);
+        let TurnResult { handled, answer, mut outputs } = match result {
+            Ok(result) => result,
+            Err(why) => return self.fail(input, why, sink),
         };
+        self.consume(&input, sink);
+        if handled && !std::mem::replace(&mut self.started, true) {
+            // Letters may have come back to its last life.
+            self.parking.try_all_again();
+        }
         // The answer must go out before the session that it is for is closed.
         let closing = |it: &mut Output| matches!(it, Output::Close { .. } | Output::End);
         let last: Vec<_> = outputs.extract_if(.., closing).collect();
@@ -144,31 +161,34 @@ impl RuntimeState {
             Output::Defer { ask, patience } => Some((ask, self.time + patience)),
             _ => None,
         });
-        outputs.into_iter().for_each(|output| self.perform(output, random, sink));
-        match (self.asker_of(input), deferral) {
-            (Ok(asker), Some((ask, deadline))) => {
+        outputs.into_iter().for_each(|output| self.perform(output, sink));
+        match (self.finish(input, sink), deferral) {
+            (Some(asker), Some((ask, deadline))) => {
                 if let Asker::Client { session, .. } = asker {
                     self.sessions.with(session, |it, feed| it.tell(feed, News::Ack, sink.out));
                 }
                 self.schedule.insert((deadline, TimerId(ask.0)));
                 self.deferred.insert(ask, Box::new((deadline, asker)));
             }
-            (Ok(asker), None) => self.answer(asker, answer, random, sink),
-            (Err(input), _) => self.acknowledge(input, answer.err(), random, sink),
+            (Some(asker), None) => self.answer(asker, Ok(answer.unwrap_or(NIL)), sink),
+            (None, _) => {}
         }
-        last.into_iter().for_each(|output| self.perform(output, random, sink));
+        last.into_iter().for_each(|output| self.perform(output, sink));
     }
 
-    fn consume(&mut self, input: &Input, random: &mut fastrand::Rng, sink: &mut Sink) {
+    pub(super) fn consume(&mut self, input: &Input, sink: &mut Sink) {
         let watches_presence = self.watches_presence;
         let (Self { sessions, .. }, out) = (&mut *self, &mut *sink.out);
         match *input {
             Input::Join { session: id, ref client, holder } => {
-                let binding = Binding(random.u64(1..1 << 53));
+                let binding = Binding(sink.random.u64(1..1 << 53));
                 let mut session = Session::new(id, client.clone(), binding, holder, &sessions.feed);
                 session.heard_here = sink.is_live;
                 session.tell(&sessions.feed, session.attached(watches_presence), out);
                 sessions.all.insert(id, Box::new(session));
+                // The game must not hear that a session has left while that is open again.
+                self.parking
+                    .remove_all(|it| matches!(it, Unrun::Leave { session, .. } if *session == id));
             }
             Input::Send { session, seq, .. } => sessions.with(session, |it, _| it.ran = seq),
             Input::Leave { session, ref why } => {
@@ -185,7 +205,7 @@ impl RuntimeState {
                 letters.ran(&mut post, letter);
             }
             Input::Timer(id) => {
-                self.answer_deferred(AskId(id.0), || Err(never_answered()), random, sink);
+                self.answer_deferred(AskId(id.0), || Err(never_answered()), sink);
                 if let Some(mut timer) = self.take_timer(id)
                     && let Some(every) = timer.every
                 {
@@ -200,16 +220,21 @@ impl RuntimeState {
                 let (letters, mut post) = self.post(sink.key, out);
                 letters.close(&mut post, to);
             }
-            Input::Reset => {}
-            Input::Delete => sessions.erase_all(out),
+            Input::Retry(_) | Input::Reset => {}
+            Input::GiveUp(id) => self.give_up_on(id, sink),
+            Input::Discard(id) => self.discard(id, sink),
+            Input::Delete => {
+                sessions.erase_all(out);
+                self.parking.remove_all(|it| !it.can_go_back());
+            }
         }
     }
 
-    fn perform(&mut self, output: Output, random: &mut fastrand::Rng, sink: &mut Sink) {
+    fn perform(&mut self, output: Output, sink: &mut Sink) {
         match output {
-            Output::Tell { to, message } => self.write(to, Content::Tell(message), random, sink),
+            Output::Tell { to, message } => self.write(to, Content::Tell(message), sink),
             Output::Ask { to, message, then } => {
-                self.write(to, Content::Ask { message, then }, random, sink);
+                self.write(to, Content::Ask { message, then }, sink);
             }
             Output::Push { session, message } => {
                 self.sessions.deliver(session, Delivery::Push(message), sink.out);
@@ -223,14 +248,17 @@ impl RuntimeState {
             }
             // `apply` handles this, because it knows who asked.
             Output::Defer { .. } => {}
-            Output::Answer { ask, body } => self.answer_deferred(ask, || Ok(body), random, sink),
+            Output::Answer { ask, body } => self.answer_deferred(ask, || Ok(body), sink),
             Output::Close { session, reason } => self.sessions.with(session, |it, feed| {
                 it.close(feed, Failure::new(Code::Ended, reason), sink.out);
             }),
             Output::SetTimer { id, after, every, message } => {
                 self.set_timer(id, Box::new(Timer { due: self.time + after, every, message }));
             }
-            Output::CancelTimer(id) => _ = self.take_timer(id),
+            Output::CancelTimer(id) => {
+                self.take_timer(id);
+                self.parking.cancel_timer(id);
+            }
             Output::Effect { id: effect, work } => {
                 self.effects.insert(effect, Effect { work: work.clone(), is_awaited: true });
                 let (actor, address) = (sink.key.id_of(&self.address), self.address.clone());
@@ -239,8 +267,9 @@ impl RuntimeState {
             Output::End => {
                 (self.started, self.has_past_life) = (false, true);
                 while let Some((&ask, _)) = self.deferred.first_key_value() {
-                    self.answer_deferred(ask, || Err(ended_unanswered()), random, sink);
+                    self.answer_deferred(ask, || Err(ended_unanswered()), sink);
                 }
+                self.end_parking(sink);
                 (self.timers, self.schedule) = Default::default();
                 self.effects.values_mut().for_each(|effect| effect.is_awaited = false);
                 self.sessions.close_all(&Failure::new(Code::Ended, "the actor ended"), sink.out);
@@ -248,28 +277,29 @@ impl RuntimeState {
         }
     }
 
-    /// Returns who asked. If the input is not an ask, it is given back.
-    #[allow(clippy::result_large_err, reason = "it hands its argument back")]
-    fn asker_of(&self, input: Input) -> Result<Asker, Input> {
-        match input {
+    /// Ends an input that has run, and returns who waits for its answer.
+    fn finish(&mut self, input: Input, sink: &mut Sink) -> Option<Asker> {
+        let (address, content) = match input {
             Input::Send { session, seq, ask: true, .. } => {
                 let binding = self.sessions.get(session).map_or(Binding(0), |it| it.binding);
-                Ok(Asker::Client { session, binding, seq })
+                return Some(Asker::Client { session, binding, seq });
             }
-            Input::Letter(Letter { from: address, content: Content::Ask { then, .. }, .. }) => {
-                Ok(Asker::Actor { address, then })
+            Input::Send { session, .. } => {
+                self.sessions.with(session, |it, feed| it.tell(feed, News::Ack, sink.out));
+                return None;
             }
-            other => Err(other),
-        }
+            Input::Letter(Letter { from, content, .. }) => (from, content),
+            Input::Retry(id) => match self.parking.finish(id)? {
+                Unrun::Letter { from, content } => (from, content),
+                _ => return None,
+            },
+            _ => return None,
+        };
+        let Content::Ask { then, .. } = content else { return None };
+        Some(Asker::Actor { address, then })
     }
 
-    fn answer(
-        &mut self,
-        asker: Asker,
-        answer: Result<Bytes, Failure>,
-        random: &mut fastrand::Rng,
-        sink: &mut Sink,
-    ) {
+    pub(super) fn answer(&mut self, asker: Asker, answer: Result<Bytes, Failure>, sink: &mut Sink) {
         match asker {
             Asker::Client { session, seq: to, .. } => {
                 let delivery = match answer {
@@ -279,7 +309,7 @@ impl RuntimeState {
                 self.sessions.deliver(session, delivery, sink.out);
             }
             Asker::Actor { address, then } => {
-                self.write(address, Content::Answer { then, answer }, random, sink);
+                self.write(address, Content::Answer { then, answer }, sink);
             }
         }
     }
@@ -288,7 +318,6 @@ impl RuntimeState {
         &mut self,
         ask: AskId,
         answer: impl FnOnce() -> Result<Bytes, Failure>,
-        random: &mut fastrand::Rng,
         sink: &mut Sink,
     ) {
         let Some((deadline, asker)) = self.deferred.remove(&ask).map(|it| *it) else { return };
@@ -299,40 +328,12 @@ impl RuntimeState {
         {
             return;
         }
-        self.answer(asker, answer(), random, sink);
+        self.answer(asker, answer(), sink);
     }
 
-    /// Tells the sender of a message that wants no answer what it must know.
-    fn acknowledge(
-        &mut self,
-        input: Input,
-        failure: Option<Failure>,
-        random: &mut fastrand::Rng,
-        sink: &mut Sink,
-    ) {
-        match (input, failure) {
-            (Input::Send { session, seq: to, .. }, Some(why)) => {
-                self.sessions.deliver(session, Delivery::Failed { to, why }, sink.out);
-            }
-            (Input::Send { session, .. }, None) => {
-                self.sessions.with(session, |it, feed| it.tell(feed, News::Ack, sink.out));
-            }
-            (Input::Letter(Letter { from, content: Content::Tell(sent), .. }), Some(why)) => {
-                self.write(from, Content::Undelivered { name: sent.name, why }, random, sink);
-            }
-            _ => {}
-        }
-    }
-
-    fn write(
-        &mut self,
-        to: Address,
-        content: Content,
-        random: &mut fastrand::Rng,
-        sink: &mut Sink,
-    ) {
+    pub(super) fn write(&mut self, to: Address, content: Content, sink: &mut Sink) {
         let (letters, mut post) = self.post(sink.key, sink.out);
-        letters.write(&mut post, to, content, random);
+        letters.write(&mut post, to, content, &mut sink.random);
     }
 
     /// Has each repeating timer that is overdue fire once, and not for every period since.

@@ -6,11 +6,12 @@ use bytes::Bytes;
 use decant_wire::{Address, Failure, Message};
 use serde::{Deserialize, Serialize};
 
+use super::parking::Unrun;
 use super::runtime_state::RuntimeState;
 use super::session::Holder;
 use crate::api::game::{Call, Client, Output, Sender};
 use crate::encoding::take;
-use crate::ids::{ActorId, EffectId, Generation, SessionId, TimerId};
+use crate::ids::{ActorId, EffectId, Generation, ParkedId, SessionId, TimerId};
 use crate::mail::{Content, Letter};
 use crate::time::WallTime;
 
@@ -42,6 +43,12 @@ pub(crate) enum Input {
         effect: EffectId,
         result: Message,
     },
+    /// A parked input is tried again.
+    Retry(ParkedId),
+    /// A parked letter waits no longer. No handler runs.
+    GiveUp(ParkedId),
+    /// An operator drops a parked input.
+    Discard(ParkedId),
     /// The stream to this actor is idle and wholly acknowledged, so its counters can go.
     CloseStream(ActorId),
     /// An operator ends the actor. No handler runs.
@@ -114,16 +121,16 @@ impl TurnRecord {
     pub(super) fn ends_actor(&self) -> bool {
         self.outputs().contains(&Output::End)
     }
-}
 
-impl Input {
-    /// Drops what only a handler needs, for a turn that will never be replayed.
+    /// Drops what only a handler needs, unless the turn is to be replayed, or its input is kept
+    /// because it failed.
     pub(super) fn strip(&mut self) {
-        match self {
-            Self::Send { message, .. } | Self::EffectDone { result: message, .. } => {
-                *message = empty();
-            }
-            Self::Letter(Letter { content, .. }) => match content {
+        match &mut self.input {
+            _ if self.replay.is_some() => {}
+            Input::Send { message, .. } => *message = empty(),
+            _ if self.result.is_err() => {}
+            Input::EffectDone { result, .. } => *result = empty(),
+            Input::Letter(Letter { content, .. }) => match content {
                 Content::Tell(message) | Content::Ask { message, .. } => message.body.clear(),
                 Content::Goodbye => {}
                 _ => *content = Content::Answer { then: empty(), answer: Ok(Bytes::new()) },
@@ -140,7 +147,6 @@ fn empty() -> Message {
 impl RuntimeState {
     /// What the game sees of an input, if anything.
     pub(super) fn call_for<'a>(&'a self, input: &'a Input) -> Option<Call<'a>> {
-        let tell = |from, message| Call::Message { from, message, ask: false };
         let client = |session| self.sessions.get(session).map(|it| &it.client);
         Some(match *input {
             Input::Join { session, ref client, .. } => Call::Join { session, client },
@@ -158,22 +164,37 @@ impl RuntimeState {
                 self.effects.get(&effect).filter(|it| it.is_awaited)?;
                 tell(Sender::Effect(effect), result)
             }
-            Input::Letter(Letter { ref from, ref content, .. }) => match content {
-                Content::Tell(message) => tell(Sender::Actor(from), message),
-                Content::Ask { message, .. } => {
-                    Call::Message { from: Sender::Actor(from), message, ask: true }
+            Input::Letter(Letter { ref from, ref content, .. }) => self.call_of(from, content)?,
+            Input::Retry(id) => match self.parking.get(id)?.input {
+                Unrun::Timer { id, ref message, .. } => tell(Sender::Timer(id), message),
+                Unrun::Result { effect, ref result } => tell(Sender::Effect(effect), result),
+                Unrun::Letter { ref from, ref content } => self.call_of(from, content)?,
+                Unrun::Leave { session, ref client, ref why } => {
+                    Call::Leave { session, client, why }
                 }
-                // A reply doesn't bring an actor back that has ended since it asked.
-                Content::Answer { .. } | Content::Undelivered { .. } if !self.started => {
-                    return None;
-                }
-                Content::Answer { then, answer } => {
-                    Call::Answer { from, then, answer: answer.as_ref() }
-                }
-                Content::Undelivered { name, why } => Call::Undelivered { to: from, name, why },
-                Content::Goodbye => return None,
             },
+            Input::GiveUp(_) | Input::Discard(_) => return None,
             Input::CloseStream(_) | Input::Reset | Input::Delete => return None,
         })
     }
+
+    fn call_of<'a>(&self, from: &'a Address, content: &'a Content) -> Option<Call<'a>> {
+        Some(match content {
+            Content::Tell(message) => tell(Sender::Actor(from), message),
+            Content::Ask { message, .. } => {
+                Call::Message { from: Sender::Actor(from), message, ask: true }
+            }
+            // An answer doesn't bring an actor back that has ended since it asked.
+            Content::Answer { .. } if !self.started => return None,
+            Content::Answer { then, answer } => {
+                Call::Answer { from, then, answer: answer.as_ref() }
+            }
+            Content::Undelivered { message, why } => Call::Undelivered { to: from, message, why },
+            Content::Goodbye => return None,
+        })
+    }
+}
+
+fn tell<'a>(from: Sender<'a>, message: &'a Message) -> Call<'a> {
+    Call::Message { from, message, ask: false }
 }

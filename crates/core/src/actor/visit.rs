@@ -55,6 +55,8 @@ pub(crate) struct Chores {
     pub(crate) resend: bool,
     /// Tell the gateways that their mail was lost.
     pub(crate) reattach: bool,
+    /// Try the parked inputs again.
+    pub(crate) retry: bool,
     /// Age sessions and streams.
     pub(crate) sweep: bool,
     /// Free the instance if it is quick to load, and close the streams if nothing else keeps the
@@ -129,7 +131,7 @@ impl Visit {
     /// Brings the actor up to date with its image.
     fn prepare(&mut self, runner: &mut GameRunner) -> Result<Box<Actor>, String> {
         let replay = match self.remedy {
-            None => self.replay,
+            None | Some(Remedy::Parked(_)) => self.replay,
             Some(Remedy::Resume) => Replay::Unchecked,
             Some(Remedy::AcceptReplay) => Replay::Anything,
             Some(Remedy::Reset | Remedy::Delete) => Replay::Nothing,
@@ -157,13 +159,14 @@ impl Visit {
     }
 
     fn resumes(&self) -> bool {
-        self.remedy.is_some_and(|remedy| !remedy.ends_actor())
+        matches!(self.remedy, Some(Remedy::Resume | Remedy::AcceptReplay))
     }
 
     fn serve(&mut self, actor: &mut Actor, runner: &mut GameRunner, report: &mut Report) {
         let (setup, chores, now) = (runner.setup, self.chores, self.now);
         let after_sleep = self.clock.map(|clock| clock.read(now)).unwrap_or_default();
         actor.clock.reach(actor.runtime.time.max(after_sleep), now.instant);
+        actor.runtime.parked_letter_timeout = setup.parked_letter_timeout;
         let Some((generation, deadline)) = self.lease else { return };
         actor.runtime.watches_presence = setup.game.watches_presence(actor.address());
         let time = actor.clock.read(now);
@@ -179,7 +182,11 @@ impl Visit {
         match self.remedy {
             Some(Remedy::Reset) => actor.end(run, Input::Reset),
             Some(Remedy::Delete) => actor.end(run, Input::Delete),
+            Some(Remedy::Parked(order)) => actor.treat_parked(run, order),
             _ => {}
+        }
+        if chores.retry {
+            actor.runtime.parking.try_all_again();
         }
         if self.resumes() || (setup.saves_all && !actor.state_is_logged) {
             actor.log_whole_state(run);

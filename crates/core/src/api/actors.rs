@@ -7,13 +7,20 @@ use std::time::Duration;
 use decant_wire::{Address, AddressError};
 use serde::{Deserialize, Serialize};
 
-use crate::ids::ActorId;
+use crate::ids::{ActorId, ParkedId};
+use crate::time::WallTime;
 
 /// A node gives a command about actors up after this long.
 pub const PATIENCE: Duration = Duration::from_secs(15);
 
 /// A larger state is not turned into JSON, which can take a hundred times its memory.
 pub const MAX_SHOWN_BYTES: usize = 4 << 20;
+
+/// How many of an actor's parked inputs are shown.
+pub const MAX_SHOWN_INPUTS: usize = 1000;
+
+/// Ends the problem of a node that has parked inputs.
+pub const SEE_PARKED: &str = "see `decant parked`";
 
 /// Names an actor. Only its image says what its address is, so one whose image is lost goes by its
 /// id.
@@ -43,7 +50,7 @@ impl fmt::Display for ActorName {
     }
 }
 
-/// What an operator can do to an actor. None of these runs a handler on a new message.
+/// What an operator can do to an actor.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Remedy {
@@ -55,6 +62,88 @@ pub enum Remedy {
     Reset,
     /// The same, and also drops what its clients haven't read, and who they were.
     Delete,
+    /// Does something with the actor's parked inputs.
+    Parked(ParkedOrder),
+}
+
+/// What an operator wants done with an actor's parked inputs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ParkedOrder {
+    /// What to do.
+    pub action: ParkedAction,
+    /// The one input to return or discard. Without it all are meant, but for letters that were only
+    /// held up, which run.
+    pub only: Option<ParkedId>,
+}
+
+/// What can be done with a parked input.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ParkedAction {
+    /// Gives it to its handler again.
+    Retry,
+    /// Sends a letter back to its sender now, as the end of its time would. Other inputs stay.
+    Return,
+    /// Drops it for good. An actor that has asked gets a failure.
+    Discard,
+}
+
+/// An input whose turn couldn't run, and that waits with its actor.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ParkedInput {
+    /// Its number.
+    pub id: ParkedId,
+    /// What it is.
+    pub sort: ParkedSort,
+    /// The name of its message.
+    pub name: String,
+    /// The actor that it came from, or the subject that left.
+    pub other: Option<String>,
+    /// Its body, or the `then` of an answer. It is null if too much is parked to show all.
+    pub body: serde_json::Value,
+    /// How often it is to run. Only a repeating timer has more than one.
+    pub times: u64,
+    /// When it was parked.
+    pub since: WallTime,
+    /// Why it didn't run the last time.
+    pub why: String,
+}
+
+/// The sorts of input that can be parked.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ParkedSort {
+    /// One of the actor's timers.
+    Timer,
+    /// The result of one of its effects.
+    Result,
+    /// A letter that wants no answer.
+    Tell,
+    /// A letter that wants one.
+    Ask,
+    /// The answer to one of its own asks.
+    Answer,
+    /// One of its own tells, which has come back.
+    Undelivered,
+    /// The end of a client's session.
+    Leave,
+}
+
+impl fmt::Display for ParkedInput {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { name, why, times, .. } = self;
+        let other = self.other.as_deref().unwrap_or_default();
+        match self.sort {
+            ParkedSort::Timer if *times > 1 => write!(f, "{times} firings of the timer {name:?}"),
+            ParkedSort::Timer => write!(f, "the timer {name:?}"),
+            ParkedSort::Result => write!(f, "the effect's result {name:?}"),
+            ParkedSort::Tell | ParkedSort::Ask => write!(f, "the letter {name:?} from {other}"),
+            ParkedSort::Answer => write!(f, "the answer to {name:?} from {other}"),
+            ParkedSort::Undelivered => write!(f, "the letter {name:?}, returned by {other}"),
+            ParkedSort::Leave => write!(f, "the leaving of {other}"),
+        }?;
+        write!(f, ", because {why}")
+    }
 }
 
 impl Remedy {
@@ -94,6 +183,8 @@ pub struct ActorSummary {
     pub why: Option<String>,
     /// The size of its image.
     pub bytes: u64,
+    /// How many of its inputs are parked.
+    pub parked_inputs: u32,
 }
 
 impl ActorSummary {
@@ -112,6 +203,8 @@ pub struct ListRequest {
     pub from: ActorId,
     /// Whether only those that are halted or waiting are wanted.
     pub stopped: bool,
+    /// Whether only those with parked inputs are wanted.
+    pub parked: bool,
 }
 
 /// A part of the list of all actors, which leaves tombstones out.
@@ -152,4 +245,6 @@ pub struct ActorContents {
     pub timers: usize,
     /// How many effects haven't returned.
     pub effects: usize,
+    /// Its oldest parked inputs, [`MAX_SHOWN_INPUTS`] at most.
+    pub parked: Vec<ParkedInput>,
 }

@@ -139,6 +139,10 @@ pub struct Config {
     pub actor_backlog_bytes: usize,
     /// The bytes that an actor keeps for one receiver of its letters, before it can send no more.
     pub letter_backlog_bytes: usize,
+    /// The bytes of letters that an actor parks because it can't run them. Any more go back.
+    pub parked_letter_bytes: usize,
+    /// How long a letter is parked, before it goes back to its sender.
+    pub parked_letter_timeout: Duration,
     /// A secret random number, which keys the hash of addresses if this node founds the cluster.
     pub fresh_address_key: AddressKey,
     /// How many cores the node may use for the game's code.
@@ -225,6 +229,8 @@ impl Default for Config {
             session_backlog_bytes: 4 << 20,
             actor_backlog_bytes: 64 << 20,
             letter_backlog_bytes: 16 << 20,
+            parked_letter_bytes: 16 << 20,
+            parked_letter_timeout: Duration::from_secs(60 * 60),
             fresh_address_key: AddressKey(0),
             workers: 2,
             max_state_bytes: u64::MAX,

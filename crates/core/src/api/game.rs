@@ -58,6 +58,9 @@ pub trait Instance: Send {
     ///
     /// An `Err` promises that the state is untouched. After a panic the runtime rebuilds it. Either
     /// way the turn's outputs are dropped.
+    ///
+    /// [`Code::Unknown`] and [`Code::Malformed`] say that this build can't read the call, so a
+    /// letter is parked for another build. After any other failure it goes back to its sender.
     fn turn(&mut self, call: Call<'_>, turn: &mut Turn<'_>) -> Result<Option<Bytes>, Failure>;
 
     /// Appends the state to `out`.
@@ -116,8 +119,8 @@ pub enum Call<'a> {
     Back { session: SessionId, client: &'a Client },
     /// The answer to an [`Output::Ask`], with the `then` given there.
     Answer { from: &'a Address, then: &'a Message, answer: Result<&'a Bytes, &'a Failure> },
-    /// An [`Output::Tell`] of the message called `name` failed at its receiver.
-    Undelivered { to: &'a Address, name: &'a str, why: &'a Failure },
+    /// An [`Output::Tell`] has come back, since it didn't run at its receiver.
+    Undelivered { to: &'a Address, message: &'a Message, why: &'a Failure },
 }
 
 impl<'a> Call<'a> {

@@ -252,6 +252,8 @@ pub struct NodeStatus {
     pub connections: u64,
     /// Messages that wait for a turn.
     pub backlog: u64,
+    /// Timers, results and letters whose turns couldn't run, and that wait with their actors.
+    pub parked_inputs: u64,
     /// Whether, after [`Command::SaveAll`], any version of the game could recover every actor.
     #[serde(default)]
     pub all_saved: bool,

@@ -1,4 +1,4 @@
-//! Actors' timers, and their letters that wait for an acknowledgement.
+//! Actors' timers, their parked inputs, and their letters that wait for an acknowledgement.
 //!
 //! A sleeper's alarm is set with its row of the catalog, and stays until the actor is in memory in
 //! a shard that runs. So a move, a recovery or a restore has nothing to set again.
@@ -11,7 +11,7 @@ use crate::actor::Clock;
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::log::Log;
-use crate::snapshots::Wake;
+use crate::snapshots::{Sleep, Wake};
 use crate::time::{Instant, Now, WallTime};
 
 /// A sleeper is loaded this long before its timer is due, so that the timer isn't late.
@@ -24,6 +24,8 @@ pub(super) struct Agenda {
     overdue: BTreeSet<ActorId>,
     /// The clock of each sleeper that has an alarm, and when that rings.
     sleepers: BTreeMap<ActorId, (Clock, Instant)>,
+    /// How many parked inputs each actor has, if it has any.
+    parked: BTreeMap<ActorId, u32>,
     /// The actors that have unacknowledged letters.
     writing: BTreeSet<ActorId>,
     /// The resends that fell due while a worker had the actor.
@@ -57,15 +59,27 @@ impl Agenda {
     /// Replaces the alarm of an actor that has a new row in the catalog.
     pub(super) fn note_row(&mut self, id: ActorId, wake: Wake, now: Now) {
         self.forget_sleep(id);
-        if let Wake::Later(sleep) = wake
-            && let Some(due) = sleep.due
-        {
+        let sleep = if let Wake::Later(sleep) = wake { sleep } else { Sleep::default() };
+        self.note_parked(id, sleep.parked);
+        if let Some(due) = sleep.due {
             let clock = Clock::of_sleeper(sleep, now);
             let left = clock.when(due, now).since(now.instant);
             let rings = now.instant + left.saturating_sub(WAKE_EARLY);
             self.sleepers.insert(id, (clock, rings));
             self.alarms.insert((rings, id));
         }
+    }
+
+    /// Returns whether the actor had no parked input before, and has one now.
+    pub(super) fn note_parked(&mut self, id: ActorId, count: u32) -> bool {
+        if count == 0 {
+            self.parked.remove(&id);
+        }
+        count > 0 && self.parked.insert(id, count).is_none()
+    }
+
+    pub(super) fn parked(&self, range: Range) -> impl Iterator<Item = (ActorId, u32)> {
+        self.parked.range(range.ids()).map(|(id, count)| (*id, *count))
     }
 
     pub(super) fn clock_of_sleeper(&self, id: ActorId) -> Option<Clock> {
@@ -83,6 +97,7 @@ impl Agenda {
             self.alarms.remove(&(rings, id));
         }
         self.overdue.extract_if(range.ids(), |_| true).for_each(drop);
+        self.parked.extract_if(range.ids(), |_, _| true).for_each(drop);
     }
 }
 
@@ -111,7 +126,8 @@ impl Host {
         }
     }
 
-    fn ring(&mut self, id: ActorId) {
+    /// Has the actor visited, as soon as its shard runs.
+    pub(super) fn ring(&mut self, id: ActorId) {
         if !self.shards.runs(id) {
             self.agenda.overdue.insert(id);
         } else if self.slots.get(id).is_some() || self.wake(id) {

@@ -17,6 +17,7 @@ mod leaving;
 mod meter;
 mod new_actors;
 mod operator;
+mod parked;
 mod queries;
 mod scheduler;
 mod shard;
@@ -144,6 +145,8 @@ impl Host {
             session_backlog_bytes: config.session_backlog_bytes,
             actor_backlog_bytes: config.actor_backlog_bytes,
             letter_backlog_bytes: config.letter_backlog_bytes,
+            parked_letter_bytes: config.parked_letter_bytes,
+            parked_letter_timeout: config.parked_letter_timeout,
             sweeps_to_expire: upkeep::sweeps_in(config, config.session_timeout),
             quarantined: BTreeMap::new(),
             dead: BTreeSet::new(),
@@ -212,6 +215,8 @@ impl Host {
         assert_eq!(record.owner, cx.me.id, "only the owner runs a shard");
         self.arriving.end(record.range);
         self.shards.insert(Shard::new(record, hold, cx.now.instant));
+        // This node's build may run what the last one couldn't.
+        self.retry_parked(record.range);
         self.start(cx, log, record, queue);
     }
 

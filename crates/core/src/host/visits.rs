@@ -258,13 +258,16 @@ impl Host {
         }
     }
 
-    /// Keeps the lists of stopped and of ended actors in step with this one.
+    /// Keeps the lists of stopped actors, ended ones and parked inputs in step with this one.
     fn note_condition(&mut self, cx: &mut Context, id: ActorId) {
         let Some(actor) = self.slots.get(id).and_then(|slot| slot.actor.as_ref()) else { return };
         if actor.is_tombstone() {
             self.tombstones.insert(id);
         } else {
             self.tombstones.remove(&id);
+        }
+        if self.agenda.note_parked(id, actor.parked()) && self.shards.get(id).is_some() {
+            actor.describe_parked().into_iter().for_each(|it| cx.notice(Notice::Warning(it)));
         }
         let Some(halt) = actor.halt() else { return drop(self.stopped.remove(&id)) };
         if self.stopped.get(&id).is_none_or(|known| known.why != *halt) {

@@ -104,8 +104,9 @@ pub(crate) enum Content {
         then: Message,
         answer: Result<Bytes, Failure>,
     },
+    /// A tell that didn't run, on its way back.
     Undelivered {
-        name: String,
+        message: Message,
         why: Failure,
     },
     /// The stream's last letter: the receiver may forget its counter.
@@ -202,14 +203,24 @@ impl Mail {
 }
 
 impl Content {
+    /// Whether it goes back to its sender if it can't run.
+    pub(crate) fn can_go_back(&self) -> bool {
+        matches!(self, Self::Tell(_) | Self::Ask { .. })
+    }
+
+    /// Whether it must not overtake a parked letter of its sender.
+    pub(crate) fn keeps_order(&self) -> bool {
+        self.can_go_back() || matches!(self, Self::Answer { .. })
+    }
+
     pub(crate) fn weight(&self) -> usize {
         match self {
-            Self::Tell(message) => message_weight(message),
+            Self::Tell(message) | Self::Undelivered { message, .. } => message_weight(message),
             Self::Ask { message, then } => message_weight(message) + then.body.len(),
             Self::Answer { then, answer } => {
                 message_weight(then) + answer.as_ref().map_or(0, Bytes::len)
             }
-            Self::Undelivered { .. } | Self::Goodbye => OVERHEAD_BYTES,
+            Self::Goodbye => OVERHEAD_BYTES,
         }
     }
 }

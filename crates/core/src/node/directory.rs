@@ -37,10 +37,10 @@ impl Node {
         changes.bans.iter().for_each(|subject| self.gateway.enforce_ban(cx, subject));
         if changes.quarantines || !changes.died.is_empty() || cx.view.address_key() != key {
             self.host.change_setup(|setup| {
-                setup.quarantined = self.quarantines.all(cx);
                 setup.dead = cx.view.dead().clone();
                 setup.key = if cx.view.is_founded() { cx.view.address_key() } else { setup.key };
             });
+            self.host.set_quarantined(self.quarantines.all(cx));
         }
         changes.shards.into_iter().for_each(|shard| cx.routes.learn(shard.into()));
         self.update_links(changes.joined, changes.died);

@@ -132,7 +132,7 @@ impl Node {
                 self.backup.take_hung(cx, hung.id);
                 self.host.handle_hung(cx, &hung);
                 self.quarantines.declare(cx, hung);
-                self.host.change_setup(|setup| setup.quarantined = self.quarantines.all(cx));
+                self.host.set_quarantined(self.quarantines.all(cx));
             }
             Event::Client(id, event) => self.handle_client(id, event),
             Event::Trust(trust) => self.gateway.set_trust(cx, trust),

@@ -1,6 +1,7 @@
 //! What a node tells operators about itself and the cluster.
 
 use super::Node;
+use crate::api::actors::SEE_PARKED;
 use crate::api::operator::{ClusterStatus, MemberStatus, NodeStatus, Standing};
 use crate::cluster::records::SegmentRecord;
 use crate::cluster::view::Member;
@@ -33,6 +34,7 @@ impl Node {
             cpu: host.load().cpu as f64 / CORE as f64,
             connections: self.gateway.connection_count(),
             backlog: host.backlog(),
+            parked_inputs: host.parked().map(|(_, count)| u64::from(count)).sum(),
             drain: self.placement.drain.status(
                 cx,
                 self.remains(),
@@ -87,6 +89,14 @@ impl Node {
         named
     }
 
+    fn parked_inputs(&self) -> Option<String> {
+        let add = |(actors, inputs), (_, count)| (actors + 1, inputs + u64::from(count));
+        let (actors, inputs) = self.host.parked().fold((0, 0), add);
+        (actors > 0).then(|| {
+            format!("{inputs} inputs of {actors} actors are parked, since their turns can't run; {SEE_PARKED}")
+        })
+    }
+
     fn store_problems(&self) -> impl Iterator<Item = String> {
         let trouble = self.cx.store.trouble(self.cx.now.instant).map(|why| {
             let waking = self.host.waking();
@@ -103,6 +113,7 @@ impl Node {
         let mut problems: Vec<_> = self.recovery.problems().chain(halted).collect();
         problems.extend(self.membership.problem());
         problems.extend(self.quarantined());
+        problems.extend(self.parked_inputs());
         problems.extend(self.disk_failure.clone().into_iter().chain(self.doors.problems(&self.cx)));
         if self.membership.is_joined() && self.log.is_open() && self.log.is_stuck(&self.cx) {
             problems.push(

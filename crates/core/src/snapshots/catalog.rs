@@ -1,5 +1,5 @@
 //! Where the store has each of a node's actors. This is all that a sleeping actor costs in memory:
-//! about 30 bytes, and an entry in a map if it has a timer.
+//! about 30 bytes, and an entry in a map if it has a timer or parked inputs.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

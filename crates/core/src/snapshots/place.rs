@@ -80,7 +80,7 @@ impl Place {
 pub(crate) enum Wake {
     /// It was awake.
     Now,
-    /// It has a timer.
+    /// It has a timer, or parked inputs.
     Later(Sleep),
     Never,
 }
@@ -90,6 +90,8 @@ pub(crate) enum Wake {
 pub(crate) struct Sleep {
     /// When it next has something to do, by its own clock.
     pub(crate) due: Option<WallTime>,
+    /// How many of its inputs are parked.
+    pub(crate) parked: u32,
     /// When it fell asleep, by its own clock and by the wall clock. Its own may be ahead.
     pub(crate) own_time: WallTime,
     pub(crate) wall_time: WallTime,

@@ -49,7 +49,7 @@ struct Letter {
 enum Content {
     Message { message: Message, then: Option<Message> },
     Answer { then: Message, answer: Answer },
-    Undelivered { name: String, why: Failure },
+    Undelivered { message: Message, why: Failure },
 }
 
 enum Asker {
@@ -236,15 +236,18 @@ impl Runtime {
             Content::Message { message, then: None } => {
                 let call = Call::Message { from: sender, message: &message, ask: false };
                 if let Err(why) = self.turn(&to, call, None) {
-                    self.write(&to, from, Content::Undelivered { name: message.name, why });
+                    self.write(&to, from, Content::Undelivered { message, why });
                 }
             }
             Content::Answer { then, answer } => {
                 let call = Call::Answer { from: &from, then: &then, answer: answer.as_ref() };
                 self.unwatched_turn(&to, call);
             }
-            Content::Undelivered { name, why } => {
-                self.unwatched_turn(&to, Call::Undelivered { to: &from, name: &name, why: &why });
+            Content::Undelivered { message, why } => {
+                self.unwatched_turn(
+                    &to,
+                    Call::Undelivered { to: &from, message: &message, why: &why },
+                );
             }
         }
     }
@@ -258,7 +261,7 @@ impl Runtime {
         }
     }
 
-    /// Runs a turn whose failure nobody would be told of.
+    /// Runs a turn whose input a node would park if it failed. A test fails instead.
     #[track_caller]
     fn unwatched_turn(&mut self, actor: &Address, call: Call) {
         if let Err(why) = self.turn(actor, call, None) {

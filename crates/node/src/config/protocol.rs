@@ -21,6 +21,8 @@ pub(crate) struct Protocol {
     session_backlog_bytes: Option<usize>,
     actor_backlog_bytes: Option<usize>,
     letter_backlog_bytes: Option<usize>,
+    parked_letter_bytes: Option<usize>,
+    parked_letter_timeout_ms: Option<u64>,
     sleep_after_ms: Option<u64>,
     max_idle_bytes: Option<u64>,
     checkpoint_interval_ms: Option<u64>,
@@ -66,6 +68,11 @@ impl Protocol {
         set(&mut config.session_backlog_bytes, self.session_backlog_bytes);
         set(&mut config.actor_backlog_bytes, self.actor_backlog_bytes);
         set(&mut config.letter_backlog_bytes, self.letter_backlog_bytes);
+        set(&mut config.parked_letter_bytes, self.parked_letter_bytes);
+        set(
+            &mut config.parked_letter_timeout,
+            self.parked_letter_timeout_ms.map(Duration::from_millis),
+        );
         set(&mut config.sleep_after, self.sleep_after_ms.map(Duration::from_millis));
         set(&mut config.max_idle_bytes, self.max_idle_bytes);
         set(

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use decant::{Actor, Address, Context, Failure, Handle, Inbox, Ref, message};
+use decant::{Actor, Address, Context, Failure, Handle, HandleUndelivered, Inbox, Ref, message};
 use decant_harness::ledger::Account;
 use serde::{Deserialize, Serialize};
 
@@ -38,10 +38,12 @@ impl<const R: bool> Actor for Guild<R> {
     const REPLAY: bool = R;
 
     fn register(inbox: &mut Inbox<Self>) {
-        inbox.public::<Say>();
+        inbox.public::<Say>().undelivered::<Prompt>();
     }
+}
 
-    fn on_undelivered(&mut self, to: &Address, _: &str, _: &Failure, _: &mut Context<Self>) {
+impl<const R: bool> HandleUndelivered<Prompt> for Guild<R> {
+    fn on_undelivered(&mut self, _: Prompt, to: &Address, _: &Failure, _: &mut Context<Self>) {
         self.letters.entry(to.key().into()).or_default().undelivered += 1;
     }
 }

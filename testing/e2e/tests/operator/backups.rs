@@ -29,7 +29,7 @@ fn folder(cluster: &Cluster, name: &str) -> PathBuf {
     cluster.credentials_dir().with_file_name(name)
 }
 
-fn url(cluster: &Cluster, name: &str) -> String {
+pub(crate) fn url(cluster: &Cluster, name: &str) -> String {
     format!("file://{}", folder(cluster, name).display())
 }
 
@@ -46,7 +46,12 @@ fn start_anew(cluster: &mut Cluster, store: &str, backup: &str) -> Result<()> {
     start_anew_with(cluster, store, backup, "arcade-2")
 }
 
-fn start_anew_with(cluster: &mut Cluster, store: &str, backup: &str, game: &str) -> Result<()> {
+pub(crate) fn start_anew_with(
+    cluster: &mut Cluster,
+    store: &str,
+    backup: &str,
+    game: &str,
+) -> Result<()> {
     let nodes = cluster.running();
     cluster.kill_together(&nodes)?;
     cluster.directory().destroy()?;

@@ -69,15 +69,17 @@ impl Findings {
 }
 
 /// Restarts a node after a shell script, which finds the configuration's path in `$1`.
-fn restart_after(cluster: &Cluster, node: &str, script: &str) -> Result<()> {
-    let script = format!("{script}\nexec {} --config \"$1\"", cluster.plan().program.display());
+pub(crate) fn restart_after(cluster: &Cluster, node: &str, script: &str) -> Result<()> {
+    let Plan { program, arguments, .. } = cluster.plan();
+    let script =
+        format!("{script}\nexec {} {} --config \"$1\"", program.display(), arguments.join(" "));
     cluster.kill(node)?;
     cluster.restart_with(node, "sh", &["-c", &script])?;
     cluster.wait_settled()
 }
 
 /// Builds a library which, if it is preloaded, puts a process's wall clock ahead.
-fn clock_ahead(seconds: i64) -> Result<String> {
+pub(crate) fn clock_ahead(seconds: i64) -> Result<String> {
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operator/wrong_clock.c");
     let library = format!("{}/wrong_clock{seconds}.so", env!("CARGO_TARGET_TMPDIR"));
     let mut cc = Command::new("cc");

@@ -6,11 +6,14 @@ mod command;
 mod daily;
 mod doctor;
 mod erasure;
+mod heroes;
 mod market;
+mod parked;
 mod recovery;
 mod roll;
 mod salvage;
 mod status;
+mod timers;
 
 use decant_harness::cluster::Plan;
 

@@ -16,11 +16,11 @@ use crate::{
 };
 
 /// The roll's command for a node makes a file of that name in `folder`, for the test to act on.
-fn start(cluster: &Cluster, line: &str, folder: &Path) -> Result<Child> {
+pub(crate) fn start(cluster: &Cluster, line: &str, folder: &Path) -> Result<Child> {
     Ok(decant(cluster, line).args(["--exec", "touch $NODE_NAME"]).current_dir(folder).spawn()?)
 }
 
-fn wait_for_command(folder: &Path, node: &str) -> Result<()> {
+pub(crate) fn wait_for_command(folder: &Path, node: &str) -> Result<()> {
     retry(PATIENCE, || fs::remove_file(folder.join(node)).context(format!("no command for {node}")))
 }
 

@@ -13,7 +13,7 @@ use decant_wire::Address;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Verdict, Violation, ensure};
+use super::{Leftovers, Verdict, Violation, ensure};
 use crate::agenda::Micros;
 use crate::game::{Stamp, chooses_replay};
 
@@ -48,7 +48,7 @@ pub(crate) enum Input {
     Client { session: SessionId, stamp: Stamp, ask: bool },
     Letter { from: Address, stamp: Stamp },
     Answer { from: Address, to: Stamp, answer: Option<Stamp> },
-    Undelivered(Address),
+    Undelivered { to: Address, stamp: Stamp },
     Timer(TimerId),
     Effect(EffectId),
 }
@@ -120,6 +120,12 @@ pub(crate) struct History {
     pub(crate) effects: BTreeSet<EffectId>,
     /// Set by a handler that never returns, for its worker to see.
     pub(crate) hangs: bool,
+    /// Whether the handlers that panic or hang by mistake have stopped doing so.
+    pub(crate) is_mended: bool,
+    /// Whether all that could run by itself has had the time to.
+    pub(crate) is_at_rest: bool,
+    /// What the operator found parked in the end.
+    pub(crate) parked: Leftovers,
     /// How many turns were replayed, and how many of those by another version.
     pub(crate) replays: u64,
     pub(crate) accepted_replays: u64,
@@ -187,6 +193,9 @@ impl History {
 
     fn admit(&mut self, id: TurnId, node: NodeId, turn: &mut Record) -> Verdict {
         let (actor, generation) = (&turn.actor, &turn.generation);
+        let is_late = self.is_at_rest
+            && matches!(turn.input, Input::Timer(_) | Input::Effect(_) | Input::Letter { .. });
+        ensure!(!is_late, Timers, "{actor} ran {:?} only when it was woken", turn.input);
         let career = self.actors.entry(actor.clone()).or_default();
         let last = career.owner.replace((*generation, node));
         ensure!(

@@ -3,10 +3,13 @@
 mod actors;
 mod channels;
 mod history;
+mod letters;
+mod parked;
 
 pub(crate) use actors::check_actors;
 pub(crate) use channels::{ChannelLog, Heard, check_channels};
 pub(crate) use history::{History, Input, Record, TurnId};
+pub(crate) use parked::Leftovers;
 
 /// What the system promises, as far as a simulation can tell.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

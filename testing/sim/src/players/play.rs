@@ -8,7 +8,7 @@ use fastrand::Rng;
 use super::{Open, plain};
 use crate::agenda::{Micros, SECOND};
 use crate::check::{ChannelLog, Heard, Verdict};
-use crate::game::{Deed, Note, Stamp, address};
+use crate::game::{Deed, LONG_TIMER_MS, Note, Occasion, Stamp, address};
 use crate::plan::{Plan, pick};
 use crate::world::{Happening, World};
 
@@ -24,6 +24,35 @@ fn large_size(rng: &mut Rng, plan: &Plan) -> u32 {
     pick(rng, &[70_000, 300_000, if has_fast_moves { 1_200_000 } else { 70_000 }])
 }
 
+/// Makes an input of any sort whose turn fails: always, until it is mended, or in one version.
+fn flawed_deed(rng: &mut Rng, plan: &Plan) -> Deed {
+    let flaws = [Deed::Panic, Deed::Refuse, Deed::Bug, Deed::OnlyIn(1), Deed::OnlyIn(2)];
+    let flaw = rng.choice(flaws).expect("there are flaws").into();
+    let other = rng.u32(..plan.actors);
+    match rng.u8(..7) {
+        0 => Deed::Tell(other, flaw),
+        1 => Deed::Ask(other, flaw),
+        2 => Deed::Later(Occasion::Result, flaw),
+        3 => Deed::Later(Occasion::AnswerOf(other), flaw),
+        4 => Deed::Later(Occasion::ReturnFrom(other), flaw),
+        5 => Deed::Later(Occasion::Timer { ms: pick(rng, &[1, 400, 1000]), repeats: false }, flaw),
+        // Its handler is what cancels a repeating timer, so it must run in the end.
+        _ => Deed::Later(Occasion::Timer { ms: 400, repeats: true }, Deed::Bug.into()),
+    }
+}
+
+/// The handler that hangs, reached by any sort of input.
+fn hanging_deed(rng: &mut Rng, plan: &Plan) -> Deed {
+    let (hang, other) = (Deed::Hang.into(), rng.u32(..plan.actors));
+    match rng.u8(..8) {
+        0 => Deed::Later(Occasion::Result, hang),
+        1 => Deed::Later(Occasion::AnswerOf(other), hang),
+        2 => Deed::Later(Occasion::Timer { ms: 30, repeats: false }, hang),
+        3..5 => Deed::Tell(other, hang),
+        _ => Deed::Hang,
+    }
+}
+
 fn deed(rng: &mut Rng, plan: &Plan, depth: u8) -> Deed {
     let actors = plan.actors;
     let next = |rng: &mut Rng| Box::new(deed(rng, plan, depth + 1));
@@ -37,6 +66,10 @@ fn deed(rng: &mut Rng, plan: &Plan, depth: u8) -> Deed {
                 Box::new(Deed::Tell(rng.u32(..actors), Deed::Resize(large_size(rng, plan)).into()))
             };
             Deed::Both(resize(), resize())
+        }
+        4..7 if plan.flawed => flawed_deed(rng, plan),
+        7..9 if plan.long_timers => {
+            Deed::Timer { ms: pick(rng, &[2500, LONG_TIMER_MS]), repeats: false }
         }
         0..25 => Deed::Nothing,
         25..32 => Deed::Push,
@@ -79,10 +112,9 @@ impl World {
             self.join(number, actor, subscribe);
         } else if let Some(&channel) = self.rng.choice(&usable) {
             for _ in 0..pick(&mut self.rng, &[1, 1, 1, 1, 1, 2, 3, 12]) {
-                let deed = match (std::mem::take(&mut self.players.next_hangs), self.rng.bool()) {
-                    (true, true) => Deed::Hang,
-                    (true, false) => Deed::Tell(self.rng.u32(..actors), Deed::Hang.into()),
-                    (false, _) => deed(&mut self.rng, &self.plan, 0),
+                let deed = match std::mem::take(&mut self.players.next_hangs) {
+                    true => hanging_deed(&mut self.rng, &self.plan),
+                    false => deed(&mut self.rng, &self.plan, 0),
                 };
                 let ask = self.rng.bool();
                 self.say(number, channel, deed, ask);

@@ -3,6 +3,7 @@
 mod balancing;
 mod garbage;
 mod handoff;
+mod inputs;
 mod recovery;
 mod releases;
 mod stage;

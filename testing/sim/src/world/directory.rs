@@ -105,7 +105,7 @@ impl World {
         self.agenda.after(delay, Happening::Post(node, event));
     }
 
-    pub(super) fn land(&mut self, asker: Option<(NodeId, TxnId)>, txn: Txn) -> Verdict {
+    pub(crate) fn land(&mut self, asker: Option<(NodeId, TxnId)>, txn: Txn) -> Verdict {
         let keys = &mut self.directory.keys;
         let outcome = if txn.expect.iter().all(|(key, value)| keys.get(key) == value.as_ref()) {
             for entry @ (key, value) in &txn.write {

@@ -36,9 +36,7 @@ pub(super) struct Look {
 }
 
 enum Step {
-    ToList {
-        stopped: bool,
-    },
+    ToList(ListRequest),
     /// The addresses of the sleepers are being fetched.
     Listing(BTreeMap<ActorId, ActorSummary>, Option<ActorId>),
     ToShow,
@@ -54,7 +52,7 @@ pub(in crate::host) struct Inspected(Ticket, Result<(Address, ActorContents), St
 
 impl Host {
     pub(crate) fn list(&mut self, cx: &mut Context, ticket: Ticket, request: ListRequest) {
-        self.begin_look(cx, ticket, request.from, Step::ToList { stopped: request.stopped });
+        self.begin_look(cx, ticket, request.from, Step::ToList(request));
     }
 
     pub(crate) fn show(&mut self, cx: &mut Context, ticket: Ticket, actor: &ActorName) {
@@ -69,8 +67,8 @@ impl Host {
     pub(super) fn advance_looks(&mut self, cx: &mut Context, log: &mut Log) {
         for mut look in std::mem::take(&mut self.commands.looks) {
             match (&look.step, self.runs_here(cx, look.id)) {
-                (&Step::ToList { stopped }, Ok(true)) => self.make_page(cx, &mut look, stopped),
-                (Step::ToList { .. }, Err(Refusal::NotOwner(owner))) => {
+                (&Step::ToList(request), Ok(true)) => self.make_page(cx, &mut look, request),
+                (Step::ToList(_), Err(Refusal::NotOwner(owner))) => {
                     let page = Reply::Actors(page_of_another(cx, look.id, owner));
                     cx.act(Action::Reply(look.ticket, Ok(page)));
                     continue;
@@ -97,10 +95,12 @@ impl Host {
         }
     }
 
-    fn make_page(&self, cx: &Context, look: &mut Look, stopped_only: bool) {
+    fn make_page(&self, cx: &Context, look: &mut Look, request: ListRequest) {
         let shard = self.shards.get(look.id).expect("it runs here").record().range;
         let range = Range { first: look.id, ..shard };
-        let mut found: Vec<_> = if stopped_only {
+        let mut found: Vec<_> = if request.parked {
+            self.agenda.parked(range).map(|(id, _)| id).take(PAGE_ACTORS).collect()
+        } else if request.stopped {
             self.stopped.range(range.ids()).map(|(id, _)| *id).take(PAGE_ACTORS).collect()
         } else {
             let stored = self.catalog.within(range).map(|(id, _)| id).take(PAGE_ACTORS);
@@ -115,7 +115,8 @@ impl Host {
             if let Some(place) = self.catalog.get(id).filter(|_| summary.actor.is_none()) {
                 look.fetcher.peek(id, place.first, Snapshot::LEDGER_OFFSET + ADDRESS_BYTES);
             }
-            actors.extend((summary.condition != Condition::Ended).then_some((id, summary)));
+            let is_listed = summary.condition != Condition::Ended || summary.parked_inputs > 0;
+            actors.extend(is_listed.then_some((id, summary)));
         }
         look.step = Step::Listing(actors, id_after(last));
     }
@@ -142,6 +143,7 @@ impl Host {
             condition,
             why: stopped.map(|it| it.why.to_string()),
             bytes,
+            parked_inputs: self.agenda.parked(Range::only(id)).map(|(_, count)| count).sum(),
         }
     }
 

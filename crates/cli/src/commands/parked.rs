@@ -1,0 +1,131 @@
+//! `decant parked`: the inputs whose turns couldn't run, and what to do about them.
+
+use clap::{Args, Subcommand};
+use decant_admin::Client;
+use decant_core::api::actors::{ActorName, ListRequest, ParkedAction, ParkedInput, ParkedOrder};
+use decant_core::ids::ParkedId;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+use serde_json::json;
+
+use super::actor::Pages;
+use crate::{
+    cluster::Cluster,
+    failure::Failure,
+    output::{Output, count, time},
+};
+
+/// How many actors are looked at or treated side by side.
+const AT_ONCE: usize = 16;
+
+#[derive(Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub(crate) struct Parked {
+    /// List only this actor's
+    actor: Option<ActorName>,
+    #[command(subcommand)]
+    action: Option<Action>,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Give them to their handlers again. A new build and a lifted quarantine do that anyway
+    Retry(Actors),
+    /// Send parked letters back to their senders now, so that later ones go on
+    Return(Inputs),
+    /// Drop them for good
+    Discard(Inputs),
+}
+
+#[derive(Args)]
+#[group(required = true, multiple = false)]
+struct Actors {
+    /// Such as room/7
+    actor: Option<ActorName>,
+    /// Those of every actor
+    #[arg(long)]
+    all: bool,
+}
+
+#[derive(Args)]
+struct Inputs {
+    #[command(flatten)]
+    actors: Actors,
+    /// Only the actor's input with this number, as the list gives it
+    #[arg(long, value_name = "N", conflicts_with = "all")]
+    id: Option<u64>,
+}
+
+#[derive(Serialize)]
+struct Row {
+    actor: ActorName,
+    #[serde(flatten)]
+    input: ParkedInput,
+}
+
+impl Parked {
+    pub(crate) async fn run(self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
+        let (action, Inputs { actors, id }) = match self.action {
+            None => return list(&cluster.entry, self.actor, output).await,
+            Some(Action::Retry(actors)) => (ParkedAction::Retry, Inputs { actors, id: None }),
+            Some(Action::Return(inputs)) => (ParkedAction::Return, inputs),
+            Some(Action::Discard(inputs)) => (ParkedAction::Discard, inputs),
+        };
+        let (node, order) = (&cluster.entry, ParkedOrder { action, only: id.map(ParkedId) });
+        let mut treated = 0;
+        for_each_page(node, actors.actor, async |actors| {
+            treated += actors.len() as u64;
+            let orders = stream::iter(&actors).map(|actor| node.treat_parked(actor, order));
+            orders.buffered(AT_ONCE).try_collect::<()>().await?;
+            Ok(true)
+        })
+        .await?;
+        output.result(&json!({ "actors": treated }), || {
+            format!(
+                "Actors that were given the order: {}. `decant parked` shows what is left.",
+                count(treated)
+            )
+        });
+        Ok(())
+    }
+}
+
+async fn list(node: &Client, only: Option<ActorName>, output: Output) -> Result<(), Failure> {
+    let mut is_empty = true;
+    for_each_page(node, only, async |actors| {
+        let mut shown = stream::iter(&actors).map(|it| node.show_actor(it)).buffered(AT_ONCE);
+        let mut rows = Vec::new();
+        while let Some(details) = shown.try_next().await? {
+            let inputs = details.contents.into_iter().flat_map(|it| it.parked);
+            rows.extend(inputs.map(|input| Row { actor: details.summary.name(), input }));
+        }
+        is_empty &= rows.is_empty();
+        Ok(output.rows(&rows, line))
+    })
+    .await?;
+    if is_empty && !output.json {
+        eprintln!("Nothing is parked.");
+    }
+    Ok(())
+}
+
+/// Visits that one actor, or else all that have parked inputs, until `visit` returns false.
+async fn for_each_page(
+    node: &Client,
+    only: Option<ActorName>,
+    mut visit: impl AsyncFnMut(Vec<ActorName>) -> Result<bool, Failure>,
+) -> Result<(), Failure> {
+    if let Some(actor) = only {
+        return visit(vec![actor]).await.map(drop);
+    }
+    let mut pages = Pages::new(node, ListRequest { parked: true, ..ListRequest::default() });
+    while let Some(page) = pages.next().await?
+        && visit(page.iter().map(|actor| actor.name()).collect()).await?
+    {}
+    Ok(())
+}
+
+fn line(Row { actor, input }: &Row) -> String {
+    let (what, body) = (input.to_string().replace('\n', " "), input.body.to_string());
+    format!("{actor}\t{}\tsince {}\t{what}\t{body:.200}", input.id.0, time(input.since))
+}

@@ -1,0 +1,127 @@
+//! What becomes of an input whose turn fails: its client is told, it goes back to the actor that
+//! sent it, or it is [parked](super::parking).
+//!
+//! The log has only the input and the failure, so the choice depends on nothing else. A limit that
+//! is passed becomes a failure of its own before the turn is logged.
+
+use decant_wire::{Code, Delivery, Failure};
+
+use super::Setup;
+use super::parking::{Parked, Unrun, may_run_later};
+use super::runtime_state::{Asker, RuntimeState, Sink};
+use super::turn::Input;
+use crate::ids::ParkedId;
+use crate::mail::{Content, Letter};
+
+impl RuntimeState {
+    /// Why an input can't be given to its handler now, if that is so.
+    pub(super) fn obstacle(&self, input: &Input) -> Option<Failure> {
+        let content = match input {
+            Input::Letter(Letter { from, content, .. }) => {
+                if content.keeps_order() && self.parking.has_line_of(from) {
+                    let reason = format!("it waits behind an earlier letter from {from}");
+                    return Some(Failure::new(Code::Halted, reason));
+                }
+                content
+            }
+            Input::Retry(id) => match &self.parking.get(*id)?.input {
+                Unrun::Letter { content, .. } => content,
+                _ => return None,
+            },
+            _ => return None,
+        };
+        let is_orphan = matches!(content, Content::Undelivered { .. }) && !self.started;
+        is_orphan.then(|| Failure::new(Code::Ended, "it came back after its sender had ended"))
+    }
+
+    /// Changes the failure of a letter that would be parked, if there is no room for that.
+    pub(super) fn check_room(&self, setup: &Setup, input: &Input, why: &mut Failure) {
+        if let Input::Letter(Letter { content, .. }) = input
+            && content.can_go_back()
+            && may_run_later(why)
+            && self.parking.line_bytes() + content.weight() > setup.parked_letter_bytes
+        {
+            let reason = format!("its receiver has no room to park it: {}", why.reason);
+            *why = Failure::new(Code::Limited, reason);
+        }
+    }
+
+    /// Applies a turn that has failed.
+    pub(super) fn fail(&mut self, input: Input, why: Failure, sink: &mut Sink) {
+        let unrun = self.unrun(&input);
+        self.consume(&input, sink);
+        let goes_back = |unrun: &Unrun| unrun.can_go_back() && !may_run_later(&why);
+        match (input, unrun) {
+            (Input::Send { session, seq: to, .. }, _) => {
+                self.sessions.deliver(session, Delivery::Failed { to, why }, sink.out);
+            }
+            (Input::Retry(id), _) => {
+                if !self.parking.get(id).is_some_and(|parked| goes_back(&parked.input)) {
+                    self.parking.note_failure(id, why);
+                } else if let Some(parked) = self.parking.remove(id) {
+                    self.send_back(parked.input, why, sink);
+                }
+            }
+            (_, Some(unrun)) if goes_back(&unrun) => self.send_back(unrun, why, sink),
+            (_, Some(unrun)) => self.parking.add(unrun, why, self.time),
+            // A later `on_away` or `on_back` says all that a late one would.
+            (_, None) => {}
+        }
+    }
+
+    fn unrun(&self, input: &Input) -> Option<Unrun> {
+        Some(match input.clone() {
+            Input::Timer(id) => {
+                Unrun::Timer { id, message: self.timers.get(&id)?.message.clone(), firings: 1 }
+            }
+            Input::EffectDone { effect, result } => Unrun::Result { effect, result },
+            Input::Letter(Letter { from, content, .. }) => Unrun::Letter { from, content },
+            Input::Leave { session, why } => {
+                Unrun::Leave { session, client: self.sessions.get(session)?.client.clone(), why }
+            }
+            _ => return None,
+        })
+    }
+
+    /// Ends a letter's wait in line. An answer can't go back, so it only lets the others go on.
+    pub(super) fn give_up_on(&mut self, id: ParkedId, sink: &mut Sink) {
+        if !self.parking.get(id).is_some_and(|parked| parked.input.can_go_back()) {
+            self.parking.leave_line(id);
+        } else if let Some(Parked { input, why, .. }) = self.parking.remove(id) {
+            let reason = format!("it was parked, and never ran: {}", why.reason);
+            self.send_back(input, Failure::new(Code::Expired, reason), sink);
+        }
+    }
+
+    /// Drops a parked input. An actor that has asked is told so, since it waits for an answer.
+    pub(super) fn discard(&mut self, id: ParkedId, sink: &mut Sink) {
+        if let Some(Parked { input, .. }) = self.parking.remove(id)
+            && matches!(input, Unrun::Letter { content: Content::Ask { .. }, .. })
+        {
+            self.send_back(input, Failure::new(Code::Halted, "an operator discarded it"), sink);
+        }
+    }
+
+    /// Parked letters go back when their actor ends, and what it was waiting for ends with it. A
+    /// letter that has come back stays, since it has reached nobody.
+    pub(super) fn end_parking(&mut self, sink: &mut Sink) {
+        let ends =
+            |it: &Unrun| !matches!(it, Unrun::Letter { content: Content::Undelivered { .. }, .. });
+        for Parked { input, why, .. } in self.parking.remove_all(ends) {
+            let reason = format!("its receiver ended while it was parked: {}", why.reason);
+            self.send_back(input, Failure::new(Code::Ended, reason), sink);
+        }
+    }
+
+    fn send_back(&mut self, input: Unrun, why: Failure, sink: &mut Sink) {
+        match input {
+            Unrun::Letter { from, content: Content::Tell(message) } => {
+                self.write(from, Content::Undelivered { message, why }, sink);
+            }
+            Unrun::Letter { from: address, content: Content::Ask { then, .. } } => {
+                self.answer(Asker::Actor { address, then }, Err(why), sink);
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! The inputs whose turns couldn't run, and that nobody could be told of.
+//!
+//! An input leaves an actor only by running, by going back to its sender, or by an operator's word.
+//! Until then it is *parked* here, in the runtime state, and so goes wherever the actor goes. It is
+//! tried again whenever the actor is loaded, since that may be by another build of the game.
+//!
+//! A letter that this build can't run waits *in line*: later letters from its sender are parked
+//! behind it, so that they keep their order. A line is bounded in size and in time. All other parked
+//! inputs hold up nothing, and stay for as long as it takes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use decant_wire::{Address, Code, Failure, Message};
+use serde::{Deserialize, Serialize};
+
+use super::turn::Input;
+use crate::api::actors::ParkedAction;
+use crate::api::game::Client;
+use crate::ids::{EffectId, ParkedId, SessionId, TimerId};
+use crate::mail::Content;
+use crate::time::WallTime;
+
+/// An input, with all that its handler needs.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Unrun {
+    /// A repeating timer is parked once, however often it fails.
+    Timer {
+        id: TimerId,
+        message: Message,
+        firings: u64,
+    },
+    Result {
+        effect: EffectId,
+        result: Message,
+    },
+    Letter {
+        from: Address,
+        content: Content,
+    },
+    Leave {
+        session: SessionId,
+        client: Client,
+        why: Failure,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Parked {
+    pub(super) input: Unrun,
+    pub(super) since: WallTime,
+    /// Why it didn't run the last time.
+    pub(super) why: Failure,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Parking {
+    last: ParkedId,
+    inputs: BTreeMap<ParkedId, Parked>,
+    /// The letters that wait in line, by their senders, and all of them by age.
+    lines: BTreeMap<Address, BTreeSet<ParkedId>>,
+    in_line: BTreeSet<ParkedId>,
+    /// The weight of those.
+    line_bytes: usize,
+    timers: BTreeMap<TimerId, ParkedId>,
+    /// The inputs that are to be tried. After a load that is all of them, which `None` stands for.
+    #[serde(skip)]
+    to_try: Option<BTreeSet<ParkedId>>,
+    /// What an operator wants done with the letters in line up to this one, if they can't run.
+    #[serde(skip)]
+    order: Option<(ParkedId, ParkedAction)>,
+}
+
+/// Whether no handler ran, so that another build or a lifted quarantine may run the input.
+pub(super) fn may_run_later(why: &Failure) -> bool {
+    matches!(why.code, Code::Unknown | Code::Malformed | Code::Halted)
+}
+
+impl Unrun {
+    /// Whether its sender can take it back.
+    pub(super) fn can_go_back(&self) -> bool {
+        matches!(self, Self::Letter { content, .. } if content.can_go_back())
+    }
+
+    /// Its sender and its weight, if it is a letter that keeps its place among that sender's.
+    fn place_in_line(&self) -> Option<(&Address, usize)> {
+        let Self::Letter { from, content } = self else { return None };
+        content.keeps_order().then(|| (from, content.weight()))
+    }
+}
+
+impl Parking {
+    pub(super) fn len(&self) -> usize {
+        self.inputs.len()
+    }
+
+    pub(super) fn get(&self, id: ParkedId) -> Option<&Parked> {
+        self.inputs.get(&id)
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = (ParkedId, &Parked)> {
+        self.inputs.iter().map(|(id, parked)| (*id, parked))
+    }
+
+    pub(super) fn line_bytes(&self) -> usize {
+        self.line_bytes
+    }
+
+    /// Whether a new letter from this sender must wait behind an earlier one.
+    pub(super) fn has_line_of(&self, sender: &Address) -> bool {
+        self.lines.contains_key(sender)
+    }
+
+    /// The end of the oldest letter's wait in line, and when that is due.
+    pub(super) fn next_end(&self, timeout: Duration) -> Option<(WallTime, Input)> {
+        let id = *self.in_line.first()?;
+        Some(match self.order.filter(|(last, _)| id <= *last) {
+            Some((_, ParkedAction::Discard)) => (WallTime(0), Input::Discard(id)),
+            Some(_) => (WallTime(0), Input::GiveUp(id)),
+            None => (self.inputs[&id].since + timeout, Input::GiveUp(id)),
+        })
+    }
+
+    /// Has the letters that are in line now wait no longer. Each is tried first, since most may only
+    /// be held up. Returns the inputs that are in no line.
+    pub(super) fn clear_lines(&mut self, action: ParkedAction) -> Vec<ParkedId> {
+        self.order = Some((self.last, action));
+        self.inputs.keys().filter(|id| !self.in_line.contains(id)).copied().collect()
+    }
+
+    pub(super) fn add(&mut self, input: Unrun, why: Failure, since: WallTime) {
+        let id = ParkedId(self.last.0 + 1);
+        if let Unrun::Timer { id: timer, .. } = input {
+            let first = *self.timers.entry(timer).or_insert(id);
+            if let Some(Parked { input: Unrun::Timer { firings, .. }, why: last, .. }) =
+                self.inputs.get_mut(&first)
+            {
+                (*firings, *last) = (*firings + 1, why);
+                return;
+            }
+        }
+        if let Some((sender, weight)) = input.place_in_line().filter(|_| may_run_later(&why)) {
+            self.lines.entry(sender.clone()).or_default().insert(id);
+            self.in_line.insert(id);
+            self.line_bytes += weight;
+        }
+        self.last = id;
+        self.inputs.insert(id, Parked { input, since, why });
+    }
+
+    /// Takes out an input that has run. Of a repeating timer that is one firing.
+    pub(super) fn finish(&mut self, id: ParkedId) -> Option<Unrun> {
+        if let Unrun::Timer { firings: firings @ 2.., .. } = &mut self.inputs.get_mut(&id)?.input {
+            *firings -= 1;
+            return None;
+        }
+        self.remove(id).map(|parked| parked.input)
+    }
+
+    /// Notes that an input has failed again, and stays.
+    pub(super) fn note_failure(&mut self, id: ParkedId, why: Failure) {
+        self.to_try.iter_mut().for_each(|to_try| _ = to_try.remove(&id));
+        if !may_run_later(&why) {
+            self.leave_line(id);
+        }
+        self.inputs.entry(id).and_modify(|parked| parked.why = why);
+    }
+
+    pub(super) fn remove(&mut self, id: ParkedId) -> Option<Parked> {
+        self.leave_line(id);
+        self.to_try.iter_mut().for_each(|to_try| _ = to_try.remove(&id));
+        let parked = self.inputs.remove(&id)?;
+        if let Unrun::Timer { id: timer, .. } = parked.input {
+            self.timers.remove(&timer);
+        }
+        Some(parked)
+    }
+
+    pub(super) fn cancel_timer(&mut self, timer: TimerId) {
+        self.timers.get(&timer).copied().map(|id| self.remove(id));
+    }
+
+    /// Takes out the inputs that `is_picked` picks, the oldest first.
+    pub(super) fn remove_all(&mut self, is_picked: impl Fn(&Unrun) -> bool) -> Vec<Parked> {
+        let picked = self.iter().filter(|(_, it)| is_picked(&it.input)).map(|(id, _)| id);
+        picked.collect::<Vec<_>>().into_iter().filter_map(|id| self.remove(id)).collect()
+    }
+
+    /// Lets the letters behind this one go on.
+    pub(super) fn leave_line(&mut self, id: ParkedId) {
+        let place = self.inputs.get(&id).and_then(|parked| parked.input.place_in_line());
+        let Some((sender, weight)) = place.filter(|_| self.in_line.remove(&id)) else { return };
+        self.line_bytes -= weight;
+        let line = self.lines.get_mut(sender).expect("a letter in line has a line");
+        line.remove(&id);
+        match line.first() {
+            Some(&next) => self.to_try.iter_mut().for_each(|to_try| _ = to_try.insert(next)),
+            None => _ = self.lines.remove(sender),
+        }
+    }
+
+    pub(super) fn try_all_again(&mut self) {
+        self.to_try = None;
+    }
+
+    /// How many inputs are to be tried, at most.
+    pub(super) fn untried(&self) -> usize {
+        self.to_try.as_ref().map_or(self.inputs.len(), BTreeSet::len)
+    }
+
+    pub(super) fn next_to_try(&mut self) -> Option<ParkedId> {
+        let to_try = self.to_try.get_or_insert_with(|| {
+            let alone = self.inputs.keys().filter(|id| !self.in_line.contains(id));
+            alone.chain(self.lines.values().filter_map(BTreeSet::first)).copied().collect()
+        });
+        to_try.first().copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn message() -> Message {
+        Message { name: "gift".into(), body: Default::default() }
+    }
+
+    fn park_letter(parking: &mut Parking, from: &str) {
+        let letter =
+            Unrun::Letter { from: from.parse().unwrap(), content: Content::Tell(message()) };
+        parking.add(letter, Failure::new(Code::Unknown, ""), WallTime(0));
+    }
+
+    #[test]
+    fn a_letter_holds_up_only_the_later_ones_of_its_sender() {
+        let parking = &mut Parking::default();
+        ["hero/ann", "hero/ann", "hero/bob"].iter().for_each(|from| park_letter(parking, from));
+        assert_eq!(parking.next_to_try(), Some(ParkedId(1)));
+        parking.note_failure(ParkedId(1), Failure::new(Code::Unknown, ""));
+        assert_eq!(parking.next_to_try(), Some(ParkedId(3)));
+        parking.finish(ParkedId(3));
+        assert_eq!(parking.next_to_try(), None);
+        parking.remove(ParkedId(1));
+        assert_eq!(parking.next_to_try(), Some(ParkedId(2)));
+        parking.finish(ParkedId(2));
+        assert_eq!((parking.len(), parking.line_bytes(), parking.lines.len()), (0, 0, 0));
+    }
+
+    #[test]
+    fn a_repeating_timer_is_parked_once_and_runs_as_often_as_it_failed() {
+        let parking = &mut Parking::default();
+        for _ in 0..3 {
+            let timer = Unrun::Timer { id: TimerId(7), message: message(), firings: 1 };
+            parking.add(timer, Failure::new(Code::Panicked, ""), WallTime(0));
+        }
+        assert_eq!(parking.len(), 1);
+        let runs = std::iter::from_fn(|| parking.next_to_try().map(|id| parking.finish(id)));
+        assert_eq!(runs.count(), 3);
+    }
+}

@@ -1,0 +1,156 @@
+//! Timers, results and letters are never dropped, whether their actors sleep, move or can't run them.
+
+use std::time::Duration;
+
+use decant_core::api::actors::{ActorName, Condition, ParkedAction};
+use decant_core::api::operator::{Command, Phase};
+
+use super::stage::{REPLAYED, SAVED, tell, tell_with};
+use crate::agenda::SECOND;
+use crate::check::{Input, Verdict, Violation, ensure};
+use crate::game::{Deed, Occasion, address};
+use crate::world::World;
+
+impl World {
+    /// Has a player ask for the deed and leave, and waits until the actor sleeps.
+    fn ask_and_let_sleep(&mut self, actor: u32, deed: Deed) -> Verdict {
+        let seat = self.sit(actor)?;
+        self.ask(seat, deed)?;
+        self.stand_up(seat)?;
+        self.until_asleep(actor)
+    }
+
+    fn until_asleep(&mut self, actor: u32) -> Verdict {
+        self.wait_until("the actor doesn't sleep", |world| {
+            let condition = world.show(address(actor))?.map(|it| it.summary.condition);
+            Ok((condition != Some(Condition::Asleep)).then(String::new))
+        })
+    }
+
+    fn has_run(&self, is_wanted: fn(&Input) -> bool) -> bool {
+        self.history().any_turn(|turn| is_wanted(&turn.input))
+    }
+
+    fn parked_at(&mut self, actor: u32) -> Result<u32, Violation> {
+        Ok(self.show(address(actor))?.map_or(0, |it| it.summary.parked_inputs))
+    }
+}
+
+fn is_timer(input: &Input) -> bool {
+    matches!(input, Input::Timer(_))
+}
+
+fn is_letter(input: &Input) -> bool {
+    matches!(input, Input::Letter { .. })
+}
+
+fn has_come_back(input: &Input) -> bool {
+    matches!(input, Input::Undelivered { .. })
+}
+
+/// A letter that only the next version knows, and an ordinary one behind it.
+fn new_letter_and_old(to: u32) -> Deed {
+    let tell = |deed: Deed| Box::new(Deed::Tell(to, deed.into()));
+    Deed::Both(tell(Deed::OnlyIn(2)), tell(Deed::Nothing))
+}
+
+#[test]
+fn a_sleepers_timer_fires_though_it_was_due_behind_the_fence_of_a_move_that_was_undone() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let due = world.now() + 6 * SECOND;
+        world.ask_and_let_sleep(SAVED, Deed::Timer { ms: 6000, repeats: false })?;
+        world.run_for((due - 2 * SECOND).saturating_sub(world.now()))?;
+        world.order(2, Command::Park(Phase::Transferred));
+        world.order_move(SAVED, 2)?;
+        world.until_step("fenced")?;
+        world.run_for((due - SECOND / 2).saturating_sub(world.now()))?;
+        world.power_off(2)?;
+
+        world.until("the timer", |world| world.has_run(is_timer))?;
+        assert_eq!(world.owner(SAVED)?, 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_sleepers_timer_fires_after_a_clock_that_was_an_hour_ahead() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        world.machines[1].wall_offset = 3600 * SECOND as i64;
+        let (seat, began) = (world.sit(SAVED)?, world.now());
+        world.ask(seat, Deed::Timer { ms: 10_000, repeats: false })?;
+        world.machines[1].wall_offset = 0;
+        world.stand_up(seat)?;
+        world.until_asleep(SAVED)?;
+        world.place(SAVED, 2)?;
+
+        world.until("the timer", |world| world.has_run(is_timer))?;
+        let took = world.now() - began;
+        ensure!((10 * SECOND..11 * SECOND).contains(&took), Timers, "it fired after {took} µs");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_parked_letter_sleeps_with_its_actor_and_runs_once_that_reaches_the_new_version() {
+    tell(|world| {
+        world.place(REPLAYED, 1)?;
+        world.ask_and_let_sleep(SAVED, new_letter_and_old(REPLAYED))?;
+        world.until_asleep(REPLAYED)?;
+        world.lose_all_memory()?;
+        world.until_asleep(REPLAYED)?;
+        assert_eq!(world.parked_at(REPLAYED)?, 2);
+        assert!(!world.has_run(is_letter));
+
+        let newer = world.add_machine();
+        world.operator.upgraded = true;
+        world.start(newer);
+        world.place(REPLAYED, newer)?;
+        world.until("the letter", |world| world.has_run(is_letter))?;
+        world.run_for(SECOND)?;
+        assert_eq!(world.parked_at(REPLAYED)?, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_parked_letter_goes_back_in_the_end_and_those_behind_it_go_on() {
+    let adjust =
+        |plan: &mut crate::Plan| plan.config.parked_letter_timeout = Duration::from_secs(8);
+    tell_with(adjust, |world| {
+        world.ask_and_let_sleep(SAVED, new_letter_and_old(REPLAYED))?;
+        world.until_asleep(REPLAYED)?;
+        assert!(!world.has_run(is_letter) && !world.has_run(has_come_back));
+
+        world.until("the returned letter", |world| world.has_run(has_come_back))?;
+        assert!(world.has_run(is_letter));
+        assert_eq!(world.parked_at(REPLAYED)?, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_parked_letter_goes_back_when_an_operator_says_so() {
+    tell(|world| {
+        world.ask_and_let_sleep(SAVED, Deed::Tell(REPLAYED, Deed::OnlyIn(2).into()))?;
+        world.treat_parked(ActorName::Address(address(REPLAYED)), ParkedAction::Return)?;
+        world.until("the returned letter", |world| world.has_run(has_come_back))
+    });
+}
+
+#[test]
+fn a_sleeper_runs_its_parked_result_once_the_quarantine_is_lifted() {
+    tell(|world| {
+        let seat = world.sit(SAVED)?;
+        world.ask(seat, Deed::Later(Occasion::Result, Deed::Hang.into()))?;
+        world.until("the quarantine", |world| world.directory.quarantines().count() == 1)?;
+        world.stand_up(seat)?;
+        world.until_asleep(SAVED)?;
+        assert_eq!(world.parked_at(SAVED)?, 1);
+
+        world.history().is_mended = true;
+        world.lift_quarantines()?;
+        world.until("the result", |world| world.has_run(|it| matches!(it, Input::Effect(_))))
+    });
+}
