@@ -6,6 +6,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 **The protocol**
 
 - [Delivery](delivery.md): exactly once and in order, with nothing left on a drained node.
+- [Parked inputs](parked.md): what becomes of an input whose turn can't run, and a sleeper's timers.
 - [The handoff](handoff.md): what lies inside the pause, and stop-and-copy against copying ahead.
 - [Two stops](two-stops.md): keeping a slow actor from holding up its shard, and sending states in place of replays.
 - [Saved or replayed](saved-or-replayed.md): why a state is saved after each turn by default, and what that costs.
