@@ -92,24 +92,29 @@ impl Backend {
     }
 
     /// Each batch has a deadline of its own, so a slow store gets through any number of keys, and
-    /// a frozen one is noticed at once.
+    /// a frozen one is noticed at once. An object that can't be deleted keeps no other in the store.
     pub(crate) async fn delete(&self, keys: &[String]) -> Result<(), Error> {
+        let mut outcome = Ok(());
         for batch in keys.chunks(KEYS_IN_A_DELETE) {
-            promptly(self.delete_batch(batch)).await?;
+            match promptly(self.delete_batch(batch)).await {
+                Err(error) if error == Error::late() => return Err(error),
+                result => outcome = outcome.and(result),
+            }
         }
-        Ok(())
+        outcome
     }
 
     async fn delete_batch(&self, keys: &[String]) -> Result<(), Error> {
         let paths: Vec<_> = keys.iter().map(|key| self.path(key)).collect::<Result<_, _>>()?;
         let mut results = self.store().delete_stream(stream::iter(paths).map(Ok).boxed());
+        let mut outcome = Ok(());
         while let Some(result) = results.next().await {
             match result.map_err(Error::from) {
                 Ok(_) | Err(Error::Missing) => {}
-                Err(error) => return Err(error),
+                Err(error) => outcome = outcome.and(Err(error)),
             }
         }
-        Ok(())
+        outcome
     }
 
     fn store(&self) -> &dyn ObjectStore {

@@ -1,10 +1,14 @@
-//! A backup's own bucket or folder: its objects under `data/`, and its manifest, which comes last.
+//! A backup's own bucket or folder: its objects, and its manifest, which comes last.
+//!
+//! The objects are under the home of the cluster that wrote them, as in its own store. A restored
+//! cluster is another one, and copies them into a home of its own.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use decant_core::api::backup::{Manifest, Part};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -12,11 +16,19 @@ use crate::{
 };
 
 const MANIFEST: &str = "manifest.json";
-const DATA: &str = "data/";
 /// A request that moves an object is tried this often, so that one failure doesn't undo hours.
 const TRIES: u32 = 4;
 const PAUSE: Duration = Duration::from_millis(500);
 const COPIES_AT_ONCE: usize = 4;
+
+/// The manifest as it is stored.
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    /// What the keys of the backup's objects start with.
+    home: String,
+    #[serde(flatten)]
+    manifest: Manifest,
+}
 
 impl Objects {
     /// Starts to store an object in the backup at `place`. `then` must not block.
@@ -26,8 +38,9 @@ impl Objects {
         (key, parts): (String, Vec<Bytes>),
         then: impl FnOnce(Result<(), Error>) + Send + 'static,
     ) {
+        let home = self.service.marker().map(|marker| marker.home());
         self.threads.handle.spawn(async move {
-            then(async { put(&open(place)?, format!("{DATA}{key}"), parts).await }.await);
+            then(async { put(&open(place)?, home? + &key, parts).await }.await);
         });
     }
 
@@ -37,23 +50,30 @@ impl Objects {
         place: Options,
         manifest: Option<Manifest>,
     ) -> Result<(), Error> {
-        self.run(|_| async move {
-            let backup = open(place)?;
+        self.run(|store| async move {
+            let (backup, home) = (open(place)?, store.marker()?.home());
             let backend = &backup.backend;
             if !backend.list(MARKERS).await?.is_empty() {
                 return Err(unfit("a cluster keeps its actors there; name an empty place"));
             } else if !backend.list(MANIFEST).await?.is_empty() {
                 return Err(unfit("a backup is there already; name an empty place"));
             }
+            // Whoever drops the backup by its prefix would delete all else that is there.
+            if let Some((key, _)) =
+                backend.list("").await?.iter().find(|it| !it.0.starts_with(&home))
+            {
+                return Err(unfit(format!("{key} is there; name an empty place")));
+            }
             let Some(manifest) = manifest else { return Ok(()) };
             let strays =
-                require_parts(backend, &manifest.parts).await.map_err(|why| match why {
+                require_parts(backend, &home, &manifest.parts).await.map_err(|why| match why {
                     Error::Options(why) => {
                         unfit(format!("{why}; a folder must be shared by all nodes"))
                     }
                     other => other,
                 })?;
-            let text = serde_json::to_vec_pretty(&manifest).expect("a manifest is plain data");
+            let text = serde_json::to_vec_pretty(&Stored { home, manifest })
+                .expect("a manifest is plain data");
             put(&backup, MANIFEST.into(), vec![text.into()]).await?;
             // What earlier attempts left behind does no harm if it stays.
             let _ = backend.delete(&strays).await;
@@ -66,15 +86,8 @@ impl Objects {
     pub async fn read_backup(&self, place: Options) -> Result<Manifest, Error> {
         self.run(|_| async move {
             let backup = open(place)?;
-            let text = get(&backup, MANIFEST.into(), 0).await.map_err(|why| match why {
-                Error::Missing => {
-                    unfit(format!("it has no {MANIFEST}, so it is no finished backup"))
-                }
-                other => other,
-            })?;
-            let manifest: Manifest = serde_json::from_slice(&text)
-                .map_err(|why| unfit(format!("its {MANIFEST} is unreadable: {why}")))?;
-            require_parts(&backup.backend, &manifest.parts).await?;
+            let Stored { home, manifest } = read_manifest(&backup).await?;
+            require_parts(&backup.backend, &home, &manifest.parts).await?;
             Ok(manifest)
         })
         .await
@@ -85,13 +98,14 @@ impl Objects {
     pub async fn import(&self, place: Options, keys: Vec<String>) -> Result<(), Error> {
         self.run(|store| async move {
             let backup = open(place)?;
+            let (old_home, home) = (read_manifest(&backup).await?.home, store.marker()?.home());
             let copy = |key: String| {
                 let (backup, store) = (backup.clone(), store.clone());
+                let (from, key) = (format!("{old_home}{key}"), format!("{home}{key}"));
                 async move {
                     if store.backend.size(&key).await.is_ok() {
                         return Ok(());
                     }
-                    let from = format!("{DATA}{key}");
                     let size = patiently(|| backup.backend.size(&from)).await?;
                     put(&store, key, vec![get(&backup, from, size).await?]).await
                 }
@@ -110,20 +124,32 @@ fn unfit(why: impl Into<String>) -> Error {
     Error::Options(why.into())
 }
 
+async fn read_manifest(backup: &Arc<Service>) -> Result<Stored, Error> {
+    let text = get(backup, MANIFEST.into(), 0).await.map_err(|why| match why {
+        Error::Missing => unfit(format!("it has no {MANIFEST}, so it is no finished backup")),
+        other => other,
+    })?;
+    serde_json::from_slice(&text)
+        .map_err(|why| unfit(format!("its {MANIFEST} is unreadable: {why}")))
+}
+
 /// Checks that every object of every part is there. Returns the keys of any others.
-async fn require_parts(backend: &Backend, parts: &[Part]) -> Result<Vec<String>, Error> {
-    let mut found: BTreeMap<_, _> = backend.list(DATA).await?.into_iter().collect();
+async fn require_parts(
+    backend: &Backend,
+    home: &str,
+    parts: &[Part],
+) -> Result<Vec<String>, Error> {
+    let mut found: BTreeMap<_, _> = backend.list(home).await?.into_iter().collect();
     for part in parts {
-        let sizes = part.keys().map(|key| found.remove(&format!("{DATA}{key}")));
+        let sizes = part.keys().map(|key| found.remove(&format!("{home}{key}")));
         if sizes.sum::<Option<u64>>() != Some(part.bytes) {
             let prefix = &part.prefix;
             return Err(unfit(format!(
-                "an object {DATA}{prefix}… is missing or has the wrong size"
+                "an object {home}{prefix}… is missing or has the wrong size"
             )));
         }
     }
-    let is_ours = |key: &String| key.starts_with(&format!("{DATA}snapshots/"));
-    Ok(found.into_keys().filter(is_ours).collect())
+    Ok(found.into_keys().collect())
 }
 
 async fn put(to: &Arc<Service>, key: String, parts: Vec<Bytes>) -> Result<(), Error> {

@@ -21,7 +21,7 @@ pub enum Error {
     /// The store works, but the cluster's marker is not in it.
     #[error("this cluster's marker is not there")]
     Unmarked,
-    /// The store has the marker of another cluster.
+    /// The store has the marker or the objects of another cluster.
     #[error("it belongs to another cluster")]
     Foreign,
 }
@@ -29,6 +29,10 @@ pub enum Error {
 impl Error {
     pub(crate) fn late() -> Self {
         Self::Unreachable("no answer in time".into())
+    }
+
+    pub(crate) fn remounted() -> Self {
+        Self::Unreachable("the folder was unmounted during the request".into())
     }
 }
 

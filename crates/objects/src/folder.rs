@@ -12,7 +12,7 @@ use object_store::{ObjectMeta, ObjectStore, local::LocalFileSystem, path::Path a
 use tokio::task::spawn_blocking;
 use walkdir::WalkDir;
 
-use crate::{Error, key, lanes::promptly};
+use crate::{Error, Marker, key, lanes::promptly};
 
 /// A draft that nobody has written to for this long was left by a crash.
 const ABANDONED: Duration = Duration::from_secs(3600);
@@ -34,6 +34,38 @@ pub(crate) async fn require(root: &Path) -> Result<(), Error> {
     } else {
         Err(Error::Absent("the folder"))
     }
+}
+
+/// Whether the folder with this marker has the object. Both are looked up through one handle, so
+/// the answer is right even if the folder is unmounted and mounted again meanwhile.
+pub(crate) async fn has(root: &Path, marker: Marker, key: &str) -> Result<bool, Error> {
+    let (root, key) = (root.to_owned(), key.to_owned());
+    let look = move || {
+        let exists = lookup_in(&root)?;
+        Ok((exists(&key)?, exists(&marker.key())?))
+    };
+    let look = move || match look() {
+        Err::<_, io::Error>(why) if why.kind() == io::ErrorKind::NotFound => Ok((false, false)),
+        found => found,
+    };
+    let (has_object, has_marker) = promptly(blocking(look)).await?;
+    if has_marker { Ok(has_object) } else { Err(Error::Unmarked) }
+}
+
+#[cfg(unix)]
+fn lookup_in(root: &Path) -> io::Result<impl Fn(&str) -> io::Result<bool>> {
+    let root = File::open(root)?;
+    Ok(move |key: &str| match rustix::fs::statat(&root, key, rustix::fs::AtFlags::empty()) {
+        Ok(_) => Ok(true),
+        Err(rustix::io::Errno::NOENT) => Ok(false),
+        Err(why) => Err(why.into()),
+    })
+}
+
+/// Other systems run only the development mode, whose folder is never unmounted.
+#[cfg(not(unix))]
+fn lookup_in(root: &Path) -> io::Result<impl Fn(&str) -> io::Result<bool>> {
+    Ok(move |key: &str| root.join(key).try_exists())
 }
 
 /// The library syncs a file, its folder, and the folders that it made itself. One that another put

@@ -2,7 +2,8 @@
 //!
 //! [`Objects`] carries out the protocol's requests on threads of its own, and gives each exactly
 //! one reply. It serves none until it knows its cluster's [`Marker`], which is how it tells the
-//! cluster's store from an empty mount point, an emptied bucket or another cluster's prefix.
+//! cluster's store from an empty mount point, an emptied bucket or another cluster's prefix. Every
+//! key is put under the marker's name, so no request can reach another cluster's objects.
 
 mod backend;
 mod backup;

@@ -3,12 +3,16 @@
 //! Several nodes may start a cluster at once, and each then proposes a marker under a name of its
 //! own. The directory says which one counts. So the store needs no conditional write, and a node
 //! whose folder is not the winner's can't mistake its own proposal for the cluster's marker.
+//!
+//! The marker also names the cluster's *home*, the folder that has all its objects. Two clusters
+//! under one prefix therefore share no key, even if no marker is left to warn them.
 
 use std::{fmt, str::FromStr};
 
 use crate::{Error, Objects, backend::Backend, folder, lanes::promptly};
 
 pub(crate) const MARKERS: &str = "_cluster/";
+const HOMES: &str = "cluster-";
 const TEXT: &str = "A Decant cluster keeps its actors here. Don't delete or change anything.\n";
 
 /// Names a marker.
@@ -37,8 +41,13 @@ impl FromStr for Marker {
 }
 
 impl Marker {
-    fn key(self) -> String {
+    pub(crate) fn key(self) -> String {
         format!("{MARKERS}{self}")
+    }
+
+    /// What the keys of all the cluster's objects start with.
+    pub(crate) fn home(self) -> String {
+        format!("{HOMES}{self}/")
     }
 
     pub(crate) async fn find(self, backend: &Backend) -> Result<(), Error> {
@@ -56,9 +65,11 @@ impl Marker {
         promptly(backend.delete(&[self.key()])).await
     }
 
-    async fn require_no_rival(self, backend: &Backend) -> Result<(), Error> {
-        let markers = backend.list(MARKERS).await?;
-        let mut found = markers.iter().filter_map(|(key, _)| key[MARKERS.len()..].parse().ok());
+    /// Looks for another cluster's name among the keys that start with `prefix`.
+    async fn require_no_rival(self, backend: &Backend, prefix: &str) -> Result<(), Error> {
+        let keys = backend.list(prefix).await?;
+        let name = |key: &str| key[prefix.len()..].split('/').next()?.parse().ok();
+        let mut found = keys.iter().filter_map(|(key, _)| name(key));
         let rival = found.any(|other: Self| other.cluster != self.cluster);
         if rival { Err(Error::Foreign) } else { Ok(()) }
     }
@@ -85,10 +96,12 @@ impl Objects {
     pub async fn propose(&self, marker: Marker) -> Result<(), Error> {
         self.run(move |service| async move {
             let backend = &service.backend;
-            marker.require_no_rival(backend).await?;
+            marker.require_no_rival(backend, MARKERS).await?;
+            // Its actors would be safe from this cluster, but their players would find them empty.
+            marker.require_no_rival(backend, HOMES).await?;
             marker.write(backend).await?;
             // Of two clusters that get this far at once, at least one now sees the other.
-            let alone = marker.require_no_rival(backend).await;
+            let alone = marker.require_no_rival(backend, MARKERS).await;
             if alone == Err(Error::Foreign) {
                 marker.remove(backend).await?;
             }
@@ -109,7 +122,7 @@ impl Objects {
             let backend = &service.backend;
             let found = marker.find(backend).await;
             if found == Err(Error::Unmarked) {
-                marker.require_no_rival(backend).await?;
+                marker.require_no_rival(backend, MARKERS).await?;
             }
             found?;
             let trial = Marker { proposal: trial, ..marker };
@@ -132,7 +145,8 @@ impl Objects {
         if self.service.marker.set(marker).is_ok()
             && let Some(root) = self.service.backend.folder().cloned()
         {
-            self.threads.handle.spawn_blocking(move || folder::remove_abandoned_drafts(&root));
+            let home = root.join(marker.home());
+            self.threads.handle.spawn_blocking(move || folder::remove_abandoned_drafts(&home));
         }
     }
 }

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use crate::{
     Error, Marker,
     backend::Backend,
-    key,
+    folder, key,
     lanes::{Lanes, SMALL_BYTES},
 };
 
@@ -54,39 +54,51 @@ impl Service {
     }
 
     async fn dispatch(self: Arc<Self>, request: ObjectRequest) -> Result<ObjectReply, Error> {
-        self.marker()?;
+        let home = self.marker()?.home();
+        let at_home = |key: &String| match key::check(key) {
+            Ok(()) => Ok(format!("{home}{key}")),
+            Err(why) => Err(Error::Options(why)),
+        };
         let (began, this) = (Instant::now(), self.clone());
         match request {
             ObjectRequest::Put { key, parts } => {
-                key::check(&key).map_err(Error::Options)?;
-                let bytes = size(&parts);
-                let put = async move { this.change(this.backend.put(&key, parts)).await };
+                let (key, bytes) = (at_home(&key)?, size(&parts));
+                let put = async move { this.put(&key, parts).await };
                 self.lanes.upload(began, bytes, put).await.map(|()| ObjectReply::Stored)
             }
             ObjectRequest::Get { key, range } => {
-                key::check(&key).map_err(Error::Options)?;
-                self.get(began, key, range).await.map(ObjectReply::Data)
+                self.get(began, at_home(&key)?, range).await.map(ObjectReply::Data)
             }
             ObjectRequest::List { prefix } => {
                 key::check_prefix(&prefix).map_err(Error::Options)?;
-                self.list(began, &prefix).await.map(ObjectReply::Listed)
+                self.list(began, &home, &prefix).await.map(ObjectReply::Listed)
             }
             ObjectRequest::Delete { keys } => {
-                keys.iter().try_for_each(|key| key::check(key)).map_err(Error::Options)?;
+                let keys: Vec<_> = keys.iter().map(at_home).collect::<Result<_, _>>()?;
                 let _connection = self.lanes.enter_small(began).await?;
-                self.change(self.backend.delete(&keys)).await.map(|()| ObjectReply::Deleted)
+                self.backend.delete(&keys).await?;
+                if self.backend.folder().is_some() {
+                    self.confirm().await?;
+                }
+                Ok(ObjectReply::Deleted)
             }
         }
     }
 
     /// A folder that is unmounted looks like an empty one, and would take every write.
-    async fn change(&self, call: impl Future<Output = Result<(), Error>>) -> Result<(), Error> {
-        if self.backend.folder().is_none() {
-            return call.await;
-        }
+    async fn put(&self, key: &str, parts: Vec<Bytes>) -> Result<(), Error> {
+        let Some(root) = self.backend.folder() else { return self.backend.put(key, parts).await };
         self.confirm().await?;
-        call.await?;
-        self.confirm().await
+        self.backend.put(key, parts).await?;
+        let is_there = folder::has(root, *self.marker()?, key).await?;
+        if is_there { Ok(()) } else { Err(Error::remounted()) }
+    }
+
+    /// Checks that an object which was not found is really missing.
+    async fn confirm_missing(&self, key: &str) -> Result<(), Error> {
+        let Some(root) = self.backend.folder() else { return self.confirm().await };
+        let is_there = folder::has(root, *self.marker()?, key).await?;
+        if is_there { Err(Error::remounted()) } else { Ok(()) }
     }
 
     async fn get(
@@ -103,7 +115,9 @@ impl Service {
             let (this, key, range) = (self.clone(), key.clone(), range.clone());
             let read = async move {
                 match this.read(&key, range, expected > SMALL_BYTES).await {
-                    Err(Error::Missing) => this.confirm().await.and(Err(Error::Missing)),
+                    Err(Error::Missing) => {
+                        this.confirm_missing(&key).await.and(Err(Error::Missing))
+                    }
                     other => other,
                 }
             };
@@ -133,9 +147,15 @@ impl Service {
         }
     }
 
-    async fn list(&self, began: Instant, prefix: &str) -> Result<Vec<(String, u64)>, Error> {
+    async fn list(
+        &self,
+        began: Instant,
+        home: &str,
+        prefix: &str,
+    ) -> Result<Vec<(String, u64)>, Error> {
         let _connection = self.lanes.enter_small(began).await?;
-        let mut entries = self.backend.list(prefix).await?;
+        let mut entries = self.backend.list(&format!("{home}{prefix}")).await?;
+        entries.iter_mut().for_each(|(key, _)| key.replace_range(..home.len(), ""));
         entries.retain(|(key, _)| key::is_valid(key));
         if entries.is_empty() || self.backend.folder().is_some() {
             self.confirm().await?;
@@ -148,7 +168,7 @@ impl Service {
         self.marker()?.find(&self.backend).await
     }
 
-    fn marker(&self) -> Result<&Marker, Error> {
+    pub(crate) fn marker(&self) -> Result<&Marker, Error> {
         let early = || Error::Unreachable("this node has not read the cluster's marker yet".into());
         self.marker.get().ok_or_else(early)
     }

@@ -52,12 +52,17 @@ fn a_folder_that_is_gone_or_unmounted_is_unavailable_and_takes_no_write() {
 #[test]
 fn what_a_crash_left_half_written_is_never_listed_and_goes_once_it_is_old() {
     let root = tempdir().unwrap();
-    let [old, young, foreign] = ["key#1", "key#2", "notes#one"].map(|name| root.path().join(name));
-    for path in [&old, &foreign] {
+    let home = root.path().join(format!("cluster-{MARKER}"));
+    fs::create_dir(&home).unwrap();
+    let [old, young, foreign, neighbours] =
+        ["key#1", "key#2", "notes#one", "../key#1"].map(|name| home.join(name));
+    for path in [&old, &foreign, &neighbours] {
         File::create(path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
     }
     File::create(&young).unwrap();
     let client = Client::founder(Options::Folder(root.path().into()));
     eventually(|| check!(!old.exists(), "the old draft stays")).unwrap();
-    assert!(client.keys("").is_empty() && young.exists() && foreign.exists());
+    assert!(
+        client.keys("").is_empty() && young.exists() && foreign.exists() && neighbours.exists()
+    );
 }

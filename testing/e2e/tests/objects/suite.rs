@@ -11,6 +11,7 @@ pub(crate) fn run(store: Store) {
     lists_and_deletes_take_any_number_of_keys(store);
     nothing_outside_the_prefix_is_touched(store);
     a_prefix_belongs_to_one_cluster(store);
+    two_clusters_under_one_prefix_share_no_object(store);
     of_two_clusters_that_start_at_once_at_most_one_gets_the_prefix(store);
     small_gets_pass_large_requests(store);
     a_large_object_comes_back_whole(store, 100);
@@ -93,6 +94,23 @@ fn a_prefix_belongs_to_one_cluster(store: Store) {
     other.objects.serve(MARKER);
     wait(other.objects.withdraw(MARKER)).unwrap();
     assert_unavailable(&other.ask_all([get("key", None), list("")]), "marker is not there");
+}
+
+fn two_clusters_under_one_prefix_share_no_object(store: Store) {
+    let (owner, other) = (Client::founder(store("shared")), Client::stranger(store("shared")));
+    owner.ask(put("key", "theirs")).unwrap();
+    let foreign = Marker { cluster: 8, ..MARKER };
+    wait(other.objects.withdraw(MARKER)).unwrap();
+    assert_eq!(wait(other.objects.propose(foreign)), Err(Error::Foreign), "its object is there");
+
+    // The prefix is emptied and used anew, while a node of the first cluster runs on.
+    owner.ask(delete(&["key"])).ok();
+    wait(other.objects.propose(foreign)).unwrap();
+    other.objects.serve(foreign);
+    other.ask(put("key", "mine")).unwrap();
+    assert_unavailable(&owner.ask_all([get("key", None), list("")]), "marker is not there");
+    owner.ask_all([put("key", "theirs"), delete(&["key"])]);
+    assert_eq!(other.ask(get("key", None)), data("mine"));
 }
 
 fn of_two_clusters_that_start_at_once_at_most_one_gets_the_prefix(store: Store) {

@@ -19,6 +19,7 @@ use decant_harness::{
 
 use crate::{
     command::{Exits, PATIENCE, decant, has},
+    erasure::files_with,
     market::{self, ASLEEP, AWAKE, COINS_EACH, Market, ask_each, plan, total},
 };
 
@@ -250,8 +251,8 @@ fn a_backup_that_lacks_an_object_is_refused() -> Result<()> {
     ask_each(&cluster, AWAKE, |_| Mint(1))?;
     let (backup, store) = (url(&cluster, "backup"), url(&cluster, "new-store"));
     decant(&cluster, &format!("backup {backup}")).exits_with(0)?;
-    let mut objects = fs::read_dir(folder(&cluster, "backup").join("data/snapshots"))?;
-    fs::remove_file(objects.next().context("the backup is empty")??.path())?;
+    let objects = files_with(&folder(&cluster, "backup"), "trader/");
+    fs::remove_file(objects.first().context("the backup is empty")?)?;
     start_anew(&mut cluster, &store, &backup)?;
     eventually(|| has(&cluster.log("n1"), "is missing or has the wrong size"))
 }

@@ -114,10 +114,9 @@ fn a_dead_node_whose_index_is_lost_needs_no_salvage() -> Result<()> {
     let id = cluster.status(&owner)?.id.to_string();
     cluster.kill(&owner)?;
     let mut lost = 0;
-    for object in fs::read_dir(cluster.snapshots_dir().join("snapshots"))? {
-        let name = object?.file_name().to_string_lossy().into_owned();
+    for path in crate::erasure::files_with(&cluster.snapshots_dir(), "") {
+        let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
         if name.starts_with(&id) && name.ends_with("-0") {
-            let path = cluster.snapshots_dir().join("snapshots").join(name);
             lost += usize::from(fs::remove_file(path).is_ok());
         }
     }
