@@ -164,6 +164,16 @@ fn gauges(node: &NodeStatus, cluster: &ClusterStatus) -> Vec<Figure<f64>> {
         ("drained", "1 if it is safe to switch off", drain.is_some_and(|drain| drain.safe).into()),
         ("replicas_short", "How many replicas this node's log lacks", replicas_short as f64),
         ("dead_nodes", "Nodes that were given up and are not yet recovered", dead as f64),
+        (
+            "garbage_overdue_seconds",
+            "How long the collection of garbage has been overdue",
+            node.garbage_overdue_ms as f64 / 1e3,
+        ),
+        (
+            "unreadable_objects",
+            "Objects that it keeps failing to read",
+            node.unreadable_objects as f64,
+        ),
         ("problems", "Things that need an operator", node.problems.len() as f64),
         ("warnings", "Things that will soon need one", node.warnings.len() as f64),
     ]

@@ -166,6 +166,11 @@ impl Context {
         for (id, txn) in self.writes.repeats() {
             self.run_txn(id, txn);
         }
+        self.repeat_requests();
+    }
+
+    /// Sends the requests to the object store that have failed, or had to wait for the proof.
+    pub(crate) fn repeat_requests(&mut self) {
         for (id, request) in self.store.repeats(self.facts.now.instant) {
             self.act(Action::Object(id, request));
         }
@@ -174,8 +179,19 @@ impl Context {
     /// Sends a request to the object store, and repeats it until it is answered. The reply comes to
     /// [`store`](Self::store).
     pub(crate) fn request(&mut self, request: ObjectRequest) -> RequestId {
-        let id = self.store.add(request.clone(), self.facts.now.instant);
-        self.act(Action::Object(id, request));
+        self.add_request(request, true)
+    }
+
+    /// The same, even if the store isn't known to be the cluster's.
+    pub(crate) fn request_for_proof(&mut self, request: ObjectRequest) -> RequestId {
+        self.add_request(request, false)
+    }
+
+    fn add_request(&mut self, request: ObjectRequest, needs_proof: bool) -> RequestId {
+        let (id, may_go) = self.store.add(request.clone(), needs_proof, self.facts.now.instant);
+        if may_go {
+            self.act(Action::Object(id, request));
+        }
         id
     }
 

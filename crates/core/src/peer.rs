@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::api::backup::CutNumber;
+use crate::api::disk::Room;
 use crate::api::door::Ownership;
 use crate::cluster::routes::Route;
 use crate::doors::DoorMessage;
@@ -13,7 +14,7 @@ use crate::load::LoadMessage;
 use crate::log::replication::ToLeader;
 use crate::log::{Page, ProxyMessage, SealResponse, ToReplica};
 use crate::mail::{Dispatch, Envelope, Mail, SessionMail};
-use crate::snapshots::GarbageMessage;
+use crate::snapshots::{GarbageMessage, ProofMessage};
 
 /// The oldest and the newest version of the peer protocol that this build speaks. A release that
 /// changes the protocol must also speak the previous release's, so that a cluster can be upgraded
@@ -49,7 +50,8 @@ pub(crate) enum Traffic {
     Redirect(Route, Option<u64>),
     WhereIs(ActorId),
     ToReplica(ToReplica),
-    ToWriter(SegmentId, ToLeader),
+    /// A replica's answer, which also tells how much room its disk has.
+    ToWriter(SegmentId, ToLeader, Room),
     /// A replica's answer to a seal of this writer's log.
     Sealed(NodeId, SealResponse),
     Page(Page),
@@ -60,4 +62,5 @@ pub(crate) enum Traffic {
     Load(LoadMessage),
     Door(Ownership, DoorMessage),
     Proxy(ProxyMessage),
+    Proof(ProofMessage),
 }

@@ -1,4 +1,7 @@
 //! Requests to the object store, each repeated until the store answers it.
+//!
+//! Until a node has proved that its store is the cluster's, only the requests of that proof leave
+//! it. For all others the store is away, which every part must allow for anyway.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,11 +12,13 @@ use crate::time::Instant;
 /// A store that leaves a request unanswered for this long counts as away.
 const PATIENCE: Duration = Duration::from_secs(5);
 /// A store that fails at once is asked again this often.
-const RETRY_AFTER: Duration = Duration::from_millis(250);
+pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(250);
+const UNPROVEN: &str = "this node has not proved that it shares the store of the others";
 
 #[derive(Debug)]
 struct Open {
     request: ObjectRequest,
+    needs_proof: bool,
     since: Instant,
     /// Why the last try failed, and when to make the next unless that is under way.
     failure: Option<String>,
@@ -25,14 +30,25 @@ pub(crate) struct Requests {
     open: BTreeMap<RequestId, Open>,
     replies: BTreeMap<RequestId, Option<ObjectReply>>,
     made: u64,
+    pub(crate) is_proven: bool,
+    answered_at: Instant,
 }
 
 impl Requests {
-    pub(crate) fn add(&mut self, request: ObjectRequest, since: Instant) -> RequestId {
+    /// Also returns whether the request may be sent now. If not, it is among the
+    /// [`repeats`](Self::repeats) once it may.
+    pub(crate) fn add(
+        &mut self,
+        request: ObjectRequest,
+        needs_proof: bool,
+        since: Instant,
+    ) -> (RequestId, bool) {
         self.made += 1;
-        let open = Open { request, since, failure: None, retry_at: Instant::NEVER };
+        let may_go = self.is_proven || !needs_proof;
+        let retry_at = if may_go { Instant::NEVER } else { since };
+        let open = Open { request, needs_proof, since, failure: None, retry_at };
         self.open.insert(RequestId(self.made), open);
-        RequestId(self.made)
+        (RequestId(self.made), may_go)
     }
 
     pub(crate) fn handle(
@@ -46,7 +62,9 @@ impl Requests {
         let failure = match reply {
             Err(ObjectError::Unavailable(why)) => why,
             Err(ObjectError::Missing) if !is_get => "the bucket or folder is missing".into(),
+            _ if open.needs_proof && !self.is_proven => UNPROVEN.into(),
             reply => {
+                self.answered_at = now;
                 self.open.remove(&id);
                 self.replies.insert(id, reply.ok());
                 return;
@@ -57,7 +75,8 @@ impl Requests {
 
     /// The requests to send again.
     pub(crate) fn repeats(&mut self, now: Instant) -> Vec<(RequestId, ObjectRequest)> {
-        let due = self.open.iter_mut().filter(|(_, open)| now >= open.retry_at);
+        let may_go = |open: &Open| self.is_proven || !open.needs_proof;
+        let due = self.open.iter_mut().filter(|(_, open)| now >= open.retry_at && may_go(open));
         due.map(|(&id, open)| {
             open.retry_at = Instant::NEVER;
             (id, open.request.clone())
@@ -77,7 +96,17 @@ impl Requests {
 
     /// Whether a try of this request has failed, so that it is being repeated.
     pub(crate) fn is_failing(&self, id: RequestId) -> bool {
-        self.open.get(&id).is_some_and(|open| open.failure.is_some())
+        self.failure(id).is_some()
+    }
+
+    /// Why the last try of this request failed.
+    pub(crate) fn failure(&self, id: RequestId) -> Option<&str> {
+        self.open.get(&id)?.failure.as_deref()
+    }
+
+    /// When the store last answered any request.
+    pub(crate) fn answered_at(&self) -> Instant {
+        self.answered_at
     }
 
     pub(crate) fn abandon(&mut self, id: RequestId) {
@@ -89,8 +118,10 @@ impl Requests {
     pub(crate) fn trouble(&self, now: Instant) -> Option<String> {
         let waited = now.since(self.open.values().next()?.since);
         let failure = self.open.values().find_map(|open| open.failure.clone());
-        failure.or_else(|| {
-            (waited > PATIENCE).then(|| format!("no answer for {} s", waited.as_secs()))
-        })
+        let silence = || match self.is_proven {
+            true => format!("no answer for {} s", waited.as_secs()),
+            false => UNPROVEN.into(),
+        };
+        failure.or_else(|| (waited > PATIENCE).then(silence))
     }
 }

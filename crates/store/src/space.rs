@@ -11,6 +11,8 @@ use std::{
     time::Duration,
 };
 
+use decant_core::api::disk::Room;
+
 use crate::{
     catalog::Catalog,
     folder::{FileId, Folder, LogFile},
@@ -19,6 +21,8 @@ use crate::{
 
 /// Filled files take at most this many times the size of their live batches, plus the slack.
 const WASTE_FACTOR: usize = 4;
+/// The logs leave a third of the space that they could have, but no more than this.
+const LARGEST_RESERVE: u64 = 1 << 30;
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Limits {
@@ -184,11 +188,23 @@ impl Space {
         })
     }
 
-    /// Has the emptiest file rewritten, if the filled ones waste too much.
-    pub(crate) fn compact(&mut self, catalog: &Catalog) {
+    /// How much room there is, if the file system has `available` bytes.
+    pub(crate) fn room(&self, available: u64) -> Room {
+        let (head_size, head_used) =
+            self.head.as_ref().map_or((0, 0), |it| (it.slot.size, it.used));
+        let used = head_used + self.filled.values().map(|slot| slot.size).sum::<usize>();
+        let spare = head_size - head_used + self.spare.iter().map(|slot| slot.size).sum::<usize>();
+        let reserve = LARGEST_RESERVE.min(used as u64 / 2);
+        if available.saturating_add(spare as u64) < reserve { Room::Short } else { Room::Ample }
+    }
+
+    /// Has the emptiest file rewritten, if the filled ones waste too much. A disk that is short of
+    /// room affords no waste: the empty batches of logs that stand still would fill it.
+    pub(crate) fn compact(&mut self, catalog: &Catalog, room: Room) {
         let size: usize = self.filled.values().map(|slot| slot.size).sum();
         let needed: usize = self.filled.keys().map(|&id| catalog.needed_bytes(id)).sum();
-        if self.rewriting || size <= needed * WASTE_FACTOR + self.limits.slack_bytes {
+        let is_affordable = size <= needed * WASTE_FACTOR + self.limits.slack_bytes;
+        if self.rewriting || (is_affordable && room == Room::Ample) {
             return;
         }
         let needed = |slot: &Slot| catalog.needed_bytes(slot.file.id);

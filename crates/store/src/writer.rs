@@ -7,12 +7,12 @@ use std::{
         Arc,
         mpsc::{Receiver, RecvTimeoutError, Sender},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use decant_core::{
-    api::disk::{DiskEvent, DiskRequest},
+    api::disk::{DiskEvent, DiskRequest, Room},
     ids::{DiskId, Index, SegmentId},
 };
 
@@ -28,6 +28,8 @@ use crate::{
 
 /// A frame takes no more once it has this much, so that a backlog is acknowledged as it goes.
 const FRAME_BYTES: usize = 1 << 20;
+/// The disk's room is measured after this much writing, or this much time.
+const MEASURE_AFTER: (usize, Duration) = (256 << 10, Duration::from_millis(100));
 
 pub(crate) enum Input {
     Requests(Vec<DiskRequest>),
@@ -80,6 +82,10 @@ pub(crate) struct Writer {
     /// After one failure the kernel may have dropped what it couldn't write, and yet report success
     /// for the next sync. So there is no next sync.
     failed: bool,
+    /// The room that was last reported, when it was measured, and what was written since.
+    room: Room,
+    measured_at: Instant,
+    unmeasured_bytes: usize,
 }
 
 impl Writer {
@@ -103,6 +109,9 @@ impl Writer {
             buffer: Buffer::default(),
             untidy: true,
             failed: false,
+            room: Room::Ample,
+            measured_at: Instant::now(),
+            unmeasured_bytes: MEASURE_AFTER.0,
         };
         writer.space.reclaim(&writer.catalog, newest);
         writer.write(&[]);
@@ -209,6 +218,8 @@ impl Writer {
         file.write(offset, blocks)?;
 
         self.space.wrote(blocks.len());
+        self.unmeasured_bytes += blocks.len();
+        self.measure_room();
         self.next_frame = self.next_frame.saturating_add(1);
         self.newest = Some(file.id);
         self.untidy |= offset == 0;
@@ -258,11 +269,25 @@ impl Writer {
         }
     }
 
+    fn measure_room(&mut self) {
+        if self.unmeasured_bytes < MEASURE_AFTER.0 && self.measured_at.elapsed() < MEASURE_AFTER.1 {
+            return;
+        }
+        (self.unmeasured_bytes, self.measured_at) = (0, Instant::now());
+        // On a file system that doesn't say, only `log_limit_bytes` holds the logs back.
+        let available = fs4::available_space(self.shared.folder.path()).unwrap_or(u64::MAX);
+        let room = self.space.room(available);
+        if std::mem::replace(&mut self.room, room) != room {
+            self.untidy = true;
+            (self.shared.on_event)(DiskEvent::Room(room));
+        }
+    }
+
     fn tidy(&mut self) {
         if std::mem::take(&mut self.untidy) {
             self.space.reclaim(&self.catalog, self.newest);
             if !self.failed {
-                self.space.compact(&self.catalog);
+                self.space.compact(&self.catalog, self.room);
             }
         }
     }

@@ -1,5 +1,7 @@
 //! What goes wrong, and when.
 
+use decant_core::api::Event;
+use decant_core::api::disk::{DiskEvent, Room};
 use decant_core::api::operator::{Command, Phase};
 use decant_core::ids::NodeId;
 
@@ -82,6 +84,12 @@ pub enum Fault {
     StoreFlaky,
     /// An object is damaged or missing, until the storm ends.
     DamageObject,
+    /// Every read of an object fails, until the storm ends.
+    UnreadableObject,
+    /// A machine restarts, and reaches a copy of the store until the storm ends. One at most does.
+    StoreCopy,
+    /// A disk is short of room.
+    ShortDisk,
     /// A machine's jobs take up to seconds to start and to end.
     SlowWorkers,
     /// A handler never returns.
@@ -130,6 +138,10 @@ impl Fault {
         Self::Hang,
         Self::CleanUpgrade,
     ];
+
+    /// Those of an operator's mistakes and of wear, which a plan also draws apart.
+    pub(crate) const OF_STORAGE: &[Self] =
+        &[Self::UnreadableObject, Self::StoreCopy, Self::ShortDisk];
 
     /// Whether it makes the object store slow or unavailable.
     pub(crate) fn is_of_store(self) -> bool {
@@ -246,6 +258,23 @@ impl World {
             Fault::DamageObject => {
                 if let Some(key) = self.rng.choice(self.objects.stored.keys()).cloned() {
                     self.objects.damage(&key, &mut self.rng);
+                }
+            }
+            Fault::UnreadableObject => {
+                let key = self.rng.choice(self.objects.stored.keys()).cloned();
+                self.objects.unreadable.extend(key);
+            }
+            // A node that needs no other replica can be all the cluster that there is.
+            Fault::StoreCopy if self.objects.has_copy() || self.plan.config.replicas == 1 => {}
+            Fault::StoreCopy => {
+                self.crash(host, span)?;
+                self.objects.copy_for(host);
+            }
+            Fault::ShortDisk => {
+                if let Some(node) = self.node_on(host) {
+                    let report = |room| Happening::Post(node, Event::Disk(DiskEvent::Room(room)));
+                    self.agenda.after(0, report(Room::Short));
+                    self.agenda.after(span + 1, report(Room::Ample));
                 }
             }
             Fault::SlowWorkers => self.machines[host].slow_workers_until = until,

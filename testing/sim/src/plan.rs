@@ -98,6 +98,10 @@ impl Plan {
             // That may have made it gentle, and a cluster that isn't up yet can't be.
             plan.early &= !plan.is_gentle();
         }
+        let rng = &mut Rng::with_seed(seed ^ 0x7765_6172);
+        if !plan.is_gentle() && rng.u8(..3) == 0 {
+            plan.faults.extend(Fault::OF_STORAGE.iter().filter(|_| rng.bool()));
+        }
         plan
     }
 

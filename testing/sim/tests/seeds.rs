@@ -125,6 +125,7 @@ fn assert_every_rare_path_was_reached(totals: &Totals) {
         "letters held back",
         "objects deleted",
         "old versions brought back",
+        "proofs on a copy of the store",
         "quarantines lifted",
         "releases undone",
         "restores",

@@ -218,6 +218,13 @@ impl Config {
     }
 }
 
+impl Config {
+    /// The size to which a log may still grow on a disk that is short of room.
+    pub(crate) fn small_log_bytes(&self) -> u64 {
+        self.log_trim_bytes / 32
+    }
+}
+
 impl Default for Config {
     fn default() -> Self {
         Self {

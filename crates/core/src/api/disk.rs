@@ -1,6 +1,7 @@
 //! The disk, as the protocol sees it: a place for replicas of log segments.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::ids::{Index, SegmentId};
 
@@ -32,6 +33,16 @@ pub enum DiskRequest {
     Forget(SegmentId),
 }
 
+/// How much room a disk has for logs.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Room {
+    /// They may grow.
+    #[default]
+    Ample,
+    /// Only a reserve is left, for the batches that are on their way and for trimming the logs.
+    Short,
+}
+
 /// What the disk reports.
 #[derive(Debug, Clone)]
 pub enum DiskEvent {
@@ -39,6 +50,8 @@ pub enum DiskEvent {
     Synced(Vec<(SegmentId, Index)>),
     /// The batches of a read; none if the first is missing or fails its checksum.
     Page(ReadId, Vec<Bytes>),
+    /// The room has changed. A disk that has reported none has ample room.
+    Room(Room),
     /// A write or a sync failed, for this reason. Nothing is synced again; reads still work.
     Failed(String),
 }

@@ -125,6 +125,10 @@ pub enum Refusal {
     NotReady,
     #[error("this node's disk has failed; repair it and restart the node")]
     DiskFailed,
+    #[error(
+        "this node's object store is not the cluster's; correct its snapshots.url or its mount"
+    )]
+    OtherStore,
     #[error("{0}")]
     BadBackup(String),
     #[error("hold points are for tests; set hold_points = true to use them")]
@@ -265,6 +269,12 @@ pub struct NodeStatus {
     pub parked: Option<Parked>,
     /// The busiest actors, with their turns a second.
     pub hottest: Vec<(Address, u64)>,
+    /// If this node collects the cluster's garbage, for how long that has been overdue.
+    #[serde(default)]
+    pub garbage_overdue_ms: u64,
+    /// How many objects it keeps failing to read, while actors wait for them.
+    #[serde(default)]
+    pub unreadable_objects: u64,
     /// What needs an operator, each as a sentence that says what to do.
     pub problems: Vec<String>,
     /// What will need an operator soon, though nothing has failed yet.

@@ -58,7 +58,7 @@ impl Writer {
             left,
             batch: BTreeMap::new(),
             batch_bytes: 0,
-            fetcher: Fetcher::default(),
+            fetcher: Fetcher::giving_up(),
             packed: Some(Packed { index, records: Vec::new(), packer: Packer::after(index), part }),
             job: None,
             is_last_batch: false,

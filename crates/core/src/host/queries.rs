@@ -78,6 +78,11 @@ impl Host {
         self.fetcher.waiting()
     }
 
+    /// Describes each object that can't be read.
+    pub(crate) fn unreadable_objects(&self) -> impl Iterator<Item = String> {
+        self.fetcher.problems()
+    }
+
     /// Whether more turns will be logged within a moment.
     pub(crate) fn expects_turns(&self) -> bool {
         self.scheduler.expects_results()

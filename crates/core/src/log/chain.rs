@@ -121,6 +121,10 @@ impl Chain {
             if is_backfilled || !is_overdue || self.urgency == Urgency::Routine {
                 return;
             }
+            // The copy takes as much room again.
+            if log.lacks_disk_room(cx) {
+                return;
+            }
             let begin = || Backfill::new(cx, old, log_start.batch, (newest, first));
             let backfill = self.backfill.get_or_insert_with(begin);
             if backfill.advance(cx, self.urgency) != Ok(true) {
@@ -199,6 +203,9 @@ impl Chain {
             Some(_) => {}
             None => (log.segment, self.backfill) = (None, None),
         }
+        if record.segments.len() <= 1 {
+            log.older_bytes = 0;
+        }
         (self.record, self.changed_at) = (record, cx.now.instant);
     }
 
@@ -263,8 +270,8 @@ impl Chain {
         let best = &choice.replicas;
         let oversized = log.segment.as_ref().is_some_and(|segment| {
             let is_old = cx.is_past(self.opened_at + cx.config.segment_life());
-            ((segment.bytes > cx.config.log_trim_bytes || is_old)
-                && self.record.segments.len() == 1)
+            let is_large = segment.bytes > cx.config.log_trim_bytes || log.lacks_disk_room(cx);
+            ((is_large || is_old) && self.record.segments.len() == 1)
                 || segment.leader.retained_bytes() > RETAINED_BYTES
         });
         let current = self.replicas();

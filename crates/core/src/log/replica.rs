@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::Page;
 use super::replication::{Follower, ToFollower};
 use crate::api::Action;
-use crate::api::disk::{DiskRequest, Inventory, ReadId};
+use crate::api::disk::{DiskRequest, Inventory, ReadId, Room};
 use crate::context::Context;
 use crate::ids::{DiskId, Index, NodeId, SegmentId};
 use crate::peer::Traffic;
@@ -67,6 +67,8 @@ pub(crate) struct Replica {
     segments: BTreeMap<SegmentId, StoredSegment>,
     sealed: BTreeSet<NodeId>,
     damaged: bool,
+    /// Every answer tells its writer this.
+    pub(crate) room: Room,
     started: Instant,
     reads: BTreeMap<ReadId, (NodeId, SegmentId, Index)>,
     last_read: u64,
@@ -81,6 +83,7 @@ impl Replica {
             segments: inventory.segments.into_iter().map(found).collect(),
             sealed: BTreeSet::new(),
             damaged: inventory.damaged,
+            room: Room::Ample,
             started,
             reads: BTreeMap::new(),
             last_read: 0,
@@ -100,7 +103,7 @@ impl Replica {
                 stored.checkpoint = stored.checkpoint.max(checkpoint);
                 let follow = || Follower::new(cx.me.id, sender, &replicas, first);
                 stored.follower.get_or_insert_with(follow).handle(message);
-                stored.flush(cx, segment);
+                stored.flush(cx, segment, self.room);
             }
             ToReplica::Seal(writer) => self.seal(cx, sender, writer),
             ToReplica::Read { segment, from } => {
@@ -142,7 +145,7 @@ impl Replica {
         if let Some(stored) = self.segments.get_mut(&segment) {
             stored.synced = upto;
             stored.follower.iter_mut().for_each(|follower| follower.synced(upto));
-            stored.flush(cx, segment);
+            stored.flush(cx, segment, self.room);
         }
     }
 
@@ -169,14 +172,14 @@ impl Replica {
 }
 
 impl StoredSegment {
-    fn flush(&mut self, cx: &mut Context, segment: SegmentId) {
+    fn flush(&mut self, cx: &mut Context, segment: SegmentId, room: Room) {
         let Some(follower) = &mut self.follower else { return };
         while let Some((index, batch)) = follower.poll_append() {
             self.grew_at = cx.now.instant;
             cx.act(Action::Disk(DiskRequest::Append { segment, index, batch }));
         }
         while let Some(message) = follower.poll_message() {
-            cx.send(segment.writer, Traffic::ToWriter(segment, message));
+            cx.send(segment.writer, Traffic::ToWriter(segment, message, room));
         }
     }
 }

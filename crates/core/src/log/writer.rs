@@ -1,7 +1,7 @@
 //! This node's own log. It commits records in batches, holds outputs back until their batch is
 //! committed, and tracks the lease.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,7 +11,7 @@ use super::ToReplica;
 use super::record::{PIECE_BYTES, Pieces, Record};
 use super::replication::{Leader, ToLeader};
 use crate::api::Action;
-use crate::api::disk::DiskRequest;
+use crate::api::disk::{DiskRequest, Room};
 use crate::api::operator::Notice;
 use crate::context::Context;
 use crate::encoding::encode_into;
@@ -79,6 +79,10 @@ pub(crate) struct Log {
     bytes: u64,
     bytes_before_cut: u64,
     bytes_before_checkpoint: u64,
+    /// The size of the segments before the newest, until they are dropped.
+    pub(super) older_bytes: u64,
+    /// The nodes whose disks were short of room when they last said.
+    short_of_room: BTreeSet<NodeId>,
 }
 
 impl Log {
@@ -120,9 +124,42 @@ impl Log {
         self.bytes - self.bytes_before_checkpoint
     }
 
-    /// Whether it has gone without a checkpoint for so long that it might fill the disks.
+    /// Whether no turn may add to it, because it might fill the disks.
     pub(crate) fn is_over_its_limit(&self, cx: &Context) -> bool {
-        self.untrimmable_bytes() > cx.config.log_limit_bytes
+        self.untrimmable_bytes() > cx.config.log_limit_bytes || self.lacks_disk_room(cx)
+    }
+
+    pub(crate) fn note_room(&mut self, replica: NodeId, room: Room) {
+        match room {
+            Room::Ample => self.short_of_room.remove(&replica),
+            Room::Short => self.short_of_room.insert(replica),
+        };
+    }
+
+    fn short_replicas(&self) -> impl Iterator<Item = NodeId> {
+        let replicas = self.segment.iter().flat_map(|segment| &segment.replicas);
+        replicas.filter(|replica| self.short_of_room.contains(replica)).copied()
+    }
+
+    /// Whether it must be trimmed before it grows, because a replica's disk is short of room. A log
+    /// that is small goes on, so a disk that other logs have filled stops nobody for good.
+    pub(crate) fn lacks_disk_room(&self, cx: &Context) -> bool {
+        let kept = self.older_bytes + self.segment.as_ref().map_or(0, |segment| segment.bytes);
+        self.short_replicas().next().is_some() && kept > cx.config.small_log_bytes()
+    }
+
+    /// Why no turn may add to it, for an operator.
+    pub(crate) fn hindrance(&self, cx: &Context) -> Option<String> {
+        if self.lacks_disk_room(cx) {
+            let nodes = Vec::from_iter(self.short_replicas().map(|it| cx.view.name(it))).join(", ");
+            return Some(format!(
+                "the disk of {nodes} is nearly full of logs, so no turn runs until this node's log \
+                 is trimmed, which takes the object store and the directory; delete nothing there"
+            ));
+        }
+        self.is_over_its_limit(cx).then(|| {
+            "its log has reached `log_limit_bytes`, so no turn runs until the object store takes a checkpoint".into()
+        })
     }
 
     /// Whether it should have a checkpoint now, so that it never reaches that limit.
@@ -244,6 +281,7 @@ impl Log {
     /// Continues the log in a new segment, which the directory must list. It starts with the
     /// batches that are not committed yet.
     pub(super) fn open_segment(&mut self, cx: &mut Context, id: SegmentId, replicas: Vec<NodeId>) {
+        self.older_bytes += self.segment.as_ref().map_or(0, |old| old.bytes);
         let segment = Segment::new(id, self.committed.next(), replicas);
         let segment = self.segment.insert(Segment { checkpoint: self.checkpoint, ..segment });
         self.in_flight.iter().for_each(|it| segment.propose(cx, it.index, it.batch.clone()));

@@ -61,7 +61,7 @@ impl Node {
                 let loss = self.recovery.salvage(cx, dead, start_empty);
                 return Ok(Some(loss.map_or(Reply::Done, Reply::Loss)));
             }
-            Command::Drain if cx.is_cordoned() => {}
+            Command::Drain if cx.is_cordoned() => self.drains_for_proof = false,
             Command::Drain => {
                 if let Some(refusal) = Drain::refusal(cx, self.host.awake_count()) {
                     cx.counters.moves_refused +=
@@ -71,6 +71,7 @@ impl Node {
                 self.begin_drain();
             }
             Command::Uncordon if self.disk_failure.is_some() => return Err(Refusal::DiskFailed),
+            Command::Uncordon if self.proof.has_failed() => return Err(Refusal::OtherStore),
             Command::Uncordon => {
                 self.placement.drain.cancel(cx);
                 self.replan = true;

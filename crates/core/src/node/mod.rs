@@ -28,7 +28,7 @@ use crate::log::{Chain, Log, Proxy, Replica};
 use crate::mail::Mail;
 use crate::placement::{Placement, Remains};
 use crate::recovery::Recovery;
-use crate::snapshots::Collector;
+use crate::snapshots::{Collector, Proof};
 use crate::time::{Instant, Now};
 
 /// How often a node reviews its moves and replicas while nothing in the cluster changes.
@@ -59,6 +59,9 @@ pub struct Node {
     /// How many updates the view had at the last tick that planned, and when that was.
     planned: (u64, Instant),
     collector: Collector,
+    proof: Proof,
+    /// Whether it drains only because it has failed that proof.
+    drains_for_proof: bool,
     backup: Backup,
     quarantines: Quarantines,
     disk_failure: Option<String>,
@@ -94,6 +97,8 @@ impl Node {
             replan: false,
             planned: (0, now.instant),
             collector: Collector::default(),
+            proof: Proof::new(),
+            drains_for_proof: false,
             backup: Backup::default(),
             quarantines: Quarantines::default(),
             disk_failure: None,
@@ -214,6 +219,7 @@ impl Node {
         self.chain.tick(cx);
         self.replica.tick(cx);
         self.collector.tick(cx);
+        self.proof.tick(cx);
         self.proxy.tick(cx);
         self.backup.tick(cx);
         self.host.keep_objects(self.backup.needs_objects());
@@ -232,9 +238,22 @@ impl Node {
     }
 
     fn advance_bulk(&mut self, budget: Budget) {
+        self.advance_proof();
         self.advance_moves(budget);
         self.recovery.advance(&mut self.cx, budget);
         self.advance_upkeep(budget);
+    }
+
+    /// A node whose object store is not the cluster's drains, and comes back once it is.
+    fn advance_proof(&mut self) {
+        self.proof.advance(&mut self.cx);
+        if self.proof.has_failed() && !self.cx.is_cordoned() {
+            self.begin_drain();
+            self.drains_for_proof = true;
+        } else if !self.proof.has_failed() && std::mem::take(&mut self.drains_for_proof) {
+            self.placement.drain.cancel(&mut self.cx);
+            self.replan = true;
+        }
     }
 
     fn advance_moves(&mut self, budget: Budget) {
@@ -248,7 +267,8 @@ impl Node {
             self.placement.advance(cx, host, &mut self.handoffs, replan);
         }
         if replan {
-            let needs_log = !self.cx.is_cordoned() || self.has_work();
+            let stays_out = self.cx.is_cordoned() || self.proof.is_awaited(&self.cx);
+            let needs_log = !stays_out || self.has_work();
             self.chain.review(&mut self.cx, &mut self.log, needs_log);
         }
         if replan && self.cx.is_cordoned() {
@@ -277,9 +297,15 @@ impl Node {
                 }
             }
             DiskEvent::Page(id, batches) => self.replica.page(&mut self.cx, id, batches),
+            DiskEvent::Room(room) => {
+                self.replica.room = room;
+                self.log.note_room(self.cx.me.id, room);
+            }
             DiskEvent::Failed(why) => {
-                let problem =
-                    format!("the disk failed, so this node drains; repair it and restart: {why}");
+                let problem = format!(
+                    "the disk failed, so this node drains; keep its data folder until the drain \
+                     says that it is safe, since it may have the last replica of a log: {why}"
+                );
                 self.cx.notice(Notice::Warning(problem.clone()));
                 self.disk_failure = Some(problem);
                 self.begin_drain();
@@ -290,7 +316,7 @@ impl Node {
     fn begin_drain(&mut self) {
         let remains = self.remains();
         self.placement.drain.begin(&mut self.cx, remains);
-        self.replan = true;
+        (self.replan, self.drains_for_proof) = (true, false);
     }
 
     /// Whether the node has anything that needs its log.

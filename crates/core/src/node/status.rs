@@ -10,7 +10,7 @@ use crate::host::{HeadCount, Stopped};
 use crate::load::CORE;
 use crate::{doors, placement};
 
-/// How many halted actors a status names, and how many in quarantine.
+/// How many halted actors a status names, how many in quarantine, and how many objects.
 const ACTORS_NAMED: usize = 10;
 
 impl Node {
@@ -44,6 +44,8 @@ impl Node {
             moves,
             parked,
             hottest: host.census.hottest.clone(),
+            garbage_overdue_ms: self.collector.overdue(cx).as_millis() as u64,
+            unreadable_objects: host.unreadable_objects().count() as u64,
             problems: self.problems(),
             warnings: Vec::new(),
             stalls: Vec::new(),
@@ -102,10 +104,18 @@ impl Node {
             let waking = self.host.waking();
             format!("its requests to the object store fail, so its log grows and {waking} actors wait to wake: {why}")
         });
-        let held_back = self.log.is_over_its_limit(&self.cx).then(|| {
-            "its log has reached `log_limit_bytes`, so no turn runs until the object store takes a checkpoint".into()
-        });
-        trouble.into_iter().chain(held_back)
+        let mut unreadable = self.host.unreadable_objects();
+        let named: Vec<_> = unreadable.by_ref().take(ACTORS_NAMED).collect();
+        let more = Some(unreadable.count()).filter(|more| *more > 0);
+        let more =
+            more.map(|more| format!("{more} more objects in the object store can't be read"));
+        let others = [
+            more,
+            self.log.hindrance(&self.cx),
+            self.proof.problem(),
+            self.collector.problem(&self.cx),
+        ];
+        trouble.into_iter().chain(named).chain(others.into_iter().flatten())
     }
 
     fn problems(&self) -> Vec<String> {

@@ -47,7 +47,8 @@ impl Node {
                     .for_each(|it| cx.send(from, Traffic::Redirect(it, None)));
             }
             Traffic::ToReplica(message) => self.replica.handle(cx, from, message),
-            Traffic::ToWriter(segment, message) => {
+            Traffic::ToWriter(segment, message, room) => {
+                log.note_room(from, room);
                 self.chain.drive_backfill(cx, Some(segment), |it| it.handle(from, message.clone()));
                 log.handle(cx, from, segment, message);
             }
@@ -69,6 +70,7 @@ impl Node {
             }
             Traffic::ToTarget(id, message) => {
                 let ready = self.membership.is_joined() && log.is_open() && self.chain.stays_open();
+                let ready = ready && !log.lacks_disk_room(cx);
                 let is_offer = matches!(message, ToTarget::Offer(_));
                 self.handoffs.handle_at_target(
                     &mut Parts { cx, log, host },
@@ -84,6 +86,7 @@ impl Node {
             Traffic::Door(ownership, message) => {
                 self.doors.hear(cx, &mut self.gateway, from, ownership, message)
             }
+            Traffic::Proof(message) => self.proof.handle(cx, from, message),
             Traffic::Liveness(message) => self.liveness.handle(cx, from, message),
             Traffic::Load(LoadMessage::Ask) => self.report_load(from),
             Traffic::Load(LoadMessage::Report(report)) => {

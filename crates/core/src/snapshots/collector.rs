@@ -99,27 +99,71 @@ pub(crate) struct Collector {
     /// The dead members that the last round spared objects for.
     spared_for: BTreeSet<NodeId>,
     deleting: Option<RequestId>,
+    /// Since when this node has been the collector without getting rid of the garbage.
+    owes_since: Option<Instant>,
+    /// What has lately kept it from that.
+    obstacle: Option<String>,
 }
 
 impl Collector {
     /// The first active node collects. Two at once would only waste work.
     pub(crate) fn tick(&mut self, cx: &mut Context) {
-        self.deleting.take_if(|delete| cx.store.reply(*delete).is_some());
+        self.follow_deletion(cx);
         let due = *self.rests_since.get_or_insert(cx.now.instant) + self.pause(cx);
         // Until a cluster is founded, nobody refers to the objects that it is restored from.
         let is_first =
             cx.view.is_founded() && cx.view.active().next().is_some_and(|it| it.id() == cx.me.id);
+        self.owes_since = is_first.then(|| self.owes_since.unwrap_or(cx.now.instant));
         if let Some(round) = &mut self.round {
             self.was_dropped = match round.advance(cx, &mut self.deleting) {
                 Outcome::GoesOn => return,
                 Outcome::Dropped => true,
                 Outcome::Finished => false,
             };
+            if self.was_dropped {
+                self.obstacle = round.obstacle(cx);
+            } else if self.deleting.is_none() {
+                (self.owes_since, self.obstacle) = (None, None);
+            }
             self.spared_for = std::mem::take(&mut round.dead);
             (self.round, self.rests_since) = (None, None);
         } else if is_first && cx.is_past(due) && cx.view.reachable && self.deleting.is_none() {
             self.round = Some(Round::new(cx));
         }
+    }
+
+    /// A deletion that fails is left to the next round, or one object could stop all rounds.
+    fn follow_deletion(&mut self, cx: &mut Context) {
+        let Some(delete) = self.deleting else { return };
+        if let Some(why) = cx.store.failure(delete) {
+            (self.deleting, self.obstacle) = (None, Some(format!("deleting fails: {why}")));
+            cx.store.abandon(delete);
+        } else if cx.store.reply(delete).is_some() {
+            (self.deleting, self.owes_since, self.obstacle) = (None, None, None);
+        }
+    }
+
+    /// For how long the garbage has stayed beyond the time that a few rounds may take.
+    pub(crate) fn overdue(&self, cx: &Context) -> Duration {
+        let allowed = (cx.config.garbage_interval + ANSWERS_WITHIN) * 2;
+        self.owes_since.map_or(Duration::ZERO, |since| cx.now.instant.since(since + allowed))
+    }
+
+    pub(crate) fn problem(&self, cx: &Context) -> Option<String> {
+        if self.overdue(cx).is_zero() {
+            return None;
+        }
+        let why = match self.round.as_ref().map(|round| &round.step) {
+            _ if !cx.view.reachable => Some("the directory is unreachable".into()),
+            Some(Step::Listing(list)) => {
+                cx.store.failure(*list).map(|why| format!("listing fails: {why}"))
+            }
+            _ => None,
+        };
+        let why = why.or(self.obstacle.clone()).unwrap_or("no round has ended".into());
+        Some(format!(
+            "garbage collection has stopped, so the object store grows and deleted data stays; {why}"
+        ))
     }
 
     fn pause(&self, cx: &Context) -> Duration {
@@ -198,6 +242,13 @@ impl Round {
         } else {
             Outcome::GoesOn
         }
+    }
+
+    /// Names the members that it has waited for in vain.
+    fn obstacle(&self, cx: &Context) -> Option<String> {
+        let silent: Vec<_> =
+            self.members.difference(&self.answered).map(|it| cx.view.name(*it)).collect();
+        (!silent.is_empty()).then(|| format!("no answer comes from {}", silent.join(", ")))
     }
 
     fn take_listing(&mut self, cx: &Context, objects: &[(String, u64)]) {

@@ -5,6 +5,8 @@
 //!
 //! Actors that are loaded *ahead*, for a timer or for compaction, can come by the thousand. They
 //! get only a part of the requests, so that a player who returns meanwhile needn't queue.
+//!
+//! A request that fails gives up its place, and its object is tried apart from the rest.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::pack::CHECKSUM_BYTES;
+use super::unreadable::Unreadable;
 use super::{Extent, unseal};
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::api::operator::Ticket;
@@ -45,6 +48,8 @@ pub(crate) struct Fetcher {
     ticket: Option<Ticket>,
     /// Whether it fetches only the first bytes of extents, so that checksums can't be verified.
     peeks: bool,
+    /// Whether it reports an object that stays unreadable as an error, rather than wait for it.
+    gives_up: bool,
     /// Whether it makes no new request for now.
     pub(crate) is_paused: bool,
     unasked: Wanted,
@@ -54,6 +59,7 @@ pub(crate) struct Fetcher {
     is_behind: TrueSince,
     is_starved: TrueSince,
     getting: BTreeMap<RequestId, Wanted>,
+    unreadable: Unreadable,
     /// For each actor, its extents and those of them that have come.
     gathering: BTreeMap<ActorId, Vec<(Extent, Option<Bytes>)>>,
 }
@@ -61,6 +67,21 @@ pub(crate) struct Fetcher {
 impl Fetcher {
     pub(crate) fn for_command(ticket: Ticket) -> Self {
         Self { ticket: Some(ticket), ..Self::default() }
+    }
+
+    pub(crate) fn giving_up() -> Self {
+        Self { gives_up: true, ..Self::default() }
+    }
+
+    /// Whether the actor waits for an object that stays unreadable though the store works.
+    pub(crate) fn is_in_vain(&self, actor: ActorId) -> bool {
+        let mut extents = self.gathering.get(&actor).into_iter().flatten();
+        extents.any(|(extent, _)| self.unreadable.is_at_fault(extent.object))
+    }
+
+    /// Describes each object that can't be read.
+    pub(crate) fn problems(&self) -> impl Iterator<Item = String> {
+        self.unreadable.problems()
     }
 
     /// Gets no more than the first `bytes` of an extent. A fetcher that does so does nothing else.
@@ -97,11 +118,13 @@ impl Fetcher {
 
     pub(crate) fn cancel(&mut self, actor: ActorId) {
         self.ahead.remove(&actor);
-        self.gathering.remove(&actor);
+        let extents = self.gathering.remove(&actor).into_iter().flatten();
+        extents.for_each(|(extent, _)| self.unreadable.cancel(extent, actor));
     }
 
     pub(crate) fn stop(&self, cx: &mut Context) {
         self.getting.keys().for_each(|get| cx.store.abandon(*get));
+        self.unreadable.stop(cx);
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context) {
@@ -114,17 +137,7 @@ impl Fetcher {
         cx: &mut Context,
         wrap: fn(Fetched) -> T,
     ) {
-        if cx.store.has_replies() {
-            self.getting.retain(|&get, wanted| {
-                let Some(reply) = cx.store.reply(get) else { return true };
-                let (wanted, lane) = (std::mem::take(wanted), lane_for(&reply));
-                let (ticket, peeks) = (self.ticket, self.peeks);
-                cx.spawn(lane, move |_| {
-                    wrap(Fetched { ticket, extents: check(wanted, reply, peeks) })
-                });
-                false
-            });
-        }
+        self.take_replies(cx, wrap);
         if self.is_paused {
             return;
         }
@@ -135,6 +148,31 @@ impl Fetcher {
             self.unasked = self.ask(cx, wanted, GETS_AT_ONCE);
         }
         self.ask_ahead(cx);
+    }
+
+    fn take_replies<T: Send + 'static>(&mut self, cx: &mut Context, wrap: fn(Fetched) -> T) {
+        let (ticket, peeks) = (self.ticket, self.peeks);
+        let deliver = |cx: &mut Context, wanted, reply| {
+            cx.spawn(lane_for(&reply), move |_| {
+                wrap(Fetched { ticket, extents: check(wanted, reply, peeks) })
+            });
+        };
+        self.getting.retain(|&get, wanted| {
+            if let Some(why) = cx.store.failure(get) {
+                wanted.retain(|(_, actor)| self.gathering.contains_key(actor));
+                self.unreadable.note_failure(cx, why, std::mem::take(wanted));
+                cx.store.abandon(get);
+                return false;
+            }
+            cx.store.reply(get).map(|reply| deliver(cx, std::mem::take(wanted), reply)).is_none()
+        });
+        let readable = self.unreadable.advance(cx, |cx, one, reply| deliver(cx, vec![one], reply));
+        self.unasked.extend(readable);
+        let given_up = if self.gives_up { self.unreadable.give_up() } else { Vec::new() };
+        if !given_up.is_empty() {
+            let extents = given_up.into_iter().map(|(it, actor, why)| (it, actor, Err(why)));
+            cx.spawn(Lane::Quick, move |_| wrap(Fetched { ticket, extents: extents.collect() }));
+        }
     }
 
     fn ask_ahead(&mut self, cx: &mut Context) {
@@ -157,7 +195,9 @@ impl Fetcher {
 
     /// Makes requests until `most` are under way. Returns the extents that are left.
     fn ask(&mut self, cx: &mut Context, mut wanted: Wanted, most: usize) -> Wanted {
-        wanted.retain(|(_, actor)| self.gathering.contains_key(actor));
+        wanted.retain(|&(extent, actor)| {
+            self.gathering.contains_key(&actor) && !self.unreadable.keeps(extent, actor)
+        });
         wanted.sort_unstable();
         let mut gets: Vec<Wanted> = Vec::new();
         for (extent, actor) in wanted.drain(..) {
@@ -265,6 +305,7 @@ mod tests {
     fn an_actor_that_is_waited_for_passes_those_that_are_loaded_ahead() {
         let now = Now { instant: Instant(1_000_000), wall: WallTime(0) };
         let cx = &mut Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
+        cx.store.is_proven = true;
         let fetcher = &mut Fetcher::default();
         (0..1000).for_each(|it| fetcher.fetch_ahead(ActorId(it.into()), vec![extent(it)]));
         assert_eq!(asked(fetcher, cx).len(), GETS_AHEAD.0);

@@ -11,7 +11,9 @@ mod fetch;
 mod image;
 mod pack;
 mod place;
+mod proof;
 mod references;
+mod unreadable;
 
 pub(crate) use catalog::Catalog;
 pub(crate) use collector::{Collector, GarbageMessage};
@@ -19,4 +21,5 @@ pub(crate) use fetch::{Fetched, Fetcher};
 pub(crate) use image::{Image, Parcel, Snapshot};
 pub(crate) use pack::{Item, Object, Packer, Upload, unseal};
 pub(crate) use place::{Extent, ObjectId, PREFIX, Place, Sleep, Wake};
+pub(crate) use proof::{Proof, ProofMessage};
 pub(crate) use references::References;

@@ -81,6 +81,7 @@ impl Disk {
     fn wait(&mut self, done: impl Fn(&Self) -> bool) {
         while !done(self) {
             match self.events.recv_timeout(PATIENCE).expect("the store answers") {
+                DiskEvent::Room(_) => {}
                 DiskEvent::Synced(ends) => {
                     assert!(self.failures.is_empty(), "synced after a failure");
                     self.synced.extend(ends);

@@ -13,6 +13,7 @@ mod recovery;
 mod roll;
 mod salvage;
 mod status;
+mod storage;
 mod timers;
 
 use decant_harness::cluster::Plan;

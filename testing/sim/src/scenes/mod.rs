@@ -7,6 +7,7 @@ mod inputs;
 mod recovery;
 mod releases;
 mod stage;
+mod storage;
 
 use decant_core::api::operator::{Command, Phase};
 

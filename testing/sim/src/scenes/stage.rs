@@ -44,7 +44,7 @@ pub(super) fn tell_with(adjust: fn(&mut Plan), story: fn(&mut World) -> Verdict)
     }
 }
 
-fn plan(seed: u64) -> Plan {
+pub(super) fn plan(seed: u64) -> Plan {
     let config = Config {
         sleep_after: Duration::from_millis(200),
         checkpoint_interval: Duration::from_millis(50),

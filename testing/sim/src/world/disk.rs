@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use decant_core::api::disk::{DiskEvent, DiskRequest, Inventory};
+use decant_core::api::disk::{DiskEvent, DiskRequest, Inventory, Room};
 use decant_core::ids::{DiskId, Index, SegmentId};
 use fastrand::Rng;
 
@@ -32,12 +32,22 @@ pub(crate) struct Disk {
     queue: Vec<DiskRequest>,
     /// Whether writes fail, until the next restart.
     pub(crate) failing: bool,
+    /// In a story, the bytes that it can hold. It is short of room from two thirds of that on.
+    pub(crate) capacity: Option<usize>,
 }
 
 impl Disk {
     pub(crate) fn empty(rng: &mut Rng) -> Self {
         let (id, segments, queue) = (DiskId(rng.u64(..)), BTreeMap::new(), Vec::new());
-        Self { id, segments, forgotten: None, damaged: false, queue, failing: false }
+        Self {
+            id,
+            segments,
+            forgotten: None,
+            damaged: false,
+            queue,
+            failing: false,
+            capacity: None,
+        }
     }
 
     /// The disk as a backup would have it.
@@ -82,6 +92,16 @@ impl Disk {
                     self.forgotten = self.segments.remove_entry(&segment);
                 }
             }
+        }
+        if let Some(capacity) = self.capacity {
+            let used: usize =
+                self.segments.values().flat_map(|it| &it.batches).map(Bytes::len).sum();
+            ensure!(used <= capacity, Contract, "the logs have filled a disk, with {used} bytes");
+            events.push(DiskEvent::Room(if used > capacity / 3 * 2 {
+                Room::Short
+            } else {
+                Room::Ample
+            }));
         }
         if !synced.is_empty() {
             events.push(DiskEvent::Synced(synced.into_iter().collect()));

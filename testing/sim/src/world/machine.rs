@@ -249,7 +249,7 @@ impl World {
                     self.spin_disk(host, id);
                 }
             }
-            Action::Object(number, request) => self.request(id, number, request),
+            Action::Object(number, request) => self.request(id, number, request)?,
             Action::Export(export) => self.export(id, export),
             Action::Work(job) => self.queue_job(id, job),
             Action::Client(connection, action) => self.serve(connection, action)?,

@@ -1,13 +1,13 @@
 //! The object store: slow, away, or unsure whether it did what it was asked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use decant_core::api::Event;
 use decant_core::api::objects::{ObjectError, ObjectReply, ObjectRequest, RequestId};
 use decant_core::ids::NodeId;
 
-use super::{Happening, World};
+use super::{Happening, Host, World};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::plan::pick;
@@ -15,6 +15,13 @@ use crate::plan::pick;
 #[derive(Default)]
 pub(crate) struct Objects {
     pub(crate) stored: BTreeMap<String, Bytes>,
+    /// What the nodes write to prove that they share the store.
+    pub(crate) proofs: BTreeMap<String, Bytes>,
+    /// The machines that reach a copy of the store instead, and what each has.
+    copies: BTreeMap<Host, BTreeMap<String, Bytes>>,
+    /// The objects whose reads fail, and those that can't be deleted.
+    pub(crate) unreadable: BTreeSet<String>,
+    pub(crate) undeletable: BTreeSet<String>,
     /// The objects that are damaged or missing, as they were.
     pub(crate) damaged: BTreeMap<String, Bytes>,
     pub(crate) was_damaged: bool,
@@ -38,12 +45,32 @@ pub(crate) fn is_index(key: &str) -> bool {
     key.trim_end_matches("-copy").ends_with("-0")
 }
 
+fn is_of_proof(request: &ObjectRequest) -> bool {
+    match request {
+        ObjectRequest::Put { key, .. }
+        | ObjectRequest::Get { key, .. }
+        | ObjectRequest::List { prefix: key } => key.starts_with("proofs/"),
+        ObjectRequest::Delete { keys } => keys.iter().all(|key| key.starts_with("proofs/")),
+    }
+}
+
 impl Objects {
+    /// From now on the machine reaches a copy of the store as it is.
+    pub(crate) fn copy_for(&mut self, host: Host) {
+        self.copies
+            .insert(host, self.stored.clone().into_iter().chain(self.proofs.clone()).collect());
+    }
+
+    pub(crate) fn has_copy(&self) -> bool {
+        !self.copies.is_empty()
+    }
+
     /// Ends every fault. The operator restores the damaged objects from a copy.
     pub(crate) fn heal(&mut self) {
         (self.down_until, self.slow_until, self.flaky_until) = (0, 0, 0);
         (self.fails_gets, self.gets_take, self.puts_take) = (false, 0, 0);
         self.stored.append(&mut self.damaged);
+        (self.copies, self.unreadable, self.undeletable) = Default::default();
     }
 
     pub(crate) fn empty_limbo(&mut self) {
@@ -64,34 +91,68 @@ impl Objects {
         self.stored.insert(key.into(), bytes.into());
     }
 
-    fn serve(&mut self, request: ObjectRequest) -> Result<ObjectReply, ObjectError> {
-        Ok(match request {
-            ObjectRequest::Put { key, parts } => {
-                self.stored.insert(key, parts.concat().into());
-                ObjectReply::Stored
+    fn serve(&mut self, mut request: ObjectRequest) -> Result<ObjectReply, ObjectError> {
+        let denied = Err(ObjectError::Unavailable("access is denied".into()));
+        let objects = if is_of_proof(&request) { &mut self.proofs } else { &mut self.stored };
+        match &mut request {
+            ObjectRequest::Get { key, .. } if self.unreadable.contains(key) => denied,
+            ObjectRequest::Delete { keys }
+                if keys.iter().any(|it| self.undeletable.contains(it)) =>
+            {
+                keys.retain(|key| !self.undeletable.contains(key));
+                serve(objects, request).and(denied)
             }
-            ObjectRequest::Get { key, range } => {
-                let object = self.stored.get(&key).ok_or(ObjectError::Missing)?;
-                let within = |offset: u64| object.len().min(offset as usize);
-                let range = range.unwrap_or(0..u64::MAX);
-                ObjectReply::Data(object.slice(within(range.start)..within(range.end)))
-            }
-            ObjectRequest::List { prefix } => {
-                let listed = self.stored.iter().filter(|(key, _)| key.starts_with(&prefix));
-                ObjectReply::Listed(
-                    listed.map(|(key, it)| (key.clone(), it.len() as u64)).collect(),
-                )
-            }
-            ObjectRequest::Delete { keys } => {
-                keys.iter().for_each(|key| _ = self.stored.remove(key));
-                ObjectReply::Deleted
-            }
-        })
+            _ => serve(objects, request),
+        }
     }
 }
 
+fn serve(
+    objects: &mut BTreeMap<String, Bytes>,
+    request: ObjectRequest,
+) -> Result<ObjectReply, ObjectError> {
+    Ok(match request {
+        ObjectRequest::Put { key, parts } => {
+            objects.insert(key, parts.concat().into());
+            ObjectReply::Stored
+        }
+        ObjectRequest::Get { key, range } => {
+            let object = objects.get(&key).ok_or(ObjectError::Missing)?;
+            let within = |offset: u64| object.len().min(offset as usize);
+            let range = range.unwrap_or(0..u64::MAX);
+            ObjectReply::Data(object.slice(within(range.start)..within(range.end)))
+        }
+        ObjectRequest::List { prefix } => {
+            let listed = objects.iter().filter(|(key, _)| key.starts_with(&prefix));
+            ObjectReply::Listed(listed.map(|(key, it)| (key.clone(), it.len() as u64)).collect())
+        }
+        ObjectRequest::Delete { keys } => {
+            keys.iter().for_each(|key| _ = objects.remove(key));
+            ObjectReply::Deleted
+        }
+    })
+}
+
 impl World {
-    pub(super) fn request(&mut self, node: NodeId, id: RequestId, request: ObjectRequest) {
+    pub(super) fn request(
+        &mut self,
+        node: NodeId,
+        id: RequestId,
+        request: ObjectRequest,
+    ) -> Verdict {
+        let host = self.hosts[&node];
+        let Some(copy) = self.objects.copies.get_mut(&host) else {
+            self.request_of_store(node, id, request);
+            return Ok(());
+        };
+        ensure!(is_of_proof(&request), Garbage, "n{host} uses a copy of the store");
+        self.totals.count("proofs on a copy of the store", 1);
+        let (reply, delay) = (serve(copy, request), self.store_delay());
+        self.linger(delay, Happening::Post(node, Event::Object(id, reply)));
+        Ok(())
+    }
+
+    fn request_of_store(&mut self, node: NodeId, id: RequestId, request: ObjectRequest) {
         let Objects { down_until, flaky_until, fails_gets, gets_take, .. } = self.objects;
         let is_get = matches!(request, ObjectRequest::Get { .. });
         let least = match request {
@@ -132,6 +193,7 @@ impl World {
         request: ObjectRequest,
     ) -> Verdict {
         match &request {
+            _ if is_of_proof(&request) => {}
             ObjectRequest::Put { key, parts } => {
                 let old = self.objects.damaged.get(key).or(self.objects.stored.get(key));
                 let is_same = old.is_none_or(|old| *old == parts.concat());

@@ -155,10 +155,12 @@ impl Host {
         };
         let still_stopped = self.stopped.get(&id).map(|it| Refusal::StillStopped(it.describe(id)));
         let Some(remedy) = slot.remedy else { return Some(still_stopped.map_or(Ok(()), Err)) };
+        let is_lost =
+            slot.status == Status::Lost || (remedy.ends_actor() && self.fetcher.is_in_vain(id));
         if slot.status == Status::Lost && !remedy.ends_actor() {
             slot.remedy = None;
             still_stopped.map(Err)
-        } else if slot.status == Status::Lost && self.shards.is_at_home(id) {
+        } else if is_lost && self.shards.is_at_home(id) {
             // Its counters are lost too. Senders go on from what was acknowledged to them.
             cx.notice(Notice::Info(format!("an operator gave up the lost image of actor {id}")));
             self.forget(cx, log, id);

@@ -1,0 +1,222 @@
+//! The proof that a node shares one object store with the others.
+//!
+//! A copy of the store has every marker that the original has, so only a fresh write tells them
+//! apart. A node writes a *challenge*. Each *witness* that finds it writes a *receipt*, and the node
+//! reads that. It does so when it joins, and now and then afterwards, since a mount can change.
+//!
+//! Until the proof is made, the node's other requests wait, as they do in an outage. So an unproven
+//! node trims no log, deletes nothing, and calls no object missing.
+
+mod verdict;
+mod witness;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use self::verdict::{Testimony, Verdict};
+use self::witness::Witness;
+use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
+use crate::api::operator::Notice;
+use crate::context::Context;
+use crate::ids::NodeId;
+use crate::peer::Traffic;
+use crate::time::Instant;
+
+const PREFIX: &str = "proofs/";
+/// The time between two proofs. A node that has failed one tries again six times as soon.
+const REPEAT_AFTER: Duration = Duration::from_secs(30);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum ProofMessage {
+    /// The sender has written the challenge with this number. It asks until it has a verdict.
+    Challenge(u32),
+    /// What the witness has found so far. It says that they share once its receipt is stored.
+    Answer(u32, Testimony),
+}
+
+fn challenge_key(asker: NodeId, number: u32) -> String {
+    format!("{PREFIX}{asker}-{number}")
+}
+
+fn receipt_key(asker: NodeId, number: u32, witness: NodeId) -> String {
+    format!("{}-{witness}", challenge_key(asker, number))
+}
+
+fn put(cx: &mut Context, key: String) -> RequestId {
+    cx.request_for_proof(ObjectRequest::Put { key, parts: vec!["proof".into()] })
+}
+
+fn get(cx: &mut Context, key: String) -> RequestId {
+    cx.request_for_proof(ObjectRequest::Get { key, range: None })
+}
+
+enum Step {
+    Resting,
+    Writing(RequestId),
+    Asking,
+    /// It has a verdict. Until this time, the receipts of slower witnesses may still be stored.
+    Decided(Instant),
+    /// It looks for what proofs have left in the store, and then deletes that.
+    Listing(RequestId),
+    Deleting(RequestId),
+}
+
+pub(crate) struct Proof {
+    step: Step,
+    /// The number of the last challenge, and when the next is due.
+    number: u32,
+    due: Instant,
+    /// When the first began.
+    since: Instant,
+    heard: BTreeMap<NodeId, Testimony>,
+    receipts: BTreeMap<NodeId, RequestId>,
+    /// If the last verdict was against this node, the names of those that don't share its store.
+    apart_from: Option<String>,
+    witness: Witness,
+}
+
+impl Proof {
+    pub(crate) fn new() -> Self {
+        let (due, heard, receipts, apart_from, witness) = Default::default();
+        let (step, since) = (Step::Resting, Instant::NEVER);
+        Self { step, number: 0, due, since, heard, receipts, apart_from, witness }
+    }
+
+    /// Whether this node is known to have another store than the cluster.
+    pub(crate) fn has_failed(&self) -> bool {
+        self.apart_from.is_some()
+    }
+
+    /// Whether the node should wait for the verdict before it opens its log, and so takes actors. A
+    /// verdict that is late may be waiting for the end of an outage, or for this very node to help
+    /// declare a witness dead.
+    pub(crate) fn is_awaited(&self, cx: &Context) -> bool {
+        !cx.store.is_proven && !cx.is_past(self.since + cx.config.failure_timeout)
+    }
+
+    pub(crate) fn problem(&self) -> Option<String> {
+        let others = self.apart_from.as_ref()?;
+        Some(format!(
+            "its object store is not that of {others}, so it takes no actors; its snapshots.url \
+             or its mount leads to a copy"
+        ))
+    }
+
+    pub(crate) fn handle(&mut self, cx: &mut Context, from: NodeId, message: ProofMessage) {
+        match message {
+            ProofMessage::Challenge(number) => self.witness.examine(cx, from, number),
+            ProofMessage::Answer(number, mut testimony) => {
+                if number != self.number || !matches!(self.step, Step::Asking) {
+                    return;
+                }
+                if testimony.shares == Some(true) {
+                    // That counts only once the receipt is read.
+                    testimony.shares = self.heard.get(&from).and_then(|it| it.shares);
+                    if testimony.shares.is_none() {
+                        let key = receipt_key(cx.me.id, number, from);
+                        self.receipts.entry(from).or_insert_with(|| get(cx, key));
+                    }
+                }
+                self.heard.insert(from, testimony);
+                self.judge(cx);
+            }
+        }
+    }
+
+    pub(crate) fn tick(&mut self, cx: &mut Context) {
+        self.witness.forget_the_dead(cx);
+        match self.step {
+            Step::Asking => self.ask(cx),
+            Step::Decided(until) if cx.is_past(until) => {
+                let list = ObjectRequest::List { prefix: PREFIX.into() };
+                self.step = Step::Listing(cx.request_for_proof(list));
+            }
+            // The next proof must not wait for this, and tidies up after both.
+            Step::Listing(request) | Step::Deleting(request) if cx.store.is_failing(request) => {
+                cx.store.abandon(request);
+                self.step = Step::Resting;
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn advance(&mut self, cx: &mut Context) {
+        let is_busy = !matches!(self.step, Step::Resting | Step::Asking);
+        if !is_busy && cx.is_past(self.due) && cx.view.member(cx.me.id).is_some() {
+            self.forget_answers(cx);
+            (self.number, self.since) = (self.number + 1, self.since.min(cx.now.instant));
+            self.step = Step::Writing(put(cx, challenge_key(cx.me.id, self.number)));
+        }
+        if cx.store.has_replies() {
+            self.witness.advance(cx);
+            self.take_replies(cx);
+        }
+    }
+
+    fn take_replies(&mut self, cx: &mut Context) {
+        match self.step {
+            Step::Writing(put) if cx.store.reply(put).is_some() => {
+                (self.step, self.due) = (Step::Asking, cx.after(REPEAT_AFTER));
+                self.ask(cx);
+            }
+            Step::Asking => {
+                self.receipts.retain(|witness, get| {
+                    let Some(receipt) = cx.store.reply(*get) else { return true };
+                    self.heard.entry(*witness).or_default().shares = Some(receipt.is_some());
+                    false
+                });
+                self.judge(cx);
+            }
+            Step::Listing(list) => {
+                let Some(listing) = cx.store.reply(list) else { return };
+                let keys = leftovers(cx, listing);
+                self.step = Step::Deleting(cx.request_for_proof(ObjectRequest::Delete { keys }));
+            }
+            Step::Deleting(delete) if cx.store.reply(delete).is_some() => self.step = Step::Resting,
+            _ => {}
+        }
+    }
+
+    fn ask(&mut self, cx: &mut Context) {
+        let me = cx.me.id;
+        for witness in verdict::witnesses(cx).into_iter().filter(|it| *it != me) {
+            cx.send(witness, Traffic::Proof(ProofMessage::Challenge(self.number)));
+        }
+        self.judge(cx);
+    }
+
+    fn judge(&mut self, cx: &mut Context) {
+        let Some(verdict) = verdict::reach(cx, &self.heard) else { return };
+        let had_failed = self.has_failed();
+        self.apart_from = match verdict {
+            Verdict::Shares => None,
+            Verdict::ApartFrom(others) => {
+                self.due = cx.after(REPEAT_AFTER / 6);
+                Some(others.iter().map(|it| cx.view.name(*it)).collect::<Vec<_>>().join(", "))
+            }
+        };
+        if let Some(problem) = self.problem().filter(|_| !had_failed) {
+            cx.notice(Notice::Warning(problem));
+        }
+        cx.store.is_proven = !self.has_failed();
+        cx.repeat_requests();
+        self.forget_answers(cx);
+        self.step = Step::Decided(cx.after(cx.config.failure_timeout));
+    }
+
+    fn forget_answers(&mut self, cx: &mut Context) {
+        self.heard.clear();
+        std::mem::take(&mut self.receipts).into_values().for_each(|get| cx.store.abandon(get));
+    }
+}
+
+/// What is left of this node's proofs, and of those of dead nodes. A node that the view doesn't
+/// know may be new, and in the middle of its proof.
+fn leftovers(cx: &Context, listing: Option<ObjectReply>) -> Vec<String> {
+    let Some(ObjectReply::Listed(objects)) = listing else { return Vec::new() };
+    let asker = |key: &str| key.strip_prefix(PREFIX)?.split('-').next()?.parse().ok();
+    let is_over = |key: &String| asker(key).is_some_and(|it| it == cx.me.id || cx.view.is_dead(it));
+    objects.into_iter().map(|(key, _)| key).filter(is_over).collect()
+}

@@ -1,0 +1,65 @@
+//! Whom a node asks, and what follows from their answers.
+//!
+//! The cluster's store is the one that its proven nodes use, however many newcomers have another.
+//! After a stop of all nodes none is proven, and then it is the one that most witnesses have.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::api::operator::Standing;
+use crate::context::Context;
+use crate::ids::NodeId;
+
+const WITNESSES: usize = 5;
+
+/// What a witness says.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    /// Whether it has made its own proof.
+    pub(super) is_proven: bool,
+    /// Whether it and the asker see each other's writes, once that is known.
+    pub(super) shares: Option<bool>,
+}
+
+pub(super) enum Verdict {
+    Shares,
+    ApartFrom(Vec<NodeId>),
+}
+
+fn owns_actors(cx: &Context, node: NodeId) -> bool {
+    cx.view.holding(node).owned > 0
+}
+
+/// All nodes choose the same witnesses, so two stores can't both have most of them. Those that own
+/// actors come first. This node may be among them.
+pub(super) fn witnesses(cx: &Context) -> Vec<NodeId> {
+    let alive = cx.view.members().filter(|it| it.standing != Standing::Dead);
+    let mut alive: Vec<_> = alive.collect();
+    alive.sort_by_key(|it| (!owns_actors(cx, it.id()), it.standing != Standing::Active));
+    alive.iter().take(WITNESSES).map(|it| it.id()).collect()
+}
+
+pub(super) fn reach(cx: &Context, heard: &BTreeMap<NodeId, Testimony>) -> Option<Verdict> {
+    let own = Testimony { is_proven: cx.store.is_proven, shares: Some(true) };
+    let said = |node: &NodeId| if *node == cx.me.id { Some(own) } else { heard.get(node).copied() };
+    let witnesses = witnesses(cx);
+    let any_is_proven = witnesses.iter().filter_map(said).any(|it| it.is_proven);
+    let those_with = |shares| -> Vec<_> {
+        let counts = |it: Testimony| it.shares == Some(shares) && (it.is_proven || !any_is_proven);
+        witnesses.iter().filter(|it| said(it).is_some_and(counts)).copied().collect()
+    };
+    let (with, apart, all) = (those_with(true).len(), those_with(false), witnesses.len());
+
+    let (shares, is_apart) = if own.is_proven {
+        (2 * with > all, 2 * apart.len() >= all.max(1))
+    } else if any_is_proven {
+        (with > apart.len(), apart.len() > with)
+    } else {
+        // A silent owner may be proven.
+        let all_spoke = witnesses.iter().all(|it| said(it).is_some() || !owns_actors(cx, *it));
+        let most = |count: usize| all_spoke && 2 * count > all.max(cx.config.replicas);
+        (most(with), most(apart.len()))
+    };
+    shares.then_some(Verdict::Shares).or(is_apart.then_some(Verdict::ApartFrom(apart)))
+}

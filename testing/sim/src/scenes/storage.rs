@@ -1,0 +1,239 @@
+//! Copies of the object store, objects that can't be read or deleted, and disks that fill.
+
+use std::time::Duration;
+
+use decant_core::api::actors::{ActorName, Remedy};
+use decant_core::api::operator::Command;
+
+use super::stage::{A_ROUND, REPLAYED, SAVED, tell, tell_with};
+use crate::agenda::SECOND;
+use crate::check::{Verdict, Violation, ensure};
+use crate::game::{Deed, address};
+use crate::world::{Host, World};
+
+impl World {
+    fn has_problem(&mut self, host: Host, words: &str) -> Result<bool, Violation> {
+        Ok(self.status(host)?.problems.iter().any(|problem| problem.contains(words)))
+    }
+
+    fn await_problem(&mut self, host: Host, words: &str) -> Verdict {
+        self.wait_until(words, |world| Ok((!world.has_problem(host, words)?).then(String::new)))
+    }
+
+    /// Demands that the node says that it is on a copy, and has neither actors nor a log.
+    fn require_outcast(&mut self, host: Host) -> Verdict {
+        self.await_problem(host, "its object store is not that of")?;
+        self.run_for(A_ROUND)?;
+        let status = self.status(host)?;
+        ensure!(status.ranges.is_empty() && !status.ready, Garbage, "it works: {status:?}");
+        Ok(())
+    }
+
+    /// Has the actor write until it gets no answer for seconds.
+    fn write_until_held_back(&mut self, actor: u32) -> Verdict {
+        let seat = self.sit(actor)?;
+        for _ in 0..200 {
+            self.send_from(seat, Deed::Resize(20_000))?;
+            self.run_for(SECOND / 10)?;
+            if !self.is_answered(seat) {
+                self.run_for(A_ROUND)?;
+            }
+            if !self.is_answered(seat) {
+                return Ok(());
+            }
+        }
+        ensure!(false, Progress, "the log never stopped growing");
+        Ok(())
+    }
+
+    fn shrink_disk(&mut self, host: Host) {
+        self.machines[host].disk.capacity = Some(300_000);
+    }
+}
+
+/// The copy is as good as the original, and its node is the first to be back.
+#[test]
+fn after_a_stop_of_all_nodes_the_one_on_a_copy_of_the_store_holds_nothing() {
+    tell(|world| {
+        world.put_to_bed(SAVED)?;
+        world.running().into_iter().try_for_each(|host| world.power_off(host))?;
+        world.objects.copy_for(0);
+        world.start(0);
+        world.run_for(3 * A_ROUND)?;
+        (1..5).for_each(|host| world.start(host));
+
+        world.require_outcast(0)?;
+        world.put_to_bed(SAVED)
+    });
+}
+
+/// They share the copy with nobody, but together they are most of the nodes.
+#[test]
+fn newcomers_on_copies_of_the_store_outvote_no_node_that_has_made_its_proof() {
+    tell_with(
+        |plan| plan.nodes = 3,
+        |world| {
+            world.put_to_bed(SAVED)?;
+            let newcomers = [(); 4].map(|()| world.add_machine());
+            for host in newcomers {
+                world.objects.copy_for(host);
+                world.start(host);
+            }
+            newcomers.into_iter().try_for_each(|host| world.require_outcast(host))?;
+            world.run_for(60 * SECOND)?;
+            world.put_to_bed(SAVED)
+        },
+    );
+}
+
+/// It may have actors while nobody can check its store, but must store none of them there.
+#[test]
+fn a_node_that_came_back_on_a_copy_during_an_outage_gives_its_actors_up_after_it() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit_at(1, SAVED)?;
+        world.power_off(0)?;
+        world.run_for(A_ROUND)?;
+        world.objects.down_until = u64::MAX;
+        world.objects.copy_for(0);
+        world.start(0);
+        world.place(SAVED, 0)?;
+        world.ask(seat, Deed::Resize(500))?;
+        world.run_for(A_ROUND)?;
+
+        world.objects.down_until = 0;
+        world.require_outcast(0)?;
+        world.ask(seat, Deed::Nothing)
+    });
+}
+
+#[test]
+fn proofs_leave_nothing_in_the_store() {
+    tell(|world| {
+        world.run_for(100 * SECOND)?;
+        world.until("the deletion", |world| world.objects.proofs.is_empty())
+    });
+}
+
+/// More players come for the unreadable objects than a node has requests.
+#[test]
+fn unreadable_objects_stop_only_their_own_actors_and_are_named() {
+    tell_with(
+        |plan| (plan.actors, plan.config.garbage_interval) = (120, Duration::from_secs(600)),
+        |world| {
+            let victims: Vec<_> = (3..120).filter(|actor| actor % 3 != 2).collect();
+            for &actor in victims.iter().chain(&[SAVED]) {
+                world.objects.unreadable = world.packs().into_iter().collect();
+                world.place(actor, 1)?;
+                world.put_to_bed(actor)?;
+            }
+            for actor in victims {
+                let player = world.add_player(false);
+                world.try_to_sit(player, actor)?;
+                world.run_for(SECOND / 50)?;
+            }
+
+            world.sit(SAVED)?;
+            world.await_problem(1, "can't be read, so 1 actors wait")
+        },
+    );
+}
+
+#[test]
+fn an_object_that_stays_unreadable_fails_a_backup_and_its_actor_can_be_reset() {
+    let plan = super::stage::plan(0);
+    let world = &mut World::new(plan, crate::Trace::Story);
+    let mut story = || {
+        world.found()?;
+        world.place(SAVED, 1)?;
+        world.put_to_bed(SAVED)?;
+        world.run_for(A_ROUND)?;
+        world.objects.unreadable = world.packs().into_iter().collect();
+
+        world.begin_backup(0);
+        world.wait_until("the backup goes on", |it| Ok(it.is_backing_up().then(String::new)))?;
+        assert!(world.backups.finished.is_none());
+        world.wait_until("the actor stays", |world| {
+            world.order(1, Command::Treat(ActorName::Address(address(SAVED)), Remedy::Reset));
+            let status = world.status(1)?;
+            Ok((status.actors > 0).then(|| format!("{status:?}")))
+        })
+    };
+    story().unwrap();
+}
+
+#[test]
+fn an_object_that_cannot_be_deleted_is_reported_and_keeps_no_other() {
+    tell(|world| {
+        let (collector, _) = world.collector_and_others()?;
+        world.put_to_bed(SAVED)?;
+        world.objects.undeletable = world.packs().into_iter().collect();
+        let seat = world.sit(SAVED)?;
+        for _ in 0..20 {
+            world.ask(seat, Deed::Resize(20_000))?;
+            world.run_for(SECOND / 2)?;
+        }
+
+        world.await_problem(collector, "garbage collection has stopped")?;
+        assert!(world.has_problem(collector, "deleting fails: access is denied")?);
+        assert!(world.status(collector)?.garbage_overdue_ms > 0);
+        let kept = world.packs().len() - world.objects.undeletable.len();
+        ensure!(kept <= 4, Garbage, "{kept} packs are kept for one actor");
+
+        world.objects.heal();
+        world.run_for(A_ROUND)?;
+        assert_eq!(world.status(collector)?.problems, Vec::<String>::new());
+        Ok(())
+    });
+}
+
+/// The writer's own disk is large. A drain of its other replica would copy the whole log.
+#[test]
+fn in_an_outage_of_the_store_a_log_stops_before_the_disk_of_any_replica_is_full() {
+    tell_with(
+        |plan| (plan.nodes, plan.config.log_trim_bytes) = (4, 128 << 10),
+        |world| {
+            world.place(SAVED, 0)?;
+            (1..4).for_each(|host| world.shrink_disk(host));
+            world.objects.down_until = u64::MAX;
+            world.write_until_held_back(SAVED)?;
+            assert!(world.has_problem(0, "is nearly full of logs")?);
+
+            let has_replica = |host: &Host| {
+                let segments = world.machines[*host].disk.inventory().segments;
+                segments.iter().any(|(segment, _)| Some(segment.writer) == world.node_on(0))
+            };
+            world.drain((1..4).find(has_replica).expect("it has three replicas"));
+            world.run_for(3 * A_ROUND)
+        },
+    );
+}
+
+/// Checkpoints go on, but without the directory no segment can be dropped.
+#[test]
+fn in_an_outage_of_the_directory_a_log_stops_before_a_disk_is_full() {
+    tell_with(
+        |plan| plan.config.log_trim_bytes = 128 << 10,
+        |world| {
+            world.sit(REPLAYED)?;
+            for host in world.running() {
+                world.shrink_disk(host);
+                world.cut_directory(host, u64::MAX);
+            }
+            world.write_until_held_back(SAVED)
+        },
+    );
+}
+
+/// A segment of the usual size would not fit.
+#[test]
+fn a_small_disk_has_its_logs_trimmed_sooner() {
+    tell_with(
+        |plan| plan.config.log_trim_bytes = 1 << 20,
+        |world| {
+            world.running().into_iter().for_each(|host| world.shrink_disk(host));
+            let seat = world.sit(SAVED)?;
+            (0..50).try_for_each(|_| world.ask(seat, Deed::Resize(20_000)))
+        },
+    );
+}
