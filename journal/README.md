@@ -32,6 +32,8 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [Layers](layers.md): how core's modules came to have no cycle, and what the context still holds.
 - [The store](store.md): what a sync costs, and how the disk is laid out.
 - [The object store](objects.md): one try for each request, and a marker that tells a missing object from a missing store.
+- [One store for each cluster](one-store.md): keys that name their cluster, and the proof that nodes see each other's writes.
+- [Worn storage](worn-storage.md): objects that can't be read, a collector that has stopped, and disks that fill.
 - [SlateDB](slatedb.md): why state rests in a thin format of our own.
 - [Refusals](refusals.md): times that break a promise, two machines with one name, and "problems none".
 - [The directory](directory.md): trusting etcd as little as possible.

@@ -21,6 +21,9 @@ groups:
         expr: decant_problems > 0 or decant_stuck == 1
         for: 1m
         annotations: { summary: 'Run `decant status`. See "Halted, waiting and quarantined actors".' }
+      - alert: DecantGarbageStays
+        expr: decant_garbage_overdue_seconds > 600
+        annotations: { summary: 'The object store grows. See "Garbage collection has stopped".' }
       - alert: DecantWarning
         expr: decant_warnings > 0
         for: 10m
