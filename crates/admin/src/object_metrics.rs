@@ -57,7 +57,7 @@ impl ObjectMetrics {
         let error = match error {
             None => return,
             Some(ObjectError::Missing) => "missing",
-            Some(ObjectError::Unavailable(_)) => "unavailable",
+            Some(ObjectError::Unavailable(_) | ObjectError::Replaced) => "unavailable",
         };
         self.errors.get_or_create(&[kind, ("error", error)]).inc();
     }

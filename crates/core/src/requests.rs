@@ -31,6 +31,8 @@ pub(crate) struct Requests {
     replies: BTreeMap<RequestId, Option<ObjectReply>>,
     made: u64,
     pub(crate) is_proven: bool,
+    /// Whether the store has changed since a proof last began.
+    pub(crate) was_replaced: bool,
     answered_at: Instant,
 }
 
@@ -57,10 +59,14 @@ impl Requests {
         reply: Result<ObjectReply, ObjectError>,
         now: Instant,
     ) {
+        if reply == Err(ObjectError::Replaced) {
+            (self.is_proven, self.was_replaced) = (false, true);
+        }
         let Some(open) = self.open.get_mut(&id) else { return };
         let is_get = matches!(open.request, ObjectRequest::Get { .. });
         let failure = match reply {
             Err(ObjectError::Unavailable(why)) => why,
+            Err(why @ ObjectError::Replaced) => why.to_string(),
             Err(ObjectError::Missing) if !is_get => "the bucket or folder is missing".into(),
             _ if open.needs_proof && !self.is_proven => UNPROVEN.into(),
             reply => {

@@ -24,6 +24,9 @@ pub enum Error {
     /// The store has the marker or the objects of another cluster.
     #[error("it belongs to another cluster")]
     Foreign,
+    /// The folder has the marker, but is not the one that was there before.
+    #[error("another folder is mounted in its place")]
+    Replaced,
 }
 
 impl Error {
@@ -31,7 +34,7 @@ impl Error {
         Self::Unreachable("no answer in time".into())
     }
 
-    pub(crate) fn remounted() -> Self {
+    pub(crate) fn unmounted() -> Self {
         Self::Unreachable("the folder was unmounted during the request".into())
     }
 }

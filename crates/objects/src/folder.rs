@@ -36,36 +36,62 @@ pub(crate) async fn require(root: &Path) -> Result<(), Error> {
     }
 }
 
-/// Whether the folder with this marker has the object. Both are looked up through one handle, so
-/// the answer is right even if the folder is unmounted and mounted again meanwhile.
-pub(crate) async fn has(root: &Path, marker: Marker, key: &str) -> Result<bool, Error> {
+/// Tells one mounted folder from another, by its device and inode.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Mount(u64, u64);
+
+/// Whether the folder with this marker has the object, and which folder that was. Both are looked
+/// up through one handle, so the answer is right even if the folder is unmounted meanwhile.
+pub(crate) async fn has(root: &Path, marker: Marker, key: &str) -> Result<(bool, Mount), Error> {
     let (root, key) = (root.to_owned(), key.to_owned());
-    let look = move || {
-        let exists = lookup_in(&root)?;
-        Ok((exists(&key)?, exists(&marker.key())?))
+    let look = move || match Opened::at(&root) {
+        Ok(folder) if folder.has(&marker.key())? => Ok(Some((folder.has(&key)?, folder.mount()?))),
+        Err(why) if why.kind() != io::ErrorKind::NotFound => Err(why),
+        _ => Ok(None),
     };
-    let look = move || match look() {
-        Err::<_, io::Error>(why) if why.kind() == io::ErrorKind::NotFound => Ok((false, false)),
-        found => found,
-    };
-    let (has_object, has_marker) = promptly(blocking(look)).await?;
-    if has_marker { Ok(has_object) } else { Err(Error::Unmarked) }
+    promptly(blocking(look)).await?.ok_or(Error::Unmarked)
 }
 
 #[cfg(unix)]
-fn lookup_in(root: &Path) -> io::Result<impl Fn(&str) -> io::Result<bool>> {
-    let root = File::open(root)?;
-    Ok(move |key: &str| match rustix::fs::statat(&root, key, rustix::fs::AtFlags::empty()) {
-        Ok(_) => Ok(true),
-        Err(rustix::io::Errno::NOENT) => Ok(false),
-        Err(why) => Err(why.into()),
-    })
+struct Opened(File);
+
+#[cfg(unix)]
+impl Opened {
+    fn at(root: &Path) -> io::Result<Self> {
+        File::open(root).map(Self)
+    }
+
+    fn has(&self, key: &str) -> io::Result<bool> {
+        match rustix::fs::statat(&self.0, key, rustix::fs::AtFlags::empty()) {
+            Ok(_) => Ok(true),
+            Err(rustix::io::Errno::NOENT) => Ok(false),
+            Err(why) => Err(why.into()),
+        }
+    }
+
+    fn mount(&self) -> io::Result<Mount> {
+        use std::os::unix::fs::MetadataExt;
+        self.0.metadata().map(|folder| Mount(folder.dev(), folder.ino()))
+    }
 }
 
 /// Other systems run only the development mode, whose folder is never unmounted.
 #[cfg(not(unix))]
-fn lookup_in(root: &Path) -> io::Result<impl Fn(&str) -> io::Result<bool>> {
-    Ok(move |key: &str| root.join(key).try_exists())
+struct Opened(std::path::PathBuf);
+
+#[cfg(not(unix))]
+impl Opened {
+    fn at(root: &Path) -> io::Result<Self> {
+        Ok(Self(root.into()))
+    }
+
+    fn has(&self, key: &str) -> io::Result<bool> {
+        self.0.join(key).try_exists()
+    }
+
+    fn mount(&self) -> io::Result<Mount> {
+        Ok(Mount(0, 0))
+    }
 }
 
 /// The library syncs a file, its folder, and the folders that it made itself. One that another put

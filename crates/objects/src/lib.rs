@@ -154,7 +154,7 @@ impl Objects {
         let began = Instant::now();
         self.threads.handle.spawn(async move {
             // In a task of its own, so that even a panic in the library leads to a reply.
-            let result = tokio::spawn(service.serve(request)).await;
+            let result = tokio::spawn(service.clone().serve(request)).await;
             let result =
                 result.unwrap_or_else(|why| Err(ObjectError::Unavailable(why.to_string())));
             let bytes = match &result {
@@ -162,7 +162,12 @@ impl Objects {
                 Ok(ObjectReply::Data(data)) => data.len() as u64,
                 _ => 0,
             };
+            let is_replaced = result == Err(ObjectError::Replaced);
             on_finished(Finished { id, result, kind, bytes, took: began.elapsed() });
+            // Only now, so that the protocol hears of the new folder before any reply from it.
+            if is_replaced {
+                *service.mount() = None;
+            }
         });
     }
 

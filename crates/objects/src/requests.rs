@@ -2,7 +2,8 @@
 
 use std::{
     ops::Range,
-    sync::{Arc, OnceLock},
+    path::Path,
+    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
 };
 
 use bytes::Bytes;
@@ -12,7 +13,8 @@ use tokio::time::Instant;
 use crate::{
     Error, Marker,
     backend::Backend,
-    folder, key,
+    folder::{self, Mount},
+    key,
     lanes::{Lanes, SMALL_BYTES},
 };
 
@@ -25,6 +27,8 @@ pub(crate) struct Service {
     pub(crate) backend: Backend,
     pub(crate) marker: OnceLock<Marker>,
     pub(crate) lanes: Lanes,
+    /// The folder that the store was last found in.
+    mount: Mutex<Option<Mount>>,
 }
 
 enum Read {
@@ -39,7 +43,7 @@ pub(crate) fn size(parts: &[Bytes]) -> u64 {
 
 impl Service {
     pub(crate) fn new(backend: Backend) -> Self {
-        Self { backend, marker: OnceLock::new(), lanes: Lanes::new() }
+        Self { backend, marker: OnceLock::new(), lanes: Lanes::new(), mount: Mutex::default() }
     }
 
     pub(crate) async fn serve(
@@ -49,6 +53,7 @@ impl Service {
         let is_get = matches!(request, ObjectRequest::Get { .. });
         self.clone().dispatch(request).await.map_err(|error| match error {
             Error::Missing if is_get => ObjectError::Missing,
+            Error::Replaced => ObjectError::Replaced,
             error => ObjectError::Unavailable(format!("{}: {error}", self.backend.address)),
         })
     }
@@ -90,15 +95,23 @@ impl Service {
         let Some(root) = self.backend.folder() else { return self.backend.put(key, parts).await };
         self.confirm().await?;
         self.backend.put(key, parts).await?;
-        let is_there = folder::has(root, *self.marker()?, key).await?;
-        if is_there { Ok(()) } else { Err(Error::remounted()) }
+        if self.folder_has(root, key).await? { Ok(()) } else { Err(Error::unmounted()) }
     }
 
     /// Checks that an object which was not found is really missing.
     async fn confirm_missing(&self, key: &str) -> Result<(), Error> {
         let Some(root) = self.backend.folder() else { return self.confirm().await };
-        let is_there = folder::has(root, *self.marker()?, key).await?;
-        if is_there { Err(Error::remounted()) } else { Ok(()) }
+        if self.folder_has(root, key).await? { Err(Error::unmounted()) } else { Ok(()) }
+    }
+
+    async fn folder_has(&self, root: &Path, key: &str) -> Result<bool, Error> {
+        let (has_object, mount) = folder::has(root, *self.marker()?, key).await?;
+        let is_same = *self.mount().get_or_insert(mount) == mount;
+        if is_same { Ok(has_object) } else { Err(Error::Replaced) }
+    }
+
+    pub(crate) fn mount(&self) -> MutexGuard<'_, Option<Mount>> {
+        self.mount.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     async fn get(

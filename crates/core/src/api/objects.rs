@@ -49,4 +49,7 @@ pub enum ObjectError {
     /// applied, or may be at any later time.
     #[error("the object store is unavailable: {0}")]
     Unavailable(String),
+    /// The store may not be the one that answered before. Later replies come from the new one.
+    #[error("the object store's folder was mounted anew")]
+    Replaced,
 }

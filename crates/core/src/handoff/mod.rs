@@ -204,7 +204,10 @@ impl Handoffs {
         } else if let Some(arrival) = self.arrivals.get_mut(&id) {
             arrival.handle(cx, message);
         } else if let ToTarget::Offer(offer) = message {
-            match self.objection(cx, parts.host, ready, &offer) {
+            let no_room =
+                || Objection::Failed("the target's log can't grow, for want of disk space".into());
+            let no_room = parts.log.lacks_disk_room(cx).then(no_room);
+            match no_room.or_else(|| self.objection(cx, parts.host, ready, &offer)) {
                 Some(why) => cx.send(from, Traffic::ToSource(id, ToSource::Renounced(why))),
                 None => _ = self.arrivals.insert(id, Arrival::new(parts, id, from, *offer)),
             }

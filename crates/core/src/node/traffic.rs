@@ -70,7 +70,6 @@ impl Node {
             }
             Traffic::ToTarget(id, message) => {
                 let ready = self.membership.is_joined() && log.is_open() && self.chain.stays_open();
-                let ready = ready && !log.lacks_disk_room(cx);
                 let is_offer = matches!(message, ToTarget::Offer(_));
                 self.handoffs.handle_at_target(
                     &mut Parts { cx, log, host },

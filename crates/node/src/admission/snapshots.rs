@@ -137,7 +137,9 @@ impl SnapshotStore {
     fn explain(&self, why: StoreError) -> Error {
         let problem = format!("{}: {why}", self.objects.address());
         let (key, advice) = match why {
-            StoreError::Unreachable(_) | StoreError::Missing => return Error::Snapshots(problem),
+            StoreError::Unreachable(_) | StoreError::Missing | StoreError::Replaced => {
+                return Error::Snapshots(problem);
+            }
             StoreError::Denied(_) => (
                 "snapshots.access_key_id",
                 "check it, its secret and snapshots.region; it must get, put, list and delete",

@@ -108,6 +108,22 @@ fn a_node_that_came_back_on_a_copy_during_an_outage_gives_its_actors_up_after_it
 }
 
 #[test]
+fn a_node_whose_folder_is_swapped_for_a_copy_calls_no_actor_missing() {
+    tell(|world| {
+        world.place(SAVED, 0)?;
+        world.put_to_bed(SAVED)?;
+        world.run_for(A_ROUND)?;
+        world.objects.copy_for(0);
+        world.objects.remounted = Some(0);
+
+        let began = world.now();
+        world.sit(SAVED)?;
+        ensure!(world.now() - began < A_ROUND, Progress, "the sleeper waited for a routine proof");
+        world.require_outcast(0)
+    });
+}
+
+#[test]
 fn proofs_leave_nothing_in_the_store() {
     tell(|world| {
         world.run_for(100 * SECOND)?;
@@ -205,6 +221,26 @@ fn in_an_outage_of_the_store_a_log_stops_before_the_disk_of_any_replica_is_full(
             };
             world.drain((1..4).find(has_replica).expect("it has three replicas"));
             world.run_for(3 * A_ROUND)
+        },
+    );
+}
+
+/// A recovery writes the actors into new logs, while the old ones still take their room.
+#[test]
+fn a_cluster_that_loses_power_with_its_disks_nearly_full_comes_back() {
+    tell_with(
+        |plan| (plan.nodes, plan.actors, plan.config.log_trim_bytes) = (3, 90, 128 << 10),
+        |world| {
+            world.running().into_iter().for_each(|host| world.shrink_disk(host));
+            world.objects.down_until = u64::MAX;
+            for actor in (0..90).filter(|actor| actor % 3 != 2) {
+                let player = world.add_player(false);
+                let seat = world.try_to_sit(player, actor)?;
+                world.send_from(seat, Deed::Resize(5_000))?;
+                world.run_for(SECOND / 10)?;
+            }
+            assert!(world.has_problem(0, "is nearly full of logs")?);
+            world.running().into_iter().try_for_each(|host| world.power_off(host))
         },
     );
 }

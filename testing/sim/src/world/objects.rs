@@ -19,6 +19,8 @@ pub(crate) struct Objects {
     pub(crate) proofs: BTreeMap<String, Bytes>,
     /// The machines that reach a copy of the store instead, and what each has.
     copies: BTreeMap<Host, BTreeMap<String, Bytes>>,
+    /// In a story, the machine that was given its copy while it ran, until it begins a new proof.
+    pub(crate) remounted: Option<Host>,
     /// The objects whose reads fail, and those that can't be deleted.
     pub(crate) unreadable: BTreeSet<String>,
     pub(crate) undeletable: BTreeSet<String>,
@@ -145,6 +147,11 @@ impl World {
             self.request_of_store(node, id, request);
             return Ok(());
         };
+        if self.objects.remounted == Some(host) {
+            self.objects.remounted.take_if(|_| is_of_proof(&request));
+            self.post(host, Event::Object(id, Err(ObjectError::Replaced)));
+            return Ok(());
+        }
         ensure!(is_of_proof(&request), Garbage, "n{host} uses a copy of the store");
         self.totals.count("proofs on a copy of the store", 1);
         let (reply, delay) = (serve(copy, request), self.store_delay());

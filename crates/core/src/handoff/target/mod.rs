@@ -135,7 +135,9 @@ impl Arrival {
     /// Steps 1 to 3: logs and follows what comes, until the fence.
     fn prepare(&mut self, parts: &mut Parts, budget: Budget) {
         let (Step::Receiving, range) = (&self.step, self.claim.range) else { return };
-        while self.doomed.is_none() {
+        // The dead log still takes its room, and its actors are stopped anyway.
+        let waits = self.offer.purpose == Purpose::Recovery && parts.log.lacks_disk_room(parts.cx);
+        while self.doomed.is_none() && !waits {
             match self.intake.apply_next(parts, range) {
                 Ok(true) if budget() => continue,
                 Ok(true) => parts.cx.wake_now(),

@@ -2,7 +2,7 @@
 //!
 //! A copy of the store has every marker that the original has, so only a fresh write tells them
 //! apart. A node writes a *challenge*. Each *witness* that finds it writes a *receipt*, and the node
-//! reads that. It does so when it joins, and now and then afterwards, since a mount can change.
+//! reads that. It does so when it joins, when its folder is mounted anew, and now and then besides.
 //!
 //! Until the proof is made, the node's other requests wait, as they do in an outage. So an unproven
 //! node trims no log, deletes nothing, and calls no object missing.
@@ -144,7 +144,9 @@ impl Proof {
 
     pub(crate) fn advance(&mut self, cx: &mut Context) {
         let is_busy = !matches!(self.step, Step::Resting | Step::Asking);
-        if !is_busy && cx.is_past(self.due) && cx.view.member(cx.me.id).is_some() {
+        let is_due = cx.is_past(self.due) || cx.store.was_replaced;
+        if !is_busy && is_due && cx.view.member(cx.me.id).is_some() {
+            cx.store.was_replaced = false;
             self.forget_answers(cx);
             (self.number, self.since) = (self.number + 1, self.since.min(cx.now.instant));
             self.step = Step::Writing(put(cx, challenge_key(cx.me.id, self.number)));
@@ -188,7 +190,8 @@ impl Proof {
     }
 
     fn judge(&mut self, cx: &mut Context) {
-        let Some(verdict) = verdict::reach(cx, &self.heard) else { return };
+        let verdict = verdict::reach(cx, &self.heard).filter(|_| !cx.store.was_replaced);
+        let Some(verdict) = verdict else { return };
         let had_failed = self.has_failed();
         self.apart_from = match verdict {
             Verdict::Shares => None,

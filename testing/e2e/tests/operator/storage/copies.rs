@@ -78,6 +78,26 @@ fn a_node_on_a_copy_of_a_store_in_use_takes_no_actors_until_it_has_the_right_mou
     crowd.finish_undisturbed()
 }
 
+/// The copy has the marker, but none of the sleepers.
+#[test]
+fn a_node_whose_folder_is_swapped_for_a_stale_copy_gives_its_actors_up_unharmed() -> Result<()> {
+    let cluster = Cluster::start(plan(4))?;
+    let (mount, copy) = (cluster.data_dir("mount"), cluster.data_dir("copy"));
+    std::os::unix::fs::symlink(cluster.snapshots_dir(), &mount)?;
+    cluster.terminate("n4")?;
+    cluster.set_own_settings("n4", &[&format!("snapshots.url=file://{}", mount.display())])?;
+    cluster.restart("n4")?;
+    cluster.wait_settled()?;
+    copy_store(&cluster)?;
+    let teller = Teller::at(&cluster, "n1")?;
+    teller.mint(0..200, &cluster.running())?;
+
+    renameat_with(CWD, &mount, CWD, &copy, RenameFlags::EXCHANGE)?;
+    teller.mint(0..200, &cluster.running())?;
+    expect_outcast(&cluster, "n4")?;
+    teller.expect_coins(0..200, 2)
+}
+
 /// The folder changes places with an empty one, as it does with its mount point.
 #[test]
 fn a_folder_that_is_mounted_again_and_again_makes_no_actor_missing() -> Result<()> {
