@@ -191,7 +191,7 @@ fn an_object_that_cannot_be_deleted_is_reported_and_keeps_no_other() {
         }
 
         world.await_problem(collector, "garbage collection has stopped")?;
-        assert!(world.has_problem(collector, "deleting fails: access is denied")?);
+        world.await_problem(collector, "deleting fails: access is denied")?;
         assert!(world.status(collector)?.garbage_overdue_ms > 0);
         let kept = world.packs().len() - world.objects.undeletable.len();
         ensure!(kept <= 4, Garbage, "{kept} packs are kept for one actor");
@@ -236,10 +236,11 @@ fn a_cluster_that_loses_power_with_its_disks_nearly_full_comes_back() {
             for actor in (0..90).filter(|actor| actor % 3 != 2) {
                 let player = world.add_player(false);
                 let seat = world.try_to_sit(player, actor)?;
-                world.send_from(seat, Deed::Resize(5_000))?;
+                world.send_from(seat, Deed::Resize(10_000))?;
                 world.run_for(SECOND / 10)?;
             }
-            assert!(world.has_problem(0, "is nearly full of logs")?);
+            let owner = world.owner(SAVED)?;
+            world.await_problem(owner, "is nearly full of logs")?;
             world.running().into_iter().try_for_each(|host| world.power_off(host))
         },
     );
