@@ -1,4 +1,5 @@
-//! One node: `scenario-node GAME --config FILE`, or the usual arguments for the first game.
+//! One node: `scenario-node GAME --config FILE`, or the usual arguments for the game that
+//! `SCENARIO_GAME` names, by default the first.
 
 use std::process::ExitCode;
 
@@ -9,6 +10,9 @@ fn main() -> Result<ExitCode, decant::NodeError> {
         [_, name, flag, file] if flag == "--config" => {
             game(name).expect("the name of a game").run(file).map(|()| ExitCode::SUCCESS)
         }
-        _ => Ok(game("arcade-1").expect("the first game").main()),
+        _ => {
+            let name = std::env::var("SCENARIO_GAME").unwrap_or("arcade-1".into());
+            Ok(game(&name).expect("the name of a game").main())
+        }
     }
 }

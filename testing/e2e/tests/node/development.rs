@@ -89,3 +89,20 @@ fn development_mode_with_a_data_folder_comes_back_with_its_actors_and_keys() {
         eventually("it exits", || node.0.try_wait().unwrap());
     }
 }
+
+#[test]
+fn development_mode_only_warns_of_a_state_that_has_changed_its_shape() {
+    let folder = tempfile::tempdir().unwrap();
+    for (game, warns) in [("lots-1", false), ("lots-2-gems-unversioned", true)] {
+        let (mut command, log) = (tethered(GAME), folder.path().join(game));
+        command.args(["--dev", "--port=0", "--data=kept"]).current_dir(&folder);
+        command.env("SCENARIO_GAME", game).stderr(fs::File::create(&log).unwrap());
+        let mut node = Process(command.stdout(Stdio::piped()).spawn().unwrap());
+        let mut lines = BufReader::new(node.0.stdout.as_mut().unwrap()).lines();
+        assert!(lines.next().expect("it starts").unwrap().contains("all kept in"));
+        kill_process(Pid::from_child(&node.0), Signal::INT).unwrap();
+        eventually("it exits", || node.0.try_wait().unwrap());
+        let log = fs::read_to_string(log).unwrap();
+        assert_eq!(log.contains("a cluster would refuse this build"), warns, "{log}");
+    }
+}

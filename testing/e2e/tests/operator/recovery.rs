@@ -5,7 +5,7 @@ use std::{fs, time::SystemTime};
 use anyhow::{Result, ensure};
 use decant_core::api::operator::Phase;
 use decant_harness::{
-    cluster::{Cluster, Disk, retry},
+    cluster::{Cluster, Disk, Plan, retry},
     crowd::Crowd,
 };
 
@@ -94,4 +94,17 @@ fn nodes_that_restarted_after_the_loss_remember_enough() -> Result<()> {
     retry(PATIENCE, || decant(&cluster, &line).exits_with(0))?;
     cluster.wait_settled()?;
     players.finish().map(drop)
+}
+
+#[test]
+fn a_rebuilt_directory_still_knows_the_shapes_of_the_states() -> Result<()> {
+    let cluster = Cluster::start(Plan { arguments: vec!["lots-1".into()], ..plan(4) })?;
+    cluster.directory().destroy()?;
+    start_an_empty_etcd(&cluster)?;
+    retry(PATIENCE, || decant(&cluster, &recover(&cluster)).exits_with(0))?;
+    cluster.wait_settled()?;
+
+    cluster.switch_off("n4", Disk::Empty)?;
+    cluster.restart_with("n4", &cluster.plan().program, &["lots-2-gems-unversioned"])?;
+    retry(PATIENCE, || has(&cluster.log("n4"), "`purse.gems` is new"))
 }
