@@ -20,6 +20,8 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [The envoy](envoy.md): a drain that ends though a writer has lost the directory.
 - [Balancing](balancing.md): placing by CPU time, memory and connections, without a rush or a bounce.
 - [Releases](releases.md): who may take whose actors, refusing a rollback, and canaries.
+- [Schemas](schemas.md): knowing the shapes of a game without another derive, and refusing a build that would lose a field.
+- [Going back](going-back.md): why one changed kind no longer stops a quarter of all actors.
 - [Backups](backups.md): a consistent cut that nobody waits for, and going on when a log is lost.
 - [The baseline](baseline.md): the first commit that did the whole job, and its figures.
 - [The beat](beat.md): each step from the baseline to an invisible drain, and the wrong guesses.
