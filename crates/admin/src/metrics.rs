@@ -161,6 +161,11 @@ fn gauges(node: &NodeStatus, cluster: &ClusterStatus) -> Vec<Figure<f64>> {
         ("moves", "Moves under way, in or out", node.moves.len() as f64),
         ("oldest_move_seconds", "The age of the oldest of them", oldest_move_ms as f64 / 1e3),
         ("drain_seconds", "The age of an unfinished drain", drain_ms as f64 / 1e3),
+        (
+            "drain_blocked",
+            "1 while it can't go on",
+            drain.is_some_and(|it| it.blocked.is_some()).into(),
+        ),
         ("drained", "1 if it is safe to switch off", drain.is_some_and(|drain| drain.safe).into()),
         ("replicas_short", "How many replicas this node's log lacks", replicas_short as f64),
         ("dead_nodes", "Nodes that were given up and are not yet recovered", dead as f64),

@@ -46,7 +46,7 @@ pub(crate) struct Health {
     runs_path: PathBuf,
     disk: Wait,
     namesake: Arc<Mutex<Option<(String, Instant)>>>,
-    refused_stop: Arc<Mutex<Option<String>>>,
+    blocked_stop: Arc<Mutex<Option<String>>>,
 }
 
 impl Health {
@@ -57,8 +57,8 @@ impl Health {
         let before: Runs = before.unwrap_or_default();
         let restarts = before.recent_restarts().chain(before.unfinished.then(SystemTime::now));
         let runs = Runs { last: Some(me), unfinished: true, restarts: restarts.collect() };
-        let (namesake, refused_stop) = Default::default();
-        let health = Self { last_run: before.last, runs, runs_path, disk, namesake, refused_stop };
+        let (namesake, blocked_stop) = Default::default();
+        let health = Self { last_run: before.last, runs, runs_path, disk, namesake, blocked_stop };
         health.save(&health.runs);
         health
     }
@@ -74,14 +74,14 @@ impl Health {
         *lock(&self.namesake) = Some((address.into(), Instant::now()));
     }
 
-    /// Why the drain that a signal has ordered can't begin, if it can't.
-    pub(crate) fn note_refused_stop(&self, why: Option<String>) {
-        *lock(&self.refused_stop) = why;
+    /// Why the drain that a signal has ordered can't begin or go on, if it can't.
+    pub(crate) fn note_blocked_stop(&self, why: Option<String>) {
+        *lock(&self.blocked_stop) = why;
     }
 
     pub(crate) fn problems(&self) -> Vec<String> {
         let blocked = |why| format!("it was told to stop, and its drain is blocked: {why}");
-        let mut problems = Vec::from_iter(lock(&self.refused_stop).as_ref().map(blocked));
+        let mut problems = Vec::from_iter(lock(&self.blocked_stop).as_ref().map(blocked));
         if self.runs.recent_restarts().count() >= LOOP_RUNS {
             let why = process::last_restart().unwrap_or("it crashed or was killed".into());
             let minutes = LOOP_TIME.as_secs() / 60;

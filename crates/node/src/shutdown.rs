@@ -60,7 +60,6 @@ impl Signals {
 pub(crate) async fn drain(inbox: &Inbox, health: &Health) {
     let (mut last_obstacle, mut unblocked_at) = (None, Instant::now());
     while let Some(status) = inbox.status().await {
-        let has_begun = status.drain.is_some();
         let obstacle = match status.drain {
             Some(drain) if drain.safe => return tracing::info!("drained; safe to switch off"),
             Some(drain) => drain.blocked,
@@ -70,8 +69,8 @@ pub(crate) async fn drain(inbox: &Inbox, health: &Health) {
                 Ok(Ok(_)) | Err(_) => None,
             },
         };
-        // A drain that has begun shows in the status by itself.
-        health.note_refused_stop(obstacle.clone().filter(|_| !has_begun));
+        // Whoever sent the signal sees no progress, and may soon kill the node.
+        health.note_blocked_stop(obstacle.clone());
         if !obstacle
             .as_ref()
             .is_some_and(|why| why.starts_with(&Refusal::NoRoom(String::new()).to_string()))

@@ -6,7 +6,7 @@ use decant_admin::{AdminToken, Client, ClientError};
 use decant_core::api::objects::ObjectError;
 use decant_core::api::{
     directory::{Outcome, Txn},
-    operator::{Notice, Refusal},
+    operator::{DrainStatus, Notice, Refusal},
 };
 use decant_credentials::Credentials;
 use decant_directory::{Backend, Directory, Options, embedded};
@@ -148,6 +148,8 @@ async fn metrics_count_notices_and_outlive_a_stuck_loop() {
     fleet.metrics[0].observe_object_request("get", Some(&ObjectError::Missing), 0, took);
     fleet.world().nodes[0].counters.redirects = 42;
     fleet.world().nodes[0].parked_inputs = 7;
+    let blocked = Some("no room".into());
+    fleet.world().nodes[0].drain = Some(DrainStatus { blocked, ..DrainStatus::default() });
     fleet.world().cluster.members[0].replicas_short = 1;
     let text = raw(&fleet.addresses[0], "GET /metrics", &token, "").await;
     for line in [
@@ -161,6 +163,7 @@ async fn metrics_count_notices_and_outlive_a_stuck_loop() {
         r#"decant_object_errors_total{request="put",error="unavailable"} 0"#,
         r#"decant_object_request_seconds_sum{request="put"} 0.01"#,
         "decant_parked_inputs 7.0",
+        "decant_drain_blocked 1.0",
         "decant_replicas_short 1.0",
         "decant_stuck 0",
     ] {

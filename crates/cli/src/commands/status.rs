@@ -1,9 +1,9 @@
 //! `status` and `nodes`.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use decant_admin::{Fleet, Problem, Report};
-use decant_core::api::operator::{MemberStatus, NodeStatus, Standing};
+use decant_core::api::operator::{DrainStatus, MemberStatus, NodeStatus, Standing};
 use indicatif::HumanBytes;
 use serde::Serialize;
 
@@ -23,6 +23,8 @@ struct Summary {
     doors: usize,
     doors_without_owner: usize,
     moves: usize,
+    /// By the node's name.
+    drains: BTreeMap<String, DrainStatus>,
     replicas: usize,
     directory_reachable: bool,
     settled: bool,
@@ -44,6 +46,7 @@ pub(crate) async fn summary(cluster: &Cluster, output: Output) -> Result<(), Fai
     let standing = |is| fleet.cluster.members.iter().filter(|node| node.standing == is).count();
     // A move may be listed at both of its ends.
     let moves: HashSet<_> = statuses(&fleet).flat_map(|node| &node.moves).map(|it| it.id).collect();
+    let drain = |node: &NodeStatus| Some((node.name.clone(), node.drain.clone()?));
     let summary = Summary {
         nodes: Standings {
             active: standing(Standing::Active),
@@ -57,13 +60,14 @@ pub(crate) async fn summary(cluster: &Cluster, output: Output) -> Result<(), Fai
         doors: fleet.cluster.doors.len(),
         doors_without_owner: fleet.cluster.doors.iter().filter(|door| door.owner.is_none()).count(),
         moves: moves.len(),
+        drains: statuses(&fleet).filter_map(drain).collect(),
         replicas: fleet.cluster.replicas,
         directory_reachable: fleet.cluster.directory_reachable,
         settled: fleet.cluster.settled,
         problems: fleet.problems.clone(),
         warnings: fleet.warnings.clone(),
     };
-    output.result(&summary, || describe(&summary, &fleet));
+    output.result(&summary, || describe(&summary));
     if summary.problems.is_empty() {
         Ok(())
     } else {
@@ -75,7 +79,7 @@ fn statuses(fleet: &Fleet) -> impl Iterator<Item = &NodeStatus> {
     fleet.nodes.iter().filter_map(|report| report.status.as_ref())
 }
 
-fn describe(summary: &Summary, fleet: &Fleet) -> String {
+fn describe(summary: &Summary) -> String {
     let Standings { active, draining, drained, dead } = summary.nodes;
     let mut nodes = vec![format!("{active} active")];
     let others = [(draining, "draining"), (drained, "drained"), (dead, "dead")];
@@ -102,11 +106,8 @@ fn describe(summary: &Summary, fleet: &Fleet) -> String {
     ];
     let parked = summary.parked_inputs;
     lines.extend((parked > 0).then(|| format!("parked inputs\t{}", count(parked))));
-    for node in statuses(fleet) {
-        lines.extend(
-            node.drain.as_ref().map(|it| format!("drain\t{}: {}", node.name, progress(it))),
-        );
-    }
+    lines
+        .extend(summary.drains.iter().map(|(node, it)| format!("drain\t{node}: {}", progress(it))));
     lines.extend(summary.warnings.iter().map(|warning| format!("warning\t{warning}")));
     if summary.problems.is_empty() {
         lines.push("problems\tnone".into());

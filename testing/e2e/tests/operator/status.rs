@@ -3,12 +3,15 @@
 use std::{fs, process::Command, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use decant_core::api::operator::Command as Order;
 use decant_harness::{
-    cluster::{Cluster, DirectoryKind, Plan, retry},
+    cluster::{Cluster, DirectoryKind, NetworkKind, Plan, retry},
     crowd::Crowd,
+    raw::RawClient,
     say_skipped,
 };
 use nix::{sys::ptrace, unistd::Pid};
+use rustix::process::{self, Signal};
 
 use crate::{
     command::{Exits, PATIENCE, decant, has},
@@ -79,6 +82,26 @@ fn a_disk_that_hangs_is_a_problem() -> Result<()> {
     let reported = reports(&cluster, "n2: its disk doesn't finish a write");
     ptrace::detach(writer, None)?;
     reported.and_then(|()| is_well(&cluster))
+}
+
+/// A plain client can't hand over, so it holds the drain of its node.
+#[test]
+fn a_blocked_drain_shows_whoever_ordered_it() -> Result<()> {
+    let cluster = Cluster::start(Plan { network: NetworkKind::NoDoors, ..embedded(5) })?;
+    let players = ["n1", "n2"].map(|node| RawClient::joined(&cluster, node, "counter/1"));
+    cluster.command("n1", Order::Drain)??;
+    retry(PATIENCE, || has(&decant(&cluster, "status").exits_with(0)?, "n1: blocked: 1 clients"))?;
+
+    let pid = process::Pid::from_raw(cluster.pid("n2")?.try_into()?).context("no process")?;
+    process::kill_process(pid, Signal::TERM)?;
+    reports(&cluster, "n2: it was told to stop, and its drain is blocked: 1 clients")?;
+    let status = decant(&cluster, "status --json").json(6)?;
+    for node in ["n1", "n2"] {
+        has(&status["drains"][node]["blocked"].to_string(), "would cut them")?;
+    }
+
+    drop(players);
+    retry(PATIENCE, || has(&cluster.log("n2"), "drained; safe to switch off"))
 }
 
 /// Runs `etcdctl` in the cluster's network.
