@@ -35,8 +35,13 @@ the directory, when checkpoints go on and no segment can be dropped.
 | Stop below a fixed amount of free space | A disk that other files have nearly filled would stop three nodes, though their logs are tiny. |
 | **Each answer of a replica says whether its disk is short of room** | Chosen. An idle log gets an answer every 400 ms, so this needs no message or timer of its own. |
 
-A disk is short of room when less is free than half of what the logs take, or 1 GiB if that is less. A log on it may keep 1 MiB. Beyond that it runs no turn,
+A disk is short of room when less is free than twice what the logs take, or 1 GiB if that is less. A log on it may keep 1 MiB. Beyond that it runs no turn,
 takes no shard and makes no copy for a drain, and it is trimmed as soon as it can be. So a small disk with a working store is slow, and not stuck.
+
+The reserve was at first half of what the logs take. But a recovery writes a dead log again before that one goes, and a disk that wasn't yet short of
+room could fill in one batch. After a loss of power, two stories filled a disk in 22 and 19 of 200 seeds, and with today's reserve in none. Where 1 GiB is less
+than the dead logs, the recovery waits for each trim. For that, a log counts the batch that it has yet to send, and a replica frees a dropped segment
+before it takes more, not at its next tick.
 
 A log that stands still commits empty batches, to keep its lease, and each takes a block of 4 KiB on the disk. That would use up any reserve, so a
 disk that is short of room rewrites every sparse file.

@@ -21,7 +21,8 @@ use crate::{
 
 /// Filled files take at most this many times the size of their live batches, plus the slack.
 const WASTE_FACTOR: usize = 4;
-/// The logs leave a third of the space that they could have, but no more than this.
+/// The logs leave twice the space that they take, but no more than this. A recovery writes a log
+/// again before the old one goes, and the batches that are on their way need room too.
 const LARGEST_RESERVE: u64 = 1 << 30;
 
 #[derive(Debug, Clone, Copy)]
@@ -194,7 +195,7 @@ impl Space {
             self.head.as_ref().map_or((0, 0), |it| (it.slot.size, it.used));
         let used = head_used + self.filled.values().map(|slot| slot.size).sum::<usize>();
         let spare = head_size - head_used + self.spare.iter().map(|slot| slot.size).sum::<usize>();
-        let reserve = LARGEST_RESERVE.min(used as u64 / 2);
+        let reserve = LARGEST_RESERVE.min(2 * used as u64);
         if available.saturating_add(spare as u64) < reserve { Room::Short } else { Room::Ample }
     }
 

@@ -99,6 +99,10 @@ impl Replica {
                 if !rightful || self.sealed.contains(&sender) || is_dropped(cx, segment) {
                     return;
                 }
+                // A writer goes on as soon as it has dropped a segment, and counts on that room.
+                if self.room == Room::Short {
+                    self.free_dropped(cx);
+                }
                 let stored = self.segments.entry(segment).or_default();
                 stored.checkpoint = stored.checkpoint.max(checkpoint);
                 let follow = || Follower::new(cx.me.id, sender, &replicas, first);
@@ -156,7 +160,7 @@ impl Replica {
     }
 
     /// Frees the replicas that the directory no longer lists.
-    pub(crate) fn tick(&mut self, cx: &mut Context) {
+    pub(crate) fn free_dropped(&mut self, cx: &mut Context) {
         if cx.view.snapshots == 0 {
             return;
         }

@@ -144,8 +144,9 @@ impl Log {
     /// Whether it must be trimmed before it grows, because a replica's disk is short of room. A log
     /// that is small goes on, so a disk that other logs have filled stops nobody for good.
     pub(crate) fn lacks_disk_room(&self, cx: &Context) -> bool {
-        let kept = self.older_bytes + self.segment.as_ref().map_or(0, |segment| segment.bytes);
-        self.short_replicas().next().is_some() && kept > cx.config.small_log_bytes()
+        let sent = self.older_bytes + self.segment.as_ref().map_or(0, |segment| segment.bytes);
+        let size = sent + self.open.len() as u64;
+        self.short_replicas().next().is_some() && size > cx.config.small_log_bytes()
     }
 
     /// Why no turn may add to it, for an operator.

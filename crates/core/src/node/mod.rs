@@ -217,7 +217,7 @@ impl Node {
         self.liveness.tick(cx);
         self.log.tick(cx);
         self.chain.tick(cx);
-        self.replica.tick(cx);
+        self.replica.free_dropped(cx);
         self.collector.tick(cx);
         self.proof.tick(cx);
         self.proxy.tick(cx);

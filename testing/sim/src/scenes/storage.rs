@@ -9,6 +9,7 @@ use super::stage::{A_ROUND, REPLAYED, SAVED, tell, tell_with};
 use crate::agenda::SECOND;
 use crate::check::{Verdict, Violation, ensure};
 use crate::game::{Deed, address};
+use crate::plan::Plan;
 use crate::world::{Host, World};
 
 impl World {
@@ -48,6 +49,19 @@ impl World {
 
     fn shrink_disk(&mut self, host: Host) {
         self.machines[host].disk.capacity = Some(300_000);
+    }
+
+    fn fill_the_disks_and_lose_power(&mut self) -> Verdict {
+        self.objects.down_until = u64::MAX;
+        for actor in (0..90).filter(|actor| actor % 3 != 2) {
+            let player = self.add_player(false);
+            let seat = self.try_to_sit(player, actor)?;
+            self.send_from(seat, Deed::Resize(10_000))?;
+            self.run_for(SECOND / 10)?;
+        }
+        let owner = self.owner(SAVED)?;
+        self.await_problem(owner, "is nearly full of logs")?;
+        self.running().into_iter().try_for_each(|host| self.power_off(host))
     }
 }
 
@@ -228,22 +242,23 @@ fn in_an_outage_of_the_store_a_log_stops_before_the_disk_of_any_replica_is_full(
 /// A recovery writes the actors into new logs, while the old ones still take their room.
 #[test]
 fn a_cluster_that_loses_power_with_its_disks_nearly_full_comes_back() {
-    tell_with(
-        |plan| (plan.nodes, plan.actors, plan.config.log_trim_bytes) = (3, 90, 128 << 10),
-        |world| {
-            world.running().into_iter().for_each(|host| world.shrink_disk(host));
-            world.objects.down_until = u64::MAX;
-            for actor in (0..90).filter(|actor| actor % 3 != 2) {
-                let player = world.add_player(false);
-                let seat = world.try_to_sit(player, actor)?;
-                world.send_from(seat, Deed::Resize(10_000))?;
-                world.run_for(SECOND / 10)?;
-            }
-            let owner = world.owner(SAVED)?;
-            world.await_problem(owner, "is nearly full of logs")?;
-            world.running().into_iter().try_for_each(|host| world.power_off(host))
-        },
-    );
+    tell_with(three_nodes_with_many_actors, |world| {
+        world.running().into_iter().for_each(|host| world.shrink_disk(host));
+        world.fill_the_disks_and_lose_power()
+    });
+}
+
+/// A larger disk has a smaller share in reserve, so the recovery has to go bit by bit.
+#[test]
+fn a_cluster_comes_back_though_a_copy_of_its_logs_would_not_fit() {
+    tell_with(three_nodes_with_many_actors, |world| {
+        world.machines.iter_mut().for_each(|machine| machine.disk.capacity = Some(500_000));
+        world.fill_the_disks_and_lose_power()
+    });
+}
+
+fn three_nodes_with_many_actors(plan: &mut Plan) {
+    (plan.nodes, plan.actors, plan.config.log_trim_bytes) = (3, 90, 128 << 10);
 }
 
 /// Checkpoints go on, but without the directory no segment can be dropped.

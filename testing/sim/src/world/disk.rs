@@ -9,6 +9,9 @@ use fastrand::Rng;
 
 use crate::check::{Violation, ensure};
 
+/// What 1 GiB is to a real disk.
+const LARGEST_RESERVE: usize = 200_000;
+
 #[derive(Clone)]
 struct StoredSegment {
     first: u64,
@@ -32,7 +35,7 @@ pub(crate) struct Disk {
     queue: Vec<DiskRequest>,
     /// Whether writes fail, until the next restart.
     pub(crate) failing: bool,
-    /// In a story, the bytes that it can hold. It is short of room from two thirds of that on.
+    /// In a story, the bytes that it can hold. It keeps a reserve by the rule of a real one.
     pub(crate) capacity: Option<usize>,
 }
 
@@ -97,11 +100,8 @@ impl Disk {
             let used: usize =
                 self.segments.values().flat_map(|it| &it.batches).map(Bytes::len).sum();
             ensure!(used <= capacity, Contract, "the logs have filled a disk, with {used} bytes");
-            events.push(DiskEvent::Room(if used > capacity / 3 * 2 {
-                Room::Short
-            } else {
-                Room::Ample
-            }));
+            let is_short = capacity - used < LARGEST_RESERVE.min(2 * used);
+            events.push(DiskEvent::Room(if is_short { Room::Short } else { Room::Ample }));
         }
         if !synced.is_empty() {
             events.push(DiskEvent::Synced(synced.into_iter().collect()));

@@ -136,8 +136,8 @@ impl Arrival {
     fn prepare(&mut self, parts: &mut Parts, budget: Budget) {
         let (Step::Receiving, range) = (&self.step, self.claim.range) else { return };
         // The dead log still takes its room, and its actors are stopped anyway.
-        let waits = self.offer.purpose == Purpose::Recovery && parts.log.lacks_disk_room(parts.cx);
-        while self.doomed.is_none() && !waits {
+        while self.doomed.is_none() && !(self.is_recovery() && parts.log.lacks_disk_room(parts.cx))
+        {
             match self.intake.apply_next(parts, range) {
                 Ok(true) if budget() => continue,
                 Ok(true) => parts.cx.wake_now(),
