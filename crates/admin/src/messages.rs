@@ -71,6 +71,8 @@ pub struct Quarantined {
     pub actor: String,
     /// The name of the message that it was handling.
     pub message: String,
+    /// The player who sent that, if the actor still runs it for all others.
+    pub player: Option<String>,
 }
 
 /// What a node reports to `decant doctor`: some settings, and the results of checks it just ran.

@@ -4,6 +4,8 @@
 //! the node's players wait. So what is freed is kept for a while. `journal/stalls.md` has the
 //! figures.
 
+use std::ptr::null_mut;
+
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
@@ -14,3 +16,11 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 static SETTINGS: &u8 = &c"narenas:1,oversize_threshold:0,lg_extent_max_active_fit:63,\
     dirty_decay_ms:30000,cache_oblivious:false"
     .to_bytes()[0];
+
+/// Gives this thread a cache of its own, or frees it. A cache takes about 50 KB at the least.
+#[allow(unsafe_code, reason = "jemalloc's crates have no safe call for this")]
+pub(crate) fn set_thread_cache(mut is_on: bool) {
+    let (name, new) = (c"thread.tcache.enabled".as_ptr(), (&raw mut is_on).cast());
+    // SAFETY: the name ends with a zero, that setting is a `bool`, and the old value isn't asked for.
+    unsafe { tikv_jemalloc_sys::mallctl(name, null_mut(), null_mut(), new, size_of::<bool>()) };
+}

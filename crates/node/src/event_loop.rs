@@ -15,7 +15,7 @@ use decant_core::{
         Action, Event, PeerMessage,
         disk::{DiskEvent, DiskRequest},
         operator::{Notice, Reply, Ticket},
-        work::{Done, Job},
+        work::{Done, Job, JobId},
     },
     ids::NodeId,
 };
@@ -112,6 +112,12 @@ impl EventLoop {
         (self.workers.has_cheap_jobs() && has_time()).then(|| self.workers.take_cheap_job())?
     }
 
+    /// Goes on without the thread that is running this job of the loop's.
+    pub(crate) fn leave_behind(&mut self, job: JobId) {
+        self.workers.note_overdue(job);
+        self.sleeper.queue.post(Input::Event(Event::Overdue(job)));
+    }
+
     pub(crate) fn take_result(&mut self, done: Done) {
         self.pending.results.push(done);
     }
@@ -190,7 +196,9 @@ impl EventLoop {
             }
         }
 
-        self.workers.collect(&mut self.pending.results);
+        for job in self.workers.collect(now, &mut self.pending.results) {
+            self.node.handle(time, Event::Overdue(job));
+        }
         self.pending.results.drain(..).for_each(|done| self.node.handle(time, Event::Done(done)));
         self.peers.read(now);
         for event in iter::from_fn(|| self.peers.poll_event()) {

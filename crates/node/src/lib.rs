@@ -17,6 +17,10 @@
 mod admission;
 #[cfg(all(feature = "jemalloc", target_os = "linux"))]
 mod allocator;
+#[cfg(not(all(feature = "jemalloc", target_os = "linux")))]
+mod allocator {
+    pub(crate) fn set_thread_cache(_: bool) {}
+}
 mod backups;
 mod checkup;
 mod clients;

@@ -13,7 +13,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use decant_core::api::{Event, work::Job};
+use decant_core::api::{
+    Event,
+    work::{Job, JobId},
+};
 
 use crate::{
     STACK_BYTES,
@@ -37,8 +40,8 @@ struct Relay {
 
 #[derive(Default)]
 struct State {
-    /// The loop, while its thread runs a job.
-    put_down: Option<Box<EventLoop>>,
+    /// The loop, while its thread runs this job.
+    put_down: Option<(Box<EventLoop>, JobId)>,
     /// Counts those jobs.
     jobs: u64,
     sentinel_sleeps: bool,
@@ -59,7 +62,8 @@ pub(crate) fn run(event_loop: EventLoop, commit_interval: Duration) -> Outcome {
         if state.jobs != jobs_before {
             continue;
         }
-        if let Some(event_loop) = state.put_down.take() {
+        if let Some((mut event_loop, job)) = state.put_down.take() {
+            event_loop.leave_behind(job);
             relay.spawn(event_loop)?;
         } else {
             state.sentinel_sleeps = true;
@@ -98,6 +102,7 @@ impl Relay {
                 };
                 event_loop = picked_up;
             }
+            runner.count_round();
             match event_loop.end_pass(&mut stopwatch)? {
                 Some(ending) => return Ok(Some((ending, event_loop))),
                 None => deadline = event_loop.wait()?,
@@ -113,7 +118,7 @@ impl Relay {
         job: Job,
     ) -> Option<Box<EventLoop>> {
         let mut state = self.lock();
-        (state.put_down, state.jobs) = (Some(event_loop), state.jobs + 1);
+        (state.put_down, state.jobs) = (Some((event_loop, job.id)), state.jobs + 1);
         let (number, wakes) = (state.jobs, std::mem::take(&mut state.sentinel_sleeps));
         drop(state);
         if wakes {
@@ -122,7 +127,7 @@ impl Relay {
         let done = runner.run(job);
         let mut state = self.lock();
         let is_mine = state.jobs == number;
-        let Some(mut event_loop) = state.put_down.take_if(|_| is_mine) else {
+        let Some((mut event_loop, _)) = state.put_down.take_if(|_| is_mine) else {
             done.into_iter().for_each(|done| runner.inbox.post(Input::Event(Event::Done(done))));
             return None;
         };

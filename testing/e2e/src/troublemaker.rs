@@ -75,6 +75,13 @@ macro_rules! messages {
 /// A body that does nothing but take room.
 type Padding = Option<String>;
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Peril {
+    None,
+    Hang,
+    Spin,
+}
+
 messages! {
     Read "read" (Padding) |_, _, _| {};
     Add "add" (Padding) |count, _, _| *count += 1;
@@ -86,6 +93,14 @@ messages! {
         hint::spin_loop();
     };
     Hang "hang" (()) |_, (), _| hang();
+    // Counts, unless its body makes it hang or spin.
+    Risk "risk" (Peril) |count, peril, _| match peril {
+        Peril::None => *count += 1,
+        Peril::Hang => hang(),
+        Peril::Spin => loop {
+            hint::spin_loop();
+        },
+    };
     // Counts, and then hangs if it is the first to make the file that the body names.
     HangOnce "hang_once" (PathBuf) |count, marker, _| {
         *count += 1;

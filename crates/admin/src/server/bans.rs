@@ -45,7 +45,7 @@ impl Node {
         }
         let since = now();
         let until = seconds.map(|seconds| since + Duration::from_secs(seconds));
-        self.store_ban(&subject, Some(Ban { since, until, reason })).await
+        self.store_ban(&subject, Some(Ban { since, until, reason, handlers: Vec::new() })).await
     }
 
     pub(super) async fn lift_ban(&self, subject: &str) -> Answer<BanOutcome> {

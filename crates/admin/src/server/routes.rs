@@ -15,6 +15,7 @@ use decant_core::api::{
     actors::{ActorDetails, ActorPage, ListRequest, Remedy},
     directory::QUARANTINE,
     operator::{ClusterStatus, Command, Location, NodeStatus, Refusal, Reply},
+    work::Quarantine,
 };
 use decant_directory::Memory;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -200,9 +201,10 @@ async fn close_backup(State(node): Here, Body(body): Body<CloseBackupRequest>) -
 
 async fn quarantined(State(node): Here) -> Answer<Json<Vec<Quarantined>>> {
     let entries = node.directory()?.entries(QUARANTINE).into_iter();
-    let all = entries.map(|(key, value)| Quarantined {
-        actor: key[QUARANTINE.len()..].into(),
-        message: serde_json::from_str(&value).unwrap_or(value),
+    let all = entries.map(|(key, value)| {
+        let it = serde_json::from_str(&value).unwrap_or(Quarantine::ForAll(value));
+        let (message, player) = (it.task().into(), it.player().map(Into::into));
+        Quarantined { actor: key[QUARANTINE.len()..].into(), message, player }
     });
     Ok(Json(all.collect()))
 }

@@ -66,7 +66,10 @@ impl Quarantine {
     pub(crate) async fn run(self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
         let all = cluster.entry.quarantined().await?;
         let Some(Action::Lift { actor }) = self.action else {
-            let lines = all.iter().map(|it| format!("{}\thung in {}", it.actor, it.message));
+            let lines = all.iter().map(|it| {
+                let whom = it.player.as_ref().map_or("all".into(), |player| format!("{player:?}"));
+                format!("{}\thung in {}\tfails for {whom}", it.actor, it.message)
+            });
             let none = || "No actor is in quarantine.".into();
             output.result(&all, || lines.reduce(|a, b| a + "\n" + &b).unwrap_or_else(none));
             return Ok(());

@@ -65,6 +65,7 @@ pub(crate) async fn list(cluster: &Cluster, output: Output) -> Result<(), Failur
     let bans = cluster.entry.bans().await?;
     let line = |Banned { subject, ban }: &Banned| {
         let until = ban.until.map_or("it is lifted".into(), date);
+        let subject = subject.escape_debug();
         format!("{subject}\tsince {}\tuntil {until}\t{}", date(ban.since), ban.reason)
     };
     let text = bans.iter().map(line).reduce(|all, line| all + "\n" + &line);

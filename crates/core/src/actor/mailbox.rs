@@ -4,7 +4,7 @@
 //! of order, and the sender's window limits how much can wait. Any other message is dropped, and
 //! its sender will send it again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use decant_wire::{Code, Failure};
 
@@ -22,6 +22,9 @@ use crate::time::WallTime;
 pub(super) struct Mailbox {
     from_clients: VecDeque<Input>,
     pub(super) from_within: VecDeque<Input>,
+    /// A session's message that may not run yet, and all that the session sent after it. They
+    /// stand aside, so that they hold up no other client.
+    postponed: BTreeMap<SessionId, Vec<Input>>,
     /// Timers, clients and the rest take turns at going first.
     rotation: u8,
 }
@@ -40,6 +43,37 @@ impl Mailbox {
                 self.from_within.push_front(input);
             }
             _ => self.from_clients.push_front(input),
+        }
+    }
+
+    pub(super) fn has_postponed(&self) -> bool {
+        !self.postponed.is_empty()
+    }
+
+    /// A join is dropped instead, since its gateway repeats it until it is answered.
+    pub(super) fn postpone(&mut self, input: Input) {
+        if let Input::Send { session, .. } = input {
+            self.postponed.entry(session).or_default().push(input);
+        }
+    }
+
+    /// Gives the postponed messages their places back.
+    pub(super) fn resume_postponed(&mut self) {
+        let inputs = std::mem::take(&mut self.postponed).into_values().flatten();
+        inputs.rev().for_each(|input| self.from_clients.push_front(input));
+    }
+
+    /// The next input of a client that has no message postponed.
+    fn next_from_clients(&mut self) -> Option<Input> {
+        loop {
+            let input = self.from_clients.pop_front()?;
+            let (Input::Send { session, .. } | Input::Leave { session, .. }) = input else {
+                return Some(input);
+            };
+            match self.postponed.get_mut(&session) {
+                Some(earlier) => earlier.push(input),
+                None => return Some(input),
+            }
         }
     }
 
@@ -172,7 +206,7 @@ impl Actor {
             let input = (0..3).find_map(|step| match (mailbox.rotation + step) % 3 {
                 0 => due.take(),
                 1 => retry.map(Input::Retry).or_else(|| mailbox.from_within.pop_front()),
-                _ => mailbox.from_clients.pop_front(),
+                _ => mailbox.next_from_clients(),
             })?;
             if self.still_applies(&input, report) {
                 return Some(input);
@@ -262,7 +296,8 @@ impl Actor {
                 _ => return None,
             })
         };
-        let queued = self.mailbox.from_clients.iter().chain(&self.mailbox.from_within);
+        let Mailbox { postponed, from_clients, from_within, .. } = &self.mailbox;
+        let queued = postponed.values().flatten().chain(from_clients).chain(from_within);
         let envelope = move |(via, mail)| Envelope { to, via, generation, mail };
         queued.filter_map(as_mail).map(envelope)
     }

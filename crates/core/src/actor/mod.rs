@@ -24,7 +24,7 @@ mod turn;
 mod unread;
 mod visit;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -45,7 +45,9 @@ use self::state::State;
 pub(crate) use self::turn::Entry;
 pub(crate) use self::turn::only_ages;
 pub(crate) use self::visit::{Chores, Report, SLICE, Visit, save_twin};
+use crate::api::access::Ban;
 use crate::api::game::Game;
+use crate::api::work::Quarantined;
 use crate::encoding::encode;
 use crate::ids::{ActorId, AddressKey, NodeId};
 use crate::mail::Outgoing;
@@ -67,7 +69,9 @@ pub(crate) struct Setup {
     pub(crate) parked_letter_timeout: Duration,
     pub(crate) sweeps_to_expire: u32,
     /// For each quarantined actor, the handler or other task that hung.
-    pub(crate) quarantined: BTreeMap<Address, String>,
+    pub(crate) quarantined: Quarantined,
+    /// The bans that keep players from some handlers. It is shared as `quarantined` is.
+    pub(crate) barred: rpds::RedBlackTreeMapSync<String, Ban>,
     pub(crate) dead: BTreeSet<NodeId>,
     /// Whether even replayed kinds are saved after each turn, because the node may soon stop with
     /// its actors on it, and another version of the game may be the one to recover them.
@@ -152,6 +156,11 @@ impl Actor {
     /// How many of its inputs are parked.
     pub(crate) fn parked(&self) -> u32 {
         self.runtime.parking.len() as u32
+    }
+
+    /// Whether some of its clients' messages wait for their players' or handlers' overdue turns.
+    pub(crate) fn has_postponed(&self) -> bool {
+        self.mailbox.has_postponed()
     }
 
     /// When its next timer is due by its own clock, and by the node's.

@@ -92,6 +92,8 @@ impl Actor {
                 // No output of these turns has left. They run again one by one, so that only the
                 // faulty one fails.
                 self.ungrouped = group.len();
+                // What was postponed meanwhile came after them.
+                self.mailbox.resume_postponed();
                 return group.into_iter().rev().for_each(|turn| self.mailbox.put_back(turn.input));
             }
             Err(why) => {
@@ -115,10 +117,9 @@ impl Actor {
             return Ok(None);
         }
         // With the save itself in quarantine, no message of the actor could run any more.
-        let mut names =
-            group.iter().filter_map(|it| self.runtime.call_for(&it.input)).map(Call::name);
-        if let Some(name) = names.next().filter(|first| names.all(|name| name == *first)) {
-            run.runner.worker.blame(name);
+        let calls = group.iter().filter_map(|it| self.runtime.call_for(&it.input));
+        if let Some(name) = the_same(calls.clone().map(Call::name)) {
+            run.runner.worker.blame(name, the_same(calls.map(Call::player)).flatten());
         }
         let saved = self.state.bytes(run.runner, &self.runtime.address)?;
         let change = (saved != self.state.saved).then(|| delta::between(&self.state.saved, &saved));
@@ -126,15 +127,26 @@ impl Actor {
         Ok(change)
     }
 
-    /// Runs the handler of an input, if it has one. Returns nothing if the state can't be loaded.
+    /// Runs the handler of an input, if it has one. Returns nothing if the state can't be loaded,
+    /// or if the input has to wait.
     fn run_handler(&mut self, run: &mut Run, input: Input) -> Option<TurnRecord> {
-        let (Self { runtime, state, .. }, setup) = (self, run.runner.setup);
+        let (Self { runtime, state, mailbox, .. }, setup) = (self, run.runner.setup);
         let (time, seed) = (run.time.max(runtime.time), run.random.u64(..));
         let obstacle = runtime.obstacle(&input);
         let Some(call) = runtime.call_for(&input).filter(|_| obstacle.is_none()) else {
             let result = obstacle.map_or(Ok(TurnResult::default()), Err);
             return Some(TurnRecord { time, seed, input, result, replay: None });
         };
+        match run.runner.admits(&runtime.address, call, time) {
+            Ok(true) => {}
+            Ok(false) => {
+                mailbox.postpone(input);
+                return None;
+            }
+            Err(why) => {
+                return Some(TurnRecord { time, seed, input, result: Err(why), replay: None });
+            }
+        }
         state.load(run.runner, &runtime.address);
         if state.halt().is_some() {
             return None;
@@ -146,6 +158,7 @@ impl Actor {
             backlogged: runtime.letters.backlogged(setup.letter_backlog_bytes),
         };
         let task = (&runtime.address, call.name());
+        run.runner.worker.blame(call.name(), call.player());
         let result = state.run_handler(run.runner, task, call, (time, seed, &setting));
         state.is_ahead |= result.is_ok();
         run.report.handlers += 1;
@@ -202,6 +215,11 @@ impl Actor {
         let (time, seed) = (run.time.max(self.runtime.time), run.random.u64(..));
         self.book(run, TurnRecord { time, seed, input, result, replay: None });
     }
+}
+
+/// The item, if all are equal.
+fn the_same<T: PartialEq>(mut items: impl Iterator<Item = T>) -> Option<T> {
+    items.next().filter(|first| items.all(|item| item == *first))
 }
 
 /// Whether the next turn can run before this one is applied to the runtime state.

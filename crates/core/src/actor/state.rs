@@ -9,7 +9,7 @@ use decant_wire::{Address, Code, Failure};
 use super::turn::{Setting, TurnResult};
 use super::{Setup, delta};
 use crate::api::game::{Call, Instance, MAX_STATE_BYTES, Turn, catching, check_size};
-use crate::api::work::{EVERY_TASK, LOAD, SAVE, Worker};
+use crate::api::work::{Admission, LOAD, SAVE, Worker};
 use crate::time::WallTime;
 
 /// Why an actor runs no turn. Its image is kept as it is.
@@ -50,6 +50,42 @@ pub(super) struct GameRunner<'a> {
 }
 
 impl GameRunner<'_> {
+    fn check_quarantine(
+        &self,
+        actor: &Address,
+        task: &str,
+        player: Option<&str>,
+    ) -> Result<(), Failure> {
+        if self.setup.quarantined.get(actor).is_some_and(|it| it.stops(task, player)) {
+            let reason = format!("{task} is quarantined here, since a turn of it never ended");
+            return Err(Failure::new(Code::Halted, reason));
+        }
+        Ok(())
+    }
+
+    /// Whether a new call may run now, if a player caused it. An `Err` is the result of its turn.
+    pub(super) fn admits(
+        &mut self,
+        actor: &Address,
+        call: Call,
+        time: WallTime,
+    ) -> Result<bool, Failure> {
+        let (handler, Some(player)) = (call.name(), call.player()) else { return Ok(true) };
+        self.check_quarantine(actor, handler, Some(player))?;
+        let ban = self.setup.barred.get(player).filter(|ban| ban.holds_at(time));
+        if let Some(ban) = ban.filter(|ban| ban.handlers.iter().any(|it| it == handler)) {
+            return Err(Failure::new(Code::Halted, format!("barred: {}", ban.reason)));
+        }
+        match self.worker.admit(actor, handler, player) {
+            Admission::Now => Ok(true),
+            Admission::Later => Ok(false),
+            Admission::Never => {
+                let reason = format!("{handler} is stopped on this node, since it keeps hanging");
+                Err(Failure::new(Code::Halted, reason))
+            }
+        }
+    }
+
     /// Runs the game's code under the watchdog, unless it is in quarantine.
     fn run<T>(
         &mut self,
@@ -57,10 +93,8 @@ impl GameRunner<'_> {
         task: &str,
         code: impl FnOnce() -> T,
     ) -> Result<T, Failure> {
-        if self.setup.quarantined.get(actor).is_some_and(|it| it == task || it == EVERY_TASK) {
-            let reason = format!("{task} is quarantined here, since a turn of it never ended");
-            return Err(Failure::new(Code::Halted, reason));
-        }
+        // Leaving makes the worker forget whom it was told to blame.
+        self.check_quarantine(actor, task, None).inspect_err(|_| self.worker.leave())?;
         self.worker.enter(actor, task);
         let result = catching(code);
         self.worker.leave();

@@ -57,6 +57,8 @@ pub(crate) struct Chores {
     pub(crate) reattach: bool,
     /// Try the parked inputs again.
     pub(crate) retry: bool,
+    /// Try the postponed messages again.
+    pub(crate) resume_postponed: bool,
     /// Age sessions and streams.
     pub(crate) sweep: bool,
     /// Free the instance if it is quick to load, and close the streams if nothing else keeps the
@@ -205,6 +207,9 @@ impl Visit {
         if chores.sweep && actor.halt().is_none() {
             actor.sweep(setup, chores.rest, run.report);
         }
+        if chores.resume_postponed {
+            actor.mailbox.resume_postponed();
+        }
         actor.run_turns(run, slice_end);
         run.report.rested_for = rested_for.filter(|_| run.report.handlers > 0);
         if actor.halt().is_some() {
@@ -305,7 +310,7 @@ impl Actor {
         let idle_for = if rests && !self.runtime.sessions.any_open() { 0 } else { patience };
         let idle = self.runtime.letters.sweep(idle_for, patience);
         self.mailbox.from_within.extend(idle.into_iter().map(Input::CloseStream));
-        if self.mailbox.len() == 0 {
+        if self.mailbox.len() == 0 && !self.has_postponed() {
             self.mailbox = Default::default();
         }
     }

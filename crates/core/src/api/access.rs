@@ -130,6 +130,10 @@ pub struct Ban {
     pub until: Option<WallTime>,
     /// What the subject is told.
     pub reason: String,
+    /// If there are any, the subject stays connected, and is only kept from these handlers. Nodes
+    /// order such a ban themselves, when a player's messages keep hanging.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub handlers: Vec<String>,
 }
 
 impl Ban {

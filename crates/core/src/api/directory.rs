@@ -8,7 +8,7 @@ pub const LIVE: &str = "live/";
 pub const MEMBER: &str = "member/";
 /// `shard/FIRST` holds a range of actor ids, its `owner` and its generation.
 pub const SHARD: &str = "shard/";
-/// `quarantine/ADDRESS` holds the name of a message on which that actor once hung a node.
+/// `quarantine/ADDRESS` holds a [`Quarantine`](super::work::Quarantine): what that actor once hung in.
 pub const QUARANTINE: &str = "quarantine/";
 /// `ban/SUBJECT` holds a [`Ban`](super::access::Ban), which keeps that subject off every node.
 pub const BAN: &str = "ban/";

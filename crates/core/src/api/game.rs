@@ -124,6 +124,16 @@ pub enum Call<'a> {
 }
 
 impl<'a> Call<'a> {
+    /// The player that sent this message or join. A backend is no player.
+    pub(crate) fn player(self) -> Option<&'a str> {
+        let (Self::Message { from: Sender::Session(_, client), .. } | Self::Join { client, .. }) =
+            self
+        else {
+            return None;
+        };
+        (!client.backend).then_some(&client.subject)
+    }
+
     /// Names the handler, in reports and in a quarantine.
     pub fn name(self) -> &'a str {
         match self {

@@ -50,6 +50,8 @@ pub enum Event {
     Done(work::Done),
     /// A worker never will.
     Hung(work::Hung),
+    /// A job is taking longer than its lane is for, and the lane has another thread in its place.
+    Overdue(work::JobId),
     /// A client connection did something.
     Client(ConnectionId, client::ClientEvent),
     /// The node has read its credentials. Until this first comes it accepts every grant, and gives

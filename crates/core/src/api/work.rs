@@ -2,13 +2,15 @@
 //! cost grows with a state's size or a room's members.
 //!
 //! The driver answers each [`Job`] once, with [`Event::Done`](super::Event::Done) or
-//! [`Event::Hung`](super::Event::Hung). Jobs may finish in any order.
+//! [`Event::Hung`](super::Event::Hung). Jobs may finish in any order. Before that it may report a job
+//! as [overdue](super::Event::Overdue).
 
 use std::any::Any;
 use std::fmt;
 use std::time::Duration;
 
 use decant_wire::Address;
+use serde::{Deserialize, Serialize};
 
 use crate::time::Instant;
 
@@ -47,12 +49,28 @@ pub trait Worker {
     /// one of [`LOAD`], [`SAVE`] and [`REPLAY`].
     fn enter(&mut self, actor: &Address, task: &str);
 
-    /// Holds this handler to account if the next call never ends, because that call saves the state
-    /// that the handler left.
-    fn blame(&mut self, _handler: &str) {}
+    /// Whether this handler may run for this player, in view of the calls that haven't ended.
+    fn admit(&mut self, _actor: &Address, _handler: &str, _player: &str) -> Admission {
+        Admission::Now
+    }
+
+    /// Holds this handler to account if the next call never ends, and the player who caused it if
+    /// one did. That call is the handler itself, or saves the state that it left.
+    fn blame(&mut self, _handler: &str, _player: Option<&str>) {}
 
     /// The game's code has returned or panicked.
     fn leave(&mut self);
+}
+
+/// When a player's message may run. A thread that hangs is lost for good, so the driver rations them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Admission {
+    /// At once.
+    Now,
+    /// Too many calls of that player, or of that handler, are overdue. It waits in its mailbox.
+    Later,
+    /// The node can't spare another thread for a handler that has hung. The message fails.
+    Never,
 }
 
 /// The task of reading a state.
@@ -63,6 +81,56 @@ pub const SAVE: &str = "(save)";
 pub const REPLAY: &str = "(replay)";
 /// In a quarantine, this stands for every task of the actor.
 pub const EVERY_TASK: &str = "*";
+
+/// The value of a key under [`QUARANTINE`](super::directory::QUARANTINE): the task that hung.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged)]
+#[allow(missing_docs, reason = "the fields are described with their variants")]
+pub enum Quarantine {
+    /// The actor never runs it.
+    ForAll(String),
+    /// The actor runs it for all but the one player whose message made it hang.
+    ForPlayer { task: String, player: String },
+}
+
+/// Each actor's quarantine. A thread that hangs keeps the version that it began with for good, so
+/// versions share their memory.
+pub(crate) type Quarantined = rpds::RedBlackTreeMapSync<Address, Quarantine>;
+
+impl Quarantine {
+    pub(crate) fn new(task: String, player: Option<String>) -> Self {
+        match player {
+            Some(player) => Self::ForPlayer { task, player },
+            None => Self::ForAll(task),
+        }
+    }
+
+    /// The name of a handler or of another task, or [`EVERY_TASK`].
+    pub fn task(&self) -> &str {
+        let (Self::ForAll(task) | Self::ForPlayer { task, .. }) = self;
+        task
+    }
+
+    /// The one player that it holds for, unless it holds for all.
+    pub fn player(&self) -> Option<&str> {
+        match self {
+            Self::ForAll(_) => None,
+            Self::ForPlayer { player, .. } => Some(player),
+        }
+    }
+
+    pub(crate) fn stops(&self, task: &str, player: Option<&str>) -> bool {
+        [task, EVERY_TASK].contains(&self.task())
+            && self.player().is_none_or(|it| Some(it) == player)
+    }
+
+    /// The narrowest quarantine that covers both, since an actor has only one.
+    pub(crate) fn and(&self, other: &Self) -> Self {
+        let task = if self.task() == other.task() { self.task() } else { EVERY_TASK };
+        let player = self.player().filter(|it| Some(*it) == other.player());
+        Self::new(task.into(), player.map(Into::into))
+    }
+}
 
 type Output = Box<dyn Any + Send>;
 type Run = Box<dyn FnOnce(&mut dyn Worker) -> Output + Send>;
@@ -94,6 +162,10 @@ pub struct Hung {
     pub actor: Address,
     /// See `actor`.
     pub task: String,
+    /// The player who caused the call, if one did.
+    pub player: Option<String>,
+    /// Whether that player has to be kept from this handler on all actors.
+    pub bars_player: bool,
 }
 
 impl Job {

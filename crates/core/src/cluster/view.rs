@@ -11,10 +11,12 @@ use serde::de::DeserializeOwned;
 
 use super::door_record::DoorRecord;
 use super::records::{self, MemberRecord, SegmentRecord, ShardRecord, StandingRecord};
+use crate::api::access::Ban;
 use crate::api::config::Identity;
 use crate::api::directory::{BAN, Entry, LIVE, QUARANTINE};
 use crate::api::door::DoorId;
 use crate::api::operator::Standing;
+use crate::api::work::Quarantined;
 use crate::ids::{ActorId, AddressKey, NodeId};
 
 /// A node that the directory lists.
@@ -80,7 +82,7 @@ pub(crate) struct View {
     shards: BTreeMap<ActorId, ShardRecord>,
     holdings: BTreeMap<NodeId, Holding>,
     doors: BTreeMap<DoorId, DoorRecord>,
-    quarantined: BTreeMap<Address, String>,
+    quarantined: Quarantined,
     address_key: AddressKey,
     /// Every node that was ever seen dead. Messages from these nodes are ignored.
     dead: BTreeSet<NodeId>,
@@ -117,9 +119,9 @@ impl View {
             if let Some(Ok(address)) = key.strip_prefix(QUARANTINE).map(str::parse) {
                 changes.quarantines = true;
                 match parse(value.as_deref()) {
-                    Some(name) => self.quarantined.insert(address, name),
-                    None => self.quarantined.remove(&address),
-                };
+                    Some(quarantine) => self.quarantined.insert_mut(address, quarantine),
+                    None => _ = self.quarantined.remove_mut(&address),
+                }
             }
             changes.bans.extend(key.strip_prefix(BAN).map(str::to_owned));
             if key == records::FOUNDED {
@@ -277,7 +279,12 @@ impl View {
         &self.dead
     }
 
-    pub(crate) fn quarantined(&self) -> &BTreeMap<Address, String> {
+    /// The subject's ban, which may have ended.
+    pub(crate) fn ban(&self, subject: &str) -> Option<Ban> {
+        self.value(&format!("{BAN}{subject}"))
+    }
+
+    pub(crate) fn quarantined(&self) -> &Quarantined {
         &self.quarantined
     }
 }

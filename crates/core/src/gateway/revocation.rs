@@ -4,11 +4,8 @@ use decant_wire::{Code, Failure};
 
 use super::admission::refusal;
 use super::{Gateway, refuse};
-use crate::api::access::{
-    Ban, ConnectionFilter, ConnectionInfo, ConnectionList, Refused, SubjectId,
-};
+use crate::api::access::{ConnectionFilter, ConnectionInfo, ConnectionList, Refused, SubjectId};
 use crate::api::client::Grant;
-use crate::api::directory::BAN;
 use crate::api::trust::Trust;
 use crate::context::Context;
 use crate::ids::ConnectionId;
@@ -24,8 +21,8 @@ impl Gateway {
             let reason = "the key that signed the token was revoked; log in again";
             return Err(refusal(cx, Refused::BadToken, Code::Denied, reason));
         }
-        match cx.view.value::<Ban>(&format!("{BAN}{}", grant.subject)) {
-            Some(ban) if ban.holds_at(cx.now.wall) => {
+        match cx.view.ban(&grant.subject) {
+            Some(ban) if ban.handlers.is_empty() && ban.holds_at(cx.now.wall) => {
                 Err(refusal(cx, Refused::Banned, Code::Denied, format!("banned: {}", ban.reason)))
             }
             _ => Ok(()),

@@ -148,7 +148,8 @@ impl Host {
             parked_letter_bytes: config.parked_letter_bytes,
             parked_letter_timeout: config.parked_letter_timeout,
             sweeps_to_expire: upkeep::sweeps_in(config, config.session_timeout),
-            quarantined: BTreeMap::new(),
+            quarantined: Default::default(),
+            barred: Default::default(),
             dead: BTreeSet::new(),
             saves_all: false,
         };

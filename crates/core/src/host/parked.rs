@@ -1,11 +1,8 @@
 //! Which actors have parked inputs, awake or asleep, and when those are tried again.
 
-use std::collections::BTreeMap;
-
-use decant_wire::Address;
-
 use super::Host;
 use super::shard::Gate;
+use crate::api::work::Quarantined;
 use crate::ids::{ActorId, Range};
 
 impl Host {
@@ -23,7 +20,7 @@ impl Host {
     }
 
     /// Changes which handlers are in quarantine. What one that is freed couldn't run is tried again.
-    pub(crate) fn set_quarantined(&mut self, all: BTreeMap<Address, String>) {
+    pub(crate) fn set_quarantined(&mut self, all: Quarantined) {
         let before = self.setup.quarantined.iter();
         let freed = before.filter(|(actor, task)| all.get(*actor) != Some(task));
         for id in freed.map(|(actor, _)| self.setup.key.id_of(actor)).collect::<Vec<_>>() {

@@ -1,13 +1,10 @@
 //! What the rest of the node may ask about its shards and actors.
 
-use std::collections::BTreeMap;
-
-use decant_wire::Address;
-
 use super::shard::Gate;
 use super::shard::Shard;
 use super::slot::Slot;
 use super::{Host, Stopped};
+use crate::api::work::Quarantined;
 use crate::ids::{ActorId, Range};
 use crate::log::Log;
 
@@ -69,7 +66,7 @@ impl Host {
     }
 
     /// For each actor in quarantine, the task that it may not run.
-    pub(crate) fn quarantined(&self) -> &BTreeMap<Address, String> {
+    pub(crate) fn quarantined(&self) -> &Quarantined {
         &self.setup.quarantined
     }
 

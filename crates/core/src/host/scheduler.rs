@@ -9,7 +9,7 @@
 //! and among thousands of actors with backlogs a fair share would take seconds to come.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use super::slot::Usage;
@@ -55,6 +55,8 @@ pub(super) struct Scheduler {
     lanes: [LaneQueue; Lane::ALL.len()],
     running: BTreeMap<JobId, Running>,
     queued: u64,
+    /// The actors that have postponed messages.
+    pub(super) postponed: BTreeSet<ActorId>,
 }
 
 /// What an actor's next visit will cost, as far as other actors are concerned.
@@ -100,6 +102,13 @@ impl Scheduler {
         let running = self.running.remove(&job)?;
         self.lanes[running.lane as usize].handed_out -= running.expected;
         Some(running)
+    }
+
+    /// Gives the share of a visit to others, while it goes on.
+    pub(super) fn release(&mut self, job: JobId) {
+        if let Some(running) = self.running.get_mut(&job) {
+            self.lanes[running.lane as usize].handed_out -= std::mem::take(&mut running.expected);
+        }
     }
 
     pub(super) fn running_in(&self, range: Range) -> impl Iterator<Item = (JobId, Running)> {

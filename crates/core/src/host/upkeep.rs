@@ -58,6 +58,7 @@ impl Host {
         if self.sweep.cursor.is_some() || cx.is_past(self.sweep.began + period) {
             self.sweep.owed = self.sweep.owed.max(self.slots.len() / ticks + 1);
         }
+        self.resume_postponed(cx);
         self.age_newcomers(cx);
         self.retire_released(log);
         self.forget_retired(cx, log);

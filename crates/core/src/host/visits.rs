@@ -26,6 +26,8 @@ const SLOW_TURN: Duration = SLICE.saturating_mul(2);
 const SLOW_VISITS_TO_STOP: u32 = 2;
 /// Replaying more than this many bytes of entries may be slow.
 const FEW_ENTRY_BYTES: usize = 4 << 10;
+/// Bounds what it costs to keep trying messages that are postponed.
+const RESUMED_PER_TICK: usize = 256;
 /// A visit starts no turn later than this after it was handed out. So a visit that is abandoned
 /// after twice this time is either still in a turn that began earlier, or runs no turn at all.
 pub(super) const START_WITHIN: Duration = Duration::from_millis(500);
@@ -208,6 +210,7 @@ impl Host {
         slot.has_past_life = actor.has_past_life() && actor.halt().is_none();
         slot.usage.quickest_save =
             Some(slot.usage.quickest_save.unwrap_or(Duration::MAX).min(actor.save_time()));
+        self.scheduler.postponed.extend(actor.has_postponed().then_some(id));
         (slot.actor, slot.status) = (Some(actor), Status::Idle);
         if report.was_treated {
             // The turns that halted it must not be replayed again by whoever restores it next.
@@ -277,6 +280,25 @@ impl Host {
             }
             self.stopped.insert(id, stopped);
         }
+    }
+
+    /// Has some actors try their postponed messages again. Starting anywhere gives each the same chance.
+    pub(super) fn resume_postponed(&mut self, cx: &mut Context) {
+        let postponed = &self.scheduler.postponed;
+        if postponed.is_empty() {
+            return;
+        }
+        let start = ActorId(cx.random.u128(..));
+        let in_turn = postponed.range(start..).chain(postponed.range(..start));
+        for id in in_turn.take(RESUMED_PER_TICK).copied().collect::<Vec<_>>() {
+            self.scheduler.postponed.remove(&id);
+            self.slots.get_mut(id).into_iter().for_each(|slot| slot.chores.resume_postponed = true);
+            self.look_ahead(cx, id);
+        }
+    }
+
+    pub(crate) fn handle_overdue(&mut self, job: JobId) {
+        self.scheduler.release(job);
     }
 
     /// Gives up a job whose thread hangs. The actor is restored from its image.

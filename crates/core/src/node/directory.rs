@@ -34,7 +34,14 @@ impl Node {
         if changes.members || !changes.doors.is_empty() {
             self.doors.learn(cx, &mut self.gateway, &changes.doors);
         }
-        changes.bans.iter().for_each(|subject| self.gateway.enforce_ban(cx, subject));
+        for subject in changes.bans {
+            self.gateway.enforce_ban(cx, &subject);
+            let bar = cx.view.ban(&subject).filter(|ban| !ban.handlers.is_empty());
+            self.host.change_setup(|setup| match bar {
+                Some(ban) => setup.barred.insert_mut(subject, ban),
+                None => _ = setup.barred.remove_mut(&subject),
+            });
+        }
         if changes.quarantines || !changes.died.is_empty() || cx.view.address_key() != key {
             self.host.change_setup(|setup| {
                 setup.dead = cx.view.dead().clone();

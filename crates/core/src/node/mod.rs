@@ -139,6 +139,7 @@ impl Node {
                 self.quarantines.declare(cx, hung);
                 self.host.set_quarantined(self.quarantines.all(cx));
             }
+            Event::Overdue(job) => self.host.handle_overdue(job),
             Event::Client(id, event) => self.handle_client(id, event),
             Event::Trust(trust) => self.gateway.set_trust(cx, trust),
             Event::EntranceClosed => {

@@ -1,45 +1,91 @@
 //! Keeps a handler that hangs from running again, here or on any other node.
+//!
+//! A *quarantine* holds at one actor. A player whose messages keep hanging is also *barred* from
+//! that handler on all actors, by a ban that names it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use decant_wire::Address;
 
-use crate::api::directory::{QUARANTINE, Txn};
+use crate::api::access::Ban;
+use crate::api::directory::{BAN, QUARANTINE, Txn};
 use crate::api::operator::Notice;
-use crate::api::work::{EVERY_TASK, Hung};
+use crate::api::work::{Hung, Quarantine, Quarantined};
 use crate::cluster::records;
 use crate::cluster::writes::Write;
 use crate::context::Context;
 
-/// The quarantines that this node has declared, until its view shows them.
+/// The handler's bug may be no fault of the player's, so a bar ends by itself.
+const BAR_LASTS: Duration = Duration::from_secs(3600);
+
 #[derive(Default)]
-pub(super) struct Quarantines(BTreeMap<Address, (String, Write)>);
+pub(super) struct Quarantines {
+    /// Those that this node has declared, until its view shows them.
+    declared: BTreeMap<Address, (Quarantine, Write)>,
+    /// The bars that it is writing.
+    bars: Vec<Write>,
+}
 
 impl Quarantines {
-    pub(super) fn declare(&mut self, cx: &mut Context, Hung { actor, task, .. }: Hung) {
-        // The directory holds one handler's name for each actor. If a second handler hangs, all are
-        // quarantined, so that the first stays so.
-        let has_other = self.all(cx).get(&actor).is_some_and(|other| *other != task);
-        let task = if has_other { EVERY_TASK.into() } else { task };
+    pub(super) fn declare(&mut self, cx: &mut Context, hung: Hung) {
+        let Hung { actor, task, player, bars_player, .. } = hung;
+        if let Some(player) = player.as_ref().filter(|_| bars_player) {
+            self.bar(cx, player, &task);
+        }
+        let new = Quarantine::new(task, player);
+        let old = self.declared.get(&actor).map(|(it, _)| it).or(cx.view.quarantined().get(&actor));
+        let quarantine = old.map(|old| old.and(&new)).unwrap_or(new);
+        let (task, whom) = (quarantine.task(), for_whom(&quarantine));
         cx.notice(Notice::Warning(format!(
-            "{task:?} never ended, and is in quarantine for {actor}; fix the handler, and then run \
-             `decant quarantine lift {actor}`"
+            "{task:?} never ended, and is in quarantine at {actor}{whom}; fix the handler, and then \
+             run `decant quarantine lift {actor}`"
         )));
-        let write = vec![records::entry(format!("{QUARANTINE}{actor}"), &task)];
+        let write = vec![records::entry(format!("{QUARANTINE}{actor}"), &quarantine)];
         let write = cx.submit(Txn { expect: Vec::new(), write });
-        self.0.insert(actor, (task, write)).into_iter().for_each(|(_, old)| cx.writes.abandon(old));
+        let replaced = self.declared.insert(actor, (quarantine, write));
+        replaced.into_iter().for_each(|(_, old)| cx.writes.abandon(old));
+    }
+
+    /// The write never replaces a ban that it hasn't seen, which may be an operator's. If it loses,
+    /// the player's next hung turn brings another.
+    fn bar(&mut self, cx: &mut Context, player: &str, handler: &str) {
+        self.bars.retain(|write| cx.writes.verdict(*write).is_none());
+        let (key, old, now) = (format!("{BAN}{player}"), cx.view.ban(player), cx.now.wall);
+        let mut handlers = match old.as_ref().filter(|ban| ban.holds_at(now)) {
+            Some(ban) if ban.handlers.is_empty() || ban.handlers.iter().any(|it| it == handler) => {
+                return;
+            }
+            ban => ban.map(|ban| ban.handlers.clone()).unwrap_or_default(),
+        };
+        handlers.push(handler.into());
+        let reason = format!("too many of its turns in {} never ended", handlers.join(", "));
+        cx.notice(Notice::Warning(format!(
+            "{player:?} is barred for an hour, since {reason}; see `decant bans`"
+        )));
+        let ban = Ban { since: now, until: Some(now + BAR_LASTS), reason, handlers };
+        let expected = old.map_or((key.clone(), None), |old| records::entry(key.clone(), &old));
+        self.bars.push(
+            cx.submit(Txn { expect: vec![expected], write: vec![records::entry(key, &ban)] }),
+        );
     }
 
     /// The quarantines that the directory lists, and those that this node has just declared.
-    pub(super) fn all(&mut self, cx: &mut Context) -> BTreeMap<Address, String> {
-        self.0.retain(|actor, (task, write)| {
-            let is_shown = cx.view.quarantined().get(actor) == Some(task);
+    pub(super) fn all(&mut self, cx: &mut Context) -> Quarantined {
+        self.declared.retain(|actor, (quarantine, write)| {
+            let is_shown = cx.view.quarantined().get(actor) == Some(quarantine);
             if is_shown {
                 cx.writes.abandon(*write);
             }
             !is_shown
         });
-        let own = self.0.iter().map(|(actor, (task, _))| (actor.clone(), task.clone()));
-        cx.view.quarantined().clone().into_iter().chain(own).collect()
+        let mut all = cx.view.quarantined().clone();
+        self.declared.iter().for_each(|(actor, (it, _))| all.insert_mut(actor.clone(), it.clone()));
+        all
     }
+}
+
+/// The end of a sentence about a quarantine.
+pub(super) fn for_whom(quarantine: &Quarantine) -> String {
+    quarantine.player().map(|player| format!(" for the player {player:?}")).unwrap_or_default()
 }

@@ -1,8 +1,10 @@
 //! What a node tells operators about itself and the cluster.
 
 use super::Node;
+use super::quarantine::for_whom;
 use crate::api::actors::SEE_PARKED;
 use crate::api::operator::{ClusterStatus, MemberStatus, NodeStatus, Standing};
+use crate::api::work::Quarantine;
 use crate::cluster::records::SegmentRecord;
 use crate::cluster::view::Member;
 use crate::context::Context;
@@ -63,15 +65,16 @@ impl Node {
         let Self { cx, .. } = self;
         let is_mine =
             |actor| cx.view.shard(cx.view.id_of(actor)).is_some_and(|it| it.owner == cx.me.id);
-        let mine = self.host.quarantined().iter().filter(|(actor, _)| is_mine(actor));
-        let describe = |(actor, name)| {
+        let mut mine = self.host.quarantined().iter().filter(|(actor, _)| is_mine(actor));
+        let describe = |(actor, quarantine): (_, &Quarantine)| {
+            let (name, whom) = (quarantine.task(), for_whom(quarantine));
             format!(
-                "quarantined {actor}: {name:?} once never ended, and now fails; fix it, and then \
-                 run `decant quarantine lift {actor}`"
+                "quarantined {actor}: {name:?} once never ended, and now fails{whom}; fix it, and \
+                 then run `decant quarantine lift {actor}`"
             )
         };
-        let mut named: Vec<_> = mine.clone().take(ACTORS_NAMED).map(describe).collect();
-        let more = mine.count() - named.len();
+        let mut named: Vec<_> = mine.by_ref().take(ACTORS_NAMED).map(describe).collect();
+        let more = mine.count();
         named.extend(
             (more > 0)
                 .then(|| format!("{more} more actors are quarantined; see `decant quarantine`")),

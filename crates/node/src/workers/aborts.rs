@@ -22,12 +22,12 @@ const GIVE_UP_SECONDS: u32 = 30;
 /// The id of the thread that has aborted, or 0.
 static CAUGHT: AtomicI32 = AtomicI32::new(0);
 
-/// A thread's stack for signals, for as long as this lives.
+/// A thread's stack for signals, for as long as this lives. It takes no memory until it is used.
 pub(super) struct SignalStack(Vec<u8>);
 
 impl Drop for SignalStack {
     fn drop(&mut self) {
-        let ss_size = self.0.len();
+        let ss_size = self.0.capacity();
         let off = libc::stack_t { ss_sp: ptr::null_mut(), ss_flags: libc::SS_DISABLE, ss_size };
         // SAFETY: it only makes the kernel forget the stack, which is freed next.
         unsafe { libc::sigaltstack(&off, ptr::null_mut()) };
@@ -36,7 +36,7 @@ impl Drop for SignalStack {
 
 /// Must be called on each thread that runs turns.
 pub(super) fn catch_aborts_in_turns() -> io::Result<SignalStack> {
-    let mut memory = SignalStack(vec![0u8; STACK_BYTES]);
+    let mut memory = SignalStack(Vec::with_capacity(STACK_BYTES));
     let stack =
         libc::stack_t { ss_sp: memory.0.as_mut_ptr().cast(), ss_flags: 0, ss_size: STACK_BYTES };
     // SAFETY: the stack is freed only once the kernel has forgotten it, and zeros are a valid

@@ -1,13 +1,14 @@
 //! The threads that run the protocol's jobs, and so all of the game's code.
 //!
 //! Each lane has a `pool` of up to one thread for each core. A `thread` notes what it runs, and the
-//! `watchdog` abandons one whose call never returns.
+//! `watchdog` abandons one whose call never returns. `rationing` keeps players from causing many such.
 
 #[cfg(linux)]
 mod aborts;
 mod pool;
 #[cfg(not(linux))]
 mod portable;
+mod rationing;
 mod thread;
 #[cfg(linux)]
 mod thread_state;
@@ -20,7 +21,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use decant_core::api::work::{Done, Job, Lane};
+use decant_core::api::work::{Done, Job, JobId, Lane};
 #[cfg(not(linux))]
 use portable::{aborts, thread_state};
 pub(crate) use thread::{Roster, Runner, quieten_panics_in_turns};
@@ -37,6 +38,9 @@ pub(crate) struct Workers {
     lanes: [LaneHandle; Lane::ALL.len()],
     /// Jobs that cost less than handing them to a worker would.
     cheap: VecDeque<Job>,
+    roster: Roster,
+    /// When the first of the jobs under way would be overdue.
+    next_overdue: Option<Instant>,
 }
 
 struct LaneHandle {
@@ -52,7 +56,12 @@ impl Workers {
             unsent: Vec::new(),
             needs_a_look: false,
         };
-        Self { lanes: Lane::ALL.map(handle), cheap: VecDeque::new() }
+        Self {
+            lanes: Lane::ALL.map(handle),
+            cheap: VecDeque::new(),
+            roster: roster.clone(),
+            next_overdue: None,
+        }
     }
 
     pub(crate) fn submit(&mut self, job: Job) {
@@ -89,12 +98,23 @@ impl Workers {
         Ok(())
     }
 
-    pub(crate) fn collect(&mut self, into: &mut Vec<Done>) {
-        self.lanes.iter().for_each(|lane| lane.pool.collect(into));
+    /// Takes the results, and returns the jobs that have become overdue.
+    pub(crate) fn collect(&mut self, now: Instant, results: &mut Vec<Done>) -> Vec<JobId> {
+        let mut overdue = Vec::new();
+        let next =
+            self.lanes.iter().filter_map(|lane| lane.pool.collect(now, results, &mut overdue));
+        self.next_overdue = next.min();
+        overdue.iter().for_each(|job| self.roster.note_overdue(*job));
+        overdue
+    }
+
+    /// Notes that the loop's own thread is overdue with this job.
+    pub(crate) fn note_overdue(&self, job: JobId) {
+        self.roster.note_overdue(job);
     }
 
     pub(crate) fn deadline(&self, now: Instant) -> Option<Instant> {
         let look = self.lanes.iter().any(|lane| lane.needs_a_look).then_some(now + LOOK_GAP);
-        self.has_cheap_jobs().then_some(now).or(look)
+        self.has_cheap_jobs().then_some(now).or(look).or(self.next_overdue)
     }
 }

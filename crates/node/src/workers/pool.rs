@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use decant_core::api::work::{Done, Job, Lane};
+use decant_core::api::work::{Done, Job, JobId, Lane};
 
 use super::thread::{self, Roster};
 use crate::{
@@ -24,7 +24,7 @@ const WORTH_A_WAKE: Duration = Duration::from_micros(200);
 
 pub(super) struct Pool {
     pub(super) lane: Lane,
-    cores: usize,
+    pub(super) cores: usize,
     pub(super) clock: Clock,
     pub(super) roster: Roster,
     pub(super) inbox: Inbox,
@@ -40,8 +40,10 @@ struct State {
     results: Vec<Done>,
     /// Since when the oldest result that the loop wasn't told of has waited.
     untold_since: Option<Instant>,
-    /// When each thread that isn't asleep began its job, or `None` if it is about to take one.
-    busy: BTreeMap<usize, Option<Instant>>,
+    /// Each thread's job and when it began, or `None` if it is about to take one. Threads that are
+    /// asleep or overdue are not among them.
+    busy: BTreeMap<usize, Option<(JobId, Instant)>>,
+    collected_at: Option<Instant>,
     asleep: usize,
     /// How many of those have been told to wake.
     called: usize,
@@ -67,7 +69,7 @@ impl Pool {
         }
     }
 
-    /// A job that takes longer than this is not what the lane is for. Its thread no longer counts,
+    /// A job that takes longer than this is *overdue*. Its thread no longer counts,
     /// so that the jobs behind it get another.
     fn patience(&self) -> Duration {
         Duration::from_millis(match self.lane {
@@ -83,10 +85,21 @@ impl Pool {
         state.queued += jobs.iter().map(|job| job.expected).sum::<Duration>();
         state.jobs.extend(jobs.drain(..).map(|job| (now, job)));
         let Some(&(oldest, _)) = state.jobs.front() else {
-            return Ok(state.untold_since.is_some());
+            // A job may have begun since the last look, and could become overdue unseen.
+            let has_new_job = state
+                .busy
+                .values()
+                .flatten()
+                .any(|(_, since)| *since >= state.collected_at.unwrap_or(*since));
+            return Ok(state.untold_since.is_some() || has_new_job);
         };
-        let began = || state.busy.values().map(|since| now - since.unwrap_or(now).min(now));
-        let working = began().filter(|age| *age < self.patience()).count() + state.called;
+        let began = || {
+            state
+                .busy
+                .values()
+                .map(|job| job.map_or(Duration::ZERO, |(_, since)| now - since.min(now)))
+        };
+        let working = state.busy.len() + state.called;
         // A thread that has only just begun its job will probably be free in a moment.
         let nearly_free = began().filter(|age| *age < WORTH_A_WAKE).count() + state.called;
         let needed = 1 + state.queued.div_duration_f32(WORTH_A_WAKE) as usize;
@@ -104,10 +117,21 @@ impl Pool {
         Ok(true)
     }
 
-    pub(super) fn collect(&self, into: &mut Vec<Done>) {
+    /// Takes the results, and the jobs that have become overdue. Returns when the next will.
+    pub(super) fn collect(
+        &self,
+        now: Instant,
+        results: &mut Vec<Done>,
+        overdue: &mut Vec<JobId>,
+    ) -> Option<Instant> {
         let mut state = self.lock();
-        into.append(&mut state.results);
-        state.untold_since = None;
+        results.append(&mut state.results);
+        (state.untold_since, state.collected_at) = (None, Some(now));
+        let late = state
+            .busy
+            .extract_if(.., |_, job| job.is_some_and(|(_, since)| since + self.patience() <= now));
+        overdue.extend(late.filter_map(|(_, job)| Some(job?.0)));
+        state.busy.values().flatten().map(|(_, since)| *since + self.patience()).min()
     }
 
     /// Hands in the result of a thread's last job, and waits for its next. `None` means that the
@@ -130,7 +154,7 @@ impl Pool {
             if let Some((queued_at, job)) = state.jobs.pop_front() {
                 let now = Instant::now();
                 state.queued -= job.expected;
-                state.busy.insert(number, Some(now));
+                state.busy.insert(number, Some((job.id, now)));
                 drop(state);
                 if self.lane == Lane::Quick {
                     stalls::note(now - queued_at, || "a turn waited for a worker".into());

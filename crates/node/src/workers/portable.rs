@@ -30,6 +30,8 @@ pub(super) mod thread_state {
     impl Thread {
         pub(crate) fn lower_priority(self, _: i32) {}
 
+        pub(crate) fn confine(self) {}
+
         pub(crate) fn current() -> Self {
             Self(std::thread::current().id())
         }

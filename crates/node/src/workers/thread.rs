@@ -4,18 +4,30 @@ use std::{
     cell::Cell,
     io,
     panic::{self, AssertUnwindSafe},
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
 };
 
 use decant_core::{
-    api::work::{Done, Job, JobId, Lane, SAVE, Worker},
+    api::work::{Admission, Done, Job, JobId, Lane, Worker},
     time::Instant,
 };
 use decant_wire::Address;
 
-use super::{aborts, pool::Pool, thread_state::Thread};
-use crate::{STACK_BYTES, clock::Clock, inbox::Inbox};
+use super::{
+    aborts,
+    pool::Pool,
+    rationing::{Handler, Rationing},
+    thread_state::Thread,
+};
+use crate::{STACK_BYTES, allocator, clock::Clock, inbox::Inbox};
+
+/// A thread gets a cache for its memory after this many jobs, or passes of the loop. One that
+/// replaces a hung thread may soon hang too, and would keep its cache for good.
+const ROUNDS_TO_SETTLE: u64 = 256;
 
 thread_local! {
     pub(super) static IN_TURN: Cell<bool> = const { Cell::new(false) };
@@ -25,19 +37,36 @@ thread_local! {
 #[derive(Default, Clone)]
 pub(super) struct Call {
     pub(super) number: u64,
+    /// Absent between jobs.
+    pub(super) job: Option<JobId>,
     /// Absent between calls.
-    pub(super) within: Option<(JobId, Address)>,
+    pub(super) actor: Option<Address>,
     pub(super) task: String,
-    /// The handler that goes into quarantine in the task's place, or else empty.
+    /// The handler that goes into quarantine in the task's place, and the player who called it.
+    /// Each is empty if there is none.
     blamed: String,
+    player: String,
+    is_overdue: bool,
     /// The watchdog has given the job up, so its result must not be handed in.
     pub(super) is_abandoned: bool,
 }
 
 impl Call {
     /// What must not run again if this call never ends.
-    pub(super) fn culprit(&self) -> String {
-        if self.task == SAVE && !self.blamed.is_empty() { &self.blamed } else { &self.task }.clone()
+    pub(super) fn culprit(&self) -> &str {
+        if self.blamed.is_empty() { &self.task } else { &self.blamed }
+    }
+
+    pub(super) fn player(&self) -> Option<&str> {
+        Some(&*self.player).filter(|it| !it.is_empty())
+    }
+
+    pub(super) fn handler(&self) -> Option<Handler> {
+        Some((self.actor.as_ref()?.kind().into(), self.culprit().into()))
+    }
+
+    pub(super) fn is_in(&self, (kind, name): &Handler) -> bool {
+        self.actor.as_ref().is_some_and(|actor| actor.kind() == kind) && self.culprit() == name
     }
 }
 
@@ -53,13 +82,42 @@ impl Notes {
     }
 }
 
-/// Every worker thread that is alive.
+/// Every worker thread that is alive, and how threads are rationed.
 #[derive(Default, Clone)]
-pub(crate) struct Roster(Arc<Mutex<Vec<Arc<Notes>>>>);
+pub(crate) struct Roster(Arc<Lists>);
+
+/// Whoever locks one of these and a [`Call`] too, locks the call last.
+#[derive(Default)]
+struct Lists {
+    threads: Mutex<Vec<Arc<Notes>>>,
+    rationing: Mutex<Rationing>,
+    /// Spares turns the lock while nothing is overdue.
+    rations: AtomicBool,
+}
 
 impl Roster {
     pub(super) fn lock(&self) -> MutexGuard<'_, Vec<Arc<Notes>>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.0.threads.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn rationing<T>(&self, with: impl FnOnce(&mut Rationing) -> T) -> T {
+        let mut rationing = self.0.rationing.lock().unwrap_or_else(PoisonError::into_inner);
+        let result = with(&mut rationing);
+        self.0.rations.store(!rationing.is_calm(), Relaxed);
+        result
+    }
+
+    /// Counts this job against its player and its handler, until it ends.
+    pub(super) fn note_overdue(&self, job: JobId) {
+        let notes = self.lock().iter().rfind(|notes| notes.call().job == Some(job)).cloned();
+        let Some(notes) = notes else { return };
+        self.rationing(|rationing| {
+            let mut call = notes.call();
+            if call.job == Some(job) && !call.is_abandoned {
+                call.is_overdue = true;
+                rationing.overdue.push(notes.clone());
+            }
+        });
     }
 }
 
@@ -69,7 +127,10 @@ pub(crate) struct Runner {
     notes: Arc<Notes>,
     roster: Roster,
     clock: Clock,
-    job: JobId,
+    cores: usize,
+    /// When the latest call began.
+    entered: Instant,
+    rounds: u64,
     _stack: aborts::SignalStack,
 }
 
@@ -78,17 +139,44 @@ impl Runner {
         // Only doors need them. The event loop comes through here, and starts the effects' threads.
         #[cfg(linux)]
         crate::process::drop_capabilities()?;
+        allocator::set_thread_cache(false);
         let notes = Arc::new(Notes { thread: Thread::current(), call: Mutex::default() });
         let (inbox, roster, clock) = (pool.inbox.clone(), pool.roster.clone(), pool.clock);
         let _stack = aborts::catch_aborts_in_turns()?;
         roster.lock().push(notes.clone());
-        Ok(Self { inbox, notes, roster, clock, job: JobId(0), _stack })
+        Ok(Self {
+            inbox,
+            notes,
+            roster,
+            clock,
+            cores: pool.cores,
+            entered: Instant::default(),
+            rounds: 0,
+            _stack,
+        })
+    }
+
+    /// Notes that the thread has finished a job, or a pass of the loop.
+    pub(crate) fn count_round(&mut self) {
+        self.rounds += 1;
+        if self.rounds == ROUNDS_TO_SETTLE {
+            allocator::set_thread_cache(true);
+        }
     }
 
     /// Returns nothing if the watchdog has given the job up meanwhile.
     pub(crate) fn run(&mut self, job: Job) -> Option<Done> {
-        self.job = job.id;
-        Some(job.run(self)).filter(|_| !self.notes.call().is_abandoned)
+        self.notes.call().job = Some(job.id);
+        let done = job.run(self);
+        self.count_round();
+        let mut call = self.notes.call();
+        call.job = None;
+        let (was_overdue, is_abandoned) = (std::mem::take(&mut call.is_overdue), call.is_abandoned);
+        drop(call);
+        if was_overdue {
+            self.roster.rationing(|it| it.overdue.retain(|other| !Arc::ptr_eq(other, &self.notes)));
+        }
+        (!is_abandoned).then_some(done)
     }
 }
 
@@ -109,22 +197,40 @@ impl Worker for Runner {
     }
 
     fn enter(&mut self, actor: &Address, task: &str) {
+        self.entered = self.now();
         let mut call = self.notes.call();
         call.number += 1;
-        call.within = Some((self.job, actor.clone()));
+        call.actor = Some(actor.clone());
         task.clone_into(&mut call.task);
         IN_TURN.set(true);
     }
 
-    fn blame(&mut self, handler: &str) {
-        handler.clone_into(&mut self.notes.call().blamed);
+    fn admit(&mut self, actor: &Address, handler: &str, player: &str) -> Admission {
+        if !self.roster.0.rations.load(Relaxed) {
+            return Admission::Now;
+        }
+        let (handler, now) = ((actor.kind().into(), handler.into()), std::time::Instant::now());
+        self.roster.rationing(|it| it.admit(&handler, player, self.cores, now))
+    }
+
+    fn blame(&mut self, handler: &str, player: Option<&str>) {
+        let mut call = self.notes.call();
+        handler.clone_into(&mut call.blamed);
+        player.unwrap_or_default().clone_into(&mut call.player);
     }
 
     fn leave(&mut self) {
         IN_TURN.set(false);
         let mut call = self.notes.call();
-        call.within = None;
+        let late = call.is_overdue.then(|| call.handler()).flatten();
+        call.actor = None;
         call.blamed.clear();
+        call.player.clear();
+        drop(call);
+        if let Some(handler) = late {
+            let took = self.now().since(self.entered);
+            self.roster.rationing(|it| it.note_late_end(handler, took));
+        }
     }
 }
 

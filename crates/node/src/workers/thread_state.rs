@@ -2,6 +2,8 @@
 
 use std::{fs, time::Duration};
 
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct Thread(pub(super) rustix::thread::Pid);
 
@@ -20,6 +22,18 @@ impl Thread {
     pub(super) fn lower_priority(self, by: i32) {
         let usual = rustix::process::getpriority_process(Some(rustix::process::getpid()));
         _ = rustix::process::setpriority_process(Some(self.0), usual.unwrap_or(0) + by);
+    }
+
+    /// Holds it to the last of its cores, so that all threads that spin for ever take one between
+    /// them. If that is refused, it runs as it did.
+    pub(super) fn confine(self) {
+        let Ok(allowed) = sched_getaffinity(Some(self.0)) else { return };
+        let mut last = CpuSet::new();
+        (0..CpuSet::MAX_CPU)
+            .rfind(|core| allowed.is_set(*core))
+            .into_iter()
+            .for_each(|core| last.set(core));
+        _ = sched_setaffinity(Some(self.0), &last);
     }
 
     /// See proc_pid_stat(5).

@@ -18,7 +18,12 @@ use decant_core::api::{
 use decant_directory::Directory;
 use tokio::{sync::mpsc, time::sleep};
 
-use super::{Roster, aborts, thread::Notes, thread_state::Thread};
+use super::{
+    Roster, aborts,
+    rationing::{Handler, MOST_ABANDONED, SIEGE_HASTE},
+    thread::{Call, Notes},
+    thread_state::Thread,
+};
 use crate::inbox::{Inbox, Input};
 
 /// The watchdog's transactions. The protocol counts its own from zero.
@@ -26,7 +31,6 @@ pub(crate) const TXN: TxnId = TxnId(u64::MAX);
 
 const LOOKS_PER_LIMIT: u32 = 10;
 const LONGEST_GAP: Duration = Duration::from_millis(200);
-const MOST_ABANDONED: usize = 128;
 /// An abandoned thread that spins gets only what no other wants.
 const LOWEST_PRIORITY: i32 = 19;
 
@@ -53,57 +57,108 @@ pub(crate) struct Watchdog {
 #[derive(Default)]
 struct Suspect {
     call: u64,
-    /// The thread's CPU time at that moment.
+    /// The thread's CPU time at the last look.
     cpu: Option<Duration>,
     watched: Duration,
-    asleep: Duration,
+    /// How much of that it slept or ran. The rest it waited for a core.
+    own: Duration,
+    /// The CPU time that other long calls of its handler had meanwhile.
+    of_rivals: Duration,
+}
+
+impl Suspect {
+    /// Returns the CPU time that it has used since the last look, unless this is the first.
+    fn observe(&mut self, thread: Thread, call: u64, passed: Duration) -> Option<Duration> {
+        if self.call != call {
+            *self = Self { call, ..Self::default() };
+            return None;
+        }
+        let state = thread.state()?;
+        let used = state.cpu.saturating_sub(self.cpu.replace(state.cpu).unwrap_or(state.cpu));
+        self.watched += passed;
+        self.own += used + if state.waiting { passed } else { Duration::ZERO };
+        Some(used)
+    }
+
+    /// On a busy machine a thread may mostly wait for a core, which is no fault of the game's. But
+    /// calls that spin take the cores from each other, so that is no excuse for one that is `doubted`.
+    fn has_hung(&self, limit: Duration, is_doubted: bool) -> bool {
+        let is_crowded_out = self.own >= limit / 20 && self.own + self.of_rivals >= limit / 2;
+        self.watched >= limit && (self.own >= limit / 2 || (is_doubted && is_crowded_out))
+    }
 }
 
 impl Watchdog {
     /// Returns only if the node must restart, with the reason.
     pub(crate) async fn run(mut self) -> String {
-        let gap = (self.limit / LOOKS_PER_LIMIT).min(LONGEST_GAP);
         let mut suspects = HashMap::<Thread, Suspect>::new();
         loop {
             let before = Instant::now();
+            let haste =
+                if self.roster.rationing(|it| it.has_siege(before)) { SIEGE_HASTE } else { 1 };
+            let gap = (self.limit / haste / LOOKS_PER_LIMIT).min(LONGEST_GAP);
             sleep(gap).await;
             // A process that was stopped must not condemn whichever actor happened to be running.
             let passed = before.elapsed().min(gap * 2);
-            let threads = self.roster.lock().clone();
-            suspects.retain(|thread, _| threads.iter().any(|notes| notes.thread == *thread));
-            for notes in &threads {
-                if aborts::was_caught_on(notes.thread) {
-                    return self.handle_abort(notes).await;
-                }
-                self.look_at(notes, suspects.entry(notes.thread).or_default(), passed);
+            let mut threads = self.roster.lock().clone();
+            if let Some(notes) = threads.iter().find(|notes| aborts::was_caught_on(notes.thread)) {
+                return self.handle_abort(notes).await;
             }
-            if threads.iter().filter(|notes| notes.call().is_abandoned).count() > MOST_ABANDONED {
+            let abandoned = threads.extract_if(.., |notes| notes.call().is_abandoned).count();
+            if abandoned > MOST_ABANDONED {
                 return format!("over {MOST_ABANDONED} turns never ended, and each holds a thread");
+            }
+            self.roster.rationing(|rationing| rationing.abandoned = abandoned);
+            suspects.retain(|thread, _| threads.iter().any(|notes| notes.thread == *thread));
+            self.look_at(&threads, &mut suspects, passed);
+        }
+    }
+
+    fn look_at(
+        &self,
+        threads: &[Arc<Notes>],
+        suspects: &mut HashMap<Thread, Suspect>,
+        passed: Duration,
+    ) {
+        let (mut long_calls, mut by_handler) = (Vec::new(), HashMap::<Handler, Duration>::new());
+        for notes in threads {
+            let call = notes.call().clone();
+            let Some(handler) = call.handler() else { continue };
+            let suspect = suspects.entry(notes.thread).or_default();
+            let Some(used) = suspect.observe(notes.thread, call.number, passed) else { continue };
+            *by_handler.entry(handler.clone()).or_default() += used;
+            long_calls.push((notes, call, handler, used));
+        }
+        for (notes, call, handler, used) in long_calls {
+            let suspect = suspects.entry(notes.thread).or_default();
+            suspect.of_rivals += by_handler[&handler] - used;
+            let usual = self.limit_for(&call.task);
+            let (limit, is_doubted) = self.roster.rationing(|it| match call.player() {
+                // Few of players' calls are overdue at once, so honest ones can't crowd each other out.
+                Some(_) => (it.limit_for(&handler, usual, Instant::now()), true),
+                None => (usual, it.has_hung(&handler)),
+            });
+            if suspect.has_hung(limit, is_doubted) {
+                self.abandon(notes, call, handler);
             }
         }
     }
 
-    fn look_at(&self, notes: &Notes, suspect: &mut Suspect, passed: Duration) {
-        let call = notes.call().clone();
-        let Some((id, actor)) = call.within.filter(|_| !call.is_abandoned) else { return };
-        if suspect.call != call.number {
-            *suspect = Suspect { call: call.number, ..Suspect::default() };
-            return;
-        }
-        let Some(state) = notes.thread.state() else { return };
-        suspect.watched += passed;
-        suspect.asleep += if state.waiting { passed } else { Duration::ZERO };
-        // On a busy machine a thread may mostly wait for a core, which is no fault of the game's.
-        let own = suspect.asleep + state.cpu.saturating_sub(*suspect.cpu.get_or_insert(state.cpu));
-        let limit = self.limit_for(&call.task);
-        if suspect.watched < limit || own < limit / 2 {
-            return;
-        }
-        let mut now = notes.call();
-        if now.number == call.number && now.within.is_some() {
+    fn abandon(&self, notes: &Arc<Notes>, call: Call, handler: Handler) {
+        let hung = self.roster.rationing(|rationing| {
+            let mut now = notes.call();
+            let (id, actor) =
+                now.job.zip(now.actor.clone()).filter(|_| now.number == call.number)?;
             now.is_abandoned = true;
+            rationing.overdue.retain(|other| !Arc::ptr_eq(other, notes));
+            let bars_player = rationing.note_hang(handler, call.player(), Instant::now());
+            let (task, player) = (call.culprit().into(), call.player().map(Into::into));
+            Some(Hung { id, actor, task, player, bars_player })
+        });
+        if let Some(hung) = hung {
             notes.thread.lower_priority(LOWEST_PRIORITY);
-            self.inbox.post(Input::Event(Event::Hung(Hung { id, actor, task: now.culprit() })));
+            notes.thread.confine();
+            self.inbox.post(Input::Event(Event::Hung(hung)));
         }
     }
 
@@ -119,7 +174,7 @@ impl Watchdog {
     /// The thread may have stopped inside the allocator, so the process can't go on.
     async fn handle_abort(&mut self, notes: &Notes) -> String {
         let call = notes.call().clone();
-        let (task, Some((_, actor))) = (call.culprit(), call.within) else {
+        let (task, Some(actor)) = (call.culprit(), &call.actor) else {
             return "the game's code has aborted".into();
         };
         let text = format!(
@@ -128,7 +183,7 @@ impl Watchdog {
         );
         tracing::error!(%actor, "{text}");
         *self.report.0.lock().unwrap_or_else(PoisonError::into_inner) = Some(text);
-        self.quarantine(format!("{QUARANTINE}{actor}"), &task).await;
+        self.quarantine(format!("{QUARANTINE}{actor}"), task).await;
         aborts::cancel_alarm();
         format!(
             "{task:?} is in quarantine for {actor}; fix the handler, and then run `decant quarantine lift {actor}`"

@@ -6,6 +6,7 @@ mod claims;
 #[allow(dead_code, reason = "the operator's tests use the rest")]
 mod command;
 mod expired_tokens;
+mod hung_turns;
 mod privileges;
 #[path = "../access/provider.rs"]
 #[allow(dead_code, reason = "the tests of access use the rest")]

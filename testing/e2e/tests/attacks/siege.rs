@@ -53,6 +53,7 @@ impl<'a> Siege<'a> {
             let now = Vitals::of(self.cluster, &before.node)?;
             ensure!(now.starts == before.starts, "{} restarted", now.node);
             let growth = now.memory.peak_rss_bytes.saturating_sub(before.memory.rss_bytes);
+            println!("{} grew by {} MB", now.node, growth / 1_000_000);
             ensure!(growth < MOST_GROWTH, "{} grew by {} MB", now.node, growth / 1_000_000);
         }
         self.bystanders.finish_undisturbed().context("bystanders were harmed")

@@ -37,7 +37,8 @@ fn quarantined(cluster: &Cluster) -> Vec<Quarantined> {
 fn await_quarantine(cluster: &Cluster, actor: &str, message: &str) {
     let listed =
         eventually("it is listed", || Some(quarantined(cluster)).filter(|all| !all.is_empty()));
-    assert_eq!(listed, [Quarantined { actor: actor.into(), message: message.into() }]);
+    let listed: Vec<_> = listed.iter().map(|it| (&*it.actor, &*it.message)).collect();
+    assert_eq!(listed, [(actor, message)]);
     eventually("a status names it", || {
         cluster.problems().ok()?.into_iter().find(|it| it.contains(&format!("quarantined {actor}")))
     });

@@ -37,6 +37,9 @@ impl Worker for Thread {
     }
 
     fn leave(&mut self) {
+        if self.inside.is_none() {
+            return;
+        }
         if std::mem::take(&mut self.history.lock().expect("the history never panics").hangs) {
             // Unwinding stands in for a thread that never gets any further.
             std::panic::resume_unwind(Box::new("the handler hangs"));
@@ -80,7 +83,10 @@ impl World {
             }
             (Err(_), Some((actor, task))) => {
                 self.totals.count("hung jobs", 1);
-                (Event::Hung(Hung { id, actor, task }), self.rng.u64(200..3_000) * MILLISECOND)
+                (
+                    Event::Hung(Hung { id, actor, task, player: None, bars_player: false }),
+                    self.rng.u64(200..3_000) * MILLISECOND,
+                )
             }
             (Err(panic), None) => {
                 ensure!(false, Contract, "a job panicked on n{host}: {panic}");

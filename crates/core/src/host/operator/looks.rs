@@ -178,7 +178,8 @@ impl Host {
 
     fn details(&self, summary: ActorSummary, contents: Option<ActorContents>) -> Step {
         let quarantined = summary.actor.as_ref().and_then(|it| self.setup.quarantined.get(it));
-        let details = ActorDetails { quarantined: quarantined.cloned(), summary, contents };
+        let quarantined = quarantined.map(|it| it.task().to_owned());
+        let details = ActorDetails { quarantined, summary, contents };
         Step::Done(Ok(Reply::Actor(Box::new(details))))
     }
 

@@ -1,0 +1,209 @@
+//! A handler hangs on some input, and players have found out.
+
+use std::{
+    fs, thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use decant_e2e::troublemaker::{Add, Peril, Risk};
+use decant_harness::{
+    check,
+    cluster::{Cluster, retry},
+    eventually,
+    raw::RawClient,
+};
+use decant_wire::{Channel, ClientFrame, Code, Failure, typed};
+use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
+
+use crate::{
+    command::{Exits, decant, has},
+    siege::{Siege, TARGET},
+    support::{is_refused, join, log_in, start},
+};
+
+/// The names of so many counters that a node owns.
+fn counters_on(cluster: &Cluster, node: &str, count: usize) -> Result<Vec<String>> {
+    let all: Result<Vec<_>, _> =
+        (0..count * 8 + 100).map(|key| format!("counter/{key}").parse()).collect();
+    let own = cluster.locate(&all?)?.into_iter().filter(|place| place.node == node);
+    let own: Vec<_> = own.take(count).map(|place| place.actor.to_string()).collect();
+    ensure!(own.len() == count, "{node} has only {} of the counters", own.len());
+    Ok(own)
+}
+
+/// One connection, with a channel to each of these actors. Its gateway is not drained.
+fn player(cluster: &Cluster, subject: &str, actors: &[String]) -> Result<RawClient> {
+    let mut client = log_in(cluster, "n1", &cluster.token(subject, &["*"], false))?;
+    (1..).zip(actors).try_for_each(|(channel, actor)| join(&mut client, channel, actor))?;
+    Ok(client)
+}
+
+fn tell_all(client: &mut RawClient, channels: u32, message: &impl typed::Message) {
+    for channel in (1..=channels).map(Channel) {
+        let message = typed::pack(message).unwrap();
+        client.send(&ClientFrame::Send { channel, seq: None, received: 0, ask: false, message });
+    }
+}
+
+fn risk(client: &mut RawClient, peril: Peril) -> Result<u64, Failure> {
+    client.call(&Risk(peril))
+}
+
+fn quarantines(cluster: &Cluster) -> Result<usize> {
+    Ok(cluster.tasks().block_on(cluster.admin("n1").quarantined())?.len())
+}
+
+#[test]
+fn hung_turns_leave_the_workers_to_others_before_they_are_noticed() -> Result<()> {
+    // The watchdog never steps in, so whatever waited for it would wait for ever.
+    let cluster = start(&["cores=1", "limits.stuck_turn_ms=3600000"])?;
+    let (siege, actors) = (Siege::begin(&cluster)?, counters_on(&cluster, TARGET, 9)?);
+    let mut attackers = Vec::new();
+    for (number, actor) in actors[1..].chunks(1).enumerate() {
+        let mut attacker = player(&cluster, &format!("mallory-{number}"), actor)?;
+        // A turn that follows a long one is expected to take a large share.
+        attacker.post(None, "dawdle", "/dev/null");
+        attackers.push(attacker);
+    }
+    let mut honest = player(&cluster, "ada", &actors[..1])?;
+    honest.post(None, "dawdle", "/dev/null");
+    honest.answer()?;
+    for attacker in &mut attackers {
+        attacker.answer()?;
+        tell_all(attacker, 1, &Risk(Peril::Hang));
+    }
+    thread::sleep(Duration::from_secs(1));
+    ensure!(honest.call(&Add(None))? == 1);
+    siege.end()
+}
+
+#[test]
+fn a_player_who_repeats_a_message_that_hangs_is_barred_from_it_everywhere() -> Result<()> {
+    let cluster = start(&["cores=3", "limits.stuck_turn_ms=2000"])?;
+    let (siege, actors) = (Siege::begin(&cluster)?, counters_on(&cluster, TARGET, 192)?);
+    let mut connections = Vec::new();
+    for (node, actors) in ["n1", "n3", "n4"].into_iter().zip(actors.chunks(64)) {
+        let mut mallory = log_in(&cluster, node, &cluster.token("mallory", &["*"], false))?;
+        (1..).zip(actors).try_for_each(|(channel, actor)| join(&mut mallory, channel, actor))?;
+        connections.push(mallory);
+    }
+    connections.iter_mut().for_each(|mallory| tell_all(mallory, 64, &Risk(Peril::Hang)));
+    for mallory in &mut connections {
+        (0..64).try_for_each(|_| is_refused(mallory.answer(), Code::Halted, "never ended"))?;
+    }
+    let hung = quarantines(&cluster)?;
+    ensure!(hung <= 32, "{hung} turns hung");
+
+    let elsewhere = counters_on(&cluster, "n3", 1)?;
+    let mut mallory = player(&cluster, "mallory", &elsewhere)?;
+    is_refused(risk(&mut mallory, Peril::Hang), Code::Halted, "barred")?;
+    ensure!(mallory.call(&Add(None))? == 1, "its other messages still run");
+    for (number, actor) in actors.chunks(1).enumerate() {
+        ensure!(
+            risk(&mut player(&cluster, &format!("honest-{number}"), actor)?, Peril::None)? == 1
+        );
+    }
+    has(&decant(&cluster, "bans").exits_with(0)?, "mallory")?;
+    has(&decant(&cluster, "quarantine").exits_with(0)?, "fails for \"mallory\"")?;
+    decant(&cluster, "unban mallory").exits_with(0)?;
+    ensure!(risk(&mut mallory, Peril::None)? == 2);
+    siege.end()
+}
+
+#[test]
+fn a_message_that_hangs_an_actor_for_two_players_is_quarantined_there_for_all() -> Result<()> {
+    let cluster = start(&["limits.stuck_turn_ms=1000"])?;
+    let (siege, actor) = (Siege::begin(&cluster)?, counters_on(&cluster, TARGET, 1)?);
+    let mut ada = player(&cluster, "ada", &actor)?;
+    is_refused(
+        risk(&mut player(&cluster, "eve", &actor)?, Peril::Hang),
+        Code::Halted,
+        "quarantined",
+    )?;
+    ensure!(risk(&mut ada, Peril::None)? == 1);
+    is_refused(
+        risk(&mut player(&cluster, "bob", &actor)?, Peril::Hang),
+        Code::Halted,
+        "quarantined",
+    )?;
+    is_refused(risk(&mut ada, Peril::None), Code::Halted, "quarantined")?;
+    has(&decant(&cluster, "bans").exits_with(0)?, "Nobody is banned")?;
+    siege.end()
+}
+
+/// Holds a node to two cores, with the threads that it has yet to start.
+fn confine(cluster: &Cluster, node: &str) -> Result<()> {
+    let (allowed, mut two) = (sched_getaffinity(None)?, CpuSet::new());
+    (0..CpuSet::MAX_CPU)
+        .filter(|core| allowed.is_set(*core))
+        .take(2)
+        .for_each(|core| two.set(core));
+    let threads = fs::read_dir(format!("/proc/{}/task", cluster.pid(node)?))?;
+    for id in threads.flatten().flat_map(|it| it.file_name().to_string_lossy().parse()) {
+        // A thread may have ended since it was listed.
+        let _ = sched_setaffinity(Pid::from_raw(id), &two);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_hundred_turns_that_spin_on_two_cores_are_noticed_as_soon_as_sleeping_ones() -> Result<()> {
+    let cluster = start(&["cores=2"])?;
+    let (siege, actors) = (Siege::begin(&cluster)?, counters_on(&cluster, TARGET, 100)?);
+    let attackers = actors.chunks(4).enumerate();
+    let attackers =
+        attackers.map(|(number, actors)| player(&cluster, &format!("mallory-{number}"), actors));
+    let mut attackers: Vec<_> = attackers.collect::<Result<_>>()?;
+    confine(&cluster, TARGET)?;
+    attackers.iter_mut().for_each(|attacker| tell_all(attacker, 4, &Risk(Peril::Spin)));
+    // A turn gets 5 s. By their own CPU time alone, these twelve would take 15 s.
+    retry(Duration::from_secs(10), || check!(quarantines(&cluster)? > 0, "none was noticed"))?;
+    for attacker in &mut attackers {
+        (0..4).try_for_each(|_| is_refused(attacker.answer(), Code::Halted, "never ended"))?;
+    }
+    siege.end()
+}
+
+#[test]
+fn a_thousand_accounts_that_send_a_message_that_hangs_are_all_barred_and_restart_no_node()
+-> Result<()> {
+    const ACCOUNTS: usize = 1000;
+    allow_many_files();
+    let cluster = start(&["cores=8", "limits.stuck_turn_ms=2000"])?;
+    let actors = counters_on(&cluster, TARGET, 2 * ACCOUNTS + 1)?;
+    let (own, theirs) = actors.split_at(1);
+    let log_in = |(number, actors)| player(&cluster, &format!("mallory-{number}"), actors);
+    let mut attackers: Vec<_> = theirs.chunks(2).enumerate().map(log_in).collect::<Result<_>>()?;
+    let (siege, mut honest) = (Siege::begin(&cluster)?, player(&cluster, "ada", own)?);
+
+    let began = Instant::now();
+    attackers.iter_mut().for_each(|attacker| tell_all(attacker, 2, &Risk(Peril::Hang)));
+    ensure!(honest.call(&Add(None))? == 1);
+    ensure!(risk(&mut honest, Peril::None)? == 2);
+    println!("the honest message was answered after {:?}", began.elapsed());
+    for attacker in &mut attackers {
+        (0..2).try_for_each(|_| is_refused(attacker.answer(), Code::Halted, "never ended"))?;
+    }
+    println!(
+        "all were refused after {:?}, and {} turns hung",
+        began.elapsed(),
+        quarantines(&cluster)?
+    );
+    eventually(|| {
+        let barred = cluster.tasks().block_on(cluster.admin("n3").bans())?;
+        check!(
+            barred.len() + 4 >= ACCOUNTS && barred.iter().all(|it| it.subject != "ada"),
+            "{} are barred",
+            barred.len()
+        )
+    })?;
+    ensure!(risk(&mut honest, Peril::None)? == 3);
+    siege.end()
+}
+
+fn allow_many_files() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+}
