@@ -13,12 +13,14 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use decant_credentials::{Credentials, file};
+use parking_lot::Mutex;
 use toml::{Table, toml};
 
 use super::{
-    NetworkKind, Plan, SPARE_NAMES, cores, name,
+    NetworkKind, Plan, SPARE_NAMES, Usage, cores, name,
     network::{CLIENT_PORT, DOOR_PORT},
     process::{Process, log_to, tethered},
+    quota::Quota,
     retry,
     site::Site,
 };
@@ -36,6 +38,9 @@ const PLANNED_PER_PROCESS: usize = 6000;
 pub(super) struct Balancer {
     site: Arc<Site>,
     ends_tls: bool,
+    notice_ms: i64,
+    /// One for each process, once their CPU time has been limited.
+    quotas: Mutex<Vec<Quota>>,
     /// Each with its control socket.
     processes: Vec<(Process, PathBuf)>,
 }
@@ -52,7 +57,9 @@ impl Balancer {
             NetworkKind::HaproxyPassthrough => false,
             NetworkKind::Best | NetworkKind::NoDoors | NetworkKind::Loopback => return Ok(None),
         };
-        let mut balancer = Self { site: site.clone(), ends_tls, processes: Vec::new() };
+        let notice_ms = plan.balancer_notice_s.map_or(NOTICE_MS, |notice| i64::from(notice) * 1000);
+        let (quotas, processes) = Default::default();
+        let mut balancer = Self { site: site.clone(), ends_tls, notice_ms, quotas, processes };
         let identity = format!("{}{}", credentials.door_certificate, credentials.door_key);
         fs::write(site.scratch.path.join("haproxy.pem"), identity)?;
         for index in 0..plan.streams.div_ceil(PLANNED_PER_PROCESS).max(1) {
@@ -94,6 +101,9 @@ impl Balancer {
             .replace("bind :443", &format!("bind {}", self.address()))
             .replace(" ssl crt /etc/haproxy/play.pem", if plan.tls { &certificate } else { "" })
             .replace("/etc/decant/credentials/ca.pem", &ca.to_string_lossy());
+        if let Some(notice) = plan.balancer_notice_s {
+            text = text.replace("inter 2s fall 3", &format!("inter 1s fall {notice}"));
+        }
         write!(text, "\nsource {}\n", network.balancer_source())?;
         for node in 1..=plan.nodes + SPARE_NAMES {
             writeln!(text, "server {} {}:{CLIENT_PORT} disabled", name(node), network.node(node))?;
@@ -112,13 +122,27 @@ impl Balancer {
         if self.ends_tls {
             toml! {
                 clients.tls = false
-                balancer = { url = url, trusted = trusted, notice_ms = NOTICE_MS, header = "X-Forwarded-For" }
+                balancer = { url = url, trusted = trusted, notice_ms = (self.notice_ms), header = "X-Forwarded-For" }
             }
         } else {
             toml! {
-                balancer = { url = url, trusted = trusted, notice_ms = NOTICE_MS, proxy_protocol = true }
+                balancer = { url = url, trusted = trusted, notice_ms = (self.notice_ms), proxy_protocol = true }
             }
         }
+    }
+
+    pub(super) fn usage(&self) -> Vec<Usage> {
+        self.processes.iter().map(|(process, _)| Usage::of(process.0.id())).collect()
+    }
+
+    pub(super) fn limit_cpu(&self, cores: Option<f64>) -> Result<()> {
+        let mut quotas = self.quotas.lock();
+        for (index, (process, _)) in self.processes.iter().enumerate().skip(quotas.len()) {
+            let quota = Quota::new(&self.site.scratch, &format!("haproxy{index}"))?;
+            quota.admit(process.0.id())?;
+            quotas.push(quota);
+        }
+        quotas.iter().try_for_each(|quota| quota.set(cores))
     }
 
     /// Has it check a new node's health. It sends no client there until the checks pass.

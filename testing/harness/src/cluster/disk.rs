@@ -79,14 +79,15 @@ impl Scratch {
             .with_context(|| format!("making {}; set DECANT_LAB_DIR", path.display()))?;
         // A node that is still dying can make a file, and so defeat the first try.
         let script = r#"trap '' INT TERM HUP; others=$(cat); kill -KILL "-$1"
-            for _ in 1 2 3; do rm -rf "$0" && break; sleep 1; done; rm -f $others"#;
+            for _ in 1 2 3; do rm -rf "$0" && break; sleep 1; done
+            for it in $others; do for _ in 1 2 3; do rm -f "$it" || rmdir "$it" && break; sleep 1; done; done"#;
         let mut janitor = Command::new("sh");
         janitor.args(["-c", script]).arg(&path).arg(group.to_string()).process_group(0);
         let janitor = janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
         Ok(Self { janitor: janitor.spawn()?, path })
     }
 
-    /// Has a file elsewhere deleted with the folder. Its path must have no space in it.
+    /// Has a file or an empty folder elsewhere deleted with the folder. Its path must have no space in it.
     pub(super) fn also_delete(&self, file: &Path) -> Result<()> {
         let mut janitor = self.janitor.stdin.as_ref().context("the janitor is gone")?;
         Ok(writeln!(janitor, "{}", file.display())?)

@@ -13,10 +13,13 @@ use nix::sys::signal::Signal;
 use parking_lot::Mutex;
 
 use super::{
-    Cluster, Cut, Disk, DiskImage, Usage, disk, name,
+    Cluster, Cut, Disk, DiskImage, Lag, Usage, disk,
+    lag::BadCable,
+    name,
     namespace::Namespace,
     number,
     process::{Runs, log_to, tethered},
+    quota::Quota,
     retry,
 };
 
@@ -30,6 +33,9 @@ pub(super) struct Machine {
     runs: Runs,
     paused: bool,
     cut: bool,
+    /// Once its CPU time has been limited.
+    quota: Option<Quota>,
+    bad_cable: Option<BadCable>,
 }
 
 /// How a node's process is doing, as its machine sees it.
@@ -60,6 +66,8 @@ impl Cluster {
                 runs: Runs::default(),
                 paused: false,
                 cut: false,
+                quota: None,
+                bad_cable: None,
             }))
         }));
         drop(machines);
@@ -85,7 +93,9 @@ impl Cluster {
             .arg(self.configure(number(node)?, &machine.settings)?);
         command.process_group(self.site.leader.0.id() as i32);
         log_to(&mut command, &self.site.log_path(node))?;
-        machine.runs.current = Some(self.site.launcher.start(command, &network)?);
+        let process = self.site.launcher.start(command, &network)?;
+        machine.quota.iter().try_for_each(|quota| quota.admit(process.0.id()))?;
+        machine.runs.current = Some(process);
         Ok(())
     }
 
@@ -131,6 +141,7 @@ impl Cluster {
     /// Kills the node and removes its network.
     pub fn switch_off(&self, node: &str, disk: Disk) -> Result<()> {
         self.kill(node)?;
+        self.degrade(node, None)?;
         let network = self.machine(node)?.lock().network.take();
         if network.is_some() {
             self.site.network.unplug(node)?;
@@ -178,6 +189,30 @@ impl Cluster {
     pub fn heal(&self, node: &str) -> Result<()> {
         self.machine(node)?.lock().cut = false;
         self.site.network.heal(node)
+    }
+
+    /// Delays and loses all packets to and from the node, or with `None` stops that.
+    pub fn degrade(&self, node: &str, lag: Option<Lag>) -> Result<()> {
+        let machine = self.machine(node)?;
+        let mut machine = machine.lock();
+        machine.bad_cable = None;
+        if let Some(lag) = lag {
+            let network = machine.network.as_ref().context("it is switched off")?;
+            machine.bad_cable = Some(self.site.network.degrade(number(node)?, network, lag)?);
+        }
+        Ok(())
+    }
+
+    /// Allows the node this many cores, also after a restart, or with `None` all again.
+    pub fn limit_cpu(&self, node: &str, cores: Option<f64>) -> Result<()> {
+        let machine = self.machine(node)?;
+        let Machine { quota, runs, .. } = &mut *machine.lock();
+        let quota = match quota {
+            Some(quota) => quota,
+            None => quota.insert(Quota::new(&self.site.scratch, node)?),
+        };
+        runs.current.iter().try_for_each(|process| quota.admit(process.0.id()))?;
+        quota.set(cores)
     }
 
     /// The node's data folder.

@@ -19,11 +19,13 @@ mod delay;
 mod directory;
 mod disk;
 mod host;
+mod lag;
 mod machines;
 mod namespace;
 mod network;
 mod operator;
 mod process;
+mod quota;
 mod settings;
 mod site;
 mod store;
@@ -51,8 +53,9 @@ pub use self::{
     directory::{Directory, etcd_command, etcd_endpoints},
     disk::{Disk, DiskImage, data_root, is_memory, used_bytes},
     host::{Daemon, Host, Machines},
+    lag::Lag,
     namespace::Namespace,
-    network::Cut,
+    network::{Cut, SILENCE_MARK},
     operator::DRAIN_LIMIT,
     process::{Process, Usage, tethered},
     settings::{merge, set},
@@ -81,6 +84,10 @@ pub struct Plan {
     pub store_delay: Duration,
     /// What joins them.
     pub network: NetworkKind,
+    /// How many seconds a load balancer's health checks take to fail a node, if not as published.
+    pub balancer_notice_s: Option<u16>,
+    /// The round trip of clients that connect from a [`Cluster::client_address`].
+    pub client_round_trip: Duration,
     /// About how many clients will connect, so that a load balancer can be made large enough.
     pub streams: usize,
     /// Whether clients and peers use TLS.
@@ -106,7 +113,9 @@ pub enum DirectoryKind {
 }
 
 /// What joins a cluster's nodes.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, clap::ValueEnum)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize, clap::ValueEnum,
+)]
 #[serde(rename_all = "kebab-case")]
 pub enum NetworkKind {
     /// Namespaces on a bridge, so that sockets move. Without the privileges for that, loopback.
@@ -138,6 +147,8 @@ impl Plan {
             store: StoreKind::Folder,
             store_delay: Duration::ZERO,
             network: NetworkKind::Best,
+            balancer_notice_s: None,
+            client_round_trip: Duration::ZERO,
             streams: 0,
             tls: true,
             zones: 0,
@@ -170,6 +181,7 @@ pub struct Cluster {
     doors: Vec<Ipv4Addr>,
     credentials: Credentials,
     admin: decant_admin::Client,
+    _client_lines: Vec<lag::Line>,
     site: Arc<Site>,
 }
 
@@ -215,6 +227,7 @@ impl Cluster {
         let directory = Directory::start(site.clone(), plan.directory)?;
         store.wait_until_ready()?;
         let balancer = Balancer::start(&site, &plan, &credentials)?;
+        let round_trip = plan.client_round_trip;
         let cluster = Self {
             machines: Mutex::default(),
             directory,
@@ -224,6 +237,7 @@ impl Cluster {
             doors,
             credentials,
             admin,
+            _client_lines: network.delay_clients(round_trip)?,
             site,
         };
         cluster.add(cluster.plan.nodes)?;
@@ -306,9 +320,27 @@ impl Cluster {
         self.url(self.address(node, CLIENT_PORT))
     }
 
-    /// Behind a load balancer, one of a few dozen addresses that clients can connect from.
+    /// Behind a load balancer or with a round trip, one of a few dozen addresses that clients can
+    /// connect from.
     pub fn client_address(&self, number: usize) -> Option<Ipv4Addr> {
-        self.balancer.as_ref().map(|_| self.site.network.client(number))
+        let matters = self.balancer.is_some() || !self.plan.client_round_trip.is_zero();
+        matters.then(|| self.site.network.client(number))
+    }
+
+    /// What each process of the load balancer has used.
+    pub fn balancer_usage(&self) -> Vec<Usage> {
+        self.balancer.iter().flat_map(Balancer::usage).collect()
+    }
+
+    /// Allows each process of the load balancer this many cores, or with `None` all again.
+    pub fn limit_balancer_cpu(&self, cores: Option<f64>) -> Result<()> {
+        self.balancer.as_ref().context("there is no load balancer")?.limit_cpu(cores)
+    }
+
+    /// The bytes that nodes have sent each other, with the packets' headers. On loopback that
+    /// can't be told.
+    pub fn peer_bytes(&self) -> Option<u64> {
+        self.site.network.peer_bytes().ok()
     }
 
     /// Where the node's admin API listens.

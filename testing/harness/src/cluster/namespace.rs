@@ -71,14 +71,20 @@ impl Namespace {
         })
     }
 
-    /// Has `ip`, `bridge` or `nft` run a script inside.
+    /// Has `ip`, `bridge`, `tc` or `nft` run a script inside.
     pub fn run(&self, tool: &str, script: &str) -> Result<()> {
+        self.ask(tool, script).map(drop)
+    }
+
+    /// The same, and returns what the tool printed.
+    pub fn ask(&self, tool: &str, script: &str) -> Result<String> {
         self.inside(|| {
             let path = std::env::var("PATH").unwrap_or_default();
             let mut child = Command::new(tool)
                 .env("PATH", format!("{path}:/usr/sbin:/sbin"))
                 .args([if tool == "nft" { "-f" } else { "-batch" }, "-"])
                 .stdin(Stdio::piped())
+                .stdout(Stdio::piped())
                 .stderr(Stdio::piped())
                 .spawn()
                 .with_context(|| format!("running {tool}; `make build` installs it"))?;
@@ -86,7 +92,7 @@ impl Namespace {
             let _ = child.stdin.take().context("no pipe")?.write_all(script.as_bytes());
             let output = child.wait_with_output()?;
             ensure!(output.status.success(), "{tool}: {}", String::from_utf8_lossy(&output.stderr));
-            Ok(())
+            Ok(String::from_utf8_lossy(&output.stdout).into())
         })
     }
 }

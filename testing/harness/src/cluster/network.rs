@@ -6,11 +6,15 @@
 use std::{
     fmt::Write,
     net::{Ipv4Addr, TcpListener},
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
 
-use super::namespace::Namespace;
+use super::{
+    lag::{self, BadCable, End, Lag, Line},
+    namespace::Namespace,
+};
 
 pub(super) const PEER_PORT: u16 = 7400;
 pub(super) const CLIENT_PORT: u16 = 7442;
@@ -26,6 +30,9 @@ pub(super) const MEMBERS: usize = 3;
 /// How many addresses clients can connect from. One has too few ports for many connections to the
 /// load balancer's one address.
 const CLIENT_ADDRESSES: usize = 32;
+
+/// On a bridged network, no packet leaves a client's socket that has this mark.
+pub const SILENCE_MARK: u32 = 0x0dec;
 
 /// The bridge's port for the outside. A node's port has the node's name.
 const OUTSIDE: &str = "outside";
@@ -73,6 +80,13 @@ impl Network {
             .map(|address| format!("addr add {address}/16 dev eth0\n"))
             .collect();
         network.outside.run("ip", &format!("{addresses}link set lo up\nlink set eth0 up\n"))?;
+        // The table of local addresses comes first, and would let packets through to the balancer.
+        let silence = format!("rule add pref 1 fwmark {SILENCE_MARK} blackhole\n");
+        let local = "rule add pref 2 lookup local\nrule del pref 0\n";
+        network.outside.run("ip", &(silence + local))?;
+        let count = format!("iifname != \"{OUTSIDE}\" oifname != \"{OUTSIDE}\" counter");
+        let chain = format!("chain count {{ type filter hook forward priority 1;\n{count}\n}}");
+        network.firewall(&format!("table bridge peers {{\n{chain}\n}}\n"))?;
         Ok(network)
     }
 
@@ -184,9 +198,36 @@ impl Network {
         self.firewall(&format!("add table bridge {node}\ndelete table bridge {node}\n"))
     }
 
+    /// Delays and loses the packets of a node in both directions, until the result is dropped.
+    pub(super) fn degrade(&self, number: usize, node: &Namespace, lag: Lag) -> Result<BadCable> {
+        let port =
+            End { namespace: self.switch()?.clone(), device: super::name(number), mac: None };
+        let card = End { namespace: node.clone(), device: "eth0".into(), mac: Some(mac(number)) };
+        BadCable::new([port, card], lag)
+    }
+
+    /// Gives the clients' addresses this round trip, until the result is dropped.
+    pub(super) fn delay_clients(&self, round_trip: Duration) -> Result<Vec<Line>> {
+        if round_trip.is_zero() {
+            return Ok(Vec::new());
+        }
+        self.switch()?;
+        lag::delay_clients(&self.outside, self.client(0), CLIENT_ADDRESSES as u32, round_trip)
+    }
+
+    /// The bytes of all packets that went from a node to another.
+    pub(super) fn peer_bytes(&self) -> Result<u64> {
+        let table = self.switch()?.ask("nft", "list table bridge peers\n")?;
+        let mut words = table.split_whitespace().skip_while(|word| *word != "bytes");
+        Ok(words.nth(1).context("nft shows no counter")?.parse()?)
+    }
+
     fn firewall(&self, script: &str) -> Result<()> {
-        let switch = self.switch.as_ref();
-        switch.context("a cut needs network namespaces; run as root")?.run("nft", script)
+        self.switch()?.run("nft", script)
+    }
+
+    fn switch(&self) -> Result<&Namespace> {
+        self.switch.as_ref().context("that needs network namespaces; run as root")
     }
 }
 
