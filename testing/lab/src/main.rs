@@ -135,8 +135,14 @@ struct Common {
     /// Adds a key to every node's configuration, such as protocol.lease_ms=900.
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
-    /// The silence after which a client that waits for nothing pings. By default 2 s, and longer
-    /// beyond 50,000 streams.
+    /// Changes a key of the workload, such as cluster.nodes=3 or events.0.share=0.2.
+    #[arg(long, value_name = "KEY=VALUE")]
+    change: Vec<String>,
+    /// Adds an event to the workload, such as 'at_s=20,do="kill"'.
+    #[arg(long, value_name = "KEYS")]
+    event: Vec<String>,
+    /// The silence after which a client that waits for nothing pings. By default the library's,
+    /// but at least 30 s beyond 100,000 streams on one machine.
     #[arg(long, value_name = "MS")]
     idle_ping_ms: Option<u64>,
 }
@@ -148,9 +154,13 @@ struct Local {
     /// go.
     #[arg(long)]
     pin: bool,
-    /// What joins the nodes.
-    #[arg(long, value_enum, default_value = "best")]
-    network: NetworkKind,
+    /// What joins the nodes, if not what the workload says, or else best.
+    #[arg(long, value_enum)]
+    network: Option<NetworkKind>,
+    /// The cores that each process gets in the first squeeze, the second and so on, in place of its
+    /// share.
+    #[arg(long, value_name = "CORES", value_delimiter = ',')]
+    quota: Vec<f64>,
     /// Which directory they use.
     #[arg(long, value_enum, default_value = "etcd")]
     directory: DirectoryKind,
@@ -240,7 +250,7 @@ fn compare(file: &Path, span: Duration, common: &Common, local: &Local) -> Resul
 
 impl Common {
     fn load(&self, file: &Path) -> Result<Workload> {
-        let workload = Workload::load(file)?;
+        let workload = Workload::load(file)?.changed(&self.change, &self.event)?;
         let seed = self.seed.unwrap_or(workload.seed);
         Ok(workload.with_seed(seed))
     }
@@ -257,8 +267,10 @@ impl Common {
 
 impl Local {
     fn apply(&self, options: Options) -> Options {
-        let &Self { pin, network, directory, snapshots: store } = self;
-        Options { plan: Plan { pin, network, directory, store, ..options.plan }, ..options }
+        let &Self { pin, network, ref quota, directory, snapshots: store } = self;
+        let plan = Plan { pin, directory, store, ..options.plan };
+        let plan = Plan { network: network.unwrap_or(plan.network), ..plan };
+        Options { plan, network, quotas: quota.clone(), ..options }
     }
 }
 

@@ -68,7 +68,7 @@ pub(super) fn direct(setup: &Setup, records: &Path) -> Result<()> {
         layout: setup.layout.clone(),
         is_control: setup.options.is_control,
         settings: setup.options.plan.settings.to_string(),
-        idle_ping: setup.options.idle_ping_for(&setup.population),
+        idle_ping: setup.options.idle_ping(),
         history: director.history.into_inner(),
         watch: director.watch.into_inner(),
         traffic,
@@ -207,6 +207,7 @@ impl Director<'_> {
         let _reader = watch::read_directory(
             cluster::etcd_endpoints(&layout.directory),
             watch.lock().reads.clone(),
+            (start, zero),
         )?;
         // It is never connected. The events only ask it for the actors' names.
         let backend = &Backend::new(population.clone(), Share::ALL, options.patience);

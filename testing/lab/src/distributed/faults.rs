@@ -75,6 +75,11 @@ fn of_event(
         Action::Cut { .. } | Action::Directory { .. } | Action::RestartAll { .. } => bail!(
             "only a run on one machine can do that; inflict it from outside, and name it to `decant-lab merge --fault`"
         ),
+        Action::Squeeze { .. }
+        | Action::Degrade { .. }
+        | Action::Drain { within_s: Some(_), .. } => {
+            bail!("only a run on one machine can do that")
+        }
         Action::Drain { .. }
         | Action::Add { .. }
         | Action::Move { .. }

@@ -114,6 +114,11 @@ fn check(workload: &Workload, layout: &Layout) -> Result<()> {
         layout.store.len() == 1 || workload.cluster.snapshot_delay_ms == 0,
         "only a store on one machine can have a snapshot_delay_ms"
     );
+    ensure!(
+        workload.cluster.network.is_none_or(|network| network == NetworkKind::NoDoors)
+            && workload.cluster.client_rtt_ms == 0,
+        "only a run on one machine can choose its network, or have a client_rtt_ms"
+    );
     let (mut nodes, mut has_upgraded) = (workload.cluster.nodes, false);
     for event in &workload.events {
         match event.action {

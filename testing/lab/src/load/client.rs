@@ -5,7 +5,7 @@ use std::{net::Ipv4Addr, sync::Arc, time::Instant};
 
 use decant_client::session::{Cause, Event, Link, Session};
 use decant_wire::{Channel, DoorFrame, binary};
-use mio::{Registry, Token};
+use mio::{Registry, Token, net::TcpStream};
 use rustls::ClientConfig;
 
 use super::{
@@ -29,6 +29,8 @@ pub(super) struct Io {
     pub(super) source: Option<Ipv4Addr>,
     pub(super) tls: Option<Arc<ClientConfig>>,
     pub(super) buffer: Vec<u8>,
+    /// The sockets of clients that vanished in silence. Closing one would break that.
+    pub(super) silenced: Vec<TcpStream>,
 }
 
 pub(super) struct Client {
@@ -128,10 +130,12 @@ impl Client {
     }
 
     /// Loses its connection without a goodbye, until [`Client::come_back`].
-    pub(super) fn vanish(&mut self, shared: &mut Shared) {
+    pub(super) fn vanish(&mut self, is_silent: bool, io: &mut Io, shared: &mut Shared) {
         self.drops += 1;
         self.session.set_online(Instant::now(), false);
-        self.connections.drain(..).for_each(|connection| connection.socket.abort());
+        for Connection { socket, .. } in self.connections.drain(..) {
+            if is_silent { io.silenced.push(socket.silence()) } else { socket.abort() }
+        }
         self.player.untie(Support::Stream, shared);
     }
 
@@ -207,6 +211,7 @@ impl Client {
 
     fn dial(&mut self, link: Link, door: Arc<str>, io: &Io, shared: &mut Shared) {
         let token = Token(self.index << LINK_BITS | link.0 as usize);
+        shared.records.streams.dials += u64::from(clock::now() >= shared.timed_from);
         match Socket::dial(&door, io.source, io.tls.as_ref(), &io.registry, token) {
             Ok(socket) => {
                 let (deliveries, holders, last_heard) = (Vec::new(), Vec::new(), clock::now());

@@ -53,7 +53,11 @@ enum Stage {
 enum Cue {
     LogIn(Key),
     /// The client in this slot is offline until then.
-    Vanish(u32, Time),
+    Vanish {
+        slot: u32,
+        until: Time,
+        silent: bool,
+    },
 }
 
 struct Generator {
@@ -146,6 +150,7 @@ impl Generator {
             registry: poll.registry().try_clone()?,
             tls: brief.ca.as_deref().map(tls_config).transpose()?,
             buffer: vec![0; 64 << 10],
+            silenced: Vec::new(),
         };
         let pool = ClientPool {
             away: Away::of_each_block(&population, |slot| brief.share.has(slot)),
@@ -212,12 +217,12 @@ impl Generator {
         let mut cues: Vec<_> =
             late.map(|(key, start_s)| (zero + seconds(start_s), Cue::LogIn(key))).collect();
         for (index, event) in population.workload.events.iter().enumerate() {
-            let Action::Drop { for_s, .. } = event.action else { continue };
+            let Action::Drop { for_s, silent, .. } = event.action else { continue };
             for slot in
                 population.dropped_by(index).into_iter().filter(|slot| self.brief.share.has(*slot))
             {
                 let from = zero + seconds(event.at_s);
-                cues.push((from, Cue::Vanish(slot, from + seconds(for_s))));
+                cues.push((from, Cue::Vanish { slot, until: from + seconds(for_s), silent }));
             }
         }
         cues.sort_by_key(|(due, _)| *due);
@@ -249,7 +254,7 @@ impl Generator {
         }
         match self.cues.pop_front() {
             Some((due, Cue::LogIn(key))) => pool.log_in(key, due),
-            Some((_, Cue::Vanish(slot, until))) => pool.vanish(slot, until),
+            Some((_, Cue::Vanish { slot, until, silent })) => pool.vanish(slot, until, silent),
             None => {}
         }
     }

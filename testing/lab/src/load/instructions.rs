@@ -62,7 +62,7 @@ impl Brief {
             source: None,
             ca: population.workload.cluster.tls.then(|| credentials.ca.clone()),
             token_key: credentials.token_key.clone(),
-            idle_ping: options.idle_ping_for(population),
+            idle_ping: options.idle_ping(),
             clock_lags_us: Vec::new(),
         }
     }

@@ -198,10 +198,10 @@ impl ClientPool {
     }
 
     /// Takes the client in a slot offline for a while.
-    pub(super) fn vanish(&mut self, slot: u32, until: Time) {
+    pub(super) fn vanish(&mut self, slot: u32, until: Time, is_silent: bool) {
         if let Some(index) = self.roster.in_slot(slot) {
             self.roster.plan(until, index, Duty::ComeBack);
-            self.with(index, |client, _, shared| client.vanish(shared));
+            self.with(index, |client, io, shared| client.vanish(is_silent, io, shared));
         }
     }
 

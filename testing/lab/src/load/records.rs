@@ -37,6 +37,8 @@ pub(crate) struct Streams {
     pub(crate) moved: u64,
     pub(crate) resumes: u64,
     pub(crate) handovers: u64,
+    /// Connections that clients began to open after the warm-up.
+    pub(crate) dials: u64,
     /// Dials that reached no door, or were turned away.
     pub(crate) failed_dials: u64,
 }
@@ -106,6 +108,7 @@ impl Records {
         self.streams.moved += other.streams.moved;
         self.streams.resumes += other.streams.resumes;
         self.streams.handovers += other.streams.handovers;
+        self.streams.dials += other.streams.dials;
         self.streams.failed_dials += other.streams.failed_dials;
     }
 }

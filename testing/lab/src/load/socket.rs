@@ -17,6 +17,7 @@ use nix::{
     },
 };
 use rustls::{ClientConfig, ClientConnection};
+use socket2::{SockFilter, SockRef};
 use tungstenite::{
     handshake::client::generate_key,
     protocol::frame::{
@@ -24,6 +25,8 @@ use tungstenite::{
         coding::{Control, Data, OpCode},
     },
 };
+
+use crate::cluster::SILENCE_MARK;
 
 pub(crate) struct Socket {
     tcp: TcpStream,
@@ -122,6 +125,17 @@ impl Socket {
     /// Ends the connection with a reset, as if its client had vanished.
     pub(super) fn abort(self) {
         let _ = setsockopt(&self.tcp, Linger, &nix::libc::linger { l_onoff: 1, l_linger: 0 });
+    }
+
+    /// Stops its packets in both directions, for as long as the result is kept.
+    pub(super) fn silence(self) -> TcpStream {
+        /// The instruction that ends a packet filter, with how many bytes it keeps.
+        const RETURN: u16 = 0x06;
+        let socket = SockRef::from(&self.tcp);
+        let _ = socket.attach_filter(&[SockFilter::new(RETURN, 0, 0, 0)]);
+        // Without privileges, what was in flight is still resent.
+        let _ = socket.set_mark(SILENCE_MARK);
+        self.tcp
     }
 
     fn send_frame(&mut self, opcode: OpCode, payload: &[u8]) {

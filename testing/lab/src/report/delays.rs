@@ -8,7 +8,7 @@ use std::{
 use rayon::prelude::*;
 
 use super::{
-    EventReport, Moment, Quiet, Slow,
+    EventReport, Moment, Quiet, Slow, SqueezeReport,
     affected::{Affected, falls_in},
     seconds_from,
 };
@@ -17,7 +17,7 @@ use crate::{
     load::{Delay, Support, micros},
     run::{
         Outcome,
-        history::{Subject, Window},
+        history::{Squeeze, Subject, Window},
     },
 };
 
@@ -82,6 +82,39 @@ impl<'a> Delays<'a> {
     pub(super) fn worst_between(&self, from: Time, until: Time) -> f64 {
         let near = self.between(Time(from.0.saturating_sub(self.longest)), until).iter();
         of(near.filter(|delay| delay.arrival() >= from).max_by_key(|delay| delay.micros), 1.0)
+    }
+
+    /// How long after `from` the first of five good seconds in a row began.
+    pub(super) fn recovered_s(&self, from: Time) -> Option<f64> {
+        const GOOD_P99_MS: f64 = 100.0;
+        let is_good = |second: u64| {
+            let at = from + Duration::from_secs(second);
+            let delays = self.between(at, at + Duration::from_secs(1));
+            !delays.is_empty() && of(delays, 0.99) < GOOD_P99_MS
+        };
+        let good: Vec<_> = (0..self.outcome.timed.1.since(from).as_secs()).map(is_good).collect();
+        good.windows(5).position(|five| !five.contains(&false)).map(|second| second as f64)
+    }
+
+    pub(super) fn squeeze(&self, &Squeeze { cores, from, until }: &Squeeze) -> SqueezeReport {
+        /// The top rate is that of the best stretch of this many seconds.
+        const STRETCH: usize = 10;
+        let mut answers = vec![0_u32; until.since(from).as_secs() as usize];
+        for delay in self.all.iter().filter(|it| !it.is_broadcast && it.arrival() >= from) {
+            if let Some(count) = answers.get_mut(delay.arrival().since(from).as_secs() as usize) {
+                *count += 1;
+            }
+        }
+        let mean = |all: &[u32]| f64::from(all.iter().sum::<u32>()) / all.len().max(1) as f64;
+        let drains = self.outcome.history.windows.iter().filter(|window| window.from < until);
+        let drained = drains.map(|window| window.done.since(from).as_secs_f64().ceil() as usize);
+        SqueezeReport {
+            quota_cores: cores,
+            from_s: seconds_from(self.outcome.timed.0, from),
+            until_s: seconds_from(self.outcome.timed.0, until),
+            answers_per_s: mean(answers.get(drained.max().unwrap_or(0)..).unwrap_or_default()),
+            top_answers_per_s: answers.windows(STRETCH).map(mean).fold(mean(&answers), f64::max),
+        }
     }
 
     /// The figures of each `drain` and `move` event.

@@ -35,6 +35,8 @@ pub struct Report {
     pub cost: Cost,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub levels: Vec<Level>,
+    /// Where the run departed from its workload, or from what players would do.
+    pub notes: Vec<String>,
     pub error_examples: BTreeMap<Check, Vec<String>>,
     pub node_problems: Vec<String>,
     pub slowest: Vec<Slow>,
@@ -78,6 +80,7 @@ pub struct Streams {
     pub resumes: u64,
     pub handovers: u64,
     pub breaks: usize,
+    pub dials: u64,
     pub failed_dials: u64,
     pub idle_ping_ms: u128,
     pub logins: usize,
@@ -157,6 +160,20 @@ pub struct Faults {
     pub count: u64,
     pub worst_delay_max_ms: f64,
     pub false_deaths: usize,
+    pub recovered_s: Option<f64>,
+    pub named_s: Option<f64>,
+    pub emptied_s: Option<f64>,
+    pub squeezes: Vec<SqueezeReport>,
+    pub degrades: usize,
+}
+
+#[derive(Debug, Serialize)]
+pub struct SqueezeReport {
+    pub quota_cores: f64,
+    pub from_s: f64,
+    pub until_s: f64,
+    pub answers_per_s: f64,
+    pub top_answers_per_s: f64,
 }
 
 #[derive(Debug, Serialize)]
@@ -165,10 +182,12 @@ pub struct Cost {
     pub cpu_us_per_message: f64,
     pub rss_mb_per_node: f64,
     pub disk_mb_written: f64,
+    pub peer_mb_sent: Option<f64>,
     pub stored_mb: f64,
     pub rss_mb_at_end: f64,
     pub generator_lag_p99_ms: f64,
     pub generator_lag_max_ms: f64,
+    pub directory_reads_cores: f64,
     pub generators: usize,
     pub cores: Cores,
 }

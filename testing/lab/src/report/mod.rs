@@ -22,9 +22,10 @@ use crate::{
     load::micros,
     run::{
         Outcome,
-        history::{Subject, Window},
-        watch::{Read, Reading},
+        history::{Sickness, Subject, Window},
+        watch::{Read, Reading, Watch},
     },
+    workload::Mode,
 };
 
 const MB: f64 = 1e6;
@@ -61,11 +62,12 @@ impl Report {
                 (cluster::name(death.node as usize), seconds_from(*zero, death.noticed));
             format!("{node}: by {at_s} s it had restarted or been given up, though nothing hit it")
         });
+        let failures: Vec<_> = history.failures.iter().cloned().chain(death_notes).collect();
         Self {
-            passed: history.failures.is_empty()
+            passed: failures.is_empty()
                 && findings.errors.values().all(|errors| *errors == 0)
                 && history.windows.iter().all(|window| window.took < DRAIN_LIMIT),
-            failures: history.failures.clone(),
+            failures,
             cut_short: history.is_cut_short,
             status: history.status.clone(),
             seed: outcome.population.workload.seed,
@@ -81,23 +83,52 @@ impl Report {
             drains: drains(&outcome, delays.events(), setting.is_control),
             quiet: delays.quiet(),
             directory: directory(&outcome, delays.quiet_until()),
-            faults: Faults {
-                count: history.faults,
-                worst_delay_max_ms: history
-                    .first_fault
-                    .map_or(0.0, |at| delays.worst_between(at, NEVER)),
-                false_deaths: false_deaths.len(),
-            },
+            faults: faults(&outcome, &delays, false_deaths.len()),
             cost: cost(&outcome),
             levels: Vec::new(),
+            notes: notes(&outcome),
             error_examples: findings.examples.clone(),
-            node_problems: death_notes.chain(watch.problems.iter().cloned()).collect(),
+            node_problems: watch.problems.clone(),
             slowest: delays.slowest(),
             stalls: stalls(&outcome),
             marks: marks.collect(),
             delay_over_time: delays.over_time(),
             use_over_time: use_over_time(&outcome),
         }
+    }
+}
+
+fn notes(Outcome { population, idle_ping, .. }: &Outcome) -> Vec<String> {
+    let blocks = population.workload.actors.iter();
+    let real_time = blocks.filter(|block| block.mode == Some(Mode::RealTime));
+    let modes = real_time.map(|block| format!("{:?} ran as replayed, not real-time", block.name));
+    let usual = decant_client::session::Timing::default().idle;
+    let pings = (*idle_ping != usual)
+        .then(|| format!("idle clients pinged after {idle_ping:?}, not the library's {usual:?}"));
+    modes.chain(pings).collect()
+}
+
+fn faults(
+    Outcome { history, records, .. }: &Outcome,
+    delays: &Delays,
+    false_deaths: usize,
+) -> Faults {
+    let slowest = |time: fn(&Sickness) -> Option<Duration>| {
+        let all: Option<Vec<_>> = history.sicknesses.iter().map(time).collect();
+        all?.into_iter().max().map(|time| time.as_secs_f64())
+    };
+    let relief = history.squeezes.iter().map(|squeeze| squeeze.until).max();
+    // A message that was never answered has no delay, and would make its second look good.
+    let relief = relief.filter(|_| records.findings.errors[&Check::Unanswered] == 0);
+    Faults {
+        count: history.faults,
+        worst_delay_max_ms: history.first_fault.map_or(0.0, |at| delays.worst_between(at, NEVER)),
+        false_deaths,
+        recovered_s: relief.and_then(|relief| delays.recovered_s(relief)),
+        named_s: slowest(|sickness| sickness.named),
+        emptied_s: slowest(|sickness| sickness.emptied),
+        squeezes: history.squeezes.iter().map(|squeeze| delays.squeeze(squeeze)).collect(),
+        degrades: history.sicknesses.len(),
     }
 }
 
@@ -139,6 +170,7 @@ fn streams(Outcome { records, history, idle_ping, .. }: &Outcome) -> Streams {
         resumes: records.streams.resumes,
         handovers: records.streams.handovers,
         breaks: records.breaks.len(),
+        dials: records.streams.dials,
         failed_dials: records.streams.failed_dials,
         idle_ping_ms: idle_ping.as_millis(),
         logins: records.logins_us.len(),
@@ -214,7 +246,10 @@ fn directory(outcome: &Outcome, quiet_until: Time) -> DirectoryReport {
 fn cost(Outcome { records, watch, timed: (zero, end), .. }: &Outcome) -> Cost {
     let first = watch.readings.iter().find(|reading| reading.at >= *zero);
     let last = watch.readings.last();
-    let cores = first.zip(last).map(|(a, b)| cores_between(a, b)).unwrap_or_default();
+    let mut cores = first.zip(last).map(|(a, b)| cores_between(a, b)).unwrap_or_default();
+    let directory_reads_cores = cost_of_reads(watch, *zero).clamp(0.0, cores.directory);
+    cores.directory -= directory_reads_cores;
+    let sent = first.zip(last).and_then(|(a, b)| b.peer_bytes?.checked_sub(a.peer_bytes?));
     let written = |reading: &Reading| {
         reading.nodes.iter().chain(&reading.store).map(|usage| usage.written_bytes).sum::<u64>()
     };
@@ -231,12 +266,27 @@ fn cost(Outcome { records, watch, timed: (zero, end), .. }: &Outcome) -> Cost {
         disk_mb_written: first.zip(last).map_or(0, |(a, b)| written(b).saturating_sub(written(a)))
             as f64
             / MB,
+        peer_mb_sent: sent.map(|bytes| bytes as f64 / MB),
+        directory_reads_cores,
         stored_mb: last.map_or(0, |reading| reading.disk_bytes + reading.object_bytes) as f64 / MB,
         rss_mb_at_end: largest(|usage| usage.rss_bytes),
         generator_lag_p99_ms: quantile_ms(records.lags_us.iter().copied(), 0.99),
         generator_lag_max_ms: quantile_ms(records.lags_us.iter().copied(), 1.0),
         generators: first.map_or(0, |reading| reading.generators.len()),
         cores,
+    }
+}
+
+/// The cores that etcd spends on the lab's own reads, which begin in the middle of the warm-up.
+fn cost_of_reads(watch: &Watch, zero: Time) -> f64 {
+    let nearest =
+        |at: Time| watch.readings.iter().min_by_key(|reading| reading.at.0.abs_diff(at.0));
+    let begun = watch.reads.lock().iter().map(|read| read.due).min();
+    match (watch.readings.first(), begun.and_then(nearest), nearest(zero)) {
+        (Some(first), Some(middle), Some(last)) if first.at < middle.at && middle.at < last.at => {
+            cores_between(middle, last).directory - cores_between(first, middle).directory
+        }
+        _ => 0.0,
     }
 }
 

@@ -2,7 +2,9 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{ClusterReport, Cores, DirectoryReport, EventReport, Faults, Level, Report, Streams};
+use super::{
+    Check, ClusterReport, Cores, DirectoryReport, EventReport, Faults, Level, Report, Streams,
+};
 use crate::cluster::DirectoryKind;
 
 impl Report {
@@ -26,7 +28,7 @@ impl Report {
             let (ms, node, cause, at_s) = (worst.ms, &worst.node, &worst.cause, worst.ended_s);
             lines.push(("worst stall", format!("{ms} ms on {node} at {at_s} s: {cause}")));
         }
-        let Faults { count, worst_delay_max_ms, false_deaths } = self.faults;
+        let Faults { count, worst_delay_max_ms, false_deaths, .. } = self.faults;
         if count > 0 || false_deaths > 0 {
             let delay = format!("worst delay {worst_delay_max_ms:.0} ms");
             lines.push(("faults", format!("{count} landed, {delay}, {false_deaths} false deaths")));
@@ -35,6 +37,7 @@ impl Report {
             let title = if *is_level { "level" } else { "growing" };
             lines.push((title, format!("{of}: {earlier_mb:.0} MB, then {last_mb:.0} MB")));
         }
+        lines.extend(self.notes.iter().map(|note| ("note", note.clone())));
         let (errors, acknowledged) = (self.errors(), self.checks.acknowledged);
         lines.push(("errors", format!("{errors} in {acknowledged} acknowledged messages")));
         lines
@@ -45,10 +48,13 @@ impl Report {
         let kind =
             format!("{:?}, {:?}", self.cluster.directory, self.cluster.snapshots).to_lowercase();
         let size = format!("{nodes} nodes, {actors} actors, {streams} streams");
-        let Streams { moved, handovers, resumes, .. } = self.streams;
+        let Streams { moved, handovers, resumes, dials, .. } = self.streams;
         let mut lines = vec![
             ("cluster", format!("{size}; {kind}, {storage}, tls {tls}, by {stream_move}")),
-            ("streams", format!("{moved} moved, {handovers} handovers, {resumes} resumes")),
+            (
+                "streams",
+                format!("{moved} moved, {handovers} handovers, {resumes} resumes, {dials} dials"),
+            ),
         ];
         if let Some(error_ms) = self.cluster.clock_error_ms {
             lines.push((
@@ -126,6 +132,37 @@ impl Report {
         ]
     }
 
+    /// The figures by which runs are compared, for the last line.
+    fn figures(&self) -> String {
+        let Self { drains, faults, cost, .. } = self;
+        let seconds = |time: Option<f64>| time.map_or("never".into(), |time| format!("{time:.1}"));
+        let mut text = format!(
+            "main_ms={:.1} drain_s={:.1} reconnects={} false_deaths={} dials={} node_mb={:.0} lag_ms={:.1}",
+            drains.worst_delay_p99_ms,
+            drains.slowest_s,
+            self.checks.errors[&Check::Reconnects],
+            faults.false_deaths,
+            self.streams.dials,
+            cost.rss_mb_per_node,
+            cost.generator_lag_p99_ms,
+        );
+        if let Some(last) = faults.squeezes.last() {
+            let quotas = faults.squeezes.iter().map(|it| format!("{:.3}", it.quota_cores));
+            text += &format!(
+                " quota={} answers_per_s={:.0} top_per_s={:.0} recovered_s={}",
+                quotas.collect::<Vec<_>>().join(","),
+                last.answers_per_s,
+                last.top_answers_per_s,
+                seconds(faults.recovered_s),
+            );
+        }
+        if faults.degrades > 0 {
+            let (named, emptied) = (seconds(faults.named_s), seconds(faults.emptied_s));
+            text += &format!(" named_s={named} emptied_s={emptied}");
+        }
+        text
+    }
+
     pub(super) fn verdict(&self) -> &'static str {
         if self.passed { "PASSED" } else { "FAILED" }
     }
@@ -143,6 +180,6 @@ impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         self.complaints().try_for_each(|complaint| writeln!(f, "{complaint}"))?;
         self.lines().iter().try_for_each(|(title, text)| writeln!(f, "{title:<12} {text}"))?;
-        write!(f, "{:<12} {}", "verdict", self.verdict())
+        write!(f, "{:<12} {} {}", "verdict", self.verdict(), self.figures())
     }
 }

@@ -22,6 +22,8 @@ pub(crate) struct History {
     pub(crate) store_outages: Vec<(Time, Time)>,
     /// When drained nodes were switched off.
     pub(crate) switch_offs: Vec<Harm>,
+    pub(crate) squeezes: Vec<Squeeze>,
+    pub(crate) sicknesses: Vec<Sickness>,
     /// The control has one too, though nothing happens then.
     pub(crate) first_fault: Option<Time>,
     pub(crate) faults: u64,
@@ -55,6 +57,21 @@ pub(crate) enum Subject {
     Node(u32, Vec<Range>, AddressKey),
     /// The slots of the actors that were moved.
     Actors(BTreeSet<u32>),
+}
+
+/// A time in which each of some processes had only so many cores.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Squeeze {
+    pub(crate) cores: f64,
+    pub(crate) from: Time,
+    pub(crate) until: Time,
+}
+
+/// How long after the start of a `degrade` its nodes were named and empty, if they ever were.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Sickness {
+    pub(crate) named: Option<Duration>,
+    pub(crate) emptied: Option<Duration>,
 }
 
 /// Something to show on the timeline.

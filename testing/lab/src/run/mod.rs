@@ -26,7 +26,7 @@ use self::{
 use crate::{
     check::{self, Check},
     clock::{self, Time, seconds},
-    cluster::{self, Cluster, Plan, StoreKind},
+    cluster::{self, Cluster, NetworkKind, Plan, StoreKind},
     load::{Brief, Generators, Instruction, Records},
     report::{Report, Setting, WindowReport},
     workload::{Action, Event, Population, Share, Workload},
@@ -37,6 +37,11 @@ use crate::{
 pub struct Options {
     /// Its program must call [`crate::play_part`]. The workload sets the nodes and TLS.
     pub plan: Plan,
+    /// Overrides the workload's network, as that overrides the plan's.
+    pub network: Option<NetworkKind>,
+    /// The cores that each process gets in the first `squeeze`, in the second, and so on. Without
+    /// an entry, the event's share decides.
+    pub quotas: Vec<f64>,
     /// Nothing happens, but the same windows and players are timed.
     pub is_control: bool,
     /// For the control: another run's windows. Without them, its drains take no time.
@@ -46,7 +51,7 @@ pub struct Options {
     /// How long the lab waits for a stage of the run, on top of what the workload's size needs,
     /// before it cuts the run short. It is longer than any fault that a cluster should survive.
     pub patience: Duration,
-    /// The silence after which a client that waits for nothing pings, if not the lab's choice.
+    /// The silence after which a client that waits for nothing pings, if not the library's default.
     pub idle_ping: Option<Duration>,
     /// A node that no pick hits, so that a leak has time to show.
     pub spared: Option<String>,
@@ -59,6 +64,8 @@ impl Options {
     pub fn new(plan: Plan) -> Self {
         Self {
             plan,
+            network: None,
+            quotas: Vec::new(),
             is_control: false,
             windows: Vec::new(),
             aftermath: Duration::from_secs(10),
@@ -69,12 +76,17 @@ impl Options {
         }
     }
 
-    /// A client that only listens notices a dead door no sooner than it pings. Every 2 s meets the
-    /// promise of recovery within 5 s, but one machine can afford only so many pings in all.
-    pub(crate) fn idle_ping_for(&self, population: &Population) -> Duration {
-        let is_small = population.client_slots().len() <= 50_000;
-        let default = decant_client::session::Timing::default().idle;
-        self.idle_ping.unwrap_or(if is_small { seconds(2.0) } else { default })
+    pub(crate) fn idle_ping(&self) -> Duration {
+        self.idle_ping.unwrap_or(decant_client::session::Timing::default().idle)
+    }
+
+    /// Clients ping as players' would, but one machine can afford only so many pings in all.
+    fn on_one_machine(&self, population: &Population) -> Self {
+        const MOST_STREAMS: usize = 100_000;
+        const LONG_IDLE_PING: Duration = Duration::from_secs(30);
+        let is_large = population.client_slots().len() > MOST_STREAMS;
+        let longer = is_large.then(|| self.idle_ping().max(LONG_IDLE_PING));
+        Self { idle_ping: self.idle_ping.or(longer), ..self.clone() }
     }
 }
 
@@ -137,14 +149,15 @@ fn plan_for(workload: &Workload, options: &Options) -> Result<Plan> {
     let (nodes, tls) = (workload.cluster.nodes, workload.cluster.tls);
     let store_delay = Duration::from_millis(workload.cluster.snapshot_delay_ms);
     let mut plan = Plan { nodes, tls, store_delay, ..options.plan.clone() };
+    plan.network = options.network.or(workload.cluster.network).unwrap_or(plan.network);
+    plan.balancer_notice_s = workload.cluster.balancer_notice_s;
+    plan.client_round_trip = Duration::from_millis(workload.cluster.client_rtt_ms);
     let hits_store = |event: &Event| matches!(event.action, Action::Snapshots { .. });
     ensure!(
         plan.store == StoreKind::S3 || !workload.events.iter().any(hits_store),
         "a `snapshots` event needs the S3 server, so leave out --snapshots folder"
     );
     plan.settings.entry("cores").or_insert((workload.cluster.cores(nodes) as i64).into());
-    let cores = workload.cluster.cores(nodes) as i64;
-    plan.settings.entry("cores").or_insert(cores.into());
     plan.streams = workload.clients.iter().map(|block| block.count as usize).sum();
     if workload.events.iter().any(|event| event.action.hold_point().is_some()) {
         cluster::set(&mut plan.settings, "protocol.hold_points=true")?;
@@ -156,6 +169,7 @@ fn plan_for(workload: &Workload, options: &Options) -> Result<Plan> {
 pub fn run_on(cluster: &Cluster, workload: Workload, options: &Options) -> Result<Report> {
     cluster.enter()?;
     let population = Arc::new(Population::new(workload));
+    let options = &options.on_one_machine(&population);
     let run = Run {
         cluster,
         options,
@@ -220,7 +234,7 @@ impl Run<'_> {
         self.attempt(|| self.inspect(&records));
         records.merge(std::mem::take(&mut *self.backend.records.lock()));
         let Self { population, history, watch, runtime, options, .. } = self;
-        let idle_ping = options.idle_ping_for(&population);
+        let idle_ping = options.idle_ping();
         runtime.shutdown_background();
         let (history, watch) = (history.into_inner(), watch.into_inner());
         Outcome::judge(population, records, history, watch, traffic, idle_ping)
@@ -299,8 +313,8 @@ impl Run<'_> {
         let Self { cluster, options, backend, population, history, watch, .. } = self;
         let zero = start + seconds(population.workload.warmup_s);
         generators.order(&Instruction::Go(start));
-        let _reader =
-            watch::read_directory(cluster.directory().endpoints(), watch.lock().reads.clone())?;
+        let reads = watch.lock().reads.clone();
+        let _reader = watch::read_directory(cluster.directory().endpoints(), reads, (start, zero))?;
         let stage = Default::default();
         let director = Director {
             cluster: *cluster,

@@ -17,6 +17,7 @@ use crate::{
     clock::{self, Time},
     cluster::{self, Cluster, Usage},
     load::{Generators, Instruction},
+    workload::Squeezed,
 };
 
 const READS_PER_SECOND: u32 = 200;
@@ -57,6 +58,9 @@ pub(crate) struct Reading {
     pub(crate) directory: Vec<Usage>,
     pub(crate) store: Vec<Usage>,
     pub(crate) generators: Vec<Usage>,
+    pub(crate) balancer: Vec<Usage>,
+    /// What the nodes have sent each other, if that can be told.
+    pub(crate) peer_bytes: Option<u64>,
     /// The nodes' folders.
     pub(crate) disk_bytes: u64,
     /// All objects, when they were last listed.
@@ -86,6 +90,8 @@ pub(super) fn look(
         directory: cluster.directory().usage(),
         store: vec![cluster.store().usage()],
         generators: generators.usage(),
+        balancer: cluster.balancer_usage(),
+        peer_bytes: cluster.peer_bytes(),
         object_bytes,
         disk_bytes: cluster.running().iter().map(|node| cluster.disk_bytes(node)).sum(),
     };
@@ -130,6 +136,17 @@ pub(crate) fn look_for_the_given_up(watch: &Mutex<Watch>, cluster: &dyn Operator
 }
 
 impl Watch {
+    /// The cores that one such process used in the warm-up, on average, once that is over.
+    pub(super) fn cores_in_warm_up(&self, what: Squeezed, zero: Time) -> Option<f64> {
+        let first = self.readings.first().filter(|reading| reading.at < zero)?;
+        let last = self.readings.iter().find(|reading| reading.at >= zero)?;
+        let mean = |reading: &Reading| {
+            let all = if what == Squeezed::Nodes { &reading.nodes } else { &reading.balancer };
+            all.iter().map(|usage| usage.cpu.as_secs_f64()).sum::<f64>() / all.len().max(1) as f64
+        };
+        Some((mean(last) - mean(first)) / last.at.since(first.at).as_secs_f64())
+    }
+
     /// A line for those who follow a long run, after every sixtieth reading.
     pub(super) fn news(&self) -> Option<String> {
         let last = self.readings.last().filter(|_| self.readings.len().is_multiple_of(60))?;
@@ -166,16 +183,24 @@ impl Watch {
 }
 
 /// Reads from etcd's members in turn, open loop, until the result is dropped.
+///
+/// It begins halfway through the warm-up, whose two halves then show what the reads cost etcd.
 pub(crate) fn read_directory(
     endpoints: Vec<String>,
     reads: Arc<Mutex<Vec<Read>>>,
+    (start, zero): (Time, Time),
 ) -> Result<Runtime> {
     let runtime = Builder::new_multi_thread()
         .worker_threads(1)
         .on_thread_start(cluster::go_before_the_nodes)
         .enable_all()
         .build()?;
-    runtime.spawn(keep_reading(endpoints, reads));
+    // Readings are taken whole seconds before the warm-up's end.
+    let from = Time(zero.0 - zero.since(start).as_secs() / 2 * 1_000_000);
+    runtime.spawn(async move {
+        tokio::time::sleep(from.since(clock::now())).await;
+        keep_reading(endpoints, reads).await
+    });
     Ok(runtime)
 }
 

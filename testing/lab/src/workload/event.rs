@@ -29,6 +29,8 @@ pub(crate) enum Action {
         then: Then,
         /// Makes it a control within the run: no node is drained, and each counts as taking this long.
         control_s: Option<f64>,
+        /// The node is killed this long after the order, and must be safe by then.
+        within_s: Option<f64>,
     },
     Add {
         #[serde(default = "one")]
@@ -53,6 +55,26 @@ pub(crate) enum Action {
     Drop {
         clients: String,
         share: f64,
+        for_s: f64,
+        #[serde(default)]
+        silent: bool,
+    },
+    Squeeze {
+        #[serde(default)]
+        what: Squeezed,
+        nodes: Option<usize>,
+        share: f64,
+        for_s: f64,
+    },
+    Degrade {
+        #[serde(default = "one")]
+        nodes: usize,
+        #[serde(default)]
+        pick: Pick,
+        #[serde(default)]
+        delay_ms: f64,
+        #[serde(default)]
+        loss: f64,
         for_s: f64,
     },
     Kill {
@@ -143,6 +165,14 @@ pub(crate) enum SnapshotsFault {
     Pause,
 }
 
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Squeezed {
+    #[default]
+    Nodes,
+    Balancer,
+}
+
 fn one() -> usize {
     1
 }
@@ -176,6 +206,7 @@ impl Action {
             | Self::Kill { nodes, pick, phase, .. }
             | Self::Pause { nodes, pick, phase, .. }
             | Self::Cut { nodes, pick, phase, .. } => Some((*nodes, pick, *phase)),
+            Self::Degrade { nodes, pick, .. } => Some((*nodes, pick, None)),
             _ => None,
         }
     }
@@ -194,10 +225,17 @@ impl Action {
         if let Self::Drain { control_s, .. } = self { *control_s } else { None }
     }
 
+    /// The deadline of each of its drains.
+    pub(crate) fn within_s(&self) -> Option<f64> {
+        if let Self::Drain { within_s, .. } = self { *within_s } else { None }
+    }
+
     pub(crate) fn lasts_s(&self) -> Option<f64> {
         match self {
             Self::Surge { for_s, .. }
             | Self::Drop { for_s, .. }
+            | Self::Squeeze { for_s, .. }
+            | Self::Degrade { for_s, .. }
             | Self::Pause { for_s, .. }
             | Self::Cut { for_s, .. }
             | Self::Directory { for_s, .. }
@@ -222,13 +260,14 @@ impl Event {
             }
         }
         match &self.action {
-            Action::Drain { at_once, control_s, .. } => {
+            Action::Drain { at_once, control_s, within_s, .. } => {
                 ensure!(*at_once > 0, "at_once must be at least 1");
                 ensure!(
                     control_s.is_none() || self.action.hold_point().is_none(),
                     "a control has no moves to pick from"
                 );
                 not_negative(&[("control_s", control_s.unwrap_or(0.0))])?;
+                not_negative(&[("within_s", within_s.unwrap_or(0.0))])?;
             }
             Action::Move { actors, count, every_s, .. } => {
                 let block = &workload.actors[workload.actor_block(actors)?];
@@ -242,6 +281,16 @@ impl Event {
             Action::Drop { clients, share, .. } => {
                 workload.client_block(clients)?;
                 is_share("share", *share)?;
+            }
+            Action::Squeeze { what, nodes, share, .. } => {
+                ensure!(share.is_finite() && *share > 0.0, "share must be above 0");
+                ensure!(*nodes != Some(0), "nodes must be at least 1");
+                ensure!(*what == Squeezed::Nodes || nodes.is_none(), "a balancer has no nodes");
+            }
+            Action::Degrade { pick, delay_ms, loss, .. } => {
+                ensure!(!pick.needs_a_move(), "a degrade can't aim at a move");
+                not_negative(&[("delay_ms", *delay_ms)])?;
+                is_share("loss", *loss)?;
             }
             _ => {}
         }

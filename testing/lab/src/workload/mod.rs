@@ -1,5 +1,6 @@
 //! The workload file, as `workloads/README.md` describes it, and all that is drawn from its seed.
 
+mod change;
 mod draws;
 mod event;
 mod pace;
@@ -12,11 +13,14 @@ use serde::Deserialize;
 
 pub(crate) use self::{
     draws::{Draws, Purpose, exponential},
-    event::{Action, DirectoryFault, DiskFate, Event, Pick, SnapshotsFault, Then},
+    event::{Action, DirectoryFault, DiskFate, Event, Pick, SnapshotsFault, Squeezed, Then},
     pace::Pace,
     population::{Population, Seat, Share},
 };
-use crate::game::{Kind, Shape};
+use crate::{
+    cluster::NetworkKind,
+    game::{Kind, Shape},
+};
 
 /// What `dirty` is unless a block says otherwise, and always for a client's own player.
 pub(crate) const DEFAULT_DIRTY: usize = 64;
@@ -53,6 +57,10 @@ pub(crate) struct ClusterBlock {
     cores: Option<usize>,
     #[serde(default)]
     pub(crate) snapshot_delay_ms: u64,
+    pub(crate) network: Option<NetworkKind>,
+    pub(crate) balancer_notice_s: Option<u16>,
+    #[serde(default)]
+    pub(crate) client_rtt_ms: u64,
 }
 
 impl ClusterBlock {
@@ -68,6 +76,7 @@ impl ClusterBlock {
 pub(crate) struct ActorBlock {
     pub(crate) name: String,
     pub(crate) kind: Kind,
+    pub(crate) mode: Option<Mode>,
     pub(crate) count: u32,
     pub(crate) state: Size,
     #[serde(default)]
@@ -84,6 +93,26 @@ pub(crate) struct ActorBlock {
     pub(crate) reports_to: String,
     #[serde(default)]
     pub(crate) lifetime_s: f64,
+}
+
+/// How an actor's turns are made durable.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Mode {
+    Saved,
+    Replayed,
+    RealTime,
+}
+
+impl ActorBlock {
+    /// Which of the game's actors the block is made of. They differ only in their mode.
+    pub(crate) fn runs_as(&self) -> Kind {
+        match self.mode {
+            None => self.kind,
+            Some(Mode::Saved) => Kind::Player,
+            Some(Mode::Replayed | Mode::RealTime) => Kind::Room,
+        }
+    }
 }
 
 #[derive(Debug, Clone, Deserialize)]
@@ -223,6 +252,10 @@ impl Workload {
         not_negative(&[("warmup_s", self.warmup_s), ("duration_s", self.duration_s)])?;
         ensure!(self.cluster.nodes > 0, "cluster.nodes must be at least 1");
         ensure!(self.cluster.cores != Some(0), "cluster.cores must be at least 1");
+        ensure!(
+            self.cluster.balancer_notice_s != Some(0),
+            "cluster.balancer_notice_s must be at least 1"
+        );
         for (index, block) in self.actors.iter().enumerate() {
             let name = &block.name;
             ensure!(self.actor_block(name)? == index, "two [[actors]] blocks are named {name:?}");

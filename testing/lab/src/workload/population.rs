@@ -121,7 +121,7 @@ impl Population {
 
     /// The actor of this life in a slot of an `[[actors]]` block.
     pub(crate) fn actor(&self, slot: u32, life: u32) -> Key {
-        Key::new(self.actor_block(slot).kind, slot, life)
+        Key::new(self.actor_block(slot).runs_as(), slot, life)
     }
 
     pub(crate) fn actor_block(&self, slot: u32) -> &ActorBlock {

@@ -2,6 +2,7 @@
 //! up.
 
 mod machines;
+mod troubles;
 
 use std::{
     fs,
@@ -272,6 +273,7 @@ fn a_node_that_restarts_with_no_fault_to_explain_it_is_a_false_death() {
         cluster.kill("n2").and_then(|()| cluster.restart("n2")).unwrap();
     });
     assert_eq!(report.faults.false_deaths, 1, "{report}");
+    assert!(report.failures.concat().contains("n2: by"), "{report}");
 }
 
 #[test]
@@ -323,7 +325,10 @@ fn the_control_moves_nothing_and_reports_every_field_of_the_definition() {
             cell.split('`').skip(1).step_by(2).filter_map(|name| name.split_once('.'))
         {
             section = if first.is_empty() { section } else { first };
-            assert!(!report[section][field].is_null(), "{section}.{field} is missing");
+            // The times of a fault are null in a run without it.
+            let value =
+                report[section].get(field).filter(|it| section == "faults" || !it.is_null());
+            assert!(value.is_some(), "{section}.{field} is missing");
             fields += 1;
         }
     }

@@ -1,10 +1,10 @@
 //! The `drain` event.
 
-use std::{collections::BTreeSet, thread, time::Duration};
+use std::{collections::BTreeSet, sync::mpsc, thread, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use decant_core::{
-    api::operator::{Command, NodeStatus},
+    api::operator::{Command, NodeStatus, Refusal, Reply},
     ids::{NodeId, Range},
 };
 use parking_lot::Mutex;
@@ -18,7 +18,7 @@ use crate::{
         history::{MarkKind, Subject, Window},
         operator::Control,
     },
-    workload::Then,
+    workload::{Pick, Then},
 };
 
 /// What the lab has seen of a node since the order to drain it.
@@ -34,6 +34,23 @@ struct Progress {
 enum End {
     Safe,
     Recovered,
+    /// Its deadline came first.
+    Late,
+}
+
+/// An order to drain a node.
+#[derive(Clone, Copy)]
+struct Order<'a> {
+    node: &'a str,
+    from: Time,
+    deadline: Option<Time>,
+}
+
+impl<'a> Order<'a> {
+    fn now(node: &'a str, within_s: Option<f64>) -> Self {
+        let from = clock::now();
+        Self { node, from, deadline: within_s.map(|within_s| from + seconds(within_s)) }
+    }
 }
 
 impl Director<'_> {
@@ -53,10 +70,15 @@ impl Director<'_> {
             let node = match event.action.hold_point().filter(|_| !self.options.is_control) {
                 Some(phase) => self.aim(event, phase, |parked| {
                     let node = self.end_of(parked, pick);
-                    self.cluster.command(&node, Command::Drain).map(|_| node)
+                    self.give(Order::now(&node, event.action.within_s())).map(|_| node)
                 })?,
                 None => {
-                    self.pick(index, nth, pick, |node| is_free(node) && !picked.contains(node))?
+                    let is_avoided = |node: &String| {
+                        *pick == Pick::Random && self.stage.degraded.lock().contains(node)
+                    };
+                    let suits =
+                        |node: &_| is_free(node) && !picked.contains(node) && !is_avoided(node);
+                    self.pick(index, nth, pick, suits)?
                 }
             };
             picked.insert(node.clone());
@@ -76,6 +98,11 @@ impl Director<'_> {
             }
             outcome
         })
+    }
+
+    /// The one place where the lab tells a node to drain.
+    fn give(&self, order: Order) -> Result<Result<Reply, Refusal>> {
+        self.cluster.command(order.node, Command::Drain)
     }
 
     fn pretend_to_drain(
@@ -106,11 +133,20 @@ impl Director<'_> {
             machines.note_drain(node, event);
         }
         let switch_offs_before = self.switch_offs(node);
-        let (from, mut progress) = (clock::now(), Progress::default());
+        let within_s = self.population.workload.events[event].action.within_s();
+        let (order, mut progress) = (Order::now(node, within_s), Progress::default());
+        let from = order.from;
         let poll_every = Duration::from_millis(20) * at_once.div_ceil(10) as u32;
-        let end = self.follow_drain(node, from, poll_every, &mut progress);
+        let end = self.keep_deadline(order, || self.follow_drain(order, poll_every, &mut progress));
         let took = self.since(from);
-        if let Ok(End::Safe) = end {
+        if let Ok(End::Late) = end {
+            let drain = progress.last.as_ref().map(|status| &status.drain);
+            self.history
+                .lock()
+                .failures
+                .push(format!("{node} wasn't safe by its deadline: {drain:?}"));
+        }
+        if let Ok(End::Safe | End::Late) = end {
             self.switch_off(node, then, switch_offs_before)?;
         }
         let moved = progress.moved.iter().map(|(_, first, last)| last - first).sum();
@@ -118,7 +154,7 @@ impl Director<'_> {
             Subject::Node(cluster::number(node)? as u32, progress.ranges, progress.address_key);
         self.close_window(event, nth, subject, from, took, moved);
         self.mark(MarkKind::Drain, format!("drain {node}"), from);
-        if matches!(end?, End::Safe) && then != Then::Off {
+        if matches!(end?, End::Safe | End::Late) && then != Then::Off {
             match self.cluster.control() {
                 Control::Here(_) if then == Then::Upgrade => self.upgrade(node),
                 Control::Here(_) => self.revive(node),
@@ -127,6 +163,34 @@ impl Director<'_> {
             self.wait_until_ready(node)?;
         }
         Ok(())
+    }
+
+    /// Kills the node at its deadline, however long `follow` waits for an answer just then.
+    fn keep_deadline(&self, order: Order, follow: impl FnOnce() -> Result<End>) -> Result<End> {
+        let Some(deadline) = order.deadline else { return follow() };
+        let (is_following, is_over) = mpsc::channel::<()>();
+        let kills_before = self.kills(order.node);
+        thread::scope(|scope| {
+            scope.spawn(move || {
+                let waited = is_over.recv_timeout(deadline.since(clock::now()));
+                if waited == Err(mpsc::RecvTimeoutError::Timeout)
+                    && self.kills(order.node) == kills_before
+                {
+                    let _ = self.here().and_then(|cluster| cluster.kill(order.node));
+                }
+            });
+            let end = follow();
+            drop(is_following);
+            end
+        })
+    }
+
+    /// How often another event has killed the node.
+    fn kills(&self, node: &str) -> u64 {
+        match self.cluster.control() {
+            Control::Here(_) => self.stage.kills.lock().get(node).copied().unwrap_or(0),
+            Control::Elsewhere(machines) => machines.kills(node),
+        }
     }
 
     /// Switches a drained node off, or waits until its own machine has.
@@ -154,15 +218,13 @@ impl Director<'_> {
     /// Gives the order, and gives it again whenever the node has refused or forgotten it.
     fn follow_drain(
         &self,
-        node: &str,
-        from: Time,
+        order: Order,
         poll_every: Duration,
         progress: &mut Progress,
     ) -> Result<End> {
-        let kills = || match self.cluster.control() {
-            Control::Here(_) => self.stage.kills.lock().get(node).copied().unwrap_or(0),
-            Control::Elsewhere(machines) => machines.kills(node),
-        };
+        let Order { node, from, deadline } = order;
+        let kills = || self.kills(node);
+        let is_late = || deadline.is_some_and(|deadline| clock::now() >= deadline);
         let (kills_before, switch_offs_before, mut refusal) =
             (kills(), self.switch_offs(node), None);
         // Another machine stops its node as soon as that is safe, which may be between two polls.
@@ -177,6 +239,8 @@ impl Director<'_> {
                 if overview.is_ok_and(|all| !all.members.iter().any(|m| is_listed(m.identity.id))) {
                     return Ok(End::Recovered);
                 }
+            } else if is_late() {
+                return Ok(End::Late);
             } else if let Ok(status) = self.cluster.status(node) {
                 self.watch.lock().note(&status, asked);
                 if is_off() {
@@ -185,13 +249,10 @@ impl Director<'_> {
                 let is_safe = status.drain.as_ref().map(|drain| drain.safe);
                 progress.see(status);
                 match is_safe {
-                    _ if kills() != kills_before => {}
+                    _ if kills() != kills_before || is_late() => {}
                     Some(true) => return Ok(End::Safe),
                     Some(false) => {}
-                    None => {
-                        refusal =
-                            self.cluster.command(node, Command::Drain).ok().and_then(Result::err)
-                    }
+                    None => refusal = self.give(order).ok().and_then(Result::err),
                 }
             }
             thread::sleep(poll_every);

@@ -238,7 +238,7 @@ impl Director<'_> {
         Ok(())
     }
 
-    fn count_fault(&self, label: &str, from: Time) {
+    pub(super) fn count_fault(&self, label: &str, from: Time) {
         self.say(label);
         self.history.lock().count_fault(from);
     }

@@ -4,6 +4,7 @@ mod drains;
 mod faults;
 mod moves;
 mod picks;
+mod troubles;
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -53,6 +54,7 @@ pub(crate) struct Director<'a> {
 pub(crate) struct Stage {
     /// In the control, also those that would be gone.
     draining: Mutex<BTreeSet<String>>,
+    degraded: Mutex<BTreeSet<String>>,
     kills: Mutex<HashMap<String, u64>>,
     /// The version of the game on each node that has a later one than the first.
     versions: Mutex<HashMap<String, u32>>,
@@ -111,9 +113,11 @@ impl Director<'_> {
             Action::Surge { clients, factor, for_s } => {
                 self.wait_out(format!("surge of {clients} x{factor}"), *for_s)
             }
-            Action::Drop { clients, share, for_s } => {
+            Action::Drop { clients, share, for_s, .. } => {
                 self.wait_out(format!("drop {share} of {clients}"), *for_s)
             }
+            Action::Squeeze { .. } => self.squeeze(index, event),
+            Action::Degrade { .. } => self.degrade(index, event),
             _ => self.inflict(index, event),
         }
     }
