@@ -45,6 +45,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [The node](node.md): the event loop, the links and the watchdog.
 - [Reconnects](client-reconnects.md): how a client notices a dead door, and finds another.
 - [Access](access.md): what strangers and subjects may cost, tokens that expire, and OIDC.
+- [Credit](credit.md): paying for output before it is queued, and where a backlog waits.
 - [How access ends](access-ends.md): expired tokens, passes for handovers, and revoked keys.
 - [Hung turns](hung-turns.md): how players are kept from using up a node's threads.
 - [The typed API](typed-api.md): the shape of the library that a game links.

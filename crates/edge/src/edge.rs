@@ -37,10 +37,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 pub enum EdgeEvent {
     /// A whole message. `tag` is the connection's, which is 0 until [`Edge::set_tag`].
     Message { connection: ConnectionId, tag: u32, kind: Kind, payload: Bytes },
-    /// Output piles up for this client.
-    Congested(ConnectionId),
-    /// The output of a congested connection is gone.
-    Writable(ConnectionId),
+    /// No output is left for a connection that [was asked about](Edge::report_written).
+    Written(ConnectionId),
     /// Nothing has come from a [watched](Edge::watch) connection for
     /// [`Limits::silence`](crate::Limits::silence), though it was pinged.
     Silent(ConnectionId),
@@ -191,12 +189,17 @@ impl Edge {
         deadline.map_or(IDLE_TIMEOUT, |deadline| deadline.saturating_duration_since(now))
     }
 
-    /// Queues a message. It is never dropped, so heed [`EdgeEvent::Congested`].
+    /// Queues a message. It is never dropped, so see to it that they [get written](Self::report_written).
     pub fn send(&mut self, connection: ConnectionId, kind: Kind, payload: &[u8]) {
         self.table.send(connection, kind, payload);
     }
 
-    /// The same for one that may wait until about `by`, to share the packet of a later one.
+    /// Asks for one [`EdgeEvent::Written`], when the socket has taken all that is queued.
+    pub fn report_written(&mut self, connection: ConnectionId) {
+        self.table.report_written(connection);
+    }
+
+    /// Queues a message that may wait until about `by`, to share the packet of a later one.
     /// `by` must not fall from one call to the next.
     pub fn send_by(&mut self, connection: ConnectionId, kind: Kind, payload: &[u8], by: Instant) {
         self.table.send_by(connection, kind, payload, by);
@@ -255,8 +258,7 @@ impl Edge {
         self.table.close(connection, code);
         self.table.events.retain(|event| match *event {
             EdgeEvent::Message { connection: other, .. }
-            | EdgeEvent::Congested(other)
-            | EdgeEvent::Writable(other)
+            | EdgeEvent::Written(other)
             | EdgeEvent::Silent(other)
             | EdgeEvent::Heard(other)
             | EdgeEvent::Closed(other) => other != connection,

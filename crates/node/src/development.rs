@@ -64,7 +64,13 @@ fn settings(port: u16) -> String {
         directory.embedded = "127.0.0.1:0"
         protocol.replicas = 1
         # All clients share the one token that is printed.
-        limits.player = {{ connections = 10_000, sessions = 1_000_000, new_actors_per_hour = 1_000_000 }}
+        [limits.player]
+        connections = 10_000
+        sessions = 1_000_000
+        new_actors_per_hour = 1_000_000
+        messages_per_second = 1_000_000
+        delivered_bytes_per_second = 1_000_000_000
+        kept_bytes = 1_000_000_000
         "#
     )
 }

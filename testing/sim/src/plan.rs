@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use decant_core::api::config::Config;
 use decant_core::api::door::{DoorId, DoorPool};
+use decant_core::api::tuning::Tuning;
 use decant_core::ids::AddressKey;
 use fastrand::Rng;
 
@@ -92,6 +93,10 @@ impl Plan {
         plan.config = with_object_store(plan.config, &mut Rng::with_seed(seed ^ 0x7374_6f72));
         plan.add_faults_of_state(&mut Rng::with_seed(seed ^ 0x7374_6174));
         plan.add_flaws(&mut Rng::with_seed(seed ^ 0x666c_6177));
+        let credit = &mut Rng::with_seed(seed ^ 0x6372_6564);
+        if credit.u8(..4) == 0 {
+            plan.config = with_little_credit(plan.config, credit);
+        }
         if !plan.is_ruinous() && rng.u8(..25) == 0 {
             (plan.config.replicas, plan.nodes) = (1, plan.nodes - 2);
             plan.faults.retain(|fault| !matches!(fault, Fault::LoseDisk | Fault::Destroy));
@@ -187,6 +192,25 @@ fn with_object_store(config: Config, rng: &mut Rng) -> Config {
         max_idle_bytes: pick(rng, &[0, 2 << 10, 32 << 20]),
         ..config
     }
+}
+
+/// Credit so scarce that the few small messages of a run have to wait for it.
+fn with_little_credit(mut config: Config, rng: &mut Rng) -> Config {
+    let (player, paid) = pick(rng, &[(200, 1), (200, 200), (2 << 10, 500)]);
+    config.tuning = Tuning {
+        allowance_bytes: pick(rng, &[0, 150]),
+        output_pool_bytes: pick(rng, &[2 * player, 1 << 20]),
+        unwritten_bytes: (player, player),
+        free_resend_bytes: pick(rng, &[0, paid]),
+        paid_resend_bytes: paid,
+        // A closed connection would cost a plain client its channels, which the checks don't excuse.
+        longest_stall: Duration::from_secs(60),
+        ..config.tuning
+    };
+    config.tuning.check();
+    config.access.player.messages_per_second = pick(rng, &[100, 500]);
+    config.access.player.delivered_bytes_per_second = pick(rng, &[64 << 10, 4 << 20]);
+    config
 }
 
 /// A run with a few kinds of fault reaches states that a run with all of them never does.

@@ -15,7 +15,7 @@ use super::turn::{Entry, Input, TurnRecord};
 use super::{Actor, Report};
 use crate::encoding::encode_into;
 use crate::ids::{ActorId, AddressKey, Generation, NodeId, SessionId};
-use crate::mail::{Envelope, Letter, Mail, News, Outgoing, SessionMail};
+use crate::mail::{Envelope, Letter, Mail, News, Outgoing, SessionMail, Wanted};
 use crate::time::WallTime;
 
 #[derive(Debug, Default)]
@@ -140,10 +140,10 @@ impl Actor {
         let queue = &mut self.mailbox.from_clients;
         let sessions = &mut self.runtime.sessions;
         match mail {
-            SessionMail::Attach { epoch, delivered, received, is_silent } => {
+            SessionMail::Attach { epoch, delivered, received, wanted } => {
                 sessions.with(id, |session, feed| session.hear(feed, received));
                 let by = Holder { node: via, epoch };
-                self.attach(id, Attachment { by, delivered, is_silent }, report);
+                self.attach(id, Attachment { by, delivered, wanted }, report);
             }
             SessionMail::Send { seq, received, ask, message } => {
                 sessions.with(id, |session, feed| {
@@ -183,7 +183,7 @@ impl Actor {
             if by != before && session.is_open() {
                 encode_into(&mut report.entries, &Entry::Holder(id, by));
             }
-            if attachment.is_silent {
+            if attachment.wanted == Wanted::Nothing {
                 // A `Back` may be in the mailbox. If not, and it is away already, this is dropped.
                 session.going_away = true;
                 self.mailbox.from_clients.push_back(Input::Away(id, 0));
@@ -244,7 +244,8 @@ impl Actor {
                     return true;
                 }
                 self.runtime.sessions.with(id, |session, feed| session.hear(feed, 0));
-                self.attach(id, Attachment { by: holder, delivered: 0, is_silent: false }, report);
+                let wanted = Wanted::UpTo(0);
+                self.attach(id, Attachment { by: holder, delivered: 0, wanted }, report);
                 false
             }
             Input::Send { session, seq, .. } => open(session).is_some_and(|it| it.ran + 1 == seq),
@@ -252,7 +253,7 @@ impl Actor {
                 // A closed session with too many unread deliveries must drop them too.
                 let (feed, found) =
                     (&self.runtime.sessions.feed, self.runtime.sessions.get(session));
-                found.is_some_and(|it| it.unread.bytes(feed) > 0)
+                found.is_some_and(|it| it.unread.bytes(feed) > 0 || it.deferred > 0)
             }
             Input::Leave { session, .. } => open(session).is_some(),
             Input::Away(session, _) => open(session).is_some_and(|it| it.away.is_none()),

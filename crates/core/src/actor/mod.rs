@@ -8,6 +8,7 @@ mod delta;
 mod export;
 mod failures;
 mod feed;
+mod hoards;
 mod inspection;
 mod interruption;
 mod letters;

@@ -165,7 +165,7 @@ impl RuntimeState {
         match (self.finish(input, sink), deferral) {
             (Some(asker), Some((ask, deadline))) => {
                 if let Asker::Client { session, .. } = asker {
-                    self.sessions.with(session, |it, feed| it.tell(feed, News::Ack, sink.out));
+                    self.sessions.defer(session, sink.out);
                 }
                 self.schedule.insert((deadline, TimerId(ask.0)));
                 self.deferred.insert(ask, Box::new((deadline, asker)));
@@ -193,6 +193,7 @@ impl RuntimeState {
             Input::Send { session, seq, .. } => sessions.with(session, |it, _| it.ran = seq),
             Input::Leave { session, ref why } => {
                 sessions.with(session, |it, feed| it.abandon(feed, why.clone(), out));
+                self.forget_asks_of(session);
             }
             Input::Away(session, sweeps) => sessions.with(session, |it, _| it.away = Some(sweeps)),
             Input::Back(session) => sessions.with(session, |it, feed| {
@@ -322,13 +323,26 @@ impl RuntimeState {
     ) {
         let Some((deadline, asker)) = self.deferred.remove(&ask).map(|it| *it) else { return };
         self.schedule.remove(&(deadline, TimerId(ask.0)));
-        // The session may have expired, and another may have taken its id.
-        if let Asker::Client { session, binding, .. } = asker
-            && self.sessions.get(session).is_none_or(|it| it.binding != binding)
-        {
-            return;
+        if let Asker::Client { session, binding, .. } = asker {
+            // The session may have expired, and another may have taken its id.
+            match self.sessions.all.get_mut(&session) {
+                Some(session) if session.binding == binding => session.deferred -= 1,
+                _ => return,
+            }
         }
         self.answer(asker, answer(), sink);
+    }
+
+    /// Drops the deferred asks of a session that can get no answer any more.
+    fn forget_asks_of(&mut self, id: SessionId) {
+        let session = self.sessions.all.get_mut(&id);
+        if session.is_none_or(|session| std::mem::take(&mut session.deferred) == 0) {
+            return;
+        }
+        self.deferred.retain(|ask, it| {
+            let is_its = matches!(it.1, Asker::Client { session, .. } if session == id);
+            !(is_its && self.schedule.remove(&(it.0, TimerId(ask.0))))
+        });
     }
 
     pub(super) fn write(&mut self, to: Address, content: Content, sink: &mut Sink) {

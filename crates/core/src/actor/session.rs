@@ -7,10 +7,10 @@ use super::feed::Feed;
 use super::unread::Unread;
 use crate::api::game::Client;
 use crate::ids::{NodeId, SessionId};
-use crate::mail::{Epoch, News, Outgoing, Receipt, delivery_weight};
+use crate::mail::{Epoch, News, Outgoing, Receipt, Wanted, delivery_weight};
 
-/// The most that one attach sends again. The gateway asks for more when it has room.
-const RESEND_BYTES: usize = 256 << 10;
+/// What an ask that waits for its answer counts as, with what the game is likely to keep for it.
+const DEFERRED_ASK_BYTES: usize = 1 << 10;
 
 /// The node that has the client's connection.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +30,8 @@ pub(super) struct Session {
     #[serde(skip)]
     pub(super) queued: u64,
     pub(super) unread: Unread,
+    /// How many of its asks a later turn is to answer.
+    pub(super) deferred: u32,
     /// A closed session stays for a while, so that a late copy of its join opens no new one.
     closed: Option<Box<Failure>>,
     /// For how many sweeps the client has been away. This is logged, so a recovery keeps it. A
@@ -50,9 +52,9 @@ pub(super) struct Session {
 #[derive(Clone, Copy)]
 pub(super) struct Attachment {
     pub(super) by: Holder,
-    /// It wants what comes after this delivery, unless its client is silent.
+    /// It wants what comes after this delivery.
     pub(super) delivered: u64,
-    pub(super) is_silent: bool,
+    pub(super) wanted: Wanted,
 }
 
 impl Session {
@@ -70,6 +72,7 @@ impl Session {
             binding,
             holder,
             ran: 0,
+            deferred: 0,
             queued: 0,
             closed: None,
             away: None,
@@ -91,6 +94,27 @@ impl Session {
     /// The last of the client's messages that ran or is in the mailbox.
     pub(super) fn taken(&self) -> u64 {
         self.queued.max(self.ran)
+    }
+
+    /// What the actor keeps for this client alone, and what it keeps of the broadcasts for it. See
+    /// [`heard_here`](Self::heard_here) for what doesn't count yet.
+    pub(super) fn kept_bytes(&self, feed: &Feed) -> (usize, usize) {
+        let (own, all) = match self.can_be_judged() {
+            true => (self.unread.own_bytes(), self.unread.bytes(feed)),
+            false => (0, 0),
+        };
+        (own + self.deferred as usize * DEFERRED_ASK_BYTES, all - own)
+    }
+
+    pub(super) fn can_be_judged(&self) -> bool {
+        self.heard_here || self.silent_sweeps > 0
+    }
+
+    /// Notes an ask that a later turn is to answer, and returns what that counts as.
+    pub(super) fn defer(&mut self, feed: &Feed, out: &mut Vec<Outgoing>) -> usize {
+        self.deferred += 1;
+        self.tell(feed, News::Ack, out);
+        DEFERRED_ASK_BYTES
     }
 
     /// Where the session stands after its last delivery.
@@ -129,7 +153,7 @@ impl Session {
     pub(super) fn attach(
         &mut self,
         feed: &Feed,
-        Attachment { by, delivered, is_silent }: Attachment,
+        Attachment { by, delivered, wanted }: Attachment,
         watches_presence: bool,
         out: &mut Vec<Outgoing>,
     ) -> bool {
@@ -139,8 +163,8 @@ impl Session {
             return false;
         }
         self.holder = by;
-        if !is_silent {
-            self.resend(feed, delivered, out);
+        if wanted != Wanted::Nothing {
+            self.resend(feed, delivered, wanted, out);
         }
         self.tell(feed, self.attached(watches_presence), out);
         self.tell_if_closed(feed, out);
@@ -148,14 +172,14 @@ impl Session {
     }
 
     /// Sends again what comes after `delivered`, and says which numbers were replaced.
-    fn resend(&self, feed: &Feed, delivered: u64, out: &mut Vec<Outgoing>) {
+    fn resend(&self, feed: &Feed, delivered: u64, wanted: Wanted, out: &mut Vec<Outgoing>) {
         let last = self.receipt(feed);
         let mut tell = |seq, news| {
             out.push(Outgoing::news(self.holder.node, Receipt { seq, ..last }, news));
         };
         let (mut after, mut bytes) = (delivered.max(self.unread.forgotten()), 0);
         for (seq, delivery) in self.unread.after(feed, delivered) {
-            if bytes > RESEND_BYTES {
+            if !wanted.has_room(bytes, delivery_weight(&delivery)) {
                 return;
             } else if seq > after + 1 {
                 tell(seq - 1, News::Replaced { after });

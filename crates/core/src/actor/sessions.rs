@@ -26,6 +26,9 @@ pub(super) struct Sessions {
     pub(super) all: BTreeMap<SessionId, Box<Session>>,
     #[serde(skip)]
     bytes_since_look: usize,
+    /// Whether a look since the last [`take_growth`](Self::take_growth) has found much kept.
+    #[serde(skip)]
+    has_grown: bool,
 }
 
 impl Sessions {
@@ -47,6 +50,12 @@ impl Sessions {
         if let Some(session) = self.all.get_mut(&id).filter(|it| it.is_open()) {
             self.bytes_since_look += delivery_weight(&delivery);
             session.deliver(&self.feed, delivery, out);
+        }
+    }
+
+    pub(super) fn defer(&mut self, id: SessionId, out: &mut Vec<Outgoing>) {
+        if let Some(session) = self.all.get_mut(&id) {
+            self.bytes_since_look += session.defer(&self.feed, out);
         }
     }
 
@@ -106,6 +115,7 @@ impl Sessions {
     pub(super) fn too_slow(&mut self, setup: &Setup) -> Vec<Input> {
         self.bytes_since_look = 0;
         self.trim_feed();
+        self.has_grown = self.has_grown || self.hoarders().next().is_some();
         let Self { feed, all, .. } = self;
         let (each, total) = (setup.session_backlog_bytes, setup.actor_backlog_bytes);
         let mut own_bytes: usize = all.values().map(|it| it.unread.own_bytes()).sum();
@@ -114,7 +124,7 @@ impl Sessions {
         if own_bytes + in_feed(oldest) <= each.min(total) {
             return Vec::new();
         }
-        let judged = all.iter().filter(|(_, it)| it.heard_here || it.silent_sweeps > 0);
+        let judged = all.iter().filter(|(_, it)| it.can_be_judged());
         let mut behind: Vec<_> = judged.map(|(id, it)| (it.unread.bytes(feed), *id)).collect();
         behind.sort_unstable();
         // The feed is as long as the session that needs most of it.
@@ -137,6 +147,19 @@ impl Sessions {
             leaves.push(Input::Leave { session, why: Failure::new(Code::TooSlow, reason) });
         }
         leaves
+    }
+
+    /// The sessions for which so much is kept that it counts against their subjects.
+    pub(super) fn hoarders(&self) -> impl Iterator<Item = (SessionId, &Session)> {
+        let all = self.all.iter().map(|(id, it)| (*id, &**it));
+        all.filter(|(_, it)| {
+            let (own, broadcast) = it.kept_bytes(&self.feed);
+            own + broadcast > BYTES_BETWEEN_LOOKS
+        })
+    }
+
+    pub(super) fn take_growth(&mut self) -> bool {
+        std::mem::take(&mut self.has_grown)
     }
 
     /// Counts one more sweep for the sessions that are away. Returns whether there are any.

@@ -28,6 +28,13 @@ pub struct SubjectLimits {
     pub sessions: usize,
     /// What it may send. A faster client is slowed down, and loses nothing.
     pub bytes_per_second: u64,
+    /// The same for its messages. A join or a resume counts as several.
+    pub messages_per_second: u64,
+    /// What it may be sent. Any more waits at its actors, and its own messages wait meanwhile.
+    pub delivered_bytes_per_second: u64,
+    /// What the node's actors keep for it together: deliveries that it hasn't confirmed, and asks
+    /// that they have yet to answer. Beyond that, the session that adds to it is closed.
+    pub kept_bytes: usize,
     /// Actors that its joins may create on the node. The whole number may be used at once.
     pub new_actors_per_hour: u64,
 }
@@ -39,12 +46,18 @@ impl Default for AccessLimits {
                 connections: 16,
                 sessions: 128,
                 bytes_per_second: 1 << 20,
+                messages_per_second: 500,
+                delivered_bytes_per_second: 4 << 20,
+                kept_bytes: 8 << 20,
                 new_actors_per_hour: 1000,
             },
             backend: SubjectLimits {
                 connections: 4096,
                 sessions: 1_000_000,
                 bytes_per_second: 256 << 20,
+                messages_per_second: 10_000_000,
+                delivered_bytes_per_second: 1 << 30,
+                kept_bytes: 1 << 30,
                 new_actors_per_hour: 10_000_000,
             },
             resume_after_expiry: Duration::from_secs(3600),
@@ -90,6 +103,14 @@ pub enum Refused {
     Joins,
     /// The subject sends too fast.
     Bytes,
+    /// The subject sends too many messages, joins or resumes.
+    Messages,
+    /// The subject is sent too much.
+    DeliveredBytes,
+    /// Actors keep too much for the subject.
+    KeptBytes,
+    /// A client didn't read while the node had no room for more output.
+    Stalled,
     /// The subject has created too many actors.
     NewActors,
     /// The keys of the token's issuer can't be fetched.
@@ -100,7 +121,7 @@ pub enum Refused {
 
 impl Refused {
     /// Every reason, with its label.
-    pub const LABELS: [(Self, &str); 17] = [
+    pub const LABELS: [(Self, &str); 21] = [
         (Self::NodeFull, "node_full"),
         (Self::Evicted, "evicted"),
         (Self::HelloLate, "hello_late"),
@@ -115,6 +136,10 @@ impl Refused {
         (Self::Logins, "logins"),
         (Self::Joins, "joins"),
         (Self::Bytes, "bytes"),
+        (Self::Messages, "messages"),
+        (Self::DeliveredBytes, "delivered_bytes"),
+        (Self::KeptBytes, "kept_bytes"),
+        (Self::Stalled, "stalled"),
         (Self::NewActors, "new_actors"),
         (Self::KeysUnavailable, "keys_unavailable"),
         (Self::AdminEvicted, "admin_evicted"),
@@ -184,7 +209,7 @@ pub struct ConnectionInfo {
 }
 
 /// A hash that stands for a token's subject in tables.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SubjectId(u64);
 
 impl SubjectId {
@@ -207,6 +232,13 @@ pub struct Rate {
     pub amount: u64,
     /// The period.
     pub per: Duration,
+}
+
+impl Rate {
+    /// So much in a second, and two seconds' worth at once.
+    pub fn per_second(amount: u64) -> Self {
+        Self { amount: amount.saturating_mul(2), per: Duration::from_secs(2) }
+    }
 }
 
 /// A token bucket for each subject. A subject whose bucket is full takes no memory.
@@ -238,6 +270,12 @@ impl Buckets {
         }
         self.full_at.insert(subject, now + refill);
         refill.saturating_sub(rate.per)
+    }
+
+    /// Whether more was taken from the subject's bucket than it had.
+    pub fn is_overdrawn(&self, subject: SubjectId, rate: Rate, now: Instant) -> bool {
+        let now = now.since(Instant::default());
+        self.full_at.get(&subject).is_some_and(|full_at| *full_at > now + rate.per)
     }
 
     /// How long the bucket would take to fill if `amount` were taken now.

@@ -68,10 +68,8 @@ pub enum ClientEvent {
     Renewal(Result<Grant, Failure>),
     /// It sent any other frame.
     Frame(ClientFrame),
-    /// Its unsent output passed the driver's limit. Deliveries wait at their actors from now on.
-    Congested,
-    /// Its unsent output is gone again.
-    Writable,
+    /// All that was sent to it before a [`ClientAction::ReportWritten`] has left the driver.
+    Written,
     /// It is [watched](ClientAction::Watch), and nothing has come from it for a few seconds, not
     /// even the answer to a ping.
     Silent,
@@ -87,7 +85,9 @@ pub enum ClientEvent {
 pub enum ClientAction {
     /// Write a frame. The driver never drops one.
     Send(DoorFrame),
-    /// Stop reading, because too much is unacknowledged.
+    /// Say when all that was sent so far has been written to the socket. That renews its credit.
+    ReportWritten,
+    /// Stop reading, because it has no credit for more input.
     PauseReading,
     /// Read again.
     ResumeReading,

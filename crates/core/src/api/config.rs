@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::access::AccessLimits;
 use super::door::DoorPool;
+use super::tuning::Tuning;
 use crate::ids::{AddressKey, DiskId, NodeId};
 
 /// How often a node is pinged by those that watch it.
@@ -181,6 +182,8 @@ pub struct Config {
     pub balancer: Option<Balancer>,
     /// How far into a drain the clients that are still connected are cut. Without this it waits.
     pub cut_clients_after: Option<Duration>,
+    /// The numbers that are no setting.
+    pub tuning: Tuning,
 }
 
 /// A load balancer in front of all nodes.
@@ -256,6 +259,7 @@ impl Default for Config {
             access: AccessLimits::default(),
             balancer: None,
             cut_clients_after: None,
+            tuning: Tuning::DEFAULT,
         }
     }
 }

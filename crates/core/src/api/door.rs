@@ -88,7 +88,7 @@ pub enum DoorAction {
     Probe,
     /// Make silent sockets of these images, in place of any earlier batch. Reports `Restored`.
     Restore(Vec<Bytes>),
-    /// Let the restored sockets send and receive. Its connections are neither paused nor congested.
+    /// Let the restored sockets send and receive. Its connections are not paused.
     Wake,
     /// Hand the kernel packets that the source passed on.
     Inject(Vec<Bytes>),

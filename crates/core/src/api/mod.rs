@@ -22,6 +22,7 @@ pub mod objects;
 pub mod operator;
 pub mod strangers;
 pub mod trust;
+pub mod tuning;
 pub mod work;
 
 use decant_wire::{Address, Message};

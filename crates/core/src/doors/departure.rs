@@ -209,10 +209,8 @@ impl Departure {
             }
             Stage::Resting(until) if cx.is_past(until) => {
                 self.enter(cx, Stage::Picking);
-                self.act(
-                    cx,
-                    DoorAction::Pick(self.pace.next_batch_size(cx.config.commit_interval)),
-                );
+                let most = self.pace.next_batch_size(cx.config.commit_interval);
+                self.act(cx, DoorAction::Pick(most.min(gateway.most_to_export(cx))));
             }
             Stage::Resting(until) => cx.wake_at(until),
             Stage::Sent { restored } if !self.is_parked => self.watch_batch(cx, gateway, restored),

@@ -9,7 +9,7 @@ use super::watchlist::Place;
 use crate::api::game::Client;
 use crate::context::Context;
 use crate::ids::{ActorId, SessionId};
-use crate::mail::{Epoch, Mail, SessionMail, message_weight};
+use crate::mail::{Epoch, Mail, SessionMail, Wanted, message_weight};
 
 const REPORT_BYTES: usize = 2 << 10;
 
@@ -30,6 +30,10 @@ pub(super) struct ChannelState {
     pub(super) last_seq: u64,
     pub(super) ack: u64,
     pub(super) unacked: VecDeque<Unacked>,
+    /// Whether its join or resume is paid for, and how many of the last messages are not. The actor
+    /// hears nothing of what isn't.
+    pub(super) is_opened: bool,
+    pub(super) unpaid: usize,
     /// The last delivery that was written to the connection, the last that the client is known to
     /// have, and the last that the actor was told it has.
     pub(super) delivered: u64,
@@ -44,12 +48,18 @@ pub(super) struct ChannelState {
     /// Whether the actor has deliveries that didn't get through.
     #[serde(skip)]
     pub(super) behind: bool,
+    /// Whether it waits for credit to ask for them.
+    #[serde(skip)]
+    pub(super) awaits_credit: bool,
     /// Whether the last attach is unanswered.
     #[serde(skip)]
     pub(super) attaching: bool,
-    /// What was delivered when it was sent.
+    /// Whether it was paid for, and the next delivery has yet to come.
     #[serde(skip)]
-    pub(super) asked_after: u64,
+    pub(super) is_owed_one: bool,
+    /// What is left of the credit that was set aside for it.
+    #[serde(skip)]
+    pub(super) reserved: usize,
     /// Whether it was sent in place of a resend, to ask what is missing.
     #[serde(skip)]
     pub(super) probing: bool,
@@ -95,6 +105,8 @@ impl ChannelState {
             last_seq: ack,
             ack,
             unacked: VecDeque::new(),
+            is_opened: false,
+            unpaid: 0,
             delivered: received,
             received,
             reported: 0,
@@ -104,7 +116,9 @@ impl ChannelState {
             presence: Presence::Ignored,
             behind: false,
             attaching: false,
-            asked_after: 0,
+            awaits_credit: false,
+            is_owed_one: false,
+            reserved: 0,
             probing: false,
             watched: None,
             silent_ticks: 0,
@@ -117,14 +131,54 @@ impl ChannelState {
 
     /// Whether the actor owes an answer.
     pub(super) fn is_waiting(&self) -> bool {
-        self.attaching || self.leaving || !self.unacked.is_empty()
+        self.attaching || self.unacked.len() > self.unpaid || (self.leaving && !self.owes())
     }
 
-    /// Tells the actor that this node holds the session, and asks for what was missed.
+    /// Whether it has something to send that isn't paid for.
+    pub(super) fn owes(&self) -> bool {
+        !self.is_opened || self.unpaid > 0
+    }
+
+    /// Sends the first thing that wasn't paid for.
+    pub(super) fn send_next(&mut self, cx: &mut Context, epoch: Epoch) {
+        if std::mem::replace(&mut self.is_opened, true) {
+            self.unpaid -= 1;
+            self.send_from(cx, self.unacked.len() - self.unpaid - 1);
+        } else {
+            self.attach(cx, epoch);
+            self.leave_if_done(cx);
+        }
+    }
+
+    /// Tells the actor that this node holds the session, and asks for a little of what was missed.
     pub(super) fn attach(&mut self, cx: &mut Context, epoch: Epoch) {
-        (self.attaching, self.behind, self.asked_after) = (true, false, self.delivered);
+        self.ask_for(cx, epoch, Wanted::UpTo(cx.config.tuning.free_resend_bytes));
+    }
+
+    /// Asks for much of what was missed, if that is still needed. Returns the credit that it takes.
+    pub(super) fn catch_up(&mut self, cx: &mut Context, epoch: Epoch) -> usize {
+        self.awaits_credit = false;
+        if !self.needs_resend() {
+            return 0;
+        }
+        let bytes = cx.config.tuning.paid_resend_bytes;
+        self.ask_for(cx, epoch, Wanted::OneOrUpTo(bytes));
+        (self.is_owed_one, self.reserved) = (true, self.reserved + bytes as usize);
+        bytes as usize
+    }
+
+    pub(super) fn needs_resend(&self) -> bool {
+        self.behind && !self.attaching && !self.is_silent()
+    }
+
+    fn ask_for(&mut self, cx: &mut Context, epoch: Epoch, wanted: Wanted) {
+        if !self.is_opened {
+            return;
+        }
+        (self.attaching, self.behind, self.is_owed_one) = (true, false, false);
         self.note_reported();
-        let (session, is_silent) = (self.session, self.is_silent());
+        let (session, wanted) =
+            (self.session, if self.is_silent() { Wanted::Nothing } else { wanted });
         let (delivered, received) = (self.delivered, self.received);
         let mail = match &self.stage {
             Stage::Joining(client) => {
@@ -133,20 +187,21 @@ impl ChannelState {
             }
             Stage::Claimed(binding) => Mail::Session(session, *binding, SessionMail::Inquire),
             Stage::Bound(binding) => {
-                let attach = SessionMail::Attach { epoch, delivered, received, is_silent };
+                let attach = SessionMail::Attach { epoch, delivered, received, wanted };
                 Mail::Session(session, *binding, attach)
             }
         };
         cx.post(self.actor, mail);
     }
 
-    /// Sends the unacknowledged messages from the one at `position` on, and then the leave.
+    /// Sends the paid messages from the one at `position` on, and then the leave.
     pub(super) fn send_from(&mut self, cx: &mut Context, position: usize) {
-        for Unacked { seq, ask, message } in self.unacked.range(position..) {
+        let paid = self.unacked.len() - self.unpaid;
+        for Unacked { seq, ask, message } in self.unacked.range(position.min(paid)..paid) {
             let (seq, ask, message) = (*seq, *ask, message.clone());
             self.post(cx, SessionMail::Send { seq, received: self.received, ask, message });
         }
-        if position < self.unacked.len() {
+        if position < paid {
             self.note_reported();
         }
         self.leave_if_done(cx);
@@ -157,6 +212,7 @@ impl ChannelState {
         let count = self.unacked.partition_point(|it| it.seq <= ack);
         let bytes = self.unacked.drain(..count).map(|it| message_weight(&it.message)).sum();
         (self.ack, self.silent_ticks) = (ack, 0);
+        self.unpaid = self.unpaid.min(self.unacked.len());
         if self.unacked.is_empty() {
             self.unacked.shrink_to(4);
         }
@@ -169,6 +225,14 @@ impl ChannelState {
     /// attach.
     pub(super) fn owes_report(&self) -> bool {
         self.received > self.reported && self.unreported_bytes >= REPORT_BYTES
+    }
+
+    /// A plain client confirms nothing, so it counts as having all that was written.
+    pub(super) fn note_delivered(&mut self, seq: u64, is_plain: bool) {
+        (self.delivered, self.is_owed_one) = (seq, false);
+        if is_plain {
+            self.received = seq;
+        }
     }
 
     fn note_reported(&mut self) {
@@ -203,7 +267,9 @@ impl ChannelState {
     }
 
     pub(super) fn post(&self, cx: &mut Context, mail: SessionMail) {
-        if let Stage::Bound(binding) = self.stage {
+        if let Stage::Bound(binding) = self.stage
+            && self.is_opened
+        {
             cx.post(self.actor, Mail::Session(self.session, binding, mail));
         }
     }

@@ -2,25 +2,23 @@
 
 use std::collections::BTreeMap;
 
-use decant_wire::{Address, Channel, ClientFrame, Code, DoorFrame, Failure, Message};
+use decant_wire::{Address, Channel, ClientFrame, Code, Delivery, DoorFrame, Failure, Message};
 use serde::{Deserialize, Serialize};
 
 use super::admission::not_covered;
 use super::channel::{ChannelState, Presence, Stage, Unacked};
+use super::credit::{Account, Credit};
 use super::expiry::Standing;
 use super::watchlist::Watchlist;
-use super::{Indexes, send, superseded};
+use super::{Shared, send, superseded};
 use crate::api::Action;
+use crate::api::access::SubjectId;
 use crate::api::client::{ClientAction, Grant};
 use crate::api::game::Client;
 use crate::context::Context;
 use crate::ids::{ConnectionId, SessionId};
 use crate::mail::{Epoch, News, Receipt, SessionMail, delivery_weight, message_weight};
 use crate::time::{Instant, WallTime};
-
-/// A connection isn't read while it has more messages, or more bytes, unacknowledged than this.
-pub(super) const WINDOW: usize = 4096;
-const WINDOW_BYTES: usize = (2 << 20) + WINDOW * 128;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Connection {
@@ -30,16 +28,12 @@ pub(crate) struct Connection {
     /// Whether the client can't resume, so that the gateway acknowledges deliveries for it.
     pub(super) plain: bool,
     pub(super) grant: Grant,
+    pub(super) subject: SubjectId,
     pub(super) standing: Standing,
     pub(super) channels: BTreeMap<Channel, Box<ChannelState>>,
     /// Whether its client is silent, or nothing if no actor wants to know.
     pub(super) silence: Option<bool>,
-    /// The count and the weight of its unacknowledged messages.
-    unacked: (usize, usize),
-    #[serde(skip)]
-    paused: bool,
-    #[serde(skip)]
-    pub(super) congested: bool,
+    pub(super) account: Account,
     /// How often it was asked to hand over, and when it may be again.
     #[serde(skip)]
     pub(super) asked: u32,
@@ -59,13 +53,12 @@ impl Connection {
             session: SessionId::of(&grant.subject, &name),
             epoch: Epoch { connection: epoch, hops: 0 },
             plain,
+            subject: SubjectId::of(&grant.subject),
             grant,
             standing: Standing::Admitted,
             channels: BTreeMap::new(),
             silence: None,
-            unacked: (0, 0),
-            paused: false,
-            congested: false,
+            account: Account::default(),
             asked: 0,
             ask_again_at: Instant::default(),
             remind_at: WallTime::default(),
@@ -77,7 +70,7 @@ impl Connection {
         &mut self,
         cx: &mut Context,
         id: ConnectionId,
-        indexes: &mut Indexes,
+        shared: &mut Shared,
         frame: ClientFrame,
     ) -> Result<(), Failure> {
         match frame {
@@ -85,19 +78,18 @@ impl Connection {
                 let Grant { subject, backend, claims, .. } = self.grant.clone();
                 let client = Client { subject, backend, subscribed, claims };
                 let stage = Stage::Joining(Box::new(client));
-                self.add(cx, id, indexes, (channel, actor), (stage, 0, 0))?;
+                self.add(cx, id, shared, (channel, actor), (stage, 0, 0))?;
             }
             ClientFrame::Resume { channel, actor, binding, ack, received } => {
                 let is_doubted = self.grant.has_expired(cx.now.wall);
                 let stage =
                     if is_doubted { Stage::Claimed(binding) } else { Stage::Bound(binding) };
-                self.add(cx, id, indexes, (channel, actor), (stage, ack, received))?;
+                self.add(cx, id, shared, (channel, actor), (stage, ack, received))?;
             }
             ClientFrame::Send { channel, seq, received, ask, message } => {
                 self.note_received(channel, received);
-                self.queue(cx, channel, seq, ask, message)?;
-                self.watch(id, channel, &mut indexes.watched);
-                self.regulate(cx, id);
+                self.queue(channel, seq, ask, message)?;
+                self.spend(cx, id, shared);
             }
             ClientFrame::Ack { channel, received } => {
                 self.note_received(channel, received)
@@ -105,7 +97,7 @@ impl Connection {
                     .for_each(|it| it.report_received(cx));
             }
             ClientFrame::Leave { channel } => {
-                self.leave(cx, id, channel, &mut indexes.watched);
+                self.leave(cx, id, channel, &mut shared.watched);
             }
             ClientFrame::Hello { .. } | ClientFrame::Renew { .. } => {
                 return Err(malformed("a token must be checked before it reaches the gateway"));
@@ -120,7 +112,7 @@ impl Connection {
         &mut self,
         cx: &mut Context,
         id: ConnectionId,
-        indexes: &mut Indexes,
+        shared: &mut Shared,
         (channel, address): (Channel, Address),
         (stage, ack, received): (Stage, u64, u64),
     ) -> Result<(), Failure> {
@@ -130,8 +122,9 @@ impl Connection {
         let (session, actor) = (self.session.with_channel(channel), cx.view.id_of(&address));
         let state = ChannelState::new(session, (actor, address), stage, ack, received);
         self.channels.insert(channel, Box::new(state));
-        indexes.by_actor.insert((actor, id, channel));
-        self.resend(cx, id, channel, &mut indexes.watched);
+        shared.by_actor.insert((actor, id, channel));
+        self.account.wait_to_pay(channel);
+        self.spend(cx, id, shared);
         Ok(())
     }
 
@@ -157,7 +150,6 @@ impl Connection {
 
     fn queue(
         &mut self,
-        cx: &mut Context,
         channel: Channel,
         seq: Option<u64>,
         ask: bool,
@@ -173,9 +165,12 @@ impl Connection {
         }
         state.last_seq = state.last_seq.max(seq);
         if seq >= expected && seq > state.ack {
-            self.unacked = (self.unacked.0 + 1, self.unacked.1 + message_weight(&message));
+            if !state.owes() {
+                self.account.wait_to_pay(channel);
+            }
+            self.account.add_unacked(message_weight(&message));
             state.unacked.push_back(Unacked { seq, ask, message });
-            state.send_from(cx, state.unacked.len() - 1);
+            state.unpaid += 1;
         }
         Ok(())
     }
@@ -184,7 +179,7 @@ impl Connection {
         &mut self,
         cx: &mut Context,
         id: ConnectionId,
-        indexes: &mut Indexes,
+        shared: &mut Shared,
         receipt: Receipt,
         news: &News,
     ) -> Result<(), Failure> {
@@ -198,52 +193,32 @@ impl Connection {
         }
         let mut owes_ack = receipt.ack > state.ack;
         if owes_ack {
-            let (count, bytes) = state.acknowledge(cx, receipt.ack);
-            self.unacked = (self.unacked.0 - count, self.unacked.1 - bytes);
+            self.account.free_unacked(state.acknowledge(cx, receipt.ack));
         }
-        let (ack, is_held) = (state.ack, self.congested || state.is_silent());
-        let mut starts_watching = false;
+        let (ack, mut starts_watching) = (state.ack, false);
         match news {
             News::Attached { epoch, .. } if epoch.connection > self.epoch.connection => {
                 return Err(superseded());
             }
             News::Attached { epoch, taken, watches_presence } if *epoch == self.epoch => {
-                // An attach that brought nothing is only repeated after a while. The actor may have
-                // dropped the deliveries that this connection lacks, because a newer connection
+                // A paid attach that brought nothing is only repeated after a while. The actor may
+                // have dropped the deliveries that this connection lacks, because a newer connection
                 // acknowledged them.
-                state.attaching = receipt.seq > state.delivered
-                    && state.delivered == state.asked_after
-                    && !state.is_silent();
+                state.attaching = receipt.seq > state.delivered && state.is_owed_one;
+                self.account.free_reserved(std::mem::take(&mut state.reserved));
                 starts_watching = *watches_presence && state.presence == Presence::Ignored;
                 if std::mem::take(&mut state.probing) {
                     state.send_from(cx, state.unacked.partition_point(|it| it.seq <= *taken));
                 }
             }
             News::Deliver(delivery)
-                if Some(receipt.seq) == state.delivered.checked_add(1) && !is_held =>
+                if Some(receipt.seq) == state.delivered.checked_add(1) && !state.is_silent() =>
             {
-                (state.delivered, owes_ack) = (receipt.seq, false);
-                state.unreported_bytes += delivery_weight(delivery);
-                send(
-                    cx,
-                    id,
-                    DoorFrame::Deliver {
-                        channel,
-                        seq: receipt.seq,
-                        ack,
-                        delivery: delivery.clone(),
-                    },
-                );
-                if self.plain {
-                    state.received = state.delivered;
-                }
+                owes_ack &= !self.deliver(cx, id, &mut shared.credit, (channel, delivery));
             }
             News::Replaced { after } if (*after..receipt.seq).contains(&state.delivered) => {
-                state.delivered = receipt.seq;
+                state.note_delivered(receipt.seq, self.plain);
                 send(cx, id, DoorFrame::Skip { channel, seq: receipt.seq });
-                if self.plain {
-                    state.received = state.delivered;
-                }
             }
             News::Reattach => {
                 state.attach(cx, self.epoch);
@@ -253,7 +228,7 @@ impl Connection {
                 let is_withdrawn = state.is_withdrawn && why.code == Code::Left;
                 let why = if is_withdrawn { not_covered(cx, &state.address) } else { why.clone() };
                 send(cx, id, DoorFrame::Closed { channel, ack, why });
-                self.remove(cx, id, indexes, channel);
+                self.remove(cx, id, shared, channel);
                 return Ok(());
             }
             _ => {}
@@ -261,50 +236,74 @@ impl Connection {
         if owes_ack {
             send(cx, id, DoorFrame::Ack { channel, ack });
         }
+        self.follow_up(id, shared, receipt);
+        if starts_watching {
+            self.watch_presence(cx, id, channel, shared);
+        }
+        self.spend(cx, id, shared);
+        Ok(())
+    }
+
+    /// Writes a channel's next delivery, unless there is no credit for it. Says whether it did.
+    fn deliver(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        credit: &mut Credit,
+        (channel, delivery): (Channel, &Delivery),
+    ) -> bool {
+        let (state, weight) = (self.channel(channel), delivery_weight(delivery));
+        let reserved = state.reserved.min(weight);
+        (state.reserved, state.is_owed_one) = (state.reserved - reserved, false);
+        if !self.pay_for_delivery(cx, credit, (delivery, reserved)) {
+            return false;
+        }
+        let (plain, state) = (self.plain, self.channel(channel));
+        let (seq, ack) = (state.delivered + 1, state.ack);
+        state.note_delivered(seq, plain);
+        state.unreported_bytes += weight;
+        send(cx, id, DoorFrame::Deliver { channel, seq, ack, delivery: delivery.clone() });
+        true
+    }
+
+    fn channel(&mut self, channel: Channel) -> &mut ChannelState {
+        self.channels.get_mut(&channel).expect("the channel is open")
+    }
+
+    /// Notes what a channel waits for, after news of it.
+    fn follow_up(&mut self, id: ConnectionId, shared: &mut Shared, receipt: Receipt) {
+        let channel = receipt.session.channel();
+        let Some(state) = self.channels.get_mut(&channel) else { return };
         state.behind |= receipt.seq > state.delivered;
-        if state.behind && !state.attaching && !is_held {
-            state.attach(cx, self.epoch);
+        if state.needs_resend() && !std::mem::replace(&mut state.awaits_credit, true) {
+            self.account.wait_to_catch_up(channel);
         }
         if state.attaching || state.owes_report() {
-            self.watch(id, channel, &mut indexes.watched);
+            self.watch(id, channel, &mut shared.watched);
         } else if !state.is_waiting() {
-            indexes.watched.remove(state);
+            shared.watched.remove(state);
         }
-        if starts_watching {
-            self.watch_presence(cx, id, channel, indexes);
-        }
-        self.regulate(cx, id);
-        Ok(())
     }
 
     fn remove(
         &mut self,
         cx: &mut Context,
         id: ConnectionId,
-        indexes: &mut Indexes,
+        shared: &mut Shared,
         channel: Channel,
     ) {
         let Some(state) = self.channels.remove(&channel) else { return };
-        indexes.by_actor.remove(&(state.actor, id, channel));
+        shared.by_actor.remove(&(state.actor, id, channel));
         let bytes: usize = state.unacked.iter().map(|it| message_weight(&it.message)).sum();
-        self.unacked = (self.unacked.0 - state.unacked.len(), self.unacked.1 - bytes);
+        self.account.free_unacked((state.unacked.len(), bytes));
+        self.account.free_reserved(state.reserved);
         if state.presence != Presence::Ignored {
             self.unwatch_if_needless(cx, id);
         }
-        self.regulate(cx, id);
+        self.spend(cx, id, shared);
     }
 
-    /// Slows the client down, by not reading, while too much of what it sent is unacknowledged.
-    fn regulate(&mut self, cx: &mut Context, id: ConnectionId) {
-        let over = self.unacked.0 > WINDOW || self.unacked.1 > WINDOW_BYTES;
-        if std::mem::replace(&mut self.paused, over) != over {
-            let action =
-                if over { ClientAction::PauseReading } else { ClientAction::ResumeReading };
-            cx.act(Action::Client(id, action));
-        }
-    }
-
-    fn watch(&mut self, id: ConnectionId, channel: Channel, watched: &mut Watchlist) {
+    pub(super) fn watch(&mut self, id: ConnectionId, channel: Channel, watched: &mut Watchlist) {
         if let Some(state) = self.channels.get_mut(&channel).filter(|it| it.watched.is_none()) {
             state.silent_ticks = 0;
             watched.add(id, channel, state);
@@ -325,26 +324,21 @@ impl Connection {
         }
     }
 
-    /// Asks for the deliveries that were dropped while the client wasn't reading.
-    pub(super) fn catch_up(&mut self, cx: &mut Context, id: ConnectionId, indexes: &mut Indexes) {
-        self.congested = false;
-        let behind: Vec<_> =
-            self.channels.iter().filter(|(_, it)| it.behind).map(|(it, _)| *it).collect();
-        behind.into_iter().for_each(|channel| self.resend(cx, id, channel, &mut indexes.watched));
-    }
-
     /// Goes on after an import.
-    pub(super) fn settle_in(&mut self, cx: &mut Context, id: ConnectionId, indexes: &mut Indexes) {
+    pub(super) fn settle_in(&mut self, cx: &mut Context, id: ConnectionId, shared: &mut Shared) {
         for (channel, actor) in
             self.channels.iter().map(|(it, state)| (*it, state.actor)).collect::<Vec<_>>()
         {
-            indexes.by_actor.insert((actor, id, channel));
-            self.resend(cx, id, channel, &mut indexes.watched);
+            shared.by_actor.insert((actor, id, channel));
+            self.resend(cx, id, channel, &mut shared.watched);
+            if self.channels[&channel].owes() {
+                self.account.wait_to_pay(channel);
+            }
         }
         if let Some(is_silent) = self.silence {
             cx.act(Action::Client(id, ClientAction::Watch { is_silent }));
         }
-        self.regulate(cx, id);
+        self.spend(cx, id, shared);
     }
 
     /// The connection is over, and its actors are told. If that news is lost, they notice the

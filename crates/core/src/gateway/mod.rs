@@ -7,6 +7,7 @@
 mod admission;
 mod channel;
 mod connection;
+mod credit;
 mod expiry;
 mod handover;
 mod presence;
@@ -22,12 +23,12 @@ use decant_wire::{Channel, Code, DoorFrame, Failure};
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::connection::Connection;
-use self::connection::WINDOW;
+use self::credit::{Credit, WINDOW};
 use self::subjects::Subjects;
 use self::watchlist::Watchlist;
 use crate::api::Action;
-use crate::api::access::{Buckets, SubjectId};
-use crate::api::client::{ClientAction, ClientEvent, Grant};
+use crate::api::access::Buckets;
+use crate::api::client::{ClientAction, ClientEvent};
 use crate::api::trust::Trust;
 use crate::cluster::door_record::{DoorRecord, is_gone};
 use crate::context::{Context, TICK};
@@ -45,7 +46,7 @@ const DOORS_NAMED: usize = 4;
 pub(crate) struct Gateway {
     connections: FxHashMap<ConnectionId, Box<Connection>>,
     by_session: FxHashMap<SessionId, ConnectionId>,
-    indexes: Indexes,
+    shared: Shared,
     subjects: Subjects,
     trust: Option<Trust>,
     trials: expiry::Trials,
@@ -59,11 +60,12 @@ pub(crate) struct Gateway {
     refreshed_upto: u128,
 }
 
-/// Indexes for finding channels.
+/// What all connections share: the indexes for finding channels, and the credit.
 #[derive(Default)]
-struct Indexes {
+struct Shared {
     by_actor: BTreeSet<(ActorId, ConnectionId, Channel)>,
     watched: Watchlist,
+    credit: Credit,
 }
 
 impl Gateway {
@@ -87,14 +89,16 @@ impl Gateway {
         match event {
             ClientEvent::Renewal(checked) => self.renew(cx, id, checked),
             ClientEvent::Frame(frame) => {
-                if let Err(why) = connection.handle_frame(cx, id, &mut self.indexes, frame) {
+                if let Err(why) = connection.handle_frame(cx, id, &mut self.shared, frame) {
                     self.fail(cx, id, why);
                 }
             }
-            ClientEvent::Congested => connection.congested = true,
-            ClientEvent::Writable => connection.catch_up(cx, id, &mut self.indexes),
-            ClientEvent::Silent => connection.note_silence(cx, id, &mut self.indexes, true),
-            ClientEvent::Heard => connection.note_silence(cx, id, &mut self.indexes, false),
+            ClientEvent::Written => {
+                connection.account.note_written();
+                connection.spend(cx, id, &mut self.shared);
+            }
+            ClientEvent::Silent => connection.note_silence(cx, id, &mut self.shared, true),
+            ClientEvent::Heard => connection.note_silence(cx, id, &mut self.shared, false),
             ClientEvent::Closed => self.hang_up(cx, id),
             ClientEvent::Opened { .. } => {}
         }
@@ -125,7 +129,7 @@ impl Gateway {
             self.replace(cx, other, &mut connection);
         }
         self.by_session.insert(connection.session, id);
-        self.subjects.add(SubjectId::of(&connection.grant.subject), id);
+        self.subjects.add(connection.subject, id);
         self.connections.insert(id, Box::new(connection));
         self.plan_reminder(cx, id);
         self.begin_trial(cx, id);
@@ -133,12 +137,13 @@ impl Gateway {
     }
 
     fn remove(&mut self, id: ConnectionId) -> Option<Box<Connection>> {
-        let connection = self.connections.remove(&id)?;
+        let mut connection = self.connections.remove(&id)?;
+        connection.account.close(&mut self.shared.credit);
         self.by_session.remove(&connection.session);
-        self.subjects.remove(SubjectId::of(&connection.grant.subject), id);
+        self.subjects.remove(connection.subject, id);
         self.reminders.remove(&(connection.remind_at, id));
         for (&channel, state) in &connection.channels {
-            self.indexes.by_actor.remove(&(state.actor, id, channel));
+            self.shared.by_actor.remove(&(state.actor, id, channel));
         }
         Some(connection)
     }
@@ -162,7 +167,7 @@ impl Gateway {
             let session = receipt.session.with_channel(Channel(0));
             let Some(&id) = self.by_session.get(&session) else { continue };
             let Some(connection) = self.connections.get_mut(&id) else { continue };
-            if let Err(why) = connection.handle_news(cx, id, &mut self.indexes, receipt, &news) {
+            if let Err(why) = connection.handle_news(cx, id, &mut self.shared, receipt, &news) {
                 self.fail(cx, id, why);
             }
         }
@@ -172,26 +177,33 @@ impl Gateway {
     pub(crate) fn reroute(&mut self, cx: &mut Context, range: Range) {
         let from = (range.first, ConnectionId(0), Channel(0));
         let to = (range.last, ConnectionId(u64::MAX), Channel(u32::MAX));
-        for &(_, id, channel) in self.indexes.by_actor.range(from..=to) {
+        for &(_, id, channel) in self.shared.by_actor.range(from..=to) {
             if let Some(connection) = self.connections.get_mut(&id) {
-                connection.resend(cx, id, channel, &mut self.indexes.watched);
+                connection.resend(cx, id, channel, &mut self.shared.watched);
             }
         }
     }
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         self.subjects.expire(cx.now.instant);
+        self.renew_credit(cx);
         self.send_reminders(cx);
         self.end_trials(cx);
         self.close_replaced(cx);
         self.report_failed_handovers(cx);
-        for (place, id, channel) in self.indexes.watched.take() {
+        for (place, id, channel) in self.shared.watched.take() {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             let Some(state) = connection.channels.get_mut(&channel) else { continue };
-            if state.watched.take_if(|it| *it == place).is_some()
-                && state.tick(cx, connection.epoch)
-            {
-                self.indexes.watched.add(id, channel, state);
+            if state.watched.take_if(|it| *it == place).is_none() {
+                continue;
+            }
+            if state.tick(cx, connection.epoch) {
+                self.shared.watched.add(id, channel, state);
+            }
+            // An actor that doesn't answer must not keep the connection's other channels behind.
+            if state.probing && state.reserved > 0 {
+                connection.account.free_reserved(std::mem::take(&mut state.reserved));
+                connection.spend(cx, id, &mut self.shared);
             }
         }
         let ticks =
@@ -210,7 +222,7 @@ impl Gateway {
         Some(bytes.into())
     }
 
-    /// Takes an exported connection in. The driver starts out reading from it, and uncongested.
+    /// Takes an exported connection in. The driver starts out reading from it.
     pub(crate) fn import(&mut self, cx: &mut Context, id: ConnectionId, exported: &[u8]) {
         let Ok(mut connection) = postcard::from_bytes::<Connection>(exported) else {
             return refuse(
@@ -225,10 +237,9 @@ impl Gateway {
         {
             let node = cx.me.name.clone();
             send(cx, id, DoorFrame::Moved { node });
-            let Grant { subject, backend, .. } = &connection.grant;
-            let (subject, backend) = (SubjectId::of(subject), *backend);
+            let (subject, backend) = (connection.subject, connection.grant.backend);
             cx.act(Action::Client(id, ClientAction::Meter { subject, backend }));
-            connection.settle_in(cx, id, &mut self.indexes);
+            connection.settle_in(cx, id, &mut self.shared);
             // Its grant may have been withdrawn while the connection was on its way.
             self.review(cx, id);
         }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use decant_wire::Channel;
 
 use super::channel::Presence;
-use super::{Connection, Gateway, Indexes};
+use super::{Connection, Gateway, Shared};
 use crate::api::Action;
 use crate::api::client::ClientAction;
 use crate::context::Context;
@@ -50,7 +50,7 @@ impl Connection {
         cx: &mut Context,
         id: ConnectionId,
         channel: Channel,
-        indexes: &mut Indexes,
+        shared: &mut Shared,
     ) {
         let Some(state) = self.channels.get_mut(&channel) else { return };
         state.presence = Presence::Present;
@@ -59,7 +59,7 @@ impl Connection {
                 self.silence = Some(false);
                 cx.act(Action::Client(id, ClientAction::Watch { is_silent: false }));
             }
-            Some(true) => self.note_silence(cx, id, indexes, true),
+            Some(true) => self.note_silence(cx, id, shared, true),
             Some(false) => {}
         }
     }
@@ -75,7 +75,7 @@ impl Connection {
         &mut self,
         cx: &mut Context,
         id: ConnectionId,
-        indexes: &mut Indexes,
+        shared: &mut Shared,
         is_silent: bool,
     ) {
         let Some(silence) = &mut self.silence else { return };
@@ -86,6 +86,6 @@ impl Connection {
         for state in self.channels.values_mut().filter(|it| it.presence != Presence::Ignored) {
             state.presence = if is_silent { Presence::Silent } else { Presence::Present };
         }
-        channels.into_iter().for_each(|channel| self.resend(cx, id, channel, &mut indexes.watched));
+        channels.into_iter().for_each(|channel| self.resend(cx, id, channel, &mut shared.watched));
     }
 }

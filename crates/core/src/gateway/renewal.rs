@@ -39,7 +39,7 @@ impl Gateway {
                 let lasts_longer = grant.expires > connection.grant.expires;
                 (connection.grant, connection.standing) = (grant, Standing::Admitted);
                 send(cx, id, DoorFrame::Renewed);
-                connection.leave_what_is_not_covered(cx, id, &mut self.indexes.watched);
+                connection.leave_what_is_not_covered(cx, id, &mut self.shared.watched);
                 if lasts_longer {
                     self.plan_reminder(cx, id);
                 }

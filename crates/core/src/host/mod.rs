@@ -13,6 +13,7 @@ mod checkpoints;
 mod crowding;
 mod delivery;
 mod garbage;
+mod hoards;
 mod leaving;
 mod meter;
 mod new_actors;
@@ -78,6 +79,7 @@ pub(crate) struct Host {
     paused: BTreeSet<ActorId>,
     agenda: Agenda,
     new_actors: new_actors::NewActors,
+    hoards: hoards::Hoards,
     writes: Writes,
     checkpoints: Checkpoints,
     references: References,
@@ -167,6 +169,7 @@ impl Host {
             paused: BTreeSet::new(),
             agenda: Agenda::default(),
             new_actors: Default::default(),
+            hoards: Default::default(),
             writes: Writes::default(),
             checkpoints: Checkpoints::default(),
             references: References::default(),

@@ -70,6 +70,7 @@ impl Host {
             self.sweep.owed -= 1;
             if self.sweep.cursor.is_none() {
                 self.begin_sweep(cx);
+                self.hoards.tidy(&self.slots);
             }
             let left = ids::after(Range::ALL, self.sweep.cursor);
             self.sweep.cursor = left.and_then(|left| self.slots.ids(left).next());

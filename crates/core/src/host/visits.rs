@@ -242,6 +242,7 @@ impl Host {
         }
         self.arriving.of(id).into_iter().for_each(|arrival| arrival.note_followed(id));
         self.note_condition(cx, id);
+        self.hoards.review(cx, &mut self.slots, id);
         self.catch_up_on_letters(cx, log, id);
         self.look_ahead(cx, id);
         self.note_if_idle(cx, log, id);

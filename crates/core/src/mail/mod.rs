@@ -58,8 +58,7 @@ pub(crate) enum SessionMail {
         epoch: Epoch,
         delivered: u64,
         received: u64,
-        /// The client has fallen silent, so it is away, and nothing is wanted for now.
-        is_silent: bool,
+        wanted: Wanted,
     },
     Send {
         seq: u64,
@@ -73,6 +72,28 @@ pub(crate) enum SessionMail {
     /// The client of the holder with this epoch has dropped out, and may yet resume.
     Away(Epoch),
     Leave,
+}
+
+/// How much of what a client lacks its gateway has room for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Wanted {
+    /// The client has fallen silent, so it is away.
+    Nothing,
+    /// The deliveries that fit into this many bytes.
+    UpTo(u32),
+    /// The same, and the first however large it is.
+    OneOrUpTo(u32),
+}
+
+impl Wanted {
+    /// Whether a resend may go on after `sent` bytes, with a delivery of this weight.
+    pub(crate) fn has_room(self, sent: usize, weight: usize) -> bool {
+        match self {
+            Self::Nothing => false,
+            Self::OneOrUpTo(_) if sent == 0 => true,
+            Self::UpTo(bytes) | Self::OneOrUpTo(bytes) => sent + weight <= bytes as usize,
+        }
+    }
 }
 
 /// Orders the holders of a session: by the client's count of its connections, then by how often

@@ -111,7 +111,8 @@ struct Connection {
     /// Whether the socket refused output, and hasn't reported room since.
     full: bool,
     paused: bool,
-    congested: bool,
+    /// Whether its owner wants to hear when no output is left.
+    reports_written: bool,
     presence: Presence,
     /// Whether it is in a queue for a turn to read.
     awaits_turn: bool,
@@ -140,7 +141,7 @@ impl Connection {
             unread: Unread::Nothing,
             full: false,
             paused: false,
-            congested: false,
+            reports_written: false,
             presence: Presence::default(),
             awaits_turn: false,
             awaits_write: false,

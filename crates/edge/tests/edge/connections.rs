@@ -169,14 +169,16 @@ fn a_message_that_may_wait_goes_in_the_first_pass_at_its_time_and_asks_for_one_s
 }
 
 #[test]
-fn a_client_that_does_not_read_is_congested_until_it_does() {
+fn output_counts_as_written_only_once_its_client_reads() {
     let server = server();
     let (mut client, id) = server.connect();
     server.with(move |edge| (0..200).for_each(|n| edge.send(id, Kind::Binary, &[n; 100_000])));
-    assert!(matches!(server.next(), EdgeEvent::Congested(which) if which == id));
+    server.with(move |edge| edge.report_written(id));
+    // The server reports in order, so this login would come after an early report.
+    let _other = server.connect();
     client.send("read once there is room".into()).unwrap();
     (0..200).for_each(|n| assert!(client.read().unwrap().into_data() == [n; 100_000][..]));
-    assert!(matches!(server.next(), EdgeEvent::Writable(which) if which == id));
+    assert!(matches!(server.next(), EdgeEvent::Written(which) if which == id));
     assert_eq!(client.read().unwrap(), "read once there is room".into());
 }
 

@@ -18,8 +18,6 @@ use rustc_hash::FxHashMap;
 
 use super::logins::Refusal;
 
-/// A subject that has been quiet may send this many seconds' worth at once.
-const BURST_SECONDS: u64 = 2;
 /// In this time a subject may show as many tokens as would replace all its connections four times.
 const LOGIN_PERIOD: Duration = Duration::from_secs(5);
 const LOGINS_PER_CONNECTION: u64 = 4;
@@ -98,8 +96,7 @@ impl Meters {
         let time = self.since_start(now);
         let Some(meter) = self.meters.get_mut(&id) else { return false };
         let Payer { subject, backend } = meter.payer;
-        let amount = self.limits.of(backend).bytes_per_second.saturating_mul(BURST_SECONDS);
-        let rate = Rate { amount, per: Duration::from_secs(BURST_SECONDS) };
+        let rate = Rate::per_second(self.limits.of(backend).bytes_per_second);
         let debt = self.bytes.take(subject, bytes as u64, rate, time);
         if debt.is_zero() {
             return false;

@@ -113,8 +113,7 @@ impl Translator {
                 }
                 handle(Event::Door(ownership, event));
             }
-            EdgeEvent::Congested(id) => handle(Event::Client(id, ClientEvent::Congested)),
-            EdgeEvent::Writable(id) => handle(Event::Client(id, ClientEvent::Writable)),
+            EdgeEvent::Written(id) => handle(Event::Client(id, ClientEvent::Written)),
             EdgeEvent::Silent(id) => handle(Event::Client(id, ClientEvent::Silent)),
             EdgeEvent::Heard(id) => handle(Event::Client(id, ClientEvent::Heard)),
             EdgeEvent::Closed(id) => {
@@ -136,6 +135,7 @@ impl Translator {
                     self.send(connection, kind, &frame);
                 }
             }
+            ClientAction::ReportWritten => self.edge.report_written(connection),
             ClientAction::PauseReading => self.hold(connection, true),
             ClientAction::ResumeReading => self.hold(connection, false),
             ClientAction::Meter { subject, backend } if self.edge.tag(connection).is_some() => {

@@ -63,6 +63,9 @@ struct Subject {
     connections: Option<NonZeroUsize>,
     sessions: Option<NonZeroUsize>,
     bytes_per_second: Option<NonZeroU64>,
+    messages_per_second: Option<NonZeroU64>,
+    delivered_bytes_per_second: Option<NonZeroU64>,
+    kept_bytes: Option<NonZeroUsize>,
     new_actors_per_hour: Option<NonZeroU64>,
 }
 
@@ -72,6 +75,11 @@ impl Subject {
             connections: self.connections.map_or(default.connections, Into::into),
             sessions: self.sessions.map_or(default.sessions, Into::into),
             bytes_per_second: self.bytes_per_second.map_or(default.bytes_per_second, Into::into),
+            messages_per_second: (self.messages_per_second)
+                .map_or(default.messages_per_second, Into::into),
+            delivered_bytes_per_second: (self.delivered_bytes_per_second)
+                .map_or(default.delivered_bytes_per_second, Into::into),
+            kept_bytes: self.kept_bytes.map_or(default.kept_bytes, Into::into),
             new_actors_per_hour: (self.new_actors_per_hour)
                 .map_or(default.new_actors_per_hour, Into::into),
         }

@@ -13,10 +13,8 @@ mod subjects;
 mod tokens;
 
 use std::{
-    io::{Read, Write},
     net::TcpStream,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
-    time::Duration,
+    sync::{Mutex, MutexGuard, PoisonError},
 };
 
 use anyhow::{Context, Result};
@@ -24,7 +22,7 @@ use decant_harness::{
     check,
     cluster::{Cluster, DirectoryKind, NetworkKind, Plan},
     eventually,
-    raw::{RawClient, dial, trusting},
+    raw::{RawClient, dial},
     stage::Stage,
 };
 use decant_wire::{Code, Failure};
@@ -57,29 +55,9 @@ fn is_refused<T>(outcome: Result<T, Failure>, code: Code, words: &str) -> Result
     check!(why.code == code && why.reason.contains(words), "{why} is not {code:?}: {words}")
 }
 
-/// The admin port's whole answer to a GET, which must come within three seconds.
-fn admin_get(cluster: &Cluster, node: &str, path: &str, token: &str) -> Result<String> {
-    let tls = Arc::new(trusting(cluster).with_no_client_auth());
-    let tls = rustls::ClientConnection::new(tls, "decant".try_into()?)?;
-    let socket = dial(&cluster.admin_address(node).to_string());
-    socket.set_read_timeout(Some(Duration::from_secs(3)))?;
-    let (mut stream, mut answer) = (rustls::StreamOwned::new(tls, socket), String::new());
-    let headers = format!("Host: decant\r\nAuthorization: Bearer {token}\r\nConnection: close");
-    stream.write_all(format!("GET {path} HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes())?;
-    stream.read_to_string(&mut answer)?;
-    Ok(answer)
-}
-
-/// How many refusals for this reason a node's metrics show.
-fn refusals(cluster: &Cluster, node: &str, reason: &str) -> Result<u64> {
-    let metrics = admin_get(cluster, node, "/metrics", &cluster.credentials().admin_token)?;
-    let name = format!("decant_refusals_total{{reason=\"{reason}\"}} ");
-    Ok(metrics.lines().find_map(|line| line.strip_prefix(&name)).context(name)?.parse()?)
-}
-
 /// Waits until `n1` has counted a refusal for this reason.
 fn is_counted(cluster: &Cluster, reason: &str) -> Result<()> {
-    eventually(|| check!(refusals(cluster, "n1", reason)? > 0, "no refusal for {reason}"))
+    eventually(|| check!(cluster.refusals("n1", reason)? > 0, "no refusal for {reason}"))
 }
 
 /// Connections that say nothing.

@@ -20,7 +20,6 @@ use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tungstenite::Connector;
 
 use crate::{
-    admin_get,
     command::{Exits, decant, has},
     is_refused, log_in, player_token, start,
 };
@@ -74,7 +73,7 @@ fn token_keys_and_the_admin_token_change_and_no_connection_notices() -> Result<(
     cluster.status("n1")?;
     install(&cluster, &[(file::ADMIN_TOKEN, &new.admin_token)])?;
     ensure!(cluster.status("n1").is_err(), "the old token still works on an open connection");
-    has(&admin_get(&cluster, "n1", "/v1/status", &new.admin_token)?, "200 OK")?;
+    has(&cluster.admin_get("n1", "/v1/status", &new.admin_token)?, "200 OK")?;
     check!(early.ask("add")? == 1, "the connection was lost")
 }
 

@@ -19,7 +19,7 @@ use tungstenite::{
     Message, client::IntoClientRequest, protocol::frame::coding::CloseCode, stream::MaybeTlsStream,
 };
 
-use crate::{admin_get, idlers, is_counted, log_in, many_files, player_token, refusals, start};
+use crate::{idlers, is_counted, log_in, many_files, player_token, start};
 
 /// A connection to `n1` from another address of the loopback.
 fn dial_from(cluster: &Cluster, source: [u8; 4]) -> Result<TcpStream> {
@@ -44,7 +44,7 @@ fn a_flood_of_bare_connections_pushes_out_only_its_own() -> Result<()> {
     // This one is accepted behind the whole flood.
     log_in(&cluster, "n1", &player_token(&cluster, "late"))?;
     slow.hello(&player_token(&cluster, "oldest"), None)?;
-    ensure!(refusals(&cluster, "n1", "evicted")? > 800);
+    ensure!(cluster.refusals("n1", "evicted")? > 800);
     crowd.finish_undisturbed()
 }
 
@@ -91,8 +91,8 @@ fn a_stranger_has_a_few_kilobytes_and_a_few_seconds() -> Result<()> {
     ensure!(silent.read_close() == CloseCode::Policy);
     let counts = || {
         Ok::<_, anyhow::Error>([
-            refusals(&cluster, "n1", "hello_too_large")?,
-            refusals(&cluster, "n1", "hello_late")?,
+            cluster.refusals("n1", "hello_too_large")?,
+            cluster.refusals("n1", "hello_late")?,
         ])
     };
     eventually(|| check!(counts()? == [2, 1], "the counts are {:?}", counts()))
@@ -119,7 +119,7 @@ fn five_thousand_plain_clients_of_one_address_log_in_at_once_and_at_the_first_tr
         logins.spawn_on(login, runtime.handle());
     }
     let _open: Vec<_> = runtime.block_on(logins.join_all()).into_iter().collect::<Result<_>>()?;
-    ensure!(refusals(&cluster, "n1", "evicted")? + refusals(&cluster, "n1", "hello_late")? == 0);
+    ensure!(cluster.refusals("n1", "evicted")? + cluster.refusals("n1", "hello_late")? == 0);
     Ok(())
 }
 
@@ -152,6 +152,6 @@ fn idle_connections_to_the_admin_port_keep_no_operator_and_no_health_check_out()
     let Some(_files) = many_files() else { return Ok(()) };
     let cluster = start(1, &[])?;
     let _idlers = idlers(&cluster.admin_address("n1").to_string(), 600);
-    ensure!(admin_get(&cluster, "n1", "/healthz", "none")?.starts_with("HTTP/1.1 200"));
+    ensure!(cluster.admin_get("n1", "/healthz", "none")?.starts_with("HTTP/1.1 200"));
     is_counted(&cluster, "admin_evicted")
 }

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use decant_harness::{eventually, raw::RawClient};
 use decant_wire::{Channel, ClientFrame, Code, DoorFrame, Failure};
 
-use crate::{is_counted, is_refused, log_in, player_token, refusals, start};
+use crate::{is_counted, is_refused, log_in, player_token, start};
 
 fn join(client: &mut RawClient, channel: u32, actor: &str) -> Result<(), Failure> {
     let actor = actor.parse().unwrap();
@@ -72,7 +72,7 @@ fn a_subject_that_sends_too_fast_is_slowed_on_all_its_connections_and_loses_noth
         Ok(began.elapsed())
     };
     send_500_kb(&cluster.token("shop", &["*"], true), "counter/1")?;
-    ensure!(refusals(&cluster, "n1", "bytes")? == 0, "a backend has a limit of its own");
+    ensure!(cluster.refusals("n1", "bytes")? == 0, "a backend has a limit of its own");
     // Two seconds' worth is free, and so is the last message of each connection.
     let took = send_500_kb(&player_token(&cluster, "eve"), "counter/2")?;
     ensure!(took > Duration::from_millis(2700), "it took only {took:?}");
@@ -98,6 +98,6 @@ fn a_subject_creates_only_so_many_actors_on_a_node_through_whichever_gateway() -
     visit(&eve, 4)?;
     let shop = cluster.token("shop", &["*"], true);
     (5..15).try_for_each(|index| visit(&shop, index).map(drop))?;
-    ensure!(refusals(&cluster, owner, "new_actors")? == 1);
+    ensure!(cluster.refusals(owner, "new_actors")? == 1);
     Ok(())
 }

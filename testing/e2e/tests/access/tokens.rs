@@ -144,7 +144,7 @@ fn a_socket_moves_with_its_expired_token_and_stays_under_its_limits() -> Result<
     })?;
     ada.post(None, "add", "x".repeat(50_000));
     ensure!(ada.answer()? == 1);
-    ensure!(crate::refusals(&cluster, &target, "bytes")? == 1);
+    ensure!(cluster.refusals(&target, "bytes")? == 1);
     Ok(())
 }
 

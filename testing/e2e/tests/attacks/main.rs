@@ -5,6 +5,7 @@ mod claims;
 #[path = "../operator/command.rs"]
 #[allow(dead_code, reason = "the operator's tests use the rest")]
 mod command;
+mod credit;
 mod expired_tokens;
 mod hung_turns;
 mod privileges;

@@ -21,6 +21,7 @@ mod disk;
 mod host;
 mod lag;
 mod machines;
+mod metrics;
 mod namespace;
 mod network;
 mod operator;

@@ -22,7 +22,10 @@ const A_GOOD_WHILE: Micros = 70 * SECOND;
 fn plan(nodes: usize) -> Plan {
     let (latency, sync, directory_latency) = (300, MILLISECOND, 3 * MILLISECOND);
     let plan = Plan { nodes, latency, sync, directory_latency, ..Plan::of(0) };
-    Plan { config: Config::default(), faults: Vec::new(), ambush_percent: 0, early: false, ..plan }
+    let mut config = Config::default();
+    // One player stands for all of a room's.
+    config.access.player = config.access.backend;
+    Plan { config, faults: Vec::new(), ambush_percent: 0, early: false, ..plan }
 }
 
 /// A cluster, and a player for each of its rooms.

@@ -45,7 +45,7 @@ pub(super) fn tell_with(adjust: fn(&mut Plan), story: fn(&mut World) -> Verdict)
 }
 
 pub(super) fn plan(seed: u64) -> Plan {
-    let config = Config {
+    let mut config = Config {
         sleep_after: Duration::from_millis(200),
         checkpoint_interval: Duration::from_millis(50),
         garbage_interval: Duration::from_millis(200),
@@ -54,6 +54,8 @@ pub(super) fn plan(seed: u64) -> Plan {
         fresh_address_key: Plan::of(seed).config.fresh_address_key,
         ..Config::default()
     };
+    // One player stands for as many as its story needs.
+    config.access.player = config.access.backend;
     let (latency, sync, directory_latency) = (300, MILLISECOND, 3 * MILLISECOND);
     let plan = Plan { nodes: 5, zones: 0, latency, sync, directory_latency, ..Plan::of(seed) };
     Plan { config, actors: 4, faults: vec![Fault::Crash], early: false, ..plan }

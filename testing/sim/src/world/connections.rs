@@ -41,7 +41,9 @@ pub(super) struct Flow {
     /// Whether the player still has it.
     used: bool,
     greeted: bool,
+    /// Whether the player doesn't read, and whether its node wants to hear when it does again.
     congested: bool,
+    owes_report: bool,
     up: Stream<ClientFrame>,
     down: Stream<DoorFrame>,
     /// How many frames nodes have written, which stands for the TLS nonce.
@@ -112,6 +114,7 @@ impl World {
             used: true,
             greeted: false,
             congested: false,
+            owes_report: false,
             up: Stream::new(),
             down: Stream::new(),
             written: 0,
@@ -222,9 +225,6 @@ impl World {
             return Ok(());
         }
         *self.socket(id) = Socket { flow, host, stage: Stage::Live, paused: false, watched: false };
-        if self.flows[flow].congested {
-            self.post(host, Event::Client(id, ClientEvent::Congested));
-        }
         self.agenda.after(0, Happening::Upstream(flow));
         Ok(())
     }
@@ -246,6 +246,10 @@ impl World {
                 }
                 self.flows[flow].written += 1;
                 self.send_down(flow, Some(frame));
+            }
+            ClientAction::ReportWritten => {
+                self.flows[flow].owes_report = true;
+                self.report_written(id);
             }
             ClientAction::PauseReading => self.socket(id).paused = true,
             ClientAction::ResumeReading => self.socket(id).paused = false,
@@ -287,12 +291,18 @@ impl World {
     /// The player stops reading, or reads again.
     pub(crate) fn congest(&mut self, id: FlowId, congested: bool) {
         let changed = std::mem::replace(&mut self.flows[id].congested, congested) != congested;
-        if let Some((socket, host)) = self.live_socket(id).filter(|_| changed) {
-            let event = if congested { ClientEvent::Congested } else { ClientEvent::Writable };
-            self.post(host, Event::Client(socket, event));
+        if let Some((socket, _)) = self.live_socket(id).filter(|_| changed) {
+            self.report_written(socket);
             self.report_presence(socket);
         }
         self.agenda.after(0, Happening::Downstream(id));
+    }
+
+    fn report_written(&mut self, id: ConnectionId) {
+        let Socket { flow, host, .. } = *self.socket(id);
+        if !self.flows[flow].congested && std::mem::take(&mut self.flows[flow].owes_report) {
+            self.post(host, Event::Client(id, ClientEvent::Written));
+        }
     }
 
     fn report_presence(&mut self, id: ConnectionId) {

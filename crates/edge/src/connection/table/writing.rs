@@ -14,8 +14,6 @@ use crate::{
     connection::{Connection, End, Stage, Unread},
 };
 
-/// A connection is congested when more output than this is left after a write.
-const CONGESTED_BYTES: usize = 64 << 10;
 /// Waking another thread is worth it for this many writes.
 const WRITES_PER_THREAD: usize = 64;
 
@@ -40,6 +38,13 @@ impl Writers {
 }
 
 impl Table {
+    pub(crate) fn report_written(&mut self, id: ConnectionId) {
+        if let Some(connection) = find(&mut self.slots, id) {
+            connection.reports_written = true;
+            self.want_write(id);
+        }
+    }
+
     pub(super) fn write_all(&mut self) {
         if self.to_write.len() >= 3 * WRITES_PER_THREAD {
             self.write_in_parallel();
@@ -81,14 +86,11 @@ impl Table {
             }
             return self.end(id, &end);
         }
-        let unsent = connection.stream.unsent_bytes();
-        let limit = if connection.congested { 0 } else { CONGESTED_BYTES };
-        let congested = unsent > limit;
-        if mem::replace(&mut connection.congested, congested) != congested
+        if connection.stream.unsent_bytes() == 0
+            && mem::take(&mut connection.reports_written)
             && connection.stage != Stage::Closing
         {
-            let event = if congested { EdgeEvent::Congested } else { EdgeEvent::Writable };
-            self.events.push_back(event(id));
+            self.events.push_back(EdgeEvent::Written(id));
         }
         if !could_read && connection.may_read() {
             self.want_turn(id);

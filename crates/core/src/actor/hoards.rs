@@ -1,0 +1,53 @@
+//! What an actor keeps for each subject, so that its node can bound the sum.
+
+use std::collections::BTreeMap;
+
+use decant_wire::{Code, Failure};
+
+use super::Actor;
+use super::turn::Input;
+
+/// The unread deliveries and deferred asks of one subject's sessions, if they are many.
+#[derive(Default)]
+pub(crate) struct Hoard {
+    pub(crate) is_backend: bool,
+    own_bytes: usize,
+    /// A broadcast is kept once, however many of the sessions lack it.
+    broadcast_bytes: usize,
+}
+
+impl Hoard {
+    pub(crate) fn bytes(&self) -> usize {
+        self.own_bytes + self.broadcast_bytes
+    }
+}
+
+impl Actor {
+    /// Its hoards, by their subjects.
+    pub(crate) fn hoards(&self) -> BTreeMap<&str, Hoard> {
+        let (sessions, mut hoards) = (&self.runtime.sessions, BTreeMap::<_, Hoard>::new());
+        for (_, session) in sessions.hoarders() {
+            let hoard = hoards.entry(session.client.subject.as_str()).or_default();
+            let (own, broadcast) = session.kept_bytes(&sessions.feed);
+            hoard.is_backend |= session.client.backend;
+            hoard.own_bytes += own;
+            hoard.broadcast_bytes = hoard.broadcast_bytes.max(broadcast);
+        }
+        hoards
+    }
+
+    /// Whether a hoard may have grown since this was last asked.
+    pub(crate) fn take_growth(&mut self) -> bool {
+        self.runtime.sessions.take_growth()
+    }
+
+    /// Ends the sessions of a subject's hoard, before anything else runs.
+    pub(crate) fn shed(&mut self, subject: &str, reason: String) {
+        let why = Failure::new(Code::TooSlow, reason);
+        let sessions =
+            self.runtime.sessions.hoarders().filter(|(_, it)| it.client.subject == subject);
+        for (session, _) in sessions {
+            self.mailbox.from_within.push_front(Input::Leave { session, why: why.clone() });
+        }
+    }
+}

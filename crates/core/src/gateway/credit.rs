@@ -1,0 +1,277 @@
+//! Credit: what a connection may have on its way, and what its subject may use in a second.
+//!
+//! Work is paid for before it is queued, and what can't be paid for waits where it is. A client's
+//! messages wait in its socket, and its deliveries at its actors, which keep them anyway.
+//!
+//! Memory is shared by *dynamic thresholds*, as a switch shares its buffers: a connection may take as
+//! much of a pool as is still free. So a lone fast client gets a large window, many get small ones,
+//! and some of the pool is always left for the next.
+
+use std::collections::VecDeque;
+
+use decant_wire::{Channel, Code, Delivery};
+use serde::{Deserialize, Serialize};
+
+use super::admission::refusal;
+use super::expiry::Standing;
+use super::{Connection, Gateway, Shared};
+use crate::api::Action;
+use crate::api::access::{Buckets, Rate, Refused, SubjectId};
+use crate::api::client::ClientAction;
+use crate::api::operator::Notice;
+use crate::context::Context;
+use crate::ids::ConnectionId;
+use crate::mail::delivery_weight;
+use crate::time::Instant;
+
+/// A connection isn't read while it has more messages, or more bytes, unacknowledged than this.
+pub(super) const WINDOW: usize = 4096;
+const WINDOW_BYTES: usize = (2 << 20) + WINDOW * 128;
+/// A join or a resume counts as this many messages, since it may wake an actor and cause a resend.
+const PRICE_OF_OPENING: u64 = 10;
+
+/// What all of a node's connections draw on.
+#[derive(Default)]
+pub(super) struct Credit {
+    /// Unacknowledged messages, and deliveries that have yet to be written.
+    input: Pool,
+    output: Pool,
+    messages: Buckets,
+    delivered_bytes: Buckets,
+    /// The connections that wait for credit or hold some of a pool, which each tick looks at.
+    listed: Vec<ConnectionId>,
+}
+
+/// The bytes that connections hold beyond their allowances.
+#[derive(Default)]
+struct Pool(usize);
+
+impl Credit {
+    fn free_input(&self, cx: &Context) -> usize {
+        cx.config.tuning.input_pool_bytes.saturating_sub(self.input.0)
+    }
+
+    fn free_output(&self, cx: &Context) -> usize {
+        cx.config.tuning.output_pool_bytes.saturating_sub(self.output.0)
+    }
+}
+
+impl Pool {
+    /// Changes what one connection has `drawn`.
+    fn draw(&mut self, drawn: &mut usize, bytes: usize) {
+        self.0 = self.0 + bytes - std::mem::replace(drawn, bytes);
+    }
+}
+
+/// One connection's use of credit. What is in its socket's buffers moves with it.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Account {
+    /// The count and the weight of its unacknowledged messages.
+    unacked: (usize, usize),
+    /// The weight of the deliveries that the driver isn't known to have written.
+    unwritten: usize,
+    /// How much of that the driver was last asked about, and when.
+    #[serde(skip)]
+    asked: Option<(usize, Instant)>,
+    /// What is set aside for resends that are on their way.
+    #[serde(skip)]
+    reserved: usize,
+    /// What it has drawn from the pools of input and of output.
+    #[serde(skip)]
+    drawn: (usize, usize),
+    /// The channels that have something to send that isn't paid for, and those that are behind.
+    #[serde(skip)]
+    to_pay: VecDeque<Channel>,
+    #[serde(skip)]
+    to_catch_up: VecDeque<Channel>,
+    #[serde(skip)]
+    is_paused: bool,
+    #[serde(skip)]
+    is_listed: bool,
+}
+
+impl Account {
+    pub(super) fn add_unacked(&mut self, bytes: usize) {
+        self.unacked = (self.unacked.0 + 1, self.unacked.1 + bytes);
+    }
+
+    pub(super) fn free_unacked(&mut self, (count, bytes): (usize, usize)) {
+        self.unacked = (self.unacked.0 - count, self.unacked.1 - bytes);
+    }
+
+    pub(super) fn free_reserved(&mut self, bytes: usize) {
+        self.reserved -= bytes;
+    }
+
+    pub(super) fn note_written(&mut self) {
+        self.unwritten -= self.asked.take().map_or(0, |(bytes, _)| bytes);
+    }
+
+    /// The channel has something that is to be paid for, and had nothing before.
+    pub(super) fn wait_to_pay(&mut self, channel: Channel) {
+        self.to_pay.push_back(channel);
+    }
+
+    pub(super) fn wait_to_catch_up(&mut self, channel: Channel) {
+        self.to_catch_up.push_back(channel);
+    }
+
+    pub(super) fn close(&mut self, credit: &mut Credit) {
+        credit.input.draw(&mut self.drawn.0, 0);
+        credit.output.draw(&mut self.drawn.1, 0);
+    }
+}
+
+impl Connection {
+    /// Whose budgets it uses.
+    fn payer(&self) -> SubjectId {
+        match self.standing {
+            Standing::Admitted => self.subject,
+            _ => self.subject.with_expired_token(),
+        }
+    }
+
+    fn rate_of_deliveries(&self, cx: &Context) -> Rate {
+        Rate::per_second(cx.config.access.of(self.grant.backend).delivered_bytes_per_second)
+    }
+
+    fn was_sent_too_much(&self, cx: &Context, credit: &Credit) -> bool {
+        let rate = self.rate_of_deliveries(cx);
+        credit.delivered_bytes.is_overdrawn(self.payer(), rate, cx.now.instant)
+    }
+
+    /// Whether a connection that holds this much output may draw on the pool for more.
+    fn may_draw(&self, cx: &Context, credit: &Credit, held: usize) -> bool {
+        let (player, backend) = cx.config.tuning.unwritten_bytes;
+        let most = if self.grant.backend { backend } else { player };
+        let free = credit.free_output(cx);
+        free > 0 && held < most.min(cx.config.tuning.allowance_bytes + free)
+    }
+
+    /// Pays for a delivery that has come, from what its channel has `reserved` or else from the
+    /// connection's credit. Returns false if there is none, and the delivery must be dropped.
+    pub(super) fn pay_for_delivery(
+        &mut self,
+        cx: &mut Context,
+        credit: &mut Credit,
+        (delivery, reserved): (&Delivery, usize),
+    ) -> bool {
+        let (weight, unwritten) = (delivery_weight(delivery), self.account.unwritten);
+        self.account.free_reserved(reserved);
+        self.draw(cx, credit);
+        let has_room = unwritten + weight <= cx.config.tuning.allowance_bytes
+            || self.may_draw(cx, credit, unwritten);
+        let is_paid = reserved == weight || (has_room && !self.was_sent_too_much(cx, credit));
+        // The subject has caused an answer even if it doesn't read it.
+        if is_paid || matches!(delivery, Delivery::Answer { .. }) {
+            let (rate, now) = (self.rate_of_deliveries(cx), cx.now.instant);
+            if !credit.delivered_bytes.take(self.payer(), weight as u64, rate, now).is_zero() {
+                cx.notice(Notice::Refused(Refused::DeliveredBytes));
+            }
+        }
+        self.account.unwritten += if is_paid { weight } else { 0 };
+        is_paid
+    }
+
+    /// Sends what the connection has credit for, and reads its client only while it has more.
+    pub(super) fn spend(&mut self, cx: &mut Context, id: ConnectionId, shared: &mut Shared) {
+        self.pay_for_input(cx, id, shared);
+        self.pay_for_resends(cx, id, shared);
+        let credit = &mut shared.credit;
+        self.draw(cx, credit);
+
+        let account = &mut self.account;
+        if account.asked.is_none() && account.unwritten > cx.config.tuning.allowance_bytes / 2 {
+            account.asked = Some((account.unwritten, cx.now.instant));
+            cx.act(Action::Client(id, ClientAction::ReportWritten));
+        }
+        let (count, bytes) = account.unacked;
+        let pauses = count > WINDOW
+            || bytes > WINDOW_BYTES.min(cx.config.tuning.allowance_bytes + credit.free_input(cx))
+            || !account.to_pay.is_empty();
+        if std::mem::replace(&mut account.is_paused, pauses) != pauses {
+            let action =
+                if pauses { ClientAction::PauseReading } else { ClientAction::ResumeReading };
+            cx.act(Action::Client(id, action));
+        }
+        let needs_looks = pauses || !account.to_catch_up.is_empty() || account.drawn.1 > 0;
+        if needs_looks && !std::mem::replace(&mut account.is_listed, true) {
+            credit.listed.push(id);
+        }
+    }
+
+    fn draw(&mut self, cx: &Context, credit: &mut Credit) {
+        let Account { unacked, unwritten, reserved, drawn, .. } = &mut self.account;
+        let allowance = cx.config.tuning.allowance_bytes;
+        credit.input.draw(&mut drawn.0, unacked.1.saturating_sub(allowance));
+        credit.output.draw(&mut drawn.1, (*unwritten + *reserved).saturating_sub(allowance));
+    }
+
+    /// Passes joins, resumes and messages on to their actors. The channels take turns.
+    fn pay_for_input(&mut self, cx: &mut Context, id: ConnectionId, shared: &mut Shared) {
+        let rate = Rate::per_second(cx.config.access.of(self.grant.backend).messages_per_second);
+        let (payer, now) = (self.payer(), cx.now.instant);
+        while !self.account.to_pay.is_empty()
+            && !shared.credit.messages.is_overdrawn(payer, rate, now)
+            && !self.was_sent_too_much(cx, &shared.credit)
+            && let Some(channel) = self.account.to_pay.pop_front()
+        {
+            let Some(state) = self.channels.get_mut(&channel).filter(|it| it.owes()) else {
+                continue;
+            };
+            let price = if state.is_opened { 1 } else { PRICE_OF_OPENING };
+            if !shared.credit.messages.take(payer, price, rate, now).is_zero() {
+                cx.notice(Notice::Refused(Refused::Messages));
+            }
+            state.send_next(cx, self.epoch);
+            self.account.to_pay.extend(state.owes().then_some(channel));
+            self.watch(id, channel, &mut shared.watched);
+        }
+    }
+
+    /// Sets credit aside for the channels that are behind, and asks their actors for that much.
+    fn pay_for_resends(&mut self, cx: &mut Context, id: ConnectionId, shared: &mut Shared) {
+        while !self.account.to_catch_up.is_empty()
+            && self.may_draw(cx, &shared.credit, self.account.unwritten + self.account.reserved)
+            && !self.was_sent_too_much(cx, &shared.credit)
+            && let Some(channel) = self.account.to_catch_up.pop_front()
+        {
+            let Some(state) = self.channels.get_mut(&channel) else { continue };
+            self.account.reserved += state.catch_up(cx, self.epoch);
+            self.draw(cx, &mut shared.credit);
+            self.watch(id, channel, &mut shared.watched);
+        }
+    }
+}
+
+impl Gateway {
+    /// Lets connections go on that have credit again. While there is no room for output, it closes
+    /// those that hold some and don't read, or they could keep all others waiting for good.
+    pub(super) fn renew_credit(&mut self, cx: &mut Context) {
+        for id in std::mem::take(&mut self.shared.credit.listed) {
+            let Some(connection) = self.connections.get_mut(&id) else { continue };
+            let account = &mut connection.account;
+            account.is_listed = false;
+            let is_stalled = account.unwritten > cx.config.tuning.allowance_bytes
+                && account
+                    .asked
+                    .is_some_and(|(_, at)| cx.is_past(at + cx.config.tuning.longest_stall));
+            if is_stalled && self.shared.credit.free_output(cx) == 0 {
+                let reason = "this client doesn't read, and its node has no room for more output";
+                let why = refusal(cx, Refused::Stalled, Code::TooSlow, reason);
+                self.fail(cx, id, why);
+            } else {
+                connection.spend(cx, id, &mut self.shared);
+            }
+        }
+    }
+
+    /// How many connections can be exported together without making one message of them too large.
+    pub(crate) fn most_to_export(&self, cx: &Context) -> usize {
+        let pool_bytes = cx.config.tuning.input_pool_bytes;
+        if self.shared.credit.input.0 <= pool_bytes / 2 {
+            return usize::MAX;
+        }
+        (pool_bytes / WINDOW_BYTES).max(1)
+    }
+}

@@ -1,0 +1,279 @@
+//! A player with a good token has a node hold or do as much as it can, and reads none of it.
+
+use std::{thread, time::Duration, time::Instant};
+
+use anyhow::{Context, Result, ensure};
+use arcade::{chat::Say, lobby::Lobby, player::Play};
+use decant::{Actor, Message as Typed};
+use decant_e2e::pitch::{Kick, Pitch, Referee, Wait};
+use decant_harness::{
+    check,
+    cluster::{Cluster, NetworkKind, Plan},
+    eventually,
+    raw::RawClient,
+    stage::{Line, Stage},
+};
+use decant_wire::{Binding, Channel, ClientFrame, Code, DoorFrame, Message, binary, typed};
+
+use crate::{
+    siege::{Siege, TARGET},
+    support::{attempt, log_in, plan, start, token_for},
+};
+
+const CHANNELS: u32 = 64;
+
+/// A session that has joined one lobby on all its channels, and has gone away.
+struct Absentee {
+    url: String,
+    token: String,
+    name: String,
+    resumes: Vec<ClientFrame>,
+    epoch: u32,
+}
+
+impl Absentee {
+    fn of(cluster: &Cluster, url: &str, subject: &str, lobby: &str) -> Result<Self> {
+        let (token, name) = (token_for(cluster, subject, 600), format!("{url:-<32}"));
+        let mut client = RawClient::stranger_at(cluster, url);
+        client.hello(&token, Some(&name))?;
+        let actor = Lobby::at(lobby).address().clone();
+        let resumes = (0..CHANNELS).map(Channel).map(|channel| {
+            let binding = join(&mut client, channel, actor.as_str())?;
+            Ok(ClientFrame::Resume { channel, actor: actor.clone(), binding, ack: 0, received: 0 })
+        });
+        let resumes = resumes.collect::<Result<_>>()?;
+        Ok(Self { url: url.into(), token, name, resumes, epoch: 1 })
+    }
+
+    fn come_back(&mut self, cluster: &Cluster) -> Option<RawClient> {
+        self.epoch += 1;
+        attempt(|| {
+            let mut client = RawClient::stranger_at(cluster, &self.url);
+            client.greet(self.token.clone(), Some(self.name.clone()), self.epoch)?;
+            send_all(&mut client, self.resumes.iter().cloned());
+            Ok(client)
+        })
+    }
+}
+
+fn join(client: &mut RawClient, channel: Channel, actor: &str) -> Result<Binding> {
+    client.send(&ClientFrame::Join { channel, actor: actor.parse()?, subscribe: true });
+    Ok(client.wait_for(|frame| match frame {
+        DoorFrame::Joined { binding, .. } => Some(binding),
+        _ => None,
+    })?)
+}
+
+/// Sends these frames in one WebSocket message, and says whether the socket took it in time.
+fn send_all(client: &mut RawClient, frames: impl IntoIterator<Item = ClientFrame>) -> bool {
+    let mut bytes = Vec::new();
+    frames.into_iter().for_each(|frame| binary::encode_client(&frame, &mut bytes));
+    client.socket.send(bytes.into()).is_ok()
+}
+
+fn frame(channel: u32, ask: bool, message: &impl Typed) -> ClientFrame {
+    let message: Message = typed::pack(message).unwrap();
+    ClientFrame::Send { channel: Channel(channel), seq: None, received: 0, ask, message }
+}
+
+/// A line that is six times as long in JSON.
+fn line() -> Say {
+    Say { text: "\u{1}".repeat(280) }
+}
+
+/// Fills a lobby with chat, which its absent members have yet to read.
+fn chat(cluster: &Cluster, lobby: &str, lines: u64, say: &Say) -> Result<()> {
+    let mut host = log_in(cluster, "n1", &cluster.token("host", &["*"], true))?;
+    host.join(Lobby::at(lobby).address().as_str())?;
+    for sent in (500..=lines).step_by(500) {
+        send_all(&mut host, (0..500).map(|_| frame(1, false, say)));
+        host.wait_for(|it| matches!(it, DoorFrame::Ack { ack, .. } if ack == sent).then_some(()))?;
+    }
+    Ok(())
+}
+
+/// Reads and drops all that comes, and confirms none of it.
+fn discard(mut client: RawClient) {
+    thread::spawn(move || while client.socket.read().is_ok() {});
+}
+
+fn refusals(cluster: &Cluster, reason: &str) -> Result<u64> {
+    cluster.running().iter().map(|node| cluster.refusals(node, reason)).sum()
+}
+
+fn one_url_of_each_node(cluster: &Cluster) -> Result<Vec<String>> {
+    let doors = cluster.overview()?.doors;
+    let url_of = |node: &String| {
+        let door = doors.iter().find(|door| door.owner.as_ref() == Some(node));
+        door.map_or_else(|| cluster.client_url(node), |door| door.url.clone())
+    };
+    Ok(cluster.running().iter().map(url_of).collect())
+}
+
+#[test]
+fn a_resume_of_huge_backlogs_at_every_node_fills_none_and_its_socket_still_moves() -> Result<()> {
+    let cluster = Stage::start(Plan { network: NetworkKind::Best, ..plan(&[]) })?;
+    let absentee = |url: &String| Absentee::of(&cluster, url, "mallory", "loud");
+    let mut absentees: Vec<_> =
+        one_url_of_each_node(&cluster)?.iter().map(absentee).collect::<Result<_>>()?;
+    chat(&cluster, "loud", 8000, &line())?;
+    let siege = Siege::begin(&cluster)?;
+    let held: Option<Vec<_>> = absentees.iter_mut().map(|it| it.come_back(&cluster)).collect();
+    let held = held.context("a resume was refused")?;
+    thread::sleep(Duration::from_secs(5));
+    if !cluster.moves_sockets() {
+        // These sockets can't move, and their client ignores a handover.
+        drop(held);
+    }
+    siege.end()
+}
+
+#[test]
+fn a_storm_of_resumes_is_served_no_faster_than_the_subject_may_be_sent() -> Result<()> {
+    let cluster = start(&[])?;
+    let mut absentee = Absentee::of(&cluster, &cluster.client_url(TARGET), "mallory", "loud")?;
+    chat(&cluster, "loud", 20_000, &Say { text: "x".into() })?;
+    let siege = Siege::begin(&cluster)?;
+    let mut strike = || {
+        let client = absentee.come_back(&cluster);
+        thread::sleep(Duration::from_millis(200));
+        drop(client);
+    };
+    (0..25).for_each(|_| strike());
+    ensure!(refusals(&cluster, "messages")? > 0, "no resume had to wait");
+    siege.end_under(Duration::ZERO, strike)
+}
+
+#[test]
+fn a_client_that_does_read_gets_every_backlog_whole_and_in_order() -> Result<()> {
+    const LINES: u64 = 500;
+    let cluster = start(&[])?;
+    let mut absentee = Absentee::of(&cluster, &cluster.client_url(TARGET), "ann", "loud")?;
+    chat(&cluster, "loud", LINES, &line())?;
+    let mut client = absentee.come_back(&cluster).context("the resume was refused")?;
+    let mut received = [0; CHANNELS as usize];
+    while received.iter().any(|last| *last < LINES) {
+        let (channel, seq) = client.wait_for(|frame| match frame {
+            DoorFrame::Deliver { channel, seq, .. } => Some((channel.0 as usize, seq)),
+            _ => None,
+        })?;
+        received[channel] += 1;
+        ensure!(seq == received[channel], "channel {channel} got {seq} out of order");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_handler_creates_actors_no_faster_than_its_player_may_send() -> Result<()> {
+    let cluster = start(&[])?;
+    let siege = Siege::begin(&cluster)?;
+    let actors = || -> Result<u64> {
+        cluster.running().iter().map(|node| Ok(cluster.status(node)?.actors)).sum()
+    };
+    let (before, began, token) = (actors()?, Instant::now(), token_for(&cluster, "mallory", 600));
+    // Each connection hangs up behind one huge message, in the hope that its debt is forgotten.
+    for round in 0..20 {
+        let mut client = log_in(&cluster, TARGET, &token)?;
+        client.send(&ClientFrame::Join {
+            channel: Channel(1),
+            actor: "player/mallory".parse()?,
+            subscribe: false,
+        });
+        let play =
+            |number| frame(1, false, &Play { lobby: Lobby::at(format!("{round}.{number}")) });
+        send_all(&mut client, (0..2500).map(play));
+        thread::sleep(Duration::from_millis(300));
+    }
+    let (created, seconds) = (actors()? - before, began.elapsed().as_secs() + 1);
+    ensure!(created > 500, "only {created} actors were created");
+    ensure!(created < 500 * (seconds + 2) + 100, "{created} actors were created in {seconds} s");
+    siege.end()
+}
+
+/// Has one player send on all its channels, until actors keep so much that they end a session.
+fn hoard(actor: fn(u32) -> String, message: impl Fn(u32) -> ClientFrame) -> Result<Stage> {
+    // The limits on rates would only make this take longer.
+    let cluster = start(&["limits.player.messages_per_second=20000", "protocol.rebalance=false"])?;
+    let siege = Siege::begin(&cluster)?;
+    let mut client = RawClient::stranger(&cluster, "n1");
+    client.hello(&token_for(&cluster, "mallory", 600), Some(&"x".repeat(32)))?;
+    for channel in 0..CHANNELS {
+        join(&mut client, Channel(channel), &actor(channel))?;
+    }
+    let (mut sent, mut is_closed) = (0, false);
+    while !is_closed {
+        ensure!(sent < 150_000, "no session has ended after {sent} messages");
+        send_all(&mut client, (sent..sent + CHANNELS * 4).map(&message).chain([ClientFrame::Ping]));
+        sent += CHANNELS * 4;
+        if let Err(why) = client.wait_for(|it| (it == DoorFrame::Pong).then_some(())) {
+            ensure!(why.code == Code::TooSlow && why.reason.contains("this subject's"), "{why}");
+            is_closed = true;
+        }
+    }
+    discard(client);
+    siege.end().map(|()| cluster)
+}
+
+#[test]
+fn asks_that_are_never_answered_count_against_their_subject() -> Result<()> {
+    let ask = |number| frame(number % CHANNELS, true, &Wait::ForRelease);
+    let cluster = hoard(|_| "pitch/1".into(), ask)?;
+    let referee = Line::join(cluster.tasks(), &cluster.connect("referee", true)?, &Pitch::at(1))?;
+    let waiting = referee.ask(Referee::Count)?;
+    check!(waiting < 30_000, "the pitch was given {waiting} asks to keep")
+}
+
+#[test]
+fn deliveries_that_are_never_confirmed_count_against_their_subject() -> Result<()> {
+    let say = |number| frame(number % CHANNELS, false, &Say { text: "\u{1f600}".repeat(280) });
+    hoard(|channel| format!("lobby/{channel}"), say).map(drop)
+}
+
+#[test]
+fn pushes_whose_keys_never_repeat_count_against_their_subject() -> Result<()> {
+    let kick = |number: u32| {
+        frame(number % CHANNELS, false, &Kick { key: number.to_string(), bytes: 1000 })
+    };
+    hoard(|channel| format!("pitch/{channel}"), kick).map(drop)
+}
+
+#[test]
+fn many_accounts_that_read_nothing_keep_nobody_from_a_large_answer() -> Result<()> {
+    let cluster = start(&[])?;
+    let siege = Siege::begin(&cluster)?;
+    let listener = |number: u32| -> Result<_> {
+        let subject = format!("mallory-{number}");
+        let mut client = log_in(&cluster, TARGET, &token_for(&cluster, &subject, 600))?;
+        client.subscribe(Pitch::at(1).address())?;
+        Ok(client)
+    };
+    let held: Vec<_> = (0..300).map(listener).collect::<Result<_>>()?;
+    let mut referee = log_in(&cluster, "n1", &cluster.token("referee", &["*"], true))?;
+    referee.join("pitch/1")?;
+    eventually(|| {
+        referee.call(&Kick { key: "ball".into(), bytes: 200_000 })?;
+        check!(refusals(&cluster, "stalled")? > 0, "the pool of output isn't empty yet")
+    })?;
+    let mut ann = log_in(&cluster, TARGET, &token_for(&cluster, "ann", 600))?;
+    ann.subscribe(Pitch::at(2).address())?;
+    ann.call(&Kick { key: "ball".into(), bytes: 500_000 })?;
+    drop((ann, held));
+    siege.end()
+}
+
+#[test]
+fn a_real_time_player_and_a_backend_never_wait_for_credit() -> Result<()> {
+    let cluster = start(&[])?;
+    let (player, backend) = (cluster.connect("ann", false)?, cluster.connect("server", true)?);
+    let player = Line::join(cluster.tasks(), &player, &Pitch::at(1))?;
+    let _server = Line::join(cluster.tasks(), &backend, &Pitch::at(2))?;
+    chat(&cluster, "busy", 50_000, &line())?;
+    for _ in 0..300 {
+        player.ask(Kick { key: "ball".into(), bytes: 1000 })?;
+        thread::sleep(Duration::from_millis(16));
+    }
+    for reason in ["bytes", "messages", "delivered_bytes", "kept_bytes", "stalled"] {
+        ensure!(refusals(&cluster, reason)? == 0, "somebody waited for {reason}");
+    }
+    Ok(())
+}
