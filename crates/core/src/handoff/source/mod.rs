@@ -28,7 +28,8 @@ const WINDOW_BYTES: usize = 1 << 20;
 const FENCE_LAG: Duration = Duration::from_millis(3);
 /// The lag that is tolerated grows by the time spent waiting, divided by this.
 const LAG_PER_WAIT: u32 = 50;
-/// If what waits to go out hasn't shrunk in this time, the actors write faster than the link carries.
+/// If what waits to go out hasn't shrunk by a quarter in this time, the actors write about as fast as
+/// the link carries, or faster.
 const BACKLOG_PATIENCE: Duration = Duration::from_secs(4);
 /// A source that has nothing to send tells the target this often that the move goes on.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
@@ -246,7 +247,9 @@ impl Departure {
         match (outrun, self.backlog) {
             (None, _) => self.backlog = None,
             (Some(_), Some((_, deadline))) if !cx.is_past(deadline) => {}
-            (Some(copier), Some((before, _))) if copier.backlog_bytes() >= before => return true,
+            (Some(copier), Some((before, _))) if copier.backlog_bytes() >= before / 4 * 3 => {
+                return true;
+            }
             (Some(copier), _) => {
                 self.backlog = Some((copier.backlog_bytes(), cx.after(BACKLOG_PATIENCE)));
             }
