@@ -12,6 +12,10 @@ use crate::game::{Deed, address};
 use crate::plan::Plan;
 use crate::world::{Host, World};
 
+const SMALL_DISK: usize = 300_000;
+/// Its reserve is the largest that there is, and too small for a copy of its logs.
+const LARGER_DISK: usize = 500_000;
+
 impl World {
     fn has_problem(&mut self, host: Host, words: &str) -> Result<bool, Violation> {
         Ok(self.status(host)?.problems.iter().any(|problem| problem.contains(words)))
@@ -48,7 +52,7 @@ impl World {
     }
 
     fn shrink_disk(&mut self, host: Host) {
-        self.machines[host].disk.capacity = Some(300_000);
+        self.machines[host].disk.capacity = Some(SMALL_DISK);
     }
 
     fn fill_the_disks_and_lose_power(&mut self) -> Verdict {
@@ -218,24 +222,34 @@ fn an_object_that_cannot_be_deleted_is_reported_and_keeps_no_other() {
 }
 
 /// The writer's own disk is large. A drain of its other replica would copy the whole log.
+fn drain_a_replica_of_a_log_that_stands_still(world: &mut World, capacity: usize) -> Verdict {
+    world.place(SAVED, 0)?;
+    (1..4).for_each(|host| world.machines[host].disk.capacity = Some(capacity));
+    world.objects.down_until = u64::MAX;
+    world.write_until_held_back(SAVED)?;
+    assert!(world.has_problem(0, "is nearly full of logs")?);
+
+    let has_replica = |host: &Host| {
+        let segments = world.machines[*host].disk.inventory().segments;
+        segments.iter().any(|(segment, _)| Some(segment.writer) == world.node_on(0))
+    };
+    world.drain((1..4).find(has_replica).expect("it has three replicas"));
+    world.run_for(3 * A_ROUND)
+}
+
 #[test]
 fn in_an_outage_of_the_store_a_log_stops_before_the_disk_of_any_replica_is_full() {
     tell_with(
         |plan| (plan.nodes, plan.config.log_trim_bytes) = (4, 128 << 10),
-        |world| {
-            world.place(SAVED, 0)?;
-            (1..4).for_each(|host| world.shrink_disk(host));
-            world.objects.down_until = u64::MAX;
-            world.write_until_held_back(SAVED)?;
-            assert!(world.has_problem(0, "is nearly full of logs")?);
+        |world| drain_a_replica_of_a_log_that_stands_still(world, SMALL_DISK),
+    );
+}
 
-            let has_replica = |host: &Host| {
-                let segments = world.machines[*host].disk.inventory().segments;
-                segments.iter().any(|(segment, _)| Some(segment.writer) == world.node_on(0))
-            };
-            world.drain((1..4).find(has_replica).expect("it has three replicas"));
-            world.run_for(3 * A_ROUND)
-        },
+#[test]
+fn a_drain_makes_no_copy_of_a_log_that_would_not_fit() {
+    tell_with(
+        |plan| (plan.nodes, plan.config.log_trim_bytes) = (4, 128 << 10),
+        |world| drain_a_replica_of_a_log_that_stands_still(world, LARGER_DISK),
     );
 }
 
@@ -248,11 +262,11 @@ fn a_cluster_that_loses_power_with_its_disks_nearly_full_comes_back() {
     });
 }
 
-/// A larger disk has a smaller share in reserve, so the recovery has to go bit by bit.
+/// The recovery has to go bit by bit.
 #[test]
 fn a_cluster_comes_back_though_a_copy_of_its_logs_would_not_fit() {
     tell_with(three_nodes_with_many_actors, |world| {
-        world.machines.iter_mut().for_each(|machine| machine.disk.capacity = Some(500_000));
+        world.machines.iter_mut().for_each(|machine| machine.disk.capacity = Some(LARGER_DISK));
         world.fill_the_disks_and_lose_power()
     });
 }
