@@ -3,7 +3,7 @@
 use decant_core::api::actors::{
     ActorDetails, ActorName, Condition, ParkedAction, ParkedOrder, Remedy,
 };
-use decant_core::api::directory::Txn;
+use decant_core::api::directory::{LAST_LIFT, Txn};
 use decant_core::api::operator::{Command, Refusal, Reply};
 use decant_wire::Address;
 
@@ -36,8 +36,9 @@ impl World {
     }
 
     pub(crate) fn lift_quarantines(&mut self) -> Verdict {
-        let write: Vec<_> = self.directory.quarantines().map(|(key, _)| (key, None)).collect();
+        let mut write: Vec<_> = self.directory.quarantines().map(|(key, _)| (key, None)).collect();
         self.totals.count("quarantines lifted", write.len() as u64);
+        write.push((LAST_LIFT.into(), Some(self.now().to_string())));
         self.land(None, Txn { expect: Vec::new(), write })
     }
 

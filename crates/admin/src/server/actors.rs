@@ -1,10 +1,10 @@
 //! Listing, showing and treating actors, whichever nodes own them.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use decant_core::api::{
     actors::{ActorDetails, ActorName, ActorPage, ListRequest, Remedy},
-    directory::{Outcome, QUARANTINE, Txn},
+    directory::{LAST_LIFT, Outcome, QUARANTINE, Txn},
     operator::{Command, Refusal, Reply, Standing},
 };
 use decant_wire::Address;
@@ -77,7 +77,8 @@ impl Node {
     }
 
     pub(super) async fn lift_quarantine(&self, actor: &Address) -> Answer<()> {
-        let write = vec![(format!("{QUARANTINE}{actor}"), None)];
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros().to_string();
+        let write = vec![(format!("{QUARANTINE}{actor}"), None), (LAST_LIFT.into(), Some(now))];
         match self.directory()?.transact(Txn { expect: Vec::new(), write }).await {
             Outcome::Won => Ok(()),
             Outcome::Lost(_) | Outcome::Unknown => Err(Refusal::DirectoryUnreachable.into()),

@@ -10,6 +10,9 @@ pub const MEMBER: &str = "member/";
 pub const SHARD: &str = "shard/";
 /// `quarantine/ADDRESS` holds a [`Quarantine`](super::work::Quarantine): what that actor once hung in.
 pub const QUARANTINE: &str = "quarantine/";
+/// Gets a new value whenever a quarantine is lifted. A node's write of a quarantine expects the value
+/// that the node has seen, so one that lands late can't undo a lift.
+pub const LAST_LIFT: &str = "last-lift";
 /// `ban/SUBJECT` holds a [`Ban`](super::access::Ban), which keeps that subject off every node.
 pub const BAN: &str = "ban/";
 /// `schema/NUMBER` holds shapes of states and messages that a build of the game was admitted with.

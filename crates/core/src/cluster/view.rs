@@ -13,7 +13,7 @@ use super::door_record::DoorRecord;
 use super::records::{self, MemberRecord, SegmentRecord, ShardRecord, StandingRecord};
 use crate::api::access::Ban;
 use crate::api::config::Identity;
-use crate::api::directory::{BAN, Entry, LIVE, QUARANTINE};
+use crate::api::directory::{BAN, Entry, LAST_LIFT, LIVE, QUARANTINE};
 use crate::api::door::DoorId;
 use crate::api::operator::Standing;
 use crate::api::work::Quarantined;
@@ -123,6 +123,7 @@ impl View {
                     None => _ = self.quarantined.remove_mut(&address),
                 }
             }
+            changes.quarantines |= key == LAST_LIFT;
             changes.bans.extend(key.strip_prefix(BAN).map(str::to_owned));
             if key == records::FOUNDED {
                 self.address_key = parse(value.as_deref()).unwrap_or(self.address_key);

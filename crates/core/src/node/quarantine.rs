@@ -9,7 +9,7 @@ use std::time::Duration;
 use decant_wire::Address;
 
 use crate::api::access::Ban;
-use crate::api::directory::{BAN, QUARANTINE, Txn};
+use crate::api::directory::{BAN, Entry, LAST_LIFT, QUARANTINE, Txn};
 use crate::api::operator::Notice;
 use crate::api::work::{Hung, Quarantine, Quarantined};
 use crate::cluster::records;
@@ -19,10 +19,17 @@ use crate::context::Context;
 /// The handler's bug may be no fault of the player's, so a bar ends by itself.
 const BAR_LASTS: Duration = Duration::from_secs(3600);
 
+struct Declared {
+    quarantine: Quarantine,
+    write: Write,
+    /// What that write expects.
+    last_lift: Entry,
+}
+
 #[derive(Default)]
 pub(super) struct Quarantines {
-    /// Those that this node has declared, until its view shows them.
-    declared: BTreeMap<Address, (Quarantine, Write)>,
+    /// Those that this node has declared, until its view shows them or a later lift.
+    declared: BTreeMap<Address, Declared>,
     /// The bars that it is writing.
     bars: Vec<Write>,
 }
@@ -34,7 +41,11 @@ impl Quarantines {
             self.bar(cx, player, &task);
         }
         let new = Quarantine::new(task, player);
-        let old = self.declared.get(&actor).map(|(it, _)| it).or(cx.view.quarantined().get(&actor));
+        let old = self
+            .declared
+            .get(&actor)
+            .map(|it| &it.quarantine)
+            .or(cx.view.quarantined().get(&actor));
         let quarantine = old.map(|old| old.and(&new)).unwrap_or(new);
         let (task, whom) = (quarantine.task(), for_whom(&quarantine));
         cx.notice(Notice::Warning(format!(
@@ -42,9 +53,10 @@ impl Quarantines {
              run `decant quarantine lift {actor}`"
         )));
         let write = vec![records::entry(format!("{QUARANTINE}{actor}"), &quarantine)];
-        let write = cx.submit(Txn { expect: Vec::new(), write });
-        let replaced = self.declared.insert(actor, (quarantine, write));
-        replaced.into_iter().for_each(|(_, old)| cx.writes.abandon(old));
+        let last_lift = cx.view.entry(LAST_LIFT);
+        let write = cx.submit(Txn { expect: vec![last_lift.clone()], write });
+        let replaced = self.declared.insert(actor, Declared { quarantine, write, last_lift });
+        replaced.into_iter().for_each(|old| cx.writes.abandon(old.write));
     }
 
     /// The write never replaces a ban that it hasn't seen, which may be an operator's. If it loses,
@@ -71,16 +83,22 @@ impl Quarantines {
     }
 
     /// The quarantines that the directory lists, and those that this node has just declared.
+    ///
+    /// After a lift, a node can't tell whether a write of its own was lifted or has lost. It gives
+    /// that one up, since a handler that still hangs brings another.
     pub(super) fn all(&mut self, cx: &mut Context) -> Quarantined {
-        self.declared.retain(|actor, (quarantine, write)| {
-            let is_shown = cx.view.quarantined().get(actor) == Some(quarantine);
-            if is_shown {
-                cx.writes.abandon(*write);
+        self.declared.retain(|actor, it| {
+            let is_shown = cx.view.quarantined().get(actor) == Some(&it.quarantine);
+            let is_over = is_shown || cx.view.entry(LAST_LIFT) != it.last_lift;
+            if is_over {
+                cx.writes.abandon(it.write);
             }
-            !is_shown
+            !is_over
         });
         let mut all = cx.view.quarantined().clone();
-        self.declared.iter().for_each(|(actor, (it, _))| all.insert_mut(actor.clone(), it.clone()));
+        for (actor, it) in &self.declared {
+            all.insert_mut(actor.clone(), it.quarantine.clone());
+        }
         all
     }
 }

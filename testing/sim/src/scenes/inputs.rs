@@ -154,3 +154,22 @@ fn a_sleeper_runs_its_parked_result_once_the_quarantine_is_lifted() {
         world.until("the result", |world| world.has_run(|it| matches!(it, Input::Effect(_))))
     });
 }
+
+/// The first try of the quarantine's write timed out, and lands long after the second.
+#[test]
+fn a_write_that_lands_late_does_not_bring_a_lifted_quarantine_back() {
+    tell(|world| {
+        let seat = world.sit(SAVED)?;
+        world.directory.delays_writes_of = Some(world.owner(SAVED)?);
+        world.ask(seat, Deed::Later(Occasion::Result, Deed::Hang.into()))?;
+        world.until("the first try", |world| world.directory.has_quarantine_in_limbo())?;
+        world.directory.delays_writes_of = None;
+        world.until("the quarantine", |world| world.directory.quarantines().count() == 1)?;
+
+        world.history().is_mended = true;
+        world.lift_quarantines()?;
+        world.empty_limbo()?;
+        assert_eq!(world.directory.quarantines().count(), 0);
+        Ok(())
+    });
+}

@@ -32,6 +32,11 @@ impl Directory {
         self.keys.clone().into_iter().filter(|(key, _)| key.starts_with(QUARANTINE))
     }
 
+    #[cfg(test)]
+    pub(crate) fn has_quarantine_in_limbo(&self) -> bool {
+        self.limbo.iter().flat_map(|txn| &txn.write).any(|(key, _)| key.starts_with(QUARANTINE))
+    }
+
     /// Whether the node was a live member once, and is so no longer.
     pub(crate) fn has_deposed(&self, node: NodeId) -> bool {
         let id = node.to_string();
