@@ -24,7 +24,7 @@ use crate::cluster::routes::{Route, Routes};
 use crate::cluster::view::View;
 use crate::cluster::writes::{Write, Writes};
 use crate::ids::{ActorId, Generation, NodeId};
-use crate::load::{Pace, Pressure, Reports, Urgency};
+use crate::load::{Pace, Peers, Pressure, Urgency};
 use crate::mail::resend::{self, ResendLimiter};
 use crate::mail::{Envelope, Mail, Outgoing};
 use crate::peer::{PeerMessage, Traffic};
@@ -60,8 +60,7 @@ pub(crate) struct Context {
     /// those whose ticket it holds.
     pub(crate) writes: Writes,
     pub(crate) store: Requests,
-    /// The loads of the nodes that it has just asked.
-    pub(crate) reports: Reports,
+    pub(crate) peers: Peers,
     pub(crate) counters: Counters,
     actions: VecDeque<Action>,
     /// What this node sent to itself.
@@ -105,7 +104,7 @@ impl Context {
             writes: Writes::default(),
             store: Requests::default(),
             jobs: 0,
-            reports: Reports::default(),
+            peers: Peers::default(),
             counters: Counters::default(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
@@ -154,7 +153,7 @@ impl Context {
         self.lookups.tick(self.facts.now.instant, self.facts.view.reachable);
         self.resend_limiter.tick();
         self.redirected.clear();
-        self.reports.forget_old(self.facts.now.instant);
+        self.peers.forget_old(self.facts.now.instant);
         let listed = self
             .facts
             .view

@@ -28,6 +28,7 @@ mod mail;
 mod node;
 mod peer;
 mod placement;
+mod placer;
 mod range_map;
 mod recovery;
 mod requests;

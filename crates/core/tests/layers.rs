@@ -18,7 +18,7 @@ const LAYERS: &[&[&str]] = &[
     &["mail", "cluster", "requests"],
     &["load"],
     &["context"],
-    &["liveness", "snapshots", "hold_points"],
+    &["placer", "liveness", "snapshots", "hold_points"],
     &["log", "actor"],
     &["host", "gateway"],
     &["handoff", "doors"],

@@ -36,6 +36,7 @@ use crate::context::Context;
 use crate::gateway::Gateway;
 use crate::hold_points::HoldPoints;
 use crate::ids::{MoveId, NodeId};
+use crate::load::Cargo;
 use crate::time::Instant;
 
 /// The most doors of one node that have sockets to move; only one does so at a time. Doors that
@@ -311,7 +312,8 @@ impl Doors {
         }
         for (last, owner) in endings {
             if owner != last.owner {
-                self.planner.avoid(cx, last.owner);
+                let now = cx.now.instant;
+                cx.peers.note_failure(last.owner, Cargo::Door, now);
             }
             self.write(cx, Some(last), DoorRecord::after(last.door, Some(last), owner, None));
         }

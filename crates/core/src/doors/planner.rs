@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use super::Drains;
 use super::plan::{self, Assignment, Place};
-use super::sizes::{Comparison, Inquiry, Sizes};
+use super::sizes::Sizes;
 use crate::api::door::DoorId;
 use crate::api::operator::DoorStatus;
 use crate::cluster::door_record::{DoorRecord, is_gone};
 use crate::context::Context;
 use crate::ids::NodeId;
+use crate::load::Cargo;
+use crate::placer;
 use crate::time::Instant;
 
 /// Doors are first placed, or evened out, only once no node has come or gone for this long.
@@ -18,17 +20,19 @@ const STABLE_FOR: Duration = Duration::from_secs(1);
 /// A node that should claim a door and doesn't may be cut off, so after this long another tries.
 const CLAIM_TIMEOUT: Duration = Duration::from_millis(700);
 
-/// How long a node is offered no door after it failed to take one.
-const AVOID_FOR: Duration = Duration::from_secs(10);
-
 /// The nodes that should have doors.
 pub(super) fn eligible_nodes(cx: &Context) -> impl Iterator<Item = NodeId> {
     cx.view.active().filter(|member| member.identity().takes_doors).map(|member| member.id())
 }
 
+/// The nodes that this one may give a door to, in the order of their ids.
+fn takers(cx: &Context) -> Vec<NodeId> {
+    placer::takers(cx, Cargo::Door, |it| it.takes_doors).iter().map(|it| it.id()).collect()
+}
+
 /// What the node last reported. One that hasn't comes last.
 fn connections_of(cx: &Context, node: NodeId) -> u64 {
-    cx.reports.get(node).map_or(u64::MAX, |report| report.connections)
+    cx.peers.report(node).map_or(u64::MAX, |report| report.connections)
 }
 
 fn places(cx: &Context) -> Vec<(DoorId, Place)> {
@@ -73,11 +77,7 @@ pub(super) struct Planner {
     is_done: bool,
     /// Since when each door has waited to be claimed.
     unclaimed: BTreeMap<DoorId, Instant>,
-    /// Until when each node is passed over.
-    avoided: BTreeMap<NodeId, Instant>,
     pub(super) sizes: Sizes,
-    inquiry: Inquiry,
-    comparison: Comparison,
 }
 
 impl Planner {
@@ -85,13 +85,8 @@ impl Planner {
         self.is_done = false;
     }
 
-    pub(super) fn avoid(&mut self, cx: &Context, node: NodeId) {
-        self.avoided.insert(node, cx.after(AVOID_FOR));
-    }
-
     pub(super) fn obstacle(&self, cx: &Context) -> Option<String> {
-        let is_stuck = !self.avoided.is_empty()
-            && eligible_nodes(cx).all(|node| self.avoided.contains_key(&node));
+        let is_stuck = eligible_nodes(cx).next().is_some() && takers(cx).is_empty();
         is_stuck
             .then(|| "every other node has failed to take a door; this node's log says why".into())
     }
@@ -102,9 +97,8 @@ impl Planner {
         cx: &mut Context,
         drains: Drains,
     ) -> Vec<(Option<DoorRecord>, DoorRecord)> {
-        self.avoided.retain(|_, until| !cx.is_past(*until));
         if self.is_done {
-            return self.trade(cx, drains).into_iter().collect();
+            return Vec::new();
         }
         if !eligible_nodes(cx).eq(self.eligible.iter().copied()) {
             (self.eligible, self.stable_at) = (eligible_nodes(cx).collect(), cx.after(STABLE_FOR));
@@ -131,9 +125,10 @@ impl Planner {
             plan.into_iter().partition(|it| it.from == Some(cx.me.id));
         self.choose_by_size(cx, &mut given);
         plan.append(&mut given);
+        let takers = takers(cx);
         let mine = plan.into_iter().filter_map(|Assignment { door, from, to }| {
             let to = match from {
-                Some(from) => self.target(from, to)?,
+                Some(from) => self.target(&takers, from, to)?,
                 None => self.claimant(cx, door, to),
             };
             let last = cx.view.door(door);
@@ -144,51 +139,27 @@ impl Planner {
     }
 
     /// Chooses which of this node's doors go to the nodes that the plan names.
-    fn choose_by_size(&mut self, cx: &mut Context, given: &mut Vec<Assignment>) {
+    fn choose_by_size(&self, cx: &mut Context, given: &mut Vec<Assignment>) {
         if self.eligible.binary_search(&cx.me.id).is_err() {
             return self.sizes.deal(given, |node| connections_of(cx, node));
         }
         // Evening out is in no hurry, so it takes one door at a time.
-        let first = given.drain(..).find(|it| !self.avoided.contains_key(&it.to));
+        let takers = takers(cx);
+        let first = given.drain(..).find(|it| takers.contains(&it.to));
         given.extend(first.and_then(|it| {
-            let theirs = self.inquiry.connections_of(cx, it.to)?;
+            let Some(theirs) = cx.peers.report(it.to).map(|report| report.connections) else {
+                placer::ask(cx, it.to);
+                return None;
+            };
             Some(Assignment { door: self.sizes.evening_door(theirs).unwrap_or(it.door), ..it })
         }));
     }
 
-    /// Gives a large door to a neighbour that has far fewer connections, once all else is at rest.
-    fn trade(
-        &mut self,
-        cx: &mut Context,
-        drains: Drains,
-    ) -> Option<(Option<DoorRecord>, DoorRecord)> {
-        if !cx.config.rebalance || drains.may_go_on {
-            return None;
-        }
-        let doors_of = |cx: &Context, node| {
-            let places = places(cx);
-            let is_at_rest = places.iter().all(|(_, place)| matches!(place, Place::At(_)));
-            let doors = places.iter().filter(|(_, place)| *place == Place::At(node)).count();
-            (is_at_rest && !self.avoided.contains_key(&node)).then_some(doors as u64)
-        };
-        let (door, to) = self.comparison.next_trade(cx, &self.sizes, doors_of)?;
-        let last = cx.view.door(door);
-        Some((last, DoorRecord::after(door, last, to, Some(cx.me.id))))
-    }
-
     /// The planned node, unless it has just failed. Then a drain takes the next, and evening out
     /// waits.
-    fn target(&self, from: NodeId, planned: NodeId) -> Option<NodeId> {
-        let (before, after) =
-            self.eligible.split_at(self.eligible.partition_point(|&node| node < planned));
-        let choices =
-            if self.eligible.binary_search(&from).is_ok() { 1 } else { self.eligible.len() };
-        after
-            .iter()
-            .chain(before)
-            .take(choices)
-            .copied()
-            .find(|node| !self.avoided.contains_key(node))
+    fn target(&self, takers: &[NodeId], from: NodeId, planned: NodeId) -> Option<NodeId> {
+        let next = takers.iter().find(|node| **node >= planned).or(takers.first());
+        next.copied().filter(|next| *next == planned || self.eligible.binary_search(&from).is_err())
     }
 
     /// The planned node, and after each timeout the next one.

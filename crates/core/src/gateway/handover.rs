@@ -12,7 +12,8 @@ use crate::api::client::ClientAction;
 use crate::api::trust::{MAX_TOKEN_BYTES, Pass, Trust};
 use crate::context::Context;
 use crate::ids::{ConnectionId, NodeId};
-use crate::load::Load;
+use crate::load::{Cargo, Load};
+use crate::placer;
 use crate::time::Instant;
 
 /// A client that was asked to hand over, and is still here, is asked again.
@@ -141,16 +142,13 @@ fn emptiest_node(cx: &mut Context, targets: &mut Targets) -> Option<String> {
     if cx.config.balancer.is_some() || !cx.config.doors.doors.is_empty() {
         return None;
     }
-    let view = &cx.view;
-    let active = cx
-        .reports
-        .iter()
-        .filter(|(node, _)| view.member(*node).is_some_and(|it| it.takes_actors()));
-    let node = targets.name_emptiest(active.map(|(node, it)| (it.connections, node)))?;
-    let url = view.member(node)?.identity().client_url.clone();
+    let takers = placer::takers(cx, Cargo::Client, |it| it.id != cx.me.id).into_iter();
+    let counts = takers.filter_map(|it| Some((cx.peers.report(it.id())?.connections, it.id())));
+    let node = targets.name_emptiest(counts)?;
+    let url = cx.view.member(node)?.identity().client_url.clone();
     // Every node that drains at this time makes the same choice.
     let connections = cx.drains.size().max(1) as u64;
-    cx.reports.add(node, Load::default(), connections);
+    cx.peers.add(node, Load::default(), connections);
     Some(url)
 }
 

@@ -34,7 +34,9 @@ use crate::cluster::door_record::{DoorRecord, is_gone};
 use crate::context::{Context, TICK};
 use crate::encoding::encode_into;
 use crate::ids::{ActorId, ConnectionId, Range, SessionId};
+use crate::load::Cargo;
 use crate::mail::Dispatch;
+use crate::placer;
 use crate::time::WallTime;
 
 /// An idle session is attached again this often within its timeout, which keeps it alive.
@@ -261,10 +263,12 @@ fn other_doors(cx: &mut Context) -> Vec<String> {
     if !doors.is_empty() {
         return doors;
     }
-    let start = crate::ids::NodeId(cx.random.u64(..));
-    let others = cx.view.ring_after(start).filter(|it| it.takes_actors() && it.id() != cx.me.id);
+    let start = cx.random.u32(..) as usize;
+    let mut takers = placer::takers(cx, Cargo::Client, |it| it.id != cx.me.id);
+    let start = start.checked_rem(takers.len()).unwrap_or(0);
+    takers.rotate_left(start);
     let mut urls: Vec<_> =
-        others.take(DOORS_NAMED).map(|it| it.identity().client_url.clone()).collect();
+        takers.iter().take(DOORS_NAMED).map(|it| it.identity().client_url.clone()).collect();
     cx.random.shuffle(&mut urls);
     urls
 }

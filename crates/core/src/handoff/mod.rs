@@ -54,7 +54,7 @@ use crate::context::{Budget, Context};
 use crate::hold_points::HoldPoints;
 use crate::host::Host;
 use crate::ids::{ActorId, MoveId, NodeId, Range};
-use crate::load::Load;
+use crate::load::{Cargo, Load};
 use crate::log::Log;
 use crate::mail::Envelope;
 use crate::peer::Traffic;
@@ -137,6 +137,15 @@ pub(crate) enum Objection {
 }
 
 impl Objection {
+    /// Has the placer pass over the node that made it.
+    pub(crate) fn remember(&self, cx: &mut Context, target: NodeId) {
+        let now = cx.now.instant;
+        match self {
+            Self::Busy => cx.peers.note_busy(target, Cargo::Shard, now),
+            _ => cx.peers.note_failure(target, Cargo::Shard, now),
+        }
+    }
+
     pub(crate) fn silence() -> Self {
         Self::Failed("the target doesn't answer".into())
     }

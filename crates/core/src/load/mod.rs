@@ -3,9 +3,10 @@
 //! `pressure` is how long the node's own work has lately had to wait. Deadlines on peers stretch
 //! with it, and the `pace` of bulk work backs off when it rises. Their constants are all here.
 //!
-//! `usage` measures the CPU time and memory that actors use. Placement decides by it.
+//! `usage` measures the CPU time and memory that actors use. `peers` has what the others use.
 
 mod pace;
+mod peers;
 mod pressure;
 mod profile;
 mod usage;
@@ -13,9 +14,10 @@ mod usage;
 use std::time::Duration;
 
 pub(crate) use pace::{Pace, Urgency};
+pub(crate) use peers::{Cargo, Peers};
 pub(crate) use pressure::Pressure;
 pub(crate) use profile::Profile;
-pub(crate) use usage::{CORE, HOT, Load, LoadMessage, MOVES_ALONE, PATIENCE, Report, Reports};
+pub(crate) use usage::{CORE, HOT, Load, LoadMessage, MOVES_ALONE, PATIENCE, Report};
 
 /// Work may wait this much longer than usual before bulk work backs off.
 const TOLERANCE: Duration = Duration::from_millis(3);

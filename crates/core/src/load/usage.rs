@@ -1,17 +1,14 @@
-//! What actors cost, how full a node is, and what a node knows of the others' loads.
+//! What actors cost, and how full a node is.
 //!
 //! Loads change all the time, and a thousand nodes watch the directory. So no load is ever written
 //! there: a node that has something to give away asks the others.
 
-use std::collections::BTreeMap;
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::api::config::Config;
-use crate::ids::NodeId;
-use crate::time::Instant;
 
 /// Microseconds of CPU time in a second, on one core.
 pub(crate) const CORE: u64 = 1_000_000;
@@ -23,8 +20,6 @@ pub(crate) const MOVES_ALONE: u64 = CORE / 4;
 /// A move that evens out loads must have looked worthwhile for this long, so that a short burst
 /// moves nothing.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
-/// A node's load report expires after this long.
-const REPORT_LASTS: Duration = Duration::from_secs(3);
 
 /// The CPU time and memory that some actors use, or a node's capacity for them.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,35 +79,5 @@ pub(crate) struct Report {
 impl Report {
     pub(crate) fn fullness_with(&self, more: Load) -> f64 {
         (self.load + more).fullness(self.capacity)
-    }
-}
-
-/// What other nodes have lately reported, plus what this one has sent them since.
-#[derive(Debug, Default)]
-pub(crate) struct Reports(BTreeMap<NodeId, (Report, Instant)>);
-
-impl Reports {
-    pub(crate) fn note(&mut self, node: NodeId, report: Report, now: Instant) {
-        self.0.insert(node, (report, now));
-    }
-
-    pub(crate) fn forget_old(&mut self, now: Instant) {
-        self.0.retain(|_, (_, heard)| now.since(*heard) < REPORT_LASTS);
-    }
-
-    pub(crate) fn get(&self, node: NodeId) -> Option<&Report> {
-        self.0.get(&node).map(|(report, _)| report)
-    }
-
-    pub(crate) fn iter(&self) -> impl Iterator<Item = (NodeId, &Report)> {
-        self.0.iter().map(|(node, (report, _))| (*node, report))
-    }
-
-    /// Counts what was just sent to the node, until it next reports.
-    pub(crate) fn add(&mut self, node: NodeId, load: Load, connections: u64) {
-        if let Some((report, _)) = self.0.get_mut(&node) {
-            report.load = report.load + load;
-            report.connections = report.connections.saturating_add(connections);
-        }
     }
 }

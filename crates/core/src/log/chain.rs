@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::backfill::Backfill;
-use super::choice::{self, Choice, Score, Shunned};
+use super::choice::{self, Choice, Score};
 use super::replication::Leader;
 use super::{Log, Page, ProxyMessage, Source};
 use crate::api::directory::{Entry, Txn};
@@ -19,13 +19,12 @@ use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::ids::{Index, NodeId, SegmentId};
 use crate::liveness::LivenessMessage;
-use crate::load::Urgency;
+use crate::load::{Cargo, Urgency};
 use crate::peer::Traffic;
 use crate::time::{Instant, TrueSince};
 
 /// A replica that takes this long over a batch is replaced, and then passed over for a while.
 const SLOW_REPLICA: Duration = Duration::from_secs(3);
-const SHUNNED_FOR: Duration = Duration::from_secs(30);
 /// A draining node will soon drop its log, so it replaces a draining replica only after this long.
 const DRAIN_PATIENCE: Duration = Duration::from_secs(20);
 /// How long a new log waits for links to its best replicas, before it makes do with others.
@@ -46,7 +45,6 @@ pub(crate) struct Chain {
     /// A recent moment, and the last batch that was committed then. A replica that still lacks that
     /// batch `SLOW_REPLICA` later is slow.
     mark: (Instant, Index),
-    shunned: Shunned,
     /// The nodes that a link was made to. Only these are chosen as replicas.
     linked: BTreeSet<NodeId>,
     /// Since when the node has needed a log and had none.
@@ -65,7 +63,6 @@ impl Chain {
             record: MemberRecord::first(cx.me.clone()),
             pending: None,
             mark: (cx.now.instant, Index(0)),
-            shunned: Shunned::new(),
             linked: BTreeSet::new(),
             opening: TrueSince::default(),
             active_at: cx.now.instant,
@@ -266,7 +263,7 @@ impl Chain {
         if self.is_closed() && self.awaits_links(cx) {
             return;
         }
-        let choice = choice::best(cx, &cx.me, &self.shunned, |it| self.linked.contains(&it.id()));
+        let choice = choice::best(cx, &cx.me, |it| self.linked.contains(&it.id()));
         let best = &choice.replicas;
         let oversized = log.segment.as_ref().is_some_and(|segment| {
             let is_old = cx.is_past(self.opened_at + cx.config.segment_life());
@@ -300,7 +297,7 @@ impl Chain {
     /// Returns whether a new log should wait for links to its best replicas. The links that happen
     /// to exist often lead to draining nodes, whose drains would then have to wait to be replaced.
     fn awaits_links(&self, cx: &mut Context) -> bool {
-        let mut unlinked = choice::best(cx, &cx.me, &self.shunned, |_| true).replicas;
+        let mut unlinked = choice::best(cx, &cx.me, |_| true).replicas;
         unlinked.retain(|it| it.id != cx.me.id && !self.linked.contains(&it.id));
         unlinked.iter().for_each(|it| cx.send(it.id, Traffic::Liveness(LivenessMessage::Ping)));
         !unlinked.is_empty() && !self.opening.has_lasted(LINKS_PATIENCE, cx.now.instant)
@@ -315,7 +312,7 @@ impl Chain {
     fn urgency_of(&self, cx: &Context, replica: NodeId) -> Urgency {
         match cx.view.member(replica).filter(|it| it.standing != Standing::Dead) {
             None => Urgency::Repair,
-            Some(_) if self.shunned.contains_key(&replica) => Urgency::Repair,
+            Some(_) if choice::was_slow(cx, replica) => Urgency::Repair,
             Some(member) if member.standing == Standing::Active => Urgency::Routine,
             Some(_) => Urgency::Awaited,
         }
@@ -338,8 +335,7 @@ impl Chain {
         self.pending = Some((write, record));
     }
 
-    fn find_slow_replicas(&mut self, cx: &Context, log: &mut Log) {
-        self.shunned.retain(|_, until| !cx.is_past(*until));
+    fn find_slow_replicas(&mut self, cx: &mut Context, log: &mut Log) {
         let (Some(segment), Some(listed)) = (&mut log.segment, self.record.segments.last()) else {
             return;
         };
@@ -351,18 +347,19 @@ impl Chain {
         if segment.leader.retained_bytes() > 2 * RETAINED_BYTES {
             segment.leader.write_off(self.mark.1);
         }
-        for replica in listed.replicas.iter().filter(|replica| replica.id != cx.me.id) {
+        let (me, now) = (cx.me.id, cx.now.instant);
+        for replica in listed.replicas.iter().filter(|replica| replica.id != me) {
             // Even an idle log has grown since the mark, so a replica that has got no further than
             // the mark is stuck too.
             if segment.leader.stored_by(replica.id) <= self.mark.1 {
-                self.shunned.insert(replica.id, cx.after(SHUNNED_FOR));
+                cx.peers.note_failure(replica.id, Cargo::Replica, now);
             }
         }
         self.mark = (cx.now.instant, log.committed());
     }
 
     fn score(&self, cx: &Context, replicas: &[ReplicaRecord]) -> Score {
-        let score = choice::score(cx, replicas, &self.shunned);
+        let score = choice::score(cx, replicas);
         let is_leaving =
             cx.now.instant > self.active_at && !cx.is_past(self.active_at + DRAIN_PATIENCE);
         if is_leaving { Score { staying: 0, zones: 0, ..score } } else { score }

@@ -1,6 +1,6 @@
 //! Choosing the replicas of a segment.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
@@ -11,10 +11,7 @@ use crate::cluster::records::{self, ReplicaRecord};
 use crate::cluster::view::Member;
 use crate::context::Context;
 use crate::ids::NodeId;
-use crate::time::Instant;
-
-/// Replicas that were slow, and until when they are passed over.
-pub(super) type Shunned = BTreeMap<NodeId, Instant>;
+use crate::load::Cargo;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Choice {
@@ -37,12 +34,7 @@ pub(super) struct Score {
 
 /// The writer and those after it on the ring that `fit`, so that each node keeps about as many
 /// replicas.
-pub(super) fn best(
-    cx: &Context,
-    writer: &Identity,
-    shunned: &Shunned,
-    fits: impl Fn(&Member) -> bool,
-) -> Choice {
+pub(super) fn best(cx: &Context, writer: &Identity, fits: impl Fn(&Member) -> bool) -> Choice {
     let usable =
         |it: &&Member| matches!(it.standing, Standing::Active | Standing::Draining) && fits(it);
     let mut candidates: Vec<_> = cx.view.ring_after(writer.id).filter(usable).collect();
@@ -50,7 +42,7 @@ pub(super) fn best(
     while chosen.len() < cx.config.replicas {
         let drawbacks = |(_, member): &(usize, &&Member)| {
             let same_zone = chosen.iter().any(|other| other.zone == member.identity().zone);
-            (shunned.contains_key(&member.id()), member.standing != Standing::Active, same_zone)
+            (was_slow(cx, member.id()), member.standing != Standing::Active, same_zone)
         };
         let Some((at, _)) = candidates.iter().enumerate().min_by_key(drawbacks) else { break };
         chosen.push(candidates.remove(at).identity());
@@ -65,13 +57,18 @@ pub(super) fn best(
     }
 }
 
-pub(super) fn score(cx: &Context, replicas: &[ReplicaRecord], shunned: &Shunned) -> Score {
+pub(super) fn score(cx: &Context, replicas: &[ReplicaRecord]) -> Score {
     let members = replicas.iter().filter_map(|replica| cx.view.member(replica.id));
     let alive: Vec<_> = members.filter(|member| member.standing != Standing::Dead).collect();
     Score {
         alive: alive.len(),
-        prompt: alive.iter().filter(|it| !shunned.contains_key(&it.id())).count(),
+        prompt: alive.iter().filter(|it| !was_slow(cx, it.id())).count(),
         staying: alive.iter().filter(|it| it.standing == Standing::Active).count(),
         zones: alive.iter().map(|it| &it.identity().zone).collect::<BTreeSet<_>>().len(),
     }
+}
+
+/// Whether the node has lately been slow to store this node's log.
+pub(super) fn was_slow(cx: &Context, node: NodeId) -> bool {
+    cx.peers.has_failed(node, Cargo::Replica, cx.now.instant)
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::choice::{self, Choice, Shunned};
+use super::choice::{self, Choice};
 use crate::api::directory::{Outcome, Txn, TxnId};
 use crate::api::operator::Standing;
 use crate::cluster::records;
@@ -50,7 +50,7 @@ impl Proxy {
         self.next_offer = cx.after(BETWEEN_OFFERS);
         let offer = |writer: &Member| {
             let stays = |it: &Member| it.standing == Standing::Active;
-            let choice = choice::best(cx, writer.identity(), &Shunned::new(), stays);
+            let choice = choice::best(cx, writer.identity(), stays);
             (writer.id(), Some(choice).filter(|it| it.replicas.len() == cx.config.replicas))
         };
         let offers: BTreeMap<_, _> = cx.view.writers_kept_by(&cx.me.name).map(offer).collect();

@@ -89,7 +89,7 @@ impl Node {
             Traffic::Liveness(message) => self.liveness.handle(cx, from, message),
             Traffic::Load(LoadMessage::Ask) => self.report_load(from),
             Traffic::Load(LoadMessage::Report(report)) => {
-                cx.reports.note(from, report, cx.now.instant)
+                cx.peers.note_report(from, report, cx.now.instant)
             }
             Traffic::Proxy(ProxyMessage::Offer(choice)) => {
                 self.chain.take_offer(cx, log, from, choice)

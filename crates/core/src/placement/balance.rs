@@ -7,7 +7,6 @@
 use std::time::Duration;
 
 use super::heavy::HeavyActors;
-use super::targets::Targets;
 use super::{Choice, canary, takes_from};
 use crate::api::config::Identity;
 use crate::api::operator::Standing;
@@ -18,6 +17,8 @@ use crate::context::Context;
 use crate::handoff::{Ended, Handoffs, Purpose};
 use crate::host::{Host, Shard};
 use crate::ids::{ActorId, NodeId, Range};
+use crate::load::Cargo;
+use crate::placer;
 use crate::time::Instant;
 
 /// How many move units a node's share may differ from its fair share. This is above 1, so that
@@ -78,7 +79,6 @@ impl Balancer {
         cx: &mut Context,
         host: &Host,
         handoffs: &Handoffs,
-        targets: &mut Targets,
     ) -> Option<Choice> {
         let active = cx.view.active().count();
         // Drains and recoveries fill the emptiest nodes by themselves.
@@ -94,11 +94,11 @@ impl Balancer {
             return merge(cx, host);
         }
         let may_offer = cx.is_past(self.next_offer);
-        if may_offer && let Some(choice) = canary::next(cx, host, handoffs, targets) {
+        if may_offer && let Some(choice) = canary::next(cx, host, handoffs) {
             return Some(choice);
         }
         if !is_within(&cx.view, TOLERANCE) {
-            let shared = may_offer.then(|| share_out(cx, host, handoffs, targets));
+            let shared = may_offer.then(|| share_out(cx, host, handoffs));
             // Shares stay uneven for good if a node is at its `max_actors`.
             return shared.flatten().or_else(|| self.heavy.next(cx, host, handoffs));
         }
@@ -115,17 +115,15 @@ impl Balancer {
         self.refusals = MOST_BACKOFFS.min(self.refusals + 1);
         let wait = (BACKOFF * self.refusals).mul_f64(cx.random.f64());
         self.next_offer = cx.after(wait);
-        self.heavy.note_refusal(ended.target);
+        if ended.range.first == ended.range.last {
+            let now = cx.now.instant;
+            cx.peers.note_failure(ended.target, Cargo::HeavyActor, now);
+        }
     }
 }
 
 /// Gives part of this node's surplus to the emptiest node.
-fn share_out(
-    cx: &mut Context,
-    host: &Host,
-    handoffs: &Handoffs,
-    targets: &mut Targets,
-) -> Option<Choice> {
+fn share_out(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option<Choice> {
     let (shares, unit) = (Shares::of(&cx.view), shares::move_unit(&cx.view));
     let idle = host.shards().filter(|shard| shard.is_idle());
     let mine = idle.map(|it| it.record().range.share()).sum::<f64>() - shares.due(&cx.me);
@@ -141,7 +139,7 @@ fn share_out(
     {
         return None;
     }
-    let target = targets.pick(cx, handoffs.departing(), takes_from(&cx.me))?;
+    let target = placer::pick_by_share(cx, handoffs.departing(), takes_from(&cx.me))?;
     let promised: f64 =
         handoffs.departing().filter(|it| it.0 == target).map(|it| it.1.share()).sum();
     let theirs = Shares::of(&cx.view).surplus(cx.view.member(target)?.identity()) + promised;

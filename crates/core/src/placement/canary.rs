@@ -4,7 +4,6 @@
 //! the regular node with the largest surplus, a piece at a time, and checks each offer against the
 //! share that it is meant to have.
 
-use super::targets::Targets;
 use super::{Choice, balance, takes_from};
 use crate::api::config::Identity;
 use crate::cluster::shares::{self, Shares};
@@ -12,6 +11,8 @@ use crate::cluster::view::View;
 use crate::context::Context;
 use crate::handoff::{Handoffs, Purpose};
 use crate::host::Host;
+use crate::load::Cargo;
+use crate::placer;
 
 /// A canary may stay below its share by this fraction.
 const SHORTFALL: f64 = 1.0 / 16.0;
@@ -44,23 +45,19 @@ fn must_give(view: &View, shares: &Shares, canary: &Identity) -> bool {
 }
 
 /// This node's next step towards giving each canary its share, if it has one to take.
-pub(super) fn next(
-    cx: &mut Context,
-    host: &Host,
-    handoffs: &Handoffs,
-    targets: &mut Targets,
-) -> Option<Choice> {
+pub(super) fn next(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option<Choice> {
     if handoffs.departing().next().is_some() || canaries(&cx.view).next().is_none() {
         return None;
     }
     let (shares, unit) = (Shares::of(&cx.view), shares::move_unit(&cx.view));
     if cx.me.canary_share().is_some() {
         must_give(&cx.view, &shares, &cx.me).then_some(())?;
-        let target = targets.pick(cx, std::iter::empty(), takes_from(&cx.me))?;
+        let target = placer::pick_by_share(cx, std::iter::empty(), takes_from(&cx.me))?;
         return balance::give(host, unit, target, Purpose::Required);
     }
     let is_mine = |it: &&Identity| giver(&cx.view, &shares, it).is_some_and(|it| it.id == cx.me.id);
-    let canary = canaries(&cx.view).filter(is_mine).find(|it| !targets.avoids(cx, it.id))?;
+    let is_willing = |it: &&Identity| !cx.peers.refuses(it.id, Cargo::Shard, cx.now.instant);
+    let canary = canaries(&cx.view).filter(is_mine).find(is_willing)?;
     let wanted = (-shares.surplus(canary) * 0.99 / balance::OVERSIZE).min(unit);
     balance::give(host, wanted, canary.id, Purpose::Balance(shares.surplus(&cx.me)))
 }

@@ -5,7 +5,6 @@
 //! and the new node checks that, with all that is on its way there. So under a steady load each
 //! move evens things out, and the moves come to an end.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::{Choice, takes_from};
@@ -13,7 +12,8 @@ use crate::context::Context;
 use crate::handoff::{Handoffs, Purpose};
 use crate::host::Host;
 use crate::ids::{ActorId, NodeId, Range};
-use crate::load::{Load, PATIENCE};
+use crate::load::{Cargo, Load, PATIENCE};
+use crate::placer;
 use crate::time::Instant;
 
 /// After a move, the next must look worth it for this long.
@@ -25,8 +25,6 @@ const GAIN: f64 = 0.75;
 pub(super) struct HeavyActors {
     /// When to give an actor away, if until then there is always one whose move would help.
     due: Option<Instant>,
-    /// The nodes that have refused. They are skipped until no other node is suitable.
-    refusers: BTreeSet<NodeId>,
 }
 
 impl HeavyActors {
@@ -37,7 +35,7 @@ impl HeavyActors {
         handoffs: &Handoffs,
     ) -> Option<Choice> {
         let mine = host.load().fullness(Load::capacity(&cx.config));
-        let Some((actor, target)) = best_move(cx, host, &self.refusers, mine) else {
+        let Some((actor, target)) = best_move(cx, host, mine) else {
             *self = Self::default();
             return None;
         };
@@ -56,10 +54,6 @@ impl HeavyActors {
         *due = cx.after(PAUSE);
         Some(Choice::Move { range, target, purpose: Purpose::Unload(mine * GAIN) })
     }
-
-    pub(super) fn note_refusal(&mut self, target: NodeId) {
-        self.refusers.insert(target);
-    }
 }
 
 /// The heavy actors that are still here, and whose leaving would make this node less full.
@@ -71,21 +65,11 @@ pub(super) fn candidates(cx: &Context, host: &Host) -> impl Iterator<Item = (Act
 }
 
 /// The move that evens things out most. It is better not to leave the target fuller than this node.
-fn best_move(
-    cx: &Context,
-    host: &Host,
-    refusers: &BTreeSet<NodeId>,
-    mine: f64,
-) -> Option<(ActorId, NodeId)> {
+fn best_move(cx: &Context, host: &Host, mine: f64) -> Option<(ActorId, NodeId)> {
     let (all, capacity, takes) = (host.load(), Load::capacity(&cx.config), takes_from(&cx.me));
-    let is_able = |node| {
-        let member = cx.view.member(node).filter(|_| !refusers.contains(&node));
-        member.is_some_and(|it| it.takes_actors() && takes(it.identity()))
-    };
     let moves = candidates(cx, host).filter_map(|(actor, load)| {
-        let able = cx.reports.iter().filter(|(node, _)| is_able(*node));
-        let after = able.map(|(node, report)| (report.fullness_with(load), node));
-        let (theirs, target) = after.min_by(|a, b| a.0.total_cmp(&b.0))?;
+        let (target, theirs) =
+            placer::cheapest(cx, Cargo::HeavyActor, &takes, |it| it.fullness_with(load))?;
         let left = (all - load).fullness(capacity);
         (theirs <= mine * GAIN).then_some(((theirs > left, theirs.max(left)), actor, target))
     });

@@ -7,8 +7,6 @@ mod canary;
 mod drain;
 mod heavy;
 mod move_requests;
-mod survey;
-pub(crate) mod targets;
 mod waiting;
 
 use std::cmp::Reverse;
@@ -18,9 +16,8 @@ use self::balance::Balancer;
 pub(crate) use self::balance::is_balanced;
 pub(crate) use self::drain::{Drain, Remains};
 use self::move_requests::MoveRequest;
-use self::survey::Survey;
-use self::targets::Targets;
 use crate::api::config::Identity;
+use crate::api::operator::Standing;
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::shares;
 use crate::cluster::writes::{Verdict, Write};
@@ -29,6 +26,7 @@ use crate::handoff::{Ended, Handoffs, Objection, Plan, Purpose};
 use crate::host::{Host, Shard};
 use crate::ids::{ActorId, NodeId, Range};
 use crate::load::MOVES_ALONE;
+use crate::placer::{self, Survey};
 
 /// Two, so that one shard is copied while the other waits for the directory.
 const DEPARTURES_AT_ONCE: usize = 2;
@@ -44,8 +42,6 @@ pub(crate) struct Placement {
     pub(crate) drain: Drain,
     requests: Vec<MoveRequest>,
     balancer: Balancer,
-    targets: Targets,
-    survey: Survey,
     /// The split or merge under way.
     reshaping: Option<(Write, Vec<ShardRecord>, Vec<ShardRecord>)>,
     /// Why the last move failed, until one succeeds.
@@ -68,16 +64,17 @@ impl Placement {
             look_again = true;
         }
         look_again |= self.finish_reshaping(cx, host) | self.drain.advance(cx);
-        self.survey.advance(cx, host);
+        if look_again {
+            survey(cx, host);
+        }
         if look_again || !self.requests.is_empty() {
             self.carry_out_requests(cx, host, handoffs);
         }
         while look_again && self.may_begin(cx, handoffs) {
-            let choice =
-                waiting::next(cx, host, &mut self.targets).or_else(|| match cx.is_cordoned() {
-                    true => self.next_for_drain(cx, host, handoffs),
-                    false => self.balancer.next(cx, host, handoffs, &mut self.targets),
-                });
+            let choice = waiting::next(cx, host).or_else(|| match cx.is_cordoned() {
+                true => self.next_for_drain(cx, host, handoffs),
+                false => self.balancer.next(cx, host, handoffs),
+            });
             let Some(choice) = choice else { return };
             let choice = choice.sparing_the_shard(cx, host);
             self.begin(cx, host, handoffs, choice, Duration::ZERO);
@@ -113,9 +110,8 @@ impl Placement {
             return Some(Choice::isolate(shard, actor));
         }
         let takes = takes_from(&cx.me);
-        let (target, purpose) =
-            self.targets.pick_for_load(cx, load, handoffs.departing(), takes)?;
-        Some(Choice::Move { range, target, purpose })
+        let (target, most) = placer::pick_for_load(cx, load, handoffs.departing(), takes)?;
+        Some(Choice::Move { range, target, purpose: Purpose::Unload(most) })
     }
 
     fn begin(
@@ -154,7 +150,7 @@ impl Placement {
         match &result {
             Ok(()) => self.last_objection = None,
             Err(why) => {
-                self.targets.avoid(cx, target, why);
+                why.remember(cx, target);
                 self.last_objection = Some(why.clone()).filter(|why| *why != Objection::Busy);
             }
         }
@@ -188,6 +184,16 @@ impl Choice {
             return Self::isolate(shard.record(), actor);
         }
         self
+    }
+}
+
+/// Asks other nodes for their loads, if this one has something to give away.
+fn survey(cx: &mut Context, host: &Host) {
+    let is_drained = cx.view.member(cx.me.id).is_some_and(|it| it.standing == Standing::Drained);
+    if cx.is_cordoned() && !is_drained {
+        placer::survey(cx, Survey::All);
+    } else if cx.config.rebalance && heavy::candidates(cx, host).next().is_some() {
+        placer::survey(cx, Survey::Few);
     }
 }
 

@@ -1,6 +1,5 @@
 //! Sends actors that wait for another build of the game to a node that runs it.
 
-use super::targets::Targets;
 use super::{Choice, takes_from};
 use crate::actor::Halt;
 use crate::api::config::Identity;
@@ -9,8 +8,9 @@ use crate::context::Context;
 use crate::handoff::Purpose;
 use crate::host::{Host, Stopped};
 use crate::ids::Range;
+use crate::placer;
 
-pub(super) fn next(cx: &mut Context, host: &Host, targets: &mut Targets) -> Option<Choice> {
+pub(super) fn next(cx: &mut Context, host: &Host) -> Option<Choice> {
     host.stopped().next()?;
     let others = other_builds(cx);
     others.first()?;
@@ -35,7 +35,7 @@ pub(super) fn next(cx: &mut Context, host: &Host, targets: &mut Targets) -> Opti
         return Some(Choice::split(shard, shard.range.around(range)));
     }
     let fits = |node: &Identity| if go_together { takes_all(node) } else { can_run(node, stopped) };
-    let target = targets.pick(cx, std::iter::empty(), fits)?;
+    let target = placer::pick_by_share(cx, std::iter::empty(), fits)?;
     Some(Choice::Move { range, target, purpose: Purpose::Required })
 }
 

@@ -21,7 +21,6 @@ mod seal;
 mod state;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 pub(crate) use self::index::check_index;
 use self::reassign::{LACKS_A_SHARD, Reassignments};
@@ -38,15 +37,8 @@ use crate::context::{Budget, Context};
 use crate::handoff::ToSource;
 use crate::ids::{MoveId, NodeId, Range};
 use crate::liveness::Liveness;
-use crate::load::LoadMessage;
 use crate::log::{Page, SealResponse};
-use crate::peer::Traffic;
-use crate::time::Instant;
-
-/// A coordinator asks this many nodes for their loads, this often. It doesn't ask all, since after
-/// a restart of a large cluster every node is a coordinator.
-const NODES_ASKED: usize = 32;
-const ASK_EVERY: Duration = Duration::from_secs(1);
+use crate::placer::{self, Survey};
 
 enum Stage {
     Sealing(Sealing),
@@ -82,7 +74,6 @@ pub(crate) struct Recovery {
     cases: BTreeMap<NodeId, Case>,
     /// Those of the cases that have ended, for an operator who is yet to hear of them.
     losses: BTreeMap<NodeId, Loss>,
-    ask_at: Instant,
 }
 
 impl Recovery {
@@ -111,18 +102,9 @@ impl Recovery {
             self.cases.entry(dead.identity.id).or_insert_with(|| open(dead));
         }
         self.cases.values_mut().for_each(|case| case.tick(cx));
-        self.ask_for_loads(cx);
-    }
-
-    /// The answers come while the log is sealed and read, so nothing waits for them.
-    fn ask_for_loads(&mut self, cx: &mut Context) {
-        if !cx.is_past(self.ask_at) || self.cases.values().all(|case| case.problem.is_some()) {
-            return;
-        }
-        self.ask_at = cx.after(ASK_EVERY);
-        let active: Vec<_> = cx.view.active().map(|it| it.id()).collect();
-        for node in cx.random.choose_multiple(active, NODES_ASKED) {
-            cx.send(node, Traffic::Load(LoadMessage::Ask));
+        // The answers come while the log is sealed and read, so nothing waits for them.
+        if self.cases.values().any(|case| case.problem.is_none()) {
+            placer::survey(cx, Survey::Many);
         }
     }
 

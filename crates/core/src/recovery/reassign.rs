@@ -15,7 +15,7 @@ use crate::handoff::{Objection, Offer, Purpose, ToSource, ToTarget, Transfer};
 use crate::ids::{ActorId, MoveId, Range};
 use crate::load::MOVES_ALONE;
 use crate::log::Copier;
-use crate::placement::targets::Targets;
+use crate::placer;
 use crate::time::Instant;
 
 /// This runs at full speed, because these actors are unavailable until it ends.
@@ -44,15 +44,14 @@ pub(super) struct Reassignments {
     state: RecoveredState,
     /// By the shard's first id, with the record that it was begun from.
     under_way: BTreeMap<ActorId, (ShardRecord, Reassignment)>,
-    targets: Targets,
     seen_updates: u64,
     problem: Option<String>,
 }
 
 impl Reassignments {
     pub(super) fn new(dead: &Identity, state: RecoveredState) -> Self {
-        let (under_way, targets, problem) = Default::default();
-        Self { dead: dead.clone(), state, under_way, targets, seen_updates: 0, problem }
+        let (under_way, problem) = Default::default();
+        Self { dead: dead.clone(), state, under_way, seen_updates: 0, problem }
     }
 
     pub(super) fn handle(&mut self, cx: &mut Context, id: MoveId, message: &ToSource) {
@@ -63,7 +62,7 @@ impl Reassignments {
                 ToSource::Progress(progress) => transfer.progress(cx, *progress),
                 ToSource::Opened => *reassignment = Reassignment::Done(cx.after(VIEW_LAG)),
                 ToSource::Renounced(why) => {
-                    self.targets.avoid(cx, transfer.target, why);
+                    why.remember(cx, transfer.target);
                     *reassignment = Reassignment::Done(cx.now.instant);
                 }
             }
@@ -87,7 +86,7 @@ impl Reassignments {
                 }
                 Reassignment::Sending { transfer, .. } if transfer.is_lost(cx) => {
                     transfer.send(cx, ToTarget::Abort);
-                    self.targets.avoid(cx, transfer.target, &Objection::silence());
+                    Objection::silence().remember(cx, transfer.target);
                     *reassignment = Reassignment::Done(cx.now.instant);
                 }
                 Reassignment::Sending { transfer, copier, fenced }
@@ -181,10 +180,10 @@ impl Reassignments {
             });
         let able = |it: &Identity| rank(it) == Some(best);
         let load = self.state.loads.load_in(shard.range);
-        let Some((target, _)) = self.targets.pick_for_load(cx, load, sending, able) else {
+        let Some((target, _)) = placer::pick_for_load(cx, load, sending, able) else {
             return Ok(None);
         };
-        cx.reports.add(target, load, 0);
+        cx.peers.add(target, load, 0);
         let (actors, halted) = Default::default();
         let offer = Offer {
             record: shard,

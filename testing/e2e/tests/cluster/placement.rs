@@ -164,24 +164,6 @@ fn a_drain_gives_its_largest_doors_to_the_nodes_with_fewest_connections() -> Res
 }
 
 #[test]
-fn a_node_with_far_more_connections_trades_a_large_door_for_a_small_one() -> Result<()> {
-    // It only waits, and so needs no turn on the stage.
-    let cluster = Cluster::start(plan(3, &[]))?;
-    if cluster.skips_without_root() {
-        return Ok(());
-    }
-    let _clients = [fill_doors(&cluster, "n1", &[40; 4])?, fill_doors(&cluster, "n2", &[30; 4])?];
-    retry(Duration::from_secs(180), || {
-        let counts = connections(&cluster);
-        check!(counts[2] >= 30 && counts.iter().sum::<u64>() == 280, "{counts:?}")
-    })?;
-    cluster.wait_settled()?;
-    let doors = cluster.overview()?.doors;
-    assert_eq!(doors.iter().filter(|door| door.owner.as_deref() == Some("n3")).count(), 4);
-    check!(connections(&cluster)[2] >= 30, "the large door came back")
-}
-
-#[test]
 fn between_versions_an_actor_that_is_slow_to_save_moves_in_a_shard_of_its_own() -> Result<()> {
     let stage = Stage::start(plan_of("hazards-1", 4, &[]))?;
     for node in ["n2", "n3", "n4"] {

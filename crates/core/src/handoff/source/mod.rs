@@ -123,7 +123,7 @@ impl Departure {
         let (record, purpose) = (shard.record(), plan.purpose);
         let (actors, halted) = (host.awake_in(range), host.stopped_in(range));
         let load = host.load_in(range);
-        cx.reports.add(plan.target, load, 0);
+        cx.peers.add(plan.target, load, 0);
         let offer = Offer { record, purpose, actors, load, halted, exported: exported.clone() };
         host.begin_copy(range);
         Self {

@@ -1,0 +1,110 @@
+//! What a node has lately learned of the others: their loads, and what they have refused.
+//!
+//! The [placer](crate::placer) chooses by it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::{Load, Report};
+use crate::ids::NodeId;
+use crate::time::Instant;
+
+/// A node's load report expires after this long.
+const REPORT_LASTS: Duration = Duration::from_secs(3);
+/// For how long a node that is only busy is passed over.
+const BUSY_FOR: Duration = Duration::from_millis(50);
+/// How long the best target is waited for while it keeps refusing.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+
+/// What one node can give to another.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Cargo {
+    Shard,
+    /// An actor that is moved only to even out the loads.
+    HeavyActor,
+    Door,
+    Client,
+    Replica,
+}
+
+impl Cargo {
+    /// For how long a node that has failed to take it is passed over. That is longer the more a
+    /// failed try costs, and the less anybody waits for the next.
+    fn passed_over_for(self) -> Duration {
+        Duration::from_secs(match self {
+            Self::Shard | Self::Client => 2,
+            Self::Door => 10,
+            Self::Replica => 30,
+            Self::HeavyActor => 60,
+        })
+    }
+}
+
+#[derive(Debug)]
+struct Refusal {
+    /// When the node began to refuse, and when it may be asked again.
+    since: Instant,
+    until: Instant,
+    is_failure: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Peers {
+    /// What they have reported, plus what this node has sent them since.
+    reports: BTreeMap<NodeId, (Report, Instant)>,
+    refusals: BTreeMap<(NodeId, Cargo), Refusal>,
+    /// When this node last asked for loads, and how many nodes it asked at most.
+    pub(crate) surveyed: (Instant, usize),
+}
+
+impl Peers {
+    pub(crate) fn forget_old(&mut self, now: Instant) {
+        self.reports.retain(|_, (_, heard)| now.since(*heard) < REPORT_LASTS);
+        self.refusals.retain(|_, it| now < it.until + LONGEST_WAIT);
+    }
+
+    pub(crate) fn note_report(&mut self, node: NodeId, report: Report, now: Instant) {
+        self.reports.insert(node, (report, now));
+    }
+
+    pub(crate) fn report(&self, node: NodeId) -> Option<&Report> {
+        self.reports.get(&node).map(|(report, _)| report)
+    }
+
+    /// Counts what was just sent to the node, until it next reports.
+    pub(crate) fn add(&mut self, node: NodeId, load: Load, connections: u64) {
+        if let Some((report, _)) = self.reports.get_mut(&node) {
+            report.load = report.load + load;
+            report.connections = report.connections.saturating_add(connections);
+        }
+    }
+
+    /// The node can't take such cargo just now, but soon will.
+    pub(crate) fn note_busy(&mut self, node: NodeId, cargo: Cargo, now: Instant) {
+        self.note(node, cargo, Refusal { since: now, until: now + BUSY_FOR, is_failure: false });
+    }
+
+    /// The node is full, silent or slow, or has failed to take such cargo in another way.
+    pub(crate) fn note_failure(&mut self, node: NodeId, cargo: Cargo, now: Instant) {
+        let until = now + cargo.passed_over_for();
+        self.note(node, cargo, Refusal { since: now, until, is_failure: true });
+    }
+
+    fn note(&mut self, node: NodeId, cargo: Cargo, refusal: Refusal) {
+        let since = self.refusals.get(&(node, cargo)).map_or(refusal.since, |it| it.since);
+        self.refusals.insert((node, cargo), Refusal { since, ..refusal });
+    }
+
+    pub(crate) fn refuses(&self, node: NodeId, cargo: Cargo, now: Instant) -> bool {
+        self.refusals.get(&(node, cargo)).is_some_and(|it| now < it.until)
+    }
+
+    pub(crate) fn has_failed(&self, node: NodeId, cargo: Cargo, now: Instant) -> bool {
+        self.refusals.get(&(node, cargo)).is_some_and(|it| it.is_failure && now < it.until)
+    }
+
+    /// Whether the node, if it refuses, has not yet done so for long.
+    pub(crate) fn is_worth_a_wait(&self, node: NodeId, cargo: Cargo) -> bool {
+        self.refusals.get(&(node, cargo)).is_none_or(|it| it.until.since(it.since) < LONGEST_WAIT)
+    }
+}

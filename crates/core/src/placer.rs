@@ -1,0 +1,128 @@
+//! Chooses the node that is given a shard, a door, a client or a replica.
+//!
+//! Whatever is to be placed, [`takers`] says who may have it: by the directory, and by what this
+//! node remembers in [`Peers`](crate::load::Peers). Among those, the least loaded wins.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::api::config::Identity;
+use crate::cluster::shares::{self, Shares};
+use crate::cluster::view::Member;
+use crate::context::Context;
+use crate::ids::{NodeId, Range};
+use crate::load::{Cargo, HOT, Load, LoadMessage, Report};
+use crate::peer::Traffic;
+
+const SURVEY_EVERY: Duration = Duration::from_secs(1);
+/// How many move units a target may have beyond the emptiest.
+const NEAR: f64 = 1.5;
+/// A drain fills no node beyond this fraction of its capacity while another has room. The rest is
+/// headroom for bursts.
+pub(crate) const CROWDED: f64 = 0.7;
+/// How much fuller than it last reported a target may turn out, and still be the right one.
+const DRIFT: f64 = 0.1;
+
+/// Whose loads a node asks for.
+#[derive(Clone, Copy)]
+pub(crate) enum Survey {
+    /// For a heavy actor, which every node may have.
+    Few = 8,
+    /// For a recovery. After a restart of a large cluster, every node coordinates one.
+    Many = 32,
+    /// For a drain, of which there are few at once.
+    All = 1 << 30,
+}
+
+/// Asks other nodes for their loads, unless that was just done. A node calls this for as long as it
+/// has something to give away.
+pub(crate) fn survey(cx: &mut Context, size: Survey) {
+    let (last, last_size) = cx.peers.surveyed;
+    if size as usize <= last_size && !cx.is_past(last + SURVEY_EVERY) {
+        return;
+    }
+    cx.peers.surveyed = (cx.now.instant, size as usize);
+    let others: Vec<_> = cx.view.active().map(Member::id).filter(|it| *it != cx.me.id).collect();
+    let count = others.len().min(size as usize);
+    let myself = cx.view.member(cx.me.id).filter(|it| it.takes_actors()).map(Member::id);
+    for node in cx.random.choose_multiple(others, count).into_iter().chain(myself) {
+        ask(cx, node);
+    }
+}
+
+pub(crate) fn ask(cx: &mut Context, node: NodeId) {
+    cx.send(node, Traffic::Load(LoadMessage::Ask));
+}
+
+/// The active nodes that `fit` and may be given such cargo. Some may be busy just now.
+pub(crate) fn takers(cx: &Context, cargo: Cargo, fits: impl Fn(&Identity) -> bool) -> Vec<&Member> {
+    let is_able =
+        |it: &&Member| fits(it.identity()) && !cx.peers.has_failed(it.id(), cargo, cx.now.instant);
+    cx.view.active().filter(is_able).collect()
+}
+
+/// The taker for which `cost` is least, of those that have reported their loads.
+pub(crate) fn cheapest<T: PartialOrd>(
+    cx: &Context,
+    cargo: Cargo,
+    fits: impl Fn(&Identity) -> bool,
+    cost: impl Fn(&Report) -> T,
+) -> Option<(NodeId, T)> {
+    let takers = takers(cx, cargo, fits).into_iter().map(Member::id);
+    let costs = takers.filter_map(|node| Some((node, cost(cx.peers.report(node)?))));
+    costs.reduce(|best, next| if next.1 < best.1 { next } else { best })
+}
+
+/// Picks the target for a shard that has to leave, and says how full that may be with it. A hot
+/// shard goes to the node that would have most capacity left. Others are placed by shares, on a
+/// node that they wouldn't overfill.
+pub(crate) fn pick_for_load(
+    cx: &mut Context,
+    load: Load,
+    under_way: impl Iterator<Item = (NodeId, Range)>,
+    fits: impl Fn(&Identity) -> bool,
+) -> Option<(NodeId, f64)> {
+    let mut able: Vec<_> = takers(cx, Cargo::Shard, fits).into_iter().map(Member::id).collect();
+    let fullness = |node: NodeId| cx.peers.report(node).map(|it| it.fullness_with(load));
+    let awaited = able.iter().filter(|node| cx.peers.is_worth_a_wait(**node, Cargo::Shard));
+    let best = awaited.filter_map(|node| fullness(*node)).fold(f64::INFINITY, f64::min);
+    let most = if load.cpu >= HOT || best > CROWDED { best + DRIFT / 2.0 } else { CROWDED };
+    // A node that hasn't reported declines if it would be crowded, and reports with its answer.
+    able.retain(|node| fullness(*node).map_or(most >= CROWDED, |fullness| fullness <= most));
+    let target = least_surplus(cx, able, under_way)?;
+    let expected = cx.peers.report(target).map_or(0.0, |it| it.fullness_with(load) + DRIFT);
+    Some((target, expected.max(CROWDED)))
+}
+
+/// Picks the target for a shard by shares alone.
+pub(crate) fn pick_by_share(
+    cx: &mut Context,
+    under_way: impl Iterator<Item = (NodeId, Range)>,
+    fits: impl Fn(&Identity) -> bool,
+) -> Option<NodeId> {
+    let able = takers(cx, Cargo::Shard, fits).into_iter().map(Member::id).collect();
+    least_surplus(cx, able, under_way)
+}
+
+/// The one of these nodes that isn't busy and has the least surplus, counting the shards `under_way`.
+fn least_surplus(
+    cx: &mut Context,
+    mut nodes: Vec<NodeId>,
+    under_way: impl Iterator<Item = (NodeId, Range)>,
+) -> Option<NodeId> {
+    nodes.retain(|node| !cx.peers.refuses(*node, Cargo::Shard, cx.now.instant));
+    let mut promised = BTreeMap::<NodeId, f64>::new();
+    under_way.for_each(|(node, range)| *promised.entry(node).or_default() += range.share());
+    let (shares, unit) = (Shares::of(&cx.view), shares::move_unit(&cx.view));
+    let surplus = |node: NodeId| {
+        let surplus = shares.surplus(cx.view.member(node)?.identity());
+        Some((surplus + promised.get(&node).unwrap_or(&0.0), node))
+    };
+    let mut loads: Vec<_> = nodes.into_iter().filter_map(surplus).collect();
+    loads.iter_mut().for_each(|(load, _)| *load += cx.random.f64() * unit / 2.0);
+    loads.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+    // Nodes that drain together would all pick the same few, so each takes any that is near.
+    let near = loads.partition_point(|(load, _)| *load < loads[0].0 + unit * NEAR);
+    let choices = near.min(2 * cx.drains.size().max(1) - 1);
+    (choices > 0).then(|| loads[cx.random.usize(..choices)].1)
+}
