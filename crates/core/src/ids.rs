@@ -138,7 +138,7 @@ impl SessionId {
 }
 
 /// A client connection, numbered by the driver and meaningful on one node only.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ConnectionId(pub u64);
 
 /// The position of a batch in a node's log, from 1. It keeps rising across segments.

@@ -7,6 +7,7 @@ use crate::api::disk::Room;
 use crate::api::door::Ownership;
 use crate::cluster::routes::Route;
 use crate::doors::DoorMessage;
+use crate::gateway::ProbeMessage;
 use crate::handoff::{ToSource, ToTarget};
 use crate::ids::{ActorId, MoveId, NodeId, SegmentId};
 use crate::liveness::LivenessMessage;
@@ -62,5 +63,6 @@ pub(crate) enum Traffic {
     Load(LoadMessage),
     Door(Ownership, DoorMessage),
     Proxy(ProxyMessage),
+    Probe(ProbeMessage),
     Proof(ProofMessage),
 }

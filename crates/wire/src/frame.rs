@@ -40,7 +40,8 @@ pub enum ClientFrame {
     /// to resume sends nothing else on the channel until it has seen `Joined`, and repeats this
     /// frame on a new connection if it hasn't.
     Join { channel: Channel, actor: Address, subscribe: bool },
-    /// Continues a joined channel on a new connection. The messages after `ack` follow, resent.
+    /// Continues a joined channel on a new connection. The messages after `ack` follow, resent. The
+    /// first `Resume` or `Join` of a connection supersedes the session's older ones.
     Resume { channel: Channel, actor: Address, binding: Binding, ack: u64, received: u64 },
     /// A message for the actor; an `ask` gets an answer. A plain session leaves `seq` out.
     Send { channel: Channel, seq: Option<u64>, received: u64, ask: bool, message: Message },
@@ -53,6 +54,9 @@ pub enum ClientFrame {
     /// Replaces the connection's token by a newer one of the same subject. `Renewed` or
     /// `RenewFailed` answers it.
     Renew { token: String },
+    /// Asks about the session's other connection, which `node` holds and which has fallen silent.
+    /// `Gone`, `Alive` or `Pong` answers it at once, and `Alive` may follow a `Pong`.
+    Probe { node: String },
 }
 
 /// What a door sends.
@@ -76,7 +80,7 @@ pub enum DoorFrame {
     /// This node is leaving and can't take the socket along: resume at one of `doors`, then close.
     /// A `pass` takes the token's place in that `Hello`, since the token may no longer be accepted.
     Handover { doors: Vec<String>, pass: Option<String> },
-    /// Answers `Ping`.
+    /// Answers `Ping` or `Probe`, on whichever connection that came.
     Pong,
     /// The connection is about to be closed.
     Error { why: Failure },
@@ -89,6 +93,19 @@ pub enum DoorFrame {
     Expiring { seconds: u32 },
     /// Newer messages have replaced the deliveries up to `seq`, which count as received.
     Skip { channel: Channel, seq: u64 },
+    /// The node that a `Probe` named is dead or has left.
+    Gone,
+    /// The node that a `Probe` named isn't known to be dead, and had its chance to write to the
+    /// silent connection. If the connection stays silent, its path is broken.
+    Alive,
+    /// The node may not get to read this connection for so many seconds. Silence is no bad sign
+    /// meanwhile.
+    Behind { seconds: u32 },
+    /// Answers `Resume`, once the actor delivers to this connection.
+    Resumed { channel: Channel },
+    /// Until the next such frame or connection, at most so many of the channel's messages may be
+    /// unacknowledged. One always may.
+    Window { channel: Channel, messages: u32 },
 }
 
 /// What an actor sends to a client.

@@ -50,6 +50,8 @@ impl Session {
             }
             DoorFrame::Pong if !self.channels.is_expecting() => self.silences = 0,
             DoorFrame::Pong => {}
+            DoorFrame::Gone | DoorFrame::Alive | DoorFrame::Behind { .. } => {}
+            DoorFrame::Resumed { .. } | DoorFrame::Window { .. } => {}
             DoorFrame::Expiring { seconds } => {
                 let within = Duration::from_secs(seconds.into());
                 self.events.push_back(Event::Expiring { within });

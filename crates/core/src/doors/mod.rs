@@ -104,6 +104,11 @@ impl Doors {
         moving || !self.writing.is_empty() || (!self.here.is_empty() && wanted())
     }
 
+    /// Whether some of this node's sockets may be between two nodes.
+    pub(crate) fn moves_sockets(&self) -> bool {
+        self.departures().next().is_some()
+    }
+
     pub(crate) fn obstacle(&self, cx: &Context) -> Option<String> {
         self.departures()
             .find_map(|departure| departure.obstacle(cx))

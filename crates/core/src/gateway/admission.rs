@@ -35,8 +35,11 @@ impl Gateway {
         }
         let subject = SubjectId::of(&new.grant.subject);
         let most = cx.config.access.of(new.grant.backend).connections;
-        let has_room = self.subjects.connections(subject).len() < most
-            || self.by_session.contains_key(&new.session)
+        let others = self.subjects.connections(subject);
+        let of_its_session = others.iter().filter(|id| self.connections[id].session == new.session);
+        // A session may always have a spare, or it could neither hand over nor resume.
+        let has_room = others.len() < most
+            || of_its_session.count() == 1
             || (new.standing == Standing::Admitted && self.make_room(cx, subject));
         if !has_room {
             let reason = format!("a subject may have {most} connections to one node");
@@ -59,6 +62,9 @@ impl Gateway {
             }
             _ => return true,
         };
+        if !self.put_in_use(cx, id) {
+            return false;
+        }
         let connection = self.connections.get(&id);
         let Some(connection) = connection.filter(|it| !it.channels.contains_key(&channel)) else {
             return true;

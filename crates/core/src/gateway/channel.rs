@@ -41,6 +41,8 @@ pub(super) struct ChannelState {
     pub(super) reported: u64,
     /// The weight of what was delivered since the actor was last told of all.
     pub(super) unreported_bytes: usize,
+    /// Whether the client has yet to be told that the actor delivers here.
+    pub(super) is_resuming: bool,
     pub(super) leaving: bool,
     /// Whether it is leaving because a new token doesn't cover its actor.
     pub(super) is_withdrawn: bool,
@@ -101,6 +103,7 @@ impl ChannelState {
             session,
             actor,
             address,
+            is_resuming: !matches!(stage, Stage::Joining(_)),
             stage,
             last_seq: ack,
             ack,

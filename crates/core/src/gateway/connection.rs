@@ -102,6 +102,8 @@ impl Connection {
             ClientFrame::Hello { .. } | ClientFrame::Renew { .. } => {
                 return Err(malformed("a token must be checked before it reaches the gateway"));
             }
+            // The gateway answers it.
+            ClientFrame::Probe { .. } => {}
             // Once the `Welcome` has been sent, a driver may handle this frame itself.
             ClientFrame::Ping => send(cx, id, DoorFrame::Pong),
         }
@@ -207,6 +209,9 @@ impl Connection {
                 state.attaching = receipt.seq > state.delivered && state.is_owed_one;
                 self.account.free_reserved(std::mem::take(&mut state.reserved));
                 starts_watching = *watches_presence && state.presence == Presence::Ignored;
+                if receipt.seq <= state.delivered && std::mem::take(&mut state.is_resuming) {
+                    send(cx, id, DoorFrame::Resumed { channel });
+                }
                 if std::mem::take(&mut state.probing) {
                     state.send_from(cx, state.unacked.partition_point(|it| it.seq <= *taken));
                 }

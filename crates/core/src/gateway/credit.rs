@@ -173,6 +173,12 @@ impl Connection {
         is_paid
     }
 
+    /// A probe costs a message, unless the subject has no credit. Then its client has to ask again.
+    pub(super) fn pay_for_probe(&self, cx: &Context, credit: &mut Credit) -> bool {
+        let rate = Rate::per_second(cx.config.access.of(self.grant.backend).messages_per_second);
+        credit.messages.try_take(self.payer(), 1, rate, cx.now.instant)
+    }
+
     /// Sends what the connection has credit for, and reads its client only while it has more.
     pub(super) fn spend(&mut self, cx: &mut Context, id: ConnectionId, shared: &mut Shared) {
         self.pay_for_input(cx, id, shared);

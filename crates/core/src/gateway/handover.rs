@@ -1,12 +1,12 @@
 //! Asks clients to reconnect to another node, when their sockets can't be moved.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use decant_wire::{Code, DoorFrame, Failure};
 
 use super::expiry::Standing;
-use super::{Connection, Gateway, other_doors, refuse, send, superseded};
+use super::{Connection, Gateway, other_doors, send, superseded};
 use crate::api::Action;
 use crate::api::client::ClientAction;
 use crate::api::trust::{MAX_TOKEN_BYTES, Pass, Trust};
@@ -14,17 +14,11 @@ use crate::context::Context;
 use crate::ids::{ConnectionId, NodeId};
 use crate::load::{Cargo, Load};
 use crate::placer;
-use crate::time::Instant;
 
 /// A client that was asked to hand over, and is still here, is asked again.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(3);
-/// How long a client that has handed over to this very node has to close its old connection.
-const TIME_TO_CLOSE: Duration = Duration::from_secs(5);
 /// Each request brings a new pass, so this only has to cover a dial and the nodes' clocks.
 const PASS_LIFE: Duration = Duration::from_secs(120);
-
-/// Old connections that their clients are about to close, each with its deadline.
-pub(super) type Replaced = VecDeque<(Instant, ConnectionId)>;
 
 impl Gateway {
     /// Asks up to `count` clients that can resume to do so elsewhere, unless they were just asked.
@@ -45,26 +39,13 @@ impl Gateway {
     }
 
     /// Ends a session's old connection in favour of `new`.
-    ///
-    /// A load balancer can bring a handover back to the node that asked for it. If the old
-    /// connection were closed then, that news could reach the client before its welcome, and it
-    /// would take the handover for a break. So it is left to the client to close.
-    pub(super) fn replace(&mut self, cx: &mut Context, old: ConnectionId, new: &mut Connection) {
-        if self.connections[&old].asked == 0 {
-            return self.fail(cx, old, superseded());
+    pub(super) fn replace(&mut self, cx: &mut Context, old: ConnectionId, new: ConnectionId) {
+        // A load balancer can bring a handover back to the node that asked for it.
+        let was_asked = self.connections[&old].asked > 0;
+        if let Some(new) = self.connections.get_mut(&new).filter(|_| was_asked) {
+            new.ask_again_at = cx.after(ASK_AGAIN_AFTER);
         }
-        self.remove(old);
-        self.replaced.push_back((cx.after(TIME_TO_CLOSE), old));
-        new.ask_again_at = cx.after(ASK_AGAIN_AFTER);
-    }
-
-    pub(super) fn close_replaced(&mut self, cx: &mut Context) {
-        while let Some(&(due, id)) = self.replaced.front()
-            && due <= cx.now.instant
-        {
-            self.replaced.pop_front();
-            refuse(cx, id, superseded());
-        }
+        self.fail(cx, old, superseded());
     }
 
     /// Closes up to `most` connections because the node must go, and returns how many.

@@ -11,6 +11,7 @@ mod credit;
 mod expiry;
 mod handover;
 mod presence;
+mod probes;
 mod renewal;
 mod revocation;
 mod subjects;
@@ -19,11 +20,12 @@ mod watchlist;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use decant_wire::{Channel, Code, DoorFrame, Failure};
+use decant_wire::{Channel, ClientFrame, Code, DoorFrame, Failure};
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::connection::Connection;
 use self::credit::{Credit, WINDOW};
+pub(crate) use self::probes::ProbeMessage;
 use self::subjects::Subjects;
 use self::watchlist::Watchlist;
 use crate::api::Action;
@@ -47,6 +49,8 @@ const DOORS_NAMED: usize = 4;
 #[derive(Default)]
 pub(crate) struct Gateway {
     connections: FxHashMap<ConnectionId, Box<Connection>>,
+    /// The connection that each session's channels are on. A session may have a *spare* beside it,
+    /// which has said hello and opened no channel.
     by_session: FxHashMap<SessionId, ConnectionId>,
     shared: Shared,
     subjects: Subjects,
@@ -56,7 +60,6 @@ pub(crate) struct Gateway {
     joins: Buckets,
     /// When each connection is next told that its token expires.
     reminders: BTreeSet<(WallTime, ConnectionId)>,
-    replaced: handover::Replaced,
     handed_over: presence::HandedOver,
     /// Where the refresh goes on. It walks by actor id, so that each tick concerns few owners.
     refreshed_upto: u128,
@@ -90,6 +93,7 @@ impl Gateway {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         match event {
             ClientEvent::Renewal(checked) => self.renew(cx, id, checked),
+            ClientEvent::Frame(ClientFrame::Probe { node }) => self.probe(cx, id, &node),
             ClientEvent::Frame(frame) => {
                 if let Err(why) = connection.handle_frame(cx, id, &mut self.shared, frame) {
                     self.fail(cx, id, why);
@@ -121,27 +125,43 @@ impl Gateway {
         }
     }
 
-    /// Adds a connection, unless this node has a newer one of the same session.
-    fn insert(&mut self, cx: &mut Context, id: ConnectionId, mut connection: Connection) -> bool {
-        if let Some(&other) = self.by_session.get(&connection.session) {
-            if self.connections[&other].epoch.connection > connection.epoch.connection {
-                refuse(cx, id, superseded());
-                return false;
-            }
-            self.replace(cx, other, &mut connection);
-        }
-        self.by_session.insert(connection.session, id);
+    /// Adds a connection, unless it has channels and this node has a newer one with them.
+    fn insert(&mut self, cx: &mut Context, id: ConnectionId, connection: Connection) -> bool {
+        let is_in_use = !connection.channels.is_empty();
+        self.by_session.entry(connection.session).or_insert(id);
         self.subjects.add(connection.subject, id);
         self.connections.insert(id, Box::new(connection));
         self.plan_reminder(cx, id);
         self.begin_trial(cx, id);
+        !is_in_use || self.put_in_use(cx, id)
+    }
+
+    /// Makes this the connection that its session's channels are on, and ends the older one that had
+    /// them. If a newer one has them, it ends this one instead, and returns false.
+    ///
+    /// A hello alone ends nothing, since its client may yet decide to keep the old connection.
+    fn put_in_use(&mut self, cx: &mut Context, id: ConnectionId) -> bool {
+        let Some(new) = self.connections.get(&id) else { return false };
+        let (session, epoch) = (new.session, new.epoch.connection);
+        let other = self.by_session.get(&session).copied().filter(|other| *other != id);
+        if let Some(other) = other.filter(|other| !self.connections[other].channels.is_empty()) {
+            if self.connections[&other].epoch.connection > epoch {
+                self.remove(id);
+                refuse(cx, id, superseded());
+                return false;
+            }
+            self.replace(cx, other, id);
+        }
+        self.by_session.insert(session, id);
         true
     }
 
     fn remove(&mut self, id: ConnectionId) -> Option<Box<Connection>> {
         let mut connection = self.connections.remove(&id)?;
         connection.account.close(&mut self.shared.credit);
-        self.by_session.remove(&connection.session);
+        if self.by_session.get(&connection.session) == Some(&id) {
+            self.by_session.remove(&connection.session);
+        }
         self.subjects.remove(connection.subject, id);
         self.reminders.remove(&(connection.remind_at, id));
         for (&channel, state) in &connection.channels {
@@ -191,7 +211,6 @@ impl Gateway {
         self.renew_credit(cx);
         self.send_reminders(cx);
         self.end_trials(cx);
-        self.close_replaced(cx);
         self.report_failed_handovers(cx);
         for (place, id, channel) in self.shared.watched.take() {
             let Some(connection) = self.connections.get_mut(&id) else { continue };

@@ -34,6 +34,9 @@ impl Node {
                 stray.iter().for_each(|envelope| cx.redirect(envelope));
             }
             Traffic::ToGateway(dispatch) => self.gateway.handle_dispatch(cx, dispatch),
+            Traffic::Probe(message) => {
+                self.gateway.handle_probe(cx, from, message, self.doors.moves_sockets());
+            }
             Traffic::Redirect(route, fingerprint) => {
                 cx.routes.learn(route);
                 let count = fingerprint.map_or(0, |it| cx.routes.count_redirect(it));

@@ -31,6 +31,7 @@ const CLIENT_ACK: u8 = 0x06;
 const LEAVE: u8 = 0x07;
 const PING: u8 = 0x08;
 const RENEW: u8 = 0x09;
+const PROBE: u8 = 0x0a;
 
 const WELCOME: u8 = 0x81;
 const JOINED: u8 = 0x82;
@@ -47,6 +48,11 @@ const RENEWED: u8 = 0x8c;
 const RENEW_FAILED: u8 = 0x8d;
 const EXPIRING: u8 = 0x8e;
 const SKIP: u8 = 0x8f;
+const GONE: u8 = 0x90;
+const ALIVE: u8 = 0x91;
+const BEHIND: u8 = 0x92;
+const RESUMED: u8 = 0x93;
+const WINDOW: u8 = 0x94;
 
 /// Appends a client's frame.
 pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
@@ -72,6 +78,7 @@ pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
         ClientFrame::Leave { channel } => out.byte(LEAVE).number(channel.0),
         ClientFrame::Ping => out.byte(PING),
         ClientFrame::Renew { token } => out.byte(RENEW).text(token),
+        ClientFrame::Probe { node } => out.byte(PROBE).text(node),
     };
 }
 
@@ -109,6 +116,7 @@ pub fn decode_client(input: &mut Bytes) -> Result<ClientFrame, DecodeError> {
         LEAVE => ClientFrame::Leave { channel: input.channel()? },
         PING => ClientFrame::Ping,
         RENEW => ClientFrame::Renew { token: input.text("token")? },
+        PROBE => ClientFrame::Probe { node: input.text("node")? },
         tag => return Err(DecodeError::UnknownTag(tag)),
     })
 }
@@ -145,6 +153,13 @@ pub fn encode_door(frame: &DoorFrame, out: &mut Vec<u8>) {
         DoorFrame::RenewFailed { why } => out.byte(RENEW_FAILED).failure(why),
         DoorFrame::Skip { channel, seq } => out.byte(SKIP).number(channel.0).number(*seq),
         DoorFrame::Expiring { seconds } => out.byte(EXPIRING).number(*seconds),
+        DoorFrame::Gone => out.byte(GONE),
+        DoorFrame::Alive => out.byte(ALIVE),
+        DoorFrame::Behind { seconds } => out.byte(BEHIND).number(*seconds),
+        DoorFrame::Resumed { channel } => out.byte(RESUMED).number(channel.0),
+        DoorFrame::Window { channel, messages } => {
+            out.byte(WINDOW).number(channel.0).number(*messages)
+        }
     };
 }
 
@@ -185,6 +200,14 @@ pub fn decode_door(input: &mut Bytes) -> Result<DoorFrame, DecodeError> {
         RENEW_FAILED => DoorFrame::RenewFailed { why: input.failure()? },
         SKIP => DoorFrame::Skip { channel: input.channel()?, seq: input.number("seq")? },
         EXPIRING => DoorFrame::Expiring { seconds: input.small_number("seconds")? },
+        GONE => DoorFrame::Gone,
+        ALIVE => DoorFrame::Alive,
+        BEHIND => DoorFrame::Behind { seconds: input.small_number("seconds")? },
+        RESUMED => DoorFrame::Resumed { channel: input.channel()? },
+        WINDOW => DoorFrame::Window {
+            channel: input.channel()?,
+            messages: input.small_number("messages")?,
+        },
         tag => return Err(DecodeError::UnknownTag(tag)),
     })
 }

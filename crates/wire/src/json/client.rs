@@ -104,6 +104,9 @@ pub(super) enum Object {
     Renew {
         token: String,
     },
+    Probe {
+        node: String,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -160,6 +163,7 @@ impl TryFrom<Object> for ClientFrame {
             Object::Leave { channel } => Self::Leave { channel: Channel(channel) },
             Object::Ping {} => Self::Ping,
             Object::Renew { token } => Self::Renew { token },
+            Object::Probe { node } => Self::Probe { node },
         })
     }
 }
@@ -183,6 +187,7 @@ impl From<ClientFrame> for Object {
             ClientFrame::Leave { channel } => Self::Leave { channel: channel.0 },
             ClientFrame::Ping => Self::Ping {},
             ClientFrame::Renew { token } => Self::Renew { token },
+            ClientFrame::Probe { node } => Self::Probe { node },
         }
     }
 }

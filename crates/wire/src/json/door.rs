@@ -75,6 +75,18 @@ pub(super) enum Object {
         channel: Channel,
         seq: u64,
     },
+    Gone,
+    Alive,
+    Behind {
+        seconds: u32,
+    },
+    Resumed {
+        channel: Channel,
+    },
+    Window {
+        channel: Channel,
+        messages: u32,
+    },
 }
 
 impl From<DoorFrame> for Object {
@@ -107,6 +119,11 @@ impl From<DoorFrame> for Object {
             }
             DoorFrame::Skip { channel, seq } => Self::Skip { channel, seq },
             DoorFrame::Expiring { seconds } => Self::Expiring { seconds },
+            DoorFrame::Gone => Self::Gone,
+            DoorFrame::Alive => Self::Alive,
+            DoorFrame::Behind { seconds } => Self::Behind { seconds },
+            DoorFrame::Resumed { channel } => Self::Resumed { channel },
+            DoorFrame::Window { channel, messages } => Self::Window { channel, messages },
         }
     }
 }
@@ -146,6 +163,11 @@ impl TryFrom<Object> for DoorFrame {
             }
             Object::Skip { channel, seq } => Self::Skip { channel, seq },
             Object::Expiring { seconds } => Self::Expiring { seconds },
+            Object::Gone => Self::Gone,
+            Object::Alive => Self::Alive,
+            Object::Behind { seconds } => Self::Behind { seconds },
+            Object::Resumed { channel } => Self::Resumed { channel },
+            Object::Window { channel, messages } => Self::Window { channel, messages },
         })
     }
 }

@@ -50,7 +50,8 @@ impl Plain {
             }
             DoorFrame::Handover { .. } | DoorFrame::Error { .. } => self.lose(),
             DoorFrame::Welcome { .. } | DoorFrame::Moved { .. } | DoorFrame::Pong => {}
-            DoorFrame::Skip { .. } => {}
+            DoorFrame::Skip { .. } | DoorFrame::Resumed { .. } | DoorFrame::Window { .. } => {}
+            DoorFrame::Gone | DoorFrame::Alive | DoorFrame::Behind { .. } => {}
             DoorFrame::Expiring { .. } | DoorFrame::Renewed | DoorFrame::RenewFailed { .. } => {}
         }
     }
