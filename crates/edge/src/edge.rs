@@ -162,10 +162,10 @@ impl Edge {
         self.table.events.pop_front()
     }
 
-    /// The clients that should be sent a sign of life, because it will be long before they are
-    /// read. Call it before each [`flush`](Self::flush).
-    pub fn take_neglected(&mut self, now: Instant) -> Vec<ConnectionId> {
-        self.table.take_neglected(now)
+    /// The clients that should be told to wait, and for how many seconds, because their input isn't
+    /// being read. Call it before each [`flush`](Self::flush).
+    pub fn take_kept_waiting(&mut self, now: Instant) -> Vec<(ConnectionId, u32)> {
+        self.table.take_kept_waiting(now)
     }
 
     /// Ends a pass: writes once to each connection that has output, and accepts some new ones.

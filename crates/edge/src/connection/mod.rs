@@ -6,7 +6,6 @@ mod table;
 use std::{
     io::{self, ErrorKind, Read, Write},
     net::{Shutdown, SocketAddrV4},
-    time::Instant,
 };
 
 use bytes::{Buf, Bytes};
@@ -17,7 +16,7 @@ use self::stream::Stream;
 pub(crate) use self::table::Table;
 #[cfg(linux)]
 pub(crate) use self::table::moving::{Dormant, Movability};
-use self::table::presence::Presence;
+use self::table::{backlog::Backlog, presence::Presence};
 use crate::{
     Kind, Proxies,
     origin::{NoProxyHeader, Origin},
@@ -118,7 +117,7 @@ struct Connection {
     awaits_turn: bool,
     /// Whether it is in the list of connections to write to.
     awaits_write: bool,
-    written_at: Option<Instant>,
+    backlog: Backlog,
 }
 
 impl Connection {
@@ -145,7 +144,7 @@ impl Connection {
             presence: Presence::default(),
             awaits_turn: false,
             awaits_write: false,
-            written_at: None,
+            backlog: Backlog::default(),
         }
     }
 

@@ -228,22 +228,16 @@ fn a_player_is_served_during_an_endless_flood_of_control_frames() {
 }
 
 #[test]
-fn a_client_that_waits_to_be_read_is_named_until_something_is_written_to_it() {
+fn a_client_that_is_left_unread_is_told_to_wait_ever_more_rarely_and_a_quiet_one_never() {
     let server = server();
-    let (_client, id) = server.connect();
-    // No connection is read while this runs, as on a node that is far behind.
-    let named = server.with(move |edge| {
-        edge.pause(id);
-        edge.resume(id);
+    let ((mut client, id), (_quiet, quiet_id)) = (server.connect(), server.connect());
+    server.with(move |edge| [id, quiet_id].map(|id| edge.pause(id)));
+    client.send("unread".into()).unwrap();
+    std::thread::sleep(Duration::from_millis(200));
+    let told = server.with(move |edge| {
         let began = Instant::now();
-        let is_named = |edge: &mut decant_edge::Edge, second| {
-            edge.take_neglected(began + Duration::from_secs(second)).contains(&id)
-        };
-        assert!(!is_named(edge, 0), "one full pass is no backlog");
-        let before = is_named(edge, 1);
-        edge.send(id, Kind::Text, b"alive");
-        edge.flush(began + Duration::from_secs(2));
-        [before, is_named(edge, 2), is_named(edge, 3)]
+        let rounds = (1..=100).map(|round| began + Duration::from_millis(500) * round);
+        Vec::from_iter(rounds.flat_map(|now| edge.take_kept_waiting(now)))
     });
-    assert_eq!(named, [true, false, true]);
+    assert_eq!(told, [2, 4, 8, 16, 16, 16].map(|seconds| (id, seconds)));
 }

@@ -33,7 +33,7 @@ const SPEAKS_BINARY: u32 = 1;
 const SPEAKS_JSON: u32 = 2;
 /// Added once it has its `Welcome`, which no `Pong` may overtake.
 const WELCOMED: u32 = 4;
-/// Added if it named a session. Only such a client reconnects by itself when it hears nothing.
+/// Added if it named a session. Only such a client dials by itself when it hears nothing.
 const RESUMES: u32 = 8;
 
 /// What a frame counts for beyond its bytes, since even the smallest takes some work.
@@ -160,9 +160,9 @@ impl Translator {
         while let Some(connection) = self.meters.next_released(now) {
             self.edge.resume(connection);
         }
-        for connection in self.edge.take_neglected(now) {
+        for (connection, seconds) in self.edge.take_kept_waiting(now) {
             if self.welcomed(connection) && self.has_flag(connection, RESUMES) {
-                self.act(connection, ClientAction::Send(DoorFrame::Pong));
+                self.act(connection, ClientAction::Send(DoorFrame::Behind { seconds }));
             }
         }
         self.edge.flush(now);

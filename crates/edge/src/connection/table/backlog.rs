@@ -1,31 +1,74 @@
-//! Finding the clients that would take an overloaded node for a dead one.
+//! Finding the clients whose input waits to be read, and that hear nothing meanwhile.
 //!
-//! A node answers a ping when it reads it. If it is too far behind to read in time, its clients
-//! would reconnect and add their handshakes to its load. So it writes to them unasked.
+//! Their pings wait too, so they would dial another node to ask what is wrong, and add their
+//! handshakes to the cluster's load. One short frame spares that. It names a time to wait, which
+//! doubles while the backlog lasts, so that saying it costs less the longer a node is behind.
 
 use std::time::{Duration, Instant};
 
 use decant_core::ids::ConnectionId;
 
-use super::{Table, find};
+use super::Table;
+use crate::connection::{Connection, Stage, Unread};
 
-/// While clients wait to be read, none goes without a write for over two such rounds.
-const ROUND: Duration = Duration::from_millis(400);
+/// A client is told after a whole round of waiting, which is well before it would dial.
+const ROUND: Duration = Duration::from_millis(500);
+/// The shortest and the longest wait. A death of the node can go unnoticed for that much longer.
+const WAIT_SECONDS: (u8, u8) = (2, 16);
+
+#[derive(Debug, Default)]
+pub(in crate::connection) struct Backlog {
+    /// Whether it had unread input in the last round, and has been neither emptied nor written to since.
+    is_waiting: bool,
+    /// The last wait that it was told of, and when that ends.
+    seconds: u8,
+    until: Option<Instant>,
+}
+
+impl Backlog {
+    pub(super) fn note_progress(&mut self) {
+        self.is_waiting = false;
+    }
+
+    /// Notes a round with unread input, and returns the wait to tell of, if it is time to.
+    fn note_round(&mut self, now: Instant) -> Option<u32> {
+        let has_waited = std::mem::replace(&mut self.is_waiting, true);
+        if !has_waited || self.until.is_some_and(|until| now < until) {
+            return None;
+        }
+        let span = |seconds: u8| Duration::from_secs(seconds.into());
+        let goes_on = self.until.is_some_and(|until| now < until + span(self.seconds));
+        self.seconds = if goes_on { WAIT_SECONDS.1.min(self.seconds * 2) } else { WAIT_SECONDS.0 };
+        self.until = Some(now + span(self.seconds));
+        Some(self.seconds.into())
+    }
+}
 
 impl Table {
-    /// The clients that wait to be read and have heard nothing lately. Call it once in each pass.
-    pub(crate) fn take_neglected(&mut self, now: Instant) -> Vec<ConnectionId> {
-        if self.players.is_empty() {
-            self.next_round = None;
-            return Vec::new();
-        } else if now < *self.next_round.get_or_insert(now + ROUND) {
-            return Vec::new();
+    /// Plans a round, because some input is left unread.
+    pub(super) fn expect_backlog(&mut self, now: Instant) {
+        self.next_round.get_or_insert(now + ROUND);
+    }
+
+    /// The clients to tell, each with the seconds to wait. Call it once in each pass.
+    pub(crate) fn take_kept_waiting(&mut self, now: Instant) -> Vec<(ConnectionId, u32)> {
+        let (mut to_tell, mut has_backlog) = (Vec::new(), !self.players.is_empty());
+        if self.next_round.take_if(|at| *at <= now).is_some() {
+            let has_unread = |it: &&mut Connection| {
+                it.tag != 0 && it.stage == Stage::Live && it.unread == Unread::Bytes
+            };
+            for slot in &mut self.slots {
+                let Some(connection) = slot.connection.as_mut().filter(has_unread) else {
+                    continue;
+                };
+                to_tell
+                    .extend(connection.backlog.note_round(now).map(|seconds| (slot.id, seconds)));
+                has_backlog = true;
+            }
         }
-        self.next_round = Some(now + ROUND);
-        let is_neglected = |id: &ConnectionId| {
-            let connection = find(&mut self.slots, *id);
-            connection.is_some_and(|it| it.written_at.is_none_or(|at| at + ROUND <= now))
-        };
-        self.players.iter().copied().filter(is_neglected).collect()
+        if has_backlog {
+            self.expect_backlog(now);
+        }
+        to_tell
     }
 }

@@ -1,7 +1,7 @@
 //! All connections of a node, and whose turn it is.
 
 mod admission;
-mod backlog;
+pub(super) mod backlog;
 #[cfg(linux)]
 pub(super) mod moving;
 pub(super) mod presence;
@@ -70,7 +70,7 @@ pub(crate) struct Table {
     /// Waiting for a turn to read: those with a tag, and those without.
     players: VecDeque<ConnectionId>,
     newcomers: VecDeque<ConnectionId>,
-    /// While players are left waiting by every pass: when they are next looked at for neglect.
+    /// While some input is left unread: when its clients are next looked at.
     next_round: Option<Instant>,
     /// Had a turn in this pass, and want one in the next.
     unfinished: Vec<ConnectionId>,
@@ -262,12 +262,15 @@ impl Table {
         let Some(connection) = find(&mut self.slots, id) else { return };
         connection.awaits_turn = false;
         if !connection.may_read() {
-            return;
+            return self.expect_backlog(self.last_flush);
         }
         let (tag, origin, events) = (connection.tag, connection.origin, &mut self.events);
         let turn = connection.take_turn(&mut self.reader, |kind, payload| {
             events.push_back(EdgeEvent::Message { connection: id, tag, kind, payload });
         });
+        if connection.unread == Unread::Nothing {
+            connection.backlog.note_progress();
+        }
         let is_newly_named = tag == 0 && connection.origin != origin;
         if connection.stream.unsent_bytes() > 0 {
             self.want_write(id);
@@ -390,9 +393,15 @@ impl Table {
         let first = |deadlines: &VecDeque<(Instant, _)>| deadlines.front().map(|&(due, _)| due);
         let write = first(&self.write_deadlines).map(|due| due + WRITE_SLACK);
         let look = first(&self.presence_deadlines).map(|due| due + LOOK_SLACK);
-        [write, look, first(&self.handshake_deadlines), first(&self.closing_deadlines)]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            write,
+            look,
+            self.next_round,
+            first(&self.handshake_deadlines),
+            first(&self.closing_deadlines),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 }
