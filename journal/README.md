@@ -44,6 +44,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [Behind a load balancer](load-balancers.md): handovers through one URL, slow health checks, and the doctor.
 - [The node](node.md): the event loop, the links and the watchdog.
 - [Reconnects](client-reconnects.md): how a client notices a dead door, and finds another.
+- [Silence](silence.md): why a client asks the cluster before it leaves a silent node, and what a handover overlaps.
 - [Access](access.md): what strangers and subjects may cost, tokens that expire, and OIDC.
 - [Credit](credit.md): paying for output before it is queued, and where a backlog waits.
 - [How access ends](access-ends.md): expired tokens, passes for handovers, and revoked keys.

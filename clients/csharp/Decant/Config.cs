@@ -42,9 +42,9 @@ namespace Decant
         public TimeSpan Busy { get; set; } = TimeSpan.FromMilliseconds(700);
 
         /// <summary>Silence before a ping otherwise. A client that only listens notices a dead door this late.</summary>
-        public TimeSpan Idle { get; set; } = TimeSpan.FromSeconds(30);
+        public TimeSpan Idle { get; set; } = TimeSpan.FromSeconds(3);
 
-        /// <summary>Silence after a ping before the connection is given up. It grows while that doesn't help.</summary>
+        /// <summary>Silence after a ping before another connection is dialled beside it. It can grow.</summary>
         public TimeSpan Patience { get; set; } = TimeSpan.FromMilliseconds(1500);
 
         /// <summary>How long a door has to open a new connection, and then to welcome it. It grows likewise.</summary>

@@ -29,6 +29,8 @@ function fieldsOf(frame: ClientFrame): Field[] {
       return [0x08];
     case "renew":
       return [0x09, frame.token];
+    case "probe":
+      return [0x0a, frame.node];
   }
 }
 
@@ -104,6 +106,16 @@ function readFrame(input: Reader): DoorFrame {
       return { type: "expiring", seconds: input.number() };
     case 0x8f:
       return { type: "skip", channel: input.channel(), seq: input.number() };
+    case 0x90:
+      return { type: "gone" };
+    case 0x91:
+      return { type: "alive" };
+    case 0x92:
+      return { type: "behind", seconds: input.number() };
+    case 0x93:
+      return { type: "resumed", channel: input.channel() };
+    case 0x94:
+      return { type: "window", channel: input.channel(), messages: input.number() };
     default:
       throw new RangeError(`no frame from a door starts with the byte ${tag}`);
   }

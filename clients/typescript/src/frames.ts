@@ -51,6 +51,7 @@ export type ClientFrame =
   | { type: "ack"; channel: number; received: number }
   | { type: "leave"; channel: number }
   | { type: "ping" }
+  | { type: "probe"; node: string }
   | { type: "renew"; token: string };
 
 export type Delivery = { channel: number; seq: number; ack: number } & (
@@ -63,12 +64,17 @@ export type DoorFrame =
   | { type: "welcome"; node: string; doors: string[]; window: number }
   | { type: "joined"; channel: number; binding: number }
   | { type: "ack"; channel: number; ack: number }
+  | { type: "resumed"; channel: number }
+  | { type: "window"; channel: number; messages: number }
   | { type: "skip"; channel: number; seq: number }
   | Delivery
   | ({ type: "closed"; channel: number; ack: number } & Failure)
   | { type: "moved"; node: string }
   | { type: "handover"; doors: string[]; pass?: string }
   | { type: "pong" }
+  | { type: "gone" }
+  | { type: "alive" }
+  | { type: "behind"; seconds: number }
   | ({ type: "error" } & Failure)
   | TokenNews;
 

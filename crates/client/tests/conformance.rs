@@ -174,6 +174,7 @@ fn a_driver_that_is_not_reading_or_offline_gives_nothing_up_and_dials_nothing() 
     player.session.set_reading(player.now, false);
     player.play("> wait ms=100000", "not reading");
     player.session.set_reading(player.now, true);
+    player.collect();
     player.play("> wait ms=699\n> wait ms=1\n< ping", "reading again");
     player.session.set_online(player.now, false);
     player.play("> wait ms=100000\n> broken link=1", "offline");

@@ -58,6 +58,12 @@ namespace Decant.Protocol
         public long Received { get; private set; }
         /// <summary>The first of the unacknowledged messages, which went out on the present connection.</summary>
         public Amount InFlight { get; private set; }
+        /// <summary>The most messages in flight that the door has asked for.</summary>
+        public long Window { get; set; } = long.MaxValue;
+        /// <summary>While the actor may still deliver to the connection before: the last message sent on that.</summary>
+        public long? Overlap { get; set; }
+        /// <summary>The last message that went out on the present connection, or that needn't.</summary>
+        public long LastSent => Ack + InFlight.Messages;
         public long LastSeq => Ack + unacknowledged.Count;
         public bool HasUnreported => Received > reported;
 
@@ -69,9 +75,11 @@ namespace Decant.Protocol
         public bool IsAckUrgent => Received - reported >= AckDeliveries || unreportedBytes >= AckBytes;
 
         /// <summary>The first frame on a new connection. All that is unacknowledged goes out again after it.</summary>
-        public ClientFrame Open()
+        public ClientFrame Open(bool overlaps)
         {
+            Overlap = overlaps && Binding != null ? LastSent : (long?)null;
             InFlight = new Amount();
+            Window = long.MaxValue;
             if (leaving == Leaving.Sent) leaving = Leaving.Wanted;
             if (Binding == null) return new ClientFrame.Join { Channel = Channel, Actor = actor, Subscribe = subscribe };
             return new ClientFrame.Resume
@@ -144,7 +152,7 @@ namespace Decant.Protocol
         public ClientFrame AckFrame() => new ClientFrame.BareAck { Channel = Channel, Received = Report() };
 
         ClientFrame.Message NextMessage =>
-            unacknowledged.TryGetValue(Ack + InFlight.Messages + 1, out var message) ? message : null;
+            unacknowledged.TryGetValue(LastSent + 1, out var message) ? message : null;
 
         long Report()
         {

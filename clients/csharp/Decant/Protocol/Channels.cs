@@ -17,10 +17,11 @@ namespace Decant.Protocol
         readonly HashSet<ChannelState> inLine = new HashSet<ChannelState>();
         Amount window, inFlight;
         long lastChannel;
-        int expecting, unreported;
+        int expecting, unreported, overlapping;
 
         public bool IsExpecting => expecting > 0;
         public bool HasUnreported => unreported > 0;
+        public bool HasOverlap => overlapping > 0;
 
         public ChannelState Add(string actor, bool subscribe)
         {
@@ -55,10 +56,10 @@ namespace Decant.Protocol
         });
 
         /// <summary>Starts every channel afresh on a new connection.</summary>
-        public List<ClientFrame> OpenAll(long windowMessages)
+        public List<ClientFrame> OpenAll(long windowMessages, bool overlaps)
         {
             window = new Amount(windowMessages, WindowBytes);
-            return states.Values.Select(state => Update(state, state.Open)).ToList();
+            return states.Values.Select(state => Update(state, () => state.Open(overlaps))).ToList();
         }
 
         /// <summary>Acknowledges every delivery that no message has.</summary>
@@ -83,7 +84,7 @@ namespace Decant.Protocol
         Amount? Sendable(ChannelState state)
         {
             var next = state.NextAmount();
-            var share = new Amount(window.Messages / 2, window.Bytes / 2);
+            var share = new Amount(Math.Min(window.Messages / 2, state.Window), window.Bytes / 2);
             return next != null && state.InFlight.HasRoom(next.Value, share) ? next : null;
         }
 
@@ -92,6 +93,7 @@ namespace Decant.Protocol
             inFlight = inFlight.Plus(state.InFlight, sign);
             if (state.IsExpecting) expecting += sign;
             if (state.HasUnreported) unreported += sign;
+            if (state.Overlap != null) overlapping += sign;
         }
     }
 }

@@ -5,53 +5,58 @@ using System.Linq;
 namespace Decant.Protocol
 {
     /// <summary>
-    /// Which door to try next, and when. A door that doesn't answer may be dead or only far away, so a dial isn't
-    /// cut short: another is started beside it, and the first to open wins.
+    /// Which door to try next, and when. There is one dial at a time. A door that doesn't answer may be dead or only
+    /// slow, and more dials would make it slower. So each dial that runs out of time earns the next one more.
     /// </summary>
     internal sealed class Dialer
     {
-        const int MaxDials = 3, ConfiguredPerRound = 4, MaxTimeoutFactor = 5;
-        /// <summary>The head start of each dial while a lost connection holds up the game, and otherwise.</summary>
-        const double UrgentStaggerMs = 400, StaggerMs = 1000;
+        const int ConfiguredPerRound = 4;
         const double FirstBackoffMs = 20, MaxBackoffMs = 2000;
+        /// <summary>A dial's time limit grows by this factor, until it has reached the longest.</summary>
+        const double Growth = 1.5, LongestLimitMs = 30000;
 
         sealed class Attempt
         {
             public long Link;
             public string Url;
-            public double GiveUpAt;
+            public double Began;
+            /// <summary>How long the door has for each answer, once it has shown that it is there.</summary>
+            public double PatienceMs;
+            /// <summary>Set while the door owes an answer.</summary>
+            public double? GiveUpAt;
         }
 
         readonly IReadOnlyList<string> configured;
+        readonly double usualMs;
         readonly Random random;
-        readonly List<Attempt> attempts = new List<Attempt>();
+        Attempt attempt;
         /// <summary>The doors that this round has yet to try.</summary>
         Queue<string> round;
         /// <summary>What the cluster named last.</summary>
         string[] offered = { };
         /// <summary>The door of the last connection. It is tried last, since it has just failed.</summary>
         string previous;
-        /// <summary>Finite while a connection is wanted.</summary>
+        /// <summary>Finite between two dials.</summary>
         double nextAt = Session.Never;
         long lastLink;
-        int tries;
+        int tries, timeouts;
+        /// <summary>How long the last dial that was welcomed took.</summary>
+        double tookMs;
 
-        public Dialer(IReadOnlyList<string> configured, Random random)
+        public Dialer(IReadOnlyList<string> configured, double usualMs, Random random)
         {
             this.configured = configured;
+            this.usualMs = usualMs;
             this.random = random;
             round = new Queue<string>(configured.Take(1));
         }
 
-        public double Deadline
-        {
-            get
-            {
-                var deadline = attempts.Count < MaxDials ? nextAt : Session.Never;
-                foreach (var attempt in attempts) deadline = Math.Min(deadline, attempt.GiveUpAt);
-                return deadline;
-            }
-        }
+        public double Deadline => attempt?.GiveUpAt ?? nextAt;
+
+        /// <summary>The connection that is being dialled, or null.</summary>
+        public long? Link => attempt?.Link;
+
+        bool IsActive => attempt != null || nextAt != Session.Never;
 
         public void Offer(string[] doors)
         {
@@ -60,61 +65,82 @@ namespace Decant.Protocol
             round.Clear();
         }
 
-        /// <summary>Wants a connection at once.</summary>
+        /// <summary>Wants a connection at once, unless it is dialling already.</summary>
         public void Start(double now)
         {
-            tries = 0;
+            if (IsActive) return;
+            tries = timeouts = 0;
             nextAt = now;
         }
 
-        /// <summary>Wants a connection after a pause that grows with each try.</summary>
-        public void Retry(double now) => nextAt = Math.Min(nextAt, now + Backoff());
-
-        /// <summary>Wants none any more, and returns the dials that were under way.</summary>
-        public List<long> Stop()
+        /// <summary>The same, after a pause that grows with each try.</summary>
+        public void Retry(double now)
         {
+            if (!IsActive) nextAt = now + Backoff();
+        }
+
+        public void Stop()
+        {
+            attempt = null;
             nextAt = Session.Never;
             round.Clear();
-            return Drop(attempt => true);
         }
 
-        /// <summary>Gives a dial that has opened more time to be welcomed, and returns its rivals.</summary>
-        public List<long> Choose(long link, double giveUpAt)
+        /// <summary>Gives the door time to answer what is sent to it at this time.</summary>
+        public void ExpectAnswer(double from) =>
+            attempt.GiveUpAt = Math.Max(attempt.GiveUpAt ?? from, from + attempt.PatienceMs);
+
+        public void NoteAnswer() => attempt.GiveUpAt = null;
+
+        /// <summary>Returns how long the dial took.</summary>
+        public double NoteWelcome(double now)
         {
-            var rivals = Drop(attempt => attempt.Link != link);
-            attempts[0].GiveUpAt = Math.Max(attempts[0].GiveUpAt, giveUpAt);
-            nextAt = Session.Never;
-            return rivals;
+            NoteAnswer();
+            return tookMs = now - attempt.Began;
         }
 
-        public bool IsDialling(long link) => attempts.Exists(attempt => attempt.Link == link);
-
-        public void Fail(double now, long link)
+        public void Fail(double now)
         {
-            Drop(attempt => attempt.Link == link);
+            if (Deadline <= now) timeouts++;
+            attempt = null;
             Retry(now);
         }
 
-        public void Succeed(long link)
+        public void Succeed()
         {
-            previous = attempts.Find(attempt => attempt.Link == link).Url;
-            Drop(attempt => attempt.Link == link);
+            previous = attempt.Url;
+            Stop();
         }
 
-        public List<long> Overdue(double now) => Links(attempt => attempt.GiveUpAt <= now);
-
-        /// <summary>Starts a dial if one is due, and returns null otherwise.</summary>
-        public SessionEvent.Dial Dial(double now, double timeoutMs, Cause cause)
+        /// <summary>
+        /// Starts a dial if one is due, and returns null otherwise. It gets at least twice the slowness of the last
+        /// connection.
+        /// </summary>
+        public SessionEvent.Dial Dial(double now, Cause cause, double slownessMs)
         {
-            if (nextAt > now || attempts.Count >= MaxDials) return null;
+            if (nextAt > now) return null;
+            nextAt = Session.Never;
             if (round.Count == 0) round = new Queue<string>(PlanRound(cause));
             if (round.Count == 0) return null;
-            // Each full set of failed dials earns the next more time, for the sake of slow networks.
-            var factor = Math.Min(1 + tries++ / MaxDials, MaxTimeoutFactor);
-            var attempt = new Attempt { Link = ++lastLink, Url = round.Dequeue(), GiveUpAt = now + timeoutMs * factor };
-            attempts.Add(attempt);
-            nextAt = now + Math.Max(cause == Cause.Resume ? UrgentStaggerMs : StaggerMs, Backoff());
-            return new SessionEvent.Dial { Link = attempt.Link, Url = attempt.Url };
+            var url = round.Dequeue();
+            var first = FirstLimitMs(cause, url);
+            var grown = Math.Max(first, slownessMs * 2) * Math.Pow(Growth, timeouts);
+            var limit = Math.Min(grown, Math.Max(LongestLimitMs, first));
+            tries++;
+            attempt = new Attempt
+            {
+                Link = ++lastLink, Url = url, Began = now, PatienceMs = Math.Max(limit, usualMs), GiveUpAt = now + limit,
+            };
+            return new SessionEvent.Dial { Link = attempt.Link, Url = url };
+        }
+
+        double FirstLimitMs(Cause cause, string url)
+        {
+            // The old connection works meanwhile.
+            if (cause == Cause.Handover) return usualMs * 2;
+            if (cause == Cause.First || offered.Concat(configured).All(door => door == url)) return usualMs;
+            // The game waits, and this door may have died together with the last.
+            return Math.Min(Math.Max(tookMs * 2, usualMs / 3), usualMs);
         }
 
         /// <summary>Offered and configured doors take turns, since either list may be out of date as a whole.</summary>
@@ -130,15 +156,6 @@ namespace Decant.Protocol
         }
 
         List<string> Shuffled(IEnumerable<string> doors) => doors.OrderBy(door => random.Next()).ToList();
-
-        List<long> Links(Predicate<Attempt> which) => attempts.FindAll(which).ConvertAll(attempt => attempt.Link);
-
-        List<long> Drop(Predicate<Attempt> which)
-        {
-            var links = Links(which);
-            attempts.RemoveAll(which);
-            return links;
-        }
 
         double Backoff() => Math.Min(FirstBackoffMs * Math.Pow(2, tries), MaxBackoffMs) * (0.5 + random.NextDouble() / 2);
     }

@@ -2,42 +2,69 @@ using System;
 
 namespace Decant.Protocol
 {
-    internal enum Verdict { Wait, Ping, Dead }
+    internal enum Verdict { Wait, Ping, Silent }
 
-    /// <summary>Tells a dead connection from a quiet one, and from a stall of the game itself.</summary>
+    /// <summary>Tells a silent connection from a quiet one, from a slow one, and from a stall of the game itself.</summary>
     internal sealed class Heartbeat
     {
         /// <summary>A check that comes later than this shows that we were stalled, not the door.</summary>
         const double StallMs = 100;
         /// <summary>A game in the background may always be late, so a ping is excused only this often.</summary>
         const int MaxExcuses = 3;
+        /// <summary>A slow answer to a ping is remembered this long, and counts for no more than that.</summary>
+        const double SlownessLastsMs = 30000, MaxSlownessMs = 5000;
+
+        /// <summary>The door has said that it may be silent until then.</summary>
+        public double BehindUntil;
+        /// <summary>A second ping would only wait behind the first.</summary>
+        public bool AwaitsPong;
 
         readonly Timing timing;
-        double silentSince;
+        double quietSince;
         bool expecting;
-        /// <summary>Set while a ping is unanswered.</summary>
-        double? giveUpAt;
+        /// <summary>Set until something is heard.</summary>
+        double? pingedAt;
+        /// <summary>When the answer is due, which is never again once the connection is silent.</summary>
+        double due;
         int excuses;
+        double slownessMs, slownessUntil;
 
-        public Heartbeat(double now, Timing timing)
+        public Heartbeat(Timing timing) => this.timing = timing;
+
+        public double Deadline => pingedAt != null
+            ? due
+            : Math.Max(BehindUntil, quietSince + (expecting ? timing.Busy : timing.Idle).TotalMilliseconds);
+
+        /// <summary>When the ping was due that a silent connection hasn't answered, or else null.</summary>
+        public double? SilentSince => due == Session.Never ? pingedAt : null;
+
+        /// <summary>How long the door has lately taken to answer a ping.</summary>
+        public double SlownessMs(double now) => now < slownessUntil ? slownessMs : 0;
+
+        /// <summary>Forgets all but the slowness, which may lie in a path that the next connection takes too.</summary>
+        public void Restart(double now)
         {
-            silentSince = now;
-            this.timing = timing;
+            quietSince = BehindUntil = now;
+            expecting = AwaitsPong = false;
+            pingedAt = null;
         }
-
-        public double Deadline => giveUpAt ?? silentSince + (expecting ? timing.Busy : timing.Idle).TotalMilliseconds;
 
         public void Hear(double now)
         {
-            silentSince = now;
-            giveUpAt = null;
-            excuses = 0;
+            if (pingedAt != null && (excuses == 0 || SilentSince != null))
+            {
+                double wait = Math.Min(now - pingedAt.Value, MaxSlownessMs), known = SlownessMs(now);
+                slownessMs = Math.Max(wait, known);
+                if (wait * 2 >= known) slownessUntil = now + SlownessLastsMs;
+            }
+            quietSince = now;
+            pingedAt = null;
         }
 
         /// <summary>Silence before a frame was owed says nothing about the door.</summary>
         public void Expect(double now, bool isOwedAFrame)
         {
-            if (isOwedAFrame && !expecting) silentSince = now;
+            if (isOwedAFrame && !expecting) quietSince = now;
             expecting = isOwedAFrame;
         }
 
@@ -45,15 +72,23 @@ namespace Decant.Protocol
         {
             var lateness = now - Deadline;
             if (lateness < 0) return Verdict.Wait;
-            if (giveUpAt == null)
+            if (pingedAt == null)
             {
-                giveUpAt = now + patienceMs;
+                pingedAt = now;
+                due = now + patienceMs;
+                excuses = 0;
+                if (AwaitsPong) return Verdict.Wait;
+                AwaitsPong = true;
                 return Verdict.Ping;
             }
-            if (lateness <= StallMs || excuses >= MaxExcuses) return Verdict.Dead;
-            excuses++;
-            giveUpAt = now + Math.Min(lateness, patienceMs);
-            return Verdict.Wait;
+            if (lateness > StallMs && excuses < MaxExcuses)
+            {
+                excuses++;
+                due = now + Math.Min(lateness, patienceMs);
+                return Verdict.Wait;
+            }
+            due = Session.Never;
+            return Verdict.Silent;
         }
     }
 }

@@ -13,57 +13,52 @@ namespace Decant.Protocol
         public void HandleFrame(double now, long link, DoorFrame frame)
         {
             if (current?.Link == link) HandleOnConnection(now, frame);
-            else if (dialer.IsDialling(link)) HandleGreeting(now, link, frame);
-        }
-
-        void HandleGreeting(double now, long link, DoorFrame frame)
-        {
-            // A refused handover leaves the old connection, which still works.
-            var error = current == null ? frame as DoorFrame.Error : null;
-            if (frame is DoorFrame.Welcome welcome) Connect(now, link, welcome);
-            else if (error != null && IsFinal(error)) Fail(error.Code, error.Reason);
-            else HangUp(now, link);
-        }
-
-        void Connect(double now, long link, DoorFrame.Welcome welcome)
-        {
-            var cause = NextCause;
-            dialer.Succeed(link);
-            dialer.Offer(welcome.Doors);
-            HangUpAll();
-            wasConnected = true;
-            current = new Connection { Link = link, OpenedAt = now, Heartbeat = new Heartbeat(now, timing) };
-            if (tokenIsNew) Write(new ClientFrame.Renew { Token = token });
-            channels.OpenAll(welcome.Window).ForEach(Write);
-            Events.Enqueue(new SessionEvent.Connected { Link = link, Node = welcome.Node, Cause = cause });
+            else if (spare?.Link == link) HandleAtSpare(now, frame);
+            else if (dialer.Link == link) HandleGreeting(now, link, frame);
+            else if (overlapping == link) HandleOverlapping(now, link, frame);
         }
 
         void HandleOnConnection(double now, DoorFrame frame)
         {
-            current.Heartbeat.Hear(now);
-            if (frame is DoorFrame.OfChannel ofChannel) HandleOnChannel(now, ofChannel);
+            if (heartbeat.SilentSince != null && !MustHandOver) DropDial();
+            heartbeat.Hear(now);
+            if (frame is DoorFrame.Moved moved) current.Node = moved.Node;
+            if (frame is DoorFrame.OfChannel ofChannel) HandleOnChannel(now, current.Link, ofChannel, long.MaxValue);
             else if (frame is DoorFrame.Notice notice) Events.Enqueue(new SessionEvent.Noticed { Notice = notice });
             else if (frame is DoorFrame.Handover handover) StartHandover(now, handover);
-            else if (frame is DoorFrame.Pong) silences = channels.IsExpecting ? silences : 0;
+            else if (frame is DoorFrame.Pong) HearPong();
+            else if (frame is DoorFrame.Behind behind) heartbeat.BehindUntil = now + behind.Seconds * 1000;
             else if (frame is DoorFrame.Error error && IsFinal(error)) Fail(error.Code, error.Reason);
-            else HangUp(now, current.Link);
+            // Those two are late answers, from when this connection was the spare.
+            else if (!(frame is DoorFrame.Gone || frame is DoorFrame.Alive)) HangUp(now, current.Link);
+            if (!channels.HasOverlap) EndOverlap();
+        }
+
+        void HearPong()
+        {
+            heartbeat.AwaitsPong = false;
+            if (!channels.IsExpecting) silences = 0;
         }
 
         void StartHandover(double now, DoorFrame.Handover handover)
         {
             if (handover.Doors.Length == 0) return;
+            current.MustHandOver = true;
             pass = handover.Pass;
             dialer.Offer(handover.Doors);
-            if (dialer.Deadline == Never) dialer.Start(now);
+            dialer.Start(now);
             Dial(now);
         }
 
-        void HandleOnChannel(double now, DoorFrame.OfChannel frame)
+        /// <summary>Messages after the one numbered <paramref name="most"/> are not taken for acknowledged.</summary>
+        void HandleOnChannel(double now, long link, DoorFrame.OfChannel frame, long most)
         {
             var state = channels.Find(frame.Channel);
             if (state == null) return;
-            if (frame is DoorFrame.Acknowledging acknowledging) Advance(now, state, acknowledging);
+            if (frame is DoorFrame.Acknowledging acknowledging) Advance(now, link, state, acknowledging, most);
             else if (frame is DoorFrame.Skip skip) channels.Change(state, () => state.Skip(skip.Seq));
+            else if (frame is DoorFrame.Window window) channels.Change(state, () => state.Window = window.Messages);
+            else if (frame is DoorFrame.Resumed) channels.Change(state, () => state.Overlap = null);
             else if (frame is DoorFrame.Joined joined && state.Binding == null)
             {
                 channels.Change(state, () => state.Binding = joined.Binding);
@@ -71,21 +66,22 @@ namespace Decant.Protocol
             }
         }
 
-        void Advance(double now, ChannelState state, DoorFrame.Acknowledging frame)
+        void Advance(double now, long link, ChannelState state, DoorFrame.Acknowledging frame, long most)
         {
             var delivery = frame as DoorFrame.Delivery;
             var isGap = delivery != null && delivery.Seq > state.Received + 1;
             if (isGap || frame.Ack > state.LastSeq)
             {
-                HangUp(now, current.Link);
+                HangUp(now, link);
                 return;
             }
             if (delivery != null && delivery.Seq > state.Received) Deliver(now, state, delivery);
-            if (frame.Ack > state.Ack)
+            var ack = Math.Min(frame.Ack, most);
+            if (ack > state.Ack)
             {
-                channels.Change(state, () => state.Acknowledge(frame.Ack));
+                channels.Change(state, () => state.Acknowledge(ack));
                 silences = 0;
-                Events.Enqueue(new SessionEvent.Acked { Channel = state.Channel, Ack = frame.Ack });
+                Events.Enqueue(new SessionEvent.Acked { Channel = state.Channel, Ack = ack });
             }
             if (frame is DoorFrame.Closed closed)
             {

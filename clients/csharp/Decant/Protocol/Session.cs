@@ -23,13 +23,13 @@ namespace Decant.Protocol
 
         /// <summary>A connection that lasts less than this counts as a failed dial, so that retries back off.</summary>
         const double StableMs = 1000;
-        const int MaxSilences = 5;
 
         sealed class Connection
         {
             public long Link;
             public double OpenedAt;
-            public Heartbeat Heartbeat;
+            public string Node;
+            public bool MustHandOver;
         }
 
         public readonly Queue<SessionEvent> Events = new Queue<SessionEvent>();
@@ -37,6 +37,7 @@ namespace Decant.Protocol
         readonly string name;
         readonly Timing timing;
         readonly Dialer dialer;
+        readonly Heartbeat heartbeat;
         readonly Channels channels = new Channels();
         /// <summary>Frames that don't count against the window.</summary>
         readonly List<Addressed> frames = new List<Addressed>();
@@ -48,8 +49,8 @@ namespace Decant.Protocol
         string pass;
         bool wasConnected, failed;
         /// <summary>
-        /// Connections given up as silent since the last progress. A slow network can take long over one large
-        /// message, so each doubles the patience.
+        /// Connections to live nodes that were replaced as silent since the last progress. A slow network can take
+        /// long over one large message, so each doubles the patience.
         /// </summary>
         int silences;
         double ackAt = Never;
@@ -60,23 +61,28 @@ namespace Decant.Protocol
             this.name = name;
             token = config.Token;
             timing = config.Timing;
-            dialer = new Dialer(config.Doors, random);
+            dialer = new Dialer(config.Doors, timing.Dial.TotalMilliseconds, random);
+            heartbeat = new Heartbeat(timing);
             dialer.Start(now);
             Dial(now);
         }
 
         /// <summary>When to call <see cref="HandleTimeout"/>.</summary>
-        public double Deadline =>
-            Math.Min(dialer.Deadline, current == null ? Never : Math.Min(current.Heartbeat.Deadline, ackAt));
+        public double Deadline => current == null
+            ? dialer.Deadline
+            : Math.Min(Math.Min(dialer.Deadline, heartbeat.Deadline), Math.Min(ackAt, SwitchingDeadline));
 
-        /// <summary>What a connection that is made now would be for.</summary>
-        Cause NextCause => current != null ? Cause.Handover : wasConnected ? Cause.Resume : Cause.First;
+        bool MustHandOver => current != null && current.MustHandOver;
+
+        /// <summary>What a connection that is dialled now would be for.</summary>
+        Cause NextCause =>
+            MustHandOver && heartbeat.SilentSince == null ? Cause.Handover : wasConnected ? Cause.Resume : Cause.First;
 
         /// <summary>Opens a channel. Messages may be sent on it at once.</summary>
         public long Join(string actor, bool subscribe)
         {
             var state = channels.Add(actor, subscribe);
-            Write(channels.Update(state, state.Open));
+            Write(channels.Update(state, () => state.Open(overlaps: false)));
             return state.Channel;
         }
 
@@ -111,40 +117,58 @@ namespace Decant.Protocol
         public void Fail(Code code, string reason)
         {
             if (failed) return;
-            HangUpAll();
+            EndOverlap();
+            Close(current?.Link);
+            current = null;
+            DropDial();
             failed = true;
             Events.Enqueue(new SessionEvent.Failed { Code = code, Reason = reason });
         }
 
-        /// <summary>Only the first dial to open says hello: a node that hears two closes the older connection.</summary>
         public void HandleOpened(double now, long link)
         {
-            if (!dialer.IsDialling(link)) return;
-            foreach (var rival in dialer.Choose(link, now + timing.Dial.TotalMilliseconds))
-            {
-                frames.RemoveAll(frame => frame.Link == rival);
-                Events.Enqueue(new SessionEvent.Hangup { Link = rival });
-            }
-            var showsPass = NextCause == Cause.Handover && !string.IsNullOrEmpty(pass);
+            if (dialer.Link != link) return;
+            dialer.ExpectAnswer(now);
+            var showsPass = MustHandOver && !IsLost(now) && !string.IsNullOrEmpty(pass);
             var hello = new ClientFrame.Hello { Token = showsPass ? pass : token, Session = name, Epoch = link };
             frames.Add(new Addressed { Link = link, Frame = hello });
             tokenIsNew &= showsPass;
         }
 
         /// <summary>A dial failed, or a socket broke or was closed.</summary>
-        public void HandleBroken(double now, long link) => Lose(now, link, silent: false);
+        public void HandleBroken(double now, long link)
+        {
+            frames.RemoveAll(frame => frame.Link == link);
+            if (overlapping == link) overlapping = null;
+            if (dialer.Link == link)
+            {
+                spare = null;
+                dialer.Fail(now);
+            }
+            if (current?.Link != link) return;
+            var wasStable = now >= current.OpenedAt + StableMs;
+            current = null;
+            EndOverlap();
+            Events.Enqueue(new SessionEvent.Disconnected { Link = link, Silent = false });
+            if (spare != null) SwitchToSpare(now);
+            else if (wasStable) dialer.Start(now);
+            else dialer.Retry(now);
+            Dial(now);
+        }
 
-        /// <summary>Does what is due: acknowledges, pings, gives a connection up, or dials.</summary>
+        /// <summary>Does what is due: acknowledges, pings, dials, or changes connection.</summary>
         public void HandleTimeout(double now)
         {
             if (current != null)
             {
                 if (ackAt <= now) channels.AcknowledgeAll().ForEach(Write);
-                var verdict = current.Heartbeat.Check(now, timing.Patience.TotalMilliseconds * (1 << silences));
+                var verdict = heartbeat.Check(now, PatienceMs(now));
                 if (verdict == Verdict.Ping) Write(new ClientFrame.Ping());
-                if (verdict == Verdict.Dead) HangUp(now, current.Link, silent: true);
+                if (verdict == Verdict.Silent) dialer.Start(now);
             }
-            foreach (var link in dialer.Overdue(now)) HangUp(now, link);
+            if (overlapUntil <= now) EndOverlap();
+            if (dialer.Link != null && dialer.Deadline <= now) HangUp(now, dialer.Link.Value);
+            TendSpare(now);
             Dial(now);
         }
 
@@ -153,8 +177,12 @@ namespace Decant.Protocol
         {
             if (current != null)
             {
-                for (var next = channels.NextFrame(); next != null; next = channels.NextFrame()) Write(next);
-                current.Heartbeat.Expect(now, channels.IsExpecting);
+                for (var next = channels.NextFrame(); next != null; next = channels.NextFrame())
+                {
+                    Write(next);
+                    if (next is ClientFrame.Message message) RepeatOnOverlapping(message);
+                }
+                heartbeat.Expect(now, channels.IsExpecting);
             }
             if (!channels.HasUnreported) ackAt = Never;
             output.AddRange(frames);
@@ -167,37 +195,27 @@ namespace Decant.Protocol
             if (current != null) frames.Add(new Addressed { Link = current.Link, Frame = frame });
         }
 
+        /// <summary>How long the door has to answer a ping.</summary>
+        double PatienceMs(double now) =>
+            Math.Max(timing.Patience.TotalMilliseconds * (1 << silences), heartbeat.SlownessMs(now) * 2);
+
         void Dial(double now)
         {
-            var dial = dialer.Dial(now, timing.Dial.TotalMilliseconds, NextCause);
+            var dial = dialer.Dial(now, NextCause, heartbeat.SlownessMs(now));
             if (dial != null) Events.Enqueue(dial);
         }
 
-        void HangUp(double now, long link, bool silent = false)
+        void HangUp(double now, long link)
         {
-            Events.Enqueue(new SessionEvent.Hangup { Link = link });
-            Lose(now, link, silent);
+            Close(link);
+            HandleBroken(now, link);
         }
 
-        void HangUpAll()
+        void Close(long? link)
         {
-            if (current != null) Events.Enqueue(new SessionEvent.Hangup { Link = current.Link });
-            foreach (var link in dialer.Stop()) Events.Enqueue(new SessionEvent.Hangup { Link = link });
-            current = null;
-            frames.Clear();
-        }
-
-        void Lose(double now, long link, bool silent)
-        {
+            if (link == null) return;
             frames.RemoveAll(frame => frame.Link == link);
-            if (dialer.IsDialling(link)) dialer.Fail(now, link);
-            if (current?.Link != link) return;
-            if (now < current.OpenedAt + StableMs) dialer.Retry(now);
-            else dialer.Start(now);
-            current = null;
-            if (silent) silences = Math.Min(silences + 1, MaxSilences);
-            Events.Enqueue(new SessionEvent.Disconnected { Link = link, Silent = silent });
-            Dial(now);
+            Events.Enqueue(new SessionEvent.Hangup { Link = link.Value });
         }
     }
 }

@@ -42,6 +42,14 @@ namespace Decant.Wire
             public string Name;
             public Body Body;
 
+            /// <summary>A copy that acknowledges no delivery.</summary>
+            public Message WithoutReceived()
+            {
+                var copy = (Message)MemberwiseClone();
+                copy.Received = 0;
+                return copy;
+            }
+
             protected void WriteFields(FrameWriter output) =>
                 output.Number(Channel).Number(Seq).Number(Received).Text(Name).Bytes(Body.Bytes);
         }
@@ -80,6 +88,13 @@ namespace Decant.Wire
             public string Token;
 
             public override void WriteTo(FrameWriter output) => output.Byte(0x09).Text(Token);
+        }
+
+        public sealed class Probe : ClientFrame
+        {
+            public string Node;
+
+            public override void WriteTo(FrameWriter output) => output.Byte(0x0a).Text(Node);
         }
     }
 }

@@ -7,7 +7,7 @@ namespace Decant.Wire
         {
             public string Node;
             public string[] Doors;
-            public long Window;
+            public new long Window;
         }
 
         public abstract class OfChannel : DoorFrame
@@ -18,6 +18,13 @@ namespace Decant.Wire
         public sealed class Joined : OfChannel
         {
             public long Binding;
+        }
+
+        public sealed class Resumed : OfChannel { }
+
+        public sealed class Window : OfChannel
+        {
+            public long Messages;
         }
 
         /// <summary>Newer messages have replaced the deliveries up to <see cref="Seq"/>.</summary>
@@ -84,6 +91,15 @@ namespace Decant.Wire
         }
 
         public sealed class Pong : DoorFrame { }
+
+        public sealed class Gone : DoorFrame { }
+
+        public sealed class Alive : DoorFrame { }
+
+        public sealed class Behind : DoorFrame
+        {
+            public long Seconds;
+        }
 
         public sealed class Error : DoorFrame
         {

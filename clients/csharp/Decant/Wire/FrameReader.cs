@@ -67,6 +67,16 @@ namespace Decant.Wire
                     return new DoorFrame.Expiring { Seconds = Small() };
                 case 0x8f:
                     return new DoorFrame.Skip { Channel = Small(), Seq = Number() };
+                case 0x90:
+                    return new DoorFrame.Gone();
+                case 0x91:
+                    return new DoorFrame.Alive();
+                case 0x92:
+                    return new DoorFrame.Behind { Seconds = Small() };
+                case 0x93:
+                    return new DoorFrame.Resumed { Channel = Small() };
+                case 0x94:
+                    return new DoorFrame.Window { Channel = Small(), Messages = Small() };
                 default:
                     throw new FormatException($"no frame from a door starts with the byte {tag}");
             }

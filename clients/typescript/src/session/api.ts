@@ -8,7 +8,7 @@ export interface Timing {
   busyMs: number;
   /** Silence before a ping otherwise. A client that only listens notices a dead door this late. */
   idleMs: number;
-  /** Silence after a ping before the connection is given up. It grows while that doesn't help. */
+  /** Silence after a ping before another connection is dialled beside it. It can grow. */
   patienceMs: number;
   /** How long a door has to open a new connection, and then to welcome it. It grows likewise. */
   dialMs: number;
@@ -16,7 +16,7 @@ export interface Timing {
 
 export const DEFAULT_TIMING: Timing = {
   busyMs: 700,
-  idleMs: 30_000,
+  idleMs: 3000,
   patienceMs: 1500,
   dialMs: 3000,
 };

@@ -32,6 +32,10 @@ export class ChannelState {
   received = 0;
   /** The front part of `#unacknowledged`, which went out on the present connection. */
   inFlight: Amount = { messages: 0, bytes: 0 };
+  /** The most messages in flight that the door has asked for. */
+  window = Infinity;
+  /** While the actor may still deliver to the connection before: the last message sent on that. */
+  overlap: number | undefined;
   readonly #unacknowledged = new Queue<Outgoing>();
   #leave: "no" | "wanted" | "sent" = "no";
   /** The asks that have no answer yet. An actor may answer them in any order. */
@@ -59,6 +63,11 @@ export class ChannelState {
     return this.ack + this.#unacknowledged.length;
   }
 
+  /** The last message that went out on the present connection, or that needn't. */
+  get lastSent(): number {
+    return this.ack + this.inFlight.messages;
+  }
+
   get hasUnreported(): boolean {
     return this.received > this.#reported;
   }
@@ -69,8 +78,10 @@ export class ChannelState {
   }
 
   /** The first frame on a new connection. All that is unacknowledged goes out again after it. */
-  open(): ClientFrame {
+  open(overlaps: boolean): ClientFrame {
+    this.overlap = overlaps && this.binding !== undefined ? this.lastSent : undefined;
     this.inFlight = { messages: 0, bytes: 0 };
+    this.window = Infinity;
     if (this.#leave === "sent") this.#leave = "wanted";
     const { channel, actor, subscribe, binding, ack } = this;
     if (binding === undefined) return { type: "join", channel, actor, subscribe };
@@ -109,7 +120,7 @@ export class ChannelState {
     }
     this.inFlight.messages += 1;
     this.inFlight.bytes += next.bytes;
-    const seq = this.ack + this.inFlight.messages;
+    const seq = this.lastSent;
     const { type, name, body } = next;
     return { type, channel, seq, received: this.#report(), name, body };
   }

@@ -17,6 +17,11 @@ export class Channels {
   readonly #inFlight: Amount = { messages: 0, bytes: 0 };
   #expecting = 0;
   #unreported = 0;
+  #overlapping = 0;
+
+  get hasOverlap(): boolean {
+    return this.#overlapping > 0;
+  }
 
   get isExpecting(): boolean {
     return this.#expecting > 0;
@@ -55,9 +60,11 @@ export class Channels {
   }
 
   /** Starts every channel afresh on a new connection. */
-  openAll(window: number): ClientFrame[] {
+  openAll(window: number, overlaps: boolean): ClientFrame[] {
     this.#window.messages = window;
-    return [...this.#states.values()].map((state) => this.update(state, () => state.open()));
+    return [...this.#states.values()].map((state) =>
+      this.update(state, () => state.open(overlaps)),
+    );
   }
 
   /** Acknowledges every delivery that no message has. */
@@ -81,7 +88,8 @@ export class Channels {
 
   /** One channel gets half of the window, so that a stuck actor doesn't block the others. */
   #sendable(state: ChannelState): Amount | undefined {
-    const share = { messages: this.#window.messages / 2, bytes: this.#window.bytes / 2 };
+    const messages = Math.min(this.#window.messages / 2, state.window);
+    const share = { messages, bytes: this.#window.bytes / 2 };
     const next = state.nextAmount();
     return next && hasRoom(state.inFlight, next, share) ? next : undefined;
   }
@@ -91,5 +99,6 @@ export class Channels {
     this.#inFlight.bytes += sign * state.inFlight.bytes;
     this.#expecting += sign * Number(state.isExpecting);
     this.#unreported += sign * Number(state.hasUnreported);
+    this.#overlapping += sign * Number(state.overlap !== undefined);
   }
 }

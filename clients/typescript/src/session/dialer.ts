@@ -1,19 +1,27 @@
 // Which door to try next, and when.
 //
-// A door that doesn't answer may be dead or only far away. So a dial isn't cut short: another is
-// started beside it, and the first to open wins. Only that one says hello, because a node that
-// hears two of one session closes the older connection, which may be the one in use by then.
+// There is one dial at a time. A door that doesn't answer may be dead or only slow, and more dials
+// would make it slower. So each dial that runs out of time earns the next one more.
 
 import type { Cause } from "./api.js";
 
-const MAX_DIALS = 3;
-/** The head start of each dial while a lost connection holds up the game, and otherwise. */
-const URGENT_STAGGER_MS = 400;
-const STAGGER_MS = 1000;
 const FIRST_BACKOFF_MS = 20;
 const MAX_BACKOFF_MS = 2000;
+/** A dial's time limit grows by this factor, until it has reached the longest. */
+const GROWTH = 1.5;
+const LONGEST_LIMIT_MS = 30_000;
 /** How many of the configured doors one round tries. */
 const CONFIGURED_PER_ROUND = 4;
+
+interface Dial {
+  link: number;
+  url: string;
+  began: number;
+  /** How long the door has for each answer, once it has shown that it is there. */
+  patienceMs: number;
+  /** Set while the door owes an answer. */
+  giveUpAt: number | undefined;
+}
 
 export class Dialer {
   /** What the cluster named last. */
@@ -22,19 +30,33 @@ export class Dialer {
   #previous: string | undefined;
   /** The rest of this round. */
   #round: string[];
-  readonly #dials = new Map<number, { url: string; giveUpAt: number }>();
-  /** Finite while a connection is wanted. */
+  #dial: Dial | undefined;
+  /** Finite between two dials. */
   #nextAt = Infinity;
   #lastLink = 0;
   #tries = 0;
+  #timeouts = 0;
+  /** How long the last dial that was welcomed took. */
+  #tookMs = 0;
 
-  constructor(private readonly configured: readonly string[]) {
+  constructor(
+    private readonly configured: readonly string[],
+    private readonly usualMs: number,
+  ) {
     this.#round = configured.slice(0, 1);
   }
 
   get deadline(): number {
-    const next = this.#dials.size < MAX_DIALS ? this.#nextAt : Infinity;
-    return Math.min(next, ...[...this.#dials.values()].map((dial) => dial.giveUpAt));
+    return this.#dial?.giveUpAt ?? this.#nextAt;
+  }
+
+  /** The connection that is being dialled. */
+  get link(): number | undefined {
+    return this.#dial?.link;
+  }
+
+  get #isActive(): boolean {
+    return this.#dial !== undefined || this.#nextAt < Infinity;
   }
 
   offer(doors: string[]): void {
@@ -43,66 +65,75 @@ export class Dialer {
     this.#round = [];
   }
 
-  /** Wants a connection at once. */
+  /** Wants a connection at once, unless it is dialling already. */
   start(now: number): void {
-    this.#tries = 0;
+    if (this.#isActive) return;
+    this.#tries = this.#timeouts = 0;
     this.#nextAt = now;
   }
 
-  /** Wants a connection after a pause that grows with each try. */
+  /** The same, after a pause that grows with each try. */
   retry(now: number): void {
-    this.#nextAt = Math.min(this.#nextAt, now + this.#backoff());
+    if (!this.#isActive) this.#nextAt = now + this.#backoff();
   }
 
-  /** Wants none any more, and returns the dials that were under way. */
-  stop(): number[] {
-    const links = [...this.#dials.keys()];
-    this.#dials.clear();
+  stop(): void {
+    this.#dial = undefined;
     this.#nextAt = Infinity;
     this.#round = [];
-    return links;
   }
 
-  /** Gives a dial that has opened until `giveUpAt` to be welcomed, and returns its rivals. */
-  choose(link: number, giveUpAt: number): number[] {
-    const rivals = [...this.#dials.keys()].filter((other) => other !== link);
-    for (const rival of rivals) this.#dials.delete(rival);
-    for (const dial of this.#dials.values()) dial.giveUpAt = Math.max(dial.giveUpAt, giveUpAt);
-    this.#nextAt = Infinity;
-    return rivals;
+  /** Gives the door time to answer what is sent to it at `from`. */
+  expectAnswer(from: number): void {
+    const dial = this.#dial;
+    if (dial) dial.giveUpAt = Math.max(dial.giveUpAt ?? from, from + dial.patienceMs);
   }
 
-  isDialling(link: number): boolean {
-    return this.#dials.has(link);
+  noteAnswer(): void {
+    if (this.#dial) this.#dial.giveUpAt = undefined;
   }
 
-  fail(now: number, link: number): void {
-    this.#dials.delete(link);
+  /** Returns how long the dial took. */
+  noteWelcome(now: number): number {
+    this.noteAnswer();
+    return (this.#tookMs = now - (this.#dial?.began ?? now));
+  }
+
+  fail(now: number): void {
+    if (this.deadline <= now) this.#timeouts += 1;
+    this.#dial = undefined;
     this.retry(now);
   }
 
-  succeed(link: number): void {
-    this.#previous = this.#dials.get(link)?.url;
-    this.#dials.delete(link);
+  succeed(): void {
+    this.#previous = this.#dial?.url;
+    this.stop();
   }
 
-  overdue(now: number): number[] {
-    return [...this.#dials].filter(([, dial]) => dial.giveUpAt <= now).map(([link]) => link);
-  }
-
-  /** Starts a dial if one is due. */
-  dial(now: number, timeoutMs: number, cause: Cause): { link: number; url: string } | undefined {
-    if (this.#nextAt > now || this.#dials.size >= MAX_DIALS) return undefined;
+  /** Starts a dial if one is due. It gets at least twice the slowness of the last connection. */
+  dial(now: number, cause: Cause, slownessMs: number): { link: number; url: string } | undefined {
+    if (this.#nextAt > now) return undefined;
+    this.#nextAt = Infinity;
     if (this.#round.length === 0) this.#planRound(cause);
     const url = this.#round.shift();
     if (url === undefined) return undefined;
+    const first = this.#firstLimitMs(cause, url);
+    const grown = Math.max(first, slownessMs * 2) * GROWTH ** this.#timeouts;
+    const limit = Math.min(grown, Math.max(LONGEST_LIMIT_MS, first));
     const link = ++this.#lastLink;
-    // Each full set of failed dials earns the next more time, for the sake of slow networks.
-    const factor = Math.min(1 + Math.floor(this.#tries++ / MAX_DIALS), 5);
-    this.#dials.set(link, { url, giveUpAt: now + timeoutMs * factor });
-    const staggerMs = cause === "resume" ? URGENT_STAGGER_MS : STAGGER_MS;
-    this.#nextAt = now + Math.max(staggerMs, this.#backoff());
+    this.#tries += 1;
+    const patienceMs = Math.max(limit, this.usualMs);
+    this.#dial = { link, url, began: now, patienceMs, giveUpAt: now + limit };
     return { link, url };
+  }
+
+  #firstLimitMs(cause: Cause, url: string): number {
+    // The old connection works meanwhile.
+    if (cause === "handover") return this.usualMs * 2;
+    const hasOtherDoor = [...this.#offered, ...this.configured].some((door) => door !== url);
+    if (cause === "first" || !hasOtherDoor) return this.usualMs;
+    // The game waits, and this door may have died together with the last.
+    return Math.min(Math.max(this.#tookMs * 2, this.usualMs / 3), this.usualMs);
   }
 
   /** Offered and configured doors take turns, since either list may be out of date as a whole. */

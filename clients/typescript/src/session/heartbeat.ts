@@ -1,4 +1,4 @@
-// Telling a dead connection from a quiet one, and from a stall of our own process.
+// Telling a silent connection from a quiet one, from a slow one, and from a stall of our own process.
 
 import type { Timing } from "./api.js";
 
@@ -8,45 +8,80 @@ const STALL_MS = 100;
 /** A background tab's timers are always late, so a ping is excused only this often. */
 const MAX_EXCUSES = 3;
 
-export class Heartbeat {
-  #expecting = false;
-  /** Set while a ping is unanswered. */
-  #giveUpAt: number | undefined;
-  #excuses = 0;
+/** A slow answer to a ping is remembered this long, and counts for no more than that. */
+const SLOWNESS_LASTS_MS = 30_000;
+const MAX_SLOWNESS_MS = 5000;
 
-  /** `since` is the start of the silence that counts. */
-  constructor(
-    private since: number,
-    private readonly timing: Timing,
-  ) {}
+export class Heartbeat {
+  /** The start of the silence that counts. */
+  #since = 0;
+  #expecting = false;
+  /** The door has said that it may be silent until then. */
+  behindUntil = 0;
+  /** A second ping would only wait behind the first. */
+  awaitsPong = false;
+  /** Set until something is heard. It is never `due` again once the connection is silent. */
+  #ping: { at: number; due: number; excuses: number } | undefined;
+  /** The longest recent wait after a ping. */
+  #slowness = { ms: 0, until: 0 };
+
+  constructor(private readonly timing: Timing) {}
 
   get deadline(): number {
-    const silence = this.#expecting ? this.timing.busyMs : this.timing.idleMs;
-    return this.#giveUpAt ?? this.since + silence;
+    const quiet = this.#expecting ? this.timing.busyMs : this.timing.idleMs;
+    return this.#ping?.due ?? Math.max(this.behindUntil, this.#since + quiet);
+  }
+
+  /** When the ping was due that a silent connection hasn't answered. */
+  get silentSince(): number | undefined {
+    return this.#ping?.due === Infinity ? this.#ping.at : undefined;
+  }
+
+  /** How long the door has lately taken to answer a ping. */
+  slownessMs(now: number): number {
+    return now < this.#slowness.until ? this.#slowness.ms : 0;
+  }
+
+  /** Forgets all but the slowness, which may lie in a path that the next connection takes too. */
+  restart(now: number): void {
+    this.#since = this.behindUntil = now;
+    this.#expecting = this.awaitsPong = false;
+    this.#ping = undefined;
   }
 
   hear(now: number): void {
-    this.since = now;
-    this.#giveUpAt = undefined;
-    this.#excuses = 0;
+    if (this.#ping && (this.#ping.excuses === 0 || this.silentSince !== undefined)) {
+      const wait = Math.min(now - this.#ping.at, MAX_SLOWNESS_MS);
+      const known = this.slownessMs(now);
+      if (wait * 2 >= known) {
+        this.#slowness = { ms: Math.max(wait, known), until: now + SLOWNESS_LASTS_MS };
+      }
+    }
+    this.#since = now;
+    this.#ping = undefined;
   }
 
   /** Silence before a frame was owed says nothing about the door. */
   expect(now: number, expecting: boolean): void {
-    if (expecting && !this.#expecting) this.since = now;
+    if (expecting && !this.#expecting) this.#since = now;
     this.#expecting = expecting;
   }
 
-  check(now: number, patienceMs: number): "wait" | "ping" | "dead" {
+  check(now: number, patienceMs: number): "wait" | "ping" | "silent" {
     const lateness = now - this.deadline;
     if (lateness < 0) return "wait";
-    if (this.#giveUpAt === undefined) {
-      this.#giveUpAt = now + patienceMs;
+    if (!this.#ping) {
+      this.#ping = { at: now, due: now + patienceMs, excuses: 0 };
+      if (this.awaitsPong) return "wait";
+      this.awaitsPong = true;
       return "ping";
     }
-    if (lateness <= STALL_MS || this.#excuses >= MAX_EXCUSES) return "dead";
-    this.#excuses += 1;
-    this.#giveUpAt = now + Math.min(lateness, patienceMs);
-    return "wait";
+    if (lateness > STALL_MS && this.#ping.excuses < MAX_EXCUSES) {
+      this.#ping.excuses += 1;
+      this.#ping.due = now + Math.min(lateness, patienceMs);
+      return "wait";
+    }
+    this.#ping.due = Infinity;
+    return "silent";
   }
 }

@@ -16,6 +16,7 @@ import { Channels } from "./channels.js";
 import { Dialer } from "./dialer.js";
 import type { Cause, SessionEvent, SessionOptions } from "./api.js";
 import { Heartbeat } from "./heartbeat.js";
+import { Spare, type Welcome } from "./spare.js";
 
 /** The most bytes that a message's name and body may have together. */
 export const MAX_SEND_BYTES = MAX_MESSAGE_BYTES - 64;
@@ -25,6 +26,14 @@ const ACK_DELAY_MS = 20_000;
 
 /** A connection that lasts less than this counts as a failed dial, so that retries back off. */
 const STABLE_MS = 1000;
+
+/** A connection that has been silent this long is replaced whatever the cluster says. */
+const LONGEST_SILENCE_MS = 45_000;
+
+/** The most times that `patienceMs` doubles. */
+const MAX_SILENCES = 5;
+
+type ChannelFrame = Extract<DoorFrame, { channel: number }>;
 
 /**
  * One client's channels, kept whole across any number of connections. After every call, a driver
@@ -39,12 +48,19 @@ export class Session {
   #pass: string | undefined;
   readonly #channels = new Channels();
   readonly #dialer: Dialer;
-  #current: { link: number; openedAt: number; heartbeat: Heartbeat } | undefined;
+  readonly #heartbeat: Heartbeat;
+  #current: { link: number; node: string; openedAt: number; mustHandOver: boolean } | undefined;
+  #spare: Spare | undefined;
+  /**
+   * The connection that a handover has left. It carries each message too and is read, until the
+   * actors deliver to the new one.
+   */
+  #overlap: { link: number; until: number } | undefined;
   #wasConnected = false;
   #failed = false;
   /**
-   * Connections given up as silent since the last progress. A slow network can take longer than
-   * `patienceMs` over one large message, so each doubles it.
+   * Connections to live nodes that were replaced as silent since the last progress. A slow network
+   * can take longer than `patienceMs` over one large message, so each doubles it.
    */
   #silences = 0;
   #ackAt = Infinity;
@@ -56,21 +72,23 @@ export class Session {
     private readonly options: SessionOptions,
   ) {
     this.#token = options.token;
-    this.#dialer = new Dialer(options.doors);
+    this.#dialer = new Dialer(options.doors, options.timing.dialMs);
+    this.#heartbeat = new Heartbeat(options.timing);
     this.#dialer.start(now);
     this.#dial(now);
   }
 
   /** When to call `handleTimeout`; `Infinity` for never. */
   get deadline(): number {
-    const own = this.#current ? Math.min(this.#current.heartbeat.deadline, this.#ackAt) : Infinity;
+    const beside = Math.min(this.#spare?.deadline ?? Infinity, this.#overlap?.until ?? Infinity);
+    const own = this.#current ? Math.min(this.#heartbeat.deadline, this.#ackAt, beside) : Infinity;
     return Math.min(own, this.#dialer.deadline);
   }
 
   /** Opens a channel. Messages may be sent on it at once. */
   join(actor: string, subscribe: boolean): number {
     const state = this.#channels.add(actor, subscribe);
-    this.#write([this.#channels.update(state, () => state.open())]);
+    this.#write([this.#channels.update(state, () => state.open(false))]);
     return state.channel;
   }
 
@@ -98,66 +116,99 @@ export class Session {
 
   /** Ends the session at once. */
   fail({ code, reason }: Failure): void {
-    this.#hangUpAll();
+    this.#endOverlap();
+    this.#close(this.#current?.link);
+    this.#current = undefined;
+    this.#dropDial();
     this.#failed = true;
     this.events.push({ type: "failed", code, reason });
   }
 
   handleOpened(now: number, link: number): void {
-    if (!this.#dialer.isDialling(link)) return;
-    const rivals = this.#dialer.choose(link, now + this.options.timing.dialMs);
-    this.#frames = this.#frames.filter(([to]) => !rivals.includes(to));
-    for (const rival of rivals) this.events.push({ type: "hangup", link: rival });
+    if (this.#dialer.link !== link) return;
+    this.#dialer.expectAnswer(now);
     const session = this.options.name;
-    const pass = this.#current && this.#pass;
+    const pass = this.#current?.mustHandOver && !this.#isLost(now) && this.#pass;
     this.#frames.push([link, { type: "hello", token: pass || this.#token, session, epoch: link }]);
     if (!pass) this.#tokenIsNew = false;
   }
 
   /** A dial failed, or a socket broke or was closed. */
   handleBroken(now: number, link: number): void {
-    this.#lose(now, link, false);
+    this.#frames = this.#frames.filter(([to]) => to !== link);
+    if (this.#overlap?.link === link) this.#overlap = undefined;
+    if (this.#dialer.link === link) {
+      this.#spare = undefined;
+      return this.#dialer.fail(now);
+    }
+    if (this.#current?.link !== link) return;
+    const wasStable = now >= this.#current.openedAt + STABLE_MS;
+    this.#current = undefined;
+    this.#endOverlap();
+    this.events.push({ type: "disconnected", link, silent: false });
+    if (this.#spare) return this.#switchToSpare(now, this.#spare);
+    if (wasStable) this.#dialer.start(now);
+    else this.#dialer.retry(now);
+    this.#dial(now);
   }
 
-  /** Does what is due: acknowledges, pings, gives a connection up, or dials. */
+  /** Does what is due: acknowledges, pings, dials, or changes connection. */
   handleTimeout(now: number): void {
     if (this.#current) {
       if (this.#ackAt <= now) this.#write(this.#channels.acknowledgeAll());
-      const { link, heartbeat } = this.#current;
-      const verdict = heartbeat.check(now, this.options.timing.patienceMs * 2 ** this.#silences);
+      const verdict = this.#heartbeat.check(now, this.#patienceMs(now));
       if (verdict === "ping") this.#write([{ type: "ping" }]);
-      if (verdict === "dead") this.#hangUp(now, link, true);
+      if (verdict === "silent") this.#dialer.start(now);
     }
-    for (const link of this.#dialer.overdue(now)) this.#hangUp(now, link);
+    if (this.#overlap && this.#overlap.until <= now) this.#endOverlap();
+    const { link, deadline } = this.#dialer;
+    if (link !== undefined && deadline <= now) this.#hangUp(now, link);
+    this.#tendSpare(now);
     this.#dial(now);
   }
 
   /** A frame arrived. Those of a link that was hung up are ignored, and will come again. */
   handleFrame(now: number, link: number, frame: DoorFrame): void {
-    if (this.#dialer.isDialling(link)) return this.#handleGreeting(now, link, frame);
-    if (this.#current?.link !== link) return;
-    this.#current.heartbeat.hear(now);
+    if (this.#spare?.link === link) return this.#handleAtSpare(now, this.#spare, frame);
+    if (this.#dialer.link === link) return this.#handleGreeting(now, link, frame);
+    if (this.#overlap?.link === link) return this.#handleOverlapping(now, link, frame);
+    const current = this.#current;
+    if (current?.link !== link) return;
+    if (this.#heartbeat.silentSince !== undefined && !current.mustHandOver) this.#dropDial();
+    this.#heartbeat.hear(now);
     switch (frame.type) {
       case "moved":
+        current.node = frame.node;
+        return this.events.push(frame);
       case "expiring":
       case "renewed":
       case "renew_failed":
         return this.events.push(frame);
       case "handover":
         if (frame.doors.length === 0) return;
+        current.mustHandOver = true;
         this.#pass = frame.pass;
         this.#dialer.offer(frame.doors);
-        if (this.#dialer.deadline === Infinity) this.#dialer.start(now);
+        this.#dialer.start(now);
         return this.#dial(now);
       case "pong":
+        this.#heartbeat.awaitsPong = false;
         if (!this.#channels.isExpecting) this.#silences = 0;
+        return;
+      case "behind":
+        this.#heartbeat.behindUntil = now + frame.seconds * 1000;
+        return;
+      // A late answer, from when this connection was the spare.
+      case "gone":
+      case "alive":
         return;
       case "error":
         return isFinal(frame) ? this.fail(frame) : this.#hangUp(now, link);
       case "welcome":
         return this.#hangUp(now, link);
       default:
-        return this.#handleChannelFrame(now, link, frame);
+        this.#handleChannelFrame(now, link, frame, Infinity);
+        if (!this.#channels.hasOverlap) this.#endOverlap();
     }
   }
 
@@ -165,36 +216,111 @@ export class Session {
   takeFrames(now: number): [link: number, frame: ClientFrame][] {
     const frames = this.#frames.splice(0);
     if (this.#current) {
-      const { link, heartbeat } = this.#current;
-      for (let next; (next = this.#channels.nextFrame());) frames.push([link, next]);
-      heartbeat.expect(now, this.#channels.isExpecting);
+      for (let next; (next = this.#channels.nextFrame());) {
+        frames.push([this.#current.link, next], ...this.#repeatOnOverlapping(next));
+      }
+      this.#heartbeat.expect(now, this.#channels.isExpecting);
     }
     if (!this.#channels.hasUnreported) this.#ackAt = Infinity;
     return frames;
   }
 
   #handleGreeting(now: number, link: number, frame: DoorFrame): void {
-    if (frame.type === "welcome") {
-      const cause = this.#cause();
-      this.#dialer.succeed(link);
-      this.#dialer.offer(frame.doors);
-      this.#hangUpAll();
-      this.#wasConnected = true;
-      this.#current = { link, openedAt: now, heartbeat: new Heartbeat(now, this.options.timing) };
-      if (this.#tokenIsNew) this.#write([{ type: "renew", token: this.#token }]);
-      this.#write(this.#channels.openAll(frame.window));
-      return this.events.push({ type: "connected", link, node: frame.node, cause });
+    // While the old connection may work, a refusal ends only the new one.
+    if (frame.type === "error" && isFinal(frame) && this.#isLost(now)) return this.fail(frame);
+    if (frame.type !== "welcome") return this.#hangUp(now, link);
+    const tookMs = this.#dialer.noteWelcome(now);
+    if (this.#current?.mustHandOver) return this.#switch(now, link, frame, "handover");
+    const { silentSince } = this.#heartbeat;
+    if (!this.#current || silentSince === undefined) {
+      return this.#switch(now, link, frame, this.#cause());
     }
-    // A refused handover leaves the old connection, which still works.
-    if (frame.type === "error" && !this.#current && isFinal(frame)) return this.fail(frame);
-    this.#hangUp(now, link);
+    // A path that held the dial up may hold up the silent connection as long.
+    const graceMs = (this.#patienceMs(now) + tookMs) * 2;
+    const earliest = now + this.options.timing.patienceMs * 2;
+    const switchAt = Math.max(silentSince + LONGEST_SILENCE_MS, earliest);
+    this.#spare = new Spare(link, frame, now, graceMs, switchAt);
+    this.#tendSpare(now);
   }
 
-  #handleChannelFrame(
-    now: number,
-    link: number,
-    frame: Extract<DoorFrame, { channel: number }>,
-  ): void {
+  #handleAtSpare(now: number, spare: Spare, frame: DoorFrame): void {
+    switch (frame.type) {
+      case "gone":
+        return this.#switchToSpare(now, spare);
+      case "alive":
+        this.#dialer.noteAnswer();
+        return spare.hearAlive(now);
+      case "pong":
+        this.#dialer.noteAnswer();
+        return spare.hearPong(now);
+      case "behind":
+        return this.#dialer.expectAnswer(now + frame.seconds * 1000);
+      case "moved":
+        return void (spare.welcome.node = frame.node);
+      case "expiring":
+        return this.events.push(frame);
+      // So a spare never holds up a drain.
+      default:
+        return this.#hangUp(now, spare.link);
+    }
+  }
+
+  #tendSpare(now: number): void {
+    if (!this.#spare || !this.#current) return;
+    if (this.#spare.switchAt <= now) {
+      this.#silences = Math.min(this.#silences + 1, MAX_SILENCES);
+      this.#switchToSpare(now, this.#spare);
+    } else if (this.#spare.takeProbe(now)) {
+      this.#frames.push([this.#spare.link, { type: "probe", node: this.#current.node }]);
+      this.#dialer.expectAnswer(now);
+    }
+  }
+
+  #switchToSpare(now: number, spare: Spare): void {
+    if (this.#current) {
+      this.#close(this.#current.link);
+      this.events.push({ type: "disconnected", link: this.#current.link, silent: true });
+    }
+    this.#current = this.#spare = undefined;
+    this.#switch(now, spare.link, spare.welcome, "resume");
+  }
+
+  #switch(now: number, link: number, { node, doors, window }: Welcome, cause: Cause): void {
+    this.#dialer.succeed();
+    this.#dialer.offer(doors);
+    this.#endOverlap();
+    // An actor that can't be reached must not keep the old node from leaving.
+    const until = now + this.options.timing.dialMs;
+    this.#overlap = this.#current && { link: this.#current.link, until };
+    this.#current = { link, node, openedAt: now, mustHandOver: false };
+    this.#wasConnected = true;
+    this.#heartbeat.restart(now);
+    if (this.#tokenIsNew) this.#write([{ type: "renew", token: this.#token }]);
+    this.#write(this.#channels.openAll(window, this.#overlap !== undefined));
+    if (!this.#channels.hasOverlap) this.#endOverlap();
+    this.events.push({ type: "connected", link, node, cause });
+  }
+
+  /** Whatever is ignored here comes again on the new connection. */
+  #handleOverlapping(now: number, link: number, frame: DoorFrame): void {
+    if (!("seq" in frame) && frame.type !== "ack") return;
+    const state = this.#channels.get(frame.channel);
+    // The new door would take a message that it has never seen for a gap.
+    if (state?.overlap !== undefined) this.#handleChannelFrame(now, link, frame, state.lastSent);
+  }
+
+  /** The message for the old connection too, if its actor may still deliver there. */
+  #repeatOnOverlapping(frame: ClientFrame): [link: number, frame: ClientFrame][] {
+    if (!this.#overlap || (frame.type !== "tell" && frame.type !== "ask")) return [];
+    const state = this.#channels.get(frame.channel);
+    if (state?.overlap === undefined || state.overlap + 1 !== frame.seq) return [];
+    state.overlap = frame.seq;
+    // It acknowledges nothing, or the actor might forget what the new door has yet to get.
+    return [[this.#overlap.link, { ...frame, received: 0 }]];
+  }
+
+  /** Messages after `most` are not taken for acknowledged. */
+  #handleChannelFrame(now: number, link: number, frame: ChannelFrame, most: number): void {
     const { channel } = frame;
     const state = this.#channels.get(channel);
     if (!state) return;
@@ -203,6 +329,12 @@ export class Session {
       this.#channels.update(state, () => (state.binding = frame.binding));
       return this.events.push({ type: "joined", channel });
     }
+    if (frame.type === "resumed") {
+      return this.#channels.update(state, () => (state.overlap = undefined));
+    }
+    if (frame.type === "window") {
+      return void this.#channels.update(state, () => (state.window = frame.messages));
+    }
     if (frame.type === "skip") {
       this.#channels.update(state, () => (state.received = Math.max(state.received, frame.seq)));
       return;
@@ -210,10 +342,11 @@ export class Session {
     const isGap = "seq" in frame && frame.seq > state.received + 1;
     if (isGap || frame.ack > state.lastSeq) return this.#hangUp(now, link);
     if ("seq" in frame && frame.seq > state.received) this.#deliver(now, state, frame);
-    if (frame.ack > state.ack) {
-      this.#channels.update(state, () => state.acknowledge(frame.ack));
+    const ack = Math.min(frame.ack, most);
+    if (ack > state.ack) {
+      this.#channels.update(state, () => state.acknowledge(ack));
       this.#silences = 0;
-      this.events.push({ type: "acked", channel, ack: frame.ack });
+      this.events.push({ type: "acked", channel, ack });
     }
     if (frame.type === "closed") {
       this.#channels.remove(state);
@@ -236,38 +369,48 @@ export class Session {
     if (this.#current) for (const frame of frames) this.#frames.push([this.#current.link, frame]);
   }
 
-  /** What a connection that is made now would be for. */
+  /** What a connection that is dialled now would be for. */
   #cause(): Cause {
-    return this.#current ? "handover" : this.#wasConnected ? "resume" : "first";
+    if (this.#current?.mustHandOver && this.#heartbeat.silentSince === undefined) return "handover";
+    return this.#wasConnected ? "resume" : "first";
+  }
+
+  /** Whether there is no connection, or no more hope for it. */
+  #isLost(now: number): boolean {
+    return !this.#current || now >= (this.#heartbeat.silentSince ?? now) + LONGEST_SILENCE_MS;
+  }
+
+  /** How long the door has to answer a ping. */
+  #patienceMs(now: number): number {
+    const usual = this.options.timing.patienceMs * 2 ** this.#silences;
+    return Math.max(usual, this.#heartbeat.slownessMs(now) * 2);
   }
 
   #dial(now: number): void {
-    const dial = this.#dialer.dial(now, this.options.timing.dialMs, this.#cause());
+    const dial = this.#dialer.dial(now, this.#cause(), this.#heartbeat.slownessMs(now));
     if (dial) this.events.push({ type: "dial", ...dial });
   }
 
-  #hangUp(now: number, link: number, silent = false): void {
-    this.events.push({ type: "hangup", link });
-    this.#lose(now, link, silent);
+  #dropDial(): void {
+    this.#close(this.#dialer.link);
+    this.#dialer.stop();
+    this.#spare = undefined;
   }
 
-  #hangUpAll(): void {
-    const links = [...(this.#current ? [this.#current.link] : []), ...this.#dialer.stop()];
-    for (const link of links) this.events.push({ type: "hangup", link });
-    this.#current = undefined;
-    this.#frames = [];
+  #endOverlap(): void {
+    this.#close(this.#overlap?.link);
+    this.#overlap = undefined;
   }
 
-  #lose(now: number, link: number, silent: boolean): void {
+  #hangUp(now: number, link: number): void {
+    this.#close(link);
+    this.handleBroken(now, link);
+  }
+
+  #close(link: number | undefined): void {
+    if (link === undefined) return;
     this.#frames = this.#frames.filter(([to]) => to !== link);
-    if (this.#dialer.isDialling(link)) return this.#dialer.fail(now, link);
-    if (this.#current?.link !== link) return;
-    if (now < this.#current.openedAt + STABLE_MS) this.#dialer.retry(now);
-    else this.#dialer.start(now);
-    this.#current = undefined;
-    this.#silences = Math.min(this.#silences + Number(silent), 5);
-    this.events.push({ type: "disconnected", link, silent });
-    this.#dial(now);
+    this.events.push({ type: "hangup", link });
   }
 }
 

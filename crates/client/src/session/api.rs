@@ -25,9 +25,10 @@ pub struct Timing {
     pub busy: Duration,
     /// Silence before a ping otherwise. A client that only listens notices a dead door this late.
     pub idle: Duration,
-    /// Silence after a ping before the connection is given up. It grows while that doesn't help.
+    /// Silence after a ping before another connection is dialled beside it. It grows while the door is slow.
     pub patience: Duration,
-    /// How long a door has to open a new connection, and then to welcome it. It grows likewise.
+    /// How long a door has to open a new connection, and then to welcome it. It grows while dials run
+    /// out of time. A handover starts with twice this, and a resume with as little as a third.
     pub dial: Duration,
 }
 
@@ -35,7 +36,7 @@ impl Default for Timing {
     fn default() -> Self {
         Self {
             busy: Duration::from_millis(700),
-            idle: Duration::from_secs(30),
+            idle: Duration::from_secs(3),
             patience: Duration::from_millis(1500),
             dial: Duration::from_secs(3),
         }
@@ -67,7 +68,7 @@ pub enum Event {
     Hangup { link: Link },
     /// The session now runs over `link`, which `node` holds.
     Connected { link: Link, node: String, cause: Cause },
-    /// The connection in use broke, or was given up as `silent`. The session will resume.
+    /// The connection in use broke, or was `silent` and is being replaced. The session will resume.
     Disconnected { link: Link, silent: bool },
     /// The same connection is now held by `node`.
     Moved { node: String },

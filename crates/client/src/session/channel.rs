@@ -63,6 +63,10 @@ pub(super) struct ChannelState {
     pub(super) ack: u64,
     /// The front part of `unacknowledged`, which went out on the present connection.
     pub(super) in_flight: Amount,
+    /// The most messages in flight that the door has asked for.
+    pub(super) window: usize,
+    /// While the actor may still deliver to the connection before: the last message that went out on that.
+    overlap: Option<u64>,
     /// The asks that have no answer yet. An actor may answer them in any order.
     unanswered: BTreeSet<u64>,
     pub(super) received: u64,
@@ -83,6 +87,8 @@ impl ChannelState {
             unacknowledged: VecDeque::new(),
             ack: 0,
             in_flight: Amount::default(),
+            window: usize::MAX,
+            overlap: None,
             unanswered: BTreeSet::new(),
             received: 0,
             reported: 0,
@@ -103,9 +109,32 @@ impl ChannelState {
         self.ack + self.unacknowledged.len() as u64
     }
 
+    /// The last message that went out on the present connection, or that needn't.
+    pub(super) fn last_sent(&self) -> u64 {
+        self.ack + self.in_flight.messages as u64
+    }
+
+    pub(super) fn overlaps(&self) -> bool {
+        self.overlap.is_some()
+    }
+
+    /// Says, before `open`, whether the connection before is kept for a while.
+    pub(super) fn set_overlap(&mut self, overlaps: bool) {
+        self.overlap = (overlaps && self.binding.is_some()).then(|| self.last_sent());
+    }
+
+    pub(super) fn end_overlap(&mut self) {
+        self.overlap = None;
+    }
+
+    /// Whether this message is the next for the connection before. If so, it counts as sent there.
+    pub(super) fn repeats(&mut self, seq: u64) -> bool {
+        self.overlap.as_mut().filter(|last| **last + 1 == seq).map(|last| *last = seq).is_some()
+    }
+
     /// The first frame on a new connection. All that is unacknowledged goes out again after it.
     pub(super) fn open(&mut self) -> ClientFrame {
-        self.in_flight = Amount::default();
+        (self.in_flight, self.window) = (Amount::default(), usize::MAX);
         if self.leave == Leave::Sent {
             self.leave = Leave::Wanted;
         }
@@ -163,7 +192,7 @@ impl ChannelState {
             return ClientFrame::Leave { channel };
         };
         self.in_flight += Amount::of(&message);
-        let seq = Some(self.ack + self.in_flight.messages as u64);
+        let seq = Some(self.last_sent());
         ClientFrame::Send { channel, seq, received: self.report(), ask, message }
     }
 

@@ -15,6 +15,7 @@ struct Totals {
     in_flight: Amount,
     expecting: usize,
     unreported: usize,
+    overlapping: usize,
 }
 
 impl Totals {
@@ -22,12 +23,14 @@ impl Totals {
         self.in_flight += state.in_flight;
         self.expecting += usize::from(state.is_expecting());
         self.unreported += usize::from(state.has_unreported());
+        self.overlapping += usize::from(state.overlaps());
     }
 
     fn remove(&mut self, state: &ChannelState) {
         self.in_flight -= state.in_flight;
         self.expecting -= usize::from(state.is_expecting());
         self.unreported -= usize::from(state.has_unreported());
+        self.overlapping -= usize::from(state.overlaps());
     }
 }
 
@@ -79,9 +82,15 @@ impl Channels {
     }
 
     /// Starts every channel afresh on a new connection.
-    pub(super) fn open_all(&mut self, window: u32, mut send: impl FnMut(ClientFrame)) {
+    pub(super) fn open_all(
+        &mut self,
+        window: u32,
+        overlaps: bool,
+        mut send: impl FnMut(ClientFrame),
+    ) {
         self.window.messages = window as usize;
         for at in 0..self.states.len() {
+            self.update_at(at, |state| state.set_overlap(overlaps));
             send(self.update_at(at, ChannelState::open));
         }
     }
@@ -124,6 +133,10 @@ impl Channels {
         self.totals.unreported > 0
     }
 
+    pub(super) fn has_overlap(&self) -> bool {
+        self.totals.overlapping > 0
+    }
+
     /// One channel gets half of the window, so that a stuck actor doesn't block the others.
     fn share(&self) -> Amount {
         Amount { messages: self.window.messages / 2, bytes: self.window.bytes / 2 }
@@ -148,5 +161,6 @@ impl Channels {
 }
 
 fn sendable(state: &ChannelState, share: Amount) -> Option<Amount> {
-    state.next_amount().filter(|next| state.in_flight.has_room(*next, share))
+    let limit = Amount { messages: share.messages.min(state.window), ..share };
+    state.next_amount().filter(|next| state.in_flight.has_room(*next, limit))
 }

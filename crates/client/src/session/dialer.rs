@@ -1,8 +1,7 @@
 //! Which door to try next, and when.
 //!
-//! A door that doesn't answer may be dead or only far away. So a dial isn't cut short: another is
-//! started beside it, and the first to open wins. Only that one says hello, because a node that
-//! hears two of one session closes the older connection, which may be the one in use by then.
+//! There is one dial at a time. A door that doesn't answer may be dead or only slow, and more dials
+//! would make it slower. So each dial that runs out of time earns the next one more.
 
 use std::{
     sync::Arc,
@@ -11,19 +10,22 @@ use std::{
 
 use super::{Cause, Link};
 
-const MAX_DIALS: usize = 3;
-/// The head start of each dial while a lost connection holds up the game, and otherwise.
-const URGENT_STAGGER: Duration = Duration::from_millis(400);
-const STAGGER: Duration = Duration::from_secs(1);
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// A dial's time limit grows by this factor, until it has reached the longest.
+const GROWTH: f64 = 1.5;
+const LONGEST_LIMIT: Duration = Duration::from_secs(30);
 /// How many of the configured doors one round tries.
 const CONFIGURED_PER_ROUND: usize = 4;
 
 struct Dial {
     link: Link,
     url: Arc<str>,
-    give_up_at: Instant,
+    began: Instant,
+    /// How long the door has for each answer, once it has shown that it is there.
+    patience: Duration,
+    /// Set while the door owes an answer.
+    give_up_at: Option<Instant>,
 }
 
 pub(super) struct Dialer {
@@ -34,11 +36,14 @@ pub(super) struct Dialer {
     previous: Option<Arc<str>>,
     /// The rest of this round, backwards.
     round: Vec<Arc<str>>,
-    dials: Vec<Dial>,
-    /// Set while a connection is wanted.
+    dial: Option<Dial>,
+    /// Set between two dials.
     next_at: Option<Instant>,
     last_link: u32,
     tries: u32,
+    timeouts: i32,
+    /// How long the last dial that was welcomed took.
+    took: Duration,
     random: fastrand::Rng,
 }
 
@@ -49,10 +54,12 @@ impl Dialer {
             configured,
             offered: Vec::new(),
             previous: None,
-            dials: Vec::new(),
+            dial: None,
             next_at: None,
             last_link: 0,
             tries: 0,
+            timeouts: 0,
+            took: Duration::ZERO,
             random: fastrand::Rng::with_seed(seed),
         }
     }
@@ -64,79 +71,105 @@ impl Dialer {
         }
     }
 
-    /// Schedules the next dial for now.
+    fn is_active(&self) -> bool {
+        self.dial.is_some() || self.next_at.is_some()
+    }
+
+    /// Schedules a dial for now, unless it is dialling already.
     pub(super) fn start(&mut self, now: Instant) {
-        self.tries = 0;
-        self.next_at = Some(now);
+        if !self.is_active() {
+            (self.tries, self.timeouts, self.next_at) = (0, 0, Some(now));
+        }
     }
 
-    /// Schedules the next dial after a pause that grows with each try.
+    /// The same, after a pause that grows with each try.
     pub(super) fn retry(&mut self, now: Instant) {
-        let at = now + self.backoff();
-        self.next_at = Some(self.next_at.map_or(at, |planned| planned.min(at)));
+        if !self.is_active() {
+            self.next_at = Some(now + self.backoff());
+        }
     }
 
-    /// Stops dialling, and returns the dials that were under way.
-    pub(super) fn stop(&mut self) -> impl Iterator<Item = Link> + use<> {
+    /// Stops dialling, and returns the dial that was under way.
+    pub(super) fn stop(&mut self) -> Option<Link> {
         self.next_at = None;
         self.round = Vec::new();
-        std::mem::take(&mut self.dials).into_iter().map(|dial| dial.link)
-    }
-
-    /// Gives a dial that has opened until `give_up_at` to be welcomed, and returns the other dials.
-    pub(super) fn choose(&mut self, link: Link, give_up_at: Instant) -> Vec<Link> {
-        let rivals =
-            self.dials.extract_if(.., |dial| dial.link != link).map(|dial| dial.link).collect();
-        self.dials.iter_mut().for_each(|dial| dial.give_up_at = dial.give_up_at.max(give_up_at));
-        self.next_at = None;
-        rivals
+        self.dial.take().map(|dial| dial.link)
     }
 
     pub(super) fn is_dialling(&self, link: Link) -> bool {
-        self.dials.iter().any(|dial| dial.link == link)
+        self.dial.as_ref().is_some_and(|dial| dial.link == link)
     }
 
-    pub(super) fn fail(&mut self, now: Instant, link: Link) {
-        self.dials.retain(|dial| dial.link != link);
+    /// Gives the door time to answer what is sent to it at `from`.
+    pub(super) fn expect_answer(&mut self, from: Instant) {
+        if let Some(dial) = &mut self.dial {
+            dial.give_up_at = dial.give_up_at.max(Some(from + dial.patience));
+        }
+    }
+
+    pub(super) fn note_answer(&mut self) {
+        self.dial.iter_mut().for_each(|dial| dial.give_up_at = None);
+    }
+
+    /// Returns how long the dial took.
+    pub(super) fn note_welcome(&mut self, now: Instant) -> Duration {
+        self.note_answer();
+        self.took = self.dial.as_ref().map_or(self.took, |dial| now - dial.began);
+        self.took
+    }
+
+    pub(super) fn fail(&mut self, now: Instant) {
+        self.timeouts += i32::from(self.overdue(now).is_some());
+        self.dial = None;
         self.retry(now);
     }
 
-    pub(super) fn succeed(&mut self, link: Link) {
-        let winner = self.dials.extract_if(.., |dial| dial.link == link).next();
-        self.previous = winner.map(|dial| dial.url);
+    pub(super) fn succeed(&mut self) {
+        self.previous = self.dial.take().map(|dial| dial.url);
+        self.round = Vec::new();
     }
 
     pub(super) fn deadline(&self) -> Option<Instant> {
-        let next = self.next_at.filter(|_| self.dials.len() < MAX_DIALS);
-        self.dials.iter().map(|dial| dial.give_up_at).chain(next).min()
+        self.dial.as_ref().map_or(self.next_at, |dial| dial.give_up_at)
     }
 
     pub(super) fn overdue(&self, now: Instant) -> Option<Link> {
-        self.dials.iter().find(|dial| dial.give_up_at <= now).map(|dial| dial.link)
+        let dial = self.dial.as_ref()?;
+        (dial.give_up_at? <= now).then_some(dial.link)
     }
 
-    /// Starts a dial if one is due.
+    /// Starts a dial if one is due. It gets at least the `usual` time, unless it is urgent, and at
+    /// least twice the `slowness` of the last connection.
     pub(super) fn dial(
         &mut self,
         now: Instant,
-        timeout: Duration,
         cause: Cause,
+        (usual, slowness): (Duration, Duration),
     ) -> Option<(Link, Arc<str>)> {
-        if self.next_at? > now || self.dials.len() >= MAX_DIALS {
-            return None;
-        }
+        self.next_at.take_if(|at| *at <= now)?;
         if self.round.is_empty() {
             self.plan_round(cause);
         }
         let url = self.round.pop()?;
-        self.last_link += 1;
-        self.tries += 1;
-        let link = Link(self.last_link);
-        // Each full set of failed dials earns the next more time, for the sake of slow networks.
-        let timeout = timeout * (1 + (self.tries - 1) / MAX_DIALS as u32).min(5);
-        self.dials.push(Dial { link, url: url.clone(), give_up_at: now + timeout });
-        let stagger = if cause == Cause::Resume { URGENT_STAGGER } else { STAGGER };
-        self.next_at = Some(now + stagger.max(self.backoff()));
+        let has_other_door = self.offered.iter().chain(&*self.configured).any(|it| *it != url);
+        let first_limit = match cause {
+            // The game waits, and this door may have died together with the last.
+            Cause::Resume if has_other_door => (self.took * 2).clamp(usual / 3, usual),
+            Cause::Resume | Cause::First => usual,
+            // The old connection works meanwhile.
+            Cause::Handover => usual * 2,
+        };
+        let limit = first_limit.max(slowness * 2).mul_f64(GROWTH.powi(self.timeouts.min(32)));
+        let limit = limit.min(LONGEST_LIMIT.max(first_limit));
+        (self.last_link, self.tries) = (self.last_link + 1, self.tries + 1);
+        let (link, give_up_at) = (Link(self.last_link), Some(now + limit));
+        self.dial = Some(Dial {
+            link,
+            url: url.clone(),
+            began: now,
+            patience: limit.max(usual),
+            give_up_at,
+        });
         Some((link, url))
     }
 

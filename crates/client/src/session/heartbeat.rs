@@ -1,4 +1,4 @@
-//! Telling a dead connection from a quiet one, and from a stall of our own process.
+//! Telling a silent connection from a quiet one, from a slow one, and from a stall of our own process.
 
 use std::time::{Duration, Instant};
 
@@ -11,28 +11,70 @@ const STALL: Duration = Duration::from_millis(100);
 /// limit because a background tab's timers are always late.
 const MAX_EXCUSES: u8 = 3;
 
+/// A slow answer to a ping is remembered this long, and counts for no more than that.
+const SLOWNESS_LASTS: Duration = Duration::from_secs(30);
+const MAX_SLOWNESS: Duration = Duration::from_secs(5);
+
 pub(super) struct Heartbeat {
     /// The start of the silence that counts.
     since: Instant,
     expecting: bool,
-    /// Set while a ping is unanswered.
-    give_up_at: Option<Instant>,
-    excuses: u8,
+    /// The door has said that it may be silent until then.
+    behind_until: Instant,
+    /// A second ping would only wait behind the first.
+    awaits_pong: bool,
+    stage: Stage,
+    /// The longest recent wait after a ping, and when it is forgotten.
+    slowness: (Duration, Instant),
+}
+
+enum Stage {
+    Heard,
+    Pinged { at: Instant, due: Instant, excuses: u8 },
+    Silent { since: Instant },
 }
 
 pub(super) enum Verdict {
     Wait,
     Ping,
-    Dead,
+    Silent,
 }
 
 impl Heartbeat {
     pub(super) fn new(now: Instant) -> Self {
-        Self { since: now, expecting: false, give_up_at: None, excuses: 0 }
+        Self {
+            since: now,
+            expecting: false,
+            behind_until: now,
+            awaits_pong: false,
+            stage: Stage::Heard,
+            slowness: (Duration::ZERO, now),
+        }
+    }
+
+    /// Forgets all but the slowness, which may lie in a path that the next connection takes too.
+    pub(super) fn restart(&mut self, now: Instant) {
+        *self = Self { slowness: self.slowness, ..Self::new(now) };
     }
 
     pub(super) fn hear(&mut self, now: Instant) {
-        *self = Self { expecting: self.expecting, ..Self::new(now) };
+        if let Stage::Pinged { at: pinged, excuses: 0, .. } | Stage::Silent { since: pinged } =
+            self.stage
+        {
+            let (wait, known) = ((now - pinged).min(MAX_SLOWNESS), self.slowness(now));
+            if wait * 2 >= known {
+                self.slowness = (wait.max(known), now + SLOWNESS_LASTS);
+            }
+        }
+        (self.since, self.stage) = (now, Stage::Heard);
+    }
+
+    pub(super) fn hear_pong(&mut self) {
+        self.awaits_pong = false;
+    }
+
+    pub(super) fn hear_behind(&mut self, until: Instant) {
+        self.behind_until = until;
     }
 
     /// Silence counts only from when a frame is expected, since the door had nothing to send
@@ -44,24 +86,45 @@ impl Heartbeat {
         self.expecting = expecting;
     }
 
-    pub(super) fn deadline(&self, timing: &Timing) -> Instant {
-        let silence = if self.expecting { timing.busy } else { timing.idle };
-        self.give_up_at.unwrap_or(self.since + silence)
+    /// How long the door has lately taken to answer a ping.
+    pub(super) fn slowness(&self, now: Instant) -> Duration {
+        if now < self.slowness.1 { self.slowness.0 } else { Duration::ZERO }
+    }
+
+    /// When the ping was due that a silent connection hasn't answered.
+    pub(super) fn silent_since(&self) -> Option<Instant> {
+        match self.stage {
+            Stage::Silent { since } => Some(since),
+            Stage::Heard | Stage::Pinged { .. } => None,
+        }
+    }
+
+    pub(super) fn deadline(&self, timing: &Timing) -> Option<Instant> {
+        let quiet = if self.expecting { timing.busy } else { timing.idle };
+        match self.stage {
+            Stage::Heard => Some(self.behind_until.max(self.since + quiet)),
+            Stage::Pinged { due, .. } => Some(due),
+            Stage::Silent { .. } => None,
+        }
     }
 
     pub(super) fn check(&mut self, now: Instant, timing: &Timing, patience: Duration) -> Verdict {
-        let Some(lateness) = now.checked_duration_since(self.deadline(timing)) else {
-            return Verdict::Wait;
-        };
-        if self.give_up_at.is_none() {
-            self.give_up_at = Some(now + patience);
-            Verdict::Ping
-        } else if lateness > STALL && self.excuses < MAX_EXCUSES {
-            self.excuses += 1;
-            self.give_up_at = Some(now + lateness.min(patience));
-            Verdict::Wait
-        } else {
-            Verdict::Dead
+        let lateness = self.deadline(timing).and_then(|at| now.checked_duration_since(at));
+        let Some(lateness) = lateness else { return Verdict::Wait };
+        match &mut self.stage {
+            Stage::Pinged { due, excuses, .. } if lateness > STALL && *excuses < MAX_EXCUSES => {
+                (*due, *excuses) = (now + lateness.min(patience), *excuses + 1);
+                Verdict::Wait
+            }
+            &mut Stage::Pinged { at, .. } => {
+                self.stage = Stage::Silent { since: at };
+                Verdict::Silent
+            }
+            Stage::Heard | Stage::Silent { .. } => {
+                self.stage = Stage::Pinged { at: now, due: now + patience, excuses: 0 };
+                let has_pinged = std::mem::replace(&mut self.awaits_pong, true);
+                if has_pinged { Verdict::Wait } else { Verdict::Ping }
+            }
         }
     }
 }

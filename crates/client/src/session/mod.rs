@@ -10,6 +10,7 @@ mod channels;
 mod dialer;
 mod heartbeat;
 mod receive;
+mod switching;
 
 use std::{
     collections::VecDeque,
@@ -24,6 +25,7 @@ use self::{
     channels::Channels,
     dialer::Dialer,
     heartbeat::{Heartbeat, Verdict},
+    switching::Spare,
 };
 
 /// The most bytes that a message's name and body may have together.
@@ -38,8 +40,9 @@ const STABLE: Duration = Duration::from_secs(1);
 /// The connection in use.
 struct Current {
     link: Link,
+    node: String,
     opened_at: Instant,
-    heartbeat: Heartbeat,
+    must_hand_over: bool,
 }
 
 /// One client's channels, kept whole across any number of connections.
@@ -54,11 +57,16 @@ pub struct Session {
     channels: Channels,
     dialer: Dialer,
     current: Option<Current>,
+    heartbeat: Heartbeat,
+    /// The dial beside a silent connection, once it has been welcomed.
+    spare: Option<Spare>,
+    /// The connection that a handover has left, and when it is closed at the latest.
+    overlap: Option<(Link, Instant)>,
     was_connected: bool,
     failed: bool,
     reading: bool,
-    /// Connections given up as silent since the last progress. A slow network can take longer than
-    /// `patience` over one large message, so each doubles it.
+    /// Connections to live nodes that were replaced as silent since the last progress. A slow network
+    /// can take longer than `patience` over one large message, so each doubles it.
     silences: u8,
     ack_at: Option<Instant>,
     /// Frames that don't count against the window.
@@ -81,6 +89,9 @@ impl Session {
             channels: Channels::new(),
             dialer: Dialer::new(options.doors, options.seed),
             current: None,
+            heartbeat: Heartbeat::new(now),
+            spare: None,
+            overlap: None,
             was_connected: false,
             failed: false,
             reading: true,
@@ -134,18 +145,17 @@ impl Session {
     /// Says whether the driver reads its sockets. While it doesn't, silence means nothing.
     pub fn set_reading(&mut self, now: Instant, reading: bool) {
         self.reading = reading;
-        if let Some(current) = &mut self.current {
-            current.heartbeat.hear(now);
-        }
+        self.end_silence();
+        self.heartbeat.restart(now);
     }
 
     /// Says whether there is a network. Going offline forgets every link without an event, and
     /// nothing is dialled until the session is online again.
     pub fn set_online(&mut self, now: Instant, online: bool) {
         if !online {
-            self.current = None;
+            (self.current, self.spare, self.overlap) = (None, None, None);
             self.frames.clear();
-            drop(self.dialer.stop());
+            self.dialer.stop();
         } else if self.current.is_none() && !self.failed {
             self.dialer.start(now);
             self.dial(now);
@@ -160,10 +170,9 @@ impl Session {
     /// The WebSocket of an [`Event::Dial`] is open.
     pub fn handle_opened(&mut self, now: Instant, link: Link) {
         if self.dialer.is_dialling(link) {
-            let rivals = self.dialer.choose(link, now + self.timing.dial);
-            self.frames.retain(|(to, _)| !rivals.contains(to));
-            self.events.extend(rivals.into_iter().map(|link| Event::Hangup { link }));
-            let pass = self.pass.clone().filter(|_| self.cause() == Cause::Handover);
+            self.dialer.expect_answer(now);
+            let shows_pass = self.must_hand_over() && !self.is_lost(now);
+            let pass = self.pass.clone().filter(|_| shows_pass);
             self.token_is_new &= pass.is_some();
             let token = pass.unwrap_or_else(|| self.token.clone());
             let session = Some(self.name.clone());
@@ -173,48 +182,67 @@ impl Session {
 
     /// A dial failed, or a socket broke or was closed. No [`Event::Hangup`] follows for it.
     pub fn handle_broken(&mut self, now: Instant, link: Link) {
-        self.lose(now, link, false);
+        self.frames.retain(|(to, _)| *to != link);
+        self.overlap.take_if(|(old, _)| *old == link);
+        if self.dialer.is_dialling(link) {
+            self.spare = None;
+            self.dialer.fail(now);
+        } else if let Some(lost) = self.current.take_if(|current| current.link == link) {
+            self.end_overlap();
+            self.events.push_back(Event::Disconnected { link, silent: false });
+            if self.spare.is_some() {
+                return self.switch_to_spare(now);
+            } else if now < lost.opened_at + STABLE {
+                self.dialer.retry(now);
+            } else {
+                self.dialer.start(now);
+            }
+            self.dial(now);
+        }
     }
 
     /// When to call [`Self::handle_timeout`]. Calling it early does no harm.
     pub fn deadline(&self) -> Option<Instant> {
-        let current = self.current.as_ref();
-        let heartbeat =
-            current.filter(|_| self.reading).map(|c| c.heartbeat.deadline(&self.timing));
-        [heartbeat, current.and(self.ack_at), self.dialer.deadline()].into_iter().flatten().min()
+        let heartbeat = self.heartbeat.deadline(&self.timing).filter(|_| self.reading);
+        let (spare, overlap) =
+            (self.spare.as_ref().map(Spare::deadline), self.overlap.map(|it| it.1));
+        let own =
+            [heartbeat, self.ack_at, spare, overlap].into_iter().filter(|_| self.current.is_some());
+        own.flatten().chain(self.dialer.deadline()).min()
     }
 
-    /// Does what is due: acknowledges, pings, gives a connection up, or dials.
+    /// Does what is due: acknowledges, pings, dials, or changes connection.
     pub fn handle_timeout(&mut self, now: Instant) {
-        if let Some(current) = &mut self.current {
-            let link = current.link;
+        if let Some(link) = self.link() {
             if self.ack_at.take_if(|at| *at <= now).is_some() {
                 self.channels.acknowledge_all(|frame| self.frames.push_back((link, frame)));
             }
-            let patience = self.timing.patience * (1 << self.silences);
-            match self.reading.then(|| current.heartbeat.check(now, &self.timing, patience)) {
+            let patience = self.patience(now);
+            match self.reading.then(|| self.heartbeat.check(now, &self.timing, patience)) {
                 Some(Verdict::Ping) => self.frames.push_back((link, ClientFrame::Ping)),
-                Some(Verdict::Dead) => {
-                    self.events.push_back(Event::Hangup { link });
-                    self.lose(now, link, true);
-                }
+                Some(Verdict::Silent) => self.dialer.start(now),
                 Some(Verdict::Wait) | None => {}
             }
         }
-        while let Some(link) = self.dialer.overdue(now) {
+        if self.overlap.is_some_and(|(_, until)| until <= now) {
+            self.end_overlap();
+        }
+        if let Some(link) = self.dialer.overdue(now) {
             self.hang_up(now, link);
         }
+        self.tend_spare(now);
         self.dial(now);
     }
 
     /// The next frame to write. A WebSocket message may carry several, up to [`MAX_MESSAGE_BYTES`]
     /// and [`decant_wire::MAX_FRAMES_PER_MESSAGE`].
     pub fn poll_frame(&mut self, now: Instant) -> Option<(Link, ClientFrame)> {
-        let frame =
-            self.frames.pop_front().or_else(|| Some((self.link()?, self.channels.next_frame()?)));
-        if let Some(current) = &mut self.current {
-            current.heartbeat.expect(now, self.channels.is_expecting());
-        }
+        let frame = self.frames.pop_front().or_else(|| {
+            let (link, frame) = (self.link()?, self.channels.next_frame()?);
+            self.repeat_on_overlapping(&frame);
+            Some((link, frame))
+        });
+        self.heartbeat.expect(now, self.channels.is_expecting());
         if !self.channels.has_unreported() {
             self.ack_at = None;
         }
@@ -232,39 +260,43 @@ impl Session {
         }
     }
 
-    /// What a connection that is made now would be for.
+    fn must_hand_over(&self) -> bool {
+        self.current.as_ref().is_some_and(|current| current.must_hand_over)
+    }
+
+    /// What a connection that is dialled now would be for.
     fn cause(&self) -> Cause {
-        match (&self.current, self.was_connected) {
-            (Some(_), _) => Cause::Handover,
-            (None, true) => Cause::Resume,
-            (None, false) => Cause::First,
+        if self.must_hand_over() && self.heartbeat.silent_since().is_none() {
+            Cause::Handover
+        } else if self.was_connected {
+            Cause::Resume
+        } else {
+            Cause::First
+        }
+    }
+
+    /// How long the door has to answer a ping.
+    fn patience(&self, now: Instant) -> Duration {
+        (self.timing.patience * (1 << self.silences)).max(self.heartbeat.slowness(now) * 2)
+    }
+
+    /// The connection in use has spoken, so a dial that only its silence caused is dropped.
+    fn end_silence(&mut self) {
+        let only_silence_caused_it = self.current.as_ref().is_some_and(|it| !it.must_hand_over);
+        if only_silence_caused_it && self.heartbeat.silent_since().is_some() {
+            self.drop_dial();
         }
     }
 
     fn dial(&mut self, now: Instant) {
-        if let Some((link, url)) = self.dialer.dial(now, self.timing.dial, self.cause()) {
+        let times = (self.timing.dial, self.heartbeat.slowness(now));
+        if let Some((link, url)) = self.dialer.dial(now, self.cause(), times) {
             self.events.push_back(Event::Dial { link, url });
         }
     }
 
     fn hang_up(&mut self, now: Instant, link: Link) {
         self.events.push_back(Event::Hangup { link });
-        self.lose(now, link, false);
-    }
-
-    fn lose(&mut self, now: Instant, link: Link, silent: bool) {
-        self.frames.retain(|(to, _)| *to != link);
-        if self.dialer.is_dialling(link) {
-            self.dialer.fail(now, link);
-        } else if let Some(lost) = self.current.take_if(|current| current.link == link) {
-            self.events.push_back(Event::Disconnected { link, silent });
-            self.silences = (self.silences + u8::from(silent)).min(5);
-            if now < lost.opened_at + STABLE {
-                self.dialer.retry(now);
-            } else {
-                self.dialer.start(now);
-            }
-            self.dial(now);
-        }
+        self.handle_broken(now, link);
     }
 }

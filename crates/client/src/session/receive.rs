@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use decant_wire::{Channel, Code, Delivery, DoorFrame, Failure};
 
-use super::{ACK_DELAY, Current, Event, Link, Session, heartbeat::Heartbeat};
+use super::{ACK_DELAY, Event, Link, Session, channel::ChannelState};
 
 impl Session {
     /// A frame arrived. Those of a link that was hung up are ignored, and will come again.
@@ -12,10 +12,18 @@ impl Session {
         if self.dialer.is_dialling(link) {
             return self.handle_greeting(now, link, frame);
         }
-        let Some(current) = self.current.as_mut().filter(|current| current.link == link) else {
-            return;
-        };
-        current.heartbeat.hear(now);
+        if self.overlap.is_some_and(|(old, _)| old == link) {
+            return self.handle_overlapping(now, frame);
+        }
+        if self.link() == Some(link) {
+            self.end_silence();
+            self.heartbeat.hear(now);
+            self.handle_at_current(now, link, frame);
+            self.end_overlap_if_needless();
+        }
+    }
+
+    fn handle_at_current(&mut self, now: Instant, link: Link, frame: DoorFrame) {
         if self.contradicts(&frame) {
             return self.hang_up(now, link);
         }
@@ -25,37 +33,42 @@ impl Session {
                     self.events.push_back(Event::Joined { channel });
                 }
             }
-            DoorFrame::Ack { channel, ack } => self.acknowledge(channel, ack),
-            DoorFrame::Deliver { channel, seq, ack, delivery } => {
-                self.deliver(now, link, channel, seq, delivery);
-                self.acknowledge(channel, ack);
+            DoorFrame::Resumed { channel } => {
+                _ = self.channels.update(channel, ChannelState::end_overlap)
             }
-            DoorFrame::Skip { channel, seq } => {
-                self.channels.update(channel, |state| state.received = state.received.max(seq));
+            DoorFrame::Window { channel, messages } => {
+                self.channels.update(channel, |state| state.window = messages as usize);
+            }
+            DoorFrame::Ack { .. } | DoorFrame::Deliver { .. } | DoorFrame::Skip { .. } => {
+                self.advance(now, frame, u64::MAX);
             }
             DoorFrame::Closed { channel, ack, why } => {
                 self.acknowledge(channel, ack);
                 let known = self.channels.remove(channel).map(|state| state.ack);
                 self.events.extend(known.map(|ack| Event::Closed { channel, ack, why }));
             }
-            DoorFrame::Moved { node } => self.events.push_back(Event::Moved { node }),
+            DoorFrame::Moved { node } => {
+                self.current.iter_mut().for_each(|current| current.node.clone_from(&node));
+                self.events.push_back(Event::Moved { node });
+            }
             DoorFrame::Handover { doors, .. } if doors.is_empty() => {}
             DoorFrame::Handover { doors, pass } => {
+                self.current.iter_mut().for_each(|current| current.must_hand_over = true);
                 self.pass = pass;
                 self.dialer.offer(doors);
-                if self.dialer.deadline().is_none() {
-                    self.dialer.start(now);
-                    self.dial(now);
-                }
+                self.dialer.start(now);
+                self.dial(now);
             }
-            DoorFrame::Pong if !self.channels.is_expecting() => self.silences = 0,
-            DoorFrame::Pong => {}
-            DoorFrame::Gone | DoorFrame::Alive | DoorFrame::Behind { .. } => {}
-            DoorFrame::Resumed { .. } | DoorFrame::Window { .. } => {}
-            DoorFrame::Expiring { seconds } => {
-                let within = Duration::from_secs(seconds.into());
-                self.events.push_back(Event::Expiring { within });
+            DoorFrame::Pong => {
+                self.heartbeat.hear_pong();
+                self.silences = if self.channels.is_expecting() { self.silences } else { 0 };
             }
+            DoorFrame::Behind { seconds } => {
+                self.heartbeat.hear_behind(now + Duration::from_secs(seconds.into()));
+            }
+            // A late answer, from when this connection was the spare.
+            DoorFrame::Gone | DoorFrame::Alive => {}
+            DoorFrame::Expiring { seconds } => self.report_expiring(seconds),
             DoorFrame::Renewed => self.events.push_back(Event::Renewed),
             DoorFrame::RenewFailed { why } => self.events.push_back(Event::RenewFailed(why)),
             DoorFrame::Error { why } if is_final(&why) => self.fail(why),
@@ -63,28 +76,27 @@ impl Session {
         }
     }
 
-    fn handle_greeting(&mut self, now: Instant, link: Link, frame: DoorFrame) {
+    /// Takes a delivery, a skip or an acknowledgement, the last only up to the message `most`.
+    pub(super) fn advance(&mut self, now: Instant, frame: DoorFrame, most: u64) {
         match frame {
-            DoorFrame::Welcome { node, doors, window } => {
-                let cause = self.cause();
-                self.dialer.succeed(link);
-                self.dialer.offer(doors);
-                self.hang_up_all();
-                self.was_connected = true;
-                self.current =
-                    Some(Current { link, opened_at: now, heartbeat: Heartbeat::new(now) });
-                self.send_token();
-                self.channels.open_all(window, |frame| self.frames.push_back((link, frame)));
-                self.events.push_back(Event::Connected { link, node, cause });
+            DoorFrame::Ack { channel, ack } => self.acknowledge(channel, ack.min(most)),
+            DoorFrame::Deliver { channel, seq, ack, delivery } => {
+                self.deliver(now, channel, seq, delivery);
+                self.acknowledge(channel, ack.min(most));
             }
-            // A refused handover leaves the old connection, which still works.
-            DoorFrame::Error { why } if self.current.is_none() && is_final(&why) => self.fail(why),
-            _ => self.hang_up(now, link),
+            DoorFrame::Skip { channel, seq } => {
+                self.channels.update(channel, |state| state.received = state.received.max(seq));
+            }
+            _ => {}
         }
     }
 
+    pub(super) fn report_expiring(&mut self, seconds: u32) {
+        self.events.push_back(Event::Expiring { within: Duration::from_secs(seconds.into()) });
+    }
+
     /// Whether the frame skips a delivery, or acknowledges what was never sent.
-    fn contradicts(&self, frame: &DoorFrame) -> bool {
+    pub(super) fn contradicts(&self, frame: &DoorFrame) -> bool {
         let (channel, seq, ack) = match *frame {
             DoorFrame::Deliver { channel, seq, ack, .. } => (channel, seq, ack),
             DoorFrame::Ack { channel, ack } | DoorFrame::Closed { channel, ack, .. } => {
@@ -103,14 +115,8 @@ impl Session {
         }
     }
 
-    fn deliver(
-        &mut self,
-        now: Instant,
-        link: Link,
-        channel: Channel,
-        seq: u64,
-        delivery: Delivery,
-    ) {
+    fn deliver(&mut self, now: Instant, channel: Channel, seq: u64, delivery: Delivery) {
+        let Some(link) = self.link() else { return };
         self.channels.update(channel, |state| {
             if seq <= state.received {
                 return;
@@ -126,20 +132,17 @@ impl Session {
         });
     }
 
-    fn fail(&mut self, why: Failure) {
-        self.hang_up_all();
+    pub(super) fn fail(&mut self, why: Failure) {
+        self.end_overlap();
+        self.events.extend(self.current.take().map(|old| Event::Hangup { link: old.link }));
+        self.drop_dial();
+        self.frames.clear();
         self.failed = true;
         self.events.push_back(Event::Failed(why));
-    }
-
-    fn hang_up_all(&mut self) {
-        self.frames.clear();
-        let links = self.current.take().map(|old| old.link).into_iter().chain(self.dialer.stop());
-        self.events.extend(links.map(|link| Event::Hangup { link }));
     }
 }
 
 /// Whether a new connection would send the same, and be refused again.
-fn is_final(why: &Failure) -> bool {
+pub(super) fn is_final(why: &Failure) -> bool {
     matches!(why.code, Code::Denied | Code::Malformed | Code::TooLarge)
 }

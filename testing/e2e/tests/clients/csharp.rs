@@ -35,9 +35,13 @@ fn command(cluster: &Cluster, doors: &[String], program: &str) -> Result<Command
     Ok(command)
 }
 
+pub(crate) fn talker(cluster: &Cluster, doors: &[String]) -> Result<Program> {
+    Program::spawn(command(cluster, doors, "talker")?)
+}
+
 /// The C# client comes first. The Rust client is a witness, which must hear the same.
 pub(crate) fn talk(cluster: &Cluster, doors: &[String]) -> Result<Talk> {
-    let csharp = Program::spawn(command(cluster, doors, "talker")?)?;
+    let csharp = talker(cluster, doors)?;
     let witness = RustTalker::start(cluster, doors, "rust")?;
     Talk::start(vec![Box::new(csharp), Box::new(witness)])
 }

@@ -1,11 +1,13 @@
 //! The Rust, TypeScript and C# clients and a real browser, against real clusters of the arcade.
 
+mod balancer;
 mod breaks;
 mod calls;
 mod csharp;
 mod faults;
 mod program;
 mod rust_talker;
+mod silence;
 mod talk;
 
 use std::process::Command;

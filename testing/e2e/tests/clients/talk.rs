@@ -88,7 +88,7 @@ impl Talk {
         Ok(reports)
     }
 
-    fn order(&mut self, order: Order) -> Result<Vec<Report>> {
+    pub(crate) fn order(&mut self, order: Order) -> Result<Vec<Report>> {
         self.0.iter_mut().map(|talker| talker.order(order)).collect()
     }
 }

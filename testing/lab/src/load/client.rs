@@ -245,10 +245,11 @@ impl Client {
     fn broke(&mut self, link: Link, why: &str, shared: &mut Shared) {
         let Some(place) = self.place_of(link) else { return };
         let connection = self.connections.remove(place);
-        if connection.socket.was_answered {
-            self.record_break(connection, why, shared);
-        } else {
+        if !connection.socket.was_answered {
             shared.records.streams.failed_dials += 1;
+        } else if self.session.link().is_none_or(|in_use| in_use == link) {
+            // Any other was beside the one in use, which goes on.
+            self.record_break(connection, why, shared);
         }
         self.session.handle_broken(Instant::now(), link);
     }

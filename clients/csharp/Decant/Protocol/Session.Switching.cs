@@ -1,0 +1,163 @@
+using System;
+using Decant.Wire;
+
+namespace Decant.Protocol
+{
+    // Going on over a new connection, while the old one may still be there.
+    //
+    // Beside a silent connection the new one is a spare at first. It only asks the cluster about the silent one's
+    // node, and is dropped if that speaks. After a handover the two overlap: both carry each message and are both
+    // read, until the actors deliver to the new one.
+    internal sealed partial class Session
+    {
+        /// <summary>A connection that has been silent this long is replaced whatever the cluster says.</summary>
+        const double LongestSilenceMs = 45000;
+        const double ShortestProbeGapMs = 500;
+        /// <summary>The most times that the patience doubles.</summary>
+        const int MaxSilences = 5;
+
+        sealed class Spare
+        {
+            public long Link;
+            public DoorFrame.Welcome Welcome;
+            public double Since, ProbeAt, SwitchAt;
+            /// <summary>How long the silent connection has to speak, once its node has written to it.</summary>
+            public double GraceMs;
+        }
+
+        Spare spare;
+        /// <summary>The connection that a handover has left, or null.</summary>
+        long? overlapping;
+        double overlapUntil;
+
+        double SwitchingDeadline => Math.Min(
+            spare == null ? Never : Math.Min(spare.ProbeAt, spare.SwitchAt), overlapping == null ? Never : overlapUntil);
+
+        /// <summary>Whether there is no connection, or no more hope for it.</summary>
+        bool IsLost(double now) => current == null || now >= (heartbeat.SilentSince ?? now) + LongestSilenceMs;
+
+        void HandleGreeting(double now, long link, DoorFrame frame)
+        {
+            // While the old connection may work, a refusal ends only the new one.
+            var error = IsLost(now) ? frame as DoorFrame.Error : null;
+            if (frame is DoorFrame.Welcome welcome) HandleWelcome(now, link, welcome);
+            else if (error != null && IsFinal(error)) Fail(error.Code, error.Reason);
+            else HangUp(now, link);
+        }
+
+        void HandleWelcome(double now, long link, DoorFrame.Welcome welcome)
+        {
+            var tookMs = dialer.NoteWelcome(now);
+            if (current == null || MustHandOver || heartbeat.SilentSince == null)
+            {
+                Switch(now, link, welcome, MustHandOver ? Cause.Handover : NextCause);
+                return;
+            }
+            var earliest = now + timing.Patience.TotalMilliseconds * 2;
+            spare = new Spare
+            {
+                Link = link, Welcome = welcome, Since = now, ProbeAt = now,
+                SwitchAt = Math.Max(heartbeat.SilentSince.Value + LongestSilenceMs, earliest),
+                // A path that held the dial up may hold up the silent connection as long.
+                GraceMs = (PatienceMs(now) + tookMs) * 2,
+            };
+            TendSpare(now);
+        }
+
+        void HandleAtSpare(double now, DoorFrame frame)
+        {
+            if (frame is DoorFrame.Gone) SwitchToSpare(now);
+            else if (frame is DoorFrame.Alive)
+            {
+                dialer.NoteAnswer();
+                spare.ProbeAt = Never;
+                spare.SwitchAt = Math.Min(spare.SwitchAt, now + spare.GraceMs);
+            }
+            else if (frame is DoorFrame.Pong)
+            {
+                dialer.NoteAnswer();
+                spare.ProbeAt = now + Math.Max(ShortestProbeGapMs, (now - spare.Since) / 2);
+            }
+            else if (frame is DoorFrame.Behind behind) dialer.ExpectAnswer(now + behind.Seconds * 1000);
+            else if (frame is DoorFrame.Moved moved) spare.Welcome.Node = moved.Node;
+            else if (frame is DoorFrame.Expiring expiring) Events.Enqueue(new SessionEvent.Noticed { Notice = expiring });
+            // So a spare never holds up a drain.
+            else HangUp(now, spare.Link);
+        }
+
+        void TendSpare(double now)
+        {
+            if (spare == null) return;
+            if (spare.SwitchAt <= now)
+            {
+                silences = Math.Min(silences + 1, MaxSilences);
+                SwitchToSpare(now);
+            }
+            else if (spare.ProbeAt <= now)
+            {
+                spare.ProbeAt = Never;
+                frames.Add(new Addressed { Link = spare.Link, Frame = new ClientFrame.Probe { Node = current.Node } });
+                dialer.ExpectAnswer(now);
+            }
+        }
+
+        void SwitchToSpare(double now)
+        {
+            Close(current?.Link);
+            if (current != null) Events.Enqueue(new SessionEvent.Disconnected { Link = current.Link, Silent = true });
+            current = null;
+            Switch(now, spare.Link, spare.Welcome, Cause.Resume);
+        }
+
+        void Switch(double now, long link, DoorFrame.Welcome welcome, Cause cause)
+        {
+            spare = null;
+            dialer.Succeed();
+            dialer.Offer(welcome.Doors);
+            EndOverlap();
+            overlapping = current?.Link;
+            // An actor that can't be reached must not keep the old node from leaving.
+            overlapUntil = now + timing.Dial.TotalMilliseconds;
+            current = new Connection { Link = link, Node = welcome.Node, OpenedAt = now };
+            wasConnected = true;
+            heartbeat.Restart(now);
+            if (tokenIsNew) Write(new ClientFrame.Renew { Token = token });
+            channels.OpenAll(welcome.Window, overlapping != null).ForEach(Write);
+            if (!channels.HasOverlap) EndOverlap();
+            Events.Enqueue(new SessionEvent.Connected { Link = link, Node = welcome.Node, Cause = cause });
+        }
+
+        /// <summary>Whatever is ignored here comes again on the new connection.</summary>
+        void HandleOverlapping(double now, long link, DoorFrame frame)
+        {
+            if (!(frame is DoorFrame.Delivery || frame is DoorFrame.BareAck || frame is DoorFrame.Skip)) return;
+            var ofChannel = (DoorFrame.OfChannel)frame;
+            var state = channels.Find(ofChannel.Channel);
+            // The new door would take a message that it has never seen for a gap.
+            if (state?.Overlap != null) HandleOnChannel(now, link, ofChannel, state.LastSent);
+        }
+
+        /// <summary>Queues a message for the old connection too, if its actor may still deliver there.</summary>
+        void RepeatOnOverlapping(ClientFrame.Message message)
+        {
+            var state = overlapping == null ? null : channels.Find(message.Channel);
+            if (state?.Overlap == null || state.Overlap.Value + 1 != message.Seq) return;
+            state.Overlap = message.Seq;
+            // It acknowledges nothing, or the actor might forget what the new door has yet to get.
+            frames.Add(new Addressed { Link = overlapping.Value, Frame = message.WithoutReceived() });
+        }
+
+        void EndOverlap()
+        {
+            Close(overlapping);
+            overlapping = null;
+        }
+
+        void DropDial()
+        {
+            Close(dialer.Link);
+            dialer.Stop();
+            spare = null;
+        }
+    }
+}

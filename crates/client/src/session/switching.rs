@@ -1,0 +1,200 @@
+//! Going on over a new connection, while the old one may still be there.
+//!
+//! Beside a silent connection the new one is a *spare* at first. It only asks the cluster about the
+//! silent one's node, and is dropped if that speaks. After a handover the two *overlap*: both carry
+//! each message and are both read, until the actors deliver to the new one.
+
+use std::time::{Duration, Instant};
+
+use decant_wire::{ClientFrame, DoorFrame};
+
+use super::{Cause, Current, Event, Link, Session, receive::is_final};
+
+/// A connection that has been silent this long is replaced whatever the cluster says. Its node would
+/// have been declared dead by then if it answered none of its peers.
+const LONGEST_SILENCE: Duration = Duration::from_secs(45);
+const SHORTEST_PROBE_GAP: Duration = Duration::from_millis(500);
+/// The most times that `patience` doubles.
+const MAX_SILENCES: u8 = 5;
+
+/// A new connection, and what its welcome said.
+pub(super) struct Welcomed {
+    link: Link,
+    node: String,
+    doors: Vec<String>,
+    window: u32,
+}
+
+pub(super) struct Spare {
+    welcomed: Welcomed,
+    since: Instant,
+    /// How long the silent connection has to speak, once its node has written to it.
+    grace: Duration,
+    probe_at: Option<Instant>,
+    switch_at: Instant,
+}
+
+impl Spare {
+    pub(super) fn deadline(&self) -> Instant {
+        self.probe_at.map_or(self.switch_at, |at| at.min(self.switch_at))
+    }
+}
+
+impl Session {
+    /// A frame arrived on the connection that is being dialled.
+    pub(super) fn handle_greeting(&mut self, now: Instant, link: Link, frame: DoorFrame) {
+        match frame {
+            frame if self.spare.is_some() => self.handle_at_spare(now, link, frame),
+            DoorFrame::Welcome { node, doors, window } => {
+                self.handle_welcome(now, Welcomed { link, node, doors, window });
+            }
+            // While the old connection may work, a refusal ends only the new one.
+            DoorFrame::Error { why } if is_final(&why) && self.is_lost(now) => self.fail(why),
+            _ => self.hang_up(now, link),
+        }
+    }
+
+    /// Whether there is no connection, or no more hope for it.
+    pub(super) fn is_lost(&self, now: Instant) -> bool {
+        let is_long = |since| now >= since + LONGEST_SILENCE;
+        self.current.is_none() || self.heartbeat.silent_since().is_some_and(is_long)
+    }
+
+    fn handle_welcome(&mut self, now: Instant, welcomed: Welcomed) {
+        let took = self.dialer.note_welcome(now);
+        let (Some(current), Some(silent_since)) = (&self.current, self.heartbeat.silent_since())
+        else {
+            return self.switch(now, welcomed, self.cause());
+        };
+        if current.must_hand_over {
+            return self.switch(now, welcomed, Cause::Handover);
+        }
+        self.spare = Some(Spare {
+            welcomed,
+            since: now,
+            // A path that held the dial up may hold up the silent connection as long.
+            grace: (self.patience(now) + took) * 2,
+            probe_at: Some(now),
+            switch_at: (silent_since + LONGEST_SILENCE).max(now + self.timing.patience * 2),
+        });
+        self.tend_spare(now);
+    }
+
+    fn handle_at_spare(&mut self, now: Instant, link: Link, frame: DoorFrame) {
+        let Some(spare) = &mut self.spare else { return };
+        match frame {
+            DoorFrame::Gone => self.switch_to_spare(now),
+            DoorFrame::Alive => {
+                self.dialer.note_answer();
+                (spare.probe_at, spare.switch_at) = (None, spare.switch_at.min(now + spare.grace));
+            }
+            DoorFrame::Pong => {
+                self.dialer.note_answer();
+                spare.probe_at = Some(now + SHORTEST_PROBE_GAP.max((now - spare.since) / 2));
+            }
+            DoorFrame::Behind { seconds } => {
+                self.dialer.expect_answer(now + Duration::from_secs(seconds.into()));
+            }
+            DoorFrame::Moved { node } => spare.welcomed.node = node,
+            DoorFrame::Expiring { seconds } => self.report_expiring(seconds),
+            // So a spare never holds up a drain.
+            _ => self.hang_up(now, link),
+        }
+    }
+
+    /// Does what is due for the spare.
+    pub(super) fn tend_spare(&mut self, now: Instant) {
+        let (Some(spare), Some(current)) = (&mut self.spare, &self.current) else { return };
+        if spare.switch_at <= now {
+            self.silences = (self.silences + 1).min(MAX_SILENCES);
+            self.switch_to_spare(now);
+        } else if spare.probe_at.take_if(|at| *at <= now).is_some() {
+            let probe = ClientFrame::Probe { node: current.node.clone() };
+            self.frames.push_back((spare.welcomed.link, probe));
+            self.dialer.expect_answer(now);
+        }
+    }
+
+    pub(super) fn switch_to_spare(&mut self, now: Instant) {
+        let Some(spare) = self.spare.take() else { return };
+        if let Some(Current { link, .. }) = self.current.take() {
+            self.events
+                .extend([Event::Hangup { link }, Event::Disconnected { link, silent: true }]);
+        }
+        self.switch(now, spare.welcomed, Cause::Resume);
+    }
+
+    fn switch(&mut self, now: Instant, welcomed: Welcomed, cause: Cause) {
+        let Welcomed { link, node, doors, window } = welcomed;
+        self.dialer.succeed();
+        self.dialer.offer(doors);
+        self.end_overlap();
+        let new = Current { link, node: node.clone(), opened_at: now, must_hand_over: false };
+        // An actor that can't be reached must not keep the old node from leaving.
+        self.overlap = self.current.replace(new).map(|old| (old.link, now + self.timing.dial));
+        self.frames.retain(|(to, _)| self.overlap.is_some_and(|(old, _)| *to == old));
+        self.was_connected = true;
+        self.heartbeat.restart(now);
+        self.send_token();
+        let overlaps = self.overlap.is_some();
+        self.channels.open_all(window, overlaps, |frame| self.frames.push_back((link, frame)));
+        self.end_overlap_if_needless();
+        self.events.push_back(Event::Connected { link, node, cause });
+    }
+
+    /// A frame arrived on the connection that a handover has left. Whatever is ignored here comes
+    /// again on the new one.
+    pub(super) fn handle_overlapping(&mut self, now: Instant, frame: DoorFrame) {
+        let (DoorFrame::Deliver { channel, .. }
+        | DoorFrame::Ack { channel, .. }
+        | DoorFrame::Skip { channel, .. }) = frame
+        else {
+            return;
+        };
+        let Some(state) = self.channels.get(channel).filter(|it| it.overlaps()) else { return };
+        // The new door would take a message that it has never seen for a gap.
+        let most = state.last_sent();
+        if self.contradicts(&frame) {
+            self.end_overlap();
+        } else {
+            self.advance(now, frame, most);
+        }
+    }
+
+    /// Queues a message for the old connection too, if its actor may still deliver there.
+    pub(super) fn repeat_on_overlapping(&mut self, frame: &ClientFrame) {
+        if let (
+            Some((old, _)),
+            &ClientFrame::Send { channel, seq: Some(seq), ask, ref message, .. },
+        ) = (self.overlap, frame)
+            && self.channels.update(channel, |state| state.repeats(seq)) == Some(true)
+        {
+            // It acknowledges nothing, or the actor might forget what the new door has yet to get.
+            let (seq, message) = (Some(seq), message.clone());
+            self.frames
+                .push_back((old, ClientFrame::Send { channel, seq, received: 0, ask, message }));
+        }
+    }
+
+    pub(super) fn end_overlap_if_needless(&mut self) {
+        if !self.channels.has_overlap() {
+            self.end_overlap();
+        }
+    }
+
+    pub(super) fn end_overlap(&mut self) {
+        if let Some((link, _)) = self.overlap.take() {
+            self.frames.retain(|(to, _)| *to != link);
+            self.events.push_back(Event::Hangup { link });
+        }
+    }
+
+    /// Stops dialling, and drops the spare if there is one.
+    pub(super) fn drop_dial(&mut self) {
+        self.spare = None;
+        if let Some(link) = self.dialer.stop() {
+            self.frames.retain(|(to, _)| *to != link);
+            self.events.push_back(Event::Hangup { link });
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! All three libraries, while their connections are silent for one reason or another.
+
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use decant_core::api::operator::Command;
+use decant_harness::{
+    check,
+    cluster::{Cluster, Disk, NetworkKind, Plan, retry},
+};
+
+use crate::{
+    balancer::Balancer,
+    csharp, plan,
+    program::Program,
+    rust_talker::RustTalker,
+    talk::{Order, Report, Talk, Talker},
+};
+
+const CLIENTS: usize = 3;
+const PATIENCE: Duration = Duration::from_secs(30);
+
+fn libraries(cluster: &Cluster, door: &str) -> Result<Vec<Box<dyn Talker>>> {
+    let doors = [door.to_owned()];
+    Ok(vec![
+        Box::new(Program::start(cluster, &doors, "library-in-node")?),
+        Box::new(csharp::talker(cluster, &doors)?),
+        Box::new(RustTalker::start(cluster, &doors, "rust")?),
+    ])
+}
+
+fn each_resumed(reports: &[Report], times: u64) -> Result<()> {
+    for Report { name, resumes, .. } in reports {
+        ensure!(*resumes == times, "{name} resumed {resumes} times");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_balancer_that_stands_still_for_3_s_costs_a_dial_at_most() -> Result<()> {
+    let (cluster, balancer) = Balancer::start(plan())?;
+    let mut talk = Talk::start(libraries(&cluster, &balancer.url)?)?;
+    let before = balancer.dials();
+    balancer.hold(|_| true);
+    thread::sleep(Duration::from_secs(3));
+    balancer.hold(|_| false);
+    talk.wait_for_progress()?;
+    ensure!(balancer.dials() <= before + CLIENTS, "{} dials", balancer.dials() - before);
+    each_resumed(&talk.finish()?, 0)
+}
+
+#[test]
+fn no_session_expires_and_no_dials_pile_up_behind_a_balancer_that_stands_still() -> Result<()> {
+    let (cluster, balancer) = Balancer::start(plan().with(&["protocol.session_timeout_ms=8000"]))?;
+    let mut talk = Talk::start(libraries(&cluster, &balancer.url)?)?;
+    let before = balancer.dials();
+    balancer.hold(|_| true);
+    // Dials begin after 2.2, 5.2, 9.7 and 16.5 s.
+    thread::sleep(Duration::from_secs(20));
+    balancer.hold(|_| false);
+    talk.wait_for_progress()?;
+    ensure!(balancer.dials() <= before + 4 * CLIENTS, "{} dials", balancer.dials() - before);
+    each_resumed(&talk.finish()?, 0)
+}
+
+#[test]
+fn clients_stay_with_a_live_node_that_does_not_hear_them_though_others_would_take_them()
+-> Result<()> {
+    let (cluster, balancer) = Balancer::start(plan())?;
+    let mut talk = Talk::start(libraries(&cluster, &balancer.url)?)?;
+    let before = balancer.dials();
+    balancer.hold(move |piece| piece.connection < before && piece.is_to_node);
+    thread::sleep(Duration::from_secs(12));
+    ensure!(balancer.dials() >= before + CLIENTS, "they never asked another node");
+    balancer.hold(|_| false);
+    talk.wait_for_progress()?;
+    each_resumed(&talk.finish()?, 0)
+}
+
+#[test]
+fn a_node_that_leaves_its_clients_unread_causes_no_dial() -> Result<()> {
+    let (cluster, balancer) =
+        Balancer::start(plan().with(&["limits.player.bytes_per_second=1500"]))?;
+    let mut talk = Talk(libraries(&cluster, &balancer.url)?);
+    let before = balancer.dials();
+    // Each sends ten times as fast as it may. So the node reads ever more at once, and ever more rarely.
+    for talker in &mut talk.0 {
+        talker.order(Order::Talk)?;
+        thread::sleep(Duration::from_millis(1500));
+        talker.order(Order::Hush)?;
+    }
+    let reports = talk.finish()?;
+    ensure!(balancer.dials() == before, "{} dials", balancer.dials() - before);
+    each_resumed(&reports, 0)
+}
+
+/// As when a phone changes its network. With one node, the spare reaches the node that it asks about.
+#[test]
+fn clients_leave_a_path_that_is_broken_without_a_reset() -> Result<()> {
+    for nodes in [4, 1] {
+        let (cluster, balancer) = Balancer::start(Plan { nodes, ..plan() })?;
+        let mut talk = Talk::start(libraries(&cluster, &balancer.url)?)?;
+        let (before, began) = (balancer.dials(), Instant::now());
+        balancer.hold(move |piece| piece.connection < before);
+        talk.wait_for_progress()?;
+        println!("all were back after {:?}", began.elapsed());
+        ensure!(began.elapsed() < PATIENCE, "they waited for the longest silence");
+        each_resumed(&talk.finish()?, 1)?;
+    }
+    Ok(())
+}
+
+/// A node that is paused sends no reset, like one that has lost its power.
+#[test]
+fn clients_that_only_listen_are_back_within_6_s_of_their_nodes_death() -> Result<()> {
+    let cluster = Cluster::start(Plan { network: NetworkKind::Loopback, ..plan() })?;
+    let mut talk = Talk(libraries(&cluster, &cluster.client_url("n1"))?);
+    // They have just heard the node, which is the worst moment.
+    talk.order(Order::Talk)?;
+    talk.wait_for_progress()?;
+    talk.finish()?;
+    cluster.pause("n1")?;
+    let began = Instant::now();
+    retry(Duration::from_secs(6), || each_resumed(&talk.order(Order::Report)?, 1))?;
+    println!("all were back after {:?}", began.elapsed());
+    cluster.kill("n1")
+}
+
+#[test]
+fn a_handover_is_tried_until_it_works_and_uses_the_old_connection_until_the_new_one_does()
+-> Result<()> {
+    let (cluster, balancer) = Balancer::start(Plan { tls: false, ..plan() })?;
+    let nodes = cluster.door_addresses();
+    balancer.deal_to(&nodes[..1]);
+    let mut talk = Talk::start(libraries(&cluster, &balancer.url)?)?;
+    let before = balancer.dials();
+
+    // Nothing listens there.
+    balancer.deal_to(&[([127, 0, 0, 1], 1).into()]);
+    cluster.command("n1", Command::Drain)??;
+    retry(PATIENCE, || check!(balancer.dials() >= before + 3 * CLIENTS, "too few dials"))?;
+    talk.wait_for_progress()?;
+
+    // Only the upgrade and the hello of a new connection get through, so no channel is resumed.
+    balancer.hold(move |piece| piece.connection >= before && piece.is_to_node && piece.number >= 2);
+    balancer.deal_to(&nodes[1..]);
+    let mut said_at_handover = [None; CLIENTS];
+    retry(PATIENCE, || {
+        let reports = talk.order(Order::Report)?;
+        for (said, report) in said_at_handover.iter_mut().zip(&reports) {
+            *said = said.or((report.handovers > 0).then_some(report.said));
+        }
+        for (said, Report { name, answered, .. }) in said_at_handover.iter().zip(&reports) {
+            ensure!(said.is_some() && answered.last() > said.as_ref(), "{name} has had no answer");
+        }
+        Ok(())
+    })?;
+    balancer.hold(|_| false);
+    cluster.drain("n1")?;
+    cluster.switch_off("n1", Disk::Empty)?;
+    talk.wait_for_progress()?;
+    each_resumed(&talk.finish()?, 0)
+}
