@@ -8,7 +8,7 @@ use decant_core::api::operator::Command;
 use decant_core::ids::Range;
 use decant_e2e::hazards::arena::{Arena, Play};
 use decant_e2e::troublemaker::{Counter, Ponder};
-use decant_harness::cluster::{Cluster, NetworkKind, Plan, retry};
+use decant_harness::cluster::{Cluster, NetworkKind, Plan};
 
 use crate::support::{Crowd, Line, RawClient, Stage, actor_on, eventually, plan, plan_of, replace};
 
