@@ -31,8 +31,8 @@ data:
     peers.listen = "$POD_IP:7400"
     admin.listen = "$POD_IP:7480"
     clients.listen = "$POD_IP:7443"
-    # A client that can't hand over is closed in time, or the pod would be killed.
-    clients.cut_after_ms = 80000
+    # Less than the grace period. On spot machines, put the cloud's notice here, such as 15000.
+    stop_within_ms = 90000
     balancer.url = "$PUBLIC_URL"
     # The cloud's load balancer must notice within this time that a machine's pod is leaving.
     balancer.notice_ms = 25000

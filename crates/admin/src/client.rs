@@ -25,8 +25,8 @@ use crate::{
     AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Error, Fleet, Quarantined,
     messages::{
         AcceptReplayRequest, Accepted, ActorRequest, CloseBackupRequest, CommandRequest,
-        LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkedRequest, SubjectRequest,
-        WhereRequest,
+        DrainRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkedRequest,
+        SubjectRequest, WhereRequest,
     },
     server::{ACTOR_TIME, IDLE_TIMEOUT, extra_time, move_time},
     tls,
@@ -184,9 +184,11 @@ impl Client {
         self.allowing(ACTOR_TIME).post(&format!("/v1/actors/{verb}"), &request).await
     }
 
-    /// Starts a drain. Follow it with [`node_status`](Self::node_status).
-    pub async fn drain(&self, node: &str) -> Answer<()> {
-        self.post(&node_path(node, "drain"), &()).await
+    /// Starts a drain, of a node that may be killed `within` this time if one is given. Follow it
+    /// with [`node_status`](Self::node_status).
+    pub async fn drain(&self, node: &str, within: Option<Duration>) -> Answer<()> {
+        let within_ms = within.map(|time| time.as_millis() as u64);
+        self.post(&node_path(node, "drain"), &DrainRequest { within_ms }).await
     }
 
     /// Cancels or ends a drain.

@@ -186,6 +186,12 @@ pub(crate) struct ActorRequest {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct DrainRequest {
+    pub(crate) within_ms: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
 pub(crate) struct ParkedRequest {
     pub(crate) actor: ActorName,
     #[serde(flatten)]

@@ -24,7 +24,7 @@ use crate::cluster::routes::{Route, Routes};
 use crate::cluster::view::View;
 use crate::cluster::writes::{Write, Writes};
 use crate::ids::{ActorId, Generation, NodeId};
-use crate::load::{Pace, Peers, Pressure, Urgency};
+use crate::load::{Deadline, Holdings, Pace, Peers, Pressure, Urgency, Work};
 use crate::mail::resend::{self, ResendLimiter};
 use crate::mail::{Envelope, Mail, Outgoing};
 use crate::peer::{PeerMessage, Traffic};
@@ -67,10 +67,11 @@ pub(crate) struct Context {
     loopback: VecDeque<Traffic>,
     /// When the node next has something to do.
     wake: Instant,
-    cordoned: bool,
+    /// Present while the node is being drained, even if the directory doesn't say so yet.
+    pub(crate) drain_deadline: Option<Deadline>,
     emptying: bool,
     restarting: bool,
-    pace: Pace,
+    pub(crate) pace: Pace,
     resend_limiter: ResendLimiter,
     lookups: Lookups,
     /// The redirects since the last tick: to whom, to which generation, and of which mail.
@@ -89,7 +90,7 @@ impl Deref for Context {
 impl Context {
     pub(crate) fn new(config: Config, me: Identity, seed: u64, now: Now) -> Self {
         Self {
-            pace: Pace::new(config.bulk_bytes_per_second),
+            pace: Pace::new(&config),
             facts: Facts {
                 now,
                 me,
@@ -109,7 +110,7 @@ impl Context {
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
             wake: now.instant,
-            cordoned: false,
+            drain_deadline: None,
             emptying: false,
             restarting: false,
             resend_limiter: ResendLimiter::default(),
@@ -132,21 +133,12 @@ impl Context {
         self.facts.last_cut = number;
     }
 
-    /// Takes `bytes` from the budget for bulk work.
-    pub(crate) fn spend_bulk(&mut self, bytes: usize) {
-        self.pace.spend(bytes);
-    }
-
-    /// The least time that this node's drain should take.
-    pub(crate) fn drain_spread(&self) -> Duration {
-        self.drains.spread(&self.config, self.pace.slowdown())
-    }
-
-    /// Sets the pace of bulk work by the pressure, and by the bytes that a drain has to copy.
-    pub(crate) fn adjust_pace(&mut self, to_copy: u64) {
+    /// Sets the pace by the pressure, by what the node holds, and by the deadline of its drain.
+    pub(crate) fn plan_pace(&mut self, left: Holdings) {
         self.facts.pressure.tick();
-        let spread = self.cordoned.then(|| self.drain_spread());
-        self.pace.tick(&self.facts.pressure, to_copy, spread);
+        let Facts { config, pressure, drains, now, .. } = &self.facts;
+        let drain = self.drain_deadline.map(|deadline| (deadline, drains.size()));
+        self.pace.plan((config, pressure), left, drain, now.instant);
     }
 
     pub(crate) fn tick(&mut self) {
@@ -159,7 +151,7 @@ impl Context {
             .view
             .member(self.facts.me.id)
             .is_some_and(|it| it.standing != Standing::Active);
-        self.emptying = self.cordoned
+        self.emptying = self.is_cordoned()
             && (self.emptying
                 || (listed && !self.facts.drains.is_gathering(self.facts.now.instant)));
         for (id, txn) in self.writes.repeats() {
@@ -250,11 +242,7 @@ impl Context {
 
     /// Whether the node is being drained, even if the directory doesn't say so yet.
     pub(crate) fn is_cordoned(&self) -> bool {
-        self.cordoned
-    }
-
-    pub(crate) fn set_cordoned(&mut self, cordoned: bool) {
-        self.cordoned = cordoned;
+        self.drain_deadline.is_some()
     }
 
     /// Whether the node's drain has begun to move things away.
@@ -283,10 +271,10 @@ impl Context {
         self.wake = self.wake.min(when.max(self.facts.now.instant));
     }
 
-    /// Whether another piece of bulk work may go now. If not, the node wakes when one may.
-    pub(crate) fn may_do_bulk(&mut self, urgency: Urgency) -> bool {
+    /// Whether another piece of this work may go now. If not, the node wakes when one may.
+    pub(crate) fn may_do(&mut self, work: Work, urgency: Urgency) -> bool {
         self.pace
-            .allows(self.facts.now.instant, urgency)
+            .allows(self.facts.now.instant, work, urgency)
             .inspect_err(|when| self.wake_at(*when))
             .is_ok()
     }
@@ -386,7 +374,7 @@ impl Context {
     }
 
     pub(crate) fn submit_unguarded(&mut self, txn: Txn) -> Write {
-        let (write, id) = self.writes.add(txn.clone());
+        let (write, id) = self.writes.add(txn.clone(), self.facts.now.instant);
         self.run_txn(id, txn);
         write
     }

@@ -77,3 +77,27 @@ impl Add<Duration> for WallTime {
 fn micros(span: Duration) -> u64 {
     span.as_micros().try_into().unwrap_or(u64::MAX)
 }
+
+/// How long something has lately taken, estimated as TCP does it (RFC 6298).
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct RoundTrip {
+    /// The smoothed time and its mean deviation, once there is a sample.
+    estimate: Option<(Duration, Duration)>,
+}
+
+impl RoundTrip {
+    pub(crate) fn note(&mut self, took: Duration) {
+        self.estimate = Some(self.estimate.map_or((took, took / 2), |(usual, deviation)| {
+            ((usual * 7 + took) / 8, (deviation * 3 + usual.abs_diff(took)) / 4)
+        }));
+    }
+
+    pub(crate) fn usual(&self) -> Duration {
+        self.estimate.map_or(Duration::ZERO, |(usual, _)| usual)
+    }
+
+    /// A time that few round trips exceed.
+    pub(crate) fn timeout(&self) -> Option<Duration> {
+        self.estimate.map(|(usual, deviation)| usual * 2 + deviation * 4)
+    }
+}

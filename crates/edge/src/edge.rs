@@ -1,6 +1,7 @@
 //! What an event loop sees of its clients.
 
 use std::{
+    io,
     net::{IpAddr, SocketAddr},
     ops::Range,
     time::{Duration, Instant},
@@ -20,7 +21,7 @@ use crate::{
     DoorConfig, DoorsUnavailable, EdgeConfig, Kind, StartError, TlsIdentity,
     connection::Table,
     doors::Doors,
-    listener::{self, Listener},
+    listener::{self, Entrance, Listener},
     tls::Acceptor,
     websocket::{NORMAL_CLOSURE, SERVICE_RESTART},
 };
@@ -68,8 +69,7 @@ impl Certificate {
 pub struct Edge {
     doors: Option<Doors>,
     table: Table,
-    listener: Listener,
-    is_accepting: bool,
+    entrance: Entrance,
     local_address: SocketAddr,
     first_token: usize,
 }
@@ -100,8 +100,7 @@ impl Edge {
         Ok(Self {
             doors: None,
             table,
-            listener,
-            is_accepting: true,
+            entrance: Entrance::Open(listener),
             local_address,
             first_token: tokens.start,
         })
@@ -125,10 +124,14 @@ impl Edge {
         self.table.set_acceptor(acceptor);
     }
 
-    /// While this is off, a new client at the edge's own address is hung up on before it has had
-    /// any answer. The address stays bound, so that nothing else can take it meanwhile.
-    pub fn set_accepting(&mut self, is_accepting: bool) {
-        self.is_accepting = is_accepting;
+    /// While this is off, a connection to the edge's own address is refused. A load balancer then
+    /// tries another node, which it wouldn't after a connection that was accepted and closed.
+    pub fn set_accepting(&mut self, is_accepting: bool) -> io::Result<()> {
+        let (table, address) = (&mut self.table, self.local_address);
+        match is_accepting {
+            true => self.entrance.open(table, address, Token(self.first_token)),
+            false => self.entrance.close(table, address),
+        }
     }
 
     /// Whether any socket is open, be it in its handshake or closing. It looks at all of them.
@@ -149,7 +152,7 @@ impl Edge {
     /// Takes note of a socket that is ready.
     pub fn note(&mut self, event: &mio::event::Event) {
         match event.token().0 - self.first_token {
-            0 => self.listener.note(),
+            0 => self.entrance.listener().into_iter().for_each(Listener::note),
             1..RESERVED_TOKENS => self.doors.iter_mut().for_each(|doors| doors.note(event.token())),
             _ => self.table.note(event),
         }
@@ -171,13 +174,7 @@ impl Edge {
     /// Ends a pass: writes once to each connection that has output, and accepts some new ones.
     pub fn flush(&mut self, now: Instant) {
         self.table.flush(now);
-        self.listener.accept(&mut self.table, now, |table, socket, peer| {
-            if self.is_accepting {
-                table.accept(socket, peer.ip(), None, now).map(drop)
-            } else {
-                Ok(())
-            }
-        });
+        self.entrance.accept(&mut self.table, now);
         self.doors.iter_mut().for_each(|doors| doors.flush(&mut self.table, now));
     }
 
@@ -185,7 +182,7 @@ impl Edge {
     pub fn timeout(&self, now: Instant) -> Duration {
         let doors = self.doors.as_ref().and_then(|doors| doors.deadline(now));
         let deadline =
-            [self.table.deadline(now), self.listener.due, doors].into_iter().flatten().min();
+            [self.table.deadline(now), self.entrance.due(), doors].into_iter().flatten().min();
         deadline.map_or(IDLE_TIMEOUT, |deadline| deadline.saturating_duration_since(now))
     }
 

@@ -111,6 +111,67 @@ impl Listener {
     }
 }
 
+/// The listener at the edge's own address.
+pub(crate) enum Entrance {
+    Open(Listener),
+    /// A socket that doesn't listen keeps the port, so that no outgoing connection is given it.
+    Closed {
+        _bound: Option<Socket>,
+    },
+}
+
+impl Entrance {
+    pub(crate) fn listener(&mut self) -> Option<&mut Listener> {
+        match self {
+            Self::Open(listener) => Some(listener),
+            Self::Closed { .. } => None,
+        }
+    }
+
+    pub(crate) fn due(&self) -> Option<Instant> {
+        match self {
+            Self::Open(listener) => listener.due,
+            Self::Closed { .. } => None,
+        }
+    }
+
+    pub(crate) fn accept(&mut self, table: &mut Table, now: Instant) {
+        let Some(listener) = self.listener() else { return };
+        listener.accept(table, now, |table, socket, peer| {
+            table.accept(socket, peer.ip(), None, now).map(drop)
+        });
+    }
+
+    pub(crate) fn open(
+        &mut self,
+        table: &Table,
+        address: SocketAddr,
+        token: Token,
+    ) -> io::Result<()> {
+        if self.listener().is_none() {
+            *self = Self::Closed { _bound: None };
+            *self = Self::Open(Listener::new(tcp_socket(address)?, address, table, token)?);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn close(&mut self, table: &mut Table, address: SocketAddr) -> io::Result<()> {
+        let Some(listener) = self.listener() else { return Ok(()) };
+        listener.note();
+        // The kernel has accepted these already, and would reset them.
+        let now = Instant::now();
+        for _ in 0..BACKLOG {
+            self.accept(table, now);
+        }
+        *self = Self::Closed { _bound: None };
+        let socket = tcp_socket(address)?;
+        socket.set_reuse_address(cfg!(unix))?;
+        socket.bind(&address.into())?;
+        *self = Self::Closed { _bound: Some(socket) };
+        Ok(())
+    }
+}
+
 /// Closing is not enough: a child that is being started, such as a hook, holds every file until it
 /// runs its program, and a door that came back meanwhile would find its address in use.
 impl Drop for Listener {

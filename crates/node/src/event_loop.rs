@@ -251,6 +251,7 @@ impl EventLoop {
                 Action::Client(connection, action) => {
                     self.clients.command(EdgeCommand::Client(connection, action))
                 }
+                Action::RefuseClients => self.clients.command(EdgeCommand::RefuseClients),
                 Action::CloseEntrance => self.clients.command(EdgeCommand::CloseEntrance),
                 Action::OpenEntrance => self.clients.command(EdgeCommand::OpenEntrance),
                 Action::Door(ownership, action) => {

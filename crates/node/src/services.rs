@@ -133,7 +133,14 @@ impl Services {
             let after_watchdog = leave.clone();
             tokio::spawn(async move { after_watchdog.or_restart(&watchdog.run().await) });
             let (signals, health) = (Signals::new()?, health.clone());
-            tokio::spawn(obey_signals(signals, mode, inbox.clone(), health, leave.clone()));
+            let stop_within = Duration::from_millis(config.stop_within_ms.get());
+            tokio::spawn(obey_signals(
+                signals,
+                (mode, stop_within),
+                inbox.clone(),
+                health,
+                leave.clone(),
+            ));
             let runtime = Handle::current();
             let services = Self {
                 directory,
@@ -210,7 +217,7 @@ async fn start_admin(
 
 async fn obey_signals(
     mut signals: Signals,
-    mode: Mode,
+    (mode, within): (Mode, Duration),
     inbox: Inbox,
     health: Health,
     leave: Leave,
@@ -221,7 +228,7 @@ async fn obey_signals(
         // A development node has nobody to drain to.
         if mode == Mode::Cluster {
             tracing::info!("told to stop; draining first");
-            shutdown::drain(&inbox, &health).await;
+            shutdown::drain(&inbox, &health, within).await;
         } else {
             shutdown::save_all(&inbox).await;
         }

@@ -55,18 +55,23 @@ impl Signals {
     }
 }
 
-/// Returns once the node can be switched off. A drain that is refused or cancelled is ordered
-/// again.
-pub(crate) async fn drain(inbox: &Inbox, health: &Health) {
+/// Returns once the node can be switched off, which should be `within` this time. A drain that is
+/// refused or cancelled is ordered again.
+pub(crate) async fn drain(inbox: &Inbox, health: &Health, within: Duration) {
     let (mut last_obstacle, mut unblocked_at) = (None, Instant::now());
+    let (told_at, mut has_deadline) = (Instant::now(), false);
     while let Some(status) = inbox.status().await {
+        let left = within.saturating_sub(told_at.elapsed());
         let obstacle = match status.drain {
             Some(drain) if drain.safe => return tracing::info!("drained; safe to switch off"),
-            Some(drain) => drain.blocked,
-            None => match inbox.ask(Command::Drain).await {
+            Some(drain) if has_deadline => drain.blocked,
+            _ => match inbox.ask(Command::DrainWithin { ms: left.as_millis() as u64 }).await {
                 Ok(Err(Refusal::NotReady)) => return tracing::info!("there is nothing to drain"),
                 Ok(Err(refusal)) => Some(refusal.to_string()),
-                Ok(Ok(_)) | Err(_) => None,
+                Ok(Ok(_)) | Err(_) => {
+                    has_deadline = true;
+                    None
+                }
             },
         };
         // Whoever sent the signal sees no progress, and may soon kill the node.

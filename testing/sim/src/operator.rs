@@ -27,6 +27,8 @@ pub(crate) struct Operator {
     tickets: u64,
     /// The machines being drained, and since when.
     pub(crate) drains: BTreeMap<Host, Micros>,
+    /// The machines whose drains a story sees to.
+    pub(crate) drains_of_story: std::collections::BTreeSet<Host>,
     pub(crate) statuses: BTreeMap<Host, NodeStatus>,
     /// For each node that was asked, what it finds unsettled about the cluster.
     doubts: BTreeMap<Host, Option<ClusterStatus>>,
@@ -82,8 +84,18 @@ impl World {
         let staying = self.staying();
         if staying.len() > self.plan.config.replicas && staying.contains(&host) {
             self.operator.drains.insert(host, self.now());
-            self.order(host, Command::Drain);
+            self.order(host, self.drain_order(host));
             self.agenda.after(0, Happening::PollDrain(host));
+        }
+    }
+
+    /// Some drains are in a hurry. Those in which nothing excuses a reconnect have time for their
+    /// clients.
+    fn drain_order(&self, host: Host) -> Command {
+        match (self.plan.seed + host as u64) % 3 {
+            0 if self.plan.is_gentle() => Command::DrainWithin { ms: 40_000 },
+            0 => Command::DrainWithin { ms: 2000 },
+            _ => Command::Drain,
         }
     }
 
@@ -190,7 +202,8 @@ impl World {
         match (self.operator.drains.contains_key(&host), &status.drain) {
             (true, Some(drain)) if drain.safe => return self.switch_off(host),
             // The order was refused, or the node has restarted since.
-            (true, None) => self.order(host, Command::Drain),
+            (true, None) => self.order(host, self.drain_order(host)),
+            (false, Some(_)) if self.operator.drains_of_story.contains(&host) => {}
             (false, Some(_)) => self.order(host, Command::Uncordon),
             _ => {}
         }

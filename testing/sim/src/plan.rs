@@ -147,7 +147,11 @@ impl Plan {
     /// as long as the log has room.
     pub(crate) fn is_prompt(&self, is_awake: bool) -> bool {
         let needs_no_store = is_awake && self.config.log_limit_bytes > 1 << 30;
-        self.is_gentle() && (needs_no_store || !self.faults.iter().any(|it| it.is_of_store()))
+        // With no pool for input, a client waits for each message's commit before the next.
+        let has_credit = self.config.tuning.input_pool_bytes > 1;
+        self.is_gentle()
+            && has_credit
+            && (needs_no_store || !self.faults.iter().any(|it| it.is_of_store()))
     }
 
     /// Whether every connection must outlast the run, even that of a client with no library.
@@ -197,8 +201,12 @@ fn with_object_store(config: Config, rng: &mut Rng) -> Config {
 /// Credit so scarce that the few small messages of a run have to wait for it.
 fn with_little_credit(mut config: Config, rng: &mut Rng) -> Config {
     let (player, paid) = pick(rng, &[(200, 1), (200, 200), (2 << 10, 500)]);
+    let (input_pool_bytes, owner_pool) =
+        pick(rng, &[(1, 0), (1 << 20, 32 << 10), (1 << 20, 1 << 20)]);
     config.tuning = Tuning {
         allowance_bytes: pick(rng, &[0, 150]),
+        input_pool_bytes,
+        owner_pool_bytes: (0, owner_pool),
         output_pool_bytes: pick(rng, &[2 * player, 1 << 20]),
         unwritten_bytes: (player, player),
         free_resend_bytes: pick(rng, &[0, paid]),

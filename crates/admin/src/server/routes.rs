@@ -28,7 +28,7 @@ use crate::{
     AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Fleet, Quarantined,
     messages::{
         AcceptReplayRequest, Accepted, ActorRequest, CloseBackupRequest, CommandRequest,
-        LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, ParkedRequest,
+        DrainRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, ParkedRequest,
         SubjectRequest, WhereRequest,
     },
     token::Rights,
@@ -61,7 +61,7 @@ pub(super) fn router(node: Node, token: AdminToken) -> Router {
         .route("/v1/command", post(command))
         .route("/v1/nodes/{name}/status", get(node_status))
         .route("/v1/nodes/{name}/connections", post(connections))
-        .route("/v1/nodes/{name}/drain", post(|here, name| order(here, name, Command::Drain)))
+        .route("/v1/nodes/{name}/drain", post(drain))
         .route("/v1/nodes/{name}/uncordon", post(|here, name| order(here, name, Command::Uncordon)))
         .route("/v1/nodes/{name}/park", post(park))
         .route("/v1/nodes/{name}/unpark", post(|here, name| order(here, name, Command::Unpark)))
@@ -189,6 +189,14 @@ async fn connections(
 async fn order(State(node): Here, Path(name): Path<String>, command: Command) -> Answer<Json<()>> {
     tracing::info!(node = name, ?command, "an operator gave an order");
     node.ask_node(&name, command).await.map(|_| Json(()))
+}
+
+/// The body is optional.
+async fn drain(here: Here, name: Path<String>, body: bytes::Bytes) -> Answer<Json<()>> {
+    let request = (!body.is_empty()).then(|| serde_json::from_slice::<Option<DrainRequest>>(&body));
+    let request = request.transpose().map_err(|why| ClientError::BadRequest(why.to_string()))?;
+    let within = request.flatten().and_then(|it| it.within_ms);
+    order(here, name, within.map_or(Command::Drain, |ms| Command::DrainWithin { ms })).await
 }
 
 async fn park(here: Here, name: Path<String>, Body(body): Body<ParkRequest>) -> Answer<Json<()>> {

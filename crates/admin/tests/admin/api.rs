@@ -36,7 +36,7 @@ fn bearer(token: &str) -> String {
 #[tokio::test]
 async fn any_node_passes_an_order_to_the_node_concerned() {
     let fleet = Scripted::start(3, true).await;
-    fleet.client.drain("node-3").await.unwrap();
+    fleet.client.drain("node-3", None).await.unwrap();
     assert!(fleet.client.node_status("node-3").await.unwrap().drain.is_some());
     assert!(fleet.client.status().await.unwrap().drain.is_none());
     assert_eq!(fleet.client.at(&fleet.addresses[2]).ready().await, Ok(false));
@@ -44,8 +44,11 @@ async fn any_node_passes_an_order_to_the_node_concerned() {
     assert_eq!(fleet.client.at(&fleet.addresses[2]).ready().await, Ok(true));
 
     fleet.world().cluster.directory_reachable = false;
-    assert_eq!(fleet.client.drain("node-2").await, Err(Refusal::DirectoryUnreachable.into()));
-    assert_eq!(fleet.client.drain("a/b c").await, Err(ClientError::UnknownNode("a/b c".into())));
+    assert_eq!(fleet.client.drain("node-2", None).await, Err(Refusal::DirectoryUnreachable.into()));
+    assert_eq!(
+        fleet.client.drain("a/b c", None).await,
+        Err(ClientError::UnknownNode("a/b c".into()))
+    );
 
     let room: Address = "room/7".parse().unwrap();
     fleet.world().owners.insert(room.clone(), 1);
@@ -56,7 +59,10 @@ async fn any_node_passes_an_order_to_the_node_concerned() {
 async fn an_order_never_hits_a_node_that_took_over_anothers_address() {
     let fleet = Scripted::start(3, false).await;
     fleet.world().cluster.members[1].identity.admin_address = fleet.addresses[2].clone();
-    assert_eq!(fleet.client.drain("node-2").await, Err(ClientError::UnknownNode("node-2".into())));
+    assert_eq!(
+        fleet.client.drain("node-2", None).await,
+        Err(ClientError::UnknownNode("node-2".into()))
+    );
     assert!(fleet.world().nodes.iter().all(|node| node.drain.is_none()));
 }
 
@@ -124,7 +130,7 @@ async fn a_stuck_or_silent_node_is_named_and_hides_no_other() {
         fleet.world().nodes[index].problems.push("the disk is full".into());
     }
 
-    assert_eq!(fleet.client.drain("node-2").await, Err(ClientError::Stuck(what.into())));
+    assert_eq!(fleet.client.drain("node-2", None).await, Err(ClientError::Stuck(what.into())));
     assert!(fleet.world().nodes[1].drain.is_none());
     assert!(raw(&fleet.addresses[1], "GET /healthz", "", "").await.starts_with("HTTP/1.1 503"));
     assert!(raw(&fleet.addresses[0], "GET /healthz", "", "").await.starts_with("HTTP/1.1 200"));

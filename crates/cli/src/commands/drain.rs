@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use clap::Args;
 use decant_admin::{Client, ClientError};
-use decant_core::api::{config::Identity, operator::DrainStatus};
+use decant_core::api::{config::Identity, operator::DrainStatus, tuning::Tuning};
 use futures_util::future::try_join_all;
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
 use serde::Serialize;
@@ -19,6 +19,10 @@ use crate::{
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a draining node may be silent before the command gives it up.
 const MOST_SILENCE: Duration = Duration::from_secs(10);
+/// How long past the deadline the command waits, unless it is told otherwise.
+const OVERTIME: Duration = Duration::from_secs(30);
+/// How many of the clients that a drain closed its last line names.
+const SUBJECTS_SHOWN: usize = 5;
 /// Without a terminal, progress is a line this often.
 const LINE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -27,12 +31,16 @@ pub(crate) struct Drain {
     /// Their names. They drain at the same time
     #[arg(required = true)]
     nodes: Vec<String>,
+    /// The time after which they may be killed, such as 15s. Without it a drain has 90 s, which
+    /// don't count an outage of the directory
+    #[arg(long)]
+    within: Option<humantime::Duration>,
     /// Give the order, and don't wait for the end
     #[arg(long)]
     no_wait: bool,
-    /// How long to wait. A drain takes under 90 s, unless something blocks it
-    #[arg(long, default_value = "2m")]
-    timeout: humantime::Duration,
+    /// How long to wait. The default is 30 s longer than the deadline
+    #[arg(long)]
+    timeout: Option<humantime::Duration>,
 }
 
 #[derive(Serialize)]
@@ -47,12 +55,15 @@ impl Drain {
         let nodes = self.nodes.iter().map(|name| Ok(cluster.member(name)?.identity.clone()));
         let nodes: Vec<_> = nodes.collect::<Result<_, Failure>>()?;
         let names = self.nodes.join(" ");
-        order(&cluster.entry, &nodes).await?;
+        let within = self.within.map(Duration::from);
+        order(&cluster.entry, &nodes, within).await?;
         if self.no_wait {
             output.result(&json!({ "draining": self.nodes }), || format!("Draining {names}."));
             return Ok(());
         }
-        let drained = interruptible(follow(&cluster.entry, &nodes, *self.timeout)).await;
+        let deadline = within.unwrap_or(Tuning::DEFAULT.drain_within);
+        let timeout = self.timeout.map_or(deadline + OVERTIME, Duration::from);
+        let drained = interruptible(follow(&cluster.entry, &nodes, timeout)).await;
         let drained = drained.map_err(|failure| match failure.kind {
             Kind::Interrupted | Kind::TimedOut => failure.and(how_to_cancel(&names)),
             _ => failure,
@@ -70,9 +81,15 @@ fn how_to_cancel(names: &str) -> String {
 }
 
 /// One after the other, so that each node's check for room knows of the drains before it.
-pub(crate) async fn order(client: &Client, nodes: &[Identity]) -> Result<(), Failure> {
+pub(crate) async fn order(
+    client: &Client,
+    nodes: &[Identity],
+    within: Option<Duration>,
+) -> Result<(), Failure> {
+    let began = Instant::now();
     for (index, node) in nodes.iter().enumerate() {
-        if let Err(error) = client.at(&node.admin_address).drain(&node.name).await {
+        let within = within.map(|time| time.saturating_sub(began.elapsed()));
+        if let Err(error) = client.at(&node.admin_address).drain(&node.name, within).await {
             let failure = Failure::from(error);
             let started: Vec<_> = nodes[..index].iter().map(|node| &*node.name).collect();
             if started.is_empty() {
@@ -163,7 +180,10 @@ pub(crate) fn progress(drain: &DrainStatus) -> String {
             (count(drain.actors_at_start), count(drain.connections_at_start));
         let cut = match drain.connections_cut {
             0 => String::new(),
-            cut => format!(", cut: {}", count(cut)),
+            cut => {
+                let named = &drain.subjects_cut[..drain.subjects_cut.len().min(SUBJECTS_SHOWN)];
+                format!(", cut: {}, such as {}", count(cut), printable(&named.join(", ")))
+            }
         };
         return format!(
             "safe to switch off after {seconds:.1} s (actors: {actors}, connections: {connections}{cut})"
@@ -174,6 +194,11 @@ pub(crate) fn progress(drain: &DrainStatus) -> String {
     let left = format!(
         "{actors} actors, {connections} connections and {replicas} log replicas to go after {seconds:.1} s"
     );
+    let left = match drain.time_left_ms.filter(|_| drain.is_late) {
+        Some(0) => format!("past its deadline, with {left}"),
+        Some(ms) => format!("too slow for its deadline in {} s, with {left}", ms.div_ceil(1000)),
+        None => left,
+    };
     match &drain.blocked {
         Some(why) => format!("blocked: {why} ({left})"),
         None if drain.notice_left_ms > 0 => {

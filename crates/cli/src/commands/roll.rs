@@ -107,7 +107,7 @@ impl Roll {
             return Err(Kind::Unhealthy.because(format!("one of {} has gone", names.join(" "))));
         }
         eprintln!("{}: draining", names.join(" "));
-        drain::order(&cluster.entry, &batch).await?;
+        drain::order(&cluster.entry, &batch, None).await?;
         for drained in drain::follow(&cluster.entry, &batch, *self.timeout).await? {
             eprintln!("{}: {}", drained.node, drain::progress(&drained.drain));
         }

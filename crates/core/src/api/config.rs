@@ -164,10 +164,8 @@ pub struct Config {
     pub erase_within: Duration,
     /// The size of a log that can't be trimmed, at which its node stops running turns.
     pub log_limit_bytes: u64,
-    /// The highest rate at which state is copied ahead of a move.
+    /// The highest rate at which state is copied ahead of a move, unless a deadline needs more.
     pub bulk_bytes_per_second: u64,
-    /// The least time over which two drains at once spread their work. More drains take longer.
-    pub drain_spread: Duration,
     /// The size at which a log goes on in a new segment, so that the old one can be dropped.
     pub log_trim_bytes: u64,
     /// Whether nodes even out their shares, and move heavy actors, by themselves.
@@ -180,8 +178,6 @@ pub struct Config {
     pub access: AccessLimits,
     /// The load balancer that clients come through, if there is one.
     pub balancer: Option<Balancer>,
-    /// How far into a drain the clients that are still connected are cut. Without this it waits.
-    pub cut_clients_after: Option<Duration>,
     /// The numbers that are no setting.
     pub tuning: Tuning,
 }
@@ -251,14 +247,12 @@ impl Default for Config {
             erase_within: Duration::from_secs(24 * 60 * 60),
             log_limit_bytes: 2 << 30,
             bulk_bytes_per_second: 96 << 20,
-            drain_spread: Duration::from_millis(2000),
             log_trim_bytes: 32 << 20,
             rebalance: true,
             hold_points: false,
             doors: DoorPool::default(),
             access: AccessLimits::default(),
             balancer: None,
-            cut_clients_after: None,
             tuning: Tuning::DEFAULT,
         }
     }

@@ -92,7 +92,10 @@ pub enum Action {
     Work(work::Job),
     /// Use a client connection.
     Client(ConnectionId, client::ClientAction),
-    /// Hang up on new clients before their handshake. [`Event::EntranceClosed`] follows.
+    /// Refuse new connections to the node's own address, so that a load balancer or a client tries
+    /// another node.
+    RefuseClients,
+    /// The same, and [`Event::EntranceClosed`] follows.
     CloseEntrance,
     /// Accept new clients again.
     OpenEntrance,

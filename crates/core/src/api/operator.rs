@@ -28,8 +28,12 @@ pub enum Command {
     Cluster,
     /// Replies with the [`Location`] of each actor, as far as this node knows it.
     Where(Vec<Address>),
-    /// Starts to drain this node, and replies at once. Follow it with `Status`.
+    /// Starts to drain this node, and replies at once. Follow it with `Status`. The drain has the
+    /// default deadline, which waits while the directory is out.
     Drain,
+    /// The same for a node that will be killed in this many milliseconds. A drain that is under way
+    /// takes this deadline if it is the earlier.
+    DrainWithin { ms: u64 },
     /// Saves every actor after each turn from now on, also those that chose replay, so that the
     /// node can stop without a drain. See [`NodeStatus::all_saved`].
     SaveAll,
@@ -317,6 +321,12 @@ pub struct DrainStatus {
     pub connections_left: u64,
     /// Connections that were closed because they could neither move nor hand over in time.
     pub connections_cut: u64,
+    /// The subjects of the first of those.
+    pub subjects_cut: Vec<String>,
+    /// The time until its deadline. A drain that nobody ordered has none.
+    pub time_left_ms: Option<u64>,
+    /// Whether it has missed its deadline, or will at its present pace.
+    pub is_late: bool,
     /// What is left of the time that the load balancer gets to notice. Handovers begin after it.
     pub notice_left_ms: u64,
     /// Segments of logs that still count on this node's disk.

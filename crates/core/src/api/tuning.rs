@@ -13,6 +13,11 @@ pub struct Tuning {
     pub input_pool_bytes: usize,
     /// The same for deliveries that wait to be written.
     pub output_pool_bytes: usize,
+    /// What all gateways together may have on its way to one node's actors, and the least that each
+    /// gateway's part of that is.
+    pub owner_pool_bytes: (usize, usize),
+    /// What a message counts as there beyond its bytes, since a long queue makes a move slow.
+    pub message_price_bytes: usize,
     /// The most that a player's connection, and a backend's, may have waiting to be written.
     pub unwritten_bytes: (usize, usize),
     /// What an actor sends again for any attach. It covers what a client misses in a move.
@@ -21,6 +26,25 @@ pub struct Tuning {
     pub paid_resend_bytes: u32,
     /// While the pool of output is empty, a client that has read nothing for this long is closed.
     pub longest_stall: Duration,
+
+    /// The deadline of a drain that was given none.
+    pub drain_within: Duration,
+    /// How many percent of its time a drain plans to take for its data, and for its clients.
+    pub planned_percent: (u32, u32),
+    /// The most of its time that it waits for a load balancer to notice.
+    pub notice_percent: u32,
+    /// How many clients change nodes in a second, at the top pace.
+    pub clients_per_second: u32,
+    /// How many handovers are open at once, of all drains together, unless a deadline needs more.
+    pub open_handovers: usize,
+    /// How often a node that can't be given doors looks whether it has too few clients.
+    pub invite_every: Duration,
+    /// It has if it is below this many percent of the mean, by more than this many clients.
+    pub too_few_clients: (u64, u64),
+    /// How many shards leave a node at once, and how many if its deadline needs more.
+    pub departures: (usize, usize),
+    /// The least and the most time that stopped actors wait for the directory to answer a claim.
+    pub claim_patience: (Duration, Duration),
 }
 
 impl Tuning {
@@ -29,10 +53,22 @@ impl Tuning {
         allowance_bytes: 8 << 10,
         input_pool_bytes: 16 << 20,
         output_pool_bytes: 16 << 20,
+        owner_pool_bytes: (16 << 20, 1 << 20),
+        message_price_bytes: 1 << 10,
         unwritten_bytes: (256 << 10, 4 << 20),
         free_resend_bytes: 16 << 10,
         paid_resend_bytes: 128 << 10,
         longest_stall: Duration::from_secs(5),
+
+        drain_within: Duration::from_secs(90),
+        planned_percent: (50, 60),
+        notice_percent: 34,
+        clients_per_second: 1600,
+        open_handovers: 32,
+        invite_every: Duration::from_secs(10),
+        too_few_clients: (80, 16),
+        departures: (2, 6),
+        claim_patience: (Duration::from_millis(100), Duration::from_millis(1600)),
     };
 
     /// Panics unless the numbers fit together.
@@ -42,6 +78,13 @@ impl Tuning {
         assert!(2 * backend <= self.output_pool_bytes, "one connection must not empty the pool");
         assert!(self.free_resend_bytes <= self.paid_resend_bytes);
         assert!(self.paid_resend_bytes as usize <= player);
+
+        let (data, clients) = self.planned_percent;
+        assert!(data <= clients, "data goes first");
+        assert!(self.notice_percent < clients && clients <= 75, "stragglers need time too");
+        assert!(1 <= self.departures.0 && self.departures.0 <= self.departures.1);
+        let (least, most) = self.claim_patience;
+        assert!(least.as_micros() <= most.as_micros() && most.as_millis() < 2000, "promise 6");
     }
 }
 

@@ -4,8 +4,11 @@
 //! its own values in place knows that an earlier try succeeded.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::api::directory::{Entry, Outcome, Txn, TxnId};
+use crate::api::tuning::Tuning;
+use crate::time::{Instant, RoundTrip};
 
 /// A write that was submitted, and whose [`Verdict`] can be taken once.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,7 +23,8 @@ pub(crate) enum Verdict {
 
 #[derive(Debug)]
 enum Progress {
-    Sent,
+    /// With the time of its first try, until that has failed.
+    Sent(Option<Instant>),
     Unknown,
     Decided(Verdict),
 }
@@ -29,20 +33,32 @@ enum Progress {
 pub(crate) struct Writes {
     open: BTreeMap<Write, (Txn, Progress)>,
     submitted: u64,
+    round_trip: RoundTrip,
 }
 
 impl Writes {
-    pub(crate) fn add(&mut self, txn: Txn) -> (Write, TxnId) {
+    pub(crate) fn add(&mut self, txn: Txn, now: Instant) -> (Write, TxnId) {
         self.submitted += 1;
         let id = TxnId(self.submitted);
-        self.open.insert(Write(id), (txn, Progress::Sent));
+        self.open.insert(Write(id), (txn, Progress::Sent(Some(now))));
         (Write(id), id)
     }
 
     /// Records an outcome. Returns true if the write required this node to be alive (`guard`), and
     /// the directory says that it is not.
-    pub(crate) fn handle(&mut self, id: TxnId, outcome: Outcome, guard: &Entry) -> bool {
+    pub(crate) fn handle(
+        &mut self,
+        id: TxnId,
+        outcome: Outcome,
+        guard: &Entry,
+        now: Instant,
+    ) -> bool {
         let Some((txn, progress)) = self.open.get_mut(&Write(id)) else { return false };
+        if let Progress::Sent(Some(at)) = *progress
+            && !matches!(outcome, Outcome::Unknown)
+        {
+            self.round_trip.note(now.since(at));
+        }
         *progress = match outcome {
             // A try through a proxy may have overtaken this one.
             _ if matches!(progress, Progress::Decided(_)) => return false,
@@ -59,6 +75,21 @@ impl Writes {
         false
     }
 
+    /// How long an answer takes at most, unless the directory is in trouble.
+    pub(crate) fn patience(&self, tuning: &Tuning) -> Duration {
+        let (least, most) = tuning.claim_patience;
+        self.round_trip.timeout().unwrap_or(most).clamp(least, most)
+    }
+
+    /// Whether some write has had no answer in that time.
+    pub(crate) fn is_one_overdue(&self, tuning: &Tuning, now: Instant) -> bool {
+        self.open.values().any(|(_, progress)| match *progress {
+            Progress::Sent(Some(at)) => now.since(at) > self.patience(tuning),
+            Progress::Sent(None) | Progress::Unknown => true,
+            Progress::Decided(_) => false,
+        })
+    }
+
     /// The transaction of a write that has no verdict yet.
     pub(crate) fn undecided(&self, write: Write) -> Option<(TxnId, Txn)> {
         let (txn, progress) = self.open.get(&write)?;
@@ -69,7 +100,7 @@ impl Writes {
     pub(crate) fn repeats(&mut self) -> Vec<(TxnId, Txn)> {
         let unknown = self.open.iter_mut().filter(|(_, (_, it))| matches!(it, Progress::Unknown));
         let repeat = |(write, (txn, progress)): (&Write, &mut (Txn, Progress))| {
-            *progress = Progress::Sent;
+            *progress = Progress::Sent(None);
             (write.0, txn.clone())
         };
         unknown.map(repeat).collect()
@@ -81,7 +112,7 @@ impl Writes {
         }
         match self.open.remove(&write)?.1 {
             Progress::Decided(verdict) => Some(verdict),
-            Progress::Sent | Progress::Unknown => None,
+            Progress::Sent(_) | Progress::Unknown => None,
         }
     }
 

@@ -9,10 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::address::DoorAddress;
+use super::batches::Batches;
 use super::confirmation::Confirmation;
 use super::message::{Answer, BatchNumber, DoorMessage, FrozenConnection, Request};
 use super::move_id;
-use super::pace::Pace;
 use crate::api::Action;
 use crate::api::door::{DoorAction, DoorEvent, Ownership};
 use crate::api::operator::{Notice, Phase};
@@ -20,18 +20,18 @@ use crate::context::{Context, TICK};
 use crate::gateway::Gateway;
 use crate::hold_points::HoldPoints;
 use crate::ids::{ConnectionId, NodeId};
+use crate::load::{Urgency, Work};
 use crate::peer::Traffic;
 use crate::time::Instant;
 
 /// The rest between two batches when no connection was ready.
 const EMPTY_PICK_INTERVAL: Duration = Duration::from_millis(5);
+/// The least rest between two batches, in which both nodes get to their players.
+const LEAST_REST: Duration = Duration::from_micros(500);
 /// A move that has released nothing is undone after this many retries, or this long a silence.
 const MAX_RETRIES: u32 = 3;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const DIVERT_TIMEOUT: Duration = Duration::from_secs(10);
-/// Nodes that drain at once spread their work over time. Batches of sockets take this fraction of
-/// that time, and leave the rest for moving the addresses.
-const SHARE_OF_SPREAD: f64 = 0.8;
 /// A step that takes longer than this is worth telling an operator of.
 const SLOW: Duration = Duration::from_secs(3);
 
@@ -72,8 +72,6 @@ pub(super) struct Departure {
     /// The target's last `Ready` in this wait: when it came, and the room that it named.
     ready: Option<(Instant, usize)>,
     diverted: bool,
-    /// How many connections the door had when it was diverted.
-    connections: usize,
     /// The batch that is on its way, with what the gateway knew of each.
     batch: Vec<(ConnectionId, Option<Bytes>)>,
     number: BatchNumber,
@@ -84,9 +82,7 @@ pub(super) struct Departure {
     idle: bool,
     remind_at: Instant,
     picked_at: Instant,
-    pace: Pace,
-    /// Over how much time the node spreads the moves of all its doors.
-    pub(super) spread: Duration,
+    batches: Batches,
 }
 
 impl Departure {
@@ -99,7 +95,6 @@ impl Departure {
             since: cx.now.instant,
             ready: None,
             diverted: false,
-            connections: 0,
             batch: Vec::new(),
             number: BatchNumber(0),
             released: BatchNumber(0),
@@ -107,8 +102,7 @@ impl Departure {
             idle: false,
             remind_at: cx.now.instant,
             picked_at: cx.now.instant,
-            pace: Pace::default(),
-            spread: Duration::ZERO,
+            batches: Batches::default(),
         }
     }
 
@@ -207,12 +201,12 @@ impl Departure {
             Stage::Diverting if cx.is_past(self.since + DIVERT_TIMEOUT) => {
                 self.fail(cx, gateway, "its packets could not be diverted in time");
             }
-            Stage::Resting(until) if cx.is_past(until) => {
+            Stage::Resting(until) if !cx.is_past(until) => cx.wake_at(until),
+            Stage::Resting(_) if cx.may_do(Work::Clients, Urgency::Awaited) => {
                 self.enter(cx, Stage::Picking);
-                let most = self.pace.next_batch_size(cx.config.commit_interval);
-                self.act(cx, DoorAction::Pick(most.min(gateway.most_to_export(cx))));
+                let most = self.batches.next_size(cx).min(gateway.most_to_export(cx));
+                self.act(cx, DoorAction::Pick(most));
             }
-            Stage::Resting(until) => cx.wake_at(until),
             Stage::Sent { restored } if !self.is_parked => self.watch_batch(cx, gateway, restored),
             Stage::Confirming(_) => self.confirm(cx),
             _ => {}
@@ -225,7 +219,7 @@ impl Departure {
             self.act(cx, DoorAction::Probe);
         } else if confirmation.is_complete() {
             let door = self.ownership.door;
-            cx.notice(Notice::Info(format!("door {door} has left, with {}", self.pace)));
+            cx.notice(Notice::Info(format!("door {door} has left, with {}", self.batches)));
             self.enter(cx, Stage::Finished);
             self.act(cx, DoorAction::Close);
         }
@@ -233,24 +227,16 @@ impl Departure {
 
     fn wait(&mut self, cx: &mut Context, gateway: &mut Gateway, may_start: bool) {
         let heard = self.ready.map(|(at, _)| at);
+        let silence = cx.pressure.stretch(SILENCE_TIMEOUT, Duration::ZERO);
         let is_fresh = heard.is_some_and(|at| !cx.is_past(at + TICK * 3));
         if is_fresh && self.diverted {
-            self.rest_after_batch(cx, 0);
+            self.rest(cx, Duration::ZERO);
         } else if is_fresh && may_start {
             self.enter(cx, Stage::Diverting);
             self.act(cx, DoorAction::Divert);
-        } else if !self.has_released() && cx.is_past(heard.unwrap_or(self.since) + SILENCE_TIMEOUT)
-        {
+        } else if !self.has_released() && cx.is_past(heard.unwrap_or(self.since) + silence) {
             self.fail(cx, gateway, "the target doesn't answer");
         }
-    }
-
-    /// Pauses, so that both nodes have most of their time for players. Longer if many nodes drain.
-    fn rest_after_batch(&mut self, cx: &mut Context, sockets: usize) {
-        let doors = cx.config.doors.doors.len() / cx.view.members().count().max(1);
-        let part = sockets as f64 / (self.connections.max(sockets) * doors.max(1)).max(1) as f64;
-        let share = self.spread.mul_f64(part * SHARE_OF_SPREAD);
-        self.rest(cx, self.pace.rest(sockets, share, cx.config.commit_interval));
     }
 
     fn rest(&mut self, cx: &mut Context, span: Duration) {
@@ -259,8 +245,7 @@ impl Departure {
     }
 
     fn watch_batch(&mut self, cx: &mut Context, gateway: &mut Gateway, restored: bool) {
-        let deadline =
-            self.since + self.pace.batch_timeout(self.retries, cx.config.commit_interval);
+        let deadline = self.since + self.batches.timeout(cx, self.retries);
         if cx.is_past(deadline) {
             self.retry(cx, gateway, "the target didn't restore them in time");
         } else if restored {
@@ -273,11 +258,11 @@ impl Departure {
     fn release(&mut self, cx: &mut Context) {
         let sockets = mem::take(&mut self.batch).len();
         cx.counters.sockets_moved += sockets as u64;
-        self.pace.add(sockets, self.picked_at, cx.now.instant);
+        self.batches.add(sockets, self.picked_at, cx.now.instant);
         (self.released, self.retries) = (self.number, 0);
         self.send(cx, Request::Inject(Vec::new()));
         self.act(cx, DoorAction::Release);
-        self.rest_after_batch(cx, sockets);
+        self.rest(cx, LEAST_REST);
     }
 
     /// Gives the batch back, and freezes no other until the target has been heard again.
@@ -345,13 +330,13 @@ impl Departure {
         event: DoorEvent,
     ) {
         match (event, &mut self.stage) {
-            (DoorEvent::Diverted { connections, players }, Stage::Diverting) => {
+            (DoorEvent::Diverted { players, .. }, Stage::Diverting) => {
                 // Connections that have not logged in don't count, or they could make a door too
                 // large for every node.
                 if self.ready.is_some_and(|(_, room)| room < players) {
                     return self.fail(cx, gateway, "the target has no room for its connections");
                 }
-                (self.diverted, self.connections) = (true, connections);
+                self.diverted = true;
                 self.rest(cx, Duration::ZERO);
             }
             (DoorEvent::Failed(reason), Stage::Diverting) => self.fail(cx, gateway, &reason),
@@ -381,6 +366,7 @@ impl Departure {
         left: usize,
     ) {
         (self.idle, self.picked_at) = (connections.is_empty(), cx.now.instant);
+        cx.pace.spend(Work::Clients, connections.len() as f64);
         // Even an empty batch goes if it is the first: its release sends new connections on.
         if !self.is_idle() {
             self.batch = connections.into_iter().map(|id| (id, gateway.export(id))).collect();

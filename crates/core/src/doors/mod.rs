@@ -7,10 +7,10 @@
 
 mod address;
 mod arrival;
+mod batches;
 mod confirmation;
 mod departure;
 mod message;
-mod pace;
 mod plan;
 mod planner;
 mod sizes;
@@ -18,7 +18,6 @@ mod sizes;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use self::address::DoorAddress;
 use self::arrival::Arrival;
@@ -53,8 +52,6 @@ pub(crate) struct Drains {
     pub(crate) own_is_waiting: bool,
     /// How many nodes drain at once.
     pub(crate) count: usize,
-    /// Over how much time each of them spreads its work.
-    pub(crate) spread: Duration,
     /// Whether one is under way or likely to follow, so that evening out doors would be in vain.
     pub(crate) may_go_on: bool,
 }
@@ -85,8 +82,6 @@ pub(crate) struct Doors {
     lost: BTreeSet<DoorId>,
     planner: Planner,
     pub(crate) holds: HoldPoints,
-    /// [`Drains::spread`], as of the last tick.
-    spread: Duration,
 }
 
 /// The id of a move in statuses and hold points.
@@ -256,7 +251,6 @@ impl Doors {
     /// Starts this node's part of the plan: claims, and moves of its own doors.
     pub(crate) fn tick(&mut self, cx: &mut Context, drains: Drains, connections: u64) {
         self.lost.clear();
-        self.spread = drains.spread;
         if !cx.me.takes_doors || !cx.view.reachable || !cx.view.is_founded() {
             return;
         }
@@ -306,7 +300,6 @@ impl Doors {
         let mut endings = Vec::new();
         for door in self.here.values_mut() {
             if let Role::Leaving(departure) = &mut door.role {
-                departure.spread = self.spread;
                 departure.check_hold_point(cx, &mut self.holds);
             }
             door.address.advance(cx, door.record.ownership(), lease_until);

@@ -6,6 +6,7 @@ use decant_wire::{Address, Binding, Message};
 use serde::{Deserialize, Serialize};
 
 use super::watchlist::Place;
+use super::window::Window;
 use crate::api::game::Client;
 use crate::context::Context;
 use crate::ids::{ActorId, SessionId};
@@ -30,6 +31,8 @@ pub(super) struct ChannelState {
     pub(super) last_seq: u64,
     pub(super) ack: u64,
     pub(super) unacked: VecDeque<Unacked>,
+    pub(super) unacked_bytes: usize,
+    pub(super) window: Window,
     /// Whether its join or resume is paid for, and how many of the last messages are not. The actor
     /// hears nothing of what isn't.
     pub(super) is_opened: bool,
@@ -108,6 +111,8 @@ impl ChannelState {
             last_seq: ack,
             ack,
             unacked: VecDeque::new(),
+            unacked_bytes: 0,
+            window: Window::default(),
             is_opened: false,
             unpaid: 0,
             delivered: received,
@@ -215,6 +220,7 @@ impl ChannelState {
         let count = self.unacked.partition_point(|it| it.seq <= ack);
         let bytes = self.unacked.drain(..count).map(|it| message_weight(&it.message)).sum();
         (self.ack, self.silent_ticks) = (ack, 0);
+        self.unacked_bytes -= bytes;
         self.unpaid = self.unpaid.min(self.unacked.len());
         if self.unacked.is_empty() {
             self.unacked.shrink_to(4);

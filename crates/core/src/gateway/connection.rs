@@ -39,6 +39,11 @@ pub(crate) struct Connection {
     pub(super) asked: u32,
     #[serde(skip)]
     pub(super) ask_again_at: Instant,
+    /// Whether a drain listens for its silence, and since when it is known to be silent.
+    #[serde(skip)]
+    pub(super) is_watched: bool,
+    #[serde(skip)]
+    pub(super) silent_since: Option<Instant>,
     /// When it is next told that its token expires.
     #[serde(skip)]
     pub(super) remind_at: WallTime,
@@ -61,6 +66,8 @@ impl Connection {
             account: Account::default(),
             asked: 0,
             ask_again_at: Instant::default(),
+            is_watched: false,
+            silent_since: None,
             remind_at: WallTime::default(),
         }
     }
@@ -89,6 +96,9 @@ impl Connection {
             ClientFrame::Send { channel, seq, received, ask, message } => {
                 self.note_received(channel, received);
                 self.queue(channel, seq, ask, message)?;
+                if let Some(state) = self.channels.get_mut(&channel).filter(|_| !self.plain) {
+                    shared.owners.note_message(cx, id, state);
+                }
                 self.spend(cx, id, shared);
             }
             ClientFrame::Ack { channel, received } => {
@@ -171,6 +181,7 @@ impl Connection {
                 self.account.wait_to_pay(channel);
             }
             self.account.add_unacked(message_weight(&message));
+            state.unacked_bytes += message_weight(&message);
             state.unacked.push_back(Unacked { seq, ask, message });
             state.unpaid += 1;
         }
@@ -196,6 +207,9 @@ impl Connection {
         let mut owes_ack = receipt.ack > state.ack;
         if owes_ack {
             self.account.free_unacked(state.acknowledge(cx, receipt.ack));
+            if !self.plain {
+                shared.owners.note_ack(cx, id, state);
+            }
         }
         let (ack, mut starts_watching) = (state.ack, false);
         match news {
@@ -297,10 +311,10 @@ impl Connection {
         shared: &mut Shared,
         channel: Channel,
     ) {
-        let Some(state) = self.channels.remove(&channel) else { return };
+        let Some(mut state) = self.channels.remove(&channel) else { return };
         shared.by_actor.remove(&(state.actor, id, channel));
-        let bytes: usize = state.unacked.iter().map(|it| message_weight(&it.message)).sum();
-        self.account.free_unacked((state.unacked.len(), bytes));
+        shared.owners.release(&mut state);
+        self.account.free_unacked((state.unacked.len(), state.unacked_bytes));
         self.account.free_reserved(state.reserved);
         if state.presence != Presence::Ignored {
             self.unwatch_if_needless(cx, id);

@@ -10,12 +10,14 @@ mod connection;
 mod credit;
 mod expiry;
 mod handover;
+mod leaving;
 mod presence;
 mod probes;
 mod renewal;
 mod revocation;
 mod subjects;
 mod watchlist;
+mod window;
 
 use std::collections::BTreeSet;
 
@@ -60,6 +62,7 @@ pub(crate) struct Gateway {
     joins: Buckets,
     /// When each connection is next told that its token expires.
     reminders: BTreeSet<(WallTime, ConnectionId)>,
+    leavers: leaving::Leavers,
     handed_over: presence::HandedOver,
     /// Where the refresh goes on. It walks by actor id, so that each tick concerns few owners.
     refreshed_upto: u128,
@@ -71,6 +74,7 @@ struct Shared {
     by_actor: BTreeSet<(ActorId, ConnectionId, Channel)>,
     watched: Watchlist,
     credit: Credit,
+    owners: window::Owners,
 }
 
 impl Gateway {
@@ -164,7 +168,8 @@ impl Gateway {
         }
         self.subjects.remove(connection.subject, id);
         self.reminders.remove(&(connection.remind_at, id));
-        for (&channel, state) in &connection.channels {
+        for (&channel, state) in &mut connection.channels {
+            self.shared.owners.release(state);
             self.shared.by_actor.remove(&(state.actor, id, channel));
         }
         Some(connection)

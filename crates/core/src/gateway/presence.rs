@@ -56,7 +56,7 @@ impl Connection {
         state.presence = Presence::Present;
         match self.silence {
             None => {
-                self.silence = Some(false);
+                (self.silence, self.silent_since) = (Some(false), None);
                 cx.act(Action::Client(id, ClientAction::Watch { is_silent: false }));
             }
             Some(true) => self.note_silence(cx, id, shared, true),
@@ -67,7 +67,10 @@ impl Connection {
     pub(super) fn unwatch_if_needless(&mut self, cx: &mut Context, id: ConnectionId) {
         if self.channels.values().all(|it| it.presence == Presence::Ignored) {
             self.silence = None;
-            cx.act(Action::Client(id, ClientAction::Unwatch));
+            if !self.is_watched {
+                self.silent_since = None;
+                cx.act(Action::Client(id, ClientAction::Unwatch));
+            }
         }
     }
 
@@ -78,6 +81,7 @@ impl Connection {
         shared: &mut Shared,
         is_silent: bool,
     ) {
+        self.silent_since = is_silent.then_some(cx.now.instant);
         let Some(silence) = &mut self.silence else { return };
         *silence = is_silent;
         // A new epoch, so that a late copy of the news before can't undo this.

@@ -73,8 +73,9 @@ pub(crate) enum ToTarget {
     Offer(Box<Offer>),
     /// Records of the log, numbered from 1.
     Chunk(u32, Bytes),
-    /// The shard is stopped, and this was the last chunk.
-    Fence(u32),
+    /// The shard is stopped, and this was the last chunk. The target waits this long for the
+    /// directory to answer its claim.
+    Fence(u32, Duration),
     /// Please renounce, if it isn't too late.
     Abort,
 }
@@ -177,6 +178,8 @@ pub(crate) struct Handoffs {
     arrivals: BTreeMap<MoveId, Arrival>,
     renounced: BTreeMap<MoveId, (Instant, Objection)>,
     ended: Vec<Ended>,
+    /// How many claims for this node's shards were undone since one last won.
+    undone_claims: u32,
     pub(crate) holds: HoldPoints,
 }
 
@@ -299,11 +302,23 @@ impl Handoffs {
             self.departures.iter().map(|(&id, it)| (it.copied_at, id)).collect();
         order.sort_unstable();
         for (_, id) in order {
+            let patience = self.patience_for_a_claim(parts.cx);
             let departure = self.departures.get_mut(&id).expect("it was just listed");
-            if !departure.advance(parts, &mut self.holds, &mut self.ended) {
+            if !departure.advance(parts, patience, &mut self.holds, &mut self.ended) {
                 self.departures.remove(&id);
             }
         }
+    }
+
+    /// How long a shard that stopped now would wait for the directory. There is no such time while
+    /// that doesn't answer, since the shard would stop in vain. Each claim that is undone doubles
+    /// the next wait, so a directory that is slow only for the targets still lets a drain end.
+    fn patience_for_a_claim(&self, cx: &Context) -> Option<Duration> {
+        let tuning = &cx.config.tuning;
+        let is_silent = cx.writes.is_one_overdue(tuning, cx.now.instant)
+            || self.departures.values().any(Departure::is_repairing);
+        let doubled = cx.writes.patience(tuning) * (1 << self.undone_claims.min(16));
+        (!is_silent).then(|| doubled.min(tuning.claim_patience.1))
     }
 
     pub(crate) fn tick(&mut self, cx: &Context) {
@@ -312,7 +327,12 @@ impl Handoffs {
 
     /// A departure that has completed or was undone.
     pub(crate) fn poll_ended(&mut self) -> Option<Ended> {
-        self.ended.pop()
+        let ended = self.ended.pop()?;
+        match ended.result {
+            Ok(()) => self.undone_claims = 0,
+            Err(_) => self.undone_claims += u32::from(ended.was_transferred),
+        }
+        Some(ended)
     }
 
     pub(crate) fn is_idle(&self) -> bool {

@@ -1,10 +1,11 @@
 //! One measure of how loaded the node is, and one budget for all its bulk work.
 //!
 //! `pressure` is how long the node's own work has lately had to wait. Deadlines on peers stretch
-//! with it, and the `pace` of bulk work backs off when it rises. Their constants are all here.
+//! with it, and the `pace` of bulk work backs off when it rises, as far as a drain's `deadline` allows. Their constants are all here.
 //!
 //! `usage` measures the CPU time and memory that actors use. `peers` has what the others use.
 
+mod deadline;
 mod pace;
 mod peers;
 mod pressure;
@@ -13,7 +14,8 @@ mod usage;
 
 use std::time::Duration;
 
-pub(crate) use pace::{Pace, Urgency};
+pub(crate) use deadline::Deadline;
+pub(crate) use pace::{Holdings, Pace, Urgency, Work};
 pub(crate) use peers::{Cargo, Peers};
 pub(crate) use pressure::Pressure;
 pub(crate) use profile::Profile;
@@ -38,17 +40,20 @@ const FIRST_HALVINGS: u32 = 2;
 /// Routine work, which nobody waits for, is limited to the top pace halved this many times.
 const ROUTINE_HALVINGS: u32 = 3;
 const MOST_HALVINGS: u32 = 6;
-/// Whatever the pressure, copying all of a node's awake actors takes no longer than this, unless
-/// many drains have spread their work over more.
+/// Whatever the pressure, copying all of a node's awake actors takes no longer than this, unless a
+/// deadline says how long it may take.
 const LONGEST_COPY: Duration = Duration::from_secs(12);
-const LEAST_BYTES_PER_SECOND: u64 = 256 << 10;
-/// How many bytes of unused budget may build up, and how far the budget may be overdrawn.
-const BURST_BYTES: i64 = 128 << 10;
+/// At the top pace, a drain begins its moves over this time.
+const QUICKEST_DRAIN: Duration = Duration::from_secs(1);
+/// A node counts as having this share at least, since that of a single actor's shard is next to none.
+const LEAST_SHARE: f64 = 1e-6;
+const LEAST_BYTES_PER_SECOND: f64 = 256.0 * 1024.0;
+/// How many bytes of unused budget may build up, and half of how far the budget may be overdrawn.
+const BURST_BYTES: f64 = 128.0 * 1024.0;
 
 const _: () = {
     assert!(FIRST_HALVINGS <= ROUTINE_HALVINGS && ROUTINE_HALVINGS < MOST_HALVINGS);
     assert!(TOLERANCE.as_millis() * 4 < SLOWEST_COMMIT.as_millis(), "a slow commit must count");
     // Slow commits alone must not delay the recovery of a dead node noticeably.
     assert!(SLOWEST_COMMIT.as_millis() * PEAKS_PER_DEADLINE as u128 <= 250);
-    assert!(LONGEST_COPY.as_secs() * 4 < 90, "a drain must end in time at the least pace");
 };

@@ -1,16 +1,29 @@
-//! The pace of bulk work, so that an image never queues in front of a player's turn for long.
+//! The one pacer, for all that a node copies or moves while its players go on.
 //!
-//! It follows the delay that it causes. Bulk work starts slowly, speeds up while the pressure stays
-//! as it was, and backs off when that rises. So many nodes that drain onto one disk or network
-//! share it without being told of each other.
+//! Its *gentle* pace follows the delay that it causes: it starts slowly, speeds up while the pressure
+//! stays as it was, and backs off when that rises. Nodes that drain together share one such pace,
+//! since they share the directory and their targets. Its *floor* is what is left to do, divided by the
+//! time that a deadline leaves for that. Work goes at the higher of the two.
 
 use std::time::Duration;
 
 use super::{
-    BURST_BYTES, FIRST_HALVINGS, LEAST_BYTES_PER_SECOND, LONGEST_COPY, MOST_HALVINGS, Pressure,
-    ROUTINE_HALVINGS,
+    BURST_BYTES, Deadline, FIRST_HALVINGS, LEAST_BYTES_PER_SECOND, LEAST_SHARE, LONGEST_COPY,
+    MOST_HALVINGS, Pressure, QUICKEST_DRAIN, ROUTINE_HALVINGS,
 };
+use crate::api::config::Config;
 use crate::time::Instant;
+
+/// What is paced, each in a unit of its own.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Work {
+    /// Bytes of images, and of a log that is copied.
+    Bytes,
+    /// The shards of a drain, by their share of all ids. Each move is news to every node.
+    Shards,
+    /// Sockets that move, and clients that are asked to hand over.
+    Clients,
+}
 
 /// The most urgent comes first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,78 +34,124 @@ pub(crate) enum Urgency {
     Awaited,
     /// Nobody waits for it.
     Routine,
+    /// Earlier work of its sort has yet to complete, so it goes only as the floor demands.
+    Floor,
 }
 
-/// A token bucket of bytes.
+/// How much of each [`Work`] the node holds.
+pub(crate) struct Holdings {
+    pub(crate) bytes: u64,
+    pub(crate) share: f64,
+    pub(crate) clients: u64,
+}
+
+/// A token bucket. Its rates are for a second.
+#[derive(Debug, Default)]
+struct Meter {
+    top: f64,
+    floor: f64,
+    burst: f64,
+    credit: f64,
+    refilled: Instant,
+}
+
 #[derive(Debug)]
 pub(crate) struct Pace {
-    top_bytes_per_second: u64,
+    meters: [Meter; 3],
     halvings: u32,
-    credit: i64,
-    refilled: Instant,
-    /// All that a drain has to copy, and the least time that it should take over that.
-    work_bytes: u64,
-    spread: Duration,
-    /// How many ticks have passed since the budget last delayed work that somebody waits for.
+    /// Among how many drains the gentle pace is shared.
+    sharers: f64,
+    /// How many ticks have passed since the pace last delayed work that somebody waits for.
     idle_ticks: u32,
 }
 
 impl Pace {
-    pub(crate) fn new(top_bytes_per_second: u64) -> Self {
-        Self {
-            top_bytes_per_second,
-            halvings: FIRST_HALVINGS,
-            credit: 0,
-            refilled: Instant::default(),
-            work_bytes: 0,
-            spread: Duration::ZERO,
-            idle_ticks: u32::MAX,
-        }
+    pub(crate) fn new(config: &Config) -> Self {
+        let tops =
+            [config.bulk_bytes_per_second as f64, 0.0, config.tuning.clients_per_second.into()];
+        let meters = tops.map(|top| Meter { top, ..Meter::default() });
+        Self { meters, halvings: FIRST_HALVINGS, sharers: 1.0, idle_ticks: u32::MAX }
     }
 
     /// Whether another piece may go now, or else when.
-    pub(crate) fn allows(&mut self, now: Instant, urgency: Urgency) -> Result<(), Instant> {
-        let rate = self.bytes_per_second(urgency) as f64;
-        let earned = now.since(self.refilled).as_secs_f64() * rate;
-        if earned >= 1.0 {
-            self.refilled = now;
-            self.credit = self.credit.saturating_add(earned as i64).min(BURST_BYTES);
-        }
-        if self.credit >= 0 {
+    pub(crate) fn allows(
+        &mut self,
+        now: Instant,
+        work: Work,
+        urgency: Urgency,
+    ) -> Result<(), Instant> {
+        let rate = self.rate(work, urgency);
+        let meter = &mut self.meters[work as usize];
+        let earned = now.since(std::mem::replace(&mut meter.refilled, now)).as_secs_f64() * rate;
+        meter.credit = meter.burst.min(meter.credit + earned);
+        if meter.credit >= 0.0 {
             return Ok(());
         }
-        if urgency != Urgency::Routine {
+        if urgency <= Urgency::Awaited {
             self.idle_ticks = 0;
         }
-        Err(now + Duration::from_secs_f64(-self.credit as f64 / rate) + Duration::from_micros(10))
+        let wait = (-meter.credit / rate).min(1.0);
+        Err(now + Duration::from_secs_f64(wait) + Duration::from_micros(10))
     }
 
-    fn bytes_per_second(&self, urgency: Urgency) -> u64 {
-        let least_halvings = if urgency == Urgency::Routine { ROUTINE_HALVINGS } else { 0 };
-        let wanted = self.top_bytes_per_second >> self.halvings.max(least_halvings);
-        let spread = if urgency == Urgency::Repair { Duration::ZERO } else { self.spread };
-        let share = self.work_bytes as f64 / spread.as_secs_f64();
-        let rate = (wanted.max(self.work_bytes / LONGEST_COPY.as_secs()) as f64).min(share);
-        (rate as u64).max(LEAST_BYTES_PER_SECOND)
+    /// How much of this work may be done in a second just now.
+    pub(crate) fn rate(&self, work: Work, urgency: Urgency) -> f64 {
+        let Meter { top, floor, .. } = self.meters[work as usize];
+        let gentle = |halvings: u32| top / f64::from(1 << halvings);
+        floor.max(match urgency {
+            Urgency::Repair => gentle(self.halvings),
+            Urgency::Awaited => gentle(self.halvings) / self.sharers,
+            Urgency::Routine => gentle(self.halvings.max(ROUTINE_HALVINGS)) / self.sharers,
+            Urgency::Floor => 0.0,
+        })
     }
 
-    pub(crate) fn spend(&mut self, bytes: usize) {
-        self.credit = (self.credit - bytes as i64).max(-2 * BURST_BYTES);
+    /// Takes work that was done from its budget. Work that came to nothing is given back.
+    pub(crate) fn spend(&mut self, work: Work, amount: f64) {
+        let meter = &mut self.meters[work as usize];
+        meter.credit -= amount;
+        if work == Work::Bytes {
+            // While players wait, bytes go regardless of the pace, and later ones needn't pay for that.
+            meter.credit = meter.credit.max(-2.0 * BURST_BYTES);
+        }
     }
 
-    /// By how much drains that run at once should slow down just now: from 1 to 3.
-    pub(crate) fn slowdown(&self) -> f64 {
-        1.0 + 2.0 * f64::from(self.halvings) / f64::from(MOST_HALVINGS)
-    }
-
-    /// `state_bytes` is the size of the node's awake actors, and of its log if that is being copied
-    /// too. If the node drains, `spread` is the least time that it should take.
-    pub(crate) fn tick(&mut self, pressure: &Pressure, state_bytes: u64, spread: Option<Duration>) {
+    /// Sets the floors by what is `left`. A drain names its deadline, and how many nodes drain.
+    pub(crate) fn plan(
+        &mut self,
+        (config, pressure): (&Config, &Pressure),
+        left: Holdings,
+        drain: Option<(Deadline, usize)>,
+        now: Instant,
+    ) {
+        let all = [
+            (Work::Bytes, left.bytes as f64),
+            (Work::Shards, left.share.max(0.0)),
+            (Work::Clients, left.clients as f64),
+        ];
+        for (work, left) in all {
+            let time = drain.and_then(|(deadline, _)| deadline.time_for(&config.tuning, work, now));
+            let meter = &mut self.meters[work as usize];
+            // Nothing drives the clients of a node that stays.
+            let is_driven = work == Work::Bytes || drain.is_some();
+            meter.floor =
+                if is_driven { left / time.unwrap_or(LONGEST_COPY).as_secs_f64() } else { 0.0 };
+            // A loop that comes round late must be able to make up for that.
+            meter.burst = meter.floor * pressure.peak().as_secs_f64();
+        }
+        let [bytes, shards, _] = &mut self.meters;
+        (bytes.floor, bytes.burst) = (bytes.floor.max(LEAST_BYTES_PER_SECOND), BURST_BYTES);
+        if drain.is_none() {
+            *shards = Meter::default();
+        }
         // What a drain has moved already is still part of its work.
-        self.work_bytes = state_bytes.max(if spread.is_some() { self.work_bytes } else { 0 });
-        self.spread = spread.unwrap_or_default();
-        let is_working = self.idle_ticks == 0 || spread.is_some();
-        self.halvings = match (is_working, pressure.is_high()) {
+        shards.top = shards.top.max(left.share.max(LEAST_SHARE) / QUICKEST_DRAIN.as_secs_f64());
+        self.sharers = drain.map_or(1, |(_, count)| count.max(1)) as f64;
+        self.follow(pressure, drain.is_some());
+    }
+
+    fn follow(&mut self, pressure: &Pressure, drains: bool) {
+        self.halvings = match (self.idle_ticks == 0 || drains, pressure.is_high()) {
             (true, true) => MOST_HALVINGS.min(self.halvings + 1),
             (true, false) => self.halvings.saturating_sub(1),
             (false, _) if self.idle_ticks > 2 => FIRST_HALVINGS,
@@ -108,14 +167,29 @@ mod tests {
 
     #[test]
     fn bulk_work_speeds_up_until_commits_slow_down() {
-        let (mut pace, mut pressure) = (Pace::new(1 << 20), Pressure::default());
+        let (mut pace, mut pressure) = (Pace::new(&Config::default()), Pressure::default());
         let mut tick = |commit_ms, drains: bool| {
             pressure.note_commit(Duration::from_millis(commit_ms));
             pressure.tick();
-            pace.tick(&pressure, 0, drains.then_some(Duration::ZERO));
+            pace.follow(&pressure, drains);
             pace.halvings
         };
         assert_eq!((0..20).map(|_| tick(1, false)).last(), Some(FIRST_HALVINGS));
         assert_eq!([2, 2, 2, 9, 9, 2].map(|commit_ms| tick(commit_ms, true)), [1, 0, 0, 1, 2, 1]);
+    }
+
+    #[test]
+    fn many_drains_share_the_gentle_pace_until_their_deadline_needs_more() {
+        let (config, pressure, now) = (Config::default(), Pressure::default(), Instant(0));
+        let rate = |drains, seconds| {
+            let (mut pace, deadline) =
+                (Pace::new(&config), Deadline::firm(Duration::from_secs(seconds), now));
+            for _ in 0..FIRST_HALVINGS {
+                let left = Holdings { bytes: 0, share: 0.1, clients: 3000 };
+                pace.plan((&config, &pressure), left, Some((deadline, drains)), now);
+            }
+            pace.rate(Work::Clients, Urgency::Awaited) as u32
+        };
+        assert_eq!([rate(1, 100), rate(8, 100), rate(50, 100), rate(8, 10)], [1600, 200, 50, 500]);
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::{MOST_STRETCH, PEAK_DECAY, PEAK_RISE, PEAKS_PER_DEADLINE, SLOWEST_COMMIT, TOLERANCE};
+use crate::time::RoundTrip;
 
 #[derive(Debug, Default)]
 pub(crate) struct Pressure {
@@ -14,11 +15,14 @@ pub(crate) struct Pressure {
     wait: Duration,
     usual: Option<Duration>,
     peak: Duration,
+    /// How long commits have lately taken, however long that was.
+    commit: RoundTrip,
 }
 
 impl Pressure {
     pub(crate) fn note_commit(&mut self, took: Duration) {
         self.commits = (self.commits.0 + 1, self.commits.1 + took.min(SLOWEST_COMMIT));
+        self.commit.note(took);
     }
 
     pub(crate) fn note_pass(&mut self, lateness: Duration) {
@@ -42,6 +46,10 @@ impl Pressure {
     /// Whether work now waits clearly longer than it usually does.
     pub(crate) fn is_high(&self) -> bool {
         self.usual.is_some_and(|usual| self.wait > usual * 2 + TOLERANCE)
+    }
+
+    pub(crate) fn usual_commit(&self) -> Duration {
+        self.commit.usual()
     }
 
     /// The longest recent wait.

@@ -66,6 +66,8 @@ pub(crate) enum LoadMessage {
     Ask,
     /// The reply to a request for a node's load, and to every offer of a shard.
     Report(Report),
+    /// The sender has too few clients, and would take this many of the receiver's.
+    Invite(u64),
 }
 
 /// A node's load, as that node reports it. It includes the shards that are moving there.

@@ -9,7 +9,7 @@ use super::writer::Segment;
 use crate::cluster::records::SegmentRecord;
 use crate::context::Context;
 use crate::ids::{Index, SegmentId};
-use crate::load::Urgency;
+use crate::load::{Urgency, Work};
 
 /// How many bytes may be on their way to the slowest replica.
 const WINDOW_BYTES: usize = 1 << 20;
@@ -52,10 +52,10 @@ impl Backfill {
     pub(super) fn advance(&mut self, cx: &mut Context, urgency: Urgency) -> Result<bool, String> {
         while self.segment.leader.retained_bytes() < WINDOW_BYTES
             && !self.reader.is_done()
-            && cx.may_do_bulk(urgency)
+            && cx.may_do(Work::Bytes, urgency)
             && let Some(batch) = self.reader.poll(cx)?
         {
-            cx.spend_bulk(batch.len());
+            cx.pace.spend(Work::Bytes, batch.len() as f64);
             self.proposed = self.proposed.next();
             self.segment.propose(cx, self.proposed, batch);
         }

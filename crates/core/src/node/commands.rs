@@ -6,7 +6,10 @@ use super::{Node, status};
 use crate::api::Action;
 use crate::api::backup::BackupOrder;
 use crate::api::operator::{Command, Phase, Refusal, Reply, Ticket};
+use crate::load::Deadline;
 use crate::placement::Drain;
+
+const LONGEST_DEADLINE: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
 impl Node {
     pub(super) fn handle_command(&mut self, ticket: Ticket, command: Command) {
@@ -18,6 +21,18 @@ impl Node {
     fn set_hold_point(&mut self, phase: Option<Phase>) {
         self.handoffs.holds.set(phase);
         self.doors.holds.set(phase);
+    }
+
+    fn order_drain(&mut self, deadline: Deadline) -> Result<(), Refusal> {
+        let cx = &mut self.cx;
+        let refusal = Drain::refusal(cx, self.host.awake_count());
+        if let Some(refusal) = refusal.filter(|_| !cx.is_cordoned()) {
+            cx.counters.moves_refused += u64::from(refusal == Refusal::DirectoryUnreachable);
+            return Err(refusal);
+        }
+        self.drains_for_proof = false;
+        self.drain_by(deadline);
+        Ok(())
     }
 
     /// `None` means that the reply comes later.
@@ -61,14 +76,14 @@ impl Node {
                 let loss = self.recovery.salvage(cx, dead, start_empty);
                 return Ok(Some(loss.map_or(Reply::Done, Reply::Loss)));
             }
-            Command::Drain if cx.is_cordoned() => self.drains_for_proof = false,
             Command::Drain => {
-                if let Some(refusal) = Drain::refusal(cx, self.host.awake_count()) {
-                    cx.counters.moves_refused +=
-                        u64::from(refusal == Refusal::DirectoryUnreachable);
-                    return Err(refusal);
-                }
-                self.begin_drain();
+                let deadline = Deadline::by_default(&cx.config.tuning, cx.now.instant);
+                self.order_drain(deadline)?;
+            }
+            Command::DrainWithin { ms } => {
+                let within = Duration::from_millis(ms).min(LONGEST_DEADLINE);
+                let deadline = Deadline::firm(within, cx.now.instant);
+                self.order_drain(deadline)?;
             }
             Command::Uncordon if self.disk_failure.is_some() => return Err(Refusal::DiskFailed),
             Command::Uncordon if self.proof.has_failed() => return Err(Refusal::OtherStore),

@@ -19,7 +19,7 @@ impl Node {
                 Changes::default()
             }
             DirectoryEvent::Outcome(id, outcome) => {
-                if cx.writes.handle(id, outcome, &cx.guard()) {
+                if cx.writes.handle(id, outcome, &cx.guard(), cx.now.instant) {
                     cx.restart("its peers declared it dead");
                 }
                 Changes::default()

@@ -24,6 +24,7 @@ use crate::gateway::Gateway;
 use crate::handoff::{Handoffs, Parts};
 use crate::host::Host;
 use crate::liveness::Liveness;
+use crate::load::{Deadline, Holdings};
 use crate::log::{Chain, Log, Proxy, Replica};
 use crate::mail::Mail;
 use crate::placement::{Placement, Remains};
@@ -65,8 +66,6 @@ pub struct Node {
     backup: Backup,
     quarantines: Quarantines,
     disk_failure: Option<String>,
-    /// When it last took a client.
-    last_login: Instant,
 }
 
 impl Node {
@@ -102,7 +101,6 @@ impl Node {
             backup: Backup::default(),
             quarantines: Quarantines::default(),
             disk_failure: None,
-            last_login: Instant::default(),
             cx,
         }
     }
@@ -180,6 +178,7 @@ impl Node {
         self.deliver_locally();
 
         self.doors.advance(&mut self.cx, &mut self.gateway, self.log.lease_until());
+        self.gateway.ask_to_hand_over(&mut self.cx);
         self.host.run(&mut self.cx, &mut self.log);
 
         self.advance_bulk(has_time);
@@ -203,9 +202,8 @@ impl Node {
     }
 
     fn tick(&mut self) {
+        self.plan_pace();
         let cx = &mut self.cx;
-        let to_copy = self.host.census.loads.total().bytes + self.chain.backfill_bytes(&self.log);
-        cx.adjust_pace(to_copy);
         self.next_tick = cx.after(TICK);
         // Planning looks at every member, so a node with no news does it only now and then.
         if cx.is_cordoned()
@@ -231,11 +229,27 @@ impl Node {
         let drains = Drains {
             own_is_waiting: cx.is_cordoned() && !cx.is_emptying(),
             count: cx.drains.size(),
-            spread: cx.drain_spread(),
             may_go_on: cx.drains.may_go_on(cx.now.instant),
         };
         self.doors.tick(cx, drains, self.gateway.connection_count());
+        self.placement.invitations.tick(cx, self.gateway.connection_count());
         self.send_clients_away();
+    }
+
+    fn plan_pace(&mut self) {
+        let Self { cx, host, .. } = self;
+        let bytes = host.census.loads.total().bytes + self.chain.backfill_bytes(&self.log);
+        let share = cx.view.holding(cx.me.id).share;
+        cx.plan_pace(Holdings { bytes, share, clients: self.gateway.clients_to_move() });
+        if cx.is_cordoned() {
+            let remains = self.remains();
+            self.placement.drain.tick(&mut self.cx, remains);
+            // The actors that won't get away must be fit for any version of the game to recover.
+            let deadline = self.cx.drain_deadline.filter(|it| it.is_firm() && remains.actors > 0);
+            if deadline.is_some_and(|it| it.is_last_call(self.cx.now.instant)) {
+                self.host.save_all();
+            }
+        }
     }
 
     fn advance_bulk(&mut self, budget: Budget) {
@@ -314,9 +328,14 @@ impl Node {
         }
     }
 
+    /// Begins a drain that nobody ordered.
     fn begin_drain(&mut self) {
+        self.drain_by(Deadline::none(&self.cx.config.tuning, self.cx.now.instant));
+    }
+
+    fn drain_by(&mut self, deadline: Deadline) {
         let remains = self.remains();
-        self.placement.drain.begin(&mut self.cx, remains);
+        self.placement.drain.begin(&mut self.cx, remains, deadline);
         (self.replan, self.drains_for_proof) = (true, false);
     }
 
@@ -336,7 +355,8 @@ impl Node {
             actors: self.host.actor_count(),
             awake: self.host.awake_count(),
             connections: self.gateway.connection_count(),
-            working: self.has_work() || !self.chain.is_closed() || self.expects_clients(),
+            working: self.has_work() || !self.chain.is_closed() || !self.notice_left().is_zero(),
+            moves_sockets: self.doors.must_move(&self.cx),
         }
     }
 }

@@ -90,6 +90,9 @@ impl Node {
             }
             Traffic::Proof(message) => self.proof.handle(cx, from, message),
             Traffic::Liveness(message) => self.liveness.handle(cx, from, message),
+            Traffic::Load(LoadMessage::Invite(count)) => {
+                self.gateway.accept_invitation(cx, from, count)
+            }
             Traffic::Load(LoadMessage::Ask) => self.report_load(from),
             Traffic::Load(LoadMessage::Report(report)) => {
                 cx.peers.note_report(from, report, cx.now.instant)

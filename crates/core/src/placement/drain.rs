@@ -14,12 +14,16 @@ use crate::api::operator::{DrainStatus, Notice, Refusal, Standing};
 use crate::cluster::records::{self, ShardRecord, StandingRecord};
 use crate::cluster::shares;
 use crate::cluster::writes::{Verdict, Write};
-use crate::context::Context;
+use crate::context::{Context, TICK};
+use crate::load::Deadline;
 use crate::time::{Instant, TrueSince};
 
 /// Other nodes' logs often leave this node a moment after its own actors and connections. A delay
 /// up to this long is not reported.
 const WRITERS_LAG: Duration = Duration::from_secs(1);
+
+/// How many of the clients that a drain has closed its status names.
+const SUBJECTS_NAMED: usize = 100;
 
 /// What is still on the node.
 #[derive(Debug, Clone, Copy, Default)]
@@ -27,8 +31,10 @@ pub(crate) struct Remains {
     pub(crate) actors: u64,
     pub(crate) awake: u64,
     pub(crate) connections: u64,
-    /// Whether it still has a shard, a move, a door or a log of its own, or expects clients.
+    /// Whether it still has a shard, a move, a door or a log of its own, or waits for a load balancer.
     pub(crate) working: bool,
+    /// Whether it has doors that are to move.
+    pub(crate) moves_sockets: bool,
 }
 
 struct Run {
@@ -38,15 +44,20 @@ struct Run {
     unloaded: TrueSince,
     empty: bool,
     connections_cut: u64,
+    subjects_cut: Vec<String>,
+    /// When it began to refuse new clients, and to ask its own to hand over.
+    refusing_since: Option<Instant>,
+    is_late: bool,
     safe_at: Option<Instant>,
 }
 
-/// Whether new clients are accepted. An empty node stops that before it calls itself safe, or a
-/// switch-off would cut a client in the middle of its handshake.
+/// Whether new clients are accepted. An empty node waits for the last handshakes and goodbyes before
+/// it calls itself safe, or a switch-off would cut them short.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Entrance {
     #[default]
     Open,
+    Refusing,
     Closing,
     Closed,
 }
@@ -61,7 +72,9 @@ pub(crate) struct Drain {
 }
 
 impl Drain {
-    pub(crate) fn begin(&mut self, cx: &mut Context, at_start: Remains) {
+    /// Begins the drain, or gives the one that is under way a stricter deadline.
+    pub(crate) fn begin(&mut self, cx: &mut Context, at_start: Remains, deadline: Deadline) {
+        cx.drain_deadline.get_or_insert(deadline).tighten(deadline);
         if self.run.is_none() {
             self.run = Some(Run {
                 began: cx.now.instant,
@@ -69,17 +82,54 @@ impl Drain {
                 unloaded: TrueSince::default(),
                 empty: false,
                 connections_cut: 0,
+                subjects_cut: Vec::new(),
+                refusing_since: None,
+                is_late: false,
                 safe_at: None,
             });
-            cx.set_cordoned(true);
             cx.notice(Notice::Info("the drain begins".into()));
         }
     }
 
     pub(crate) fn cancel(&mut self, cx: &mut Context) {
-        self.run = None;
-        cx.set_cordoned(false);
+        (self.run, cx.drain_deadline) = (None, None);
         self.review_entrance(cx);
+    }
+
+    /// Keeps an eye on the deadline.
+    pub(crate) fn tick(&mut self, cx: &mut Context, remains: Remains) {
+        let (now, is_directory_out) = (cx.now.instant, !cx.view.reachable);
+        let run = self.run.as_mut().filter(|run| run.safe_at.is_none());
+        let Some((run, deadline)) = run.zip(cx.drain_deadline.as_mut()) else { return };
+        if is_directory_out {
+            deadline.pause(TICK);
+        }
+        let is_slow = |all: u64, left: u64, since: Instant| {
+            deadline.is_out_of_reach((all.saturating_sub(left), left), now.since(since), now)
+        };
+        let clients_since = run.refusing_since.or(remains.moves_sockets.then_some(run.began));
+        let is_late = deadline.time_left(now) == Some(Duration::ZERO)
+            || is_slow(run.at_start.actors, remains.actors, run.began)
+            || clients_since
+                .is_some_and(|it| is_slow(run.at_start.connections, remains.connections, it));
+        if !std::mem::replace(&mut run.is_late, is_late) && is_late {
+            let Remains { actors, connections, .. } = remains;
+            cx.notice(Notice::Warning(format!(
+                "at this pace the drain misses its deadline: {actors} actors and {connections} connections are left"
+            )));
+        }
+    }
+
+    /// Says whether new clients are to be refused, so that they try another node.
+    pub(crate) fn set_refusing(&mut self, cx: &mut Context, is_refusing: bool) {
+        if let Some(run) = &mut self.run {
+            run.refusing_since = is_refusing.then(|| run.refusing_since.unwrap_or(cx.now.instant));
+        }
+        self.review_entrance(cx);
+    }
+
+    pub(crate) fn is_refusing(&self) -> bool {
+        self.run.as_ref().is_some_and(|run| run.refusing_since.is_some())
     }
 
     pub(crate) fn note_entrance_closed(&mut self) {
@@ -89,10 +139,15 @@ impl Drain {
     }
 
     fn review_entrance(&mut self, cx: &mut Context) {
-        let (entrance, action) = match (self.is_over(), self.entrance == Entrance::Open) {
-            (true, true) => (Entrance::Closing, Action::CloseEntrance),
-            (false, false) => (Entrance::Open, Action::OpenEntrance),
-            _ => return,
+        let (entrance, action) = match (self.is_over(), self.is_refusing(), self.entrance) {
+            (true, _, Entrance::Open | Entrance::Refusing) => {
+                (Entrance::Closing, Action::CloseEntrance)
+            }
+            (true, ..) | (false, true, Entrance::Refusing) | (false, false, Entrance::Open) => {
+                return;
+            }
+            (false, true, _) => (Entrance::Refusing, Action::RefuseClients),
+            (false, false, _) => (Entrance::Open, Action::OpenEntrance),
         };
         self.entrance = entrance;
         cx.act(action);
@@ -112,8 +167,10 @@ impl Drain {
         self.run.as_ref().map_or(0, |run| run.at_start.connections)
     }
 
-    pub(crate) fn note_cut(&mut self, connections: u64) {
-        self.run.iter_mut().for_each(|run| run.connections_cut += connections);
+    pub(crate) fn note_cut(&mut self, subjects: Vec<String>) {
+        let Some(run) = &mut self.run else { return };
+        run.connections_cut += subjects.len() as u64;
+        run.subjects_cut.extend(subjects.into_iter().take(SUBJECTS_NAMED - run.subjects_cut.len()));
     }
 
     /// Brings the directory in line with this node's standing. Returns whether that just changed.
@@ -158,7 +215,8 @@ impl Drain {
             && self.entrance == Entrance::Closed
             && seen.is_some_and(|it| it.standing == Standing::Drained)
         {
-            run.safe_at = Some(cx.now.instant);
+            let left = cx.drain_deadline.and_then(|it| it.time_left(cx.now.instant));
+            (run.safe_at, run.is_late) = (Some(cx.now.instant), left == Some(Duration::ZERO));
             cx.notice(Notice::Info("the drain is done: safe to switch off".into()));
         }
         self.review_entrance(cx);
@@ -182,6 +240,11 @@ impl Drain {
             connections_at_start: run.at_start.connections,
             connections_left: remains.connections,
             connections_cut: run.connections_cut,
+            subjects_cut: run.subjects_cut.clone(),
+            time_left_ms: (cx.drain_deadline)
+                .and_then(|it| it.time_left(run.safe_at.unwrap_or(cx.now.instant)))
+                .map(|left| left.as_millis() as u64),
+            is_late: run.is_late,
             notice_left_ms: notice_left.as_millis() as u64,
             replicas_left: replicas_kept(cx),
             blocked: blocked.or_else(|| late_writers(cx, run)).filter(|_| run.safe_at.is_none()),

@@ -6,6 +6,7 @@ mod balance;
 mod canary;
 mod drain;
 mod heavy;
+mod invitations;
 mod move_requests;
 mod waiting;
 
@@ -25,11 +26,8 @@ use crate::context::Context;
 use crate::handoff::{Ended, Handoffs, Objection, Plan, Purpose};
 use crate::host::{Host, Shard};
 use crate::ids::{ActorId, NodeId, Range};
-use crate::load::MOVES_ALONE;
+use crate::load::{MOVES_ALONE, Urgency, Work};
 use crate::placer::{self, Survey};
-
-/// Two, so that one shard is copied while the other waits for the directory.
-const DEPARTURES_AT_ONCE: usize = 2;
 
 /// What to do next with one of this node's shards.
 enum Choice {
@@ -40,10 +38,13 @@ enum Choice {
 #[derive(Default)]
 pub(crate) struct Placement {
     pub(crate) drain: Drain,
+    pub(crate) invitations: invitations::Invitations,
     requests: Vec<MoveRequest>,
     balancer: Balancer,
     /// The split or merge under way.
     reshaping: Option<(Write, Vec<ShardRecord>, Vec<ShardRecord>)>,
+    /// Whether the drain's next step waits only for the pacer.
+    is_paced: bool,
     /// Why the last move failed, until one succeeds.
     pub(crate) last_objection: Option<Objection>,
 }
@@ -67,6 +68,7 @@ impl Placement {
         if look_again {
             survey(cx, host);
         }
+        look_again |= std::mem::take(&mut self.is_paced);
         if look_again || !self.requests.is_empty() {
             self.carry_out_requests(cx, host, handoffs);
         }
@@ -81,10 +83,19 @@ impl Placement {
         }
     }
 
-    fn may_begin(&self, cx: &Context, handoffs: &Handoffs) -> bool {
-        cx.view.reachable
-            && self.reshaping.is_none()
-            && handoffs.departing().count() < DEPARTURES_AT_ONCE
+    /// Two moves at once let one shard be copied while the other waits for the directory. A drain
+    /// has more only if moves are so slow that its deadline demands it.
+    fn may_begin(&mut self, cx: &mut Context, handoffs: &Handoffs) -> bool {
+        let (usual, most) = cx.config.tuning.departures;
+        let departing = handoffs.departing().count();
+        if !cx.view.reachable || self.reshaping.is_some() || departing >= most {
+            return false;
+        } else if !cx.is_emptying() {
+            return departing < usual;
+        }
+        let urgency = if departing < usual { Urgency::Awaited } else { Urgency::Floor };
+        self.is_paced = !cx.may_do(Work::Shards, urgency);
+        !self.is_paced
     }
 
     fn next_for_drain(
@@ -124,6 +135,9 @@ impl Placement {
     ) {
         match choice {
             Choice::Move { range, target, purpose } => {
+                if cx.is_emptying() {
+                    cx.pace.spend(Work::Shards, range.share());
+                }
                 handoffs.depart(cx, host, range, Plan { target, purpose, hold })
             }
             Choice::Reshape { before, after } => {
@@ -146,10 +160,11 @@ impl Placement {
         true
     }
 
-    fn note(&mut self, cx: &mut Context, Ended { range, target, result }: Ended) {
+    fn note(&mut self, cx: &mut Context, Ended { range, target, result, .. }: Ended) {
         match &result {
             Ok(()) => self.last_objection = None,
             Err(why) => {
+                cx.pace.spend(Work::Shards, -range.share());
                 why.remember(cx, target);
                 self.last_objection = Some(why.clone()).filter(|why| *why != Objection::Busy);
             }

@@ -98,7 +98,8 @@ impl Reassignments {
                     let bytes = copier.copy(|left| self.state.first_in(left));
                     let last_chunk = transfer.flush(cx, copier.take(), bytes);
                     if copier.has_all() {
-                        transfer.send(cx, ToTarget::Fence(last_chunk));
+                        // No recovery is ever renounced.
+                        transfer.send(cx, ToTarget::Fence(last_chunk, std::time::Duration::ZERO));
                         *fenced = true;
                     }
                     cx.wake_now();

@@ -58,6 +58,7 @@ const UNTAKEN_WAIT: Duration = Duration::from_micros(500);
 pub(crate) enum EdgeCommand {
     Client(ConnectionId, ClientAction),
     Door(Ownership, DoorAction),
+    RefuseClients,
     CloseEntrance,
     OpenEntrance,
     /// The door's certificate was replaced.
@@ -166,7 +167,8 @@ impl ClientLoop {
                         translator.edge.act(ownership, action);
                     }
                     EdgeCommand::CloseEntrance => translator.close_entrance(),
-                    EdgeCommand::OpenEntrance => translator.open_entrance(),
+                    EdgeCommand::OpenEntrance => translator.open_entrance()?,
+                    EdgeCommand::RefuseClients => translator.refuse_clients(),
                     EdgeCommand::Certificate(certificate) => {
                         translator.edge.set_certificate(certificate)
                     }

@@ -2,7 +2,10 @@
 //!
 //! A connection's encoding and state are kept in its tag, which moves with its socket.
 
-use std::time::{Duration, Instant};
+use std::{
+    io,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use decant_admin::Metrics;
@@ -71,14 +74,21 @@ impl Translator {
         }
     }
 
+    pub(super) fn refuse_clients(&mut self) {
+        if let Err(why) = self.edge.set_accepting(false) {
+            tracing::warn!("the clients' port is closed, and couldn't be kept for later: {why}");
+        }
+    }
+
     pub(super) fn close_entrance(&mut self) {
-        self.edge.set_accepting(false);
+        self.refuse_clients();
         self.closed_by = Some(Instant::now() + LAST_HANDSHAKES);
     }
 
-    pub(super) fn open_entrance(&mut self) {
-        self.edge.set_accepting(true);
+    pub(super) fn open_entrance(&mut self) -> io::Result<()> {
         self.closed_by = None;
+        let explain = |why| io::Error::other(format!("can't listen for clients again: {why}"));
+        self.edge.set_accepting(true).map_err(explain)
     }
 
     /// How much longer the closing of the entrance takes at most, if it is closing.

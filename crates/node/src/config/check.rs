@@ -25,12 +25,6 @@ impl Config {
         let alone = self.balancer.is_none() || self.doors.is_none();
         require(alone, "balancer", "sockets can't move behind a balancer, so leave [doors] out")?;
         self.balancer.iter().try_for_each(|balancer| balancer.check())?;
-        let notice_ms = self.balancer.as_ref().map_or(0, |balancer| balancer.notice_ms);
-        require(
-            self.clients.cut_after_ms.is_none_or(|limit| limit > notice_ms),
-            "clients.cut_after_ms",
-            "it must be above 0 and above balancer.notice_ms, or no client could hand over first",
-        )?;
         Oidc::check_all(&self.oidc)?;
         self.check_directory()?;
         self.check_numbers()

@@ -14,7 +14,6 @@ use std::{
     fs,
     net::SocketAddr,
     path::{Path, PathBuf},
-    time::Duration,
 };
 
 use decant_directory::{EtcdOptions, EtcdTls};
@@ -61,6 +60,9 @@ pub struct Config {
     pub(crate) canary_share: Option<f64>,
     #[serde(default)]
     pub(crate) allow_rollback: bool,
+    /// How long after SIGTERM the node may be killed.
+    #[serde(default = "default_stop_within_ms")]
+    pub(crate) stop_within_ms: std::num::NonZeroU64,
     pub(crate) cores: Option<std::num::NonZeroUsize>,
     #[serde(default = "default_tls")]
     pub(crate) tls: bool,
@@ -88,6 +90,11 @@ pub struct Config {
 
 fn default_cluster() -> String {
     "decant".to_owned()
+}
+
+fn default_stop_within_ms() -> std::num::NonZeroU64 {
+    let ms = decant_core::api::tuning::Tuning::DEFAULT.drain_within.as_millis() as u64;
+    ms.try_into().expect("a drain has some time")
 }
 
 fn default_max_actors() -> u64 {
@@ -122,7 +129,6 @@ pub(crate) struct Clients {
     pub(crate) listen: SocketAddr,
     pub(crate) url: Option<String>,
     tls: Option<bool>,
-    cut_after_ms: Option<u64>,
 }
 
 #[derive(Debug, Clone, Deserialize)]
@@ -212,7 +218,6 @@ impl Config {
             max_state_bytes: self.max_state_bytes.map_or_else(default_max_state_bytes, u64::from),
             access: self.limits.access(),
             balancer: self.balancer.as_ref().map(balancer::Balancer::settings),
-            cut_clients_after: self.clients.cut_after_ms.map(Duration::from_millis),
             ..self.protocol.settings()
         }
     }

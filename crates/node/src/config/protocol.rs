@@ -30,7 +30,6 @@ pub(crate) struct Protocol {
     erase_within_ms: Option<u64>,
     log_limit_bytes: Option<u64>,
     bulk_bytes_per_second: Option<u64>,
-    drain_spread_ms: Option<u64>,
     log_trim_bytes: Option<u64>,
     rebalance: Option<bool>,
     hold_points: Option<bool>,
@@ -83,7 +82,6 @@ impl Protocol {
         set(&mut config.erase_within, self.erase_within_ms.map(Duration::from_millis));
         set(&mut config.log_limit_bytes, self.log_limit_bytes);
         set(&mut config.bulk_bytes_per_second, self.bulk_bytes_per_second);
-        set(&mut config.drain_spread, self.drain_spread_ms.map(Duration::from_millis));
         set(&mut config.log_trim_bytes, self.log_trim_bytes);
         set(&mut config.rebalance, self.rebalance);
         set(&mut config.hold_points, self.hold_points);

@@ -28,7 +28,7 @@ fn the_token_that_only_reads_sees_the_fleet_and_neither_changes_it_nor_sees_a_st
         ensure!(reader.node_status("n3").await?.name == "n3");
         let ban = BanRequest { subject: "writer-1".into(), seconds: None, reason: None };
         let refusals = [
-            reader.drain("n1").await.err(),
+            reader.drain("n1", None).await.err(),
             reader.command(Command::Drain).await.err(),
             reader.ban(&ban).await.err(),
             reader.bans().await.err(),

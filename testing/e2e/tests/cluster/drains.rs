@@ -1,6 +1,5 @@
 //! Drains, named moves and new nodes.
 
-use std::io::Read;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -9,7 +8,7 @@ use decant_core::api::operator::{Command, Phase, Refusal, Standing};
 use decant_e2e::puppet::{Order, Puppet};
 use decant_e2e::troublemaker::{Add, Counter, Gossip, ReplayedCounter};
 use decant_harness::cluster::{Cut, Disk};
-use decant_harness::raw::{self, RawClient};
+use decant_harness::raw::RawClient;
 
 use crate::support::{Crowd, Stage, eventually, plan};
 
@@ -215,8 +214,9 @@ fn a_node_is_not_safe_while_a_client_is_in_its_handshake_and_then_answers_no_new
     let drain = stage.drain("n2")?;
     assert!(drain.elapsed_ms >= 1000, "it didn't wait for the handshake: {drain:?}");
 
-    let mut late = raw::dial(&stage.client_url("n2"));
-    assert_eq!(late.read(&mut [0]).map_err(|error| error.kind()), Ok(0), "it must hang up");
+    let url = stage.client_url("n2");
+    let late = std::net::TcpStream::connect(url.split('/').nth(2).context("no address")?);
+    assert_eq!(late.err().map(|error| error.kind()), Some(std::io::ErrorKind::ConnectionRefused));
 
     stage.command("n2", Command::Uncordon)??;
     stage.wait_settled()?;

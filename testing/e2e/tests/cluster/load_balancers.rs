@@ -77,20 +77,16 @@ fn with_tls_passed_through_sigterm_hands_every_client_over_and_fails_no_login() 
     crowd.finish_undisturbed()
 }
 
-/// Handovers begin at once here, so for seconds they come back to the node that they should leave.
+/// Handovers begin at once here, while the balancer still prefers the node that they should leave.
 #[test]
-fn health_checks_that_are_slower_than_the_nodes_were_told_cost_only_time() -> Result<()> {
+fn health_checks_that_are_slower_than_the_nodes_were_told_hold_no_drain_and_fail_no_login()
+-> Result<()> {
     let plan = plan(4, &["balancer.notice_ms=0"]);
     let stage = Stage::start(Plan { network: NetworkKind::Haproxy, ..plan })?;
     let (seen, own) = address_seen(&stage)?;
     assert_eq!(seen, own);
     let crowd = Crowd::start(&stage)?;
     while_players_log_in(&stage, || {
-        stage.command("n2", Command::Drain)??;
-        eventually(|| {
-            let why = stage.status("n2")?.drain.and_then(|drain| drain.blocked);
-            check!(why.as_ref().is_some_and(|it| it.contains("still sends")), "it says {why:?}")
-        })?;
         let drain = stage.drain("n2")?;
         ensure!(drain.connections_at_start > 0 && drain.connections_cut == 0, "{drain:?}");
         stage.switch_off("n2", Disk::Empty)
@@ -117,21 +113,43 @@ fn clients_find_their_way_past_a_node_that_is_cut_off_or_dies_while_it_drains() 
 }
 
 #[test]
-fn clients_that_will_not_leave_are_cut_with_1012_and_counted() -> Result<()> {
-    let plan = plan(4, &["clients.cut_after_ms=8000"]);
-    let stage = Stage::start(Plan { network: NetworkKind::NoDoors, ..plan })?;
+fn clients_that_will_not_leave_are_cut_with_1012_just_before_the_deadline_and_named() -> Result<()>
+{
+    let stage = Stage::start(Plan { network: NetworkKind::NoDoors, ..plan(4, &[]) })?;
     let crowd = Crowd::start(&stage)?;
     let plain = RawClient::joined(&stage, "n1", "ledger/lobby");
     let mut deaf = RawClient::stranger(&stage, "n1");
     deaf.hello(&stage.token("deaf", &["*"], false), Some("it could resume, and never does"))?;
 
-    let drain = stage.drain("n1")?;
-    assert_eq!(drain.connections_cut, 2, "{drain:?}");
+    // They read, and so answer pings: neither has vanished.
+    let readers = [plain, deaf]
+        .map(|mut client| thread::spawn(move || (client.failure().code, client.read_close())));
+    stage.command("n1", Command::DrainWithin { ms: 10_000 })??;
+    let mut drain = stage.drain("n1")?;
+    drain.subjects_cut.sort();
+    assert_eq!(drain.subjects_cut, ["deaf", "player"], "{drain:?}");
     assert!(drain.elapsed_ms >= 8000, "{drain:?}");
     assert_eq!(stage.status("n1")?.counters.connections_cut, 2);
-    for mut client in [plain, deaf] {
-        assert_eq!(client.failure().code, Code::Unavailable);
-        assert_eq!(client.read_close(), CloseCode::Restart);
+    for reader in readers {
+        assert_eq!(reader.join().ok(), Some((Code::Unavailable, CloseCode::Restart)));
     }
+    crowd.finish_undisturbed()
+}
+
+#[test]
+fn sigterm_has_a_deadline_that_neither_a_slow_balancer_nor_a_vanished_client_outlasts() -> Result<()>
+{
+    let plan = plan(4, &["stop_within_ms=15000", "balancer.notice_ms=60000"]);
+    let stage = Stage::start(Plan { network: NetworkKind::HaproxyPassthrough, ..plan })?;
+    let crowd = Crowd::start(&stage)?;
+    // The balancer takes the nodes in turn.
+    let log_in = |number| {
+        let mut client = RawClient::stranger_at(&stage, &stage.doors()[0]);
+        client.hello(&stage.token(&format!("gone-{number}"), &["*"], false), None).map(|()| client)
+    };
+    let _vanished: Vec<_> = (0..4).map(log_in).collect::<Result<_, _>>()?;
+    ensure!(stage.terminate("n2")?.success(), "n2 didn't exit in good order");
+    let log = stage.log("n2");
+    ensure!(log.contains("clients that had fallen silent"), "{log}");
     crowd.finish_undisturbed()
 }

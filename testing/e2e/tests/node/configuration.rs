@@ -56,7 +56,7 @@ fn a_bad_configuration_names_the_key() {
         "peers.listen=nowhere",
         "clients.url=http://example.com",
         "balancer.url=play.example.com",
-        "clients.cut_after_ms=0",
+        "stop_within_ms=0",
         "balancer.lisen=1",
         "directory.etcd=['http://127.0.0.1:1']",
         "directory.ca=absent",

@@ -155,7 +155,7 @@ fn a_plain_client_at_the_nodes_own_address_keeps_the_drain_from_being_safe() {
     cluster.command("n1", Command::Drain).unwrap().unwrap();
     let drain = eventually("the drain says why it waits", || {
         let drain = cluster.status("n1").ok()?.drain?;
-        drain.blocked.as_ref()?.contains("would cut them").then_some(drain)
+        drain.blocked.as_ref()?.contains("can't hand over").then_some(drain)
     });
     assert!(!drain.safe);
     assert_eq!(player.ask("add"), Ok(1));

@@ -158,6 +158,13 @@ fn plan_for(workload: &Workload, options: &Options) -> Result<Plan> {
         "a `snapshots` event needs the S3 server, so leave out --snapshots folder"
     );
     plan.settings.entry("cores").or_insert((workload.cluster.cores(nodes) as i64).into());
+    // The busiest client of a skewed workload stands for many.
+    let mut settings = toml::toml! {
+        limits.player.messages_per_second = 1_000_000
+        limits.player.delivered_bytes_per_second = 1_000_000_000
+    };
+    cluster::merge(&mut settings, std::mem::take(&mut plan.settings));
+    plan.settings = settings;
     plan.streams = workload.clients.iter().map(|block| block.count as usize).sum();
     if workload.events.iter().any(|event| event.action.hold_point().is_some()) {
         cluster::set(&mut plan.settings, "protocol.hold_points=true")?;

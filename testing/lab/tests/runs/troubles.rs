@@ -4,6 +4,7 @@ use decant_harness::cluster::NetworkKind;
 use decant_lab::{
     report::{Check, Report},
     run,
+    workload::Workload,
 };
 
 use super::{options, small_with};
@@ -65,4 +66,56 @@ fn a_node_that_misses_its_deadline_is_killed_and_fails_the_run() {
     assert!(report.failures.concat().contains("wasn't safe by its deadline"), "{report}");
     assert!(report.checks.errors[&Check::Reconnects] > 0, "{report}");
     assert_eq!((report.checks.errors[&Check::Lost], report.faults.false_deaths), (0, 0));
+}
+
+/// Runs a workload of the project with fewer actors and clients, and demands all its promises.
+fn run_smaller(text: &str, keys: &[&str]) -> Option<Report> {
+    let keys: Vec<_> =
+        ["warmup_s=3", "probes=20"].iter().chain(keys).map(ToString::to_string).collect();
+    let workload = Workload::parse(text).unwrap().changed(&keys, &[]).unwrap();
+    let options = options(NetworkKind::Best);
+    let cluster = run::start_cluster(&workload, &options).unwrap();
+    let report = (!cluster.skips_without_root()).then(|| run::run_on(&cluster, workload, &options));
+    report.map(Result::unwrap).inspect(|report| assert!(report.passed, "{report}"))
+}
+
+#[test]
+fn a_small_spot_notice_is_met_with_no_reconnect_but_for_the_vanished_phones() {
+    let sizes =
+        ["cluster.nodes=6", "actors.0.count=100", "actors.1.count=500", "clients.0.count=600"];
+    let times = ["duration_s=25", "events.0.at_s=1", "events.0.for_s=20", "events.1.at_s=2"];
+    let rest = ["clients.1.count=20", "events.1.nodes=2", "events.1.at_once=2"];
+    let text = include_str!("../../../../workloads/spot-notice.toml");
+    let Some(report) = run_smaller(text, &[&sizes[..], &times, &rest].concat()) else { return };
+    assert!(report.drains.count == 2 && report.streams.handovers > 100, "{report}");
+}
+
+#[test]
+fn a_small_starved_cluster_drains_with_no_reconnect_and_no_false_death() {
+    let sizes = ["actors.0.count=100", "clients.0.count=1000", "clients.0.rate=4"];
+    let times = ["duration_s=25", "events.0.at_s=1", "events.0.for_s=20", "events.1.at_s=4"];
+    let text = include_str!("../../../../workloads/starved.toml");
+    let Some(report) = run_smaller(text, &[&sizes[..], &times].concat()) else { return };
+    assert_eq!(report.drains.count, 1, "{report}");
+}
+
+#[test]
+fn a_small_drain_through_a_starved_balancer_piles_up_no_dials() {
+    let sizes = ["actors.0.count=50", "clients.0.count=800", "clients.0.rate=3"];
+    let times = ["duration_s=30", "events.0.at_s=1", "events.1.at_s=7", "events.1.for_s=22"];
+    let text = include_str!("../../../../workloads/starved-balancer.toml");
+    let Some(report) = run_smaller(text, &[&sizes[..], &times, &["events.2.at_s=8"]].concat())
+    else {
+        return;
+    };
+    assert!(report.streams.dials <= 800 + 2 * report.streams.handovers, "{report}");
+}
+
+#[test]
+fn a_small_surge_at_a_slow_owner_costs_no_connection() {
+    let sizes = ["actors.0.count=100", "clients.0.count=1000", "clients.0.rate=3"];
+    let squeeze = ["duration_s=15", "events.0.at_s=1", "events.0.for_s=10"];
+    let surge = ["events.1.at_s=1", "events.1.for_s=8"];
+    let text = include_str!("../../../../workloads/slow-owner.toml");
+    run_smaller(text, &[&sizes[..], &squeeze, &surge].concat());
 }

@@ -250,3 +250,25 @@ impl World {
         self.history().see(turn)
     }
 }
+
+/// What only stories do.
+#[cfg(test)]
+impl World {
+    pub(crate) fn stop_reading(&mut self, player: usize, stops: bool) {
+        let links: Vec<_> = self.players.all[player].links.values().copied().collect();
+        links.into_iter().for_each(|id| self.congest(id, stops));
+    }
+
+    pub(crate) fn player_hangs_up(&mut self, player: usize) -> Verdict {
+        let links: Vec<_> = self.players.all[player].links.keys().copied().collect();
+        links.into_iter().try_for_each(|link| self.player_lost(player, link))
+    }
+
+    /// How many messages the player has written to its connections, and has no acknowledgement of.
+    pub(crate) fn unacknowledged_at_nodes(&self, player: usize) -> u64 {
+        let player = &self.players.all[player];
+        let written: u64 = player.links.values().map(|id| self.messages_written(*id)).sum();
+        let logs = player.channels.values().map(|open| &self.players.logs[open.log]);
+        written.saturating_sub(logs.map(|log| log.acknowledged).sum())
+    }
+}

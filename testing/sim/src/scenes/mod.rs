@@ -1,9 +1,11 @@
 //! Cases that random faults reach too seldom, played by hand in the same world.
 
 mod balancing;
+mod deadlines;
 mod garbage;
 mod handoff;
 mod inputs;
+mod pacing;
 mod recovery;
 mod releases;
 mod stage;

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use decant_core::api::config::Config;
-use decant_core::api::operator::{Command, NodeStatus};
+use decant_core::api::operator::{Command, DrainStatus, NodeStatus};
 use decant_wire::{Address, Channel};
 
 use crate::agenda::{MILLISECOND, Micros, SECOND};
@@ -25,7 +25,7 @@ pub(super) const A_ROUND: Micros = 4 * SECOND;
 /// One player's channel to one actor.
 #[derive(Clone, Copy)]
 pub(super) struct Seat {
-    player: usize,
+    pub(super) player: usize,
     channel: Channel,
     log: usize,
 }
@@ -35,11 +35,23 @@ pub(super) fn tell(story: fn(&mut World) -> Verdict) {
     tell_with(|_| {}, story);
 }
 
-pub(super) fn tell_with(adjust: fn(&mut Plan), story: fn(&mut World) -> Verdict) {
+/// The same, once every node has its share of the actors.
+pub(super) fn tell_balanced(adjust: fn(&mut Plan), story: fn(&mut World) -> Verdict) {
+    let balance = |plan: &mut Plan| {
+        plan.config.rebalance = true;
+        adjust(plan);
+    };
+    tell_with(balance, |world| {
+        world.wait_until("the cluster doesn't come to rest", World::unrest)?;
+        story(world)
+    });
+}
+
+pub(super) fn tell_with(adjust: impl Fn(&mut Plan), story: impl Fn(&mut World) -> Verdict) {
     for seed in 0..10 {
         let mut plan = plan(seed);
         adjust(&mut plan);
-        let verdict = perform(&mut World::new(plan, Trace::Story), story);
+        let verdict = perform(&mut World::new(plan, Trace::Story), &story);
         verdict.unwrap_or_else(|violation| panic!("\nseed {seed} of this story: {violation:?}"));
     }
 }
@@ -61,9 +73,10 @@ pub(super) fn plan(seed: u64) -> Plan {
     Plan { config, actors: 4, faults: vec![Fault::Crash], early: false, ..plan }
 }
 
-fn perform(world: &mut World, story: fn(&mut World) -> Verdict) -> Verdict {
+fn perform(world: &mut World, story: impl Fn(&mut World) -> Verdict) -> Verdict {
     world.found()?;
     story(world)?;
+    world.operator.drains_of_story.clear();
     world.heal()?;
     world.close_plain_clients()?;
     world.wait_until("the players can't finish", World::players_left)?;
@@ -111,6 +124,26 @@ impl World {
         self.until("the answer", |world| world.is_answered(seat))
     }
 
+    /// Has these players ask again and again for so long. Returns each one's longest wait.
+    pub(super) fn longest_waits<const N: usize>(
+        &mut self,
+        seats: [Seat; N],
+        span: Micros,
+    ) -> Result<[Micros; N], Violation> {
+        let (until, mut asked_at, mut longest) = (self.now() + span, [self.now(); N], [0; N]);
+        while self.now() < until {
+            for (index, &seat) in seats.iter().enumerate() {
+                longest[index] = longest[index].max(self.now() - asked_at[index]);
+                if self.is_answered(seat) {
+                    asked_at[index] = self.now();
+                    self.send_from(seat, Deed::Nothing)?;
+                }
+            }
+            self.run_for(2 * MILLISECOND)?;
+        }
+        Ok(longest)
+    }
+
     pub(super) fn is_answered(&self, seat: Seat) -> bool {
         let log = &self.players.logs[seat.log];
         log.acknowledged == log.sent.len() as u64
@@ -152,6 +185,36 @@ impl World {
     pub(super) fn status(&mut self, host: Host) -> Result<NodeStatus, Violation> {
         self.ask_for_statuses()?;
         Ok(self.operator.statuses[&host].clone())
+    }
+
+    pub(super) fn drain_status(&mut self, host: Host) -> Result<DrainStatus, Violation> {
+        Ok(self.status(host)?.drain.expect("it drains"))
+    }
+
+    /// Orders a drain that the simulated operator leaves to the story.
+    pub(super) fn order_drain(&mut self, host: Host, order: Command) {
+        self.operator.drains_of_story.insert(host);
+        self.order(host, order);
+    }
+
+    /// Runs until the node is safe to switch off, and returns how its drain went.
+    pub(super) fn until_safe(
+        &mut self,
+        host: Host,
+        limit: Micros,
+    ) -> Result<DrainStatus, Violation> {
+        loop {
+            let drain = self.drain_status(host)?;
+            if drain.safe {
+                return Ok(drain);
+            }
+            ensure!(drain.elapsed_ms * MILLISECOND < limit, Progress, "it is overdue: {drain:?}");
+            self.run_for(SECOND / 10)?;
+        }
+    }
+
+    pub(super) fn count_steps(&self, step: &str) -> u64 {
+        self.totals.move_steps.get(step).copied().unwrap_or(0)
     }
 
     /// The owner by the newest route that any running node knows.

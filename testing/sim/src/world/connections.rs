@@ -41,6 +41,10 @@ pub(super) struct Flow {
     /// Whether the player still has it.
     used: bool,
     greeted: bool,
+    /// How many messages its player has written.
+    messages: u64,
+    /// Whether its hello named a session.
+    resumes: bool,
     /// Whether the player doesn't read, and whether its node wants to hear when it does again.
     congested: bool,
     owes_report: bool,
@@ -113,6 +117,8 @@ impl World {
             sockets: Vec::new(),
             used: true,
             greeted: false,
+            messages: 0,
+            resumes: false,
             congested: false,
             owes_report: false,
             up: Stream::new(),
@@ -129,10 +135,16 @@ impl World {
     pub(crate) fn write(&mut self, id: FlowId, frame: Option<ClientFrame>) {
         let (delay, flow) = (self.delay(), &mut self.flows[id]);
         flow.used &= frame.is_some();
+        flow.messages += u64::from(matches!(frame, Some(ClientFrame::Send { .. })));
         flow.up.push_back(frame);
         if flow.up.len() == 1 {
             self.agenda.after(delay, Happening::Upstream(id));
         }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn messages_written(&self, id: FlowId) -> u64 {
+        self.flows[id].messages
     }
 
     /// The player vanishes, and the node isn't told.
@@ -167,10 +179,12 @@ impl World {
     pub(super) fn take_in(&mut self, host: Host, id: FlowId) -> Verdict {
         let Flow { player, link, used, .. } = self.flows[id];
         let here = self.sockets_of(id).find(|(_, socket)| socket.host == host);
+        let is_refused = matches!(self.flows[id].to, Destination::Machine(_))
+            && self.node_on(host).is_some_and(|node| self.refusing.contains(&node));
         match here.map(|(socket, it)| (socket, it.stage)) {
             Some((socket, Stage::Live)) => self.read(socket),
             Some(_) => {}
-            None if used && self.flows[id].sockets.is_empty() => {
+            None if used && self.flows[id].sockets.is_empty() && !is_refused => {
                 self.add_socket(id, host, Stage::Live);
                 return self.player_connected(player, link);
             }
@@ -186,6 +200,9 @@ impl World {
         let Socket { flow, host, paused, .. } = *self.socket(id);
         // A driver that doesn't read still notices that the socket is closed.
         if paused && self.flows[flow].up.back() != Some(&None) {
+            if self.flows[flow].resumes && !self.flows[flow].congested {
+                self.send_down(flow, Some(DoorFrame::Behind { seconds: 2 }));
+            }
             return;
         }
         while let Some(frame) = self.flows[flow].up.pop_front() {
@@ -193,7 +210,8 @@ impl World {
                 None => return self.lose_socket(id),
                 Some(_) if paused => continue,
                 Some(ClientFrame::Hello { token, session, epoch }) => {
-                    self.flows[flow].greeted = true;
+                    (self.flows[flow].greeted, self.flows[flow].resumes) =
+                        (true, session.is_some());
                     let grant = Grant::unrestricted(token);
                     ClientEvent::Opened { grant, has_pass: false, session, epoch }
                 }

@@ -25,6 +25,8 @@ pub(crate) struct Directory {
     pub(crate) flaky_until: Micros,
     /// In a story, the machine whose every transaction goes to limbo.
     pub(crate) delays_writes_of: Option<Host>,
+    /// In a story, the one machine whose transactions don't take this much longer.
+    pub(crate) slow_for_all_but: Option<(Host, Micros)>,
 }
 
 impl Directory {
@@ -81,7 +83,8 @@ impl World {
         let fits = txn.expect.len() <= 100 && written.len() <= 100;
         ensure!(fits && written.len() == txn.write.len(), Contract, "etcd would refuse {txn:?}");
         self.totals.directory_writes += 1;
-        let delay = self.directory_delay();
+        let slow = self.directory.slow_for_all_but.filter(|(host, _)| *host != self.hosts[&node]);
+        let delay = self.directory_delay() + slow.map_or(0, |(_, delay)| delay);
         let is_delayed = self.directory.delays_writes_of == Some(self.hosts[&node]);
         if self.reaches_directory(self.hosts[&node]) && !self.is_flaky() && !is_delayed {
             self.agenda.after(delay, Happening::Land(Some((node, id)), txn));

@@ -254,8 +254,12 @@ impl World {
             Action::Work(job) => self.queue_job(id, job),
             Action::Client(connection, action) => self.serve(connection, action)?,
             // Simulated clients have no handshake.
-            Action::CloseEntrance => self.post(host, Event::EntranceClosed),
-            Action::OpenEntrance => {}
+            Action::CloseEntrance => {
+                self.refusing.insert(id);
+                self.post(host, Event::EntranceClosed);
+            }
+            Action::RefuseClients => _ = self.refusing.insert(id),
+            Action::OpenEntrance => _ = self.refusing.remove(&id),
             Action::Door(ownership, action) => {
                 let moves_sockets = matches!(action, Freeze | Restore(_) | Release | Wake | Yield);
                 self.work_door(id, ownership, action)?;

@@ -9,6 +9,7 @@ mod network;
 mod objects;
 mod workers;
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use decant_core::api::Event;
@@ -98,6 +99,8 @@ pub(crate) struct World {
     pub(crate) totals: Totals,
     pub(crate) trace: Trace,
     flows: Vec<Flow>,
+    /// The nodes that refuse connections to their own addresses.
+    refusing: BTreeSet<NodeId>,
     sockets: Vec<Socket>,
     doors: doors::Doors,
     /// The machine of every node that ever ran.
@@ -124,6 +127,7 @@ impl World {
             totals: Totals::default(),
             trace,
             flows: Vec::new(),
+            refusing: BTreeSet::new(),
             sockets: Vec::new(),
             doors: Default::default(),
             hosts: FxHashMap::default(),

@@ -16,7 +16,7 @@ use crate::context::{Context, TICK};
 use crate::hold_points::HoldPoints;
 use crate::host::Host;
 use crate::ids::{ActorId, MoveId, NodeId, Range};
-use crate::load::Urgency;
+use crate::load::{Urgency, Work};
 use crate::log::Copier;
 use crate::time::Instant;
 
@@ -33,8 +33,8 @@ const LAG_PER_WAIT: u32 = 50;
 const BACKLOG_PATIENCE: Duration = Duration::from_secs(4);
 /// A source that has nothing to send tells the target this often that the move goes on.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
-/// How long the source waits for the outcome of the claim before it races it.
-const CLAIM_DEADLINE: Duration = Duration::from_secs(1);
+/// How long the target may take, besides the directory's time, before the source races its claim.
+const TIME_TO_CLAIM: Duration = Duration::from_millis(800);
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Plan {
@@ -49,6 +49,8 @@ pub(crate) struct Ended {
     pub(crate) range: Range,
     pub(crate) target: NodeId,
     pub(crate) result: Result<(), Objection>,
+    /// Whether it came so far that the target may have claimed.
+    pub(crate) was_transferred: bool,
 }
 
 enum Step {
@@ -101,6 +103,8 @@ pub(super) struct Departure {
     /// When it last sent images.
     pub(super) copied_at: Instant,
     fenced_at: Option<Instant>,
+    /// How long its claim may take, as of the last time that the directory answered.
+    claim_patience: Duration,
     step: Step,
 }
 
@@ -141,6 +145,7 @@ impl Departure {
             next_sign: cx.after(SIGN_OF_LIFE),
             copied_at: Instant::default(),
             fenced_at: None,
+            claim_patience: Duration::ZERO,
             step: Step::Copying { first_pass: None, caught_up_on_images: None },
         }
     }
@@ -159,12 +164,14 @@ impl Departure {
         }
     }
 
-    /// Takes every step that can be taken now. Returns whether there are more.
+    /// Takes every step that can be taken now. Returns whether there are more. No actor is stopped
+    /// without a `claim_patience`, which says that the directory answers.
     ///
     /// Only this function knows of hold points. It skips a parked move's next step and deadlines.
     pub(super) fn advance(
         &mut self,
         parts: &mut Parts,
+        claim_patience: Option<Duration>,
         holds: &mut HoldPoints,
         ended: &mut Vec<Ended>,
     ) -> bool {
@@ -173,10 +180,11 @@ impl Departure {
         if has_deadlines {
             self.call_off_if_unreachable(parts, ended);
         }
+        self.claim_patience = claim_patience.unwrap_or(self.claim_patience);
         self.prepare(parts);
         let is_outrun = self.is_outrun_for_good(parts);
         if self.has_target_caught_up(parts) || is_outrun {
-            if !holds.parks(parts.cx, id, Phase::Prepared, nodes) {
+            if claim_patience.is_some() && !holds.parks(parts.cx, id, Phase::Prepared, nodes) {
                 self.close(parts);
             }
         } else if has_deadlines {
@@ -209,10 +217,10 @@ impl Departure {
         let mut bytes = 0;
         if !copier.has_all()
             && self.transfer.unlogged_bytes() < WINDOW_BYTES
-            && (players_wait || cx.may_do_bulk(urgency))
+            && (players_wait || cx.may_do(Work::Bytes, urgency))
         {
             bytes = host.copy(cx, range, &self.exported);
-            cx.spend_bulk(bytes);
+            cx.pace.spend(Work::Bytes, bytes as f64);
             self.copied_at = cx.now.instant;
             cx.wake_now();
         }
@@ -234,10 +242,7 @@ impl Departure {
         {
             caught_up_on_images.get_or_insert(cx.now.instant);
         }
-        caught_up_on_images.is_some_and(|since| {
-            let allowance = cx.now.instant.since(since) / LAG_PER_WAIT;
-            self.transfer.lag(cx) < cx.config.commit_interval + FENCE_LAG + allowance
-        })
+        caught_up_on_images.is_some_and(|since| self.transfer.lag(cx) < tolerated_lag(cx, since))
     }
 
     /// Whether the copy can end only if the actors stop. Waiting would just lengthen their pause.
@@ -320,9 +325,10 @@ impl Departure {
     fn transfer(&mut self, Parts { cx, host, .. }: &mut Parts) {
         let range = self.before.range;
         let last_chunk = self.transfer.flush(cx, None, 0);
-        self.transfer.send(cx, ToTarget::Fence(last_chunk));
+        self.transfer.send(cx, ToTarget::Fence(last_chunk, self.claim_patience));
         host.forward(cx, range, self.transfer.target);
-        self.step = Step::Transferred { deadline: cx.after(CLAIM_DEADLINE), undo: None };
+        let time = cx.pressure.stretch(TIME_TO_CLAIM, Duration::ZERO) + self.claim_patience;
+        self.step = Step::Transferred { deadline: cx.after(time), undo: None };
     }
 
     /// Step 4, the claim, is the target's. If it is late, the source asks the target to renounce,
@@ -388,7 +394,9 @@ impl Departure {
                 cx.notice(Notice::Warning(format!("move {} was aborted: {why}", self.transfer.id)));
             }
         }
-        ended.push(Ended { range: self.before.range, target: self.transfer.target, result });
+        let (range, target) = (self.before.range, self.transfer.target);
+        let was_transferred = matches!(self.step, Step::Transferred { .. });
+        ended.push(Ended { range, target, result, was_transferred });
         cx.wake_now();
     }
 
@@ -398,6 +406,10 @@ impl Departure {
 
     pub(super) fn is_undecided(&self) -> bool {
         !matches!(self.step, Step::Handed | Step::Repairing(_) | Step::Over)
+    }
+
+    pub(super) fn is_repairing(&self) -> bool {
+        matches!(self.step, Step::Repairing(_))
     }
 
     pub(super) fn target(&self) -> NodeId {
@@ -418,4 +430,15 @@ impl Departure {
         };
         self.transfer.status(cx, step)
     }
+}
+
+/// How far behind the target may be at the fence, which has waited `since`. No target is less than
+/// a commit behind, so where commits are slow a longer pause is the best that can be had. And a
+/// drain can't spend much of its time on one shard.
+fn tolerated_lag(cx: &Context, since: Instant) -> Duration {
+    let (now, waited) = (cx.now.instant, cx.now.instant.since(since));
+    let time = cx.drain_deadline.and_then(|it| it.time_for(&cx.config.tuning, Work::Shards, now));
+    let overdue = time.map_or(Duration::ZERO, |time| waited.saturating_sub(time / 8));
+    let least = (cx.config.commit_interval + FENCE_LAG).max(cx.pressure.usual_commit() * 2);
+    least + waited / LAG_PER_WAIT + overdue
 }

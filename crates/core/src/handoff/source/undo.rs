@@ -33,7 +33,8 @@ impl Departure {
     /// Calls the move off if the target can't keep up with the running actors.
     pub(super) fn call_off_if_replay_is_slow(&mut self, parts: &mut Parts, ended: &mut Vec<Ended>) {
         let Step::Copying { caught_up_on_images: Some(since), .. } = self.step else { return };
-        if parts.cx.now.instant.since(since) > CATCH_UP && self.exported != Exported::All {
+        let patience = parts.cx.pressure.stretch(CATCH_UP, Duration::ZERO);
+        if parts.cx.now.instant.since(since) > patience && self.exported != Exported::All {
             let why = "the actors' turns again as fast as they come";
             self.call_off(parts, Objection::Unfit(why.into()), ended);
         }

@@ -23,8 +23,6 @@ use crate::time::Instant;
 const SILENCE: Duration = Duration::from_secs(10);
 /// One actor can take long to load or replay. The source hears this often that the move goes on.
 const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
-/// How long actors wait for the directory's answer before they go back to their source.
-const CLAIM_DEADLINE: Duration = Duration::from_millis(800);
 
 enum Step {
     Receiving,
@@ -59,6 +57,8 @@ pub(super) struct Arrival {
     heard: Instant,
     next_sign: Instant,
     intake: Intake,
+    /// How long its actors wait for the directory's answer before they go back to their source.
+    claim_patience: Duration,
     /// A reason to renounce at the next step.
     doomed: Option<Objection>,
     queue: Queue,
@@ -90,6 +90,7 @@ impl Arrival {
             next_sign: cx.after(SIGN_OF_LIFE),
             offer,
             intake: Intake::default(),
+            claim_patience: Duration::ZERO,
             doomed: None,
             queue: Queue::default(),
             step: Step::Receiving,
@@ -104,7 +105,10 @@ impl Arrival {
         self.heard = cx.now.instant;
         let is_in_order = match message {
             ToTarget::Chunk(number, records) => self.intake.receive(number, records),
-            ToTarget::Fence(last) => self.intake.fence(last),
+            ToTarget::Fence(last, patience) => {
+                self.claim_patience = patience;
+                self.intake.fence(last)
+            }
             ToTarget::Abort if matches!(self.step, Step::Open(_) | Step::Settling(_)) => {
                 return self.send(cx, ToSource::Opened);
             }
@@ -153,7 +157,9 @@ impl Arrival {
             self.heard = if has_advanced { cx.now.instant } else { self.heard };
             self.send(cx, ToSource::Progress(self.intake.progress()));
         }
-        if cx.is_past(self.heard + SILENCE) || cx.view.is_dead(self.source) {
+        if cx.is_past(self.heard + cx.pressure.stretch(SILENCE, Duration::ZERO))
+            || cx.view.is_dead(self.source)
+        {
             self.doom("the source fell silent");
         }
         if self.intake.is_complete() && host.lacks_pieces(range) {
@@ -182,7 +188,9 @@ impl Arrival {
             self.renounce(parts, why, false);
         } else if !self.is_recovery() || log.committed() >= hold {
             let write = cx.submit(records::swap(&[self.offer.record], &[self.claim]));
-            self.step = Step::Claiming { hold, write, deadline: cx.after(CLAIM_DEADLINE) };
+            // On a node that is behind, the answer waits too.
+            let deadline = cx.after(self.claim_patience + cx.pressure.peak() * 2);
+            self.step = Step::Claiming { hold, write, deadline };
             self.notice(cx, "claiming");
         }
     }

@@ -102,7 +102,9 @@ impl Director<'_> {
 
     /// The one place where the lab tells a node to drain.
     fn give(&self, order: Order) -> Result<Result<Reply, Refusal>> {
-        self.cluster.command(order.node, Command::Drain)
+        let within =
+            |at: Time| Command::DrainWithin { ms: at.since(clock::now()).as_millis() as u64 };
+        self.cluster.command(order.node, order.deadline.map_or(Command::Drain, within))
     }
 
     fn pretend_to_drain(

@@ -1,0 +1,72 @@
+//! Measures how long each batch of a door's sockets was frozen. That sets the size and the timeout
+//! of the next batch, and is logged.
+
+use std::fmt;
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::load::{Urgency, Work};
+use crate::time::Instant;
+
+/// A player waits for the whole of its batch, on both nodes, so a batch is small. It grows only where
+/// round trips are so long that small ones couldn't keep the pace.
+const SIZES: (usize, usize) = (12, 256);
+/// A batch times out before its clients would begin to retransmit. If the nodes or recent batches
+/// were slow, the timeout grows, since a short one would only freeze the same players again and again.
+const TIMEOUTS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(10));
+/// How many batches count for the timeout, and how many for the shortest hold. That one must not
+/// follow a queue at the target, since larger batches would only lengthen it.
+const RECENT: usize = 3;
+const REMEMBERED: usize = 24;
+
+#[derive(Debug, Default)]
+pub(super) struct Batches {
+    sockets: usize,
+    /// When each released batch was picked, and for how long the source held it.
+    batches: Vec<(Instant, Duration)>,
+}
+
+impl Batches {
+    fn holds(&self, count: usize) -> impl Iterator<Item = Duration> {
+        self.batches.iter().rev().take(count).map(|&(_, held)| held)
+    }
+
+    pub(super) fn timeout(&self, cx: &Context, retries: u32) -> Duration {
+        let slowest = self.holds(RECENT).max().unwrap_or_default().max(cx.pressure.peak());
+        (slowest * 4).max(TIMEOUTS.0).saturating_mul(2u32.saturating_pow(retries)).min(TIMEOUTS.1)
+    }
+
+    /// What the gentle pace brings in the shortest hold, or the floor in the time of a slow batch.
+    pub(super) fn next_size(&self, cx: &Context) -> usize {
+        let quickest = self.holds(REMEMBERED).min().filter(|_| self.batches.len() >= RECENT);
+        let slowest = self.holds(RECENT).max().unwrap_or(cx.pressure.peak());
+        let within =
+            |urgency, time: Duration| cx.pace.rate(Work::Clients, urgency) * time.as_secs_f64();
+        let gentle = within(Urgency::Awaited, quickest.unwrap_or_default());
+        (gentle.max(within(Urgency::Floor, slowest * 2)) as usize).clamp(SIZES.0, SIZES.1)
+    }
+
+    pub(super) fn add(&mut self, sockets: usize, picked: Instant, released: Instant) {
+        if sockets > 0 {
+            self.sockets += sockets;
+            self.batches.push((picked, released.since(picked)));
+        }
+    }
+}
+
+impl fmt::Display for Batches {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (Some(&(first, _)), Some(&(last, held))) = (self.batches.first(), self.batches.last())
+        else {
+            return write!(f, "no sockets");
+        };
+        let mut holds: Vec<_> = self.batches.iter().map(|&(_, held)| held).collect();
+        holds.sort_unstable();
+        let (sockets, count, took) = (self.sockets, holds.len(), last.since(first) + held);
+        let (median, longest) = (holds[count / 2], holds[count - 1]);
+        write!(
+            f,
+            "{sockets} sockets in {took:.0?}; its {count} batches were held {median:.1?}, at most {longest:.1?}"
+        )
+    }
+}

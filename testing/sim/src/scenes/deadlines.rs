@@ -1,0 +1,185 @@
+//! Drains that something tries to hold up: clients, a load balancer, or the directory.
+
+use std::time::Duration;
+
+use decant_core::api::config::Balancer;
+use decant_core::api::operator::{Command, Phase};
+
+use super::stage::{REPLAYED, SAVED, tell, tell_balanced, tell_with};
+use crate::Plan;
+use crate::agenda::{MILLISECOND, SECOND};
+use crate::check::{Verdict, ensure};
+use crate::world::{BALANCER, World};
+
+fn within(seconds: u64) -> Command {
+    Command::DrainWithin { ms: seconds * 1000 }
+}
+
+fn cut_directory(world: &mut World, seconds: u64) {
+    let until = world.now() + seconds * SECOND;
+    world.running().into_iter().for_each(|host| world.cut_directory(host, until));
+}
+
+#[test]
+fn a_client_that_cannot_leave_is_closed_just_before_the_deadline_and_named() {
+    tell(|world| {
+        world.sit_at(1, SAVED)?;
+        world.order_drain(1, within(16));
+        let drain = world.until_safe(1, 16 * SECOND)?;
+        let is_right = drain.elapsed_ms >= 14_000 && drain.subjects_cut == ["p0"];
+        ensure!(is_right, Progress, "{drain:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_client_that_has_vanished_is_closed_long_before_the_deadline() {
+    tell(|world| {
+        let seat = world.sit_at(1, SAVED)?;
+        world.stop_reading(seat.player, true);
+        world.order_drain(1, Command::Drain);
+        world.until_safe(1, 20 * SECOND).map(drop)
+    });
+}
+
+/// The load balancer may be what stands still.
+#[test]
+fn nobody_is_closed_early_while_all_clients_are_silent() {
+    tell(|world| {
+        let seats: Vec<_> = (0..3).map(|_| world.sit_at(1, SAVED)).collect::<Result<_, _>>()?;
+        seats.iter().for_each(|seat| world.stop_reading(seat.player, true));
+        world.order_drain(1, Command::Drain);
+        world.run_for(30 * SECOND)?;
+        seats.iter().for_each(|seat| world.stop_reading(seat.player, false));
+        expect_nobody_cut(world)
+    });
+}
+
+fn expect_nobody_cut(world: &mut World) -> Verdict {
+    let drain = world.drain_status(1)?;
+    ensure!(drain.connections_cut == 0, Undisturbed, "{drain:?}");
+    Ok(())
+}
+
+#[test]
+fn the_default_deadline_waits_while_the_directory_is_out() {
+    tell(|world| {
+        world.sit_at(1, SAVED)?;
+        world.order_drain(1, Command::Drain);
+        world.run_for(5 * SECOND)?;
+        cut_directory(world, 30);
+        world.run_for(100 * SECOND)?;
+        expect_nobody_cut(world)?;
+        world.until_safe(1, 121 * SECOND).map(drop)
+    });
+}
+
+/// One of its moves stands still, so closing the client would not end the drain.
+#[test]
+fn a_drain_that_something_else_blocks_closes_nobody_until_its_node_is_to_be_killed() {
+    tell_balanced(
+        |_| {},
+        |world| {
+            world.sit_at(1, SAVED)?;
+            world.order(1, Command::Park(Phase::Prepared));
+            world.order_drain(1, Command::Drain);
+            world.run_for(95 * SECOND)?;
+            expect_nobody_cut(world)?;
+            world.order(1, within(2));
+            world.run_for(2 * SECOND)?;
+            let drain = world.drain_status(1)?;
+            world.order(1, Command::Unpark);
+            ensure!(drain.connections_cut == 1, Progress, "{drain:?}");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_drain_that_will_not_make_it_says_so_early() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        world.sit(SAVED)?;
+        world.order_drain(1, within(20));
+        cut_directory(world, 10);
+        world.run_for(5 * SECOND)?;
+        ensure!(world.drain_status(1)?.is_late, Progress, "it doesn't say that it is late");
+        let drain = world.until_safe(1, 20 * SECOND)?;
+        ensure!(!drain.is_late, Progress, "it made it after all: {drain:?}");
+        Ok(())
+    });
+}
+
+fn behind_a_balancer(plan: &mut Plan) {
+    plan.config.balancer = Some(Balancer { url: BALANCER.into(), notice: Duration::from_secs(20) });
+}
+
+#[test]
+fn a_drain_waits_for_its_load_balancer_only_if_it_has_the_time() {
+    tell_with(behind_a_balancer, |world| {
+        (0..10).try_for_each(|_| world.sit(SAVED).map(drop))?;
+        world.order_drain(1, Command::Drain);
+        world.run_for(15 * SECOND)?;
+        let latecomer = world.sit_at(1, SAVED)?;
+        world.stand_up(latecomer)?;
+        world.player_hangs_up(latecomer.player)?;
+        // The balancer goes on choosing this node too.
+        world.order_drain(2, within(15));
+        let drain = world.until_safe(2, 10 * SECOND)?;
+        ensure!(drain.connections_cut == 0, Undisturbed, "{drain:?}");
+        world.until_safe(1, 40 * SECOND).map(drop)
+    });
+}
+
+#[test]
+fn a_directory_that_fails_under_a_claim_costs_its_players_a_moment_and_stops_no_other_shard() {
+    tell(|world| {
+        let seats = [world.sit_at(0, SAVED)?, world.sit_at(0, REPLAYED)?];
+        world.place(SAVED, 1)?;
+        world.place(REPLAYED, 1)?;
+        world.directory.slow_for_all_but = Some((4, 5 * SECOND));
+        world.order_move(SAVED, 2)?;
+        world.until_step("claiming")?;
+        let [moved, bystander] = world.longest_waits(seats, SECOND / 2)?;
+        let is_brief = moved < 150 * MILLISECOND && bystander < 20 * MILLISECOND;
+        ensure!(is_brief, Undisturbed, "they waited {moved} and {bystander} µs");
+        let fenced = world.count_steps("fenced");
+        world.order_move(REPLAYED, 3)?;
+        world.longest_waits(seats, 2 * SECOND)?;
+        world.directory.slow_for_all_but = None;
+        ensure!(world.count_steps("fenced") == fenced, Undisturbed, "a shard was stopped in vain");
+        Ok(())
+    });
+}
+
+/// The source's own writes are quick, so only its undone claims tell it to wait longer.
+#[test]
+fn a_directory_that_is_slow_for_all_targets_still_lets_a_drain_end() {
+    tell_balanced(
+        |_| {},
+        |world| {
+            world.directory.slow_for_all_but = Some((1, 500 * MILLISECOND));
+            world.order_drain(1, Command::Drain);
+            let drained = world.until_safe(1, 60 * SECOND);
+            world.directory.slow_for_all_but = None;
+            drained.map(drop)
+        },
+    );
+}
+
+#[test]
+fn a_drain_has_more_moves_at_once_if_its_deadline_needs_them() {
+    let slow_network = |plan: &mut Plan| plan.latency = 150 * MILLISECOND;
+    tell_balanced(slow_network, |world| {
+        world.order_drain(1, within(4));
+        let (mut most, limit) = (0, world.now() + 4 * SECOND);
+        while world.now() < limit {
+            let moves = world.status(1)?.moves;
+            most = most
+                .max(moves.iter().filter(|it| it.step == "sending" || it.step == "fenced").count());
+            world.run_for(50 * MILLISECOND)?;
+        }
+        ensure!(most > 2, Progress, "it had at most {most} moves at once");
+        Ok(())
+    });
+}

@@ -1,0 +1,107 @@
+//! How fast things move, and where a backlog waits.
+
+use decant_core::api::operator::{Command, Phase};
+
+use super::stage::{REPLAYED, SAVED, tell, tell_balanced, tell_with};
+use crate::Plan;
+use crate::agenda::{MILLISECOND, SECOND};
+use crate::check::ensure;
+use crate::game::Deed;
+
+#[test]
+fn a_drain_delays_its_players_by_a_few_commits_and_bystanders_not_at_all() {
+    tell(|world| {
+        let seats = [world.sit_at(0, SAVED)?, world.sit_at(0, REPLAYED)?];
+        world.place(SAVED, 1)?;
+        world.place(REPLAYED, 2)?;
+        let [_, usual] = world.longest_waits(seats, 3 * SECOND)?;
+        world.order_drain(1, Command::Drain);
+        let [moved, bystander] = world.longest_waits(seats, 3 * SECOND)?;
+        let is_brief = moved < usual + 25 * MILLISECOND && bystander < usual + 10 * MILLISECOND;
+        ensure!(is_brief, Undisturbed, "{moved} and {bystander} µs, against {usual}");
+        world.until_safe(1, 3 * SECOND).map(drop)
+    });
+}
+
+#[test]
+fn drains_that_run_together_share_the_pace_of_one() {
+    tell_balanced(
+        |plan| plan.nodes = 9,
+        |world| {
+            (1..=5).for_each(|host| world.order_drain(host, Command::Drain));
+            world.run_for(3 * SECOND)?;
+            let statuses: Result<Vec<_>, _> = (1..=5).map(|host| world.status(host)).collect();
+            let is_gentle = statuses?.iter().all(|status| !status.ranges.is_empty());
+            ensure!(is_gentle, Undisturbed, "a node has emptied as fast as a lone one");
+            (1..=5).try_for_each(|host| world.until_safe(host, 30 * SECOND).map(drop))
+        },
+    );
+}
+
+#[test]
+fn an_image_is_copied_no_faster_than_the_pace_allows() {
+    tell_with(
+        |plan| plan.config.bulk_bytes_per_second = 1 << 20,
+        |world| {
+            world.place(SAVED, 1)?;
+            let seat = world.sit_at(0, SAVED)?;
+            world.ask(seat, Deed::Resize(2 << 20))?;
+            let began = world.now();
+            world.order_move(SAVED, 2)?;
+            world.until_step("fenced")?;
+            let took = world.now() - began;
+            ensure!(took > SECOND, Undisturbed, "2 MB were copied in {took} µs");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_move_whose_source_has_nothing_to_send_for_long_is_not_given_up() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        world.order(1, Command::Park(Phase::Prepared));
+        world.order_move(SAVED, 2)?;
+        world.run_for(15 * SECOND)?;
+        world.order(1, Command::Unpark);
+        world.until_step("handed")?;
+        ensure!(world.count_steps("aborted") == 0, Progress, "it was begun again");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_backlog_for_a_slow_actor_waits_at_its_client() {
+    let slow_actors = |plan: &mut Plan| {
+        plan.turn_time = Some(5 * MILLISECOND);
+        plan.config.tuning.owner_pool_bytes = (0, 64 << 10);
+    };
+    tell_with(slow_actors, |world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit(SAVED)?;
+        for _ in 0..100 {
+            (0..10).try_for_each(|_| world.send_from(seat, Deed::Nothing))?;
+            world.run_for(10 * MILLISECOND)?;
+            let waiting = world.unacknowledged_at_nodes(seat.player);
+            ensure!(waiting < 100, Progress, "{waiting} messages wait in the cluster");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_comes_back_empty_is_given_its_part_of_the_clients() {
+    tell_with(
+        |plan| (plan.nodes, plan.config.rebalance) = (4, true),
+        |world| {
+            (0..160).try_for_each(|_| world.sit(SAVED).map(drop))?;
+            world.order_drain(1, Command::Drain);
+            world.until_safe(1, 10 * SECOND)?;
+            world.order(1, Command::Uncordon);
+            world.run_for(20 * SECOND)?;
+            let connections = world.status(1)?.connections;
+            ensure!((30..50).contains(&connections), Progress, "it has {connections} of 160");
+            Ok(())
+        },
+    );
+}
