@@ -83,15 +83,16 @@ fn clients_stay_with_a_live_node_that_does_not_hear_them_though_others_would_tak
 #[test]
 fn a_node_that_leaves_its_clients_unread_causes_no_dial() -> Result<()> {
     let (cluster, balancer) =
-        Balancer::start(plan().with(&["limits.player.bytes_per_second=1500"]))?;
+        Balancer::start(plan().with(&["limits.player.bytes_per_second=200"]))?;
     let mut talk = Talk(libraries(&cluster, &balancer.url)?);
     let before = balancer.dials();
-    // Each sends ten times as fast as it may. So the node reads ever more at once, and ever more rarely.
+    // Each sends what it may in a quarter of a minute. The node reads much of that at once, and then rests.
     for talker in &mut talk.0 {
         talker.order(Order::Talk)?;
-        thread::sleep(Duration::from_millis(1500));
+        retry(PATIENCE, || check!(talker.order(Order::Report)?.said >= 30, "it has said little"))?;
         talker.order(Order::Hush)?;
     }
+    thread::sleep(Duration::from_secs(6));
     let reports = talk.finish()?;
     ensure!(balancer.dials() == before, "{} dials", balancer.dials() - before);
     each_resumed(&reports, 0)

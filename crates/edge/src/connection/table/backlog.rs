@@ -18,6 +18,8 @@ const WAIT_SECONDS: (u8, u8) = (2, 16);
 
 #[derive(Debug, Default)]
 pub(in crate::connection) struct Backlog {
+    /// Whether its last turn left input over, which may be in our buffers and not the kernel's.
+    has_more: bool,
     /// Whether it had unread input in the last round, and has been neither emptied nor written to since.
     is_waiting: bool,
     /// The last wait that it was told of, and when that ends.
@@ -26,7 +28,11 @@ pub(in crate::connection) struct Backlog {
 }
 
 impl Backlog {
-    pub(super) fn note_progress(&mut self) {
+    pub(super) fn note_turn(&mut self, has_more: bool) {
+        (self.has_more, self.is_waiting) = (has_more, self.is_waiting && has_more);
+    }
+
+    pub(super) fn note_write(&mut self) {
         self.is_waiting = false;
     }
 
@@ -55,7 +61,9 @@ impl Table {
         let (mut to_tell, mut has_backlog) = (Vec::new(), !self.players.is_empty());
         if self.next_round.take_if(|at| *at <= now).is_some() {
             let has_unread = |it: &&mut Connection| {
-                it.tag != 0 && it.stage == Stage::Live && it.unread == Unread::Bytes
+                it.tag != 0
+                    && it.stage == Stage::Live
+                    && (it.unread == Unread::Bytes || it.backlog.has_more)
             };
             for slot in &mut self.slots {
                 let Some(connection) = slot.connection.as_mut().filter(has_unread) else {

@@ -268,9 +268,7 @@ impl Table {
         let turn = connection.take_turn(&mut self.reader, |kind, payload| {
             events.push_back(EdgeEvent::Message { connection: id, tag, kind, payload });
         });
-        if connection.unread == Unread::Nothing {
-            connection.backlog.note_progress();
-        }
+        connection.backlog.note_turn(matches!(turn, Ok(true)));
         let is_newly_named = tag == 0 && connection.origin != origin;
         if connection.stream.unsent_bytes() > 0 {
             self.want_write(id);
