@@ -7,8 +7,10 @@ use bytes::Bytes;
 use super::{ToFollower, ToLeader};
 use crate::ids::{Index, NodeId};
 
-/// How many batches may be on their way to one replica.
+/// How many batches may be on their way to one replica, and how many bytes. The link would keep a
+/// copy of each for a replica that is slow.
 const MAX_IN_FLIGHT: u64 = 256;
+const MAX_BYTES_IN_FLIGHT: usize = 8 << 20;
 
 /// Sends a segment's batches to its other replicas, and works out what is committed.
 pub(crate) struct Leader {
@@ -176,9 +178,15 @@ impl Leader {
         let proposed = self.last();
         let mut everywhere = self.synced;
         for follower in self.followers.iter_mut().filter(|it| it.served) {
-            while follower.sent < proposed.min(Index(follower.stored.0 + MAX_IN_FLIGHT)) {
+            let position = |index: Index| (index.0 - self.released.0) as usize;
+            let in_flight = self.batches.range(position(follower.stored)..position(follower.sent));
+            let mut bytes: usize = in_flight.map(Bytes::len).sum();
+            while follower.sent < proposed.min(Index(follower.stored.0 + MAX_IN_FLIGHT))
+                && bytes < MAX_BYTES_IN_FLIGHT
+            {
                 let after = follower.sent;
-                let batches = vec![self.batches[(after.0 - self.released.0) as usize].clone()];
+                let batches = vec![self.batches[position(after)].clone()];
+                bytes += batches[0].len();
                 self.outbox.push_back((follower.replica, ToFollower::Append { after, batches }));
                 follower.sent = after.next();
             }

@@ -262,3 +262,15 @@ fn nonsense_from_a_peer_causes_no_panic() {
         }
     }
 }
+
+#[test]
+fn a_replica_that_falls_behind_is_sent_only_a_window_of_bytes_and_then_the_rest() {
+    let (mut leader, slow) = (Leader::new(WRITER, &REPLICAS, FIRST), REPLICAS[1]);
+    let sent_to_slow = |leader: &mut Leader| {
+        std::iter::from_fn(|| leader.poll_message()).filter(|(to, _)| *to == slow).count()
+    };
+    (0..20).for_each(|_| leader.propose(vec![0; 1 << 20].into()));
+    assert_eq!(sent_to_slow(&mut leader), 8);
+    leader.handle(slow, ToLeader::Stored(after(5)));
+    assert_eq!(sent_to_slow(&mut leader), 5);
+}
