@@ -12,7 +12,7 @@ use std::{
 
 use decant_core::api::{
     Event,
-    directory::{Outcome, QUARANTINE, Txn, TxnId},
+    directory::{LAST_LIFT, Outcome, QUARANTINE, Txn, TxnId},
     work::{EVERY_TASK, Hung, LOAD, REPLAY, SAVE},
 };
 use decant_directory::Directory;
@@ -191,16 +191,20 @@ impl Watchdog {
     }
 
     /// The write isn't conditional on this node's being alive, since it may be given up already.
+    /// It does expect the last lift, so that a try that lands late can't undo a later one.
     async fn quarantine(&mut self, key: String, task: &str) {
         let entry = |task: &str| (key.clone(), Some(serde_json::Value::from(task).to_string()));
-        let mut txn = Txn { expect: vec![(key.clone(), None)], write: vec![entry(task)] };
+        let expect = vec![(LAST_LIFT.into(), None), (key.clone(), None)];
+        let mut txn = Txn { expect, write: vec![entry(task)] };
         loop {
             self.directory.submit(TXN, txn.clone());
             match self.outcomes.recv().await {
                 Some(Outcome::Unknown) => {}
-                // Two handlers that abort must not lift each other's quarantine.
                 Some(Outcome::Lost(found)) if !found.contains(&entry(task)) => {
-                    txn = Txn { expect: Vec::new(), write: vec![entry(EVERY_TASK)] };
+                    // Two handlers that abort must not lift each other's quarantine.
+                    let is_first = found.contains(&(key.clone(), None));
+                    let write = vec![entry(if is_first { task } else { EVERY_TASK })];
+                    txn = Txn { expect: found, write };
                 }
                 _ => return,
             }
