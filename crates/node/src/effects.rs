@@ -10,10 +10,15 @@ use decant_core::{
 use decant_wire::{Address, Message};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::inbox::{Inbox, Input};
+use crate::{
+    health::Health,
+    inbox::{Inbox, Input},
+};
 
 const THREADS: usize = 2;
 const FIRST_RETRY: Duration = Duration::from_millis(100);
+/// An effect that has failed so often that it waits this long is a problem in the node's status.
+const WORRYING_RETRY: Duration = Duration::from_secs(1);
 const SLOWEST_RETRY: Duration = Duration::from_secs(30);
 
 /// Does the outside work that actors ask for.
@@ -33,13 +38,14 @@ pub trait EffectRunner: Send + Sync + 'static {
 pub(crate) struct Effects {
     runner: Arc<dyn EffectRunner>,
     inbox: Inbox,
+    health: Health,
     /// Started by the first effect, since many games have none.
     runtime: Option<Runtime>,
 }
 
 impl Effects {
-    pub(crate) fn new(runner: Arc<dyn EffectRunner>, inbox: Inbox) -> Self {
-        Self { runner, inbox, runtime: None }
+    pub(crate) fn new(runner: Arc<dyn EffectRunner>, inbox: Inbox, health: Health) -> Self {
+        Self { runner, inbox, health, runtime: None }
     }
 
     pub(crate) fn start(
@@ -59,9 +65,12 @@ impl Effects {
                     .build()?,
             ),
         };
-        let (runner, inbox) = (self.runner.clone(), self.inbox.clone());
+        let (runner, inbox, health) =
+            (self.runner.clone(), self.inbox.clone(), self.health.clone());
         runtime.spawn(async move {
-            let result = run_until_done(runner, address, effect, work).await;
+            let report = |failure| health.note_effect((actor, effect), Some(failure));
+            let result = run_until_done(runner, address, effect, work, report).await;
+            health.note_effect((actor, effect), None);
             inbox.post(Input::Event(Event::EffectDone { actor, effect, result }));
         });
         Ok(())
@@ -83,6 +92,7 @@ async fn run_until_done(
     actor: Address,
     effect: EffectId,
     work: Message,
+    report: impl Fn(String),
 ) -> Message {
     let mut pause = FIRST_RETRY;
     loop {
@@ -95,6 +105,9 @@ async fn run_until_done(
             Ok(result) => return result,
             Err(why) if why.is_panic() => {
                 tracing::error!(%actor, work = work.name, %why, ?pause, "an effect will run again");
+                if pause >= WORRYING_RETRY {
+                    report(format!("{:?} of {actor}: {why}", work.name));
+                }
             }
             Err(_) => {}
         }

@@ -2,13 +2,14 @@
 //! another machine that tries to use this node's name, and a signal to stop that can't be obeyed.
 
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::{Duration, Instant, SystemTime},
 };
 
-use decant_core::ids::NodeId;
+use decant_core::ids::{ActorId, EffectId, NodeId};
 use decant_store::Wait;
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +48,8 @@ pub(crate) struct Health {
     disk: Wait,
     namesake: Arc<Mutex<Option<(String, Instant)>>>,
     blocked_stop: Arc<Mutex<Option<String>>>,
+    /// The effects that keep failing, each with its work and its last failure.
+    failing_effects: Arc<Mutex<BTreeMap<(ActorId, EffectId), String>>>,
 }
 
 impl Health {
@@ -57,8 +60,16 @@ impl Health {
         let before: Runs = before.unwrap_or_default();
         let restarts = before.recent_restarts().chain(before.unfinished.then(SystemTime::now));
         let runs = Runs { last: Some(me), unfinished: true, restarts: restarts.collect() };
-        let (namesake, blocked_stop) = Default::default();
-        let health = Self { last_run: before.last, runs, runs_path, disk, namesake, blocked_stop };
+        let (namesake, blocked_stop, failing_effects) = Default::default();
+        let health = Self {
+            last_run: before.last,
+            runs,
+            runs_path,
+            disk,
+            namesake,
+            blocked_stop,
+            failing_effects,
+        };
         health.save(&health.runs);
         health
     }
@@ -79,6 +90,15 @@ impl Health {
         *lock(&self.blocked_stop) = why;
     }
 
+    /// How an effect keeps failing, or nothing once it is done.
+    pub(crate) fn note_effect(&self, effect: (ActorId, EffectId), failure: Option<String>) {
+        let mut failing = lock(&self.failing_effects);
+        match failure {
+            Some(failure) => failing.insert(effect, failure),
+            None => failing.remove(&effect),
+        };
+    }
+
     pub(crate) fn problems(&self) -> Vec<String> {
         let blocked = |why| format!("it was told to stop, and its drain is blocked: {why}");
         let mut problems = Vec::from_iter(lock(&self.blocked_stop).as_ref().map(blocked));
@@ -89,6 +109,13 @@ impl Health {
                 "it keeps restarting: {LOOP_RUNS} times or more in {minutes} minutes, last because {why}"
             ));
         }
+        let failing = lock(&self.failing_effects);
+        problems.extend(failing.values().next().map(|example| {
+            format!(
+                "{} effects keep failing, and are tried until a release can run them; one is {example}",
+                failing.len()
+            )
+        }));
         if self.disk.elapsed() > STALLED_DISK {
             problems
                 .push("its disk doesn't finish a write; drain the node, and check the disk".into());

@@ -97,7 +97,7 @@ impl Started {
             sleeper,
             step: config.protocol.step(),
             ack_delay: config.protocol.ack_delay(),
-            effects: Effects::new(app.effects, inbox.clone()),
+            effects: Effects::new(app.effects, inbox.clone(), health.clone()),
             clients: client_loop.spawn(translator, inbox)?,
             peers,
             store,

@@ -152,6 +152,7 @@ messages! {
         true => thread::sleep(Duration::from_millis(100)),
     };
     BlockingEffect "blocking_effect" (()) |_, (), cx| _ = cx.effect(Work::Block);
+    UnknownEffect "unknown_effect" (()) |_, (), cx| _ = cx.effect(Novelty);
     FlakyEffect "flaky_effect" (()) |_, (), cx| _ = cx.effect(Work::FailOnce);
 }
 
@@ -163,6 +164,11 @@ enum Work {
     FailOnce,
 }
 message!(Work, "work" => Add);
+
+/// Work that only a later release knows.
+#[derive(Serialize, Deserialize)]
+struct Novelty;
+message!(Novelty, "novelty" => Add);
 
 pub(crate) fn add_to(game: Game) -> Game {
     game.actor::<Counter>().actor::<ReplayedCounter>().effect(|work: Work, _: Job| async move {

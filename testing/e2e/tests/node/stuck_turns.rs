@@ -262,3 +262,14 @@ fn a_load_that_hangs_is_quarantined_and_halts_the_actor(kind: &str) {
     await_quarantine(&cluster, &actor, "(load)");
     assert_eq!(restarts(&cluster), 0);
 }
+
+#[test]
+fn an_effect_that_no_worker_knows_is_a_problem() {
+    let cluster = start(3, &["protocol.rebalance=false"]);
+    RawClient::joined(&cluster, "n1", "counter/1").ask("unknown_effect").unwrap();
+    let owner = cluster.locate(&["counter/1".parse().unwrap()]).unwrap().remove(0).node;
+    eventually("the status names it", || {
+        let problems = cluster.status(&owner).ok()?.problems;
+        problems.into_iter().find(|it| it.contains("the game has no effect"))
+    });
+}
