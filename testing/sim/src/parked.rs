@@ -75,7 +75,9 @@ impl World {
             (Leftovers::default(), 1 + u32::from(self.operator.upgraded));
         for ActorDetails { summary, contents, .. } in self.show_all()? {
             let (Some(actor), Some(contents)) = (summary.actor, contents) else { continue };
-            leftovers.is_partial |= contents.parked.len() < summary.parked_inputs as usize;
+            if contents.parked.len() < summary.parked_inputs as usize {
+                leftovers.partial.insert(actor.clone());
+            }
             leftovers.add(&actor, &contents.parked, version)?;
         }
         self.history().parked = leftovers;

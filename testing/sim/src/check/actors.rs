@@ -48,7 +48,7 @@ pub(crate) fn check_actors(
         }
         if at_rest && !ended {
             let Pending { mut timers, mut effects, sessions, .. } = pending;
-            let is_missing = |stamp| !parked.has(actor, stamp) && !parked.is_partial;
+            let is_missing = |stamp| !parked.has(actor, stamp) && !parked.partial.contains(actor);
             timers.retain(|_, (_, _, stamp)| is_missing(*stamp));
             effects.retain(|_, stamp| is_missing(*stamp));
             ensure!(timers.is_empty(), Timers, "{actor}'s timers never fired: {timers:?}");

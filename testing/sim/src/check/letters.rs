@@ -85,8 +85,9 @@ impl<'a> Post<'a> {
         parked: &Leftovers,
         at_rest: bool,
     ) -> Result<usize, super::Violation> {
-        let is_whole = at_rest && !parked.is_partial;
         for (&(from, to), mail) in &self.mail {
+            let is_whole =
+                at_rest && !parked.partial.contains(from) && !parked.partial.contains(to);
             mail.check_order((from, to), self.ended.contains(from), at_rest)?;
             mail.check_fates((from, to), parked, self.ended.contains(from), is_whole)?;
         }

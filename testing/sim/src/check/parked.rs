@@ -11,8 +11,8 @@ use crate::game::{Deed, Note, Stamp};
 #[derive(Default)]
 pub(crate) struct Leftovers {
     found: BTreeSet<(Address, Stamp, bool)>,
-    /// Whether some actor has more than an operator is shown.
-    pub(crate) is_partial: bool,
+    /// The actors that have more than an operator is shown.
+    pub(crate) partial: BTreeSet<Address>,
 }
 
 impl Leftovers {
@@ -35,7 +35,7 @@ impl Leftovers {
         let mut lines = BTreeSet::new();
         for input in inputs {
             let Ok(body) = serde_json::from_value::<Vec<u8>>(input.body["$bytes"].clone()) else {
-                self.is_partial = true;
+                self.partial.insert(actor.clone());
                 return Ok(());
             };
             let Note { stamp, deed } = Note::read(&body);

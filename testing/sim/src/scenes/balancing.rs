@@ -23,8 +23,7 @@ fn plan(nodes: usize) -> Plan {
     let (latency, sync, directory_latency) = (300, MILLISECOND, 3 * MILLISECOND);
     let plan = Plan { nodes, latency, sync, directory_latency, ..Plan::of(0) };
     let mut config = Config::default();
-    // One player stands for all of a room's.
-    config.access.player = config.access.backend;
+    super::stage::let_one_player_stand_for_many(&mut config);
     Plan { config, faults: Vec::new(), ambush_percent: 0, early: false, ..plan }
 }
 

@@ -56,6 +56,14 @@ pub(super) fn tell_with(adjust: impl Fn(&mut Plan), story: impl Fn(&mut World) -
     }
 }
 
+/// Lifts the limits on a player's traffic. Those on its connections, sessions and actors stay.
+pub(super) fn let_one_player_stand_for_many(config: &mut Config) {
+    let (player, backend) = (&mut config.access.player, config.access.backend);
+    player.messages_per_second = backend.messages_per_second;
+    player.delivered_bytes_per_second = backend.delivered_bytes_per_second;
+    player.kept_bytes = backend.kept_bytes;
+}
+
 pub(super) fn plan(seed: u64) -> Plan {
     let mut config = Config {
         sleep_after: Duration::from_millis(200),
@@ -66,8 +74,7 @@ pub(super) fn plan(seed: u64) -> Plan {
         fresh_address_key: Plan::of(seed).config.fresh_address_key,
         ..Config::default()
     };
-    // One player stands for as many as its story needs.
-    config.access.player = config.access.backend;
+    let_one_player_stand_for_many(&mut config);
     let (latency, sync, directory_latency) = (300, MILLISECOND, 3 * MILLISECOND);
     let plan = Plan { nodes: 5, zones: 0, latency, sync, directory_latency, ..Plan::of(seed) };
     Plan { config, actors: 4, faults: vec![Fault::Crash], early: false, ..plan }

@@ -15,6 +15,8 @@ use crate::world::{Host, World};
 const SMALL_DISK: usize = 300_000;
 /// Its reserve is the largest that there is, and too small for a copy of its logs.
 const LARGER_DISK: usize = 500_000;
+/// Its logs grow to twice its reserve.
+const LARGEST_DISK: usize = 600_000;
 
 impl World {
     fn has_problem(&mut self, host: Host, words: &str) -> Result<bool, Violation> {
@@ -55,12 +57,12 @@ impl World {
         self.machines[host].disk.capacity = Some(SMALL_DISK);
     }
 
-    fn fill_the_disks_and_lose_power(&mut self) -> Verdict {
+    fn fill_the_disks_and_lose_power(&mut self, bytes: u32) -> Verdict {
         self.objects.down_until = u64::MAX;
         for actor in (0..90).filter(|actor| actor % 3 != 2) {
             let player = self.add_player(false);
             let seat = self.try_to_sit(player, actor)?;
-            self.send_from(seat, Deed::Resize(10_000))?;
+            self.send_from(seat, Deed::Resize(bytes))?;
             self.run_for(SECOND / 10)?;
         }
         let owner = self.owner(SAVED)?;
@@ -258,7 +260,7 @@ fn a_drain_makes_no_copy_of_a_log_that_would_not_fit() {
 fn a_cluster_that_loses_power_with_its_disks_nearly_full_comes_back() {
     tell_with(three_nodes_with_many_actors, |world| {
         world.running().into_iter().for_each(|host| world.shrink_disk(host));
-        world.fill_the_disks_and_lose_power()
+        world.fill_the_disks_and_lose_power(10_000)
     });
 }
 
@@ -267,7 +269,15 @@ fn a_cluster_that_loses_power_with_its_disks_nearly_full_comes_back() {
 fn a_cluster_comes_back_though_a_copy_of_its_logs_would_not_fit() {
     tell_with(three_nodes_with_many_actors, |world| {
         world.machines.iter_mut().for_each(|machine| machine.disk.capacity = Some(LARGER_DISK));
-        world.fill_the_disks_and_lose_power()
+        world.fill_the_disks_and_lose_power(10_000)
+    });
+}
+
+#[test]
+fn a_cluster_comes_back_with_only_a_third_of_each_disk_in_reserve() {
+    tell_with(three_nodes_with_many_actors, |world| {
+        world.machines.iter_mut().for_each(|machine| machine.disk.capacity = Some(LARGEST_DISK));
+        world.fill_the_disks_and_lose_power(15_000)
     });
 }
 
