@@ -43,3 +43,30 @@ sees nothing of a session that is away.
 - At first each session was charged for the broadcasts that it lacked. But an actor keeps those once, and an old test with 32 sessions in one hall said so.
 - Thresholds alone don't keep a pool from emptying, because one delivery may be larger than what is free. Some hundred accounts that read nothing
   then keep every large answer from everybody. So while the pool is empty, a client that has read nothing for 5 s is closed.
+
+## A second attack, with a thousand accounts
+
+Somebody who hadn't written the above attacked it with one connection for each of a thousand accounts. Credit bounded what the protocol knew of,
+but not what came before it or after it. `attacks/buffers.rs` has each attack. The figures are the growth of the worst node, in MB.
+
+| attack | before | cause | remedy |
+| --- | --- | --- | --- |
+| a large message that is never finished | 1,119 | the edge gathered 1 MB for anyone | 16 permits to gather more than 20 KB |
+| a whole one, to a slow actor | 1,119 | a pause comes only after the message | no permit while the pool of input is empty |
+| a small tell in a large message | 1,101 | its body shared the message's buffer | bodies and leftovers are copied |
+| 2,500 tells at once | 1,071 | the same late pause, and a tell takes over three times its weight | that is counted, and a burst beyond the pool closes its connection |
+| pings whose pongs are never read | 647 | 2 MB of unpaid output for each connection | the edge bounds all waiting output together |
+| deliveries that JSON makes six times as long | 180 | credit counts the binary size | the same |
+| messages left in a mailbox by closed connections | 306 | a window ends with its connection | a mailbox takes 4 MB from players |
+| a door whose sockets are all full | 1,195 | all of these; and a batch didn't count the kernel's queues | a permit that moves away isn't given back |
+
+With all remedies, no node grew by over 85 MB. The last 35 were in the allocator's caches of the threads that write, which now keep only small blocks.
+At first a full mailbox dropped messages silently, and the simulator showed players waiting 3 s for a resend. It now calls their gateways back.
+
+Large messages wait for a permit, where the other choice was to close whoever holds the oldest or the largest one. That would close honest
+players whenever enough of them upload at once. The price is that n accounts that stall can delay other players' large messages by n/16 times 5 s.
+
+Three things still grow with the number of accounts or of actors:
+- A broadcast has a receipt for each member until it is sent. Two bursts of 500 lines to 1,000 members took 90 MB at their owner.
+- What actors keep is bounded for each subject and for each actor, but not for a node.
+- Mailboxes are bounded one by one.

@@ -186,7 +186,8 @@ impl Edge {
         deadline.map_or(IDLE_TIMEOUT, |deadline| deadline.saturating_duration_since(now))
     }
 
-    /// Queues a message. It is never dropped, so see to it that they [get written](Self::report_written).
+    /// Queues a message. See to it that they [get written](Self::report_written), because clients
+    /// that don't read are closed once too much waits for them all.
     pub fn send(&mut self, connection: ConnectionId, kind: Kind, payload: &[u8]) {
         self.table.send(connection, kind, payload);
     }
@@ -223,6 +224,17 @@ impl Edge {
     /// ones of a client that hangs up.
     pub fn pause(&mut self, connection: ConnectionId) {
         self.table.set_paused(connection, true);
+    }
+
+    /// Lets the connection send large messages without waiting its turn. This doesn't move with its
+    /// socket.
+    pub fn trust(&mut self, connection: ConnectionId) {
+        self.table.trust(connection);
+    }
+
+    /// While this is on, the other connections are left unread at the start of a large message.
+    pub fn hold_large_messages(&mut self, holds: bool) {
+        self.table.withhold_permits(holds);
     }
 
     /// Reads again.

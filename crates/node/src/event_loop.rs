@@ -252,6 +252,9 @@ impl EventLoop {
                     self.clients.command(EdgeCommand::Client(connection, action))
                 }
                 Action::RefuseClients => self.clients.command(EdgeCommand::RefuseClients),
+                Action::HoldLargeMessages(holds) => {
+                    self.clients.command(EdgeCommand::HoldLargeMessages(holds))
+                }
                 Action::CloseEntrance => self.clients.command(EdgeCommand::CloseEntrance),
                 Action::OpenEntrance => self.clients.command(EdgeCommand::OpenEntrance),
                 Action::Door(ownership, action) => {

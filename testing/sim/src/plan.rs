@@ -208,6 +208,7 @@ fn with_little_credit(mut config: Config, rng: &mut Rng) -> Config {
         input_pool_bytes,
         owner_pool_bytes: (0, owner_pool),
         output_pool_bytes: pick(rng, &[2 * player, 1 << 20]),
+        mailbox_bytes: player,
         unwritten_bytes: (player, player),
         free_resend_bytes: pick(rng, &[0, paid]),
         paid_resend_bytes: paid,

@@ -1,10 +1,11 @@
 //! What waits for an actor's turns, and which of it runs next.
 //!
 //! The mailbox takes only the next sequence number from each sender, so nothing runs twice or out
-//! of order, and the sender's window limits how much can wait. Any other message is dropped, and
+//! of order, and the sender's window limits how much can wait. Players are many, and can leave
+//! their messages behind, so they get less in once it is full. Any other message is dropped, and
 //! its sender will send it again.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use decant_wire::{Code, Failure};
 
@@ -12,26 +13,60 @@ use super::interruption::{VOID, went_back};
 use super::session::{Attachment, Holder};
 use super::sessions::expired;
 use super::turn::{Entry, Input, TurnRecord};
-use super::{Actor, Report};
+use super::{Actor, Report, Setup};
+use crate::api::tuning::Tuning;
 use crate::encoding::encode_into;
-use crate::ids::{ActorId, AddressKey, Generation, NodeId, SessionId};
-use crate::mail::{Envelope, Letter, Mail, News, Outgoing, SessionMail, Wanted};
+use crate::ids::{ActorId, Generation, NodeId, SessionId};
+use crate::mail::{Envelope, Letter, Mail, News, Outgoing, SessionMail, Wanted, message_weight};
 use crate::time::WallTime;
 
 #[derive(Debug, Default)]
 pub(super) struct Mailbox {
-    from_clients: VecDeque<Input>,
-    pub(super) from_within: VecDeque<Input>,
+    from_clients: Inputs,
+    pub(super) from_within: Inputs,
     /// A session's message that may not run yet, and all that the session sent after it. They
     /// stand aside, so that they hold up no other client.
     postponed: BTreeMap<SessionId, Vec<Input>>,
+    /// The sessions whose next message found no room.
+    turned_away: BTreeSet<SessionId>,
     /// Timers, clients and the rest take turns at going first.
     rotation: u8,
 }
 
+/// A queue that knows the weight of the clients' messages in it.
+#[derive(Debug, Default)]
+pub(super) struct Inputs {
+    all: VecDeque<Input>,
+    bytes: usize,
+}
+
+impl Inputs {
+    fn weight(input: &Input) -> usize {
+        if let Input::Send { message, .. } = input { message_weight(message) } else { 0 }
+    }
+
+    pub(super) fn push_front(&mut self, input: Input) {
+        self.bytes += Self::weight(&input);
+        self.all.push_front(input);
+    }
+
+    fn push_back(&mut self, input: Input) {
+        self.bytes += Self::weight(&input);
+        self.all.push_back(input);
+    }
+
+    pub(super) fn extend(&mut self, inputs: impl IntoIterator<Item = Input>) {
+        inputs.into_iter().for_each(|input| self.push_back(input));
+    }
+
+    fn pop_front(&mut self) -> Option<Input> {
+        self.all.pop_front().inspect(|input| self.bytes -= Self::weight(input))
+    }
+}
+
 impl Mailbox {
     pub(super) fn len(&self) -> usize {
-        self.from_clients.len() + self.from_within.len()
+        self.from_clients.all.len() + self.from_within.all.len()
     }
 
     /// Puts an input back, to run before all others of its kind. One that the runtime state
@@ -84,18 +119,20 @@ impl Mailbox {
 }
 
 impl Actor {
-    pub(super) fn receive(&mut self, key: AddressKey, envelope: Envelope, report: &mut Report) {
+    pub(super) fn receive(&mut self, setup: &Setup, envelope: Envelope, report: &mut Report) {
         if !self.takes(&envelope, report) {
             return;
         }
         let Envelope { via, mail, .. } = envelope;
-        let (letters, mut post) = self.runtime.post(key, &mut report.outputs);
+        let (letters, mut post) = self.runtime.post(setup.key, &mut report.outputs);
         match mail {
             Mail::Join { session, epoch, client, .. } => {
                 let holder = Holder { node: via, epoch };
                 self.mailbox.from_clients.push_back(Input::Join { session, client, holder });
             }
-            Mail::Session(id, _, mail) => self.receive_from_gateway(id, via, mail, report),
+            Mail::Session(id, _, mail) => {
+                self.receive_from_gateway(&setup.tuning, id, via, mail, report)
+            }
             Mail::Letter { letter, .. } => {
                 if letters.admit(&mut post, &letter) {
                     self.mailbox.from_within.push_back(Input::Letter(letter));
@@ -132,6 +169,7 @@ impl Actor {
 
     fn receive_from_gateway(
         &mut self,
+        tuning: &Tuning,
         id: SessionId,
         via: NodeId,
         mail: SessionMail,
@@ -148,7 +186,13 @@ impl Actor {
             SessionMail::Send { seq, received, ask, message } => {
                 sessions.with(id, |session, feed| {
                     session.hear(feed, received);
-                    if seq == session.taken() + 1 {
+                    let is_modest = session.taken() == session.ran
+                        && message_weight(&message) <= tuning.allowance_bytes;
+                    let fits =
+                        queue.bytes < tuning.mailbox_bytes || is_modest || session.client.backend;
+                    if !fits {
+                        self.mailbox.turned_away.insert(id);
+                    } else if seq == session.taken() + 1 {
                         session.queued = seq;
                         queue.push_back(Input::Send { session: id, seq, ask, message });
                     }
@@ -169,6 +213,16 @@ impl Actor {
             SessionMail::Leave => {
                 let why = Failure::new(Code::Left, "the client left");
                 queue.push_back(Input::Leave { session: id, why });
+            }
+        }
+    }
+
+    /// Has gateways send again what found no room, once there is some.
+    pub(super) fn call_back_the_turned_away(&mut self, setup: &Setup, report: &mut Report) {
+        if self.mailbox.from_clients.bytes <= setup.tuning.mailbox_bytes / 2 {
+            for id in std::mem::take(&mut self.mailbox.turned_away) {
+                let out = &mut report.outputs;
+                self.runtime.sessions.with(id, |it, feed| it.tell(feed, News::Reattach, out));
             }
         }
     }
@@ -232,7 +286,7 @@ impl Actor {
         let Mailbox { from_clients, from_within, .. } = &mut self.mailbox;
         let mut queues = [from_clients, from_within];
         queues.rotate_left(group.len() % 2);
-        queues.into_iter().find(|queue| queue.front().is_some_and(can_run))?.pop_front()
+        queues.into_iter().find(|queue| queue.all.front().is_some_and(can_run))?.pop_front()
     }
 
     /// Whether an input is still worth a turn, after those that ran since it was queued.
@@ -298,7 +352,7 @@ impl Actor {
             })
         };
         let Mailbox { postponed, from_clients, from_within, .. } = &self.mailbox;
-        let queued = postponed.values().flatten().chain(from_clients).chain(from_within);
+        let queued = postponed.values().flatten().chain(&from_clients.all).chain(&from_within.all);
         let envelope = move |(via, mail)| Envelope { to, via, generation, mail };
         queued.filter_map(as_mail).map(envelope)
     }

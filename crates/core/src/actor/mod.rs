@@ -48,6 +48,7 @@ pub(crate) use self::turn::only_ages;
 pub(crate) use self::visit::{Chores, Report, SLICE, Visit, save_twin};
 use crate::api::access::Ban;
 use crate::api::game::Game;
+use crate::api::tuning::Tuning;
 use crate::api::work::Quarantined;
 use crate::encoding::encode;
 use crate::ids::{ActorId, AddressKey, NodeId};
@@ -63,6 +64,7 @@ pub(crate) struct Setup {
     pub(crate) game_version: u32,
     pub(crate) node: Arc<str>,
     pub(crate) key: AddressKey,
+    pub(crate) tuning: Tuning,
     pub(crate) session_backlog_bytes: usize,
     pub(crate) actor_backlog_bytes: usize,
     pub(crate) letter_backlog_bytes: usize,

@@ -202,7 +202,7 @@ impl Visit {
         let was_halted = actor.halt().is_some();
         let rested_for = actor.is_at_rest().then(|| time.since(actor.runtime.time));
         for envelope in self.mail.drain(..) {
-            actor.receive(setup.key, envelope, run.report);
+            actor.receive(setup, envelope, run.report);
         }
         if chores.sweep && actor.halt().is_none() {
             actor.sweep(setup, chores.rest, run.report);
@@ -211,6 +211,7 @@ impl Visit {
             actor.mailbox.resume_postponed();
         }
         actor.run_turns(run, slice_end);
+        actor.call_back_the_turned_away(setup, run.report);
         run.report.rested_for = rested_for.filter(|_| run.report.handlers > 0);
         if actor.halt().is_some() {
             actor.empty_mailbox();

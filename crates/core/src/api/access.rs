@@ -109,8 +109,10 @@ pub enum Refused {
     DeliveredBytes,
     /// Actors keep too much for the subject.
     KeptBytes,
-    /// A client didn't read while the node had no room for more output.
+    /// A client didn't read, or didn't finish a large message, while the node had no room for more.
     Stalled,
+    /// A client sent a long burst while the node had no room for more input.
+    Burst,
     /// The subject has created too many actors.
     NewActors,
     /// The keys of the token's issuer can't be fetched.
@@ -121,7 +123,7 @@ pub enum Refused {
 
 impl Refused {
     /// Every reason, with its label.
-    pub const LABELS: [(Self, &str); 21] = [
+    pub const LABELS: [(Self, &str); 22] = [
         (Self::NodeFull, "node_full"),
         (Self::Evicted, "evicted"),
         (Self::HelloLate, "hello_late"),
@@ -140,6 +142,7 @@ impl Refused {
         (Self::DeliveredBytes, "delivered_bytes"),
         (Self::KeptBytes, "kept_bytes"),
         (Self::Stalled, "stalled"),
+        (Self::Burst, "burst"),
         (Self::NewActors, "new_actors"),
         (Self::KeysUnavailable, "keys_unavailable"),
         (Self::AdminEvicted, "admin_evicted"),

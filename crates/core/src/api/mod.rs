@@ -92,6 +92,9 @@ pub enum Action {
     Work(work::Job),
     /// Use a client connection.
     Client(ConnectionId, client::ClientAction),
+    /// While this is on, leave players' connections unread at the start of a large message. Pausing
+    /// a connection comes only after such a message, and a thousand of them would fill a node.
+    HoldLargeMessages(bool),
     /// Refuse new connections to the node's own address, so that a load balancer or a client tries
     /// another node.
     RefuseClients,

@@ -9,7 +9,7 @@
 
 use std::collections::VecDeque;
 
-use decant_wire::{Channel, Code, Delivery};
+use decant_wire::{Channel, Code, Delivery, Failure};
 use serde::{Deserialize, Serialize};
 
 use super::admission::refusal;
@@ -19,6 +19,7 @@ use crate::api::Action;
 use crate::api::access::{Buckets, Rate, Refused, SubjectId};
 use crate::api::client::ClientAction;
 use crate::api::operator::Notice;
+use crate::api::tuning::Tuning;
 use crate::context::Context;
 use crate::ids::ConnectionId;
 use crate::mail::delivery_weight;
@@ -27,6 +28,8 @@ use crate::time::Instant;
 /// A connection isn't read while it has more messages, or more bytes, unacknowledged than this.
 pub(super) const WINDOW: usize = 4096;
 const WINDOW_BYTES: usize = (2 << 20) + WINDOW * 128;
+/// What a waiting message takes beyond its weight, since it is also mail and in a mailbox.
+const BOOKKEEPING_BYTES: usize = 256;
 /// A join or a resume counts as this many messages, since it may wake an actor and cause a resend.
 const PRICE_OF_OPENING: u64 = 10;
 
@@ -40,6 +43,7 @@ pub(super) struct Credit {
     delivered_bytes: Buckets,
     /// The connections that wait for credit or hold some of a pool, which each tick looks at.
     listed: Vec<ConnectionId>,
+    holds_large_messages: bool,
 }
 
 /// The bytes that connections hold beyond their allowances.
@@ -49,6 +53,14 @@ struct Pool(usize);
 impl Credit {
     fn free_input(&self, cx: &Context) -> usize {
         cx.config.tuning.input_pool_bytes.saturating_sub(self.input.0)
+    }
+
+    /// Has the driver hold large messages back while the pool of input is empty.
+    fn gate_large_messages(&mut self, cx: &mut Context) {
+        let holds = self.free_input(cx) == 0;
+        if std::mem::replace(&mut self.holds_large_messages, holds) != holds {
+            cx.act(Action::HoldLargeMessages(holds));
+        }
     }
 
     fn free_output(&self, cx: &Context) -> usize {
@@ -179,12 +191,25 @@ impl Connection {
         credit.messages.try_take(self.payer(), 1, rate, cx.now.instant)
     }
 
+    /// Refuses a burst that there is no room for. A client that resumes loses nothing by that.
+    pub(super) fn check_burst(&self, cx: &mut Context, credit: &Credit) -> Result<(), Failure> {
+        let Tuning { most_input_bytes, longest_burst, .. } = cx.config.tuning;
+        // Its own draw doesn't count, or it could be refused again at every resume.
+        let has_room = credit.input.0 - self.account.drawn.0 <= most_input_bytes;
+        if has_room || self.account.unacked.0 <= longest_burst || self.grant.backend {
+            return Ok(());
+        }
+        let reason = "this node has no room for so many messages at once; try another door";
+        Err(refusal(cx, Refused::Burst, Code::Unavailable, reason))
+    }
+
     /// Sends what the connection has credit for, and reads its client only while it has more.
     pub(super) fn spend(&mut self, cx: &mut Context, id: ConnectionId, shared: &mut Shared) {
         self.pay_for_input(cx, id, shared);
         self.pay_for_resends(cx, id, shared);
         let credit = &mut shared.credit;
         self.draw(cx, credit);
+        credit.gate_large_messages(cx);
 
         let account = &mut self.account;
         if account.asked.is_none() && account.unwritten > cx.config.tuning.allowance_bytes / 2 {
@@ -209,7 +234,9 @@ impl Connection {
     fn draw(&mut self, cx: &Context, credit: &mut Credit) {
         let Account { unacked, unwritten, reserved, drawn, .. } = &mut self.account;
         let allowance = cx.config.tuning.allowance_bytes;
-        credit.input.draw(&mut drawn.0, unacked.1.saturating_sub(allowance));
+        let beyond = unacked.1.saturating_sub(allowance);
+        let bookkeeping = unacked.0 * BOOKKEEPING_BYTES;
+        credit.input.draw(&mut drawn.0, if beyond > 0 { beyond + bookkeeping } else { 0 });
         credit.output.draw(&mut drawn.1, (*unwritten + *reserved).saturating_sub(allowance));
     }
 
@@ -254,6 +281,7 @@ impl Gateway {
     /// Lets connections go on that have credit again. While there is no room for output, it closes
     /// those that hold some and don't read, or they could keep all others waiting for good.
     pub(super) fn renew_credit(&mut self, cx: &mut Context) {
+        self.shared.credit.gate_large_messages(cx);
         for id in std::mem::take(&mut self.shared.credit.listed) {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             let account = &mut connection.account;

@@ -6,7 +6,7 @@ use crate::cluster::records::ShardRecord;
 use crate::context::Context;
 use crate::ids::{ActorId, Index, NodeId, Range};
 use crate::log::Copier;
-use crate::mail::Envelope;
+use crate::mail::{Envelope, Mail, SessionMail};
 use crate::peer::Traffic;
 use crate::time::Instant;
 
@@ -55,6 +55,22 @@ impl Queue {
             self.bytes += envelope.weight();
             self.envelopes.push(envelope);
         }
+    }
+
+    /// Beyond so many bytes, a client's message makes way for an inquiry, whose answer has its
+    /// gateway send it again.
+    pub(super) fn push_within(&mut self, bytes: usize, mut envelope: Envelope) {
+        if let Mail::Session(session, _, mail @ SessionMail::Send { .. }) = &mut envelope.mail
+            && self.bytes > bytes
+        {
+            let last = self.envelopes.last().map(|it| &it.mail);
+            if matches!(last, Some(Mail::Session(other, _, SessionMail::Inquire)) if other == session)
+            {
+                return;
+            }
+            *mail = SessionMail::Inquire;
+        }
+        self.push(envelope);
     }
 
     pub(super) fn envelopes(&self) -> &[Envelope] {

@@ -6,9 +6,10 @@ mod table;
 use std::{
     io::{self, ErrorKind, Read, Write},
     net::{Shutdown, SocketAddrV4},
+    time::Instant,
 };
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use mio::net::TcpStream;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,7 @@ use self::stream::Stream;
 pub(crate) use self::table::Table;
 #[cfg(linux)]
 pub(crate) use self::table::moving::{Dormant, Movability};
+use self::table::room::Permit;
 use self::table::{backlog::Backlog, presence::Presence};
 use crate::{
     Kind, Proxies,
@@ -28,6 +30,8 @@ use crate::{
 const STEPS_PER_TURN: usize = 32;
 /// A client with this much unsent output is not read, so that it can't ask for more.
 const STOP_READING_BYTES: usize = 2 << 20;
+/// The input that a connection may hold without a [`Permit`]. A whole TLS record fits.
+const OWN_INPUT_BYTES: usize = 20 << 10;
 /// On Linux a short read or write shows that the socket has no more to give or take. Elsewhere it
 /// is reported ready again only after a call has failed with `WouldBlock`.
 const SHORT_IO_IS_FINAL: bool = cfg!(linux);
@@ -109,6 +113,11 @@ struct Connection {
     unread: Unread,
     /// Whether the socket refused output, and hasn't reported room since.
     full: bool,
+    /// When it was first found so since it last took some.
+    full_since: Option<Instant>,
+    /// How much of its output counts against what all connections share.
+    shared_output: usize,
+    permit: Permit,
     paused: bool,
     /// Whether its owner wants to hear when no output is left.
     reports_written: bool,
@@ -139,6 +148,9 @@ impl Connection {
             had_more_time: false,
             unread: Unread::Nothing,
             full: false,
+            full_since: None,
+            shared_output: 0,
+            permit: Permit::None,
             paused: false,
             reports_written: false,
             presence: Presence::default(),
@@ -150,6 +162,7 @@ impl Connection {
 
     fn may_read(&self) -> bool {
         match self.stage {
+            Stage::Live if self.permit == Permit::Awaited => false,
             // A client that is gone must be noticed, and has only so much left to say.
             Stage::Live => {
                 self.unread == Unread::End
@@ -189,6 +202,9 @@ impl Connection {
         for _ in 0..STEPS_PER_TURN {
             match self.stream.step(reader, max_message_bytes, &mut self.origin)? {
                 Step::Message(kind, payload) => {
+                    if self.permit == Permit::Held {
+                        self.permit = Permit::None;
+                    }
                     deliver(kind, payload);
                     // The owner may answer this message with a tag, which the next must carry.
                     if is_stranger {
@@ -209,8 +225,13 @@ impl Connection {
                     self.stream.shrink();
                     return Ok(self.unread != Unread::Nothing);
                 }
+                Step::Starved if self.room_for_input() == 0 => {
+                    self.permit = Permit::Awaited;
+                    return Ok(false);
+                }
                 Step::Starved => {
-                    let length = self.read(&mut reader.buffer[..read_bytes])?;
+                    let most = read_bytes.min(self.room_for_input());
+                    let length = self.read(&mut reader.buffer[..most])?;
                     self.stranger_bytes += if is_stranger { length } else { 0 };
                     self.stream.input.extend_from_slice(&reader.buffer[..length]);
                     has_read = true;
@@ -218,6 +239,14 @@ impl Connection {
             }
         }
         Ok(true)
+    }
+
+    /// Strangers have limits of their own.
+    fn room_for_input(&self) -> usize {
+        if self.permit != Permit::None || self.tag == 0 {
+            return usize::MAX;
+        }
+        OWN_INPUT_BYTES.saturating_sub(self.stream.unparsed_bytes())
     }
 
     fn read(&mut self, buffer: &mut [u8]) -> Result<usize, End> {
@@ -246,7 +275,7 @@ impl Connection {
         if !self.stream.output.is_empty() {
             loop {
                 match self.socket.write(&self.stream.output) {
-                    Ok(length) => self.stream.output.advance(length),
+                    Ok(length) => self.stream.drop_written(length),
                     Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                     Err(error) => return Err(error.into()),
                 }
@@ -255,6 +284,7 @@ impl Connection {
                 }
             }
             self.full = !self.stream.output.is_empty();
+            self.full_since = self.full.then(Instant::now);
             self.stream.shrink();
         }
         if self.stage == Stage::Closing && !self.full {

@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 
 use super::{End, Reader};
 use crate::{
@@ -17,6 +17,8 @@ pub(super) struct Stream {
     pub(super) input: BytesMut,
     /// Ready for the socket.
     pub(super) output: BytesMut,
+    /// How much was taken off its front, and still has memory.
+    pub(super) written: usize,
     pub(super) websocket: WebSocket,
     /// `None` without TLS, and until the client's first bytes.
     pub(super) tls: Option<Tls>,
@@ -56,7 +58,11 @@ impl Stream {
         let plaintext = mem::take(&mut self.websocket.output);
         match &mut self.tls {
             _ if plaintext.is_empty() => {}
-            Some(tls) => tls.seal(&plaintext, &mut self.output)?,
+            Some(tls) => {
+                // Growing record by record would leave up to half of the buffer unused.
+                self.output.reserve(plaintext.len() + plaintext.len() / 32 + 64);
+                tls.seal(&plaintext, &mut self.output)?;
+            }
             None => self.output.unsplit(plaintext),
         }
         Ok(())
@@ -72,8 +78,33 @@ impl Stream {
         self.input = BytesMut::new();
     }
 
+    /// Takes bytes off the output, and frees them once they outnumber the rest.
+    pub(super) fn drop_written(&mut self, length: usize) {
+        self.output.advance(length);
+        self.written += length;
+        if self.written > self.output.len() {
+            (self.output, self.written) = (BytesMut::from(&self.output[..]), 0);
+        }
+    }
+
     pub(super) fn unsent_bytes(&self) -> usize {
         self.output.len() + self.websocket.output.len()
+    }
+
+    /// The same with the room around them.
+    pub(super) fn output_memory(&self) -> usize {
+        self.written + self.output.len() + self.websocket.output.capacity()
+    }
+
+    pub(super) fn unparsed_bytes(&self) -> usize {
+        self.input.len() + self.websocket.buffered_bytes()
+    }
+
+    /// Frees the room around input that waits for the next turn.
+    pub(super) fn compact(&mut self) {
+        for buffer in [&mut self.input, &mut self.websocket.input] {
+            *buffer = BytesMut::from(&buffer[..]);
+        }
     }
 
     /// Frees the buffers that are empty, so that an idle connection has none.

@@ -67,6 +67,14 @@ pub(crate) fn is_established(socket: &TcpStream) -> bool {
     info(socket).is_ok_and(|[state, ..]| state == ESTABLISHED)
 }
 
+/// How much of a socket's image its queues would take.
+pub(crate) fn held_bytes(socket: &TcpStream) -> usize {
+    [Queued::Unread, Queued::Unacknowledged]
+        .into_iter()
+        .flat_map(|it| queued_bytes(socket, it))
+        .sum()
+}
+
 /// Whether this process may repair sockets.
 pub(crate) fn check_permission() -> io::Result<()> {
     let socket = listener::tcp_socket(([0; 4], 0).into())?;

@@ -61,6 +61,7 @@ pub(crate) enum EdgeCommand {
     RefuseClients,
     CloseEntrance,
     OpenEntrance,
+    HoldLargeMessages(bool),
     /// The door's certificate was replaced.
     Certificate(Certificate),
     /// The cluster's own keys for tokens were read again, with the rest of its credentials.
@@ -169,6 +170,9 @@ impl ClientLoop {
                     EdgeCommand::CloseEntrance => translator.close_entrance(),
                     EdgeCommand::OpenEntrance => translator.open_entrance()?,
                     EdgeCommand::RefuseClients => translator.refuse_clients(),
+                    EdgeCommand::HoldLargeMessages(holds) => {
+                        translator.edge.hold_large_messages(holds)
+                    }
                     EdgeCommand::Certificate(certificate) => {
                         translator.edge.set_certificate(certificate)
                     }

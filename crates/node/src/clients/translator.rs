@@ -150,6 +150,9 @@ impl Translator {
             ClientAction::ResumeReading => self.hold(connection, false),
             ClientAction::Meter { subject, backend } if self.edge.tag(connection).is_some() => {
                 self.meters.add(connection, Payer { subject, backend });
+                if backend {
+                    self.edge.trust(connection);
+                }
                 self.edge.resume(connection);
             }
             ClientAction::Meter { .. } => {}
@@ -283,6 +286,9 @@ impl Translator {
             payer.subject = payer.subject.with_expired_token();
         }
         self.meters.admit(connection, payer)?;
+        if payer.backend {
+            self.edge.trust(connection);
+        }
         let speaks = if kind == Kind::Text { SPEAKS_JSON } else { SPEAKS_BINARY };
         self.edge.set_tag(connection, if session.is_some() { speaks | RESUMES } else { speaks });
         emit(ClientEvent::Opened { grant, has_pass, session, epoch });
@@ -309,7 +315,13 @@ impl Translator {
             ClientFrame::Ping if self.welcomed(connection) => {
                 self.act(connection, ClientAction::Send(DoorFrame::Pong));
             }
-            frame => emit(ClientEvent::Frame(frame)),
+            mut frame => {
+                // A small body may wait for long, and must not keep the buffer that it came in.
+                if let ClientFrame::Send { message, .. } = &mut frame {
+                    message.body = Bytes::copy_from_slice(&message.body);
+                }
+                emit(ClientEvent::Frame(frame));
+            }
         }
         Ok(())
     }

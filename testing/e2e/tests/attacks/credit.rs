@@ -4,7 +4,7 @@ use std::{thread, time::Duration, time::Instant};
 
 use anyhow::{Context, Result, ensure};
 use arcade::{chat::Say, lobby::Lobby, player::Play};
-use decant::{Actor, Message as Typed};
+use decant::Actor;
 use decant_e2e::pitch::{Kick, Pitch, Referee, Wait};
 use decant_harness::{
     check,
@@ -13,17 +13,17 @@ use decant_harness::{
     raw::RawClient,
     stage::{Line, Stage},
 };
-use decant_wire::{Binding, Channel, ClientFrame, Code, DoorFrame, Message, binary, typed};
+use decant_wire::{Binding, Channel, ClientFrame, Code, DoorFrame};
 
 use crate::{
     siege::{Siege, TARGET},
-    support::{attempt, log_in, plan, start, token_for},
+    support::{attempt, frame, log_in, plan, send_all, start, token_for},
 };
 
-const CHANNELS: u32 = 64;
+pub(crate) const CHANNELS: u32 = 64;
 
 /// A session that has joined one lobby on all its channels, and has gone away.
-struct Absentee {
+pub(crate) struct Absentee {
     url: String,
     token: String,
     name: String,
@@ -32,7 +32,7 @@ struct Absentee {
 }
 
 impl Absentee {
-    fn of(cluster: &Cluster, url: &str, subject: &str, lobby: &str) -> Result<Self> {
+    pub(crate) fn of(cluster: &Cluster, url: &str, subject: &str, lobby: &str) -> Result<Self> {
         let (token, name) = (token_for(cluster, subject, 600), format!("{url:-<32}"));
         let mut client = RawClient::stranger_at(cluster, url);
         client.hello(&token, Some(&name))?;
@@ -45,7 +45,7 @@ impl Absentee {
         Ok(Self { url: url.into(), token, name, resumes, epoch: 1 })
     }
 
-    fn come_back(&mut self, cluster: &Cluster) -> Option<RawClient> {
+    pub(crate) fn come_back(&mut self, cluster: &Cluster) -> Option<RawClient> {
         self.epoch += 1;
         attempt(|| {
             let mut client = RawClient::stranger_at(cluster, &self.url);
@@ -56,7 +56,7 @@ impl Absentee {
     }
 }
 
-fn join(client: &mut RawClient, channel: Channel, actor: &str) -> Result<Binding> {
+pub(crate) fn join(client: &mut RawClient, channel: Channel, actor: &str) -> Result<Binding> {
     client.send(&ClientFrame::Join { channel, actor: actor.parse()?, subscribe: true });
     Ok(client.wait_for(|frame| match frame {
         DoorFrame::Joined { binding, .. } => Some(binding),
@@ -64,25 +64,13 @@ fn join(client: &mut RawClient, channel: Channel, actor: &str) -> Result<Binding
     })?)
 }
 
-/// Sends these frames in one WebSocket message, and says whether the socket took it in time.
-fn send_all(client: &mut RawClient, frames: impl IntoIterator<Item = ClientFrame>) -> bool {
-    let mut bytes = Vec::new();
-    frames.into_iter().for_each(|frame| binary::encode_client(&frame, &mut bytes));
-    client.socket.send(bytes.into()).is_ok()
-}
-
-fn frame(channel: u32, ask: bool, message: &impl Typed) -> ClientFrame {
-    let message: Message = typed::pack(message).unwrap();
-    ClientFrame::Send { channel: Channel(channel), seq: None, received: 0, ask, message }
-}
-
 /// A line that is six times as long in JSON.
-fn line() -> Say {
+pub(crate) fn line() -> Say {
     Say { text: "\u{1}".repeat(280) }
 }
 
 /// Fills a lobby with chat, which its absent members have yet to read.
-fn chat(cluster: &Cluster, lobby: &str, lines: u64, say: &Say) -> Result<()> {
+pub(crate) fn chat(cluster: &Cluster, lobby: &str, lines: u64, say: &Say) -> Result<()> {
     let mut host = log_in(cluster, "n1", &cluster.token("host", &["*"], true))?;
     host.join(Lobby::at(lobby).address().as_str())?;
     for sent in (500..=lines).step_by(500) {
@@ -93,7 +81,7 @@ fn chat(cluster: &Cluster, lobby: &str, lines: u64, say: &Say) -> Result<()> {
 }
 
 /// Reads and drops all that comes, and confirms none of it.
-fn discard(mut client: RawClient) {
+pub(crate) fn discard(mut client: RawClient) {
     thread::spawn(move || while client.socket.read().is_ok() {});
 }
 

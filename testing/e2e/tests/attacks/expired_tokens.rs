@@ -24,7 +24,7 @@ const YEAR: i64 = 365 * 86_400;
 const KNOCKING: Duration = Duration::from_millis(300);
 
 /// Resumes a channel that never existed, and sends a message on it.
-fn make_up_channel(client: &mut RawClient, number: u32, actor: &str) {
+pub(crate) fn make_up_channel(client: &mut RawClient, number: u32, actor: &str) {
     let (channel, actor) = (Channel(number), actor.parse().unwrap());
     client.send(&ClientFrame::Resume { channel, actor, binding: Binding(1), ack: 0, received: 0 });
     let message = Message { name: "add".into(), body: vec![0xc0].into() };

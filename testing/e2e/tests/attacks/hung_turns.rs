@@ -19,18 +19,8 @@ use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use crate::{
     command::{Exits, decant, has},
     siege::{Siege, TARGET},
-    support::{is_refused, join, log_in, start},
+    support::{allow_many_files, counters_on, is_refused, join, log_in, start},
 };
-
-/// The names of so many counters that a node owns.
-fn counters_on(cluster: &Cluster, node: &str, count: usize) -> Result<Vec<String>> {
-    let all: Result<Vec<_>, _> =
-        (0..count * 8 + 100).map(|key| format!("counter/{key}").parse()).collect();
-    let own = cluster.locate(&all?)?.into_iter().filter(|place| place.node == node);
-    let own: Vec<_> = own.take(count).map(|place| place.actor.to_string()).collect();
-    ensure!(own.len() == count, "{node} has only {} of the counters", own.len());
-    Ok(own)
-}
 
 /// One connection, with a channel to each of these actors. Its gateway is not drained.
 fn player(cluster: &Cluster, subject: &str, actors: &[String]) -> Result<RawClient> {
@@ -200,10 +190,4 @@ fn a_thousand_accounts_that_send_a_message_that_hangs_are_all_barred_and_restart
     })?;
     ensure!(risk(&mut honest, Peril::None)? == 3);
     siege.end()
-}
-
-fn allow_many_files() {
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
 }

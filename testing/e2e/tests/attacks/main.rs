@@ -1,11 +1,13 @@
 //! What a hostile player tries. Each attack runs within a [`siege::Siege`], which checks that
 //! nobody else was harmed.
 
+mod buffers;
 mod claims;
 #[path = "../operator/command.rs"]
 #[allow(dead_code, reason = "the operator's tests use the rest")]
 mod command;
 mod credit;
+mod delays;
 mod expired_tokens;
 mod hung_turns;
 mod privileges;

@@ -2,7 +2,7 @@
 
 use std::{fs, panic, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use decant_client::{Client, Config};
 use decant_credentials::Claims;
 use decant_harness::{
@@ -11,7 +11,7 @@ use decant_harness::{
     raw::RawClient,
     stage::Stage,
 };
-use decant_wire::{Channel, ClientFrame, Code, DoorFrame, Failure};
+use decant_wire::{Channel, ClientFrame, Code, DoorFrame, Failure, Message, binary, typed};
 
 /// Four nodes whose clients hand over. With [`NetworkKind::Best`] their sockets move instead.
 pub(crate) fn plan(settings: &[&str]) -> Plan {
@@ -77,4 +77,45 @@ pub(crate) fn install(cluster: &Cluster, name: &str, text: &str) -> Result<()> {
     let draft = cluster.credentials_dir().join("draft");
     fs::write(&draft, text)?;
     Ok(fs::rename(draft, cluster.credentials_dir().join(name))?)
+}
+
+pub(crate) fn allow_many_files() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+}
+
+/// The names of so many counters that a node owns.
+pub(crate) fn counters_on(cluster: &Cluster, node: &str, count: usize) -> Result<Vec<String>> {
+    actors_on(cluster, node, "counter", count)
+}
+
+/// The same for any kind.
+pub(crate) fn actors_on(
+    cluster: &Cluster,
+    node: &str,
+    kind: &str,
+    count: usize,
+) -> Result<Vec<String>> {
+    let all: Result<Vec<_>, _> =
+        (0..count * 8 + 100).map(|key| format!("{kind}/{key}").parse()).collect();
+    let own = cluster.locate(&all?)?.into_iter().filter(|place| place.node == node);
+    let own: Vec<_> = own.take(count).map(|place| place.actor.to_string()).collect();
+    ensure!(own.len() == count, "{node} has only {} of that kind", own.len());
+    Ok(own)
+}
+
+/// Sends these frames in one WebSocket message, and says whether the socket took it in time.
+pub(crate) fn send_all(
+    client: &mut RawClient,
+    frames: impl IntoIterator<Item = ClientFrame>,
+) -> bool {
+    let mut bytes = Vec::new();
+    frames.into_iter().for_each(|frame| binary::encode_client(&frame, &mut bytes));
+    client.socket.send(bytes.into()).is_ok()
+}
+
+pub(crate) fn frame(channel: u32, ask: bool, message: &impl typed::Message) -> ClientFrame {
+    let message: Message = typed::pack(message).unwrap();
+    ClientFrame::Send { channel: Channel(channel), seq: None, received: 0, ask, message }
 }

@@ -253,6 +253,8 @@ impl World {
             Action::Export(export) => self.export(id, export),
             Action::Work(job) => self.queue_job(id, job),
             Action::Client(connection, action) => self.serve(connection, action)?,
+            // Simulated messages arrive whole.
+            Action::HoldLargeMessages(_) => {}
             // Simulated clients have no handshake.
             Action::CloseEntrance => {
                 self.refusing.insert(id);

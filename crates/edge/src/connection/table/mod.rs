@@ -5,6 +5,7 @@ pub(super) mod backlog;
 #[cfg(linux)]
 pub(super) mod moving;
 pub(super) mod presence;
+pub(super) mod room;
 mod writing;
 
 use std::{
@@ -20,6 +21,7 @@ use decant_core::{
 };
 use mio::{Interest, Registry, Token, net::TcpStream};
 
+use self::room::{Permit, Room};
 use super::{Connection, End, Flow, Reader, Stage, Unread, stream::Stream};
 use crate::{
     EdgeEvent, Kind, Limits, Proxies, origin::Origin, tls::Acceptor, websocket::NORMAL_CLOSURE,
@@ -80,6 +82,7 @@ pub(crate) struct Table {
     newcomer_time_left: Duration,
     /// Whether the last pass left some, so that the loop has not slept since.
     newcomers_waited: bool,
+    buffers: Room,
     to_write: Vec<ConnectionId>,
     pub(crate) writers: writing::Writers,
     write_deadlines: VecDeque<(Instant, ConnectionId)>,
@@ -123,6 +126,7 @@ impl Table {
             turns_end: None,
             newcomer_time_left: NEWCOMER_TIME.0,
             newcomers_waited: false,
+            buffers: Room::default(),
             to_write: Vec::new(),
             writers: Default::default(),
             write_deadlines: VecDeque::new(),
@@ -199,7 +203,9 @@ impl Table {
     }
 
     fn remove(&mut self, id: ConnectionId) {
-        if find(&mut self.slots, id).is_some() {
+        if let Some(connection) = find(&mut self.slots, id) {
+            self.buffers.count_output(connection, 0);
+            self.buffers.give_back(id);
             self.slots[index(id)].connection = None;
             self.free_reserved(id);
         }
@@ -264,14 +270,25 @@ impl Table {
         if !connection.may_read() {
             return self.expect_backlog(self.last_flush);
         }
+        let had_permit = connection.permit == Permit::Held;
         let (tag, origin, events) = (connection.tag, connection.origin, &mut self.events);
         let turn = connection.take_turn(&mut self.reader, |kind, payload| {
             events.push_back(EdgeEvent::Message { connection: id, tag, kind, payload });
         });
         connection.backlog.note_turn(matches!(turn, Ok(true)));
         let is_newly_named = tag == 0 && connection.origin != origin;
+        if matches!(connection.permit, Permit::None | Permit::Awaited) {
+            connection.stream.compact();
+        }
+        if had_permit && connection.permit != Permit::Held {
+            self.buffers.give_back(id);
+        }
+        let awaits_permit = connection.permit == Permit::Awaited && connection.stage == Stage::Live;
         if connection.stream.unsent_bytes() > 0 {
             self.want_write(id);
+        }
+        if awaits_permit {
+            self.await_permit(id);
         }
         if is_newly_named {
             self.count_stranger(id);
@@ -312,7 +329,9 @@ impl Table {
     pub(crate) fn send(&mut self, id: ConnectionId, kind: Kind, payload: &[u8]) {
         if let Some(connection) = find(&mut self.slots, id) {
             connection.stream.websocket.send(kind, payload);
+            self.buffers.note_output(connection);
             self.want_write(id);
+            self.bound_output();
         }
     }
 
@@ -356,6 +375,8 @@ impl Table {
         self.note_newcomers(now);
         self.expire(now);
         self.write_all();
+        self.bound_output();
+        self.grant_permits(now);
         while let Some(id) = self.unfinished.pop() {
             self.want_turn(id);
         }
@@ -400,6 +421,7 @@ impl Table {
         ]
         .into_iter()
         .flatten()
+        .chain(self.buffers.deadline())
         .min()
     }
 }

@@ -44,7 +44,7 @@ pub(crate) struct Dormant {
 }
 
 pub(crate) enum Movability {
-    /// It can be frozen, and has about this many bytes in our buffers.
+    /// It can be frozen, and has about this many bytes in our buffers and the kernel's.
     Ready {
         bytes: usize,
     },
@@ -73,7 +73,9 @@ impl Table {
         if stream.tls.as_mut().is_none_or(|tls| tls.is_at_rest())
             && repair::is_established(&connection.socket)
         {
-            let bytes = stream.unsent_bytes() + stream.websocket.buffered_bytes();
+            let bytes = stream.unsent_bytes()
+                + stream.unparsed_bytes()
+                + repair::held_bytes(&connection.socket);
             return Movability::Ready { bytes };
         }
         // Only a client that stops halfway through a handshake message gets this far.
@@ -94,7 +96,8 @@ impl Table {
 
     pub(crate) fn freeze(&mut self, id: ConnectionId) -> Option<Bytes> {
         find(&mut self.slots, id).filter(|connection| connection.stage == Stage::Still)?;
-        let connection = self.slots[index(id)].connection.take()?;
+        let mut connection = self.slots[index(id)].connection.take()?;
+        self.buffers.count_output(&mut connection, 0);
         pack(connection).inspect_err(|error| self.lose(id, error)).ok()
     }
 
@@ -125,7 +128,12 @@ impl Table {
             (None, _) => None,
         };
         let socket = SilentSocket::restore(tcp, flow.door, flow.client)?;
-        Ok(Dormant { socket, stream: Stream { input, output, websocket, tls }, flow, tag })
+        Ok(Dormant {
+            socket,
+            stream: Stream { input, output, written: 0, websocket, tls },
+            flow,
+            tag,
+        })
     }
 
     /// Puts a restored connection in its reserved slot.

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use decant_core::ids::ConnectionId;
 
-use super::{Stage, Table, find};
+use super::{Permit, Stage, Table, find};
 use crate::EdgeEvent;
 
 /// A connection is silent after this many whole steps in which nothing came.
@@ -61,8 +61,10 @@ impl Table {
             return;
         }
         // The silence of a connection that isn't read, or that is moving, says nothing.
-        let is_listening =
-            connection.stage == Stage::Live && !connection.paused && !connection.awaits_turn;
+        let is_listening = connection.stage == Stage::Live
+            && !connection.paused
+            && !connection.awaits_turn
+            && connection.permit != Permit::Awaited;
         presence.looks = if is_listening { presence.looks.saturating_add(1) } else { 0 };
         if presence.looks > STEPS_TO_SILENCE && !std::mem::replace(&mut presence.is_silent, true) {
             self.events.push_back(EdgeEvent::Silent(id));

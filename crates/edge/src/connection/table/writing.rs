@@ -78,6 +78,7 @@ impl Table {
     fn after_write(&mut self, id: ConnectionId, (could_read, result): Written) {
         let Some(connection) = find(&mut self.slots, id) else { return };
         connection.backlog.note_write();
+        self.buffers.note_output(connection);
         if let Err(end) = result {
             // The client's last messages may still be there to read, and then the end shows again.
             if matches!(end, End::Socket(_)) && connection.stage != Stage::Closing {

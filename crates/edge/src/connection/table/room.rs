@@ -1,0 +1,138 @@
+//! The bounds on what all connections together hold in the edge's buffers.
+//!
+//! Each may hold a little. To gather a large message, it needs one of a few *permits*, and waits
+//! unread for its turn. The owner pays for most output before it sends it, but not for pongs,
+//! acknowledgements and refusals, nor for what an encoding adds. So output has a bound here too.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use decant_core::{api::access::Refused, ids::ConnectionId};
+
+use super::{Table, find};
+use crate::connection::{Connection, End, Stage};
+
+/// How many large messages are gathered at once.
+const PERMITS: usize = 16;
+/// While others wait for a permit, a client that has had one for this long is closed.
+const LONGEST_PERMIT: Duration = Duration::from_secs(5);
+/// The output that may wait for any client, and what all share beyond that.
+const OWN_OUTPUT_BYTES: usize = 8 << 10;
+const SHARED_OUTPUT_BYTES: usize = 20 << 20;
+/// No client counts for more, so that an answer of any size can be sent.
+const LARGEST_COUNT: usize = SHARED_OUTPUT_BYTES / 4;
+
+/// Whether a connection may gather a large message.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(in crate::connection) enum Permit {
+    None,
+    Awaited,
+    Held,
+    /// Its owner trusts it.
+    Needless,
+}
+
+#[derive(Default)]
+pub(super) struct Room {
+    /// Who got a permit and when, the oldest first. One that moves away doesn't give it back, so
+    /// that its target isn't sent more than a few large messages.
+    holders: Vec<(ConnectionId, Instant)>,
+    waiting: VecDeque<ConnectionId>,
+    is_withheld: bool,
+    shared_output: usize,
+}
+
+impl Room {
+    pub(super) fn give_back(&mut self, id: ConnectionId) {
+        self.holders.retain(|(holder, _)| *holder != id);
+    }
+
+    /// Notes how much of the shared output a connection has now.
+    pub(super) fn count_output(&mut self, connection: &mut Connection, bytes: usize) {
+        self.shared_output += bytes;
+        self.shared_output -= std::mem::replace(&mut connection.shared_output, bytes);
+    }
+
+    pub(super) fn note_output(&mut self, connection: &mut Connection) {
+        let beyond = connection.stream.output_memory().saturating_sub(OWN_OUTPUT_BYTES);
+        let bytes =
+            if connection.permit == Permit::Needless { 0 } else { beyond.min(LARGEST_COUNT) };
+        self.count_output(connection, bytes);
+    }
+
+    /// When a permit is next taken back.
+    pub(super) fn deadline(&self) -> Option<Instant> {
+        let is_wanted = !self.waiting.is_empty() && !self.is_withheld;
+        self.holders.first().filter(|_| is_wanted).map(|(_, since)| *since + LONGEST_PERMIT)
+    }
+}
+
+impl Table {
+    pub(crate) fn trust(&mut self, id: ConnectionId) {
+        if let Some(connection) = find(&mut self.slots, id) {
+            connection.permit = Permit::Needless;
+            self.want_turn(id);
+        }
+    }
+
+    pub(crate) fn withhold_permits(&mut self, is_withheld: bool) {
+        self.buffers.is_withheld = is_withheld;
+    }
+
+    pub(super) fn await_permit(&mut self, id: ConnectionId) {
+        self.buffers.waiting.push_back(id);
+        self.expect_backlog(self.last_flush);
+    }
+
+    /// Hands out the permits that are free, or that their holders have had for too long.
+    pub(super) fn grant_permits(&mut self, now: Instant) {
+        while let Some(&id) = self.buffers.waiting.front().filter(|_| !self.buffers.is_withheld) {
+            let waiter = find(&mut self.slots, id).filter(|it| it.permit == Permit::Awaited);
+            match waiter {
+                None => _ = self.buffers.waiting.pop_front(),
+                Some(connection) if self.buffers.holders.len() < PERMITS => {
+                    connection.permit = Permit::Held;
+                    self.buffers.holders.push((id, now));
+                    self.want_turn(id);
+                }
+                Some(_) if self.buffers.deadline().is_some_and(|at| at <= now) => {
+                    let (holder, _) = self.buffers.holders.remove(0);
+                    self.drop_stalled(holder);
+                }
+                Some(_) => return,
+            }
+        }
+    }
+
+    /// If too much output waits, drops the clients whose sockets have taken none for longest.
+    pub(super) fn bound_output(&mut self) {
+        if self.buffers.shared_output > SHARED_OUTPUT_BYTES {
+            self.write_all();
+        }
+        if self.buffers.shared_output <= SHARED_OUTPUT_BYTES {
+            return;
+        }
+        let holders = self.slots.iter().filter_map(|slot| {
+            let connection =
+                slot.connection.as_ref().filter(|it| it.shared_output > 0 && it.full)?;
+            Some((connection.full_since, slot.id))
+        });
+        let mut holders = Vec::from_iter(holders);
+        holders.sort_unstable();
+        for (_, id) in holders {
+            // Going well below the bound makes this search rare.
+            if self.buffers.shared_output > SHARED_OUTPUT_BYTES / 8 * 7 {
+                self.drop_stalled(id);
+            }
+        }
+    }
+
+    fn drop_stalled(&mut self, id: ConnectionId) {
+        if find(&mut self.slots, id).is_some_and(|it| it.stage != Stage::Still) {
+            self.refusals.push(Refused::Stalled);
+            self.end(id, &End::Hangup);
+        }
+    }
+}

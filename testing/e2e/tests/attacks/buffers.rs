@@ -1,0 +1,198 @@
+//! A thousand accounts, each within its limits, fill whatever a node holds for a connection.
+
+use std::{
+    io::{ErrorKind, Write},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use arcade::chat::Say;
+use decant_e2e::troublemaker::Dawdle;
+use decant_harness::{
+    cluster::{Cluster, NetworkKind, Plan},
+    raw::{CHANNEL, RawClient},
+    stage::Stage,
+};
+use decant_wire::{Channel, ClientFrame, DoorFrame, Message, binary, typed};
+use socket2::SockRef;
+use tungstenite::stream::MaybeTlsStream;
+
+use crate::{
+    credit::line,
+    siege::{Siege, TARGET},
+    support::{
+        allow_many_files, attempt, counters_on, frame, log_in, plan, send_all, start, token_for,
+    },
+};
+
+const ACCOUNTS: usize = 1000;
+const LARGE: usize = 1_000_000;
+const BINARY: u8 = 0x82;
+const PING: u8 = 0x89;
+
+/// One connection of each account to this URL, with a channel to this actor.
+fn mob(cluster: &Cluster, url: &str, actor: &str) -> Result<Vec<RawClient>> {
+    allow_many_files();
+    let member = |number| {
+        let mut client = RawClient::stranger_at(cluster, url);
+        client.hello(&token_for(cluster, &format!("mallory-{number}"), 600), None)?;
+        client.subscribe(&actor.parse()?)?;
+        Ok(client)
+    };
+    (0..ACCOUNTS).map(member).collect()
+}
+
+/// A counter on [`TARGET`] that is busy for a minute, and the client that keeps it so.
+fn slow_actor(cluster: &Cluster) -> Result<(String, RawClient)> {
+    let actor = counters_on(cluster, TARGET, 1)?.remove(0);
+    let mut client = log_in(cluster, "n1", &token_for(cluster, "mallory", 600))?;
+    client.join(&actor)?;
+    Ok((actor, client))
+}
+
+fn keep_busy(client: &mut RawClient) {
+    send_all(client, (0..120).map(|_| frame(1, false, &Dawdle("/dev/null".into()))));
+}
+
+/// A player says so many lines to the mob, as fast as it gets answers.
+fn talk(cluster: &Cluster, lines: usize, say: &Say) -> Result<()> {
+    let mut host = log_in(cluster, "n1", &token_for(cluster, "host", 600))?;
+    host.join("lobby/loud")?;
+    for _ in 0..lines / 10 {
+        send_all(&mut host, (0..10).map(|number| frame(1, number == 9, say)));
+        host.wait_for(|it| matches!(it, DoorFrame::Deliver { .. }).then_some(()))?;
+    }
+    Ok(())
+}
+
+/// A WebSocket frame, masked with zeros.
+fn masked(opcode: u8, payload: &[u8]) -> Vec<u8> {
+    let length = match payload.len() {
+        short @ ..126 => vec![0x80 | short as u8],
+        long => [&[0xff][..], &(long as u64).to_be_bytes()].concat(),
+    };
+    [&[opcode][..], &length, &[0; 4], payload].concat()
+}
+
+/// One WebSocket message with a tell of each size on each channel.
+fn tells(tells: impl IntoIterator<Item = (Channel, usize)>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for (channel, size) in tells {
+        let message =
+            Message { name: "add".into(), body: typed::encode(&"x".repeat(size)).unwrap() };
+        let send = ClientFrame::Send { channel, seq: None, received: 0, ask: false, message };
+        binary::encode_client(&send, &mut bytes);
+    }
+    masked(BINARY, &bytes)
+}
+
+/// Has all send these bytes at once, until the node has taken no more for a second.
+fn push(mob: &mut [RawClient], bytes: &[u8]) -> Result<()> {
+    let mut streams = Vec::new();
+    for client in mob {
+        let MaybeTlsStream::Rustls(stream) = client.socket.get_mut() else { unreachable!() };
+        stream.sock.set_nonblocking(true)?;
+        SockRef::from(&stream.sock).set_send_buffer_size(64 << 10)?;
+        streams.push((stream, bytes));
+    }
+    let mut progress = Instant::now();
+    while !streams.is_empty() && progress.elapsed() < Duration::from_secs(1) {
+        streams.retain_mut(|(stream, rest)| {
+            match stream.flush().and_then(|()| stream.write(rest)) {
+                Ok(length) => {
+                    (*rest, progress) = (&rest[length..], Instant::now());
+                    length > 0
+                }
+                Err(why) => why.kind() == ErrorKind::WouldBlock,
+            }
+        });
+        thread::sleep(Duration::from_millis(5));
+    }
+    Ok(())
+}
+
+/// The mob sends these bytes to an actor that is busy, and stays for a while.
+fn flood_a_slow_actor(bytes: &[u8]) -> Result<()> {
+    let cluster = start(&[])?;
+    let (actor, mut accomplice) = slow_actor(&cluster)?;
+    let mut mob = mob(&cluster, &cluster.client_url(TARGET), &actor)?;
+    let siege = Siege::begin(&cluster)?;
+    keep_busy(&mut accomplice);
+    push(&mut mob, bytes)?;
+    thread::sleep(Duration::from_secs(3));
+    drop(mob);
+    siege.end()
+}
+
+#[test]
+fn large_messages_that_are_never_finished_fill_no_node() -> Result<()> {
+    flood_a_slow_actor(&tells([(CHANNEL, LARGE)])[..LARGE])
+}
+
+#[test]
+fn large_messages_to_a_slow_actor_fill_no_node() -> Result<()> {
+    flood_a_slow_actor(&tells([(CHANNEL, LARGE)]))
+}
+
+#[test]
+fn thousands_of_tells_in_one_message_fill_no_node() -> Result<()> {
+    flood_a_slow_actor(&tells([(CHANNEL, 0); 1250]).repeat(2))
+}
+
+#[test]
+fn a_small_tell_keeps_none_of_the_large_message_that_it_came_in() -> Result<()> {
+    // A tell on a channel that isn't open is ignored. The last byte begins another message.
+    flood_a_slow_actor(&[tells([(CHANNEL, 0), (Channel(9), LARGE)]), vec![BINARY]].concat())
+}
+
+#[test]
+fn answers_to_pings_that_are_never_read_fill_no_node() -> Result<()> {
+    flood_a_slow_actor(&masked(PING, &[0; 125]).repeat(5000))
+}
+
+#[test]
+fn deliveries_that_are_six_times_as_long_in_json_fill_no_node() -> Result<()> {
+    let cluster = start(&[])?;
+    let mob = mob(&cluster, &cluster.client_url(TARGET), "lobby/loud")?;
+    let siege = Siege::begin(&cluster)?;
+    talk(&cluster, 1000, &line())?;
+    thread::sleep(Duration::from_secs(5));
+    drop(mob);
+    siege.end()
+}
+
+#[test]
+fn what_closed_connections_leave_in_a_mailbox_fills_no_node() -> Result<()> {
+    let cluster = start(&[])?;
+    let (actor, mut accomplice) = slow_actor(&cluster)?;
+    let member = |number: usize| {
+        let node = ["n1", "n3", "n4"][number % 3];
+        let token = token_for(&cluster, &format!("mallory-{number}"), 600);
+        attempt(|| log_in(&cluster, node, &token).and_then(|mut it| it.join(&actor).map(|_| it)))
+    };
+    let mut mob: Vec<_> = (0..300).filter_map(member).collect();
+    let siege = Siege::begin(&cluster)?;
+    keep_busy(&mut accomplice);
+    // So few at a time that no gateway runs short of credit.
+    while let Some(mut client) = mob.pop() {
+        let _ = client.socket.get_mut().write_all(&tells([(CHANNEL, LARGE)]));
+        thread::sleep(Duration::from_millis(10));
+    }
+    siege.end()
+}
+
+#[test]
+fn a_door_moves_though_all_its_sockets_are_full() -> Result<()> {
+    let cluster = Stage::start(Plan { network: NetworkKind::Best, ..plan(&[]) })?;
+    let doors = cluster.overview()?.doors;
+    let Some(door) = doors.iter().find(|it| it.owner.as_deref() == Some(TARGET)) else {
+        decant_harness::say_skipped("socket moves need network namespaces, so run it as root");
+        return Ok(());
+    };
+    let mut mob = mob(&cluster, &door.url, "lobby/loud")?;
+    let siege = Siege::begin(&cluster)?;
+    talk(&cluster, 500, &Say { text: "x".repeat(280) })?;
+    push(&mut mob, &tells([(CHANNEL, LARGE)])[..LARGE])?;
+    siege.end()
+}
