@@ -13,6 +13,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [Where turns run](workers.md): workers, fair shares, and cheap turns on the loop's own thread.
 - [State at rest](checkpoints.md): checkpoints, sleeping actors and garbage in the object store.
 - [One measure of load](pressure.md): one budget for bulk work, in place of four mechanisms.
+- [Deadlines](deadlines.md): one pacer that plans back from a drain's end, and the seven mechanisms that it replaced.
 - [Real-time play](realtime.md): noticing a silent client, dropping old positions, and answering later.
 - [Shards or actors](shards-or-actors.md): why the directory has a record for each range of ids.
 - [Segments](segments.md): a log whose keepers are listed in the directory.

@@ -1,5 +1,7 @@
 # Behind a load balancer
 
+*Partly superseded. A draining node now [refuses connections](deadlines.md), and no longer waits for logins to stop.*
+
 Most studios run behind a load balancer, where no socket can move. The first version could be set up that way, with the one URL
 as every node's `clients.url`, but a drain through HAProxy then broke 2 of 100 connections.
 

@@ -1,5 +1,8 @@
 # One measure of load
 
+*Partly superseded. The slowdown by the number of drains had survived under another name, until [the pacer](deadlines.md) took it in.
+The unasked pongs became the main cause of collapse, and [are gone](silence.md).*
+
 **The problem.** Each bad run of the first version had been answered with one more mechanism: a measure of strain, a period of patience for deadlines, a
 slowdown by the number of draining nodes, and a budget in the driver. Each had its own constants, and they acted on each other, so nobody could say how fast
 a drain would copy.

@@ -1,0 +1,45 @@
+# A drain's deadline, and one pacer
+
+## The problem
+
+On a healthy machine a drain was invisible. Where time or CPU was short it broke its promises, in four ways.
+
+- One phone that had vanished held a drain for 951 s, until TCP gave up on it.
+- A spot machine with 15 s to live waited for its load balancer's health checks, and was killed before its first handover.
+- A balancer with little CPU was sent 1,000 handshakes a second. It got 101,334 dials for 2,500 clients, and never recovered.
+- Shards, sockets and handovers each had a formula for their speed, and none of the formulas knew when the drain had to end.
+
+## What was chosen
+
+A drain has a deadline (`load/deadline.rs`), and one pacer (`load/pace.rs`) drives bytes, shards and clients by the same rule. Work goes at the higher of two rates.
+The *gentle* one starts low, doubles while the node's own work doesn't wait longer, and halves when it does. The *floor* is what is left, divided by the time that is left for it.
+Data is planned to be gone after half of the time and clients after three fifths, so a plan that is missed can still be made up.
+
+A rate alone can't protect a balancer, since nobody knows what it can take. So handovers also have a window: 32 are open at a time, among all drains together,
+and the next begins when one completes. A slow balancer then slows the drain by itself. Only the floor overrides the window.
+
+| what was removed | what it was for | what does that now |
+| --- | --- | --- |
+| The *spread*, which grew with the square root of the number of drains; its staggered starts; `drain_spread_ms` | Many drains share the directory and their targets | They share one gentle pace. The deadline is its floor |
+| The doors' rests, and 600 µs for each socket | The threads for clients must not be filled by moves | A socket draws on the pacer as a handover does |
+| 200 handovers a tick, 100 behind a balancer, all within 15 s | Handshakes must not come at once | The window of open handovers, and the floor |
+| `cut_after_ms`, which was off by default | Clients that can't leave | They are closed just before the deadline. One that is silent is closed after an eighth of the time |
+| Waiting out `balancer.notice_ms`, and then 3 s without a login | A balancer must not send logins to a machine that is off | The node refuses connections, and the balancer or the library tries another. It waits for the health checks only if that takes under a third of its time |
+| Claim deadlines of 800 ms at the target and 1 s at the source | Stopped actors must not wait for a directory that is down | A timeout from the measured round trips of this node's writes, as TCP's, between 100 ms and 1.6 s |
+| The commit interval as a sign that the machine is slow | Timeouts of socket batches | The recent batches' own times, and the pressure |
+
+[Silence](silence.md) has what replaced the unasked pongs and the clients' timeouts.
+
+Where addresses can't move, the last nodes of a roll came back empty and stayed so. A node with too few clients now *invites* some from the others (`placement/invitations.rs`).
+Letting the full nodes push was not built: each would see the same empty node, and all would rush to it.
+
+## What failed, and wrong guesses
+
+- **Closing every silent client.** When the path to the clients is cut, they all look as if they had vanished. If more than a tenth is silent, nobody is closed before the last call.
+- **The share of ids that is left is a sum of floats.** At the end of a drain it came out a hair below zero, so the floor was negative and the last shard never moved.
+- **A bucket without a burst.** On a starved node the loop comes round rarely, and credit that it couldn't use in between was lost, so the floor wasn't kept. The burst is now the floor's work in the longest recent wait.
+- **Steering held packets by time**, for 5 ms in a pass in place of 256 packets. We guessed that a starved node steers too few. In five pairs of runs of `starved.toml`,
+  each pair on one VM, it gave 8,229, 6,742, 7,089, 6,284 and 6,092 answers a second against 6,468, 6,738, 5,579, 6,278 and 6,055. But its drains took 51, 44, 45, 46 and 62 s against 44, 43, 50, 45 and 45.
+  That is no clear gain, so it is [an attempt](attempts/steering-by-time.patch).
+
+[Benchmarks](../docs/benchmarks.md#machines-in-trouble) has the figures of each workload.
