@@ -20,6 +20,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [Replication](replication.md): why plain quorum appends replaced raft-rs.
 - [The envoy](envoy.md): a drain that ends though a writer has lost the directory.
 - [Balancing](balancing.md): placing by CPU time, memory and connections, without a rush or a bounce.
+- [Sick nodes](sick-nodes.md): naming, sparing and emptying a slow node, and the one placer that it took.
 - [Releases](releases.md): who may take whose actors, refusing a rollback, and canaries.
 - [Schemas](schemas.md): knowing the shapes of a game without another derive, and refusing a build that would lose a field.
 - [Going back](going-back.md): why one changed kind no longer stops a quarter of all actors.

@@ -72,6 +72,8 @@ A drain matches its largest doors with the emptiest targets. A node that stays f
 then sends a door back, which is chosen by size too, so a trade needs no protocol of its own. On a real cluster, a drain of doors with 30, 20, 10 and 0 connections onto nodes
 with 0, 10, 20 and 30 now leaves 30 on each. The tests are in `testing/e2e/tests/cluster/placement.rs`.
 
+The trade with a neighbour [has since gone](sick-nodes.md#one-placer).
+
 ## Declined offers
 
 A node that joins takes two shards at once, and the dozens that have a surplus asked it again every 100 ms. Now each waits a random

@@ -24,8 +24,12 @@ groups:
       - alert: DecantGarbageStays
         expr: decant_garbage_overdue_seconds > 600
         annotations: { summary: 'The object store grows. See "Garbage collection has stopped".' }
+      - alert: DecantNodeSick
+        expr: decant_sick == 1
+        for: 1m
+        annotations: { summary: 'A node is far slower than its peers. See "A sick node".' }
       - alert: DecantWarning
-        expr: decant_warnings > 0
+        expr: decant_warnings > decant_sick
         for: 10m
         annotations: { summary: 'Run `decant status`. See "Certificates and keys".' }
       - alert: DecantCommitsSlow

@@ -9,7 +9,7 @@ use std::{
 use decant_core::api::objects::ObjectError;
 use decant_core::api::{
     access::Refused,
-    operator::{ClusterStatus, NodeStatus, Notice, Standing},
+    operator::{ClusterStatus, Health, NodeStatus, Notice, Standing},
 };
 use prometheus_client::{
     encoding::text,
@@ -140,7 +140,9 @@ fn gauges(node: &NodeStatus, cluster: &ClusterStatus) -> Vec<Figure<f64>> {
     let me = cluster.members.iter().find(|member| member.identity.id == node.id);
     let dead = cluster.members.iter().filter(|member| member.standing == Standing::Dead).count();
     let oldest_move_ms = node.moves.iter().map(|one| one.age_ms).max().unwrap_or(0);
-    let drain = node.drain.as_ref();
+    let health = node.health;
+    // A node that empties itself never finishes, and nobody waits for it.
+    let drain = node.drain.as_ref().filter(|_| health.state != Health::Emptying);
     let drain_ms = drain.filter(|drain| !drain.safe).map_or(0, |drain| drain.elapsed_ms);
     let replicas_short = me.map_or(0, |me| me.replicas_short);
     vec![
@@ -179,6 +181,14 @@ fn gauges(node: &NodeStatus, cluster: &ClusterStatus) -> Vec<Figure<f64>> {
             "Objects that it keeps failing to read",
             node.unreadable_objects as f64,
         ),
+        ("sick", "1 while it is far slower than its peers", (health.state != Health::Well).into()),
+        ("self_emptying", "1 while it drains for that", (health.state == Health::Emptying).into()),
+        (
+            "round_trip_seconds",
+            "The time to its quickest neighbour",
+            health.round_trip_us as f64 / 1e6,
+        ),
+        ("sync_seconds", "The time that its disk takes for a batch", health.sync_us as f64 / 1e6),
         ("problems", "Things that need an operator", node.problems.len() as f64),
         ("warnings", "Things that will soon need one", node.warnings.len() as f64),
     ]

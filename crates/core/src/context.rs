@@ -24,7 +24,7 @@ use crate::cluster::routes::{Route, Routes};
 use crate::cluster::view::View;
 use crate::cluster::writes::{Write, Writes};
 use crate::ids::{ActorId, Generation, NodeId};
-use crate::load::{Deadline, Holdings, Pace, Peers, Pressure, Urgency, Work};
+use crate::load::{Deadline, Holdings, Meter, Pace, Peers, Pressure, Urgency, Work};
 use crate::mail::resend::{self, ResendLimiter};
 use crate::mail::{Envelope, Mail, Outgoing};
 use crate::peer::{PeerMessage, Traffic};
@@ -61,6 +61,7 @@ pub(crate) struct Context {
     pub(crate) writes: Writes,
     pub(crate) store: Requests,
     pub(crate) peers: Peers,
+    pub(crate) meter: Meter,
     pub(crate) counters: Counters,
     actions: VecDeque<Action>,
     /// What this node sent to itself.
@@ -106,6 +107,7 @@ impl Context {
             store: Requests::default(),
             jobs: 0,
             peers: Peers::default(),
+            meter: Meter::default(),
             counters: Counters::default(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
@@ -126,6 +128,7 @@ impl Context {
 
     pub(crate) fn note_commit(&mut self, took: Duration) {
         self.facts.pressure.note_commit(took);
+        self.meter.commit.note(took);
     }
 
     pub(crate) fn note_cut(&mut self, number: CutNumber) {
@@ -144,6 +147,7 @@ impl Context {
     pub(crate) fn tick(&mut self) {
         self.lookups.tick(self.facts.now.instant, self.facts.view.reachable);
         self.resend_limiter.tick();
+        self.meter.tick();
         self.redirected.clear();
         self.peers.forget_old(self.facts.now.instant);
         let listed = self

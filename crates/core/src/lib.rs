@@ -19,6 +19,7 @@ mod encoding;
 mod formats;
 mod gateway;
 mod handoff;
+mod health;
 mod hold_points;
 mod host;
 mod liveness;

@@ -3,7 +3,8 @@
 //! Peers decide this and the directory doesn't, so an outage of the directory causes no failover.
 //! Each node pings the few nodes before it on the ring of ids. A node is declared dead when two of
 //! its watchers can't reach it, since a lone watcher is more likely to be cut off itself. Declaring
-//! a live node dead costs time, but never causes a wrong answer.
+//! a live node dead costs time, but never causes a wrong answer. So a node whose pongs have lately
+//! been slow is waited for that much longer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,8 +19,9 @@ use crate::cluster::view::Member;
 use crate::cluster::writes::Write;
 use crate::context::{Context, TICK};
 use crate::ids::NodeId;
+use crate::load::{Mean, Vitals};
 use crate::peer::Traffic;
-use crate::time::Instant;
+use crate::time::{Instant, RoundTrip};
 
 const WATCHERS: usize = 3;
 const TICKS_BETWEEN_PINGS: u32 = (PING_INTERVAL.as_millis() / TICK.as_millis()) as u32;
@@ -31,23 +33,36 @@ const TIMEOUTS_ALONE: u32 = 5;
 /// overloaded, with its pongs in a queue, and declaring it dead would only overload the other
 /// nodes.
 const TIMEOUTS_BUSY: u32 = 6;
+/// A timeout grows by this many times the time that few round trips exceed, since TCP doubles its
+/// wait with each loss. It never grows beyond so many times its length.
+const ROUND_TRIPS_PER_TIMEOUT: u32 = 4;
+const MOST_STRETCH: u32 = 10;
 /// How many timeouts a node gets to make its first links.
 const TIMEOUTS_STARTING: u32 = 4;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum LivenessMessage {
-    Ping,
-    Pong(Vitals),
+    Ping(Echo),
+    Pong(Echo, Bulletin),
     Suspect(NodeId),
     /// Answers a suspicion: the sender still hears that node.
     Vouch(NodeId),
 }
 
+/// When a ping was sent, by its sender's clock. The pong brings it back.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Echo(u64);
+
+impl LivenessMessage {
+    pub(crate) fn ping(cx: &Context) -> Traffic {
+        Traffic::Liveness(Self::Ping(Echo(cx.now.instant.0)))
+    }
+}
+
 /// What a node reports about itself in each pong.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Vitals {
-    /// See [`Pressure::peak`](crate::load::Pressure::peak).
-    longest_wait: Duration,
+pub(crate) struct Bulletin {
+    vitals: Option<Vitals>,
     /// A node that can't reach the directory doesn't learn of other nodes' deaths.
     reaches_directory: bool,
 }
@@ -63,7 +78,10 @@ struct Watch {
     vouched_ticks: u32,
     condemning: Option<Write>,
     /// What the node said in its last pong.
-    vitals: Option<Vitals>,
+    bulletin: Option<Bulletin>,
+    /// Of late, and in this round of checkups.
+    round_trip: RoundTrip,
+    round_trips: Mean,
 }
 
 #[derive(Debug, Default)]
@@ -77,18 +95,21 @@ pub(crate) struct Liveness {
 impl Liveness {
     pub(crate) fn handle(&mut self, cx: &mut Context, from: NodeId, message: LivenessMessage) {
         match message {
-            LivenessMessage::Ping => {
+            LivenessMessage::Ping(sent) => {
                 cx.note_ping(from);
-                let vitals = Vitals {
-                    longest_wait: cx.pressure.peak(),
-                    reaches_directory: cx.view.reachable,
-                };
-                cx.send(from, Traffic::Liveness(LivenessMessage::Pong(vitals)));
+                let bulletin =
+                    Bulletin { vitals: cx.meter.last, reaches_directory: cx.view.reachable };
+                cx.send(from, Traffic::Liveness(LivenessMessage::Pong(sent, bulletin)));
             }
-            LivenessMessage::Pong(vitals) => {
+            LivenessMessage::Pong(sent, bulletin) => {
                 if let Some(watch) = self.watches.get_mut(&from) {
-                    std::mem::replace(watch, Watch { vitals: Some(vitals), ..Watch::default() })
-                        .stop(cx);
+                    let Watch { round_trip, round_trips, .. } = *watch;
+                    let bulletin = Some(bulletin);
+                    let fresh = Watch { bulletin, round_trip, round_trips, ..Watch::default() };
+                    std::mem::replace(watch, fresh).stop(cx);
+                    let took = cx.now.instant.since(Instant(sent.0));
+                    watch.round_trip.note(took);
+                    watch.round_trips.note(took);
                 }
             }
             LivenessMessage::Suspect(node) => {
@@ -120,7 +141,20 @@ impl Liveness {
 
     /// Whether `node` has said that it can't reach the directory. Only its watchers know.
     pub(crate) fn is_cut_off(&self, node: NodeId) -> bool {
-        self.watches.get(&node).and_then(|it| it.vitals).is_some_and(|it| !it.reaches_directory)
+        self.watches.get(&node).and_then(|it| it.bulletin).is_some_and(|it| !it.reaches_directory)
+    }
+
+    /// Ends a round of checkups. Returns its round trip to the quickest neighbour, and the
+    /// neighbours' own vitals.
+    pub(crate) fn end_round(&mut self, cx: &Context) -> (Duration, Vec<Vitals>) {
+        let mean = |watch: &mut Watch| {
+            let overdue = (TICK * watch.ticks_without_pong).saturating_sub(PING_INTERVAL);
+            watch.round_trips.take().unwrap_or(overdue.max(watch.round_trip.usual()))
+        };
+        let quickest = self.watches.values_mut().map(mean).min().unwrap_or_default();
+        let is_working = |node| cx.view.member(node).is_some_and(Member::is_working);
+        let working = self.watches.iter().filter(|(node, _)| is_working(**node));
+        (quickest, working.filter_map(|(_, watch)| watch.bulletin?.vitals).collect())
     }
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {
@@ -129,12 +163,16 @@ impl Liveness {
         unwatched.for_each(|(_, watch)| watch.stop(cx));
         self.ticks += 1;
         self.lonely_ticks += 1;
+        // Until a new neighbour has answered, it is taken to be as slow as the slowest.
+        let known = self.watches.values().map(|watch| watch.round_trip);
+        let round_trip = known.max_by_key(RoundTrip::timeout).unwrap_or_default();
         for node in watched {
-            let watch = self.watches.entry(node).or_default();
+            let watch =
+                self.watches.entry(node).or_insert(Watch { round_trip, ..Watch::default() });
             watch.silent_ticks += 1;
             watch.ticks_without_pong += 1;
             if self.ticks.is_multiple_of(TICKS_BETWEEN_PINGS) {
-                cx.send(node, Traffic::Liveness(LivenessMessage::Ping));
+                cx.send(node, LivenessMessage::ping(cx));
             }
             watch.judge(cx, node);
         }
@@ -149,10 +187,11 @@ impl Watch {
     fn judge(&mut self, cx: &mut Context, node: NodeId) {
         let Some(member) = cx.view.member(node) else { return };
         let starting = member.record.next_segment == 0;
-        let its_wait = self.vitals.map_or(Duration::ZERO, |it| it.longest_wait);
+        let (least, slowest) = (cx.config.failure_timeout, self.round_trip.timeout());
+        let extra = slowest.unwrap_or_default().saturating_mul(ROUND_TRIPS_PER_TIMEOUT);
         let timeout = match starting {
-            true => cx.config.failure_timeout * TIMEOUTS_STARTING,
-            false => cx.pressure.stretch(cx.config.failure_timeout, its_wait),
+            true => least * TIMEOUTS_STARTING,
+            false => least.saturating_add(extra).min(least * MOST_STRETCH),
         };
         let silence = TICK * self.silent_ticks();
         if silence < timeout {

@@ -54,11 +54,21 @@ pub(crate) fn ask(cx: &mut Context, node: NodeId) {
     cx.send(node, Traffic::Load(LoadMessage::Ask));
 }
 
-/// The active nodes that `fit` and may be given such cargo. Some may be busy just now.
+/// The active nodes that `fit` and may be given such cargo. Some may be busy just now. They are sick
+/// only if no other node can take it.
 pub(crate) fn takers(cx: &Context, cargo: Cargo, fits: impl Fn(&Identity) -> bool) -> Vec<&Member> {
     let is_able =
         |it: &&Member| fits(it.identity()) && !cx.peers.has_failed(it.id(), cargo, cx.now.instant);
-    cx.view.active().filter(is_able).collect()
+    let mut takers = healthiest(cx.view.active().filter(is_able));
+    // Nobody needs a heavy actor to move.
+    takers.retain(|it| it.is_well() || cargo != Cargo::HeavyActor);
+    takers
+}
+
+/// Those of these nodes that are well, or all if none is.
+pub(crate) fn healthiest<'a>(nodes: impl Iterator<Item = &'a Member>) -> Vec<&'a Member> {
+    let (well, sick): (Vec<_>, _) = nodes.partition(|it| it.is_well());
+    if well.is_empty() { sick } else { well }
 }
 
 /// The taker for which `cost` is least, of those that have reported their loads.

@@ -18,7 +18,7 @@ const LAYERS: &[&[&str]] = &[
     &["mail", "cluster", "requests"],
     &["load"],
     &["context"],
-    &["placer", "liveness", "snapshots", "hold_points"],
+    &["placer", "health", "liveness", "snapshots", "hold_points"],
     &["log", "actor"],
     &["host", "gateway"],
     &["handoff", "doors"],

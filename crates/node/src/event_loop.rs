@@ -208,6 +208,9 @@ impl EventLoop {
             };
             self.node.handle(time, event);
         }
+        for node in self.peers.take_senders_of_parts() {
+            self.node.handle(time, Event::Receiving(node));
+        }
         self.act(now)
     }
 
@@ -242,6 +245,7 @@ impl EventLoop {
                 }
                 Action::Link { node, address } => self.link(node, &address, now),
                 Action::Unlink(node) => self.peers.unlink(node),
+                Action::ExpectLoss(nodes) => self.peers.expect_loss(nodes),
                 Action::Directory(id, txn) => self.directory.submit(id, txn),
                 Action::ReloadDirectory => self.directory.reload(),
                 Action::Disk(request) => self.pending.disk.push(request),

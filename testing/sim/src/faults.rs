@@ -8,7 +8,7 @@ use decant_core::ids::NodeId;
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::Verdict;
 use crate::plan::pick;
-use crate::world::{Death, Disk, Happening, Host, World};
+use crate::world::{Death, Disk, Happening, Host, Slowness, World};
 
 /// The most machines that a run grows to.
 const MOST_MACHINES: usize = 9;
@@ -96,6 +96,10 @@ pub enum Fault {
     Hang,
     /// A node saves every actor, stops, and comes back with a newer game, as do all that start later.
     CleanUpgrade,
+    /// A machine's event loop gets little CPU time, for up to half a minute.
+    SlowNode,
+    /// A machine's links are slow and lose packets, for as long.
+    SlowLink,
     /// A backup is taken. It is no fault, and excuses nothing.
     Backup,
 }
@@ -142,6 +146,9 @@ impl Fault {
     /// Those of an operator's mistakes and of wear, which a plan also draws apart.
     pub(crate) const OF_STORAGE: &[Self] =
         &[Self::UnreadableObject, Self::StoreCopy, Self::ShortDisk];
+
+    /// Those that excuse waits, and no death. A plan draws them apart too.
+    pub(crate) const OF_SLOWNESS: &[Self] = &[Self::SlowNode, Self::SlowLink];
 
     /// Whether it makes the object store slow or unavailable.
     pub(crate) fn is_of_store(self) -> bool {
@@ -278,6 +285,7 @@ impl World {
                 }
             }
             Fault::SlowWorkers => self.machines[host].slow_workers_until = until,
+            Fault::SlowNode | Fault::SlowLink => self.slow_down(fault, host, 5 * span),
             Fault::Backup => self.begin_backup(span / 2),
             Fault::Hang => self.players.next_hangs = true,
             Fault::CleanUpgrade => {
@@ -286,6 +294,16 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// It comes all at once, so it stays short of a silence that would pass for a death.
+    fn slow_down(&mut self, fault: Fault, host: Host, span: Micros) {
+        let (until, time) = (self.now() + span, pick(&mut self.rng, &[5, 40, 150]) * MILLISECOND);
+        let slowness = Slowness { until, ..Slowness::default() };
+        self.machines[host].slowness = match fault {
+            Fault::SlowNode => Slowness { pass: time, ..slowness },
+            _ => Slowness { link: time, resend: pick(&mut self.rng, &[0, 2 * time]), ..slowness },
+        };
     }
 
     pub(crate) fn join_machine(&mut self) {
@@ -394,6 +412,7 @@ impl World {
             (machine.no_directory_until, machine.watch_lags_until) = (0, 0);
             (machine.slow_disk_until, machine.doors_fail_until, machine.wall_offset) = (0, 0, 0);
             (machine.slow_workers_until, machine.no_store_until) = (0, 0);
+            machine.slowness = Slowness::default();
             if machine.disk.failing {
                 self.stop(host, Death::Killed)?;
             }

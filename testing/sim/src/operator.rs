@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use decant_core::api::Event;
 use decant_core::api::operator::{
-    ClusterStatus, Command, Location, NodeStatus, Refusal, Reply, Standing, Ticket,
+    ClusterStatus, Command, Health, Location, NodeStatus, Refusal, Reply, Standing, Ticket,
 };
 use decant_core::ids::{Generation, NodeId};
 use decant_wire::Address;
@@ -200,6 +200,12 @@ impl World {
             return self.finish_clean_stop(host, status.id);
         }
         match (self.operator.drains.contains_key(&host), &status.drain) {
+            (true, Some(_)) if status.health.state == Health::Emptying => {
+                self.order(host, Command::Drain)
+            }
+            (false, Some(_)) if status.health.state == Health::Emptying => {
+                self.totals.count("nodes seen emptying themselves", 1);
+            }
             (true, Some(drain)) if drain.safe => return self.switch_off(host),
             // The order was refused, or the node has restarted since.
             (true, None) => self.order(host, self.drain_order(host)),

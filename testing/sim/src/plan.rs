@@ -107,6 +107,7 @@ impl Plan {
         if !plan.is_gentle() && rng.u8(..3) == 0 {
             plan.faults.extend(Fault::OF_STORAGE.iter().filter(|_| rng.bool()));
         }
+        plan.add_slowness(&mut Rng::with_seed(seed ^ 0x736c_6f77));
         plan
     }
 
@@ -128,6 +129,14 @@ impl Plan {
         }
     }
 
+    /// With short rounds of checkups, so that nodes empty themselves within a storm.
+    fn add_slowness(&mut self, rng: &mut Rng) {
+        if rng.u8(..5) == 0 {
+            self.faults.extend([pick(rng, Fault::OF_SLOWNESS), pick(rng, Fault::OF_SLOWNESS)]);
+            self.config.tuning.checkup_every = Duration::from_millis(pick(rng, &[100, 300]));
+        }
+    }
+
     fn add_flaws(&mut self, rng: &mut Rng) {
         let has_release =
             self.faults.iter().any(|it| matches!(it, Fault::Upgrade | Fault::CleanUpgrade));
@@ -139,8 +148,15 @@ impl Plan {
 
     /// Whether nothing in the plan excuses a failover or a reconnect.
     pub(crate) fn is_gentle(&self) -> bool {
+        self.spares_nodes() && !self.faults.iter().any(|it| Fault::OF_SLOWNESS.contains(it))
+    }
+
+    /// Whether nothing in it excuses a failover.
+    pub(crate) fn spares_nodes(&self) -> bool {
         let is_order = |fault: &Fault| Fault::ORDERS.contains(fault) || *fault == Fault::Backup;
-        self.faults.iter().all(|it| is_order(it) || it.is_of_directory() || it.is_of_store())
+        let is_of_service = |fault: &Fault| fault.is_of_directory() || fault.is_of_store();
+        let is_slowness = |fault| Fault::OF_SLOWNESS.contains(fault);
+        self.faults.iter().all(|it| is_order(it) || is_of_service(it) || is_slowness(it))
     }
 
     /// Whether nothing excuses a long wait either. An actor that `is_awake` needs no object store,

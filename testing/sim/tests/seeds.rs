@@ -108,6 +108,16 @@ fn a_door_that_failed_to_open_moves_no_socket_until_it_has() {
     keeps_every_promise(60, |seed| family(seed, &[Fault::Drain, Fault::Join, Fault::DoorFailure]));
 }
 
+#[test]
+fn no_node_is_given_up_for_being_slow() {
+    keeps_every_promise(100, |seed| {
+        let faults = [Fault::Move, Fault::Drain, Fault::Join, Fault::SlowNode, Fault::SlowLink];
+        let mut plan = Plan { storm: 8_000_000, fault_gap: 1_000_000, ..family(seed, &faults) };
+        plan.config.tuning.checkup_every = std::time::Duration::from_millis(100);
+        plan
+    });
+}
+
 /// A check proves nothing about what never happens.
 fn assert_every_rare_path_was_reached(totals: &Totals) {
     let rare = [
@@ -123,6 +133,7 @@ fn assert_every_rare_path_was_reached(totals: &Totals) {
         "hung jobs",
         "inputs left parked",
         "letters held back",
+        "nodes seen emptying themselves",
         "objects deleted",
         "old versions brought back",
         "proofs on a copy of the store",

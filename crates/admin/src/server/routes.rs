@@ -106,6 +106,7 @@ async fn readiness(State(node): Here, headers: HeaderMap) -> (StatusCode, &'stat
     }
     let why_not = match node.status().await {
         Ok(NodeStatus { drain: Some(_), .. }) => "cordoned\n",
+        Ok(NodeStatus { health, .. }) if health.is_avoided => "sick\n",
         Ok(NodeStatus { ready: true, .. }) => return (StatusCode::OK, "ready\n"),
         Err(ClientError::Stuck(_)) => "stuck\n",
         Ok(NodeStatus { problems, .. }) if !problems.is_empty() => "not serving\n",

@@ -10,6 +10,7 @@ use std::{
 use clap::{Args, builder::NonEmptyStringValueParser};
 use decant_admin::Fleet;
 use decant_core::api::actors::SEE_PARKED;
+use decant_core::api::operator::Health;
 use decant_core::api::{config::Identity, operator::Standing};
 use futures_util::future::join_all;
 use serde_json::json;
@@ -55,7 +56,9 @@ pub(crate) struct Roll {
 impl Roll {
     pub(crate) async fn run(mut self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
         if self.all {
-            let active = cluster.live().filter(|member| member.standing == Standing::Active);
+            let active = cluster.live().filter(|member| {
+                member.standing == Standing::Active || member.health == Health::Emptying
+            });
             self.nodes = active.map(|member| member.identity.name.clone()).collect();
             self.nodes.sort_by_key(|name| (name.len(), name.clone()));
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use decant_admin::{Fleet, Problem, Report};
-use decant_core::api::operator::{DrainStatus, MemberStatus, NodeStatus, Standing};
+use decant_core::api::operator::{DrainStatus, Health, MemberStatus, NodeStatus, Standing};
 use indicatif::HumanBytes;
 use serde::Serialize;
 
@@ -149,10 +149,14 @@ fn line(Row { member, report, doors }: &Row<'_>) -> String {
         let (actors, state) = (count(node.actors), HumanBytes(node.state_bytes));
         format!("{actors}\t{state}\t{}\t{}", count(node.connections), count(node.backlog))
     });
+    let standing = match member.health {
+        Health::Well => format!("{:?}", member.standing),
+        Health::Sick | Health::Emptying => format!("{:?}, sick", member.standing),
+    };
     format!(
         "{}\t{}\t{}\t{}\t{:.1}%\t{load}\t{}\t{}",
         report.name,
-        format!("{:?}", member.standing).to_lowercase(),
+        standing.to_lowercase(),
         member.identity.zone.as_deref().unwrap_or("-"),
         member.identity.game_version,
         member.share * 100.0,

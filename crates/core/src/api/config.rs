@@ -170,6 +170,8 @@ pub struct Config {
     pub log_trim_bytes: u64,
     /// Whether nodes even out their shares, and move heavy actors, by themselves.
     pub rebalance: bool,
+    /// Whether a node that stays sick gives away all that it has.
+    pub self_emptying: bool,
     /// Whether tests may park moves with [`Command::Park`](super::operator::Command::Park).
     pub hold_points: bool,
     /// The cluster's doors.
@@ -249,6 +251,7 @@ impl Default for Config {
             bulk_bytes_per_second: 96 << 20,
             log_trim_bytes: 32 << 20,
             rebalance: true,
+            self_emptying: true,
             hold_points: false,
             doors: DoorPool::default(),
             access: AccessLimits::default(),

@@ -39,6 +39,8 @@ pub enum Event {
     Peer { from: NodeId, message: PeerMessage },
     /// A link to this node was made, or made again. Messages before it may have been lost.
     LinkUp(NodeId),
+    /// A part of a long message came from this node, which shows that it is alive.
+    Receiving(NodeId),
     /// The directory changed or answered.
     Directory(directory::DirectoryEvent),
     /// The disk finished something.
@@ -78,6 +80,9 @@ pub enum Action {
     Link { node: NodeId, address: String },
     /// This node is dead: drop its link, and accept no other from it.
     Unlink(NodeId),
+    /// From now on these nodes are sick, this one perhaps among them. Their links may lose packets
+    /// without being congested.
+    ExpectLoss(Vec<NodeId>),
     /// Run a transaction on the directory.
     Directory(directory::TxnId, directory::Txn),
     /// Read the whole directory afresh, and report it as a snapshot.

@@ -181,6 +181,34 @@ pub enum Standing {
     Dead,
 }
 
+/// How a node compares with its peers.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    /// It doesn't stand out.
+    #[default]
+    Well,
+    /// It is far slower than they are, and is given nothing that another node can take.
+    Sick,
+    /// That has lasted, so it drains of its own accord until it has been well for a while.
+    Emptying,
+}
+
+/// A node's health, and the mean times that it has measured in the last second.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HealthStatus {
+    /// As the directory has it.
+    pub state: Health,
+    /// Whether new clients should go elsewhere: it is sick, and some other node isn't.
+    pub is_avoided: bool,
+    /// To the quickest of its neighbours.
+    pub round_trip_us: u64,
+    /// For its own disk to sync a batch of its log.
+    pub sync_us: u64,
+    /// For a batch to commit.
+    pub commit_us: u64,
+}
+
 /// The cluster, as one node sees it in the directory.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -220,6 +248,9 @@ pub struct MemberStatus {
     pub identity: Identity,
     /// What it is doing.
     pub standing: Standing,
+    /// How it compares with its peers.
+    #[serde(default)]
+    pub health: Health,
     /// How many shards it owns.
     pub shards: usize,
     /// The part of all actor ids that it owns, from 0 to 1.
@@ -265,6 +296,9 @@ pub struct NodeStatus {
     /// Whether, after [`Command::SaveAll`], any version of the game could recover every actor.
     #[serde(default)]
     pub all_saved: bool,
+    /// How it compares with its peers.
+    #[serde(default)]
+    pub health: HealthStatus,
     /// The drain, while the node is cordoned.
     pub drain: Option<DrainStatus>,
     /// Moves under way, in or out.

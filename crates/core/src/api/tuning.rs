@@ -7,6 +7,9 @@ use std::time::Duration;
 /// The protocol's tuning. [`check`](Self::check) says how its numbers must relate.
 #[derive(Debug, Clone, Copy)]
 pub struct Tuning {
+    /// How often a node compares its times with those of its peers. Sickness is counted in these.
+    pub checkup_every: Duration,
+
     /// What a connection may have on its way in each direction without drawing on a pool.
     pub allowance_bytes: usize,
     /// What all of a node's connections share beyond that, for unacknowledged messages.
@@ -58,6 +61,8 @@ pub struct Tuning {
 impl Tuning {
     /// What a node runs with.
     pub const DEFAULT: Self = Self {
+        checkup_every: Duration::from_secs(1),
+
         allowance_bytes: 8 << 10,
         input_pool_bytes: 16 << 20,
         most_input_bytes: 24 << 20,

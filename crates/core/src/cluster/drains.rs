@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::view::View;
 use crate::api::config::Config;
-use crate::api::operator::Standing;
+use crate::api::operator::{Health, Standing};
 use crate::ids::NodeId;
 use crate::time::Instant;
 
@@ -37,6 +37,8 @@ impl ConcurrentDrains {
     /// Takes in a change of members.
     pub(crate) fn follow(&mut self, me: NodeId, view: &View, config: &Config, now: Instant) {
         let draining = view.members().filter(|it| it.standing == Standing::Draining);
+        // A node that has emptied itself stays listed as draining.
+        let draining = draining.filter(|it| it.health != Health::Emptying);
         self.count(draining.count(), config, now);
         if now < self.burst.1 {
             let span = STAGGER_PER_DRAIN * self.draining.saturating_sub(1) as u32;

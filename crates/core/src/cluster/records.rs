@@ -9,11 +9,14 @@ use super::view::View;
 use crate::api::config::Identity;
 use crate::api::directory::{Entry, LIVE, Txn};
 pub(crate) use crate::api::directory::{FOUNDED, MEMBER, SHARD};
-use crate::api::operator::Standing;
+use crate::api::operator::{Health, Standing};
 use crate::ids::{DiskId, Generation, Index, NodeId, Range};
 
 /// `standing/ID` holds a [`StandingRecord`]. A node without one is active.
 pub(crate) const STANDING: &str = "standing/";
+/// Each node that begins to empty itself swaps this key, so that no two do so by the same count of
+/// the others. It holds the last one's id and the serial of its standing.
+pub(crate) const EMPTYING: &str = "emptying";
 /// `door/IP:PORT` holds a [`DoorRecord`](super::door_record::DoorRecord).
 pub(crate) const DOOR: &str = "door/";
 
@@ -111,6 +114,8 @@ pub(crate) struct ReplicaRecord {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StandingRecord {
     pub(crate) standing: Standing,
+    #[serde(default)]
+    pub(crate) health: Health,
     /// Goes up with each change, so that the record never repeats an earlier value.
     pub(crate) serial: u64,
 }

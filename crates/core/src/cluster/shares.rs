@@ -2,9 +2,9 @@
 //!
 //! Hashing spreads ordinary actors evenly over the ids, so a node's share stands for their load,
 //! and every node can read all shares off the directory without asking anyone. A *canary* is given
-//! a fixed share. The *regular* nodes divide the rest in proportion to their cores.
+//! a fixed share, and a sick node keeps what it has. The *regular* nodes divide the rest in proportion to their cores.
 
-use super::view::View;
+use super::view::{Member, View};
 use crate::api::config::Identity;
 
 /// An average node's share is given away in about this many parts.
@@ -15,9 +15,13 @@ pub(crate) fn move_unit(view: &View) -> f64 {
     1.0 / view.active().count().max(1) as f64 / PARTS
 }
 
-/// The active nodes that aren't canaries.
+/// The active nodes that are neither canaries nor sick.
 pub(crate) fn regular(view: &View) -> impl Iterator<Item = &Identity> {
-    view.active().map(|it| it.identity()).filter(|it| it.canary_share().is_none())
+    view.active().filter(|it| is_regular(it)).map(Member::identity)
+}
+
+fn is_regular(member: &Member) -> bool {
+    member.is_well() && member.identity().canary_share().is_none()
 }
 
 pub(crate) struct Shares<'a> {
@@ -27,8 +31,8 @@ pub(crate) struct Shares<'a> {
 
 impl<'a> Shares<'a> {
     pub(crate) fn of(view: &'a View) -> Self {
-        let canaries = view.active().filter(|it| it.identity().canary_share().is_some());
-        let taken: f64 = canaries.map(|it| view.holding(it.id()).share).sum();
+        let others = view.active().filter(|it| !is_regular(it));
+        let taken: f64 = others.map(|it| view.holding(it.id()).share).sum();
         let cores: f64 = regular(view).map(weight).sum();
         Self { view, per_core: (1.0 - taken) / cores.max(1.0) }
     }

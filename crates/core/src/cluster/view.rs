@@ -15,7 +15,7 @@ use crate::api::access::Ban;
 use crate::api::config::Identity;
 use crate::api::directory::{BAN, Entry, LAST_LIFT, LIVE, QUARANTINE};
 use crate::api::door::DoorId;
-use crate::api::operator::Standing;
+use crate::api::operator::{Health, Standing};
 use crate::api::work::Quarantined;
 use crate::ids::{ActorId, AddressKey, NodeId};
 
@@ -24,6 +24,7 @@ use crate::ids::{ActorId, AddressKey, NodeId};
 pub(crate) struct Member {
     pub(crate) record: MemberRecord,
     pub(crate) standing: Standing,
+    pub(crate) health: Health,
 }
 
 impl Member {
@@ -38,6 +39,10 @@ impl Member {
     /// Whether it is alive and has a log, which shows that it has reached its peers.
     pub(crate) fn is_working(&self) -> bool {
         self.standing != Standing::Dead && !self.record.segments.is_empty()
+    }
+
+    pub(crate) fn is_well(&self) -> bool {
+        self.health == Health::Well
     }
 
     pub(crate) fn takes_actors(&self) -> bool {
@@ -157,7 +162,9 @@ impl View {
             Some(record) => record.standing,
             None => Standing::Active,
         };
-        self.members.extend(record.map(|record| (id, Member { record, standing })));
+        let health =
+            self.standing_record(id).filter(|_| alive).map_or(Health::Well, |it| it.health);
+        self.members.extend(record.map(|record| (id, Member { record, standing, health })));
     }
 
     fn set_shard(&mut self, first: ActorId, record: Option<ShardRecord>) {

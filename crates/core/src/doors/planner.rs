@@ -22,7 +22,8 @@ const CLAIM_TIMEOUT: Duration = Duration::from_millis(700);
 
 /// The nodes that should have doors.
 pub(super) fn eligible_nodes(cx: &Context) -> impl Iterator<Item = NodeId> {
-    cx.view.active().filter(|member| member.identity().takes_doors).map(|member| member.id())
+    let able = cx.view.active().filter(|member| member.identity().takes_doors);
+    placer::healthiest(able).into_iter().map(|member| member.id())
 }
 
 /// The nodes that this one may give a door to, in the order of their ids.
@@ -44,7 +45,10 @@ fn places(cx: &Context) -> Vec<(DoorId, Place)> {
             Place::Heading(if is_gone(&cx.view, owner) { source } else { owner })
         }
     };
-    cx.config.doors.doors.iter().map(|&door| (door, place(door))).collect()
+    let places = cx.config.doors.doors.iter().map(|&door| (door, place(door)));
+    // A sick node keeps its doors until it drains.
+    let is_kept = |node| cx.view.member(node).is_some_and(|it| it.takes_actors() && !it.is_well());
+    places.filter(|(_, place)| !matches!(place, Place::At(node) if is_kept(*node))).collect()
 }
 
 /// Whether no door is moving or should be.

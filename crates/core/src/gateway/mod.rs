@@ -321,8 +321,10 @@ fn some_door_urls(cx: &mut Context, count: usize) -> Vec<String> {
     let first = cx.random.usize(..=doors);
     let pool = &cx.config.doors;
     let (before, after) = pool.doors.split_at(first);
-    let is_elsewhere =
-        |record: DoorRecord| record.owner != cx.me.id && !is_gone(&cx.view, record.owner);
+    let owners = pool.doors.iter().filter_map(|&door| cx.view.member(cx.view.door(door)?.owner));
+    let others = owners.filter(|it| it.id() != cx.me.id && !is_gone(&cx.view, it.id()));
+    let others = placer::healthiest(others);
+    let is_elsewhere = |record: DoorRecord| others.iter().any(|it| it.id() == record.owner);
     let doors =
         after.iter().chain(before).filter(|&&door| cx.view.door(door).is_some_and(is_elsewhere));
     doors.take(count).map(|&door| pool.url(door)).collect()

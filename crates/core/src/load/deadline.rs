@@ -33,6 +33,12 @@ impl Deadline {
         Self { sort: Sort::None, ..Self::by_default(tuning, now) }
     }
 
+    /// A sick node's players suffer until they have left, and its pressure never falls. So it plans
+    /// with a third of the usual time.
+    pub(crate) fn for_sickness(tuning: &Tuning, now: Instant) -> Self {
+        Self { sort: Sort::None, ..Self::firm(tuning.drain_within / 3, now) }
+    }
+
     pub(crate) fn by_default(tuning: &Tuning, now: Instant) -> Self {
         Self { sort: Sort::Default, ..Self::firm(tuning.drain_within, now) }
     }

@@ -4,6 +4,7 @@
 //! with it, and the `pace` of bulk work backs off when it rises, as far as a drain's `deadline` allows. Their constants are all here.
 //!
 //! `usage` measures the CPU time and memory that actors use. `peers` has what the others use.
+//! `vitals` measures how quick the machine is.
 
 mod deadline;
 mod pace;
@@ -11,6 +12,7 @@ mod peers;
 mod pressure;
 mod profile;
 mod usage;
+mod vitals;
 
 use std::time::Duration;
 
@@ -20,6 +22,7 @@ pub(crate) use peers::{Cargo, Peers};
 pub(crate) use pressure::Pressure;
 pub(crate) use profile::Profile;
 pub(crate) use usage::{CORE, HOT, Load, LoadMessage, MOVES_ALONE, PATIENCE, Report};
+pub(crate) use vitals::{Mean, Meter, Vitals};
 
 /// Work may wait this much longer than usual before bulk work backs off.
 const TOLERANCE: Duration = Duration::from_millis(3);

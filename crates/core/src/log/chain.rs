@@ -25,6 +25,8 @@ use crate::time::{Instant, TrueSince};
 
 /// A replica that takes this long over a batch is replaced, and then passed over for a while.
 const SLOW_REPLICA: Duration = Duration::from_secs(3);
+/// It gets this many of the writer's quickest round trips more.
+const ROUND_TRIPS_PER_BATCH: u32 = 8;
 /// A draining node will soon drop its log, so it replaces a draining replica only after this long.
 const DRAIN_PATIENCE: Duration = Duration::from_secs(20);
 /// How long a new log waits for links to its best replicas, before it makes do with others.
@@ -299,7 +301,7 @@ impl Chain {
     fn awaits_links(&self, cx: &mut Context) -> bool {
         let mut unlinked = choice::best(cx, &cx.me, |_| true).replicas;
         unlinked.retain(|it| it.id != cx.me.id && !self.linked.contains(&it.id));
-        unlinked.iter().for_each(|it| cx.send(it.id, Traffic::Liveness(LivenessMessage::Ping)));
+        unlinked.iter().for_each(|it| cx.send(it.id, LivenessMessage::ping(cx)));
         !unlinked.is_empty() && !self.opening.has_lasted(LINKS_PATIENCE, cx.now.instant)
     }
 
@@ -339,7 +341,11 @@ impl Chain {
         let (Some(segment), Some(listed)) = (&mut log.segment, self.record.segments.last()) else {
             return;
         };
-        if !cx.is_past(self.mark.0 + SLOW_REPLICA) {
+        // If this node's own network is slow, other replicas would be no quicker, and each new
+        // segment sends the open batches again.
+        let own_fault =
+            cx.meter.last.map_or(Duration::ZERO, |it| it.round_trip * ROUND_TRIPS_PER_BATCH);
+        if !cx.is_past(self.mark.0 + SLOW_REPLICA + own_fault) {
             return;
         }
         // Without the directory the replica can't be replaced, so its batches must not pile up in

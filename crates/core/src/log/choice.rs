@@ -42,7 +42,8 @@ pub(super) fn best(cx: &Context, writer: &Identity, fits: impl Fn(&Member) -> bo
     while chosen.len() < cx.config.replicas {
         let drawbacks = |(_, member): &(usize, &&Member)| {
             let same_zone = chosen.iter().any(|other| other.zone == member.identity().zone);
-            (was_slow(cx, member.id()), member.standing != Standing::Active, same_zone)
+            let is_leaving = member.standing != Standing::Active;
+            (was_slow(cx, member.id()), is_leaving, !member.is_well(), same_zone)
         };
         let Some((at, _)) = candidates.iter().enumerate().min_by_key(drawbacks) else { break };
         chosen.push(candidates.remove(at).identity());

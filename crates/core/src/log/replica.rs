@@ -180,6 +180,7 @@ impl StoredSegment {
         let Some(follower) = &mut self.follower else { return };
         while let Some((index, batch)) = follower.poll_append() {
             self.grew_at = cx.now.instant;
+            cx.meter.bytes += batch.len() as u64;
             cx.act(Action::Disk(DiskRequest::Append { segment, index, batch }));
         }
         while let Some(message) = follower.poll_message() {

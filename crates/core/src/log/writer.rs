@@ -276,6 +276,7 @@ impl Log {
         self.open.shrink_to(1 << 20);
         let proposal = Proposal { index: self.proposed, batch, sent: cx.now.instant };
         segment.propose(cx, proposal.index, proposal.batch.clone());
+        cx.meter.begin_sync(proposal.index, proposal.sent);
         self.in_flight.push_back(proposal);
     }
 
@@ -293,6 +294,10 @@ impl Log {
     }
 
     pub(crate) fn synced(&mut self, cx: &mut Context, id: SegmentId, upto: Index) {
+        if id.writer == cx.me.id {
+            let now = cx.now.instant;
+            cx.meter.end_sync(upto, now);
+        }
         self.drive(cx, Some(id), |leader| leader.synced(upto));
     }
 
@@ -350,6 +355,7 @@ impl Segment {
 
     pub(super) fn propose(&mut self, cx: &mut Context, index: Index, batch: Bytes) {
         self.bytes += batch.len() as u64 + BATCH_OVERHEAD_BYTES;
+        cx.meter.bytes += batch.len() as u64;
         self.leader.propose(batch.clone());
         self.send(cx);
         cx.act(Action::Disk(DiskRequest::Append { segment: self.id, index, batch }));

@@ -30,7 +30,6 @@ impl Node {
             cx.counters.moves_refused += u64::from(refusal == Refusal::DirectoryUnreachable);
             return Err(refusal);
         }
-        self.drains_for_proof = false;
         self.drain_by(deadline);
         Ok(())
     }
@@ -88,8 +87,8 @@ impl Node {
             Command::Uncordon if self.disk_failure.is_some() => return Err(Refusal::DiskFailed),
             Command::Uncordon if self.proof.has_failed() => return Err(Refusal::OtherStore),
             Command::Uncordon => {
-                self.placement.drain.cancel(cx);
-                self.replan = true;
+                self.checkup.keep();
+                self.cancel_drain();
             }
             Command::Move { actor, to, hold_ms } => {
                 self.placement.request_move(

@@ -51,6 +51,9 @@ impl Node {
         }
         changes.shards.into_iter().for_each(|shard| cx.routes.learn(shard.into()));
         self.update_links(changes.joined, changes.died);
+        if changes.members {
+            self.review_sick_nodes();
+        }
     }
 
     /// Links to the nodes that have joined, and drops the links to those that have died.

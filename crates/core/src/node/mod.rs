@@ -3,6 +3,7 @@
 mod clients;
 mod commands;
 mod directory;
+mod health;
 mod membership;
 mod quarantine;
 mod status;
@@ -22,7 +23,9 @@ use crate::context::{Budget, Context, TICK};
 use crate::doors::{Doors, Drains};
 use crate::gateway::Gateway;
 use crate::handoff::{Handoffs, Parts};
+use crate::health::Checkup;
 use crate::host::Host;
+use crate::ids::NodeId;
 use crate::liveness::Liveness;
 use crate::load::{Deadline, Holdings};
 use crate::log::{Chain, Log, Proxy, Replica};
@@ -61,11 +64,23 @@ pub struct Node {
     planned: (u64, Instant),
     collector: Collector,
     proof: Proof,
-    /// Whether it drains only because it has failed that proof.
-    drains_for_proof: bool,
+    /// Why it drains, if it will cancel that by itself.
+    unordered: Option<Unordered>,
+    checkup: Checkup,
+    ticks_of_round: u32,
+    /// As the driver was last told.
+    sick_nodes: Vec<NodeId>,
     backup: Backup,
     quarantines: Quarantines,
     disk_failure: Option<String>,
+}
+
+/// A reason to drain that can pass.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Unordered {
+    /// Its object store is not the cluster's.
+    OtherStore,
+    Sickness,
 }
 
 impl Node {
@@ -97,7 +112,10 @@ impl Node {
             planned: (0, now.instant),
             collector: Collector::default(),
             proof: Proof::new(),
-            drains_for_proof: false,
+            unordered: None,
+            checkup: Checkup::default(),
+            ticks_of_round: 0,
+            sick_nodes: Vec::new(),
             backup: Backup::default(),
             quarantines: Quarantines::default(),
             disk_failure: None,
@@ -117,6 +135,7 @@ impl Node {
                 self.backup.cut(cx, (&self.log, &self.chain, &self.host), message.1);
                 self.handle_traffic(from, message.0);
             }
+            Event::Receiving(from) => self.liveness.hear(from),
             Event::LinkUp(node) => {
                 self.replan |= self.chain.link_up(node);
                 cx.routes.link_reset(node);
@@ -168,6 +187,7 @@ impl Node {
         let due = self.cx.deadline();
         self.cx.begin_pass(now);
         self.cx.facts_mut().pressure.note_pass(now.instant.since(due));
+        self.cx.meter.note_pass(now.instant.since(due));
         if self.cx.is_restarting() {
             return;
         }
@@ -233,6 +253,7 @@ impl Node {
         };
         self.doors.tick(cx, drains, self.gateway.connection_count());
         self.placement.invitations.tick(cx, self.gateway.connection_count());
+        self.tend_health();
         self.send_clients_away();
     }
 
@@ -262,12 +283,11 @@ impl Node {
     /// A node whose object store is not the cluster's drains, and comes back once it is.
     fn advance_proof(&mut self) {
         self.proof.advance(&mut self.cx);
-        if self.proof.has_failed() && !self.cx.is_cordoned() {
+        if self.proof.has_failed() && (!self.cx.is_cordoned() || self.is_emptying_itself()) {
             self.begin_drain();
-            self.drains_for_proof = true;
-        } else if !self.proof.has_failed() && std::mem::take(&mut self.drains_for_proof) {
-            self.placement.drain.cancel(&mut self.cx);
-            self.replan = true;
+            self.unordered = Some(Unordered::OtherStore);
+        } else if !self.proof.has_failed() && self.unordered == Some(Unordered::OtherStore) {
+            self.cancel_drain();
         }
     }
 
@@ -283,7 +303,7 @@ impl Node {
         }
         if replan {
             let stays_out = self.cx.is_cordoned() || self.proof.is_awaited(&self.cx);
-            let needs_log = !stays_out || self.has_work();
+            let needs_log = !stays_out || self.has_work() || self.is_emptying_itself();
             self.chain.review(&mut self.cx, &mut self.log, needs_log);
         }
         if replan && self.cx.is_cordoned() {
@@ -336,7 +356,16 @@ impl Node {
     fn drain_by(&mut self, deadline: Deadline) {
         let remains = self.remains();
         self.placement.drain.begin(&mut self.cx, remains, deadline);
-        (self.replan, self.drains_for_proof) = (true, false);
+        (self.replan, self.unordered) = (true, None);
+    }
+
+    fn cancel_drain(&mut self) {
+        self.placement.drain.cancel(&mut self.cx);
+        (self.replan, self.unordered) = (true, None);
+    }
+
+    fn is_emptying_itself(&self) -> bool {
+        self.unordered == Some(Unordered::Sickness)
     }
 
     /// Whether the node has anything that needs its log.

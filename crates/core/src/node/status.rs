@@ -3,7 +3,7 @@
 use super::Node;
 use super::quarantine::for_whom;
 use crate::api::actors::SEE_PARKED;
-use crate::api::operator::{ClusterStatus, MemberStatus, NodeStatus, Standing};
+use crate::api::operator::{ClusterStatus, Health, MemberStatus, NodeStatus, Standing};
 use crate::api::work::Quarantine;
 use crate::cluster::records::SegmentRecord;
 use crate::cluster::view::Member;
@@ -37,6 +37,7 @@ impl Node {
             connections: self.gateway.connection_count(),
             backlog: host.backlog(),
             parked_inputs: host.parked().map(|(_, count)| u64::from(count)).sum(),
+            health: self.health_status(),
             drain: self.placement.drain.status(
                 cx,
                 self.remains(),
@@ -49,7 +50,7 @@ impl Node {
             garbage_overdue_ms: self.collector.overdue(cx).as_millis() as u64,
             unreadable_objects: host.unreadable_objects().count() as u64,
             problems: self.problems(),
-            warnings: Vec::new(),
+            warnings: Vec::from_iter(self.checkup.warning()),
             stalls: Vec::new(),
             counters: cx.counters.clone(),
         }
@@ -143,6 +144,7 @@ pub(super) fn cluster(cx: &Context) -> ClusterStatus {
     let at_rest = |member: &Member| match member.standing {
         Standing::Active => member.record.segments.len() == 1,
         Standing::Drained => true,
+        Standing::Draining if member.health == Health::Emptying => !cx.view.names(member.id()),
         Standing::Draining | Standing::Dead => false,
     };
     let settled = cx.view.is_founded()
@@ -171,6 +173,7 @@ fn member(cx: &Context, member: &Member) -> MemberStatus {
     MemberStatus {
         identity: member.identity().clone(),
         standing: member.standing,
+        health: member.health,
         shards: holding.owned,
         share: holding.share,
         replicas: replicas.map(|replica| replica.name.clone()).collect(),

@@ -133,7 +133,7 @@ fn share_out(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option<Choic
     let units_lacking: f64 = lacks.filter(|units| *units > TOLERANCE).sum();
     let givers = shares::regular(&cx.view).filter(|it| cx.me.can_follow(it));
     let fuller = givers.filter(|it| shares.surplus(it) > mine + unit / 1000.0).count();
-    if cx.me.canary_share().is_some()
+    if !shares::regular(&cx.view).any(|it| it.id == cx.me.id)
         || mine <= 0.0
         || (mine <= TOLERANCE * unit && fuller as f64 >= units_lacking)
     {
@@ -142,7 +142,8 @@ fn share_out(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option<Choic
     let target = placer::pick_by_share(cx, handoffs.departing(), takes_from(&cx.me))?;
     let promised: f64 =
         handoffs.departing().filter(|it| it.0 == target).map(|it| it.1.share()).sum();
-    let theirs = Shares::of(&cx.view).surplus(cx.view.member(target)?.identity()) + promised;
+    let taker = cx.view.member(target).filter(|it| it.is_well())?;
+    let theirs = Shares::of(&cx.view).surplus(taker.identity()) + promised;
     if theirs >= 0.0 || mine - theirs <= TOLERANCE * unit {
         return None;
     }
@@ -192,7 +193,9 @@ fn return_stray(cx: &Context, host: &Host) -> Option<Choice> {
         let range = shard.record().range;
         let neighbour =
             cx.view.member(cx.view.shard(ActorId(range.first.0.checked_sub(1)?))?.owner)?;
-        let able = neighbour.takes_actors() && takes_from(&cx.me)(neighbour.identity());
+        let able = neighbour.takes_actors()
+            && neighbour.is_well()
+            && takes_from(&cx.me)(neighbour.identity());
         able.then(|| Choice::Move { range, target: neighbour.id(), purpose: Purpose::Required })
     })
 }

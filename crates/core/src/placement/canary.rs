@@ -26,7 +26,8 @@ pub(super) fn are_settled(view: &View) -> bool {
 }
 
 fn canaries(view: &View) -> impl Iterator<Item = &Identity> {
-    view.active().map(|it| it.identity()).filter(|it| it.canary_share().is_some())
+    let well = view.active().filter(|it| it.is_well());
+    well.map(|it| it.identity()).filter(|it| it.canary_share().is_some())
 }
 
 /// The node that is to give the canary its next piece, if it lacks one.

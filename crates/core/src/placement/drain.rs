@@ -10,11 +10,13 @@ use std::time::Duration;
 use super::takes_from;
 use crate::api::Action;
 use crate::api::directory::Txn;
-use crate::api::operator::{DrainStatus, Notice, Refusal, Standing};
+use crate::api::operator::{DrainStatus, Health, Notice, Refusal, Standing};
 use crate::cluster::records::{self, ShardRecord, StandingRecord};
 use crate::cluster::shares;
+use crate::cluster::view::Member;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::{Context, TICK};
+use crate::health;
 use crate::load::Deadline;
 use crate::time::{Instant, TrueSince};
 
@@ -42,6 +44,7 @@ struct Run {
     at_start: Remains,
     /// Since when the node has had no actors and no connections.
     unloaded: TrueSince,
+    is_unloaded: bool,
     empty: bool,
     connections_cut: u64,
     subjects_cut: Vec<String>,
@@ -66,6 +69,8 @@ enum Entrance {
 pub(crate) struct Drain {
     run: Option<Run>,
     entrance: Entrance,
+    /// What the directory should say of this node's health.
+    pub(crate) health: Health,
     /// This node's standing as the directory records it.
     record: Option<StandingRecord>,
     writing: Option<(Write, StandingRecord)>,
@@ -80,6 +85,7 @@ impl Drain {
                 began: cx.now.instant,
                 at_start,
                 unloaded: TrueSince::default(),
+                is_unloaded: false,
                 empty: false,
                 connections_cut: 0,
                 subjects_cut: Vec::new(),
@@ -163,6 +169,17 @@ impl Drain {
         self.run.as_ref().is_some_and(|run| run.empty || run.safe_at.is_some())
     }
 
+    /// Whether the directory lets this node empty itself.
+    pub(crate) fn is_granted(&self) -> bool {
+        let records = [self.record, self.writing.map(|(_, record)| record).or(self.record)];
+        records.iter().all(|it| it.is_some_and(|it| it.health == Health::Emptying))
+    }
+
+    /// Whether the drain has left no actor, door or client to be placed.
+    pub(super) fn is_unloaded(&self) -> bool {
+        self.run.as_ref().is_some_and(|run| run.is_unloaded)
+    }
+
     pub(crate) fn connections_at_start(&self) -> u64 {
         self.run.as_ref().map_or(0, |run| run.at_start.connections)
     }
@@ -186,22 +203,39 @@ impl Drain {
             Some(run) if run.empty => Standing::Drained,
             Some(_) => Standing::Draining,
         };
-        if self.writing.is_none()
-            && standing != self.record.map_or(Standing::Active, |it| it.standing)
-        {
-            let record =
-                StandingRecord { standing, serial: self.record.map_or(0, |it| it.serial) + 1 };
-            let [before, after] =
-                [self.record, Some(record)].map(|it| vec![records::standing(cx.me.id, it)]);
-            self.writing = Some((cx.submit(Txn { expect: before, write: after }), record));
+        if self.writing.is_none() {
+            self.write_standing(cx, standing);
         }
         verdict.is_some()
+    }
+
+    fn write_standing(&mut self, cx: &mut Context, standing: Standing) {
+        // A write that won can seem lost, if another node has swapped the key of emptyings since.
+        let known = self.record.into_iter().chain(cx.view.standing_record(cx.me.id));
+        self.record = known.max_by_key(|record| record.serial);
+        let first = StandingRecord { standing: Standing::Active, health: Health::Well, serial: 0 };
+        let last = self.record.unwrap_or(first);
+        let asks = self.health == Health::Emptying && last.health != Health::Emptying;
+        let is_denied = asks && !health::is_under_the_cap(&cx.view);
+        let health = if is_denied { Health::Sick } else { self.health };
+        if (standing, health) == (last.standing, last.health) {
+            return;
+        }
+        let record = StandingRecord { standing, health, serial: last.serial + 1 };
+        let [mut expect, mut write] =
+            [self.record, Some(record)].map(|it| vec![records::standing(cx.me.id, it)]);
+        if asks && !is_denied {
+            expect.push(cx.view.entry(records::EMPTYING));
+            write.push(records::entry(records::EMPTYING.into(), &(cx.me.id, record.serial)));
+        }
+        self.writing = Some((cx.submit(Txn { expect, write }), record));
     }
 
     /// Notes what is left, and whether that makes the node safe to switch off.
     pub(crate) fn review(&mut self, cx: &mut Context, remains: Remains) {
         let Some(run) = &mut self.run else { return };
         run.unloaded.note(cx.now.instant, remains.actors == 0 && remains.connections == 0);
+        run.is_unloaded = remains.connections == 0 && !cx.view.names(cx.me.id);
         run.empty = !remains.working
             && remains.connections == 0
             && !cx.view.names(cx.me.id)
@@ -246,7 +280,7 @@ impl Drain {
                 .map(|left| left.as_millis() as u64),
             is_late: run.is_late,
             notice_left_ms: notice_left.as_millis() as u64,
-            replicas_left: replicas_kept(cx),
+            replicas_left: replicas_kept(cx) - if self.is_granted() { own_segments(cx) } else { 0 },
             blocked: blocked.or_else(|| late_writers(cx, run)).filter(|_| run.safe_at.is_none()),
         })
     }
@@ -260,8 +294,10 @@ impl Drain {
         if cx.view.member(cx.me.id).is_none() {
             return Some(Refusal::NotReady);
         }
-        let (staying, replicas) =
-            (cx.view.active().filter(|it| it.id() != cx.me.id).count(), cx.config.replicas);
+        // A node that empties itself returns when it is needed.
+        let stays = |it: &&Member| it.takes_actors() || it.health == Health::Emptying;
+        let staying = cx.view.members().filter(stays).filter(|it| it.id() != cx.me.id).count();
+        let replicas = cx.config.replicas;
         if staying < replicas {
             return Some(Refusal::NoRoom(format!(
                 "{staying} nodes would be left, and a log needs {replicas}; add a node"
@@ -304,7 +340,8 @@ impl Drain {
 
 fn why_nobody_takes(cx: &Context) -> String {
     let version = cx.me.game_version;
-    let mut others = shares::regular(&cx.view).filter(|it| it.id != cx.me.id);
+    let others = cx.view.active().map(Member::identity);
+    let mut others = others.filter(|it| it.id != cx.me.id && it.canary_share().is_none());
     let why = match others.find_map(|it| it.unreadable_kind(&cx.me)) {
         Some(kind) => format!("the others can't read the state of a {kind} as this node saves it"),
         None => "every other node is a canary".into(),
@@ -314,6 +351,10 @@ fn why_nobody_takes(cx: &Context) -> String {
 
 fn replicas_kept(cx: &Context) -> u64 {
     cx.view.writers_kept_by(&cx.me.name).count() as u64
+}
+
+fn own_segments(cx: &Context) -> u64 {
+    cx.view.writers_kept_by(&cx.me.name).filter(|it| it.id() == cx.me.id).count() as u64
 }
 
 /// Names the nodes whose logs still have a replica here and so hold up the drain. A dead node is

@@ -30,7 +30,8 @@ pub(crate) struct Invitations {
 impl Invitations {
     pub(crate) fn tick(&mut self, cx: &mut Context, connections: u64) {
         let every = cx.config.tuning.invite_every;
-        let is_active = cx.view.member(cx.me.id).is_some_and(Member::takes_actors);
+        let is_active =
+            cx.view.member(cx.me.id).is_some_and(|me| me.takes_actors() && me.is_well());
         if !cx.config.rebalance
             || !cx.config.doors.doors.is_empty()
             || !is_active

@@ -18,7 +18,6 @@ pub(crate) use self::balance::is_balanced;
 pub(crate) use self::drain::{Drain, Remains};
 use self::move_requests::MoveRequest;
 use crate::api::config::Identity;
-use crate::api::operator::Standing;
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::shares;
 use crate::cluster::writes::{Verdict, Write};
@@ -66,7 +65,7 @@ impl Placement {
         }
         look_again |= self.finish_reshaping(cx, host) | self.drain.advance(cx);
         if look_again {
-            survey(cx, host);
+            survey(cx, host, &self.drain);
         }
         look_again |= std::mem::take(&mut self.is_paced);
         if look_again || !self.requests.is_empty() {
@@ -203,9 +202,8 @@ impl Choice {
 }
 
 /// Asks other nodes for their loads, if this one has something to give away.
-fn survey(cx: &mut Context, host: &Host) {
-    let is_drained = cx.view.member(cx.me.id).is_some_and(|it| it.standing == Standing::Drained);
-    if cx.is_cordoned() && !is_drained {
+fn survey(cx: &mut Context, host: &Host, drain: &Drain) {
+    if cx.is_cordoned() && !drain.is_unloaded() {
         placer::survey(cx, Survey::All);
     } else if cx.config.rebalance && heavy::candidates(cx, host).next().is_some() {
         placer::survey(cx, Survey::Few);

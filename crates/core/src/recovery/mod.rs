@@ -318,7 +318,8 @@ fn is_coordinator(cx: &Context, liveness: &Liveness, dead: NodeId) -> bool {
     let next = |able: fn(&Member) -> bool| {
         cx.view.ring_after(dead).find(|member| able(member) && !is_cut_off(member))
     };
-    next(Member::takes_actors)
+    next(|it| it.takes_actors() && it.is_well())
+        .or_else(|| next(Member::takes_actors))
         .or_else(|| next(Member::is_working))
         .is_some_and(|it| it.id() == cx.me.id)
 }

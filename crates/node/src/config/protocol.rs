@@ -32,6 +32,7 @@ pub(crate) struct Protocol {
     bulk_bytes_per_second: Option<u64>,
     log_trim_bytes: Option<u64>,
     rebalance: Option<bool>,
+    self_emptying: Option<bool>,
     hold_points: Option<bool>,
 }
 
@@ -84,6 +85,7 @@ impl Protocol {
         set(&mut config.bulk_bytes_per_second, self.bulk_bytes_per_second);
         set(&mut config.log_trim_bytes, self.log_trim_bytes);
         set(&mut config.rebalance, self.rebalance);
+        set(&mut config.self_emptying, self.self_emptying);
         set(&mut config.hold_points, self.hold_points);
         config
     }

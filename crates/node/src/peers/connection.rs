@@ -25,9 +25,6 @@ fn tune(socket: &TcpStream, patience: Patience) -> io::Result<()> {
     let socket = socket2::SockRef::from(socket);
     socket.set_tcp_user_timeout(Some(patience.unacknowledged))?;
     socket.set_tcp_notsent_lowat(SHORT_QUEUE_BYTES as u32)?;
-    // BBR, where it is the default, paces by what a link has lately carried, and so delays the
-    // first burst of a drain. If the system refuses another algorithm, that delay is the only harm.
-    let _ = socket.set_tcp_congestion(b"reno");
     Ok(())
 }
 
@@ -90,6 +87,21 @@ impl Connection {
             writable: false,
             closing: false,
         })
+    }
+
+    /// Chooses the congestion control, as far as the system allows.
+    ///
+    /// BBR paces by what a link has lately carried, and so delays the first burst of a drain. But
+    /// Reno takes every loss for congestion: with 2% lost in round trips of 100 ms, it carries 125 KB
+    /// a second, and a sick node could neither commit nor get its actors away.
+    #[cfg_attr(not(linux), allow(unused_variables))]
+    pub(super) fn expect_loss(&self, is_lossy: bool) {
+        #[cfg(linux)]
+        let _ = socket2::SockRef::from(&self.socket).set_tcp_congestion(if is_lossy {
+            b"bbr"
+        } else {
+            b"reno"
+        });
     }
 
     pub(super) fn note(&mut self, event: &Event) {

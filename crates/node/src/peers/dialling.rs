@@ -143,7 +143,9 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
             stage if stage == Stage::Greeting(node) => {}
             _ => return Err(invalid("another node answered")),
         }
+        let is_lossy = self.is_lossy(node);
         let connection = self.connections.get_mut(&token).expect("its hello was just read");
+        connection.expect_loss(is_lossy);
         if connection.stage == Stage::Accepted {
             connection.output.push(&self.greeter.greet(node))?;
         }

@@ -92,6 +92,10 @@ pub(crate) struct Peers<M> {
     shaking_hands: VecDeque<Token>,
     links: FxHashMap<NodeId, Link>,
     dead: FxHashSet<NodeId>,
+    /// The nodes whose links may lose packets. This node may be among them.
+    lossy: Vec<NodeId>,
+    /// The nodes that have sent a part of a message, and no whole one, in this pass.
+    senders_of_parts: Vec<NodeId>,
     /// When the next dial that no message waits for may start.
     next_idle_dial: Instant,
     /// When a dial or the end of a handshake's time is next due.
@@ -132,6 +136,8 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
             shaking_hands: VecDeque::new(),
             links: FxHashMap::default(),
             dead: FxHashSet::default(),
+            lossy: Vec::new(),
+            senders_of_parts: Vec::new(),
             next_idle_dial: now,
             next_chore: None,
             next_complaint: now,
@@ -150,6 +156,23 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
         if let Some(token) = self.links.remove(&node).and_then(|link| link.connection) {
             self.forget(token);
         }
+    }
+
+    /// Says which nodes' links may lose packets from now on.
+    pub(crate) fn expect_loss(&mut self, nodes: Vec<NodeId>) {
+        let before = mem::replace(&mut self.lossy, nodes);
+        let was_lossy = |node| before.contains(&node) || before.contains(&self.greeter.me);
+        for connection in self.connections.values() {
+            if let Stage::Up(node) = connection.stage
+                && self.is_lossy(node) != was_lossy(node)
+            {
+                connection.expect_loss(self.is_lossy(node));
+            }
+        }
+    }
+
+    fn is_lossy(&self, node: NodeId) -> bool {
+        self.lossy.contains(&node) || self.lossy.contains(&self.greeter.me)
     }
 
     /// Queues a message. [`Peers::flush`] writes it.
@@ -208,6 +231,11 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
         self.events.pop_front()
     }
 
+    /// On a slow link a long message takes seconds, in which its sender must not seem silent.
+    pub(crate) fn take_senders_of_parts(&mut self) -> Vec<NodeId> {
+        mem::take(&mut self.senders_of_parts)
+    }
+
     /// Writes what was queued, once a pass.
     pub(crate) fn flush(&mut self, now: Instant) {
         let due = self.lazy.partition_point(|(until, _)| *until <= now);
@@ -247,8 +275,11 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
     }
 
     fn receive(&mut self, token: Token, now: Instant) -> io::Result<()> {
+        let (mut has_grown, events) = (false, self.events.len());
         if let Some(connection) = self.connections.get_mut(&token) {
+            let before = connection.input.bytes().len();
             connection.read(&mut self.scratch)?;
+            has_grown = connection.input.bytes().len() > before;
         }
         while let Some(connection) = self.connections.get_mut(&token) {
             match connection.stage {
@@ -256,6 +287,8 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
                     while let Some(message) = connection.input.pop(MAX_FRAME_BYTES)? {
                         self.events.push_back(PeerEvent::Message(node, message));
                     }
+                    self.senders_of_parts
+                        .extend((has_grown && self.events.len() == events).then_some(node));
                     break;
                 }
                 Stage::Dialling(node) if connection.is_secured() => {

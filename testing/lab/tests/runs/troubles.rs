@@ -119,3 +119,12 @@ fn a_small_surge_at_a_slow_owner_costs_no_connection() {
     let text = include_str!("../../../../workloads/slow-owner.toml");
     run_smaller(text, &[&sizes[..], &squeeze, &surge].concat());
 }
+
+#[test]
+fn a_small_sick_node_is_named_and_emptied_and_loses_no_client() {
+    let sizes = ["cluster.nodes=6", "actors.0.count=100", "clients.0.count=1000"];
+    let times = ["duration_s=60", "events.0.at_s=1", "events.0.for_s=59", "events.1.at_s=10"];
+    let text = include_str!("../../../../workloads/sick-node.toml");
+    let Some(report) = run_smaller(text, &[&sizes[..], &times].concat()) else { return };
+    assert!(report.faults.named_s.is_some() && report.faults.emptied_s.is_some(), "{report}");
+}

@@ -89,6 +89,8 @@ fn perform(world: &mut World, story: impl Fn(&mut World) -> Verdict) -> Verdict 
     world.wait_until("the players can't finish", World::players_left)?;
     world.wait_until("the cluster doesn't come to rest", World::unrest)?;
     world.finish_release()?;
+    // In a story without faults, the loss of power is the first that excuses a reconnect.
+    world.plan.faults.push(Fault::Crash);
     world.lose_all_memory()?;
     world.hear_from_every_actor()?;
     world.judge(true)?;

@@ -13,7 +13,7 @@ use decant_core::ids::NodeId;
 use decant_core::time::{Instant, Now, WallTime};
 
 use super::directory::Watch;
-use super::{Disk, Happening, Host, Trace, World};
+use super::{Disk, Happening, Host, Slowness, Trace, World};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::game::{CHANGED_KIND, Note, Witness};
@@ -37,6 +37,7 @@ pub(crate) struct Machine {
     pub(crate) doors_fail_until: Micros,
     pub(crate) slow_workers_until: Micros,
     pub(crate) no_store_until: Micros,
+    pub(crate) slowness: Slowness,
     /// The share that its node is given, if that is a canary.
     pub(crate) canary_millionths: Option<u32>,
     /// In a story, how long the next job that runs a turn takes.
@@ -52,6 +53,7 @@ pub(crate) struct Process {
     pub(super) uptime: Micros,
     inbox: VecDeque<Event>,
     wake_at: Micros,
+    last_pass: Micros,
 }
 
 /// How a process ends.
@@ -81,6 +83,7 @@ impl World {
             doors_fail_until: 0,
             slow_workers_until: 0,
             no_store_until: 0,
+            slowness: Slowness::default(),
             canary_millionths: None,
             next_turn_takes: None,
         });
@@ -125,7 +128,7 @@ impl World {
         let node = Node::new(config, identity, game, disk.inventory(), self.rng.u64(..), now);
         let (watch, inbox, wake_at) = (Watch::default(), VecDeque::new(), Micros::MAX);
         self.machines[host].process =
-            Some(Process { id, upgraded, watch, node, uptime, inbox, wake_at });
+            Some(Process { id, upgraded, watch, node, uptime, inbox, wake_at, last_pass: 0 });
         self.hosts.insert(id, host);
         self.note(|| format!("n{host} starts as {id}"));
         if self.machines[host].disk.failing {
@@ -183,8 +186,10 @@ impl World {
     }
 
     pub(crate) fn wake_by(&mut self, host: Host, time: Micros) {
+        let gap = self.slowness_of(host).pass;
         let machine = &mut self.machines[host];
-        let time = time.max(machine.paused_until);
+        let rested = machine.process.as_ref().map_or(0, |process| process.last_pass + gap);
+        let time = time.max(machine.paused_until).max(rested);
         if let Some(process) = machine.process.as_mut().filter(|process| time < process.wake_at) {
             process.wake_at = time;
             self.agenda.at(time, Happening::Wake(host));
@@ -202,6 +207,7 @@ impl World {
             self.wake_by(host, time);
             return Ok(());
         }
+        process.last_pass = time;
         let now = self.clocks(host, process.uptime);
         while let Some(event) = process.inbox.pop_front() {
             self.detail(|| format!("n{host} <- {event:?}"));
@@ -262,6 +268,7 @@ impl World {
             }
             Action::RefuseClients => _ = self.refusing.insert(id),
             Action::OpenEntrance => _ = self.refusing.remove(&id),
+            Action::ExpectLoss(_) => {}
             Action::Door(ownership, action) => {
                 let moves_sockets = matches!(action, Freeze | Restore(_) | Release | Wake | Yield);
                 self.work_door(id, ownership, action)?;
@@ -296,7 +303,7 @@ impl World {
                 let worked = logs.iter().any(|(segment, _)| segment.writer == id);
                 let lost_race = !worked && reason.contains("took its name while it joined");
                 ensure!(
-                    lost_race || !self.plan.is_gentle(),
+                    lost_race || !self.plan.spares_nodes(),
                     Undisturbed,
                     "n{host} restarted: {reason}"
                 );
@@ -332,7 +339,7 @@ impl World {
     fn spin_disk(&mut self, host: Host, id: NodeId) {
         let slow = self.machines[host].slow_disk_until.saturating_sub(self.now());
         let delay = self.plan.sync / 2 + self.rng.u64(..self.plan.sync) + self.rng.u64(..=slow);
-        self.agenda.after(delay, Happening::Sync(id));
+        self.agenda.after(delay + self.slowness_of(host).sync, Happening::Sync(id));
     }
 
     pub(super) fn sync(&mut self, node: NodeId) -> Verdict {

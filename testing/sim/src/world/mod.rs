@@ -7,6 +7,7 @@ mod doors;
 mod machine;
 mod network;
 mod objects;
+mod slowness;
 mod workers;
 
 use std::collections::BTreeSet;
@@ -28,6 +29,7 @@ pub(crate) use self::disk::Disk;
 use self::machine::Machine;
 pub(crate) use self::machine::{Death, Process, name};
 pub(crate) use self::objects::is_index;
+pub(crate) use self::slowness::Slowness;
 use crate::agenda::{Agenda, Micros, SECOND};
 use crate::backups::Backups;
 use crate::check::{History, Verdict, Violation};

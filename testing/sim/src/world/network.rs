@@ -88,7 +88,8 @@ impl World {
     }
 
     fn enqueue(&mut self, from: NodeId, to: NodeId, event: Event) {
-        let arrival = self.now() + self.delay();
+        let lag = self.link_lag(self.hosts[&from]) + self.link_lag(self.hosts[&to]);
+        let arrival = self.now() + self.delay() + lag;
         let Some(pipe) = self.network.pipes.get_mut(&(from, to)) else { return };
         let overtakes =
             |(at, ahead): &&(Micros, Event)| *at > arrival && is_mail(ahead) && !is_mail(&event);

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::mpsc, thread, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use decant_core::{
-    api::operator::{Command, NodeStatus, Refusal, Reply},
+    api::operator::{Command, Health, NodeStatus, Refusal, Reply},
     ids::{NodeId, Range},
 };
 use parking_lot::Mutex;
@@ -248,7 +248,9 @@ impl Director<'_> {
                 if is_off() {
                     return Ok(End::Safe);
                 }
-                let is_safe = status.drain.as_ref().map(|drain| drain.safe);
+                // A node that empties itself has yet to be ordered.
+                let is_ordered = status.health.state != Health::Emptying;
+                let is_safe = status.drain.as_ref().filter(|_| is_ordered).map(|drain| drain.safe);
                 progress.see(status);
                 match is_safe {
                     _ if kills() != kills_before || is_late() => {}

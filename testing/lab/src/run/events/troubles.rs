@@ -3,7 +3,7 @@
 use std::{collections::HashSet, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use decant_core::api::operator::NodeStatus;
+use decant_core::api::operator::{MemberStatus, NodeStatus};
 
 use super::{Director, joined};
 use crate::{
@@ -125,9 +125,9 @@ impl Director<'_> {
                 && status.ready
                 && status.actors + status.connections + replicas == 0
         };
+        let is_kept = |it: &MemberStatus| it.identity.name != *node && it.replicas.contains(node);
         statuses.iter().any(has_nothing)
-            && (self.cluster.overview())
-                .is_ok_and(|all| all.members.iter().all(|member| !member.replicas.contains(node)))
+            && self.cluster.overview().is_ok_and(|all| !all.members.iter().any(is_kept))
     }
 
     fn pick_some(&self, index: usize, count: usize, pick: &Pick) -> Result<Vec<String>> {

@@ -1,0 +1,152 @@
+//! Whether this node is sick: alive, but far slower than its peers.
+//!
+//! Each node judges only itself, once a round, by its own [`Vitals`] and those that come with its
+//! neighbours' pongs. What is slow for all of them stands out for none. The verdict goes into the
+//! node's standing in the directory, where the [placer](crate::placer) of every node reads it.
+
+use std::time::Duration;
+
+use crate::api::operator::{Health, Standing};
+use crate::cluster::view::{Member, View};
+use crate::load::Vitals;
+
+/// A time stands out if it is this many times that of the peers, and this much more.
+const STANDS_OUT: (u32, Duration) = (4, Duration::from_millis(20));
+/// A round in which a time stands out raises the score, and any other lowers it. At the first of
+/// these scores the node is sick, and at the second it empties itself. At zero it is well again.
+const SICK_AT: u32 = 4;
+const EMPTIES_AT: u32 = 12;
+/// The good rounds after which a node that has emptied itself is well. They double each time.
+const PROBATION: u32 = 30;
+const MOST_DOUBLINGS: u32 = 7;
+/// One of this many nodes may be emptying itself, or one in a smaller cluster.
+const NODES_PER_EMPTYING: usize = 10;
+/// Work explains a slow node if its loop is this late with a quarter more mail than the peers have,
+/// or if it writes this many bytes in a round and twice as many as they do.
+const BUSY_LATENESS: Duration = Duration::from_millis(5);
+const BUSY_BYTES: u64 = 8 << 20;
+
+const _: () = assert!(1 < SICK_AT && SICK_AT < EMPTIES_AT && EMPTIES_AT < PROBATION);
+
+#[derive(Debug, Default)]
+pub(crate) struct Checkup {
+    score: u32,
+    is_sick: bool,
+    /// The score that its self-emptying began with, while that lasts.
+    probation: Option<u32>,
+    emptyings: u32,
+    /// Whether an operator has cancelled its self-emptying since it was last well.
+    is_kept: bool,
+    /// What last stood out.
+    symptom: String,
+    is_busy: bool,
+}
+
+impl Checkup {
+    /// Judges a round. `has_hot_actors` says whether its actors' turns take enough CPU time to hold
+    /// it up.
+    pub(crate) fn judge(&mut self, mine: &Vitals, peers: &[Vitals], has_hot_actors: bool) {
+        let found = usual(peers).and_then(|usual| Some((symptom(mine, &usual)?, usual)));
+        let Some((symptom, usual)) = found else {
+            self.score = self.score.saturating_sub(1);
+            (self.is_sick, self.is_kept) =
+                if self.score == 0 { (false, false) } else { (self.is_sick, self.is_kept) };
+            return;
+        };
+        let has_more_work = has_hot_actors || mine.mail > usual.mail + usual.mail / 4;
+        self.is_busy = (has_more_work && mine.lateness > BUSY_LATENESS)
+            || mine.bytes > BUSY_BYTES.max(2 * usual.bytes);
+        self.symptom = symptom;
+        self.score = match self.probation {
+            Some(probation) => probation.min(self.score + SICK_AT),
+            // Its actors would take that slowness along, and the next node would empty itself too.
+            None if self.is_busy && self.score >= SICK_AT => SICK_AT.max(self.score - 1),
+            None => EMPTIES_AT.min(self.score + 1),
+        };
+        self.is_sick |= self.score >= SICK_AT;
+    }
+
+    /// What the node should tell the others.
+    pub(crate) fn health(&self, may_empty: bool) -> Health {
+        let is_due = self.is_emptying() || (self.score >= EMPTIES_AT && !self.is_kept);
+        match self.is_sick {
+            true if may_empty && is_due => Health::Emptying,
+            true => Health::Sick,
+            false => Health::Well,
+        }
+    }
+
+    pub(crate) fn is_sick(&self) -> bool {
+        self.is_sick
+    }
+
+    /// Whether the node drains only because it is sick.
+    pub(crate) fn is_emptying(&self) -> bool {
+        self.probation.is_some()
+    }
+
+    pub(crate) fn begin_emptying(&mut self) {
+        self.score = PROBATION << self.emptyings.min(MOST_DOUBLINGS);
+        (self.probation, self.emptyings) = (Some(self.score), self.emptyings + 1);
+    }
+
+    /// The drain was cancelled, or has got another reason.
+    pub(crate) fn end_emptying(&mut self) {
+        (self.probation, self.score) = (None, self.score.min(EMPTIES_AT));
+    }
+
+    /// An operator wants the node in use, sick as it is.
+    pub(crate) fn keep(&mut self) {
+        self.end_emptying();
+        self.is_kept = self.is_sick;
+    }
+
+    /// What an operator should know, if the node is sick.
+    pub(crate) fn warning(&self) -> Option<String> {
+        let outlook = match self.probation {
+            Some(_) => "it empties itself until it has been well for a while; look at its machine",
+            None if self.is_busy => "it has more work than they have, and is given nothing new",
+            None => "it is given nothing new; look at its machine",
+        };
+        self.is_sick
+            .then(|| format!("it is slower than its peers ({}), so {outlook}", self.symptom))
+    }
+}
+
+/// The medians of the peers' vitals. One peer is no measure.
+fn usual(peers: &[Vitals]) -> Option<Vitals> {
+    fn median<T: Ord + Copy>(peers: &[Vitals], figure: fn(&Vitals) -> T) -> T {
+        let mut all: Vec<_> = peers.iter().map(figure).collect();
+        all.sort_unstable();
+        all[all.len() / 2]
+    }
+    (peers.len() > 1).then(|| Vitals {
+        round_trip: median(peers, |it| it.round_trip),
+        sync: median(peers, |it| it.sync),
+        commit: median(peers, |it| it.commit),
+        lateness: median(peers, |it| it.lateness),
+        mail: median(peers, |it| it.mail),
+        bytes: median(peers, |it| it.bytes),
+    })
+}
+
+/// A slow commit is none, since it may be a replica's fault. A late loop makes all times long, so
+/// it is named as their cause.
+fn symptom(mine: &Vitals, usual: &Vitals) -> Option<String> {
+    let compare = |what: &str, time: fn(&Vitals) -> Duration| {
+        let (mine, usual) = (time(mine), time(usual));
+        let stands_out = mine > usual.saturating_mul(STANDS_OUT.0).saturating_add(STANDS_OUT.1);
+        stands_out
+            .then(|| format!("{what} {} ms, against {} ms", mine.as_millis(), usual.as_millis()))
+    };
+    compare("it is short of CPU time: its work waits", |it| it.lateness)
+        .or_else(|| compare("its round trips take", |it| it.round_trip))
+        .or_else(|| compare("its disk's syncs take", |it| it.sync))
+}
+
+/// Whether one more node may empty itself.
+pub(crate) fn is_under_the_cap(view: &View) -> bool {
+    let living = || view.members().filter(|it| it.standing != Standing::Dead);
+    let is_emptying = |it: &&Member| it.health == Health::Emptying;
+    living().filter(is_emptying).count() < (living().count() / NODES_PER_EMPTYING).max(1)
+}

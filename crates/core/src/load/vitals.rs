@@ -1,0 +1,90 @@
+//! How quick a node's machine is, and how much work it is given.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::Index;
+use crate::time::Instant;
+
+/// What a node has measured of itself in one round of its [checkups](crate::health).
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Vitals {
+    /// To the quickest of the peers that it pings. A slow peer says nothing about this node.
+    pub(crate) round_trip: Duration,
+    /// How long its own disk took to sync a batch, and how long the batch took to commit.
+    pub(crate) sync: Duration,
+    pub(crate) commit: Duration,
+    /// How late the latest pass of its event loop was, in an average tick.
+    pub(crate) lateness: Duration,
+    /// The messages to and from actors that it handled, and the bytes that it wrote to its disk.
+    pub(crate) mail: u64,
+    pub(crate) bytes: u64,
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Mean {
+    sum: Duration,
+    count: u32,
+}
+
+impl Mean {
+    pub(crate) fn note(&mut self, took: Duration) {
+        (self.sum, self.count) = (self.sum.saturating_add(took), self.count + 1);
+    }
+
+    /// The mean of what was noted since the last call.
+    pub(crate) fn take(&mut self) -> Option<Duration> {
+        let Self { sum, count } = std::mem::take(self);
+        sum.checked_div(count)
+    }
+}
+
+/// Gathers the vitals of the round that is under way.
+#[derive(Debug, Default)]
+pub(crate) struct Meter {
+    /// Those of the last round.
+    pub(crate) last: Option<Vitals>,
+    pub(crate) commit: Mean,
+    pub(crate) mail: u64,
+    pub(crate) bytes: u64,
+    sync: Mean,
+    /// Of the ticks so far, and of this one.
+    lateness: Mean,
+    latest: Duration,
+    /// The batch whose sync is being timed, and since when.
+    syncing: Option<(Index, Instant)>,
+}
+
+impl Meter {
+    pub(crate) fn note_pass(&mut self, lateness: Duration) {
+        self.latest = self.latest.max(lateness);
+    }
+
+    pub(crate) fn tick(&mut self) {
+        self.lateness.note(std::mem::take(&mut self.latest));
+    }
+
+    /// A batch of the node's own log goes to its disk.
+    pub(crate) fn begin_sync(&mut self, batch: Index, now: Instant) {
+        self.syncing.get_or_insert((batch, now));
+    }
+
+    pub(crate) fn end_sync(&mut self, upto: Index, now: Instant) {
+        if let Some((_, since)) = self.syncing.take_if(|(batch, _)| *batch <= upto) {
+            self.sync.note(now.since(since));
+        }
+    }
+
+    pub(crate) fn end_round(&mut self, round_trip: Duration, now: Instant) -> Vitals {
+        let unsynced = self.syncing.map(|(_, since)| now.since(since));
+        *self.last.insert(Vitals {
+            round_trip,
+            sync: self.sync.take().or(unsynced).unwrap_or_default(),
+            commit: self.commit.take().unwrap_or_default(),
+            lateness: self.lateness.take().unwrap_or_default(),
+            mail: std::mem::take(&mut self.mail),
+            bytes: std::mem::take(&mut self.bytes),
+        })
+    }
+}

@@ -1,0 +1,105 @@
+//! What a node does when it is [sick](crate::health).
+//!
+//! It empties itself by a drain that nobody ordered. That drain keeps the node's log open, so it
+//! never ends: the node goes on measuring its disk and its peers, and can come back by itself.
+
+use super::{Node, Unordered};
+use crate::api::Action;
+use crate::api::operator::{Health, HealthStatus, Notice, Refusal};
+use crate::cluster::view::Member;
+use crate::context::{Context, TICK};
+use crate::load::{Deadline, Load, MOVES_ALONE};
+use crate::placement::Drain;
+use crate::placer::{self, CROWDED, Survey};
+
+impl Node {
+    pub(super) fn tend_health(&mut self) {
+        // Rounds are counted in ticks, so that a freeze is one bad round however long it lasts.
+        self.ticks_of_round += 1;
+        if TICK * self.ticks_of_round >= self.cx.config.tuning.checkup_every {
+            self.ticks_of_round = 0;
+            self.check_up();
+        }
+        if !self.is_emptying_itself() && self.checkup.is_emptying() {
+            self.checkup.end_emptying();
+        }
+        let health = self.checkup.health(self.checkup.is_sick() && self.may_empty_itself());
+        self.placement.drain.health = health;
+        let is_granted = health == Health::Emptying && self.placement.drain.is_granted();
+        if is_granted && !self.cx.is_cordoned() {
+            self.cx
+                .notice(Notice::Warning("the node has long been sick, and empties itself".into()));
+            self.drain_by(Deadline::for_sickness(&self.cx.config.tuning, self.cx.now.instant));
+            self.unordered = Some(Unordered::Sickness);
+            self.checkup.begin_emptying();
+        } else if !is_granted && self.checkup.is_emptying() {
+            self.cx.notice(Notice::Info("the node is well or is needed, and returns".into()));
+            self.cancel_drain();
+        }
+    }
+
+    fn check_up(&mut self) {
+        let Self { cx, host, checkup, .. } = self;
+        let (round_trip, peers) = self.liveness.end_round(cx);
+        let now = cx.now.instant;
+        let mine = cx.meter.end_round(round_trip, now);
+        let is_crowded = host.load().cpu as f64 > Load::capacity(&cx.config).cpu as f64 * CROWDED;
+        let is_hot = is_crowded || host.census.loads.heavy().any(|(_, it)| it.cpu >= MOVES_ALONE);
+        let was_sick = checkup.is_sick();
+        checkup.judge(&mine, &peers, is_hot);
+        match checkup.warning() {
+            Some(warning) if !was_sick => cx.notice(Notice::Warning(warning)),
+            None if was_sick => cx.notice(Notice::Info("the node is well again".into())),
+            _ => {}
+        }
+        if checkup.is_sick() && !cx.is_cordoned() {
+            placer::survey(cx, Survey::Many);
+        }
+    }
+
+    /// Whether it is allowed to, and the others can do without it.
+    fn may_empty_itself(&self) -> bool {
+        let (cx, has_begun) = (&self.cx, self.checkup.is_emptying());
+        let refusal = Drain::refusal(cx, self.host.awake_count());
+        cx.config.self_emptying
+            && (has_begun || !cx.is_cordoned())
+            && well_peers(cx).count() >= cx.config.replicas
+            && !matches!(refusal, Some(Refusal::NoRoom(_)))
+            && (has_begun || have_capacity_for(cx, self.host.load()))
+    }
+
+    /// Tells the driver which nodes are sick, if that has changed.
+    pub(super) fn review_sick_nodes(&mut self) {
+        let sick = self.cx.view.members().filter(|it| it.health != Health::Well);
+        let sick: Vec<_> = sick.map(Member::id).collect();
+        if sick != self.sick_nodes {
+            self.sick_nodes.clone_from(&sick);
+            self.cx.act(Action::ExpectLoss(sick));
+        }
+    }
+
+    pub(super) fn health_status(&self) -> HealthStatus {
+        let (cx, vitals) = (&self.cx, self.cx.meter.last.unwrap_or_default());
+        let state = cx.view.member(cx.me.id).map_or(Health::Well, |me| me.health);
+        HealthStatus {
+            state,
+            is_avoided: state != Health::Well && well_peers(cx).next().is_some(),
+            round_trip_us: vitals.round_trip.as_micros() as u64,
+            sync_us: vitals.sync.as_micros() as u64,
+            commit_us: vitals.commit.as_micros() as u64,
+        }
+    }
+}
+
+fn well_peers(cx: &Context) -> impl Iterator<Item = &Member> {
+    cx.view.active().filter(|it| it.is_well() && it.id() != cx.me.id)
+}
+
+/// Whether they wouldn't be crowded with this much more. Those that have reported stand for all.
+fn have_capacity_for(cx: &Context, load: Load) -> bool {
+    let reports: Vec<_> = well_peers(cx).filter_map(|it| cx.peers.report(it.id())).collect();
+    let count = well_peers(cx).count().max(1) as u64;
+    let share = Load { cpu: load.cpu / count, bytes: load.bytes / count };
+    let fullness: f64 = reports.iter().map(|report| report.fullness_with(share)).sum();
+    fullness < CROWDED * reports.len() as f64
+}
