@@ -54,7 +54,7 @@ but not what came before it or after it. `attacks/buffers.rs` has each attack. T
 | a large message that is never finished | 1,119 | the edge gathered 1 MB for anyone | 16 permits to gather more than 20 KB |
 | a whole one, to a slow actor | 1,119 | a pause comes only after the message | no permit while the pool of input is empty |
 | a small tell in a large message | 1,101 | its body shared the message's buffer | bodies and leftovers are copied |
-| 2,500 tells at once | 1,071 | the same late pause, and a tell takes over three times its weight | that is counted, and a burst beyond the pool closes its connection |
+| 2,500 tells at once | 1,071 | the same late pause, and a tell takes over three times its weight | that is counted, and a burst beyond the pool waits as the bytes that it came in |
 | pings whose pongs are never read | 647 | 2 MB of unpaid output for each connection | the edge bounds all waiting output together |
 | deliveries that JSON makes six times as long | 180 | credit counts the binary size | the same |
 | messages left in a mailbox by closed connections | 306 | a window ends with its connection | a mailbox takes 4 MB from players |
@@ -62,6 +62,8 @@ but not what came before it or after it. `attacks/buffers.rs` has each attack. T
 
 With all remedies, no node grew by over 85 MB. The last 35 were in the allocator's caches of the threads that write, which now keep only small blocks.
 At first a full mailbox dropped messages silently, and the simulator showed players waiting 3 s for a resend. It now calls their gateways back.
+
+At first a burst beyond the pool closed its connection. But an honest client that has waited for a slow node sends just such a burst, and `slow-owner.toml` had 5 reconnects.
 
 Large messages wait for a permit, where the other choice was to close whoever holds the oldest or the largest one. That would close honest
 players whenever enough of them upload at once. The price is that n accounts that stall can delay other players' large messages by n/16 times 5 s.

@@ -111,8 +111,6 @@ pub enum Refused {
     KeptBytes,
     /// A client didn't read, or didn't finish a large message, while the node had no room for more.
     Stalled,
-    /// A client sent a long burst while the node had no room for more input.
-    Burst,
     /// The subject has created too many actors.
     NewActors,
     /// The keys of the token's issuer can't be fetched.
@@ -123,7 +121,7 @@ pub enum Refused {
 
 impl Refused {
     /// Every reason, with its label.
-    pub const LABELS: [(Self, &str); 22] = [
+    pub const LABELS: [(Self, &str); 21] = [
         (Self::NodeFull, "node_full"),
         (Self::Evicted, "evicted"),
         (Self::HelloLate, "hello_late"),
@@ -142,7 +140,6 @@ impl Refused {
         (Self::DeliveredBytes, "delivered_bytes"),
         (Self::KeptBytes, "kept_bytes"),
         (Self::Stalled, "stalled"),
-        (Self::Burst, "burst"),
         (Self::NewActors, "new_actors"),
         (Self::KeysUnavailable, "keys_unavailable"),
         (Self::AdminEvicted, "admin_evicted"),

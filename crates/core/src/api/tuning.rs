@@ -14,11 +14,6 @@ pub struct Tuning {
     pub allowance_bytes: usize,
     /// What all of a node's connections share beyond that, for unacknowledged messages.
     pub input_pool_bytes: usize,
-    /// A burst comes in before its connection can be paused. So this is how far bursts may take
-    /// the pool of input.
-    pub most_input_bytes: usize,
-    /// Beyond that, a player's connection that has more messages unacknowledged than this is closed.
-    pub longest_burst: usize,
     /// While this much waits in an actor's mailbox, a player can add only one small message to it.
     /// As much again waits while the actor is on a worker. Gateways are asked again for the rest.
     pub mailbox_bytes: usize,
@@ -65,8 +60,6 @@ impl Tuning {
 
         allowance_bytes: 8 << 10,
         input_pool_bytes: 16 << 20,
-        most_input_bytes: 24 << 20,
-        longest_burst: 256,
         mailbox_bytes: 4 << 20,
         output_pool_bytes: 8 << 20,
         owner_pool_bytes: (16 << 20, 1 << 20),
@@ -92,7 +85,6 @@ impl Tuning {
         let (player, backend) = self.unwritten_bytes;
         assert!(self.allowance_bytes <= player && player <= backend);
         assert!(2 * backend <= self.output_pool_bytes, "one connection must not empty the pool");
-        assert!(self.input_pool_bytes < self.most_input_bytes);
         assert!(self.free_resend_bytes <= self.paid_resend_bytes);
         assert!(self.paid_resend_bytes as usize <= player);
 

@@ -95,7 +95,6 @@ impl Connection {
             }
             ClientFrame::Send { channel, seq, received, ask, message } => {
                 self.note_received(channel, received);
-                self.check_burst(cx, &shared.credit)?;
                 self.queue(channel, seq, ask, message)?;
                 if let Some(state) = self.channels.get_mut(&channel).filter(|_| !self.plain) {
                     shared.owners.note_message(cx, id, state);

@@ -9,17 +9,17 @@
 
 use std::collections::VecDeque;
 
-use decant_wire::{Channel, Code, Delivery, Failure};
+use decant_wire::{Channel, ClientFrame, Code, Delivery};
 use serde::{Deserialize, Serialize};
 
 use super::admission::refusal;
 use super::expiry::Standing;
+use super::overflow::Overflow;
 use super::{Connection, Gateway, Shared};
 use crate::api::Action;
 use crate::api::access::{Buckets, Rate, Refused, SubjectId};
 use crate::api::client::ClientAction;
 use crate::api::operator::Notice;
-use crate::api::tuning::Tuning;
 use crate::context::Context;
 use crate::ids::ConnectionId;
 use crate::mail::delivery_weight;
@@ -80,6 +80,7 @@ impl Pool {
 pub(super) struct Account {
     /// The count and the weight of its unacknowledged messages.
     unacked: (usize, usize),
+    overflow: Overflow,
     /// The weight of the deliveries that the driver isn't known to have written.
     unwritten: usize,
     /// How much of that the driver was last asked about, and when.
@@ -113,6 +114,10 @@ impl Account {
 
     pub(super) fn free_reserved(&mut self, bytes: usize) {
         self.reserved -= bytes;
+    }
+
+    pub(super) fn has_overflow(&self) -> bool {
+        !self.overflow.is_empty()
     }
 
     pub(super) fn note_written(&mut self) {
@@ -191,16 +196,23 @@ impl Connection {
         credit.messages.try_take(self.payer(), 1, rate, cx.now.instant)
     }
 
-    /// Refuses a burst that there is no room for. A client that resumes loses nothing by that.
-    pub(super) fn check_burst(&self, cx: &mut Context, credit: &Credit) -> Result<(), Failure> {
-        let Tuning { most_input_bytes, longest_burst, .. } = cx.config.tuning;
-        // Its own draw doesn't count, or it could be refused again at every resume.
-        let has_room = credit.input.0 - self.account.drawn.0 <= most_input_bytes;
-        if has_room || self.account.unacked.0 <= longest_burst || self.grant.backend {
-            return Ok(());
+    /// Keeps a frame for later if it has overtaken a pause and finds no room, or follows one that did.
+    pub(super) fn overflows(&mut self, cx: &Context, credit: &Credit, frame: &ClientFrame) -> bool {
+        let lacks_room = matches!(frame, ClientFrame::Send { .. })
+            && credit.free_input(cx) == 0
+            && self.is_out_of_credit(cx, credit);
+        let overflows = lacks_room || !self.account.overflow.is_empty();
+        if overflows {
+            self.account.overflow.push(frame);
         }
-        let reason = "this node has no room for so many messages at once; try another door";
-        Err(refusal(cx, Refused::Burst, Code::Unavailable, reason))
+        overflows
+    }
+
+    fn is_out_of_credit(&self, cx: &Context, credit: &Credit) -> bool {
+        let (count, bytes) = self.account.unacked;
+        count > WINDOW
+            || bytes > WINDOW_BYTES.min(cx.config.tuning.allowance_bytes + credit.free_input(cx))
+            || !self.account.to_pay.is_empty()
     }
 
     /// Sends what the connection has credit for, and reads its client only while it has more.
@@ -211,15 +223,12 @@ impl Connection {
         self.draw(cx, credit);
         credit.gate_large_messages(cx);
 
+        let pauses = self.is_out_of_credit(cx, credit) || !self.account.overflow.is_empty();
         let account = &mut self.account;
         if account.asked.is_none() && account.unwritten > cx.config.tuning.allowance_bytes / 2 {
             account.asked = Some((account.unwritten, cx.now.instant));
             cx.act(Action::Client(id, ClientAction::ReportWritten));
         }
-        let (count, bytes) = account.unacked;
-        let pauses = count > WINDOW
-            || bytes > WINDOW_BYTES.min(cx.config.tuning.allowance_bytes + credit.free_input(cx))
-            || !account.to_pay.is_empty();
         if std::mem::replace(&mut account.is_paused, pauses) != pauses {
             let action =
                 if pauses { ClientAction::PauseReading } else { ClientAction::ResumeReading };
@@ -232,11 +241,12 @@ impl Connection {
     }
 
     fn draw(&mut self, cx: &Context, credit: &mut Credit) {
-        let Account { unacked, unwritten, reserved, drawn, .. } = &mut self.account;
+        let Account { unacked, overflow, unwritten, reserved, drawn, .. } = &mut self.account;
         let allowance = cx.config.tuning.allowance_bytes;
         let beyond = unacked.1.saturating_sub(allowance);
         let bookkeeping = unacked.0 * BOOKKEEPING_BYTES;
-        credit.input.draw(&mut drawn.0, if beyond > 0 { beyond + bookkeeping } else { 0 });
+        let queued = if beyond > 0 { beyond + bookkeeping } else { 0 };
+        credit.input.draw(&mut drawn.0, queued + overflow.len());
         credit.output.draw(&mut drawn.1, (*unwritten + *reserved).saturating_sub(allowance));
     }
 
@@ -296,7 +306,20 @@ impl Gateway {
                 self.fail(cx, id, why);
             } else {
                 connection.spend(cx, id, &mut self.shared);
+                self.take_from_overflow(cx, id);
             }
+        }
+    }
+
+    /// Handles the frames that had to wait, as far as the connection has credit.
+    pub(super) fn take_from_overflow(&mut self, cx: &mut Context, id: ConnectionId) {
+        while let Some(connection) = self.connections.get_mut(&id)
+            && !connection.account.overflow.is_empty()
+            && !connection.is_out_of_credit(cx, &self.shared.credit)
+            && let Some(frame) = connection.account.overflow.pop()
+        {
+            connection.spend(cx, id, &mut self.shared);
+            self.handle_frame(cx, id, frame);
         }
     }
 

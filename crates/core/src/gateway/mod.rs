@@ -11,6 +11,7 @@ mod credit;
 mod expiry;
 mod handover;
 mod leaving;
+mod overflow;
 mod presence;
 mod probes;
 mod renewal;
@@ -91,18 +92,13 @@ impl Gateway {
             let connection = Connection::new(cx, grant, session, epoch);
             return self.open(cx, id, connection, has_pass);
         }
-        if matches!(&event, ClientEvent::Frame(frame) if !self.lets_through(cx, id, frame)) {
-            return;
-        }
         let Some(connection) = self.connections.get_mut(&id) else { return };
         match event {
             ClientEvent::Renewal(checked) => self.renew(cx, id, checked),
-            ClientEvent::Frame(ClientFrame::Probe { node }) => self.probe(cx, id, &node),
-            ClientEvent::Frame(frame) => {
-                if let Err(why) = connection.handle_frame(cx, id, &mut self.shared, frame) {
-                    self.fail(cx, id, why);
-                }
+            ClientEvent::Frame(frame) if connection.overflows(cx, &self.shared.credit, &frame) => {
+                connection.spend(cx, id, &mut self.shared);
             }
+            ClientEvent::Frame(frame) => self.handle_frame(cx, id, frame),
             ClientEvent::Written => {
                 connection.account.note_written();
                 connection.spend(cx, id, &mut self.shared);
@@ -111,6 +107,19 @@ impl Gateway {
             ClientEvent::Heard => connection.note_silence(cx, id, &mut self.shared, false),
             ClientEvent::Closed => self.hang_up(cx, id),
             ClientEvent::Opened { .. } => {}
+        }
+    }
+
+    fn handle_frame(&mut self, cx: &mut Context, id: ConnectionId, frame: ClientFrame) {
+        if !self.lets_through(cx, id, &frame) {
+            return;
+        }
+        if let ClientFrame::Probe { node } = &frame {
+            return self.probe(cx, id, node);
+        }
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if let Err(why) = connection.handle_frame(cx, id, &mut self.shared, frame) {
+            self.fail(cx, id, why);
         }
     }
 
@@ -196,6 +205,8 @@ impl Gateway {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             if let Err(why) = connection.handle_news(cx, id, &mut self.shared, receipt, &news) {
                 self.fail(cx, id, why);
+            } else if connection.account.has_overflow() {
+                self.take_from_overflow(cx, id);
             }
         }
     }

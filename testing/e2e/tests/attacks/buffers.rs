@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Result;
 use arcade::chat::Say;
-use decant_e2e::troublemaker::Dawdle;
+use decant_e2e::troublemaker::{Add, Dawdle};
 use decant_harness::{
     cluster::{Cluster, NetworkKind, Plan},
     raw::{CHANNEL, RawClient},
@@ -138,6 +138,28 @@ fn large_messages_to_a_slow_actor_fill_no_node() -> Result<()> {
 #[test]
 fn thousands_of_tells_in_one_message_fill_no_node() -> Result<()> {
     flood_a_slow_actor(&tells([(CHANNEL, 0); 1250]).repeat(2))
+}
+
+/// Honest clients that have waited for a slow node send the same burst.
+#[test]
+fn a_burst_that_finds_no_room_closes_no_connection_and_runs_whole() -> Result<()> {
+    let cluster = start(&[])?;
+    let (actor, mut accomplice) = slow_actor(&cluster)?;
+    let player = |number| -> Result<_> {
+        let token = token_for(&cluster, &format!("player-{number}"), 600);
+        let mut client = log_in(&cluster, TARGET, &token)?;
+        client.join(&actor)?;
+        Ok(client)
+    };
+    let mut players = (0..100).map(player).collect::<Result<Vec<_>>>()?;
+    send_all(&mut accomplice, (0..6).map(|_| frame(1, false, &Dawdle("/dev/null".into()))));
+    for client in &mut players {
+        send_all(client, (1..=1250).map(|number| frame(1, number == 1250, &Add(None))));
+    }
+
+    let counts = players.iter_mut().map(RawClient::answer).collect::<Result<Vec<_>, _>>()?;
+    assert_eq!(counts.into_iter().max(), Some(100 * 1250));
+    Ok(())
 }
 
 #[test]
