@@ -31,9 +31,6 @@ use crate::peer::{PeerMessage, Traffic};
 use crate::requests::Requests;
 use crate::time::{Instant, Now};
 
-/// How often a node checks its deadlines, and sends again whatever has gone unanswered.
-pub(crate) const TICK: Duration = Duration::from_millis(100);
-
 /// Says whether there is time for another piece of work before the driver must get back to its
 /// sockets.
 pub(crate) type Budget<'a> = &'a mut dyn FnMut() -> bool;

@@ -7,26 +7,12 @@
 use std::time::Duration;
 
 use crate::api::operator::{Health, Standing};
+use crate::api::tuning::health::{
+    BUSY_BYTES, BUSY_LATENESS, EMPTIES_AT, MOST_DOUBLINGS, NODES_PER_EMPTYING, PROBATION, SICK_AT,
+    STANDS_OUT,
+};
 use crate::cluster::view::{Member, View};
 use crate::load::Vitals;
-
-/// A time stands out if it is this many times that of the peers, and this much more.
-const STANDS_OUT: (u32, Duration) = (4, Duration::from_millis(20));
-/// A round in which a time stands out raises the score, and any other lowers it. At the first of
-/// these scores the node is sick, and at the second it empties itself. At zero it is well again.
-const SICK_AT: u32 = 4;
-const EMPTIES_AT: u32 = 12;
-/// The good rounds after which a node that has emptied itself is well. They double each time.
-const PROBATION: u32 = 30;
-const MOST_DOUBLINGS: u32 = 7;
-/// One of this many nodes may be emptying itself, or one in a smaller cluster.
-const NODES_PER_EMPTYING: usize = 10;
-/// Work explains a slow node if its loop is this late with a quarter more mail than the peers have,
-/// or if it writes this many bytes in a round and twice as many as they do.
-const BUSY_LATENESS: Duration = Duration::from_millis(5);
-const BUSY_BYTES: u64 = 8 << 20;
-
-const _: () = assert!(1 < SICK_AT && SICK_AT < EMPTIES_AT && EMPTIES_AT < PROBATION);
 
 #[derive(Debug, Default)]
 pub(crate) struct Checkup {

@@ -11,34 +11,20 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::api::config::PING_INTERVAL;
 use crate::api::directory::Txn;
 use crate::api::operator::Notice;
+use crate::api::tuning::liveness::{
+    MOST_TIMEOUT_STRETCH, PING_INTERVAL, ROUND_TRIPS_PER_TIMEOUT, SUSPICION_LASTS, TICK,
+    TICKS_BETWEEN_PINGS, TIMEOUTS_ALONE, TIMEOUTS_BUSY, TIMEOUTS_STARTING, WATCHERS,
+};
 use crate::cluster::records;
 use crate::cluster::view::Member;
 use crate::cluster::writes::Write;
-use crate::context::{Context, TICK};
+use crate::context::Context;
 use crate::ids::NodeId;
 use crate::load::{Mean, Vitals};
 use crate::peer::Traffic;
 use crate::time::{Instant, RoundTrip};
-
-const WATCHERS: usize = 3;
-const TICKS_BETWEEN_PINGS: u32 = (PING_INTERVAL.as_millis() / TICK.as_millis()) as u32;
-/// How long another watcher's suspicion counts.
-const SUSPICION_LASTS: Duration = Duration::from_millis(300);
-/// How many timeouts pass before one watcher acts alone, if no other speaks: they may be dead too.
-const TIMEOUTS_ALONE: u32 = 5;
-/// How many timeouts are allowed to a node that sends other messages but no pong. It may be
-/// overloaded, with its pongs in a queue, and declaring it dead would only overload the other
-/// nodes.
-const TIMEOUTS_BUSY: u32 = 6;
-/// A timeout grows by this many times the time that few round trips exceed, since TCP doubles its
-/// wait with each loss. It never grows beyond so many times its length.
-const ROUND_TRIPS_PER_TIMEOUT: u32 = 4;
-const MOST_STRETCH: u32 = 10;
-/// How many timeouts a node gets to make its first links.
-const TIMEOUTS_STARTING: u32 = 4;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum LivenessMessage {
@@ -191,7 +177,7 @@ impl Watch {
         let extra = slowest.unwrap_or_default().saturating_mul(ROUND_TRIPS_PER_TIMEOUT);
         let timeout = match starting {
             true => least * TIMEOUTS_STARTING,
-            false => least.saturating_add(extra).min(least * MOST_STRETCH),
+            false => least.saturating_add(extra).min(least * MOST_TIMEOUT_STRETCH),
         };
         let silence = TICK * self.silent_ticks();
         if silence < timeout {

@@ -4,24 +4,16 @@
 //! node remembers in [`Peers`](crate::load::Peers). Among those, the least loaded wins.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use crate::api::config::Identity;
+use crate::api::tuning::placement::{CROWDED, DRIFT, NEAR};
+use crate::api::tuning::usage::HOT;
 use crate::cluster::shares::{self, Shares};
 use crate::cluster::view::Member;
 use crate::context::Context;
 use crate::ids::{NodeId, Range};
-use crate::load::{Cargo, HOT, Load, LoadMessage, Report};
+use crate::load::{Cargo, Load, LoadMessage, Report};
 use crate::peer::Traffic;
-
-const SURVEY_EVERY: Duration = Duration::from_secs(1);
-/// How many move units a target may have beyond the emptiest.
-const NEAR: f64 = 1.5;
-/// A drain fills no node beyond this fraction of its capacity while another has room. The rest is
-/// headroom for bursts.
-pub(crate) const CROWDED: f64 = 0.7;
-/// How much fuller than it last reported a target may turn out, and still be the right one.
-const DRIFT: f64 = 0.1;
 
 /// Whose loads a node asks for.
 #[derive(Clone, Copy)]
@@ -38,7 +30,7 @@ pub(crate) enum Survey {
 /// has something to give away.
 pub(crate) fn survey(cx: &mut Context, size: Survey) {
     let (last, last_size) = cx.peers.surveyed;
-    if size as usize <= last_size && !cx.is_past(last + SURVEY_EVERY) {
+    if size as usize <= last_size && !cx.is_past(last + cx.config.tuning.placement.survey_every) {
         return;
     }
     cx.peers.surveyed = (cx.now.instant, size as usize);

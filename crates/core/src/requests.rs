@@ -4,15 +4,11 @@
 //! it. For all others the store is away, which every part must allow for anyway.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use crate::api::objects::{ObjectError, ObjectReply, ObjectRequest, RequestId};
+use crate::api::tuning::objects::{STORE_AWAY_AFTER, STORE_RETRY};
 use crate::time::Instant;
 
-/// A store that leaves a request unanswered for this long counts as away.
-const PATIENCE: Duration = Duration::from_secs(5);
-/// A store that fails at once is asked again this often.
-pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(250);
 const UNPROVEN: &str = "this node has not proved that it shares the store of the others";
 
 #[derive(Debug)]
@@ -76,7 +72,7 @@ impl Requests {
                 return;
             }
         };
-        (open.failure, open.retry_at) = (Some(failure), now + RETRY_AFTER);
+        (open.failure, open.retry_at) = (Some(failure), now + STORE_RETRY);
     }
 
     /// The requests to send again.
@@ -128,6 +124,6 @@ impl Requests {
             true => format!("no answer for {} s", waited.as_secs()),
             false => UNPROVEN.into(),
         };
-        failure.or_else(|| (waited > PATIENCE).then(silence))
+        failure.or_else(|| (waited > STORE_AWAY_AFTER).then(silence))
     }
 }

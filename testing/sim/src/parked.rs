@@ -5,6 +5,7 @@ use decant_core::api::actors::{
 };
 use decant_core::api::directory::{LAST_LIFT, Txn};
 use decant_core::api::operator::{Command, Refusal, Reply};
+use decant_core::api::tuning::operator::MAX_SHOWN_INPUTS;
 use decant_wire::Address;
 
 use crate::agenda::MILLISECOND;
@@ -53,8 +54,7 @@ impl World {
         for ActorDetails { summary, contents, .. } in self.show_all()? {
             let (counted, shown) =
                 (summary.parked_inputs, contents.map_or(0, |it| it.parked.len()));
-            let is_right =
-                shown == (counted as usize).min(decant_core::api::actors::MAX_SHOWN_INPUTS);
+            let is_right = shown == (counted as usize).min(MAX_SHOWN_INPUTS);
             ensure!(is_right, Contract, "{} has {shown} parked, not {counted}", summary.name());
             let sleeps = counted > 0 && summary.condition == Condition::Asleep;
             self.totals.count("sleepers with parked inputs", sleeps.into());

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use decant_core::api::config::Config;
 use decant_core::api::door::{DoorId, DoorPool};
-use decant_core::api::tuning::Tuning;
+use decant_core::api::tuning::credit::Credit;
 use decant_core::ids::AddressKey;
 use fastrand::Rng;
 
@@ -133,7 +133,7 @@ impl Plan {
     fn add_slowness(&mut self, rng: &mut Rng) {
         if rng.u8(..5) == 0 {
             self.faults.extend([pick(rng, Fault::OF_SLOWNESS), pick(rng, Fault::OF_SLOWNESS)]);
-            self.config.tuning.checkup_every = Duration::from_millis(pick(rng, &[100, 300]));
+            self.config.tuning.health.checkup_every = Duration::from_millis(pick(rng, &[100, 300]));
         }
     }
 
@@ -164,7 +164,7 @@ impl Plan {
     pub(crate) fn is_prompt(&self, is_awake: bool) -> bool {
         let needs_no_store = is_awake && self.config.log_limit_bytes > 1 << 30;
         // With no pool for input, a client waits for each message's commit before the next.
-        let has_credit = self.config.tuning.input_pool_bytes > 1;
+        let has_credit = self.config.tuning.credit.input_pool_bytes > 1;
         self.is_gentle()
             && has_credit
             && (needs_no_store || !self.faults.iter().any(|it| it.is_of_store()))
@@ -219,7 +219,7 @@ fn with_little_credit(mut config: Config, rng: &mut Rng) -> Config {
     let (player, paid) = pick(rng, &[(200, 1), (200, 200), (2 << 10, 500)]);
     let (input_pool_bytes, owner_pool) =
         pick(rng, &[(1, 0), (1 << 20, 32 << 10), (1 << 20, 1 << 20)]);
-    config.tuning = Tuning {
+    config.tuning.credit = Credit {
         allowance_bytes: pick(rng, &[0, 150]),
         input_pool_bytes,
         owner_pool_bytes: (0, owner_pool),
@@ -230,7 +230,7 @@ fn with_little_credit(mut config: Config, rng: &mut Rng) -> Config {
         paid_resend_bytes: paid,
         // A closed connection would cost a plain client its channels, which the checks don't excuse.
         longest_stall: Duration::from_secs(60),
-        ..config.tuning
+        ..config.tuning.credit
     };
     config.tuning.check();
     config.access.player.messages_per_second = pick(rng, &[100, 500]);

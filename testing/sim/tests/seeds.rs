@@ -113,7 +113,7 @@ fn no_node_is_given_up_for_being_slow() {
     keeps_every_promise(100, |seed| {
         let faults = [Fault::Move, Fault::Drain, Fault::Join, Fault::SlowNode, Fault::SlowLink];
         let mut plan = Plan { storm: 8_000_000, fault_gap: 1_000_000, ..family(seed, &faults) };
-        plan.config.tuning.checkup_every = std::time::Duration::from_millis(100);
+        plan.config.tuning.health.checkup_every = std::time::Duration::from_millis(100);
         plan
     });
 }

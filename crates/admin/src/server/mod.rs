@@ -9,8 +9,8 @@ mod routes;
 
 use std::{net::SocketAddr, pin::Pin, sync::Arc, time::Duration};
 
+use decant_core::api::tuning::operator::ACTOR_COMMAND_TIMEOUT;
 use decant_core::api::{
-    actors::PATIENCE,
     backup::Manifest,
     operator::{Command, Refusal, Reply},
 };
@@ -36,7 +36,8 @@ pub(crate) fn move_time(hold_ms: u64) -> Duration {
 }
 
 /// How long a command about actors may take: its work, and then the commit of that.
-pub(crate) const ACTOR_TIME: Duration = PATIENCE.saturating_mul(3).checked_div(2).unwrap();
+pub(crate) const ACTOR_TIME: Duration =
+    ACTOR_COMMAND_TIMEOUT.saturating_mul(3).checked_div(2).unwrap();
 
 /// How much longer than others this command may take.
 pub(crate) fn extra_time(command: &Command) -> Duration {

@@ -61,7 +61,7 @@ impl Drain {
             output.result(&json!({ "draining": self.nodes }), || format!("Draining {names}."));
             return Ok(());
         }
-        let deadline = within.unwrap_or(Tuning::DEFAULT.drain_within);
+        let deadline = within.unwrap_or(Tuning::DEFAULT.drains.drain_within);
         let timeout = self.timeout.map_or(deadline + OVERTIME, Duration::from);
         let drained = interruptible(follow(&cluster.entry, &nodes, timeout)).await;
         let drained = drained.map_err(|failure| match failure.kind {

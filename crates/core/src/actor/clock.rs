@@ -2,12 +2,9 @@
 
 use std::time::Duration;
 
+use crate::api::tuning::actors::SLEW;
 use crate::snapshots::Sleep;
 use crate::time::{Instant, Now, WallTime};
-
-/// An actor's clock that is ahead of the wall clock runs slower by one part in this many, until the
-/// two agree.
-const SLEW: u32 = 16;
 
 /// It is the wall clock, unless the actor has seen a later time: on another node, or before this
 /// node's clock was set back. Waiting for the wall clock would then stop its timers for as long as

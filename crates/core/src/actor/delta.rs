@@ -6,13 +6,8 @@
 use memchr::memmem;
 use serde::{Deserialize, Serialize};
 
+use crate::api::tuning::actors::{ANCHOR, SHIFT};
 use crate::encoding::{encode_into, take};
-
-/// The two states count as agreeing again where this many bytes in a row are equal. Fewer would
-/// match a record's field names.
-const ANCHOR: usize = 32;
-/// How far an anchor may have shifted, beyond what the lengths of the states explain.
-const SHIFT: usize = 256;
 
 /// Adds `new`, and then copies `count` bytes of the old state, starting at `from`.
 #[derive(Serialize, Deserialize)]

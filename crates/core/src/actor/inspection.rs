@@ -5,9 +5,8 @@ use decant_wire::{Address, json};
 use super::parking::{Parked, Unrun};
 use super::state::{GameRunner, Halt};
 use super::{Actor, Replay, Setup};
-use crate::api::actors::{
-    ActorContents, MAX_SHOWN_BYTES, MAX_SHOWN_INPUTS, ParkedInput, ParkedSort,
-};
+use crate::api::actors::{ActorContents, ParkedInput, ParkedSort};
+use crate::api::tuning::operator::{MAX_SHOWN_BYTES, MAX_SHOWN_INPUTS};
 use crate::api::work::Worker;
 use crate::encoding::{Rope, take};
 use crate::ids::ParkedId;

@@ -8,11 +8,9 @@ use std::collections::{BTreeMap, VecDeque};
 use decant_wire::Address;
 use serde::{Deserialize, Serialize};
 
+use crate::api::tuning::actors::LETTER_WINDOW_BYTES;
 use crate::ids::{ActorId, AddressKey, StreamId};
 use crate::mail::{Content, Letter, Mail, Outgoing};
-
-/// What one stream may have on its way, and so in its receiver's mailbox.
-const WINDOW_BYTES: usize = 256 << 10;
 
 type OutletId = (ActorId, StreamId);
 
@@ -245,7 +243,7 @@ impl Outlet {
 
     /// Sends as many waiting letters as the window takes.
     fn send(&mut self, post: &mut Post, (receiver, stream): OutletId) {
-        while self.in_flight.1 < WINDOW_BYTES
+        while self.in_flight.1 < LETTER_WINDOW_BYTES
             && self.skips.first().is_none_or(|(before, _)| self.in_flight.0 < *before)
             && let Some(content) = self.unacked.get(self.in_flight.0)
         {

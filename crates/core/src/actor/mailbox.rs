@@ -187,9 +187,10 @@ impl Actor {
                 sessions.with(id, |session, feed| {
                     session.hear(feed, received);
                     let is_modest = session.taken() == session.ran
-                        && message_weight(&message) <= tuning.allowance_bytes;
-                    let fits =
-                        queue.bytes < tuning.mailbox_bytes || is_modest || session.client.backend;
+                        && message_weight(&message) <= tuning.credit.allowance_bytes;
+                    let fits = queue.bytes < tuning.credit.mailbox_bytes
+                        || is_modest
+                        || session.client.backend;
                     if !fits {
                         self.mailbox.turned_away.insert(id);
                     } else if seq == session.taken() + 1 {
@@ -219,7 +220,7 @@ impl Actor {
 
     /// Has gateways send again what found no room, once there is some.
     pub(super) fn call_back_the_turned_away(&mut self, setup: &Setup, report: &mut Report) {
-        if self.mailbox.from_clients.bytes <= setup.tuning.mailbox_bytes / 2 {
+        if self.mailbox.from_clients.bytes <= setup.tuning.credit.mailbox_bytes / 2 {
             for id in std::mem::take(&mut self.mailbox.turned_away) {
                 let out = &mut report.outputs;
                 self.runtime.sessions.with(id, |it, feed| it.tell(feed, News::Reattach, out));

@@ -45,7 +45,7 @@ use self::state::State;
 #[cfg(test)]
 pub(crate) use self::turn::Entry;
 pub(crate) use self::turn::only_ages;
-pub(crate) use self::visit::{Chores, Report, SLICE, Visit, save_twin};
+pub(crate) use self::visit::{Chores, Report, Visit, save_twin};
 use crate::api::access::Ban;
 use crate::api::game::Game;
 use crate::api::tuning::Tuning;

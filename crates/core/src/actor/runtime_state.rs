@@ -17,13 +17,13 @@ use super::session::Session;
 use super::sessions::Sessions;
 use super::turn::{Input, TurnRecord, TurnResult};
 use crate::api::game::{Output, ended_unanswered, never_answered};
+use crate::api::tuning::limits::SHORTEST_PERIOD;
 use crate::ids::{AddressKey, AskId, EffectId, SessionId, TimerId};
 use crate::mail::{Content, Letter, News, Outgoing};
 use crate::time::WallTime;
 
 /// MessagePack's nil, the answer of a handler that gave none.
 const NIL: Bytes = Bytes::from_static(&[0xc0]);
-const SHORTEST_PERIOD: Duration = Duration::from_millis(1);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Timer {

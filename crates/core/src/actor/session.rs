@@ -6,11 +6,9 @@ use serde::{Deserialize, Serialize};
 use super::feed::Feed;
 use super::unread::Unread;
 use crate::api::game::Client;
+use crate::api::tuning::actors::DEFERRED_ASK_BYTES;
 use crate::ids::{NodeId, SessionId};
 use crate::mail::{Epoch, News, Outgoing, Receipt, Wanted, delivery_weight};
-
-/// What an ask that waits for its answer counts as, with what the game is likely to keep for it.
-const DEFERRED_ASK_BYTES: usize = 1 << 10;
 
 /// The node that has the client's connection.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

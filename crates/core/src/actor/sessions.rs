@@ -11,14 +11,9 @@ use super::runtime_state::Sink;
 use super::session::Session;
 use super::turn::Input;
 use crate::api::game::Client;
+use crate::api::tuning::actors::{BYTES_BETWEEN_LOOKS, SWEEPS_TO_ATTACH};
 use crate::ids::{NodeId, SessionId};
 use crate::mail::{Dispatch, News, Outgoing, Receipt, delivery_weight, message_weight};
-
-/// Every gateway attaches again after a move. One that hasn't after this many sweeps is gone.
-const SWEEPS_TO_ATTACH: u32 = 2;
-/// Looking at every session is worth it after this many bytes were delivered, and a few more for
-/// each session.
-const BYTES_BETWEEN_LOOKS: usize = 16 << 10;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Sessions {

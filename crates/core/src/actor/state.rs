@@ -8,7 +8,8 @@ use decant_wire::{Address, Code, Failure};
 
 use super::turn::{Setting, TurnResult};
 use super::{Setup, delta};
-use crate::api::game::{Call, Instance, MAX_STATE_BYTES, Turn, catching, check_size};
+use crate::api::game::{Call, Instance, Turn, catching, check_size};
+use crate::api::tuning::limits::MAX_STATE_BYTES;
 use crate::api::work::{Admission, LOAD, SAVE, Worker};
 use crate::time::WallTime;
 

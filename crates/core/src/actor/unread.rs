@@ -12,10 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use super::feed::Feed;
 use super::newest::Newest;
+use crate::api::tuning::actors::SPARE_MARKS;
 use crate::mail::delivery_weight;
-
-/// The marks of replaced pushes are tidied once they are this many more than half of all.
-const SPARE_MARKS: usize = 16;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Unread {

@@ -14,15 +14,13 @@ use super::state::{GameRunner, Halt};
 use super::turn::{Entry, Input};
 use super::{Actor, Clock, Setup, delta};
 use crate::api::actors::Remedy;
+use crate::api::tuning::turns::SLICE;
 use crate::api::work::Worker;
 use crate::encoding::{Rope, encode, encode_into};
 use crate::ids::Generation;
 use crate::mail::{Envelope, News, Outgoing};
 use crate::snapshots::Snapshot;
 use crate::time::{Instant, Now};
-
-/// How long an actor runs turns before it lets the next one have the worker.
-pub(crate) const SLICE: Duration = Duration::from_millis(1);
 
 pub(crate) struct Visit {
     pub(crate) setup: Arc<Setup>,

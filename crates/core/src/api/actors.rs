@@ -2,22 +2,12 @@
 
 use std::fmt;
 use std::str::FromStr;
-use std::time::Duration;
 
 use decant_wire::{Address, AddressError};
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{ActorId, ParkedId};
 use crate::time::WallTime;
-
-/// A node gives a command about actors up after this long.
-pub const PATIENCE: Duration = Duration::from_secs(15);
-
-/// A larger state is not turned into JSON, which can take a hundred times its memory.
-pub const MAX_SHOWN_BYTES: usize = 4 << 20;
-
-/// How many of an actor's parked inputs are shown.
-pub const MAX_SHOWN_INPUTS: usize = 1000;
 
 /// Ends the problem of a node that has parked inputs.
 pub const SEE_PARKED: &str = "see `decant parked`";
@@ -245,6 +235,6 @@ pub struct ActorContents {
     pub timers: usize,
     /// How many effects haven't returned.
     pub effects: usize,
-    /// Its oldest parked inputs, [`MAX_SHOWN_INPUTS`] at most.
+    /// Its oldest parked inputs, `MAX_SHOWN_INPUTS` at most.
     pub parked: Vec<ParkedInput>,
 }

@@ -1,16 +1,12 @@
 //! Client connections, as the protocol sees them: authenticated, and already cut into frames.
 
-use std::time::Duration;
-
 use decant_wire::{Address, ClientFrame, DoorFrame, Failure};
 use serde::{Deserialize, Serialize};
 
 use super::access::SubjectId;
 use super::trust::KeyName;
+use crate::api::tuning::gateway::EXPIRY_LEEWAY;
 use crate::time::WallTime;
-
-/// Allows for a clock that is ahead of that of the token's issuer.
-const EXPIRY_LEEWAY: Duration = Duration::from_secs(5);
 
 /// What a verified token says.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

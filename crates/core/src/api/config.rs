@@ -10,9 +10,6 @@ use super::door::DoorPool;
 use super::tuning::Tuning;
 use crate::ids::{AddressKey, DiskId, NodeId};
 
-/// How often a node is pinged by those that watch it.
-pub const PING_INTERVAL: Duration = Duration::from_millis(300);
-
 /// What the other nodes know about this one.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {

@@ -7,19 +7,9 @@ use bytes::Bytes;
 use decant_wire::{Address, Code, Failure, Message};
 use serde::{Deserialize, Serialize};
 
+use crate::api::tuning::limits::{MAX_BODY_BYTES, PANIC_CHARS};
 use crate::ids::{AskId, EffectId, Generation, SessionId, TimerId};
 use crate::time::WallTime;
-
-/// The largest body of a message that a turn or an effect may make. A turn that makes a larger one
-/// is undone, and fails with [`Code::TooLarge`].
-pub const MAX_BODY_BYTES: usize = 4 << 20;
-
-/// The largest state that an actor may have, as saved. A turn that makes a larger one is undone. A
-/// replayed actor isn't saved after each turn, so it halts instead, at its next snapshot.
-pub const MAX_STATE_BYTES: usize = 512 << 20;
-
-/// How much of a panic's message is kept. It is logged, and may quote a whole state.
-const PANIC_CHARS: usize = 1000;
 
 /// Makes and loads the game's actors.
 pub trait Game {

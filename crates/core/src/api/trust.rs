@@ -10,8 +10,6 @@ use crate::encoding::encode_into;
 use crate::ids::SessionId;
 use crate::time::WallTime;
 
-/// Limiting the size of a token or a pass limits what it costs to check one from a stranger.
-pub const MAX_TOKEN_BYTES: usize = 8 << 10;
 /// No JWT begins like this.
 const PASS_PREFIX: &str = "pass:";
 

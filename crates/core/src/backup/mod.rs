@@ -14,12 +14,11 @@
 mod restore;
 mod writer;
 
-use std::time::Duration;
-
 pub(crate) use self::restore::Restore;
 use self::writer::Writer;
 use crate::api::backup::{BackupOrder, BackupStatus, BackupStep, Cut, CutNumber, Part};
 use crate::api::operator::{Notice, Standing};
+use crate::api::tuning::backups::ABANDONED_AFTER;
 use crate::api::work::{Done, JobId};
 use crate::cluster::records::LogStart;
 use crate::context::{Budget, Context};
@@ -28,9 +27,6 @@ use crate::ids::{NodeId, Range};
 use crate::log::{Chain, Log, Page, Source};
 use crate::recovery::Reading;
 use crate::time::Instant;
-
-/// A backup is abandoned if no request about it has come for this long.
-const ABANDONED_AFTER: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 enum Step {

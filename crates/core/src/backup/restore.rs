@@ -15,10 +15,6 @@ use crate::log::{Log, Record};
 use crate::recovery::check_index;
 use crate::snapshots::{Sleep, Wake};
 
-/// The actors that were awake wake this far apart, unless mail comes for them sooner. Otherwise all
-/// of a large cluster's would be loaded by the founder, before it could hand any on.
-const WAKE_GAP: Duration = Duration::from_micros(200);
-
 #[derive(Debug)]
 pub(crate) struct Restore {
     /// The keys of the indexes that are yet to be read.
@@ -48,7 +44,7 @@ impl Restore {
                 return Err("an index of the backup has an unknown record".into());
             };
             if place.wake == Wake::Now {
-                self.wakes_in += WAKE_GAP;
+                self.wakes_in += cx.config.tuning.backups.wake_gap;
                 let due = Some(cx.now.wall + self.wakes_in);
                 place.wake = Wake::Later(Sleep { due, ..Sleep::default() });
             }

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use crate::actor::{Setup, interruption, save_twin};
 use crate::api::Action;
 use crate::api::backup::{Export, Part};
+use crate::api::tuning::backups::{BATCH_ACTORS, BATCH_BYTES};
+use crate::api::tuning::operator::ACTORS_NAMED;
 use crate::api::work::{Done, JobId, Lane, Worker};
 use crate::context::{Budget, Context};
 use crate::encoding::{Rope, encode_into};
@@ -13,11 +15,6 @@ use crate::ids::{self, ActorId, Range};
 use crate::log::{INDEX_SEAL, Record};
 use crate::recovery::RecoveredState;
 use crate::snapshots::{Fetched, Fetcher, Image, Item, Object, ObjectId, Packer, Parcel, Wake};
-
-/// A batch ends when it reaches either of these limits, which bounds a backup's memory use.
-const BATCH_BYTES: usize = 16 << 20;
-const BATCH_ACTORS: usize = 4096;
-const HALTED_NAMED: usize = 10;
 
 /// Tells the backup's fetches from the host's.
 struct FetchedForBackup(Fetched);
@@ -174,7 +171,7 @@ impl Packed {
                 let image = Image::decode(bytes.joined())?.contents().expect("it is in memory");
                 match save_twin(setup, worker, &image) {
                     Ok(snapshot) => bytes = snapshot.encode(Rope::default()),
-                    Err(why) if self.part.halted.len() < HALTED_NAMED => self.part.halted.push(why),
+                    Err(why) if self.part.halted.len() < ACTORS_NAMED => self.part.halted.push(why),
                     Err(_) => {}
                 }
             }

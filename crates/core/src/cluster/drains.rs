@@ -9,19 +9,9 @@ use std::time::Duration;
 use super::view::View;
 use crate::api::config::Config;
 use crate::api::operator::{Health, Standing};
+use crate::api::tuning::drains::LULL_COMMITS;
 use crate::ids::NodeId;
 use crate::time::Instant;
-
-/// A burst is over once no request has come for this long, plus a few commit intervals.
-const LULL: Duration = Duration::from_millis(100);
-const LULL_COMMITS: u32 = 10;
-const LONGEST_BURST: Duration = Duration::from_secs(2);
-/// After a burst every node writes to the directory, so they start at different times. Each further
-/// drain spreads the starts over this much more, up to the longest burst.
-const STAGGER_PER_DRAIN: Duration = Duration::from_millis(40);
-/// Balancing pauses while nodes are drained one after another. It resumes when a drain is stuck, or
-/// shortly after the last one ends.
-const BETWEEN_DRAINS: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub(crate) struct ConcurrentDrains {
@@ -41,21 +31,24 @@ impl ConcurrentDrains {
         let draining = draining.filter(|it| it.health != Health::Emptying);
         self.count(draining.count(), config, now);
         if now < self.burst.1 {
-            let span = STAGGER_PER_DRAIN * self.draining.saturating_sub(1) as u32;
-            self.stagger = span.min(LONGEST_BURST).mul_f64(me.0 as f64 / u64::MAX as f64);
+            let span =
+                config.tuning.drains.stagger_per_drain * self.draining.saturating_sub(1) as u32;
+            self.stagger =
+                span.min(config.tuning.drains.longest_burst).mul_f64(me.0 as f64 / u64::MAX as f64);
         }
     }
 
     fn count(&mut self, draining: usize, config: &Config, now: Instant) {
         let before = std::mem::replace(&mut self.draining, draining);
         if draining != before {
-            let stuck_after = config.tuning.drain_within * 2 / 3;
-            self.goes_on_until = now + if draining > 0 { stuck_after } else { BETWEEN_DRAINS };
+            let stuck_after = config.tuning.drains.drain_within * 2 / 3;
+            self.goes_on_until =
+                now + if draining > 0 { stuck_after } else { config.tuning.drains.between_drains };
         }
         if draining > before {
             let began = if self.is_gathering(now) { self.burst.0 } else { now };
-            let lull = LULL + config.commit_interval * LULL_COMMITS;
-            self.burst = (began, (now + lull).min(began + LONGEST_BURST));
+            let lull = config.tuning.drains.lull + config.commit_interval * LULL_COMMITS;
+            self.burst = (began, (now + lull).min(began + config.tuning.drains.longest_burst));
         }
     }
 

@@ -1,18 +1,11 @@
 //! Chooses whom to ask where an actor is, when its owner doesn't answer.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use crate::api::config::PING_INTERVAL;
+use crate::api::tuning::liveness::PING_COUNTS_FOR;
+use crate::api::tuning::mail::{LOOKUPS_PER_TICK, LOOKUPS_PER_TICK_IF_CUT_OFF};
 use crate::ids::NodeId;
 use crate::time::Instant;
-
-/// Lookups only stand in for a view that is behind, so they may be slow but must be few.
-const PER_TICK: u32 = 4;
-/// Without the directory they are the only way to find an actor that has moved.
-const PER_TICK_IF_CUT_OFF: u32 = 32;
-/// A peer counts as running for this long after its last ping.
-const PING_COUNTS_FOR: Duration = PING_INTERVAL.saturating_mul(2);
 
 #[derive(Debug, Default)]
 pub(crate) struct Lookups {
@@ -28,7 +21,8 @@ impl Lookups {
 
     pub(crate) fn tick(&mut self, now: Instant, reaches_directory: bool) {
         self.pinged_by.retain(|_, pinged| now.since(*pinged) < PING_COUNTS_FOR);
-        self.left_this_tick = if reaches_directory { PER_TICK } else { PER_TICK_IF_CUT_OFF };
+        self.left_this_tick =
+            if reaches_directory { LOOKUPS_PER_TICK } else { LOOKUPS_PER_TICK_IF_CUT_OFF };
     }
 
     /// The peer to ask, unless this tick's lookups are used up.

@@ -7,12 +7,9 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::records::ShardRecord;
+use crate::api::tuning::mail::REDIRECTS_REMEMBERED;
 use crate::ids::{ActorId, Generation, NodeId, Range};
 use crate::range_map::RangeMap;
-
-/// Redirects are counted for this many messages, which is enough for a drain. Then the count starts
-/// again.
-const REDIRECTS_REMEMBERED: usize = 1 << 14;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Route {

@@ -6,9 +6,7 @@
 
 use super::view::{Member, View};
 use crate::api::config::Identity;
-
-/// An average node's share is given away in about this many parts.
-const PARTS: f64 = 16.0;
+use crate::api::tuning::placement::PARTS;
 
 /// The share of a shard that is cut for moving.
 pub(crate) fn move_unit(view: &View) -> f64 {

@@ -77,7 +77,7 @@ impl Writes {
 
     /// How long an answer takes at most, unless the directory is in trouble.
     pub(crate) fn patience(&self, tuning: &Tuning) -> Duration {
-        let (least, most) = tuning.claim_patience;
+        let (least, most) = tuning.handoff.wait_for_claim;
         self.round_trip.timeout().unwrap_or(most).clamp(least, most)
     }
 

@@ -5,17 +5,9 @@ use std::time::Duration;
 use crate::api::Action;
 use crate::api::door::{DoorAction, Ownership};
 use crate::api::operator::Notice;
+use crate::api::tuning::doors::{ANNOUNCE_AGAIN_AFTER, ANSWER_FOR};
 use crate::context::Context;
 use crate::time::Instant;
-
-/// A node that is frozen or cut off stops answering ARP requests for its doors within this time,
-/// and at the latest when its lease ends. So it is silent before another node can take them over.
-const ANSWER_FOR: Duration = Duration::from_millis(900);
-const RENEWALS: u32 = 3;
-const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// While the source still waits for the network, the announcement is repeated after the first of
-/// these times, and then ever more rarely: a provider may start its slow work over at each call.
-const REPEAT_AFTER: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(120));
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Step {
@@ -48,7 +40,7 @@ impl DoorAddress {
             step: Step::Closed(Instant(0)),
             wanted: false,
             announced: None,
-            repeat_after: REPEAT_AFTER.0,
+            repeat_after: ANNOUNCE_AGAIN_AFTER.0,
             renew_at: Instant(0),
             room: 0,
             failure: None,
@@ -82,13 +74,13 @@ impl DoorAddress {
     pub(super) fn announce_again(&mut self, cx: &Context) {
         self.wanted = true;
         if self.announced.take_if(|at| cx.is_past(*at + self.repeat_after)).is_some() {
-            self.repeat_after = (self.repeat_after * 4).min(REPEAT_AFTER.1);
+            self.repeat_after = (self.repeat_after * 4).min(ANNOUNCE_AGAIN_AFTER.1);
         }
     }
 
     pub(super) fn give_up(&mut self) {
         (self.wanted, self.announced, self.renew_at) = (false, None, Instant(0));
-        self.repeat_after = REPEAT_AFTER.0;
+        self.repeat_after = ANNOUNCE_AGAIN_AFTER.0;
     }
 
     pub(super) fn opened(&mut self, room: usize) {
@@ -106,8 +98,8 @@ impl DoorAddress {
 
     pub(super) fn failed(&mut self, cx: &mut Context, ownership: Ownership, reason: String) {
         self.step = match self.step {
-            Step::Opening => Step::Closed(cx.after(RETRY_AFTER)),
-            Step::Announcing => Step::Open(cx.after(RETRY_AFTER)),
+            Step::Opening => Step::Closed(cx.after(cx.config.tuning.doors.reopen_after)),
+            Step::Announcing => Step::Open(cx.after(cx.config.tuning.doors.reopen_after)),
             Step::Closed(_) | Step::Open(_) => return,
         };
         let failure = format!("door {} is not served: {reason}", ownership.door);
@@ -126,7 +118,7 @@ impl DoorAddress {
         }
         if cx.is_past(self.renew_at) {
             let span = ANSWER_FOR.min(lease_until.since(cx.now.instant));
-            self.renew_at = cx.after(span / RENEWALS);
+            self.renew_at = cx.after(span / cx.config.tuning.doors.renewals);
             cx.act(Action::Door(ownership, DoorAction::AnswerArp(span)));
         }
         if self.announced.is_none() && matches!(self.step, Step::Open(at) if cx.is_past(at)) {

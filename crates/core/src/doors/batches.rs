@@ -4,20 +4,10 @@
 use std::fmt;
 use std::time::Duration;
 
+use crate::api::tuning::doors::{BATCH_SIZES, BATCH_TIMEOUTS, RECENT_BATCHES, REMEMBERED_BATCHES};
 use crate::context::Context;
 use crate::load::{Urgency, Work};
 use crate::time::Instant;
-
-/// A player waits for the whole of its batch, on both nodes, so a batch is small. It grows only where
-/// round trips are so long that small ones couldn't keep the pace.
-const SIZES: (usize, usize) = (12, 256);
-/// A batch times out before its clients would begin to retransmit. If the nodes or recent batches
-/// were slow, the timeout grows, since a short one would only freeze the same players again and again.
-const TIMEOUTS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(10));
-/// How many batches count for the timeout, and how many for the shortest hold. That one must not
-/// follow a queue at the target, since larger batches would only lengthen it.
-const RECENT: usize = 3;
-const REMEMBERED: usize = 24;
 
 #[derive(Debug, Default)]
 pub(super) struct Batches {
@@ -32,18 +22,23 @@ impl Batches {
     }
 
     pub(super) fn timeout(&self, cx: &Context, retries: u32) -> Duration {
-        let slowest = self.holds(RECENT).max().unwrap_or_default().max(cx.pressure.peak());
-        (slowest * 4).max(TIMEOUTS.0).saturating_mul(2u32.saturating_pow(retries)).min(TIMEOUTS.1)
+        let slowest = self.holds(RECENT_BATCHES).max().unwrap_or_default().max(cx.pressure.peak());
+        (slowest * 4)
+            .max(BATCH_TIMEOUTS.0)
+            .saturating_mul(2u32.saturating_pow(retries))
+            .min(BATCH_TIMEOUTS.1)
     }
 
     /// What the gentle pace brings in the shortest hold, or the floor in the time of a slow batch.
     pub(super) fn next_size(&self, cx: &Context) -> usize {
-        let quickest = self.holds(REMEMBERED).min().filter(|_| self.batches.len() >= RECENT);
-        let slowest = self.holds(RECENT).max().unwrap_or(cx.pressure.peak());
+        let quickest =
+            self.holds(REMEMBERED_BATCHES).min().filter(|_| self.batches.len() >= RECENT_BATCHES);
+        let slowest = self.holds(RECENT_BATCHES).max().unwrap_or(cx.pressure.peak());
         let within =
             |urgency, time: Duration| cx.pace.rate(Work::Clients, urgency) * time.as_secs_f64();
         let gentle = within(Urgency::Awaited, quickest.unwrap_or_default());
-        (gentle.max(within(Urgency::Floor, slowest * 2)) as usize).clamp(SIZES.0, SIZES.1)
+        (gentle.max(within(Urgency::Floor, slowest * 2)) as usize)
+            .clamp(BATCH_SIZES.0, BATCH_SIZES.1)
     }
 
     pub(super) fn add(&mut self, sockets: usize, picked: Instant, released: Instant) {

@@ -4,12 +4,8 @@
 //! source connects to the door itself. The move is confirmed if that connection is accepted, and no
 //! packet has come to the source meanwhile.
 
-use std::time::Duration;
-
+use crate::api::tuning::doors::QUIET_TIME;
 use crate::time::Instant;
-
-/// How long no packet must have come here, or since a probe failed, before the next probe.
-const QUIET_TIME: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 enum Step {

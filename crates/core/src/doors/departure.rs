@@ -16,24 +16,15 @@ use super::move_id;
 use crate::api::Action;
 use crate::api::door::{DoorAction, DoorEvent, Ownership};
 use crate::api::operator::{Notice, Phase};
-use crate::context::{Context, TICK};
+use crate::api::tuning::doors::{DIVERT_TIMEOUT, MAX_RETRIES, SILENCE_TIMEOUT, SLOW_STEP};
+use crate::api::tuning::liveness::TICK;
+use crate::context::Context;
 use crate::gateway::Gateway;
 use crate::hold_points::HoldPoints;
 use crate::ids::{ConnectionId, NodeId};
 use crate::load::{Urgency, Work};
 use crate::peer::Traffic;
 use crate::time::Instant;
-
-/// The rest between two batches when no connection was ready.
-const EMPTY_PICK_INTERVAL: Duration = Duration::from_millis(5);
-/// The least rest between two batches, in which both nodes get to their players.
-const LEAST_REST: Duration = Duration::from_micros(500);
-/// A move that has released nothing is undone after this many retries, or this long a silence.
-const MAX_RETRIES: u32 = 3;
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
-const DIVERT_TIMEOUT: Duration = Duration::from_secs(10);
-/// A step that takes longer than this is worth telling an operator of.
-const SLOW: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 enum Stage {
@@ -142,7 +133,7 @@ impl Departure {
     /// What holds the move up, if it is slow.
     pub(super) fn obstacle(&self, cx: &Context) -> Option<String> {
         let (door, target) = (self.ownership.door, cx.view.name(self.target));
-        let slow = cx.is_past(self.since + SLOW);
+        let slow = cx.is_past(self.since + SLOW_STEP);
         Some(match self.stage {
             _ if self.retries > MAX_RETRIES => {
                 format!("{target} fails to take the sockets of door {door}")
@@ -262,7 +253,7 @@ impl Departure {
         (self.released, self.retries) = (self.number, 0);
         self.send(cx, Request::Inject(Vec::new()));
         self.act(cx, DoorAction::Release);
-        self.rest(cx, LEAST_REST);
+        self.rest(cx, cx.config.tuning.doors.least_rest);
     }
 
     /// Gives the batch back, and freezes no other until the target has been heard again.
@@ -373,7 +364,7 @@ impl Departure {
             self.enter(cx, Stage::Freezing);
             self.act(cx, DoorAction::Freeze);
         } else if left > 0 {
-            self.rest(cx, EMPTY_PICK_INTERVAL);
+            self.rest(cx, cx.config.tuning.doors.empty_pick_interval);
         } else {
             address.give_up();
             self.act(cx, DoorAction::Yield);

@@ -38,13 +38,6 @@ use crate::ids::{MoveId, NodeId};
 use crate::load::Cargo;
 use crate::time::Instant;
 
-/// The most doors of one node that have sockets to move; only one does so at a time. Doors that
-/// only wait don't count, or a drain would last as long as several slow hooks in a row.
-const MAX_DEPARTURES: usize = 8;
-/// The limit is lower while other nodes drain too, or all of them would write all their doors'
-/// records in the same moment.
-const DEPARTURES_BESIDE_OTHER_DRAINS: usize = 2;
-
 /// What the doors need to know about drains, this node's and those of others.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Drains {
@@ -261,7 +254,11 @@ impl Doors {
         }
         let mut departures =
             self.departures().filter(|it| !it.is_idle()).count() + self.writing.len();
-        let most = if drains.count > 1 { DEPARTURES_BESIDE_OTHER_DRAINS } else { MAX_DEPARTURES };
+        let most = if drains.count > 1 {
+            cx.config.tuning.doors.departures_beside_other_drains
+        } else {
+            cx.config.tuning.doors.max_departures
+        };
         for (last, next) in self.planner.own_writes(cx, drains) {
             // The plan was made from the view, which may lack this node's last write.
             if self.record(cx, next.door) != last {

@@ -1,7 +1,6 @@
 //! The doors of the whole cluster, as the view shows them, and this node's part in placing them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use super::Drains;
 use super::plan::{self, Assignment, Place};
@@ -14,11 +13,6 @@ use crate::ids::NodeId;
 use crate::load::Cargo;
 use crate::placer;
 use crate::time::Instant;
-
-/// Doors are first placed, or evened out, only once no node has come or gone for this long.
-const STABLE_FOR: Duration = Duration::from_secs(1);
-/// A node that should claim a door and doesn't may be cut off, so after this long another tries.
-const CLAIM_TIMEOUT: Duration = Duration::from_millis(700);
 
 /// The nodes that should have doors.
 pub(super) fn eligible_nodes(cx: &Context) -> impl Iterator<Item = NodeId> {
@@ -105,7 +99,8 @@ impl Planner {
             return Vec::new();
         }
         if !eligible_nodes(cx).eq(self.eligible.iter().copied()) {
-            (self.eligible, self.stable_at) = (eligible_nodes(cx).collect(), cx.after(STABLE_FOR));
+            (self.eligible, self.stable_at) =
+                (eligible_nodes(cx).collect(), cx.after(cx.config.tuning.doors.stable_for));
         }
         let (is_stable, mut places) = (cx.is_past(self.stable_at), places(cx));
         places.retain(|&(door, _)| is_stable || cx.view.door(door).is_some());
@@ -169,7 +164,8 @@ impl Planner {
     /// The planned node, and after each timeout the next one.
     fn claimant(&self, cx: &Context, door: DoorId, planned: NodeId) -> NodeId {
         let waited = cx.now.instant.since(self.unclaimed[&door]);
-        let timeouts = (waited.as_millis() / CLAIM_TIMEOUT.as_millis()) as usize;
+        let timeouts =
+            (waited.as_millis() / cx.config.tuning.doors.claim_timeout.as_millis()) as usize;
         let first = self.eligible.partition_point(|&node| node < planned);
         self.eligible[(first + timeouts) % self.eligible.len()]
     }

@@ -6,17 +6,13 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use super::plan::Assignment;
 use crate::api::door::DoorId;
+use crate::api::tuning::doors::NOTABLE_CHANGE;
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::time::Instant;
-
-/// Doors are counted this often, and whenever the node's connections have changed by this fraction.
-const COUNT_EVERY: Duration = Duration::from_secs(10);
-const NOTABLE_CHANGE: f64 = 0.05;
 
 /// The sizes of the doors that this node serves.
 #[derive(Debug, Default)]
@@ -33,7 +29,8 @@ impl Sizes {
         let change = connections.abs_diff(self.counted) as f64;
         let is_due = cx.is_past(self.count_at) || change > self.counted as f64 * NOTABLE_CHANGE;
         if is_due {
-            (self.count_at, self.counted) = (cx.after(COUNT_EVERY), connections);
+            (self.count_at, self.counted) =
+                (cx.after(cx.config.tuning.doors.count_every), connections);
         }
         is_due
     }

@@ -3,23 +3,15 @@
 //! Only what is new is refused. A socket that moves here and a channel that is resumed are taken
 //! whatever the limits say, so that no limit can hold up a drain or cost a message.
 
-use std::time::Duration;
-
 use decant_wire::{Address, ClientFrame, Code, DoorFrame, Failure};
 
 use super::expiry::Standing;
 use super::{Connection, Gateway, send};
-use crate::api::access::{Rate, Refused, SubjectId};
+use crate::api::access::{Refused, SubjectId};
 use crate::api::operator::Notice;
+use crate::api::tuning::gateway::{BACKEND_CHANNELS, PLAYER_CHANNELS, PLAYER_JOINS};
 use crate::context::Context;
 use crate::ids::ConnectionId;
-
-/// How many channels one connection may have open.
-const PLAYER_CHANNELS: usize = 64;
-const BACKEND_CHANNELS: usize = 16_384;
-/// An actor remembers a closed session for a while, so a player that joined and left at full speed
-/// would fill it up. This limit comes to 20 joins a second.
-const PLAYER_JOINS: Rate = Rate { amount: 256, per: Duration::from_millis(12_800) };
 
 impl Gateway {
     /// Decides on a hello.

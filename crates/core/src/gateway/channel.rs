@@ -8,11 +8,10 @@ use serde::{Deserialize, Serialize};
 use super::watchlist::Place;
 use super::window::Window;
 use crate::api::game::Client;
+use crate::api::tuning::credit::REPORT_BYTES;
 use crate::context::Context;
 use crate::ids::{ActorId, SessionId};
 use crate::mail::{Epoch, Mail, SessionMail, Wanted, message_weight};
-
-const REPORT_BYTES: usize = 2 << 10;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Unacked {
@@ -160,7 +159,7 @@ impl ChannelState {
 
     /// Tells the actor that this node holds the session, and asks for a little of what was missed.
     pub(super) fn attach(&mut self, cx: &mut Context, epoch: Epoch) {
-        self.ask_for(cx, epoch, Wanted::UpTo(cx.config.tuning.free_resend_bytes));
+        self.ask_for(cx, epoch, Wanted::UpTo(cx.config.tuning.credit.free_resend_bytes));
     }
 
     /// Asks for much of what was missed, if that is still needed. Returns the credit that it takes.
@@ -169,7 +168,7 @@ impl ChannelState {
         if !self.needs_resend() {
             return 0;
         }
-        let bytes = cx.config.tuning.paid_resend_bytes;
+        let bytes = cx.config.tuning.credit.paid_resend_bytes;
         self.ask_for(cx, epoch, Wanted::OneOrUpTo(bytes));
         (self.is_owed_one, self.reserved) = (true, self.reserved + bytes as usize);
         bytes as usize

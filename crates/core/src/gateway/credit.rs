@@ -20,18 +20,11 @@ use crate::api::Action;
 use crate::api::access::{Buckets, Rate, Refused, SubjectId};
 use crate::api::client::ClientAction;
 use crate::api::operator::Notice;
+use crate::api::tuning::credit::{BOOKKEEPING_BYTES, PRICE_OF_OPENING, WINDOW, WINDOW_BYTES};
 use crate::context::Context;
 use crate::ids::ConnectionId;
 use crate::mail::delivery_weight;
 use crate::time::Instant;
-
-/// A connection isn't read while it has more messages, or more bytes, unacknowledged than this.
-pub(super) const WINDOW: usize = 4096;
-const WINDOW_BYTES: usize = (2 << 20) + WINDOW * 128;
-/// What a waiting message takes beyond its weight, since it is also mail and in a mailbox.
-const BOOKKEEPING_BYTES: usize = 256;
-/// A join or a resume counts as this many messages, since it may wake an actor and cause a resend.
-const PRICE_OF_OPENING: u64 = 10;
 
 /// What all of a node's connections draw on.
 #[derive(Default)]
@@ -52,7 +45,7 @@ struct Pool(usize);
 
 impl Credit {
     fn free_input(&self, cx: &Context) -> usize {
-        cx.config.tuning.input_pool_bytes.saturating_sub(self.input.0)
+        cx.config.tuning.credit.input_pool_bytes.saturating_sub(self.input.0)
     }
 
     /// Has the driver hold large messages back while the pool of input is empty.
@@ -64,7 +57,7 @@ impl Credit {
     }
 
     fn free_output(&self, cx: &Context) -> usize {
-        cx.config.tuning.output_pool_bytes.saturating_sub(self.output.0)
+        cx.config.tuning.credit.output_pool_bytes.saturating_sub(self.output.0)
     }
 }
 
@@ -159,10 +152,10 @@ impl Connection {
 
     /// Whether a connection that holds this much output may draw on the pool for more.
     fn may_draw(&self, cx: &Context, credit: &Credit, held: usize) -> bool {
-        let (player, backend) = cx.config.tuning.unwritten_bytes;
+        let (player, backend) = cx.config.tuning.credit.unwritten_bytes;
         let most = if self.grant.backend { backend } else { player };
         let free = credit.free_output(cx);
-        free > 0 && held < most.min(cx.config.tuning.allowance_bytes + free)
+        free > 0 && held < most.min(cx.config.tuning.credit.allowance_bytes + free)
     }
 
     /// Pays for a delivery that has come, from what its channel has `reserved` or else from the
@@ -176,7 +169,7 @@ impl Connection {
         let (weight, unwritten) = (delivery_weight(delivery), self.account.unwritten);
         self.account.free_reserved(reserved);
         self.draw(cx, credit);
-        let has_room = unwritten + weight <= cx.config.tuning.allowance_bytes
+        let has_room = unwritten + weight <= cx.config.tuning.credit.allowance_bytes
             || self.may_draw(cx, credit, unwritten);
         let is_paid = reserved == weight || (has_room && !self.was_sent_too_much(cx, credit));
         // The subject has caused an answer even if it doesn't read it.
@@ -211,7 +204,8 @@ impl Connection {
     fn is_out_of_credit(&self, cx: &Context, credit: &Credit) -> bool {
         let (count, bytes) = self.account.unacked;
         count > WINDOW
-            || bytes > WINDOW_BYTES.min(cx.config.tuning.allowance_bytes + credit.free_input(cx))
+            || bytes
+                > WINDOW_BYTES.min(cx.config.tuning.credit.allowance_bytes + credit.free_input(cx))
             || !self.account.to_pay.is_empty()
     }
 
@@ -225,7 +219,9 @@ impl Connection {
 
         let pauses = self.is_out_of_credit(cx, credit) || !self.account.overflow.is_empty();
         let account = &mut self.account;
-        if account.asked.is_none() && account.unwritten > cx.config.tuning.allowance_bytes / 2 {
+        if account.asked.is_none()
+            && account.unwritten > cx.config.tuning.credit.allowance_bytes / 2
+        {
             account.asked = Some((account.unwritten, cx.now.instant));
             cx.act(Action::Client(id, ClientAction::ReportWritten));
         }
@@ -242,7 +238,7 @@ impl Connection {
 
     fn draw(&mut self, cx: &Context, credit: &mut Credit) {
         let Account { unacked, overflow, unwritten, reserved, drawn, .. } = &mut self.account;
-        let allowance = cx.config.tuning.allowance_bytes;
+        let allowance = cx.config.tuning.credit.allowance_bytes;
         let beyond = unacked.1.saturating_sub(allowance);
         let bookkeeping = unacked.0 * BOOKKEEPING_BYTES;
         let queued = if beyond > 0 { beyond + bookkeeping } else { 0 };
@@ -296,10 +292,10 @@ impl Gateway {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             let account = &mut connection.account;
             account.is_listed = false;
-            let is_stalled = account.unwritten > cx.config.tuning.allowance_bytes
+            let is_stalled = account.unwritten > cx.config.tuning.credit.allowance_bytes
                 && account
                     .asked
-                    .is_some_and(|(_, at)| cx.is_past(at + cx.config.tuning.longest_stall));
+                    .is_some_and(|(_, at)| cx.is_past(at + cx.config.tuning.credit.longest_stall));
             if is_stalled && self.shared.credit.free_output(cx) == 0 {
                 let reason = "this client doesn't read, and its node has no room for more output";
                 let why = refusal(cx, Refused::Stalled, Code::TooSlow, reason);
@@ -325,7 +321,7 @@ impl Gateway {
 
     /// How many connections can be exported together without making one message of them too large.
     pub(crate) fn most_to_export(&self, cx: &Context) -> usize {
-        let pool_bytes = cx.config.tuning.input_pool_bytes;
+        let pool_bytes = cx.config.tuning.credit.input_pool_bytes;
         if self.shared.credit.input.0 <= pool_bytes / 2 {
             return usize::MAX;
         }

@@ -5,7 +5,6 @@
 //! moment to name its channels, and is closed unless an actor knows one of them or it renews.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use decant_wire::{Code, Failure};
 use serde::{Deserialize, Serialize};
@@ -13,12 +12,10 @@ use serde::{Deserialize, Serialize};
 use super::admission::{expired, refusal};
 use super::{Connection, Gateway, unavailable};
 use crate::api::access::{Refused, SubjectId};
+use crate::api::tuning::gateway::TRIAL;
 use crate::context::Context;
 use crate::ids::ConnectionId;
 use crate::time::Instant;
-
-/// How long a connection on trial has to resume its channels, or to fetch a new token.
-const TRIAL: Duration = Duration::from_secs(5);
 
 /// Whether a connection has shown that it may stay.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

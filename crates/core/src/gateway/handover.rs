@@ -1,28 +1,24 @@
 //! Asks a client to reconnect to another node, when its socket can't be moved.
 
-use std::time::Duration;
-
 use decant_wire::DoorFrame;
 
 use super::expiry::Standing;
 use super::{Connection, Gateway, other_doors, send, superseded};
-use crate::api::trust::{MAX_TOKEN_BYTES, Pass, Trust};
+use crate::api::trust::{Pass, Trust};
+use crate::api::tuning::gateway::PASS_LIFE;
+use crate::api::tuning::limits::MAX_TOKEN_BYTES;
 use crate::context::Context;
 use crate::ids::{ConnectionId, NodeId};
 use crate::load::{Cargo, Load};
 use crate::placer;
-
-/// A client that was asked to hand over, and is still here, is asked again.
-const ASK_AGAIN_AFTER: Duration = Duration::from_secs(3);
-/// Each request brings a new pass, so this only has to cover a dial and the nodes' clocks.
-const PASS_LIFE: Duration = Duration::from_secs(120);
 
 impl Gateway {
     /// Asks a client to resume elsewhere, at the node `to` if there is a choice. One that stays is
     /// asked again, each time after twice as long.
     pub(super) fn ask(&mut self, cx: &mut Context, id: ConnectionId, to: Option<NodeId>) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        connection.ask_again_at = cx.after(ASK_AGAIN_AFTER * (1 << connection.asked.min(3)));
+        connection.ask_again_at =
+            cx.after(cx.config.tuning.gateway.ask_again_after * (1 << connection.asked.min(3)));
         connection.asked += 1;
         // A client that is asked again may be unable to reach the node that it was sent to.
         let url = (connection.asked == 1).then(|| url_of_one_node(cx, to)).flatten();
@@ -36,7 +32,7 @@ impl Gateway {
         // A load balancer can bring a handover back to the node that asked for it.
         let was_asked = self.connections[&old].asked > 0;
         if let Some(new) = self.connections.get_mut(&new).filter(|_| was_asked) {
-            new.ask_again_at = cx.after(ASK_AGAIN_AFTER);
+            new.ask_again_at = cx.after(cx.config.tuning.gateway.ask_again_after);
         }
         self.fail(cx, old, superseded());
     }

@@ -11,13 +11,11 @@ use decant_wire::{Code, DoorFrame, Failure};
 use super::{Connection, Gateway, send};
 use crate::api::Action;
 use crate::api::client::ClientAction;
+use crate::api::tuning::drains::MOST_VANISHED;
 use crate::context::Context;
 use crate::ids::{ConnectionId, NodeId};
 use crate::load::{Cargo, Urgency, Work};
 use crate::placer;
-
-/// If more than this part of a drain's clients is silent, the fault is likelier on the way to them.
-const MOST_VANISHED: u64 = 10;
 
 #[derive(Default)]
 pub(super) struct Leavers {
@@ -74,7 +72,7 @@ impl Gateway {
     pub(crate) fn ask_to_hand_over(&mut self, cx: &mut Context) {
         let is_open = |id: &ConnectionId| self.connections.get(id).is_some_and(|it| it.asked == 1);
         self.leavers.open.retain(is_open);
-        let window = cx.config.tuning.open_handovers.div_ceil(cx.drains.size().max(1));
+        let window = cx.config.tuning.drains.open_handovers.div_ceil(cx.drains.size().max(1));
         while let Some(&(id, to)) = self.leavers.unasked.last() {
             let urgency = match (self.leavers.open.len() < window, to) {
                 (true, None) => Urgency::Awaited,

@@ -27,7 +27,7 @@ use decant_wire::{Channel, ClientFrame, Code, DoorFrame, Failure};
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::connection::Connection;
-use self::credit::{Credit, WINDOW};
+use self::credit::Credit;
 pub(crate) use self::probes::ProbeMessage;
 use self::subjects::Subjects;
 use self::watchlist::Watchlist;
@@ -35,19 +35,16 @@ use crate::api::Action;
 use crate::api::access::Buckets;
 use crate::api::client::{ClientAction, ClientEvent};
 use crate::api::trust::Trust;
+use crate::api::tuning::credit::WINDOW;
+use crate::api::tuning::liveness::TICK;
 use crate::cluster::door_record::{DoorRecord, is_gone};
-use crate::context::{Context, TICK};
+use crate::context::Context;
 use crate::encoding::encode_into;
 use crate::ids::{ActorId, ConnectionId, Range, SessionId};
 use crate::load::Cargo;
 use crate::mail::Dispatch;
 use crate::placer;
 use crate::time::WallTime;
-
-/// An idle session is attached again this often within its timeout, which keeps it alive.
-const REFRESHES_PER_TIMEOUT: u32 = 3;
-/// How many other nodes a client is told of.
-const DOORS_NAMED: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Gateway {
@@ -243,8 +240,9 @@ impl Gateway {
                 connection.spend(cx, id, &mut self.shared);
             }
         }
-        let ticks =
-            (cx.config.session_timeout / REFRESHES_PER_TIMEOUT).as_millis() / TICK.as_millis();
+        let ticks = (cx.config.session_timeout / cx.config.tuning.gateway.refreshes_per_timeout)
+            .as_millis()
+            / TICK.as_millis();
         let first = self.refreshed_upto;
         let last = first.saturating_add(u128::MAX / ticks.max(1));
         self.refreshed_upto = last.wrapping_add(1);
@@ -294,7 +292,7 @@ fn other_doors(cx: &mut Context) -> Vec<String> {
     if let Some(balancer) = &cx.config.balancer {
         return vec![balancer.url.clone()];
     }
-    let doors = some_door_urls(cx, DOORS_NAMED);
+    let doors = some_door_urls(cx, cx.config.tuning.gateway.doors_named);
     if !doors.is_empty() {
         return doors;
     }
@@ -302,8 +300,11 @@ fn other_doors(cx: &mut Context) -> Vec<String> {
     let mut takers = placer::takers(cx, Cargo::Client, |it| it.id != cx.me.id);
     let start = start.checked_rem(takers.len()).unwrap_or(0);
     takers.rotate_left(start);
-    let mut urls: Vec<_> =
-        takers.iter().take(DOORS_NAMED).map(|it| it.identity().client_url.clone()).collect();
+    let mut urls: Vec<_> = takers
+        .iter()
+        .take(cx.config.tuning.gateway.doors_named)
+        .map(|it| it.identity().client_url.clone())
+        .collect();
     cx.random.shuffle(&mut urls);
     urls
 }

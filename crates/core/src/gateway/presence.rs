@@ -5,7 +5,6 @@
 //! owner of the actor.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use decant_wire::Channel;
 
@@ -13,13 +12,11 @@ use super::channel::Presence;
 use super::{Connection, Gateway, Shared};
 use crate::api::Action;
 use crate::api::client::ClientAction;
+use crate::api::tuning::gateway::TIME_TO_REATTACH;
 use crate::context::Context;
 use crate::ids::ConnectionId;
 use crate::mail::SessionMail;
 use crate::time::Instant;
-
-/// By this long after a handover, the actors have heard from the client's new node.
-const TIME_TO_REATTACH: Duration = Duration::from_secs(4);
 
 /// Connections that closed after they were asked to hand over, each with its deadline.
 pub(super) type HandedOver = VecDeque<(Instant, Box<Connection>)>;

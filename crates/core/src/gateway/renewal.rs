@@ -2,8 +2,6 @@
 //!
 //! The gateway says when it is time, so that a client needs neither a right clock nor a JWT parser.
 
-use std::time::Duration;
-
 use decant_wire::{Code, DoorFrame, Failure};
 
 use super::admission::{expired, refusal};
@@ -12,16 +10,10 @@ use super::watchlist::Watchlist;
 use super::{Connection, Gateway, send};
 use crate::api::access::Refused;
 use crate::api::client::Grant;
+use crate::api::tuning::gateway::{FIRST_REMINDER, REMINDER_PAUSES};
 use crate::context::Context;
 use crate::ids::ConnectionId;
 use crate::time::WallTime;
-
-/// How long before its token expires a client is first reminded, unless that is over half its life.
-const NOTICE: Duration = Duration::from_secs(60);
-/// The pauses between later reminders. They grow with the time since the expiry, within these.
-const PAUSES: (Duration, Duration) = (Duration::from_secs(20), Duration::from_secs(600));
-/// Tokens that were issued together expire together, and their reminders must not fill a pass.
-const REMINDERS_PER_TICK: usize = 500;
 
 impl Gateway {
     pub(super) fn renew(
@@ -52,18 +44,21 @@ impl Gateway {
     pub(super) fn plan_reminder(&mut self, cx: &Context, id: ConnectionId) {
         let Some(connection) = self.connections.get(&id) else { return };
         let life = connection.grant.expires.since(cx.now.wall);
-        self.remind_at(id, cx.now.wall + (life - NOTICE.min(life / 2)));
+        self.remind_at(id, cx.now.wall + (life - FIRST_REMINDER.min(life / 2)));
     }
 
     pub(super) fn send_reminders(&mut self, cx: &mut Context) {
         let now = cx.now.wall;
-        for _ in 0..REMINDERS_PER_TICK {
+        for _ in 0..cx.config.tuning.gateway.reminders_per_tick {
             let Some(&(_, id)) = self.reminders.first().filter(|(due, _)| *due <= now) else {
                 return;
             };
             let expires = self.connections[&id].grant.expires;
             send(cx, id, DoorFrame::Expiring { seconds: expires.since(now).as_secs() as u32 });
-            self.remind_at(id, now + now.since(expires).clamp(PAUSES.0, PAUSES.1));
+            self.remind_at(
+                id,
+                now + now.since(expires).clamp(REMINDER_PAUSES.0, REMINDER_PAUSES.1),
+            );
         }
     }
 

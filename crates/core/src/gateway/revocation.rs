@@ -7,12 +7,10 @@ use super::{Gateway, refuse};
 use crate::api::access::{ConnectionFilter, ConnectionInfo, ConnectionList, Refused, SubjectId};
 use crate::api::client::Grant;
 use crate::api::trust::Trust;
+use crate::api::tuning::operator::MOST_LISTED;
 use crate::context::Context;
 use crate::ids::ConnectionId;
 use crate::mail::SessionMail;
-
-/// A list is made in one pass of the event loop, and sent in one answer.
-const MOST_LISTED: usize = 10_000;
 
 impl Gateway {
     /// Whether an operator has withdrawn what this grant gave.

@@ -11,14 +11,12 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::channel::ChannelState;
-use super::credit::WINDOW;
 use super::send;
-use crate::context::{Context, TICK};
+use crate::api::tuning::credit::WIDEST_WINDOW;
+use crate::api::tuning::liveness::TICK;
+use crate::context::Context;
 use crate::ids::{ConnectionId, NodeId};
 use crate::time::Instant;
-
-/// What a library gives one channel unless it is told otherwise.
-const WIDEST: usize = WINDOW / 2;
 
 /// What this gateway has on its way to each node.
 #[derive(Default)]
@@ -57,7 +55,7 @@ impl Owners {
         state: &mut ChannelState,
     ) {
         let (allowed, width) = (self.charge(cx, state), state.window.width());
-        if width < WIDEST && allowed > width && cx.is_past(state.window.changed_at + TICK) {
+        if width < WIDEST_WINDOW && allowed > width && cx.is_past(state.window.changed_at + TICK) {
             announce(cx, id, state, 2 * width);
         }
     }
@@ -77,33 +75,33 @@ impl Owners {
         self.release(state);
         let (tuning, count) = (&cx.config.tuning, state.unacked.len());
         if count == 0 && state.window.narrowed_to.is_none() {
-            return WIDEST;
+            return WIDEST_WINDOW;
         }
         let Some(owner) = cx.routes.get(state.actor).map(|route| route.owner) else {
-            return WIDEST;
+            return WIDEST_WINDOW;
         };
-        let bytes = state.unacked_bytes + count * tuning.message_price_bytes;
+        let bytes = state.unacked_bytes + count * tuning.credit.message_price_bytes;
         if count > 0 {
             *self.0.entry(owner).or_default() += bytes;
             state.window.charged = Some((owner, bytes));
         }
-        let (pool, least) = tuning.owner_pool_bytes;
+        let (pool, least) = tuning.credit.owner_pool_bytes;
         let part = (pool / cx.view.member_count().max(1)).max(least);
         let free = part.saturating_sub(self.0.get(&owner).copied().unwrap_or(0));
-        let each = bytes.checked_div(count).unwrap_or(tuning.message_price_bytes).max(1);
+        let each = bytes.checked_div(count).unwrap_or(tuning.credit.message_price_bytes).max(1);
         // Powers of two, so that a pool that fills slowly costs few frames.
-        1 << (free / each).clamp(1, WIDEST).ilog2()
+        1 << (free / each).clamp(1, WIDEST_WINDOW).ilog2()
     }
 }
 
 impl Window {
     fn width(&self) -> usize {
-        self.narrowed_to.map_or(WIDEST, |messages| messages as usize)
+        self.narrowed_to.map_or(WIDEST_WINDOW, |messages| messages as usize)
     }
 }
 
 fn announce(cx: &mut Context, id: ConnectionId, state: &mut ChannelState, width: usize) {
     state.window.changed_at = cx.now.instant;
-    state.window.narrowed_to = (width < WIDEST).then_some(width as u32);
+    state.window.narrowed_to = (width < WIDEST_WINDOW).then_some(width as u32);
     send(cx, id, DoorFrame::Window { channel: state.session.channel(), messages: width as u32 });
 }

@@ -48,6 +48,7 @@ use self::target::Arrival;
 pub(crate) use self::transfer::Transfer;
 use crate::actor::Exported;
 use crate::api::operator::MoveStatus;
+use crate::api::tuning::handoff::RENUNCIATION_KEPT;
 use crate::cluster::records::ShardRecord;
 use crate::cluster::shares::Shares;
 use crate::context::{Budget, Context};
@@ -59,14 +60,6 @@ use crate::log::Log;
 use crate::mail::Envelope;
 use crate::peer::Traffic;
 use crate::time::Instant;
-
-/// How many shards a node takes in at once, so that their copying doesn't slow its own players.
-const ARRIVALS_AT_ONCE: usize = 2;
-/// A dead node's actors are unavailable until they arrive, so more of those shards are taken at
-/// once.
-const RECOVERIES_AT_ONCE: usize = 8;
-/// How long a target remembers that it renounced a move, in case the source missed the message.
-const RENUNCIATION_KEPT: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum ToTarget {
@@ -235,8 +228,11 @@ impl Handoffs {
     ) -> Option<Objection> {
         let range = offer.record.range;
         let incoming = || self.arrivals.values().filter(|arrival| arrival.is_incoming());
-        let at_once =
-            if offer.purpose == Purpose::Recovery { RECOVERIES_AT_ONCE } else { ARRIVALS_AT_ONCE };
+        let at_once = if offer.purpose == Purpose::Recovery {
+            cx.config.tuning.handoff.recoveries_at_once
+        } else {
+            cx.config.tuning.handoff.arrivals_at_once
+        };
         // A range may be in only one move at a time, or the second move could erase what the first
         // wrote to the log.
         let mut ranges = self
@@ -318,7 +314,7 @@ impl Handoffs {
         let is_silent = cx.writes.is_one_overdue(tuning, cx.now.instant)
             || self.departures.values().any(Departure::is_repairing);
         let doubled = cx.writes.patience(tuning) * (1 << self.undone_claims.min(16));
-        (!is_silent).then(|| doubled.min(tuning.claim_patience.1))
+        (!is_silent).then(|| doubled.min(tuning.handoff.wait_for_claim.1))
     }
 
     pub(crate) fn tick(&mut self, cx: &Context) {

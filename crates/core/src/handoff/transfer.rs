@@ -7,14 +7,12 @@ use bytes::Bytes;
 
 use super::{Offer, Progress, ToTarget};
 use crate::api::operator::{MoveStatus, Notice};
+use crate::api::tuning::handoff::LONGEST_TARGET_SILENCE;
 use crate::context::Context;
 use crate::ids::{MoveId, NodeId, Range};
 
 use crate::peer::Traffic;
 use crate::time::Instant;
-
-/// The deadline on each step before the fence: a target that is silent for this long is given up.
-const SILENCE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Transfer {
     pub(crate) id: MoveId,
@@ -87,7 +85,7 @@ impl Transfer {
     }
 
     pub(crate) fn is_lost(&self, cx: &Context) -> bool {
-        let silence = cx.pressure.stretch(SILENCE, Duration::ZERO);
+        let silence = cx.pressure.stretch(LONGEST_TARGET_SILENCE, Duration::ZERO);
         cx.view.is_dead(self.target) || cx.is_past(self.heard + silence)
     }
 

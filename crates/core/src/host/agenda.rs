@@ -4,18 +4,15 @@
 //! a shard that runs. So a move, a recovery or a restore has nothing to set again.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use super::Host;
 use crate::actor::Clock;
+use crate::api::tuning::snapshots::WAKE_EARLY;
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::log::Log;
 use crate::snapshots::{Sleep, Wake};
 use crate::time::{Instant, Now, WallTime};
-
-/// A sleeper is loaded this long before its timer is due, so that the timer isn't late.
-pub(super) const WAKE_EARLY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Agenda {

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use super::Host;
 use super::slot::Slot;
+use crate::api::tuning::snapshots::{LONGEST_INDEX, LONGEST_REPLAY};
 use crate::api::work::Lane;
 use crate::context::{Budget, Context};
 use crate::encoding::encode_into;
@@ -23,13 +24,6 @@ use crate::ids::{ActorId, Index, Range};
 use crate::log::{INDEX_SEAL, Log, Record};
 use crate::snapshots::{Catalog, Item, Object, ObjectId, Packer, Place, Upload, Wake};
 use crate::time::Instant;
-
-/// A recovery reads this many objects of an index at most.
-const LONGEST_INDEX: usize = 32;
-/// An actor whose recovery would replay for longer than this brings the next checkpoint forward.
-const LONGEST_REPLAY: Duration = Duration::from_secs(1);
-/// How many actors are captured or noted between two checks of the time budget.
-const ACTORS_PER_LOOK: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Checkpoints {
@@ -203,7 +197,9 @@ impl Host {
         let Some(under_way) = &mut self.checkpoints.under_way else { return false };
         match &mut under_way.step {
             Step::Capturing { left, .. } if !left.is_empty() => {
-                for id in left.split_off(left.len().saturating_sub(ACTORS_PER_LOOK)) {
+                for id in left.split_off(
+                    left.len().saturating_sub(cx.config.tuning.snapshots.actors_per_look),
+                ) {
                     self.slots
                         .get_mut(id)
                         .into_iter()
@@ -226,7 +222,9 @@ impl Host {
                 under_way.step = Step::Noting(std::mem::take(places));
             }
             Step::Noting(places) if !places.is_empty() => {
-                for (id, place) in places.split_off(places.len().saturating_sub(ACTORS_PER_LOOK)) {
+                for (id, place) in places.split_off(
+                    places.len().saturating_sub(cx.config.tuning.snapshots.actors_per_look),
+                ) {
                     self.note_place(id, place);
                     self.sleep_if_crowded_out(cx, log, id);
                 }

@@ -12,12 +12,10 @@ use std::collections::{BTreeSet, VecDeque};
 
 use super::Host;
 use super::slot::Stay;
+use crate::api::tuning::usage::SLOT_BYTES;
 use crate::context::{Budget, Context};
 use crate::ids::ActorId;
 use crate::log::Log;
-
-/// What an awake actor counts for besides its image.
-const SLOT_BYTES: u64 = 1 << 10;
 
 #[derive(Default)]
 pub(super) struct Crowding {

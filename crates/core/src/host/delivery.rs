@@ -36,7 +36,7 @@ impl Host {
             if !slot.image.is_loaded() {
                 self.fetcher.hurry(id);
             }
-            slot.mail.push_within(cx.config.tuning.mailbox_bytes, envelope);
+            slot.mail.push_within(cx.config.tuning.credit.mailbox_bytes, envelope);
             self.make_ready(id);
         }
         None

@@ -1,15 +1,15 @@
 //! What a move does to a shard at its source, in the order of the handoff's steps.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::Host;
 use super::shard::Shard;
 use super::slot::{Slot, Status};
-use super::visits::START_WITHIN;
-use crate::actor::{Exported, HeadStart, SLICE};
+use crate::actor::{Exported, HeadStart};
+use crate::api::tuning::handoff::SAVES_IN_AN_EXPORT;
+use crate::api::tuning::turns::{COST_OF_A_TURN, LONG_VISIT, LONGEST_VISIT};
 use crate::api::work::{JobId, Lane};
 use crate::cluster::records::ShardRecord;
 use crate::context::Context;
@@ -18,20 +18,6 @@ use crate::log::{Copier, Log};
 use crate::mail::Envelope;
 use crate::peer::Traffic;
 use crate::snapshots::Parcel;
-
-/// A visit that has taken longer than this may take much longer, so the fence waits for its end.
-const LONG_VISIT: Duration = SLICE.saturating_mul(5);
-/// A move gives up a visit that has taken this long. The turn runs again at the target.
-const LONGEST_VISIT: Duration = START_WITHIN.saturating_mul(2);
-
-/// A turn that is shorter than this costs less than the rest of its visit.
-const DEAR_TURN: Duration = Duration::from_micros(100);
-/// An export is saved, compared, applied and loaded.
-const SAVES_IN_AN_EXPORT: u32 = 4;
-
-/// Of an actor that is far behind, only this many messages are sent on: enough to keep it busy until
-/// their senders, who still have them all, have heard of the move.
-const FORWARDED_PER_ACTOR: usize = 64;
 
 impl Host {
     /// The actors in `range` that can't run.
@@ -42,7 +28,7 @@ impl Host {
     /// The replayed actors in `range` whose turns cost clearly more than saving them does.
     pub(crate) fn dear_to_replay(&self, range: Range) -> BTreeSet<ActorId> {
         let is_dear = |slot: &Slot| {
-            slot.usage.slowness > DEAR_TURN.max(slot.usage.save_time * SAVES_IN_AN_EXPORT)
+            slot.usage.slowness > COST_OF_A_TURN.max(slot.usage.save_time * SAVES_IN_AN_EXPORT)
                 // An actor that has never been saved may be of any size.
  && !slot.usage.save_time.is_zero() && !slot.is_dear_to_save()
                 && slot.address.as_ref().is_some_and(|it| self.setup.game.replays(it))
@@ -169,9 +155,10 @@ impl Host {
     pub(crate) fn forward(&mut self, cx: &mut Context, range: Range, target: NodeId) {
         let Some(shard) = self.shards.of(range.first) else { return };
         let (me, generation) = (cx.me.id, shard.record().generation);
+        let most = cx.config.tuning.handoff.forwarded_per_actor;
         let at_actors = self.slots.within(range).flat_map(|(id, slot)| {
             let taken = slot.actor.iter().flat_map(move |it| it.queued_mail(id, me, generation));
-            taken.chain(slot.mail.envelopes().iter().cloned()).take(FORWARDED_PER_ACTOR)
+            taken.chain(slot.mail.envelopes().iter().cloned()).take(most)
         });
         for envelope in at_actors.chain(shard.queued().iter().cloned()) {
             // Mail can wait here through several moves, and each one's redirects count apart.

@@ -1,23 +1,14 @@
 //! The load of any range of this node's actors.
 
-use std::time::Duration;
-
 use super::Host;
-use super::snapshotting::LONGEST_OWN_SAVE;
 use super::upkeep::sweep_period;
+use crate::api::tuning::usage::{HEAVIEST, HOT, LARGE_PART, SLOW_SAVE, SWEEPS_TO_MEASURE};
 use crate::cluster::shares;
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
-use crate::load::{HOT, Load, Profile};
+use crate::load::{Load, Profile};
 use crate::log::{Log, Record};
 use crate::time::Instant;
-
-/// How many of the heaviest actors are remembered, by CPU time and again by size.
-const HEAVIEST: usize = 8;
-/// An actor is *large* if this many of its size would fill the node.
-const LARGE_PART: u64 = 100;
-/// This many sweeps after a shard was opened, at least one sweep has measured all of it.
-const SWEEPS_TO_MEASURE: u32 = 3;
 
 /// The loads that one sweep has found.
 #[derive(Debug, Default)]
@@ -112,8 +103,8 @@ impl Host {
 
     /// An actor whose state a move would have to save, which would keep its shard stopped for long.
     pub(crate) fn slow_to_save_in(&self, range: Range) -> Option<ActorId> {
-        const SLOW: Duration = LONGEST_OWN_SAVE.saturating_mul(2);
-        let mut slow = self.slots.within(range).filter(|(_, slot)| slot.usage.save_time > SLOW);
+        let mut slow =
+            self.slots.within(range).filter(|(_, slot)| slot.usage.save_time > SLOW_SAVE);
         let replays = |address| self.setup.game.replays(address);
         slow.find(|(_, slot)| slot.address.as_ref().is_some_and(replays)).map(|(id, _)| id)
     }

@@ -144,7 +144,7 @@ impl Host {
             game_version: cx.me.game_version,
             node: cx.me.name.as_str().into(),
             key: cx.view.address_key(),
-            tuning: config.tuning,
+            tuning: config.tuning.clone(),
             session_backlog_bytes: config.session_backlog_bytes,
             actor_backlog_bytes: config.actor_backlog_bytes,
             letter_backlog_bytes: config.letter_backlog_bytes,

@@ -13,19 +13,10 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use super::slot::Usage;
-use crate::actor::SLICE;
+use crate::api::tuning::turns::{SAVINGS, SHORTEST_VISIT, SLICE, SLICES_AHEAD};
 use crate::api::work::{JobId, Lane};
 use crate::ids::{ActorId, Range};
 use crate::time::Instant;
-
-/// How many slices of work each worker is given in advance.
-const SLICES_AHEAD: u32 = 2;
-/// How much unused time an actor can save up. Among a hundred actors with backlogs, a virtual
-/// millisecond lasts a hundred times as long. Without savings, one visit whose thread had to wait for
-/// a core would cost a quiet actor's players half a second.
-const SAVINGS: Duration = SLICE.saturating_mul(32);
-/// The least cost that is assumed for a visit.
-const SHORTEST_VISIT: Duration = Duration::from_micros(5);
 
 #[derive(Default)]
 struct LaneQueue {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::api::tuning::turns::QUEUE_BYTES;
 use crate::cluster::records::ShardRecord;
 use crate::context::Context;
 use crate::ids::{ActorId, Index, NodeId, Range};
@@ -9,9 +10,6 @@ use crate::log::Copier;
 use crate::mail::{Envelope, Mail, SessionMail};
 use crate::peer::Traffic;
 use crate::time::Instant;
-
-/// Beyond this a queue takes only mail that nobody would send again.
-const QUEUE_BYTES: usize = 64 << 20;
 
 pub(crate) struct Shard {
     record: ShardRecord,

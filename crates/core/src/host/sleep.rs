@@ -2,21 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use super::agenda::WAKE_EARLY;
 use super::delivery::refuse;
 use super::slot::{Slot, Status};
 use super::{Host, Stopped};
 use crate::actor::Halt;
 use crate::api::operator::Notice;
+use crate::api::tuning::snapshots::WAKE_EARLY;
 use crate::context::{Budget, Context};
 use crate::ids::{self, ActorId, Range};
 use crate::log::{Log, Record};
 use crate::mail::{Envelope, Mail};
 use crate::snapshots::{Fetched, Image, ObjectId, Place, Wake};
-
-/// How many bytes are loaded from mostly unused objects for one checkpoint to upload again.
-const COMPACTED_BYTES: u64 = 64 << 20;
-const ROWS_PER_LOOK: usize = 256;
 
 /// A walk through the catalog, for the actors in objects that are mostly garbage.
 #[derive(Default)]
@@ -163,10 +159,13 @@ impl Host {
 
     /// Has the next checkpoint upload again some of the actors that are in sparse objects.
     pub(super) fn advance_compaction(&mut self, cx: &mut Context, budget: Budget) {
-        while let Some(left) =
-            self.compaction.left.filter(|_| self.compaction.bytes < COMPACTED_BYTES)
+        while let Some(left) = self
+            .compaction
+            .left
+            .filter(|_| self.compaction.bytes < cx.config.tuning.objects.compacted_bytes)
         {
-            let rows: Vec<_> = self.catalog.within(left).take(ROWS_PER_LOOK).collect();
+            let rows: Vec<_> =
+                self.catalog.within(left).take(cx.config.tuning.snapshots.rows_per_look).collect();
             self.compaction.left = rows.last().and_then(|(id, _)| ids::after(left, Some(*id)));
             for (id, place) in rows {
                 let is_sparse =

@@ -7,9 +7,9 @@ use decant_wire::Address;
 use rustc_hash::FxHashMap;
 
 use super::shard::Queue;
-use super::snapshotting::LONGEST_OWN_SAVE;
 use crate::actor::{Actor, Chores, HeadStart, Mirror};
 use crate::api::actors::Remedy;
+use crate::api::tuning::snapshots::LONGEST_OWN_SAVE;
 use crate::api::work::{JobId, Lane};
 use crate::ids::{ActorId, Index, Range};
 use crate::snapshots::{Image, Wake};

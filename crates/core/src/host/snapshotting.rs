@@ -9,27 +9,17 @@ use bytes::Bytes;
 
 use super::Host;
 use super::slot::{Slot, Twin};
-use super::visits::LARGE_BYTES;
 use crate::actor::save_twin;
 use crate::api::operator::Notice;
+use crate::api::tuning::snapshots::{
+    LEAST_ENTRY_BYTES, LONGEST_OWN_SAVE, MOST_ENTRY_BYTES, RESTORE_TIME, RESTORE_TIMES_SAVE,
+    TWIN_TIME_IN_SAVES,
+};
+use crate::api::tuning::turns::LARGE_BYTES;
 use crate::api::work::{JobId, Lane};
 use crate::context::Context;
 use crate::ids::ActorId;
 use crate::snapshots::Snapshot;
-
-/// An actor is due a snapshot once its log entries are twice the size of its last snapshot. That
-/// threshold is kept within these bounds.
-const LEAST_ENTRY_BYTES: usize = 16 << 10;
-const MOST_ENTRY_BYTES: usize = 32 << 20;
-/// It is also due one once restoring it would take this many times as long as saving it. That
-/// threshold is kept within the bounds below.
-const RESTORE_TIMES_SAVE: u32 = 50;
-const RESTORE_TIME: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(500));
-/// A replayed actor that takes longer than this to save is saved by a twin.
-pub(super) const LONGEST_OWN_SAVE: Duration = Duration::from_millis(2);
-/// A twin gets this many saves' time to load and save, besides that for its replay. If the actor's
-/// new turns come to more, it is saved itself after all.
-const TWIN_PATIENCE_IN_SAVES: u32 = 8;
 
 /// What a twin's job returns.
 pub(super) struct TwinSaved {
@@ -113,7 +103,7 @@ fn is_due_a_snapshot(slot: &Slot, save_time: Duration) -> bool {
     let most_time = (save_time * RESTORE_TIMES_SAVE).clamp(RESTORE_TIME.0, RESTORE_TIME.1);
     if matches!(slot.twin, Twin::Saving(_)) {
         // A twin that is slower than its actor would let the replay grow without end.
-        return slot.usage.restore_time > most_time + save_time * TWIN_PATIENCE_IN_SAVES;
+        return slot.usage.restore_time > most_time + save_time * TWIN_TIME_IN_SAVES;
     }
     slot.image.entry_bytes() > most_bytes
         || (slot.usage.restore_time > most_time && slot.image.entry_bytes() > 0)

@@ -10,23 +10,17 @@ use super::meter::Loads;
 use super::slot::{Status, Stay};
 use crate::api::config::Config;
 use crate::api::operator::Notice;
-use crate::context::{Budget, Context, TICK};
+use crate::api::tuning::actors::{
+    DEAR_SAVE, LEAST_SWEEPS_TO_EXPIRE, LONGEST_SWEEP, TURNS_TO_JUDGE,
+};
+use crate::api::tuning::liveness::TICK;
+use crate::api::tuning::turns::COST_OF_A_TURN;
+use crate::api::tuning::usage::HOTTEST;
+use crate::context::{Budget, Context};
 use crate::ids::{self, ActorId, Range};
 use crate::load::Load;
 use crate::log::Log;
 use crate::time::Instant;
-
-/// Every actor is looked at once in a sweep, and sessions expire after so many sweeps.
-const LONGEST_SWEEP: Duration = Duration::from_secs(5);
-const LEAST_SWEEPS_TO_EXPIRE: u32 = 8;
-const HOTTEST: usize = 8;
-/// Roughly what a turn costs outside the game's code: delivery, logging and the answer.
-const COST_OF_A_TURN: Duration = Duration::from_micros(100);
-/// An actor that is saved after each turn is named in a warning if a save takes longer than this.
-const DEAR_SAVE: Duration = Duration::from_millis(1);
-
-/// One slow save may only mean that its thread had to wait for a core.
-const TURNS_TO_JUDGE: u32 = 3;
 
 /// What a sweep finds.
 #[derive(Debug, Default)]

@@ -7,30 +7,16 @@ use super::scheduler::{Running, expected_cost};
 use super::slot::{Slot, Status, Stay, Twin};
 use super::writes::Then;
 use super::{Gate, Host, Stopped};
-use crate::actor::{Chores, Replay, Report, SLICE, Visit};
+use crate::actor::{Chores, Replay, Report, Visit};
 use crate::api::operator::Notice;
+use crate::api::tuning::turns::{
+    FEW_ENTRY_BYTES, LARGE_BYTES, LONG_SLICE, SLICE, SLOW_TURN, SLOW_VISITS_TO_STOP, START_WITHIN,
+    VISITS_TO_FALL_BEHIND,
+};
 use crate::api::work::{Done, Hung, JobId, Lane};
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::log::Log;
-
-/// Loading or saving this much may take long, and gets a thread of its own.
-pub(super) const LARGE_BYTES: usize = 1 << 20;
-/// An actor that still has a backlog after this many visits in a row leaves the quick lane. It then
-/// gets longer slices, since each trip through the event loop leaves it idle for a moment.
-const VISITS_TO_FALL_BEHIND: u32 = 3;
-const LONG_SLICE: Duration = SLICE.saturating_mul(4);
-const SLOW_TURN: Duration = SLICE.saturating_mul(2);
-/// One slow turn may only mean that its thread had to wait for a core, so a move stops an actor
-/// early only after this many. While a shard closes, they needn't be in a row.
-const SLOW_VISITS_TO_STOP: u32 = 2;
-/// Replaying more than this many bytes of entries may be slow.
-const FEW_ENTRY_BYTES: usize = 4 << 10;
-/// Bounds what it costs to keep trying messages that are postponed.
-const RESUMED_PER_TICK: usize = 256;
-/// A visit starts no turn later than this after it was handed out. So a visit that is abandoned
-/// after twice this time is either still in a turn that began earlier, or runs no turn at all.
-pub(super) const START_WITHIN: Duration = Duration::from_millis(500);
 
 impl Host {
     /// Has the actor visited when its turn comes, unless that is arranged already.
@@ -291,7 +277,8 @@ impl Host {
         }
         let start = ActorId(cx.random.u128(..));
         let in_turn = postponed.range(start..).chain(postponed.range(..start));
-        for id in in_turn.take(RESUMED_PER_TICK).copied().collect::<Vec<_>>() {
+        for id in in_turn.take(cx.config.tuning.turns.resumed_per_tick).copied().collect::<Vec<_>>()
+        {
             self.scheduler.postponed.remove(&id);
             self.slots.get_mut(id).into_iter().for_each(|slot| slot.chores.resume_postponed = true);
             self.look_ahead(cx, id);

@@ -10,9 +10,10 @@ use bytes::Bytes;
 use super::slot::{Slot, Status};
 use super::{Host, Shard};
 use crate::actor::{Report, only_ages};
+use crate::api::tuning::log::PIECE_BYTES;
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
-use crate::log::{Log, PIECE_BYTES, Payload, Piece, Pieces};
+use crate::log::{Log, Payload, Piece, Pieces};
 use crate::snapshots::Image;
 
 /// What happens once a payload is in the log.

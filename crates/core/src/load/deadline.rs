@@ -4,11 +4,8 @@ use std::time::Duration;
 
 use super::Work;
 use crate::api::tuning::Tuning;
+use crate::api::tuning::drains::LONGEST_LAST_CALL;
 use crate::time::Instant;
-
-/// The last clients are closed an eighth of the drain's time before its end, and no sooner than
-/// this.
-const LONGEST_LAST_CALL: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Deadline {
@@ -36,11 +33,11 @@ impl Deadline {
     /// A sick node's players suffer until they have left, and its pressure never falls. So it plans
     /// with a third of the usual time.
     pub(crate) fn for_sickness(tuning: &Tuning, now: Instant) -> Self {
-        Self { sort: Sort::None, ..Self::firm(tuning.drain_within / 3, now) }
+        Self { sort: Sort::None, ..Self::firm(tuning.drains.drain_within / 3, now) }
     }
 
     pub(crate) fn by_default(tuning: &Tuning, now: Instant) -> Self {
-        Self { sort: Sort::Default, ..Self::firm(tuning.drain_within, now) }
+        Self { sort: Sort::Default, ..Self::firm(tuning.drains.drain_within, now) }
     }
 
     pub(crate) fn firm(within: Duration, now: Instant) -> Self {
@@ -74,7 +71,7 @@ impl Deadline {
     /// In how much time the rest of this work should be done. Work that has missed its plan gets a
     /// part of what is left, so its pace rises as the end nears. After that, haste helps nobody.
     pub(crate) fn time_for(&self, tuning: &Tuning, work: Work, now: Instant) -> Option<Duration> {
-        let (data, clients) = tuning.planned_percent;
+        let (data, clients) = tuning.drains.planned_percent;
         let planned = if work == Work::Clients { clients } else { data };
         let (left, reserve) = (self.at.since(now), self.within * (100 - planned) / 100);
         (!left.is_zero()).then(|| left.saturating_sub(reserve).max(left / 4))
@@ -82,7 +79,7 @@ impl Deadline {
 
     /// Whether there is time to wait for a load balancer that takes this long to notice the drain.
     pub(crate) fn allows_notice(&self, tuning: &Tuning, notice: Duration) -> bool {
-        self.sort == Sort::None || notice <= self.within * tuning.notice_percent / 100
+        self.sort == Sort::None || notice <= self.within * tuning.drains.notice_percent / 100
     }
 
     /// How long a client that was found silent has to show that it is still there.

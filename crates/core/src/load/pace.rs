@@ -7,11 +7,12 @@
 
 use std::time::Duration;
 
-use super::{
-    BURST_BYTES, Deadline, FIRST_HALVINGS, LEAST_BYTES_PER_SECOND, LEAST_SHARE, LONGEST_COPY,
-    MOST_HALVINGS, Pressure, QUICKEST_DRAIN, ROUTINE_HALVINGS,
-};
+use super::{Deadline, Pressure};
 use crate::api::config::Config;
+use crate::api::tuning::pace::{
+    BURST_BYTES, FIRST_HALVINGS, LEAST_BYTES_PER_SECOND, LEAST_SHARE, LONGEST_COPY, MOST_HALVINGS,
+    QUICKEST_DRAIN, ROUTINE_HALVINGS,
+};
 use crate::time::Instant;
 
 /// What is paced, each in a unit of its own.
@@ -67,8 +68,11 @@ pub(crate) struct Pace {
 
 impl Pace {
     pub(crate) fn new(config: &Config) -> Self {
-        let tops =
-            [config.bulk_bytes_per_second as f64, 0.0, config.tuning.clients_per_second.into()];
+        let tops = [
+            config.bulk_bytes_per_second as f64,
+            0.0,
+            config.tuning.drains.clients_per_second.into(),
+        ];
         let meters = tops.map(|top| Meter { top, ..Meter::default() });
         Self { meters, halvings: FIRST_HALVINGS, sharers: 1.0, idle_ticks: u32::MAX }
     }

@@ -6,15 +6,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Load, Report};
+use crate::api::tuning::placement::{BUSY_FOR, LONGEST_WAIT, REPORT_LASTS};
 use crate::ids::NodeId;
 use crate::time::Instant;
-
-/// A node's load report expires after this long.
-const REPORT_LASTS: Duration = Duration::from_secs(3);
-/// For how long a node that is only busy is passed over.
-const BUSY_FOR: Duration = Duration::from_millis(50);
-/// How long the best target is waited for while it keeps refusing.
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 /// What one node can give to another.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

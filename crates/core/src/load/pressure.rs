@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use super::{MOST_STRETCH, PEAK_DECAY, PEAK_RISE, PEAKS_PER_DEADLINE, SLOWEST_COMMIT, TOLERANCE};
+use crate::api::tuning::pace::{
+    MOST_STRETCH, PEAK_DECAY, PEAK_RISE, PEAKS_PER_DEADLINE, SLOWEST_COMMIT, WAIT_TOLERANCE,
+};
 use crate::time::RoundTrip;
 
 #[derive(Debug, Default)]
@@ -45,7 +47,7 @@ impl Pressure {
 
     /// Whether work now waits clearly longer than it usually does.
     pub(crate) fn is_high(&self) -> bool {
-        self.usual.is_some_and(|usual| self.wait > usual * 2 + TOLERANCE)
+        self.usual.is_some_and(|usual| self.wait > usual * 2 + WAIT_TOLERANCE)
     }
 
     pub(crate) fn usual_commit(&self) -> Duration {

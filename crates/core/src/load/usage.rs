@@ -4,22 +4,11 @@
 //! there: a node that has something to give away asks the others.
 
 use std::ops::{Add, Sub};
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::api::config::Config;
-
-/// Microseconds of CPU time in a second, on one core.
-pub(crate) const CORE: u64 = 1_000_000;
-/// An actor or a shard that takes this much CPU time is *hot*, and is placed by it.
-pub(crate) const HOT: u64 = CORE / 20;
-/// An actor that takes this much CPU time leaves a drained or dead node in a shard of its own. Two
-/// such are then placed apart, and no other actor waits while a target catches up with them.
-pub(crate) const MOVES_ALONE: u64 = CORE / 4;
-/// A move that evens out loads must have looked worthwhile for this long, so that a short burst
-/// moves nothing.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
+use crate::api::tuning::usage::CORE;
 
 /// The CPU time and memory that some actors use, or a node's capacity for them.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,9 +11,6 @@ use crate::context::Context;
 use crate::ids::{Index, SegmentId};
 use crate::load::{Urgency, Work};
 
-/// How many bytes may be on their way to the slowest replica.
-const WINDOW_BYTES: usize = 1 << 20;
-
 pub(super) struct Backfill {
     pub(super) record: SegmentRecord,
     pub(super) reader: Reader,
@@ -50,7 +47,7 @@ impl Backfill {
 
     /// Returns whether every live replica has it all, and those are a majority.
     pub(super) fn advance(&mut self, cx: &mut Context, urgency: Urgency) -> Result<bool, String> {
-        while self.segment.leader.retained_bytes() < WINDOW_BYTES
+        while self.segment.leader.retained_bytes() < cx.config.tuning.log.backfill_window_bytes
             && !self.reader.is_done()
             && cx.may_do(Work::Bytes, urgency)
             && let Some(batch) = self.reader.poll(cx)?

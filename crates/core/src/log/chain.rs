@@ -14,6 +14,7 @@ use super::replication::Leader;
 use super::{Log, Page, ProxyMessage, Source};
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{Notice, Standing};
+use crate::api::tuning::log::{RETAINED_BYTES, ROUND_TRIPS_PER_BATCH, SLOW_REPLICA};
 use crate::cluster::records::{LogStart, MemberRecord, ReplicaRecord, SegmentRecord};
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
@@ -22,24 +23,6 @@ use crate::liveness::LivenessMessage;
 use crate::load::{Cargo, Urgency};
 use crate::peer::Traffic;
 use crate::time::{Instant, TrueSince};
-
-/// A replica that takes this long over a batch is replaced, and then passed over for a while.
-const SLOW_REPLICA: Duration = Duration::from_secs(3);
-/// It gets this many of the writer's quickest round trips more.
-const ROUND_TRIPS_PER_BATCH: u32 = 8;
-/// A draining node will soon drop its log, so it replaces a draining replica only after this long.
-const DRAIN_PATIENCE: Duration = Duration::from_secs(20);
-/// How long a new log waits for links to its best replicas, before it makes do with others.
-const LINKS_PATIENCE: Duration = Duration::from_millis(500);
-/// A new segment waits this long for a checkpoint, before the old batches are copied to it instead.
-const CHECKPOINT_PATIENCE: Duration = Duration::from_millis(700);
-/// Every node must process every write to the directory. So the time between two trims whose only
-/// use is to free objects grows by this much for each node in the cluster.
-const TRIM_GAP_PER_NODE: Duration = Duration::from_millis(200);
-/// The memory that batches may take while they wait for the slowest replica.
-const RETAINED_BYTES: usize = 64 << 20;
-const YOUNG_BYTES: u64 = 256 << 10;
-const YOUNG_SEGMENTS: u32 = 16;
 
 pub(crate) struct Chain {
     record: MemberRecord,
@@ -108,7 +91,7 @@ impl Chain {
         let log_start = self.record.log_start.max(LogStart::checkpoint(log.checkpoint()));
         let mut segments = vec![newest.clone()];
         if old.is_empty() {
-            let gap = (TRIM_GAP_PER_NODE * cx.view.member_count() as u32)
+            let gap = (cx.config.tuning.log.trim_gap_per_node * cx.view.member_count() as u32)
                 .max(cx.config.garbage_interval / 2);
             let is_due = cx.is_past(self.changed_at + gap) && cx.view.reachable;
             if !is_due || log_start == self.record.log_start || !frees_objects(log_start.batch) {
@@ -116,7 +99,7 @@ impl Chain {
             }
         } else if log_start.batch < first {
             let is_backfilled = old[0].number + 1 == newest.number;
-            let is_overdue = cx.is_past(self.opened_at + CHECKPOINT_PATIENCE);
+            let is_overdue = cx.is_past(self.opened_at + cx.config.tuning.log.wait_for_checkpoint);
             if is_backfilled || !is_overdue || self.urgency == Urgency::Routine {
                 return;
             }
@@ -276,8 +259,8 @@ impl Chain {
         let current = self.replicas();
         // A log's first replicas are whichever nodes were up first. Changing them is cheap while
         // the log is short.
-        let young = self.record.next_segment < YOUNG_SEGMENTS
-            && log.segment.as_ref().is_some_and(|it| it.bytes < YOUNG_BYTES);
+        let young = self.record.next_segment < cx.config.tuning.log.young_segments
+            && log.segment.as_ref().is_some_and(|it| it.bytes < cx.config.tuning.log.young_bytes);
         let score = self.score(cx, current);
         let better = match self.score(cx, best).cmp(&score) {
             Ordering::Equal => {
@@ -302,7 +285,8 @@ impl Chain {
         let mut unlinked = choice::best(cx, &cx.me, |_| true).replicas;
         unlinked.retain(|it| it.id != cx.me.id && !self.linked.contains(&it.id));
         unlinked.iter().for_each(|it| cx.send(it.id, LivenessMessage::ping(cx)));
-        !unlinked.is_empty() && !self.opening.has_lasted(LINKS_PATIENCE, cx.now.instant)
+        !unlinked.is_empty()
+            && !self.opening.has_lasted(cx.config.tuning.log.wait_for_links, cx.now.instant)
     }
 
     /// The replicas of the newest segment.
@@ -366,8 +350,8 @@ impl Chain {
 
     fn score(&self, cx: &Context, replicas: &[ReplicaRecord]) -> Score {
         let score = choice::score(cx, replicas);
-        let is_leaving =
-            cx.now.instant > self.active_at && !cx.is_past(self.active_at + DRAIN_PATIENCE);
+        let is_leaving = cx.now.instant > self.active_at
+            && !cx.is_past(self.active_at + cx.config.tuning.log.keep_draining_replica_for);
         if is_leaving { Score { staying: 0, zones: 0, ..score } } else { score }
     }
 }

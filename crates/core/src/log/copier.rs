@@ -4,7 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 
-use super::record::{PIECE_BYTES, Payload, Pieces, Record};
+use super::record::{Payload, Pieces, Record};
+use crate::api::tuning::log::PIECE_BYTES;
 use crate::encoding::{Rope, encode_into};
 use crate::ids::{self, ActorId, Range};
 use crate::snapshots::Parcel;

@@ -25,6 +25,6 @@ pub(crate) use copier::Copier;
 
 pub(crate) use proxy::{Proxy, ProxyMessage};
 pub(crate) use reader::{Page, Reader, Source};
-pub(crate) use record::{Assembly, INDEX_SEAL, PIECE_BYTES, Payload, Piece, Pieces, Record};
+pub(crate) use record::{Assembly, INDEX_SEAL, Payload, Piece, Pieces, Record};
 pub(crate) use replica::{Replica, SealResponse, ToReplica};
 pub(crate) use writer::Log;

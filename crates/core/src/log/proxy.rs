@@ -7,7 +7,6 @@
 //! it.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +20,6 @@ use crate::context::Context;
 use crate::ids::NodeId;
 use crate::peer::Traffic;
 use crate::time::Instant;
-
-const BETWEEN_OFFERS: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum ProxyMessage {
@@ -47,7 +44,7 @@ impl Proxy {
         if !cx.is_emptying() || !cx.view.reachable || !cx.is_past(self.next_offer) {
             return;
         }
-        self.next_offer = cx.after(BETWEEN_OFFERS);
+        self.next_offer = cx.after(cx.config.tuning.log.between_offers);
         let offer = |writer: &Member| {
             let stays = |it: &Member| it.standing == Standing::Active;
             let choice = choice::best(cx, writer.identity(), stays);

@@ -5,14 +5,10 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use super::ToReplica;
+use crate::api::tuning::log::TICKS_TO_GIVE_UP;
 use crate::context::Context;
 use crate::ids::{Index, NodeId, SegmentId};
 use crate::peer::Traffic;
-
-const TICKS_TO_ASK_AGAIN: u32 = 5;
-const TICKS_TO_GIVE_UP: u32 = 30;
-/// Reading stays this many pages ahead of its user at most.
-const PAGES_AHEAD: usize = 2;
 
 /// What one replica has of one segment.
 #[derive(Debug, Clone, Copy)]
@@ -74,7 +70,7 @@ impl Reader {
 
     pub(crate) fn tick(&mut self, cx: &Context) {
         self.silent_ticks += u32::from(self.asked);
-        self.asked &= !self.silent_ticks.is_multiple_of(TICKS_TO_ASK_AGAIN);
+        self.asked &= !self.silent_ticks.is_multiple_of(cx.config.tuning.log.ticks_to_ask_again);
         let dead = self.source().is_some_and(|it| cx.view.is_dead(it.replica));
         if dead || self.silent_ticks >= TICKS_TO_GIVE_UP {
             (self.failed, self.silent_ticks, self.asked) = (self.failed + 1, 0, false);
@@ -99,7 +95,10 @@ impl Reader {
     /// The next batch, if it has come.
     pub(crate) fn poll(&mut self, cx: &mut Context) -> Result<Option<Bytes>, String> {
         self.pages.retain(|page| page.len() > 0);
-        if !self.has_read_all() && !self.asked && self.pages.len() < PAGES_AHEAD {
+        if !self.has_read_all()
+            && !self.asked
+            && self.pages.len() < cx.config.tuning.log.pages_ahead
+        {
             let unreadable = || format!("no replica can read batch {} of its log", self.next.0);
             let Source { replica, segment, .. } = self.source().ok_or_else(unreadable)?;
             cx.send(replica, Traffic::ToReplica(ToReplica::Read { segment, from: self.next }));

@@ -6,13 +6,11 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::api::tuning::log::PIECE_BYTES;
 use crate::encoding::{Rope, encode_into};
 use crate::ids::{ActorId, Generation, Range};
 use crate::load::Profile;
 use crate::snapshots::{ObjectId, Place};
-
-/// Large payloads are cut up, so that other actors' turns can go between the pieces.
-pub(crate) const PIECE_BYTES: usize = 64 << 10;
 
 /// Each checksum covers an actor's id. An index belongs to no actor, so it uses this id.
 pub(crate) const INDEX_SEAL: ActorId = ActorId(0);

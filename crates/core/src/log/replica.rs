@@ -19,9 +19,6 @@ use crate::ids::{DiskId, Index, NodeId, SegmentId};
 use crate::peer::Traffic;
 use crate::time::Instant;
 
-/// Pages are large, because a reader waits for one before it asks for the next.
-const PAGE_BYTES: usize = 1 << 20;
-
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum ToReplica {
     Append {
@@ -118,7 +115,7 @@ impl Replica {
                     id,
                     segment,
                     from,
-                    max_bytes: PAGE_BYTES,
+                    max_bytes: cx.config.tuning.log.page_bytes,
                 }));
             }
         }

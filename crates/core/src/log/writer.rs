@@ -2,17 +2,17 @@
 //! committed, and tracks the lease.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::ToReplica;
 
-use super::record::{PIECE_BYTES, Pieces, Record};
+use super::record::{Pieces, Record};
 use super::replication::{Leader, ToLeader};
 use crate::api::Action;
 use crate::api::disk::{DiskRequest, Room};
 use crate::api::operator::Notice;
+use crate::api::tuning::log::{BATCH_OVERHEAD_BYTES, BULK_BATCH_BYTES, UNCOMMITTED_BYTES};
 use crate::context::Context;
 use crate::encoding::encode_into;
 use crate::ids::{Generation, Index, NodeId, SegmentId};
@@ -21,22 +21,6 @@ use crate::peer::Traffic;
 use crate::range_map::RangeMap;
 use crate::snapshots::ObjectId;
 use crate::time::Instant;
-
-/// The most batches in flight. More would only queue at a slow disk, where one larger batch is
-/// cheaper.
-const BATCHES_IN_FLIGHT: usize = 2;
-/// No turn starts while this many bytes wait for the disks.
-const UNCOMMITTED_BYTES: usize = 8 << 20;
-/// Large payloads add to a batch only while it is smaller than this, so that its commit stays
-/// quick.
-const BULK_BATCH_BYTES: usize = 4 * PIECE_BYTES;
-/// What a batch takes on a disk beyond its records, roughly. Counting it makes an idle log get
-/// trimmed too.
-const BATCH_OVERHEAD_BYTES: u64 = 64;
-/// An idle node commits an empty batch this many times in a lease, to keep it.
-const RENEWALS_PER_LEASE: u32 = 3;
-/// How long after a commit was due a batch may still be cut for it.
-const LONGEST_GRACE: Duration = Duration::from_millis(2);
 
 struct Proposal {
     index: Index,
@@ -239,17 +223,19 @@ impl Log {
     /// Whether it is time for a batch. Nodes cut theirs on the same multiples of the wall clock, so
     /// that one sync serves all three logs on a disk.
     fn is_due(&mut self, cx: &mut Context, more_coming: bool) -> bool {
-        let (interval, renewal) =
-            (cx.config.commit_interval, self.proposed_at + cx.config.lease / RENEWALS_PER_LEASE);
+        let (interval, renewal) = (
+            cx.config.commit_interval,
+            self.proposed_at + cx.config.lease / cx.config.tuning.log.renewals_per_lease,
+        );
         if !self.wanted && self.in_flight.is_empty() {
             self.wanted = cx.is_past(renewal);
             cx.wake_at(renewal);
         }
-        if !self.wanted || self.in_flight.len() >= BATCHES_IN_FLIGHT {
+        if !self.wanted || self.in_flight.len() >= cx.config.tuning.log.batches_in_flight {
             return false;
         }
         let to_commit = cx.now.wall.until_multiple_of(interval);
-        let grace = LONGEST_GRACE.min(interval / 3);
+        let grace = cx.config.tuning.log.longest_grace.min(interval / 3);
         let since_commit = interval.saturating_sub(to_commit);
         let is_aligned =
             since_commit < grace && cx.now.instant.since(self.proposed_at) > since_commit;

@@ -10,10 +10,8 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use crate::api::game::Client;
+use crate::api::tuning::mail::OVERHEAD_BYTES;
 use crate::ids::{ActorId, EffectId, Generation, NodeId, SessionId, StreamId};
-
-/// What keeping a message costs beyond its own bytes, roughly.
-const OVERHEAD_BYTES: usize = 96;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Envelope {

@@ -3,10 +3,7 @@
 //! This is the last resort, since a new route or a new link makes senders resend at once. Silence
 //! therefore mostly means overload, and resending must not make that worse.
 
-const FIRST_TICKS: u32 = 5;
-const MOST_TICKS: u32 = 40;
-/// How many of a node's senders may resend in a tick, on average.
-const PER_TICK: u32 = 16;
+use crate::api::tuning::mail::{MOST_TICKS_TO_RESEND, RESENDS_PER_TICK, TICKS_TO_RESEND};
 
 /// Keeps the cost of resending the same however many senders wait. When too many are due, it picks
 /// among them at random, so that a sender whose mail really was lost gets its turn.
@@ -27,16 +24,16 @@ impl ResendLimiter {
     pub(crate) fn grants(&mut self, random: &mut fastrand::Rng) -> bool {
         self.due_now += 1;
         let rivals = self.due_now.max(self.due_lately);
-        rivals <= PER_TICK || random.u32(..rivals) < PER_TICK
+        rivals <= RESENDS_PER_TICK || random.u32(..rivals) < RESENDS_PER_TICK
     }
 }
 
 /// Whether it is time to send again after this many ticks of silence. The waits double, up to a
 /// limit.
 pub(crate) fn is_due(silent_ticks: u32) -> bool {
-    let doubled =
-        silent_ticks.is_multiple_of(FIRST_TICKS) && (silent_ticks / FIRST_TICKS).is_power_of_two();
-    doubled || silent_ticks.is_multiple_of(MOST_TICKS)
+    let doubled = silent_ticks.is_multiple_of(TICKS_TO_RESEND)
+        && (silent_ticks / TICKS_TO_RESEND).is_power_of_two();
+    doubled || silent_ticks.is_multiple_of(MOST_TICKS_TO_RESEND)
 }
 
 #[cfg(test)]
@@ -54,7 +51,7 @@ mod tests {
                 .iter_mut()
                 .for_each(|count| *count += u32::from(resend_limiter.grants(&mut random)));
         }
-        assert!(grants.iter().sum::<u32>() < 2 * PER_TICK * 1000);
+        assert!(grants.iter().sum::<u32>() < 2 * RESENDS_PER_TICK * 1000);
         assert!(grants.iter().all(|count| *count > 0));
     }
 }

@@ -9,11 +9,9 @@ use std::time::Duration;
 use super::Node;
 use crate::api::client::ClientEvent;
 use crate::api::operator::Notice;
+use crate::api::tuning::drains::TICKS_OF_THE_LAST_CALL;
 use crate::gateway;
 use crate::ids::ConnectionId;
-
-/// The last clients are closed over this many ticks, so that they don't all come back at once.
-const TICKS_OF_THE_LAST_CALL: u64 = 4;
 
 impl Node {
     pub(super) fn handle_client(&mut self, id: ConnectionId, event: ClientEvent) {

@@ -6,10 +6,9 @@ use super::{Node, status};
 use crate::api::Action;
 use crate::api::backup::BackupOrder;
 use crate::api::operator::{Command, Phase, Refusal, Reply, Ticket};
+use crate::api::tuning::limits::LONGEST_DEADLINE;
 use crate::load::Deadline;
 use crate::placement::Drain;
-
-const LONGEST_DEADLINE: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
 impl Node {
     pub(super) fn handle_command(&mut self, ticket: Ticket, command: Command) {

@@ -6,17 +6,20 @@
 use super::{Node, Unordered};
 use crate::api::Action;
 use crate::api::operator::{Health, HealthStatus, Notice, Refusal};
+use crate::api::tuning::liveness::TICK;
+use crate::api::tuning::placement::CROWDED;
+use crate::api::tuning::usage::MOVES_ALONE;
 use crate::cluster::view::Member;
-use crate::context::{Context, TICK};
-use crate::load::{Deadline, Load, MOVES_ALONE};
+use crate::context::Context;
+use crate::load::{Deadline, Load};
 use crate::placement::Drain;
-use crate::placer::{self, CROWDED, Survey};
+use crate::placer::{self, Survey};
 
 impl Node {
     pub(super) fn tend_health(&mut self) {
         // Rounds are counted in ticks, so that a freeze is one bad round however long it lasts.
         self.ticks_of_round += 1;
-        if TICK * self.ticks_of_round >= self.cx.config.tuning.checkup_every {
+        if TICK * self.ticks_of_round >= self.cx.config.tuning.health.checkup_every {
             self.ticks_of_round = 0;
             self.check_up();
         }

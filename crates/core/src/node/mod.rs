@@ -9,17 +9,19 @@ mod quarantine;
 mod status;
 mod traffic;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use self::membership::Membership;
 use self::quarantine::Quarantines;
 use crate::api::config::{Config, Identity};
 use crate::api::disk::{DiskEvent, Inventory};
-use crate::api::game::{Game, MAX_BODY_BYTES};
+use crate::api::game::Game;
 use crate::api::operator::Notice;
+use crate::api::tuning::limits::MAX_BODY_BYTES;
+use crate::api::tuning::liveness::{REPLAN, TICK};
 use crate::api::{Action, Event};
 use crate::backup::Backup;
-use crate::context::{Budget, Context, TICK};
+use crate::context::{Budget, Context};
 use crate::doors::{Doors, Drains};
 use crate::gateway::Gateway;
 use crate::handoff::{Handoffs, Parts};
@@ -34,9 +36,6 @@ use crate::placement::{Placement, Remains};
 use crate::recovery::Recovery;
 use crate::snapshots::{Collector, Proof};
 use crate::time::{Instant, Now};
-
-/// How often a node reviews its moves and replicas while nothing in the cluster changes.
-const REPLAN: Duration = Duration::from_millis(250);
 
 /// A node, from its start until it stops or restarts.
 ///

@@ -4,20 +4,17 @@
 //! that handler on all actors, by a ban that names it.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use decant_wire::Address;
 
 use crate::api::access::Ban;
 use crate::api::directory::{BAN, Entry, LAST_LIFT, QUARANTINE, Txn};
 use crate::api::operator::Notice;
+use crate::api::tuning::operator::BAR_LASTS;
 use crate::api::work::{Hung, Quarantine, Quarantined};
 use crate::cluster::records;
 use crate::cluster::writes::Write;
 use crate::context::Context;
-
-/// The handler's bug may be no fault of the player's, so a bar ends by itself.
-const BAR_LASTS: Duration = Duration::from_secs(3600);
 
 struct Declared {
     quarantine: Quarantine,

@@ -4,16 +4,14 @@ use super::Node;
 use super::quarantine::for_whom;
 use crate::api::actors::SEE_PARKED;
 use crate::api::operator::{ClusterStatus, Health, MemberStatus, NodeStatus, Standing};
+use crate::api::tuning::operator::ACTORS_NAMED;
+use crate::api::tuning::usage::CORE;
 use crate::api::work::Quarantine;
 use crate::cluster::records::SegmentRecord;
 use crate::cluster::view::Member;
 use crate::context::Context;
 use crate::host::{HeadCount, Stopped};
-use crate::load::CORE;
 use crate::{doors, placement};
-
-/// How many halted actors a status names, how many in quarantine, and how many objects.
-const ACTORS_NAMED: usize = 10;
 
 impl Node {
     pub(super) fn status(&self) -> NodeStatus {

@@ -4,12 +4,11 @@
 //! A move is only made if it leaves the target lighter than the source was, so none is ever undone
 //! by the next.
 
-use std::time::Duration;
-
 use super::heavy::HeavyActors;
 use super::{Choice, canary, takes_from};
 use crate::api::config::Identity;
 use crate::api::operator::Standing;
+use crate::api::tuning::placement::{LENIENCE, OVERSIZE, SHARE_TOLERANCE};
 use crate::cluster::records::ShardRecord;
 use crate::cluster::shares::{self, Shares};
 use crate::cluster::view::View;
@@ -20,23 +19,6 @@ use crate::ids::{ActorId, NodeId, Range};
 use crate::load::Cargo;
 use crate::placer;
 use crate::time::Instant;
-
-/// How many move units a node's share may differ from its fair share. This is above 1, so that
-/// moving a unit always improves the balance.
-const TOLERANCE: f64 = 1.1;
-/// A shard is moved without a split if it is at most this many times the wanted size.
-pub(super) const OVERSIZE: f64 = 1.25;
-/// Extra tolerance for rounding, which differs between nodes. A share that its owner considers
-/// balanced must look balanced to every other node too.
-const LENIENCE: f64 = 1.001;
-/// Nodes tend to join in groups, so balancing waits for the last.
-const CALM: Duration = Duration::from_millis(500);
-/// Shards that have been left alone for this long are merged.
-const MERGE_AFTER: Duration = Duration::from_secs(20);
-/// Many nodes give shards to one new node, which accepts only a few at once. So each consecutive
-/// refusal lengthens the sender's backoff by up to this much, for a limited number of refusals.
-const BACKOFF: Duration = Duration::from_millis(200);
-const MOST_BACKOFFS: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct Balancer {
@@ -51,7 +33,7 @@ pub(super) struct Balancer {
 /// Whether every active node has about its share, as far as moves can see to that: nothing moves to
 /// a node that couldn't read its state.
 pub(crate) fn is_balanced(view: &View) -> bool {
-    is_within(view, TOLERANCE * LENIENCE) && canary::are_settled(view)
+    is_within(view, SHARE_TOLERANCE * LENIENCE) && canary::are_settled(view)
 }
 
 fn is_within(view: &View, units: f64) -> bool {
@@ -85,7 +67,8 @@ impl Balancer {
         let leaving =
             cx.view.members().any(|it| it.standing != Standing::Active && cx.view.names(it.id()));
         if std::mem::replace(&mut self.active, active) != active || leaving {
-            (self.calm_from, self.heavy) = (cx.after(CALM), HeavyActors::default());
+            (self.calm_from, self.heavy) =
+                (cx.after(cx.config.tuning.placement.calm), HeavyActors::default());
         }
         if !cx.config.rebalance
             || !cx.is_past(self.calm_from)
@@ -97,7 +80,7 @@ impl Balancer {
         if may_offer && let Some(choice) = canary::next(cx, host, handoffs) {
             return Some(choice);
         }
-        if !is_within(&cx.view, TOLERANCE) {
+        if !is_within(&cx.view, SHARE_TOLERANCE) {
             let shared = may_offer.then(|| share_out(cx, host, handoffs));
             // Shares stay uneven for good if a node is at its `max_actors`.
             return shared.flatten().or_else(|| self.heavy.next(cx, host, handoffs));
@@ -112,8 +95,8 @@ impl Balancer {
             self.refusals = 0;
             return;
         }
-        self.refusals = MOST_BACKOFFS.min(self.refusals + 1);
-        let wait = (BACKOFF * self.refusals).mul_f64(cx.random.f64());
+        self.refusals = cx.config.tuning.placement.most_backoffs.min(self.refusals + 1);
+        let wait = (cx.config.tuning.placement.backoff * self.refusals).mul_f64(cx.random.f64());
         self.next_offer = cx.after(wait);
         if ended.range.first == ended.range.last {
             let now = cx.now.instant;
@@ -130,12 +113,12 @@ fn share_out(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option<Choic
     // One new node needs a few units, not one from each of a thousand nodes: the fullest give.
     let takers = shares::regular(&cx.view).filter(|it| it.can_follow(&cx.me));
     let lacks = takers.map(|it| -shares.surplus(it) / unit);
-    let units_lacking: f64 = lacks.filter(|units| *units > TOLERANCE).sum();
+    let units_lacking: f64 = lacks.filter(|units| *units > SHARE_TOLERANCE).sum();
     let givers = shares::regular(&cx.view).filter(|it| cx.me.can_follow(it));
     let fuller = givers.filter(|it| shares.surplus(it) > mine + unit / 1000.0).count();
     if !shares::regular(&cx.view).any(|it| it.id == cx.me.id)
         || mine <= 0.0
-        || (mine <= TOLERANCE * unit && fuller as f64 >= units_lacking)
+        || (mine <= SHARE_TOLERANCE * unit && fuller as f64 >= units_lacking)
     {
         return None;
     }
@@ -144,7 +127,7 @@ fn share_out(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option<Choic
         handoffs.departing().filter(|it| it.0 == target).map(|it| it.1.share()).sum();
     let taker = cx.view.member(target).filter(|it| it.is_well())?;
     let theirs = Shares::of(&cx.view).surplus(taker.identity()) + promised;
-    if theirs >= 0.0 || mine - theirs <= TOLERANCE * unit {
+    if theirs >= 0.0 || mine - theirs <= SHARE_TOLERANCE * unit {
         return None;
     }
     let wanted = mine.min(-theirs).max(unit).min((mine - theirs) * 0.75);
@@ -169,7 +152,7 @@ pub(super) fn give(host: &Host, wanted: f64, target: NodeId, purpose: Purpose) -
 }
 
 fn is_stale(cx: &Context, shard: &Shard) -> bool {
-    shard.is_idle() && cx.is_past(shard.changed_at() + MERGE_AFTER)
+    shard.is_idle() && cx.is_past(shard.changed_at() + cx.config.tuning.placement.merge_after)
 }
 
 fn merge(cx: &Context, host: &Host) -> Option<Choice> {
@@ -229,7 +212,7 @@ mod tests {
             join(&mut view, NodeId(2), Range { first: ActorId(cut + 1), ..Range::ALL });
             is_balanced(&view)
         };
-        assert!(balanced_at(TOLERANCE + 1e-12));
-        assert!(!balanced_at(TOLERANCE + 0.1));
+        assert!(balanced_at(SHARE_TOLERANCE + 1e-12));
+        assert!(!balanced_at(SHARE_TOLERANCE + 0.1));
     }
 }

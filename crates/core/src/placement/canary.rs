@@ -6,6 +6,7 @@
 
 use super::{Choice, balance, takes_from};
 use crate::api::config::Identity;
+use crate::api::tuning::placement::{OVERSIZE, SHORTFALL};
 use crate::cluster::shares::{self, Shares};
 use crate::cluster::view::View;
 use crate::context::Context;
@@ -14,8 +15,6 @@ use crate::host::Host;
 use crate::load::Cargo;
 use crate::placer;
 
-/// A canary may stay below its share by this fraction.
-const SHORTFALL: f64 = 1.0 / 16.0;
 /// Less than this is a rounding error, or the shards of single actors.
 const NOTHING: f64 = 1e-9;
 
@@ -59,6 +58,6 @@ pub(super) fn next(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option
     let is_mine = |it: &&Identity| giver(&cx.view, &shares, it).is_some_and(|it| it.id == cx.me.id);
     let is_willing = |it: &&Identity| !cx.peers.refuses(it.id, Cargo::Shard, cx.now.instant);
     let canary = canaries(&cx.view).filter(is_mine).find(is_willing)?;
-    let wanted = (-shares.surplus(canary) * 0.99 / balance::OVERSIZE).min(unit);
+    let wanted = (-shares.surplus(canary) * 0.99 / OVERSIZE).min(unit);
     balance::give(host, wanted, canary.id, Purpose::Balance(shares.surplus(&cx.me)))
 }

@@ -11,21 +11,17 @@ use super::takes_from;
 use crate::api::Action;
 use crate::api::directory::Txn;
 use crate::api::operator::{DrainStatus, Health, Notice, Refusal, Standing};
+use crate::api::tuning::drains::WRITERS_LAG;
+use crate::api::tuning::liveness::TICK;
+use crate::api::tuning::operator::SUBJECTS_NAMED;
 use crate::cluster::records::{self, ShardRecord, StandingRecord};
 use crate::cluster::shares;
 use crate::cluster::view::Member;
 use crate::cluster::writes::{Verdict, Write};
-use crate::context::{Context, TICK};
+use crate::context::Context;
 use crate::health;
 use crate::load::Deadline;
 use crate::time::{Instant, TrueSince};
-
-/// Other nodes' logs often leave this node a moment after its own actors and connections. A delay
-/// up to this long is not reported.
-const WRITERS_LAG: Duration = Duration::from_secs(1);
-
-/// How many of the clients that a drain has closed its status names.
-const SUBJECTS_NAMED: usize = 100;
 
 /// What is still on the node.
 #[derive(Debug, Clone, Copy, Default)]

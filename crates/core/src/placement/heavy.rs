@@ -5,21 +5,15 @@
 //! and the new node checks that, with all that is on its way there. So under a steady load each
 //! move evens things out, and the moves come to an end.
 
-use std::time::Duration;
-
 use super::{Choice, takes_from};
+use crate::api::tuning::usage::{GAIN, UNEVEN_AGAIN_FOR, UNEVEN_FOR};
 use crate::context::Context;
 use crate::handoff::{Handoffs, Purpose};
 use crate::host::Host;
 use crate::ids::{ActorId, NodeId, Range};
-use crate::load::{Cargo, Load, PATIENCE};
+use crate::load::{Cargo, Load};
 use crate::placer;
 use crate::time::Instant;
-
-/// After a move, the next must look worth it for this long.
-const PAUSE: Duration = Duration::from_secs(15);
-/// After the move, the target's fullness must be at most this fraction of what the source's was.
-const GAIN: f64 = 0.75;
 
 #[derive(Default)]
 pub(super) struct HeavyActors {
@@ -39,9 +33,9 @@ impl HeavyActors {
             *self = Self::default();
             return None;
         };
-        let due = self.due.get_or_insert(cx.after(PATIENCE));
+        let due = self.due.get_or_insert(cx.after(UNEVEN_FOR));
         if handoffs.departing().next().is_some() {
-            *due = cx.after(PAUSE).max(*due);
+            *due = cx.after(UNEVEN_AGAIN_FOR).max(*due);
         }
         if !cx.is_past(*due) {
             return None;
@@ -51,7 +45,7 @@ impl HeavyActors {
         if shard.range != range {
             return Some(Choice::isolate(shard, actor));
         }
-        *due = cx.after(PAUSE);
+        *due = cx.after(UNEVEN_AGAIN_FOR);
         Some(Choice::Move { range, target, purpose: Purpose::Unload(mine * GAIN) })
     }
 }

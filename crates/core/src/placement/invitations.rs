@@ -3,8 +3,7 @@
 //! The node that has too few asks for more. It alone knows that without hearing of every other node,
 //! and so many nodes never rush to it at once.
 
-use std::time::Duration;
-
+use crate::api::tuning::placement::SURVEY_TIME;
 use crate::cluster::view::Member;
 use crate::context::Context;
 use crate::ids::NodeId;
@@ -12,9 +11,6 @@ use crate::load::LoadMessage;
 use crate::peer::Traffic;
 use crate::placer::{self, Survey};
 use crate::time::Instant;
-
-/// How long the answers to a survey have to come in.
-const SURVEY_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Invitations {
@@ -29,7 +25,7 @@ pub(crate) struct Invitations {
 
 impl Invitations {
     pub(crate) fn tick(&mut self, cx: &mut Context, connections: u64) {
-        let every = cx.config.tuning.invite_every;
+        let every = cx.config.tuning.placement.invite_every;
         let is_active =
             cx.view.member(cx.me.id).is_some_and(|me| me.takes_actors() && me.is_well());
         if !cx.config.rebalance
@@ -61,7 +57,7 @@ fn invite(cx: &mut Context, own: u64) -> u64 {
         others.filter_map(|node| Some((node, cx.peers.report(node)?.connections))).collect();
     let mean =
         (own + counts.iter().map(|(_, count)| count).sum::<u64>()) / (counts.len() as u64 + 1);
-    let (percent, slack) = cx.config.tuning.too_few_clients;
+    let (percent, slack) = cx.config.tuning.placement.too_few_clients;
     if own + slack >= mean * percent / 100 {
         return 0;
     }

@@ -18,6 +18,7 @@ pub(crate) use self::balance::is_balanced;
 pub(crate) use self::drain::{Drain, Remains};
 use self::move_requests::MoveRequest;
 use crate::api::config::Identity;
+use crate::api::tuning::usage::MOVES_ALONE;
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::shares;
 use crate::cluster::writes::{Verdict, Write};
@@ -25,7 +26,7 @@ use crate::context::Context;
 use crate::handoff::{Ended, Handoffs, Objection, Plan, Purpose};
 use crate::host::{Host, Shard};
 use crate::ids::{ActorId, NodeId, Range};
-use crate::load::{MOVES_ALONE, Urgency, Work};
+use crate::load::{Urgency, Work};
 use crate::placer::{self, Survey};
 
 /// What to do next with one of this node's shards.
@@ -85,7 +86,7 @@ impl Placement {
     /// Two moves at once let one shard be copied while the other waits for the directory. A drain
     /// has more only if moves are so slow that its deadline demands it.
     fn may_begin(&mut self, cx: &mut Context, handoffs: &Handoffs) -> bool {
-        let (usual, most) = cx.config.tuning.departures;
+        let (usual, most) = cx.config.tuning.drains.departures;
         let departing = handoffs.departing().count();
         if !cx.view.reachable || self.reshaping.is_some() || departing >= most {
             return false;

@@ -7,15 +7,12 @@ use decant_wire::Address;
 use super::{Choice, Placement};
 use crate::api::Action;
 use crate::api::operator::{Refusal, Reply, Ticket};
+use crate::api::tuning::operator::MOVE_REQUEST_TIMEOUT;
 use crate::context::Context;
 use crate::handoff::{Handoffs, Objection, Purpose};
 use crate::host::Host;
 use crate::ids::{ActorId, NodeId, Range};
 use crate::time::Instant;
-
-/// How long a request may wait for its shard, or its target, to be free.
-const PATIENCE: Duration = Duration::from_secs(20);
-const RETRY_AFTER: Duration = Duration::from_millis(10);
 
 pub(super) struct MoveRequest {
     ticket: Ticket,
@@ -47,7 +44,7 @@ impl Placement {
         }
         let target = target.id;
         let (actor, gives_up, next_try) =
-            (cx.view.id_of(&address), cx.after(PATIENCE), cx.now.instant);
+            (cx.view.id_of(&address), cx.after(MOVE_REQUEST_TIMEOUT), cx.now.instant);
         self.requests.push(MoveRequest {
             ticket,
             address,
@@ -129,7 +126,7 @@ impl MoveRequest {
             }
             Err(Objection::Failed(why)) => Err(Refusal::Aborted(why.clone())),
             Err(Objection::Busy | Objection::Unfit(_)) => {
-                self.next_try = cx.after(RETRY_AFTER);
+                self.next_try = cx.after(cx.config.tuning.operator.move_request_retry);
                 return true;
             }
         };

@@ -2,27 +2,20 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use super::state::RecoveredState;
 use crate::actor::Exported;
 use crate::api::config::Identity;
+use crate::api::tuning::usage::MOVES_ALONE;
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::shares;
 use crate::cluster::writes::Write;
 use crate::context::{Budget, Context};
 use crate::handoff::{Objection, Offer, Purpose, ToSource, ToTarget, Transfer};
 use crate::ids::{ActorId, MoveId, Range};
-use crate::load::MOVES_ALONE;
 use crate::log::Copier;
 use crate::placer;
 use crate::time::Instant;
-
-/// This runs at full speed, because these actors are unavailable until it ends.
-const WINDOW_BYTES: usize = 1 << 20;
-const AT_ONCE: usize = 32;
-/// After a new owner has opened a shard, the coordinator waits this long for its view to show that.
-const VIEW_LAG: Duration = Duration::from_secs(1);
 
 pub(super) const LACKS_A_SHARD: &str =
     "what is left of its log lacks a shard that the directory says it owns; bring back its disks";
@@ -60,7 +53,9 @@ impl Reassignments {
             match message {
                 _ if transfer.id != id => {}
                 ToSource::Progress(progress) => transfer.progress(cx, *progress),
-                ToSource::Opened => *reassignment = Reassignment::Done(cx.after(VIEW_LAG)),
+                ToSource::Opened => {
+                    *reassignment = Reassignment::Done(cx.after(cx.config.tuning.recovery.view_lag))
+                }
                 ToSource::Renounced(why) => {
                     why.remember(cx, transfer.target);
                     *reassignment = Reassignment::Done(cx.now.instant);
@@ -82,7 +77,8 @@ impl Reassignments {
         for (_, reassignment) in self.under_way.values_mut() {
             match reassignment {
                 Reassignment::Writing(write) if cx.writes.verdict(*write).is_some() => {
-                    *reassignment = Reassignment::Done(cx.after(VIEW_LAG));
+                    *reassignment =
+                        Reassignment::Done(cx.after(cx.config.tuning.recovery.view_lag));
                 }
                 Reassignment::Sending { transfer, .. } if transfer.is_lost(cx) => {
                     transfer.send(cx, ToTarget::Abort);
@@ -92,7 +88,7 @@ impl Reassignments {
                 Reassignment::Sending { transfer, copier, fenced }
                     if !*fenced && transfer.is_accepted() =>
                 {
-                    if transfer.unlogged_bytes() >= WINDOW_BYTES {
+                    if transfer.unlogged_bytes() >= cx.config.tuning.recovery.window_bytes {
                         continue;
                     }
                     let bytes = copier.copy(|left| self.state.first_in(left));
@@ -126,7 +122,7 @@ impl Reassignments {
             .view
             .shards()
             .filter(|it| it.owner == self.dead.id && !self.under_way.contains_key(&it.range.first));
-        let room = AT_ONCE.saturating_sub(self.under_way.len());
+        let room = cx.config.tuning.recovery.shards_at_once.saturating_sub(self.under_way.len());
         // The heaviest go first, while the new owners still have room for them.
         let mut left: Vec<_> = left.copied().collect();
         left.sort_by_cached_key(|shard| {

@@ -2,8 +2,8 @@
 //! batch.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
+use crate::api::tuning::recovery::{SEAL_PAUSE, WAIT_FOR_SEALS};
 use crate::cluster::records::{LogStart, MemberRecord, ReplicaRecord, SegmentRecord};
 use crate::context::Context;
 use crate::ids::{NodeId, SegmentId};
@@ -11,10 +11,6 @@ use crate::log::Source;
 use crate::log::{SealResponse, ToReplica};
 use crate::peer::Traffic;
 use crate::time::Instant;
-
-/// Missing responses are normal for this long, while leases run out and nodes restart.
-const PATIENCE: Duration = Duration::from_secs(3);
-const PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) struct Sealing {
     begins: Instant,
@@ -28,7 +24,7 @@ impl Sealing {
     }
 
     pub(super) fn after_a_pause(cx: &Context) -> Self {
-        Self { begins: cx.after(PAUSE), heard: BTreeMap::new() }
+        Self { begins: cx.after(SEAL_PAUSE), heard: BTreeMap::new() }
     }
 
     /// Asks whoever now runs under each replica's name. Returns what is missing, if it is overdue.
@@ -47,7 +43,7 @@ impl Sealing {
     }
 
     pub(super) fn is_overdue(&self, cx: &Context) -> bool {
-        cx.is_past(self.begins + PATIENCE)
+        cx.is_past(self.begins + WAIT_FOR_SEALS)
     }
 
     pub(super) fn hear(&mut self, cx: &Context, replica: NodeId, response: SealResponse) {

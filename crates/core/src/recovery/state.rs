@@ -10,6 +10,7 @@ use bytes::{Buf, Bytes};
 
 use super::index::IndexRead;
 use crate::actor::{interruption, time_of};
+use crate::api::tuning::recovery::RECORDS_PER_LOOK;
 use crate::cluster::records::{LogStart, ShardRecord};
 use crate::context::{Budget, Context};
 use crate::encoding::take;
@@ -19,9 +20,6 @@ use crate::log::{Assembly, Payload, Piece, Reader, Record, Source};
 use crate::range_map::RangeMap;
 use crate::snapshots::{Catalog, Image, ObjectId, Parcel, Wake};
 use crate::time::WallTime;
-
-/// How many records are read between two looks at the clock.
-const RECORDS_PER_LOOK: usize = 256;
 
 /// The actors and shards that result from applying a log.
 #[derive(Default)]

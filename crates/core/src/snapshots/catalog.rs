@@ -5,10 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::{Extent, ObjectId, Place, Sleep, Wake};
+use crate::api::tuning::snapshots::{ROWS_PER_GROWTH, ROWS_PER_PAGE};
 use crate::ids::{ActorId, Range};
 
-const ROWS_PER_PAGE: usize = 256;
-const ROWS_PER_GROWTH: usize = 16;
 /// Marks a row's `object` if the actor was awake.
 const AWAKE: u32 = 1 << 31;
 

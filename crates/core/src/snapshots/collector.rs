@@ -23,6 +23,7 @@ use super::place::PREFIX;
 use crate::api::directory::Txn;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::api::operator::Standing;
+use crate::api::tuning::objects::ANSWERS_WITHIN;
 use crate::cluster::records;
 use crate::cluster::writes::Write;
 use crate::context::Context;
@@ -32,16 +33,6 @@ use crate::time::Instant;
 
 /// The directory's key for the [`RoundRecord`].
 const ROUND: &str = "garbage-round";
-const ANSWERS_WITHIN: Duration = Duration::from_secs(5);
-/// A round that a fault has spoiled is repeated after this time, so that frequent faults can't keep
-/// all garbage in the store.
-const REPEAT_AFTER: Duration = Duration::from_secs(1);
-/// An object isn't compacted until it is this many rounds old, because most of what a newer one
-/// holds is about to be replaced anyway.
-const ROUNDS_TO_SETTLE: u32 = 2;
-/// Objects under this size are merged, once there are more than this many for each node.
-const SMALL_BYTES: u64 = 1 << 20;
-const SMALL_PER_NODE: usize = 64;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum GarbageMessage {
@@ -169,7 +160,11 @@ impl Collector {
     fn pause(&self, cx: &Context) -> Duration {
         let one_is_recovered = self.spared_for.iter().any(|dead| cx.view.member(*dead).is_none());
         let usual = cx.config.garbage_interval;
-        if self.was_dropped || one_is_recovered { usual.min(REPEAT_AFTER) } else { usual }
+        if self.was_dropped || one_is_recovered {
+            usual.min(cx.config.tuning.objects.collect_again_after)
+        } else {
+            usual
+        }
     }
 
     pub(crate) fn handle(&mut self, from: NodeId, message: GarbageMessage) {
@@ -301,15 +296,16 @@ impl Round {
         };
         let used = self.listed.iter().filter_map(|(&object, &len)| {
             let bytes = *self.in_use.get(&object).filter(|bytes| **bytes > 0)?;
-            (age(object) > cx.config.garbage_interval * ROUNDS_TO_SETTLE)
+            (age(object) > cx.config.garbage_interval * cx.config.tuning.objects.rounds_to_settle)
                 .then_some((object, len, bytes))
         });
-        let small = used.clone().filter(|(_, len, _)| *len < SMALL_BYTES).count();
-        let merges = small > SMALL_PER_NODE * self.members.len();
+        let small =
+            used.clone().filter(|(_, len, _)| *len < cx.config.tuning.objects.small_bytes).count();
+        let merges = small > cx.config.tuning.objects.small_per_node * self.members.len();
         let is_worth_it = |&(object, len, bytes): &(ObjectId, u64, u64)| {
             bytes < len / 2
                 || (bytes < len && age(object) > cx.config.garbage_life())
-                || (merges && len < SMALL_BYTES)
+                || (merges && len < cx.config.tuning.objects.small_bytes)
         };
         used.filter(is_worth_it).map(|(object, ..)| object).collect()
     }

@@ -9,7 +9,6 @@
 //! A request that fails gives up its place, and its object is tried apart from the rest.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -18,20 +17,11 @@ use super::unreadable::Unreadable;
 use super::{Extent, unseal};
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::api::operator::Ticket;
+use crate::api::tuning::objects::{GAP_BYTES, GETS_AHEAD, GETS_AT_ONCE, JOINED_BYTES};
 use crate::api::work::Lane;
 use crate::context::Context;
 use crate::ids::ActorId;
 use crate::time::TrueSince;
-
-const GETS_AT_ONCE: usize = 64;
-/// How many of them may load ahead: at first, and once those loads have been behind for a while.
-/// Fewer requests are not much slower, since the extents that wait are joined.
-const GETS_AHEAD: (usize, usize) = (8, 48);
-const AHEAD_PATIENCE: Duration = Duration::from_millis(500);
-/// Reading over a gap of this size costs less than another request.
-const GAP_BYTES: u64 = 256 << 10;
-/// A request that joins neighbouring extents reads at most this many bytes.
-const JOINED_BYTES: u64 = 4 << 20;
 
 /// Extents of one object, in order.
 type Wanted = Vec<(Extent, ActorId)>;
@@ -176,10 +166,12 @@ impl Fetcher {
     }
 
     fn ask_ahead(&mut self, cx: &mut Context) {
-        let is_late = self.is_behind.has_lasted(AHEAD_PATIENCE, cx.now.instant);
+        let is_late =
+            self.is_behind.has_lasted(cx.config.tuning.objects.behind_for, cx.now.instant);
         let most = if is_late { GETS_AHEAD.1 } else { GETS_AHEAD.0 };
         // However many actors are waited for, timers must fire.
-        let is_starved = self.is_starved.has_lasted(AHEAD_PATIENCE, cx.now.instant);
+        let is_starved =
+            self.is_starved.has_lasted(cx.config.tuning.objects.behind_for, cx.now.instant);
         if !self.ahead.is_empty() && (self.getting.len() <= most / 2 || is_starved) {
             let most = most.max(if is_starved { self.getting.len() + GETS_AHEAD.0 } else { 0 });
             self.is_starved = TrueSince::default();
@@ -282,6 +274,7 @@ mod tests {
     use super::*;
     use crate::api::Action;
     use crate::api::config::{Config, Identity};
+    use crate::api::tuning::Tuning;
     use crate::ids::NodeId;
     use crate::snapshots::ObjectId;
     use crate::time::{Instant, Now, WallTime};
@@ -309,7 +302,7 @@ mod tests {
         let fetcher = &mut Fetcher::default();
         (0..1000).for_each(|it| fetcher.fetch_ahead(ActorId(it.into()), vec![extent(it)]));
         assert_eq!(asked(fetcher, cx).len(), GETS_AHEAD.0);
-        cx.facts_mut().now.instant = cx.after(AHEAD_PATIENCE * 2);
+        cx.facts_mut().now.instant = cx.after(Tuning::DEFAULT.objects.behind_for * 2);
         assert_eq!(asked(fetcher, cx).len(), GETS_AHEAD.1 - GETS_AHEAD.0);
 
         fetcher.fetch(ActorId(2000), vec![extent(2000)]);

@@ -4,11 +4,9 @@
 use bytes::{Buf, BufMut, Bytes};
 
 use super::{Extent, Item, Place, Wake};
+use crate::api::tuning::objects::MOST_EXTENTS;
 use crate::encoding::Rope;
 use crate::ids::ActorId;
-
-/// Loading an actor takes a request for each of its extents, so it has few.
-const MOST_EXTENTS: usize = 4;
 
 #[derive(Debug, Clone)]
 pub(crate) struct Snapshot {

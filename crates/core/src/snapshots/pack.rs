@@ -7,16 +7,12 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 use super::{Extent, ObjectId, Place, Wake};
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
+use crate::api::tuning::objects::{COPIED_BYTES, OBJECT_BYTES};
 use crate::context::Context;
 use crate::encoding::Rope;
 use crate::ids::ActorId;
 
-/// An object takes no more images once it is this large.
-const OBJECT_BYTES: usize = 32 << 20;
-/// Larger buffers are uploaded as they are, and smaller ones are copied together.
-const COPIED_BYTES: usize = 64 << 10;
 pub(super) const CHECKSUM_BYTES: usize = 8;
-const PUTS_AT_ONCE: usize = 2;
 
 /// What one actor adds to the store.
 #[derive(Debug)]
@@ -127,7 +123,7 @@ impl Upload {
     /// Returns whether the store has them all.
     pub(crate) fn advance(&mut self, cx: &mut Context) -> bool {
         self.putting.retain(|put| !matches!(cx.store.reply(*put), Some(Some(ObjectReply::Stored))));
-        while self.putting.len() < PUTS_AT_ONCE
+        while self.putting.len() < cx.config.tuning.objects.puts_at_once
             && let Some(object) = self.waiting.pop_front()
         {
             self.putting.extend(object.into_requests().map(|put| cx.request(put)));

@@ -1,14 +1,11 @@
 //! The objects that a node no longer uses, but that its recovery still might.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use super::ObjectId;
+use crate::api::tuning::objects::PIN_LASTS;
 use crate::ids::Index;
 use crate::time::Instant;
-
-/// A collector that doesn't come back within this time has failed.
-const PIN_LASTS: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
 pub(crate) struct References {

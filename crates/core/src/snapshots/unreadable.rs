@@ -4,20 +4,13 @@
 //! objects share a few requests. So they can't keep the actors of sound objects waiting.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use super::{Extent, ObjectId};
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
+use crate::api::tuning::objects::{OUTAGE_RULED_OUT, STORE_RETRY};
 use crate::context::Context;
 use crate::ids::ActorId;
-use crate::requests::RETRY_AFTER;
 use crate::time::Instant;
-
-/// Half of the driver's connections, since each may hang until its deadline.
-const TRIES_AT_ONCE: usize = 32;
-/// If the store answers others this long after an object's first failure, and that object still
-/// fails, then the fault is the object's.
-const OUTAGE_RULED_OUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy)]
 struct Try {
@@ -49,7 +42,7 @@ impl Unreadable {
             why: why.into(),
             since: cx.now.instant,
             wanted: VecDeque::new(),
-            retry_at: cx.after(RETRY_AFTER),
+            retry_at: cx.after(STORE_RETRY),
             trying: None,
             failed_again: false,
             is_at_fault: false,
@@ -85,7 +78,8 @@ impl Unreadable {
             }
             !is_over
         });
-        let free = TRIES_AT_ONCE - self.0.values().filter(|it| it.trying.is_some()).count();
+        let free = cx.config.tuning.objects.tries_at_once
+            - self.0.values().filter(|it| it.trying.is_some()).count();
         let is_due = |it: &&mut Object| it.trying.is_none() && cx.is_past(it.retry_at);
         let mut due: Vec<_> = self.0.values_mut().filter(|it| free > 0 && is_due(it)).collect();
         // One failure is most often chance.
@@ -133,7 +127,7 @@ impl Object {
         self.is_at_fault = answered_at > self.since + OUTAGE_RULED_OUT;
         self.wanted.rotate_left(self.wanted.len().min(1));
         self.stop(cx);
-        (self.trying, self.retry_at) = (None, cx.after(RETRY_AFTER));
+        (self.trying, self.retry_at) = (None, cx.after(STORE_RETRY));
         None
     }
 

@@ -7,11 +7,12 @@
 use std::{sync::Arc, time::Instant};
 
 use bytes::Bytes;
+use decant_core::api::tuning::limits::MAX_TOKEN_BYTES;
 use decant_core::{
     api::{
         access::Refused,
         client::Grant,
-        trust::{KeyName, MAX_TOKEN_BYTES, PassKey, Trust},
+        trust::{KeyName, PassKey, Trust},
     },
     ids::ConnectionId,
     time::WallTime,

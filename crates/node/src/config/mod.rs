@@ -93,7 +93,7 @@ fn default_cluster() -> String {
 }
 
 fn default_stop_within_ms() -> std::num::NonZeroU64 {
-    let ms = decant_core::api::tuning::Tuning::DEFAULT.drain_within.as_millis() as u64;
+    let ms = decant_core::api::tuning::Tuning::DEFAULT.drains.drain_within.as_millis() as u64;
     ms.try_into().expect("a drain has some time")
 }
 

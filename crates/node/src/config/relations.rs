@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use decant_core::api::config::PING_INTERVAL;
-
 use super::{Config, ConfigError};
 use crate::peers::Patience;
+use decant_core::api::tuning::liveness::PING_INTERVAL;
 
 /// With less, a commit can take longer than the lease that it renews, and no turn ever runs.
 const SHORTEST_LEASE: Duration = Duration::from_millis(100);

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use decant::{Actor, Code};
-use decant_core::api::game::MAX_STATE_BYTES;
+use decant_core::api::tuning::limits::MAX_STATE_BYTES;
 use decant_e2e::hazards::{
     board::{Board, ENTRY_BYTES, Enrol},
     guild::{Member, Prompt},

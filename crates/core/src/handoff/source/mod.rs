@@ -10,31 +10,19 @@ use super::repair::Repair;
 use super::{Objection, Offer, Parts, Purpose, ToSource, ToTarget, Transfer};
 use crate::actor::Exported;
 use crate::api::operator::{MoveStatus, Notice, Phase};
+use crate::api::tuning::handoff::{
+    BACKLOG_SHRINKS_WITHIN, SOURCE_SIGN_OF_LIFE, TIME_TO_CLAIM, WINDOW_BYTES,
+};
+use crate::api::tuning::liveness::TICK;
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::writes::Write;
-use crate::context::{Context, TICK};
+use crate::context::Context;
 use crate::hold_points::HoldPoints;
 use crate::host::Host;
 use crate::ids::{ActorId, MoveId, NodeId, Range};
 use crate::load::{Urgency, Work};
 use crate::log::Copier;
 use crate::time::Instant;
-
-/// How many bytes of images may be on their way to the target, where they delay other messages on
-/// the link.
-const WINDOW_BYTES: usize = 1 << 20;
-/// Whatever the target lacks at the fence, it must apply while players wait. So the fence waits
-/// until the target is no more than one commit interval and this much behind.
-const FENCE_LAG: Duration = Duration::from_millis(3);
-/// The lag that is tolerated grows by the time spent waiting, divided by this.
-const LAG_PER_WAIT: u32 = 50;
-/// If what waits to go out hasn't shrunk by a quarter in this time, the actors write about as fast as
-/// the link carries, or faster.
-const BACKLOG_PATIENCE: Duration = Duration::from_secs(4);
-/// A source that has nothing to send tells the target this often that the move goes on.
-const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
-/// How long the target may take, besides the directory's time, before the source races its claim.
-const TIME_TO_CLAIM: Duration = Duration::from_millis(800);
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Plan {
@@ -142,7 +130,7 @@ impl Departure {
             exported,
             last_image: 0,
             backlog: None,
-            next_sign: cx.after(SIGN_OF_LIFE),
+            next_sign: cx.after(SOURCE_SIGN_OF_LIFE),
             copied_at: Instant::default(),
             fenced_at: None,
             claim_patience: Duration::ZERO,
@@ -228,7 +216,7 @@ impl Departure {
         if let Some(records) = host.take_copied(range).or(sign) {
             let chunk = self.transfer.flush(cx, Some(records), bytes);
             self.last_image = if bytes > 0 { chunk } else { self.last_image };
-            self.next_sign = cx.after(SIGN_OF_LIFE);
+            self.next_sign = cx.after(SOURCE_SIGN_OF_LIFE);
         }
     }
 
@@ -256,7 +244,7 @@ impl Departure {
                 return true;
             }
             (Some(copier), _) => {
-                self.backlog = Some((copier.backlog_bytes(), cx.after(BACKLOG_PATIENCE)));
+                self.backlog = Some((copier.backlog_bytes(), cx.after(BACKLOG_SHRINKS_WITHIN)));
             }
         }
         false
@@ -439,6 +427,7 @@ fn tolerated_lag(cx: &Context, since: Instant) -> Duration {
     let (now, waited) = (cx.now.instant, cx.now.instant.since(since));
     let time = cx.drain_deadline.and_then(|it| it.time_for(&cx.config.tuning, Work::Shards, now));
     let overdue = time.map_or(Duration::ZERO, |time| waited.saturating_sub(time / 8));
-    let least = (cx.config.commit_interval + FENCE_LAG).max(cx.pressure.usual_commit() * 2);
-    least + waited / LAG_PER_WAIT + overdue
+    let least = (cx.config.commit_interval + cx.config.tuning.handoff.fence_lag)
+        .max(cx.pressure.usual_commit() * 2);
+    least + waited / cx.config.tuning.handoff.lag_per_wait + overdue
 }

@@ -7,15 +7,12 @@ use std::time::Duration;
 
 use super::{Departure, Ended, Step};
 use crate::actor::Exported;
+use crate::api::tuning::handoff::CATCH_UP;
 use crate::cluster::records::ShardRecord;
 use crate::cluster::writes::Verdict;
 use crate::handoff::repair::Repair;
 use crate::handoff::{Objection, Parts, ToTarget};
 use crate::host::Shard;
-
-/// A target that is still behind after this long can't replay as fast as the actors run. The move
-/// begins again, and sends their states instead.
-const CATCH_UP: Duration = Duration::from_secs(4);
 
 impl Departure {
     /// Calls the move off if the target or the directory is out of reach, unless it is too late.

@@ -8,6 +8,7 @@ use super::intake::Intake;
 use super::repair::Repair;
 use super::{Objection, Offer, Parts, Progress, Purpose, ToSource, ToTarget};
 use crate::api::operator::{MoveStatus, Notice};
+use crate::api::tuning::handoff::{LONGEST_SOURCE_SILENCE, TARGET_SIGN_OF_LIFE};
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::{Budget, Context};
@@ -18,11 +19,6 @@ use crate::log::{Log, Record};
 use crate::mail::Envelope;
 use crate::peer::Traffic;
 use crate::time::Instant;
-
-/// A source that sends nothing for this long is given up.
-const SILENCE: Duration = Duration::from_secs(10);
-/// One actor can take long to load or replay. The source hears this often that the move goes on.
-const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
 
 enum Step {
     Receiving,
@@ -87,7 +83,7 @@ impl Arrival {
             claim: offer.claim(cx.me.id),
             began: cx.now.instant,
             heard: cx.now.instant,
-            next_sign: cx.after(SIGN_OF_LIFE),
+            next_sign: cx.after(TARGET_SIGN_OF_LIFE),
             offer,
             intake: Intake::default(),
             claim_patience: Duration::ZERO,
@@ -153,11 +149,11 @@ impl Arrival {
         let has_advanced = self.intake.update_progress(parts, range);
         let Parts { cx, log, host } = parts;
         if has_advanced || (cx.is_past(self.next_sign) && !log.is_stuck(cx)) {
-            self.next_sign = cx.after(SIGN_OF_LIFE);
+            self.next_sign = cx.after(TARGET_SIGN_OF_LIFE);
             self.heard = if has_advanced { cx.now.instant } else { self.heard };
             self.send(cx, ToSource::Progress(self.intake.progress()));
         }
-        if cx.is_past(self.heard + cx.pressure.stretch(SILENCE, Duration::ZERO))
+        if cx.is_past(self.heard + cx.pressure.stretch(LONGEST_SOURCE_SILENCE, Duration::ZERO))
             || cx.view.is_dead(self.source)
         {
             self.doom("the source fell silent");

@@ -10,9 +10,9 @@ use crate::actor::{ADDRESS_BYTES, Halt, address_in, inspect};
 use crate::api::Action;
 use crate::api::actors::{
     ActorContents, ActorDetails, ActorName, ActorPage, ActorSummary, Condition, ListRequest,
-    PATIENCE,
 };
 use crate::api::operator::{Refusal, Reply, Ticket};
+use crate::api::tuning::operator::{ACTOR_COMMAND_TIMEOUT, PAGE_ACTORS};
 use crate::api::work::Lane;
 use crate::context::Context;
 use crate::encoding::Rope;
@@ -22,9 +22,6 @@ use crate::ids::{self, ActorId, Range};
 use crate::log::Log;
 use crate::snapshots::{Fetched, Fetcher, Image, Place, Snapshot};
 use crate::time::Instant;
-
-/// The most actors on a page. A page is built in one pass of the event loop, which delays turns.
-const PAGE_ACTORS: usize = 500;
 
 pub(super) struct Look {
     ticket: Ticket,
@@ -60,7 +57,7 @@ impl Host {
     }
 
     fn begin_look(&mut self, cx: &Context, ticket: Ticket, id: ActorId, step: Step) {
-        let (deadline, fetcher) = (cx.after(PATIENCE), Fetcher::for_command(ticket));
+        let (deadline, fetcher) = (cx.after(ACTOR_COMMAND_TIMEOUT), Fetcher::for_command(ticket));
         self.commands.looks.push(Look { ticket, deadline, id, fetcher, step });
     }
 

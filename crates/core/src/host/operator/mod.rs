@@ -11,8 +11,9 @@ use self::looks::Look;
 use self::treatments::Treatment;
 use super::{Gate, Host};
 use crate::api::Action;
-use crate::api::actors::{ActorName, PATIENCE};
+use crate::api::actors::ActorName;
 use crate::api::operator::{Refusal, Reply, Ticket};
+use crate::api::tuning::operator::ACTOR_COMMAND_TIMEOUT;
 use crate::context::Context;
 use crate::ids::{ActorId, Index};
 use crate::log::Log;
@@ -34,7 +35,7 @@ impl Commands {
         if matches!(outcome, Err(Refusal::NotOwner(_) | Refusal::TimedOut(_))) || !log.is_open() {
             return cx.act(Action::Reply(ticket, outcome));
         }
-        self.replies.push((log.next_batch(), cx.after(PATIENCE / 3), ticket, outcome));
+        self.replies.push((log.next_batch(), cx.after(ACTOR_COMMAND_TIMEOUT / 3), ticket, outcome));
     }
 }
 

@@ -5,17 +5,15 @@
 
 use super::Outcome;
 use crate::actor::Halt;
-use crate::api::actors::{ActorName, PATIENCE, Remedy};
+use crate::api::actors::{ActorName, Remedy};
 use crate::api::operator::{Notice, Refusal, Reply, Ticket};
+use crate::api::tuning::operator::ACTOR_COMMAND_TIMEOUT;
 use crate::context::Context;
 use crate::host::Host;
 use crate::host::slot::Status;
 use crate::ids::ActorId;
 use crate::log::Log;
 use crate::time::Instant;
-
-/// A command works on at most this many actors at once, since each pass of the loop checks them.
-const AT_ONCE: usize = 64;
 
 pub(super) struct Treatment {
     ticket: Ticket,
@@ -84,7 +82,7 @@ impl Host {
         remedy: Remedy,
         left: Vec<ActorId>,
     ) {
-        let (deadline, under_way) = (cx.after(PATIENCE), Vec::new());
+        let (deadline, under_way) = (cx.after(ACTOR_COMMAND_TIMEOUT), Vec::new());
         let treatment =
             Treatment { ticket, remedy, deadline, left, under_way, done: 0, refusal: None };
         self.commands.treatments.push(treatment);
@@ -100,7 +98,7 @@ impl Host {
             it.under_way = actors;
         }
         for mut it in all {
-            while it.under_way.len() < AT_ONCE
+            while it.under_way.len() < cx.config.tuning.operator.treated_at_once
                 && let Some(&id) = it.left.last()
             {
                 match self.give_remedy(cx, id, it.remedy) {

@@ -5,12 +5,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use super::{ToFollower, ToLeader};
+use crate::api::tuning::log::{MAX_BYTES_IN_FLIGHT, MAX_IN_FLIGHT};
 use crate::ids::{Index, NodeId};
-
-/// How many batches may be on their way to one replica, and how many bytes. The link would keep a
-/// copy of each for a replica that is slow.
-const MAX_IN_FLIGHT: u64 = 256;
-const MAX_BYTES_IN_FLIGHT: usize = 8 << 20;
 
 /// Sends a segment's batches to its other replicas, and works out what is committed.
 pub(crate) struct Leader {

@@ -11,7 +11,6 @@ mod verdict;
 mod witness;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -19,14 +18,13 @@ use self::verdict::{Testimony, Verdict};
 use self::witness::Witness;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::api::operator::Notice;
+use crate::api::tuning::objects::PROVE_EVERY;
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::peer::Traffic;
 use crate::time::Instant;
 
 const PREFIX: &str = "proofs/";
-/// The time between two proofs. A node that has failed one tries again six times as soon.
-const REPEAT_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum ProofMessage {
@@ -160,7 +158,7 @@ impl Proof {
     fn take_replies(&mut self, cx: &mut Context) {
         match self.step {
             Step::Writing(put) if cx.store.reply(put).is_some() => {
-                (self.step, self.due) = (Step::Asking, cx.after(REPEAT_AFTER));
+                (self.step, self.due) = (Step::Asking, cx.after(PROVE_EVERY));
                 self.ask(cx);
             }
             Step::Asking => {
@@ -196,7 +194,7 @@ impl Proof {
         self.apart_from = match verdict {
             Verdict::Shares => None,
             Verdict::ApartFrom(others) => {
-                self.due = cx.after(REPEAT_AFTER / 6);
+                self.due = cx.after(PROVE_EVERY / 6);
                 Some(others.iter().map(|it| cx.view.name(*it)).collect::<Vec<_>>().join(", "))
             }
         };

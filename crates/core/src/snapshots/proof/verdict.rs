@@ -8,10 +8,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::api::operator::Standing;
+use crate::api::tuning::objects::WITNESSES;
 use crate::context::Context;
 use crate::ids::NodeId;
-
-const WITNESSES: usize = 5;
 
 /// What a witness says.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]

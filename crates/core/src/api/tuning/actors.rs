@@ -1,0 +1,33 @@
+//! What an actor's runtime keeps, and how it is saved.
+
+use std::time::Duration;
+
+use super::{ms, secs};
+
+/// An actor's clock that is ahead of the wall clock runs slower by one part in this many, until the
+/// two agree.
+pub(crate) const SLEW: u32 = 16;
+/// In a delta, two states count as agreeing again where this many bytes in a row are equal. Fewer
+/// would match a record's field names.
+pub(crate) const ANCHOR: usize = 32;
+/// How far an anchor may have shifted, beyond what the lengths of the states explain.
+pub(crate) const SHIFT: usize = 256;
+/// What one stream of letters may have on its way, and so in its receiver's mailbox.
+pub(crate) const LETTER_WINDOW_BYTES: usize = 256 << 10;
+/// What an ask that waits for its answer counts as, with what the game is likely to keep for it.
+pub(crate) const DEFERRED_ASK_BYTES: usize = 1 << 10;
+/// Every gateway attaches again after a move. One that hasn't after this many sweeps is gone.
+pub(crate) const SWEEPS_TO_ATTACH: u32 = 2;
+/// Looking at every session is worth it after this many bytes were delivered, and a few more for
+/// each session.
+pub(crate) const BYTES_BETWEEN_LOOKS: usize = 16 << 10;
+/// The marks of replaced pushes are tidied once they are this many more than half of all.
+pub(crate) const SPARE_MARKS: usize = 16;
+/// Every actor is looked at once in a sweep, and sessions expire after so many sweeps.
+pub(crate) const LONGEST_SWEEP: Duration = secs(5);
+/// Sweeps are shorter if a session would otherwise expire after fewer than this many.
+pub(crate) const LEAST_SWEEPS_TO_EXPIRE: u32 = 8;
+/// An actor that is saved after each turn is named in a warning if a save takes longer than this.
+pub(crate) const DEAR_SAVE: Duration = ms(1);
+/// That takes this many turns, since one slow save may only mean that its thread waited for a core.
+pub(crate) const TURNS_TO_JUDGE: u32 = 3;

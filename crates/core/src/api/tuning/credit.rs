@@ -1,0 +1,44 @@
+//! What clients may have on their way, in each direction.
+
+use std::time::Duration;
+
+use super::{secs, variable};
+
+variable! {
+    Credit:
+    /// What a connection may have on its way in each direction without drawing on a pool.
+    allowance_bytes: usize = 8 << 10;
+    /// What all of a node's connections share beyond that, for unacknowledged messages.
+    input_pool_bytes: usize = 16 << 20;
+    /// While this much waits in an actor's mailbox, a player can add only one small message to it.
+    /// As much again waits while the actor is on a worker. Gateways are asked again for the rest.
+    mailbox_bytes: usize = 4 << 20;
+    /// What all of a node's connections share for deliveries that wait to be written.
+    output_pool_bytes: usize = 8 << 20;
+    /// What all gateways together may have on its way to one node's actors, and the least that each
+    /// gateway's part of that is.
+    owner_pool_bytes: (usize, usize) = (16 << 20, 1 << 20);
+    /// What a message counts as there beyond its bytes, since a long queue makes a move slow.
+    message_price_bytes: usize = 1 << 10, drawn from 64 => 2 << 10;
+    /// The most that a player's connection, and a backend's, may have waiting to be written.
+    unwritten_bytes: (usize, usize) = (256 << 10, 4 << 20);
+    /// What an actor sends again for any attach. It covers what a client misses in a move.
+    free_resend_bytes: u32 = 16 << 10;
+    /// What it sends again for an attach that a connection has paid for.
+    paid_resend_bytes: u32 = 128 << 10;
+    /// While the pool of output is empty, a client that has read nothing for this long is closed.
+    longest_stall: Duration = secs(5);
+}
+
+/// A connection isn't read while it has more messages unacknowledged than this.
+pub(crate) const WINDOW: usize = 4096;
+/// Nor while it has more bytes than this.
+pub(crate) const WINDOW_BYTES: usize = (2 << 20) + WINDOW * 128;
+/// What a waiting message takes beyond its weight, since it is also mail and in a mailbox.
+pub(crate) const BOOKKEEPING_BYTES: usize = 256;
+/// A join or a resume counts as this many messages, since it may wake an actor and cause a resend.
+pub(crate) const PRICE_OF_OPENING: u64 = 10;
+/// What a library gives one channel unless it is told otherwise.
+pub(crate) const WIDEST_WINDOW: usize = WINDOW / 2;
+/// An actor is told what its client has received once that comes to this much.
+pub(crate) const REPORT_BYTES: usize = 2 << 10;

@@ -1,0 +1,61 @@
+//! Moving an address and its sockets to another node.
+
+use std::time::Duration;
+
+use super::{ms, secs, us, variable};
+
+variable! {
+    Doors:
+    /// How often `ANSWER_FOR` is renewed before it would end.
+    renewals: u32 = 3, drawn from 3 => 6;
+    /// A door that failed to open is tried again after this long.
+    reopen_after: Duration = secs(1), drawn from ms(100) => secs(1);
+    /// The rest between two batches when no connection was ready.
+    empty_pick_interval: Duration = ms(5), drawn from ms(1) => ms(20);
+    /// The least rest between two batches, in which both nodes get to their players.
+    least_rest: Duration = us(500), drawn from us(0) => ms(5);
+    /// The most doors of one node that have sockets to move; only one does so at a time. Doors that
+    /// only wait don't count, or a drain would last as long as several slow hooks in a row.
+    max_departures: usize = 8, drawn from 2 => 8;
+    /// The limit is lower while other nodes drain too, or all of them would write all their doors'
+    /// records in the same moment.
+    departures_beside_other_drains: usize = 2, drawn from 1 => 2;
+    /// Doors are first placed, or evened out, only once no node has come or gone for this long.
+    stable_for: Duration = secs(1), drawn from ms(200) => secs(1);
+    /// A node that should claim a door and doesn't may be cut off, so after this long another
+    /// tries.
+    claim_timeout: Duration = ms(700), drawn from ms(200) => secs(1);
+    /// Doors are counted this often.
+    count_every: Duration = secs(10), drawn from secs(1) => secs(10);
+}
+
+/// A node that is frozen or cut off stops answering ARP requests for its doors within this time,
+/// and at the latest when its lease ends. So it is silent before another node can take them over.
+pub(crate) const ANSWER_FOR: Duration = ms(900);
+/// While the source still waits for the network, the announcement is repeated after the first of
+/// these times, and then ever more rarely: a provider may start its slow work over at each call.
+pub(crate) const ANNOUNCE_AGAIN_AFTER: (Duration, Duration) = (secs(2), secs(120));
+/// A player waits for the whole of its batch, on both nodes, so a batch is small. It grows only
+/// where round trips are so long that small ones couldn't keep the pace.
+pub(crate) const BATCH_SIZES: (usize, usize) = (12, 256);
+/// A batch times out before its clients would begin to retransmit. If the nodes or recent batches
+/// were slow, the timeout grows, since a short one would only freeze the same players again and
+/// again.
+pub(crate) const BATCH_TIMEOUTS: (Duration, Duration) = (ms(100), secs(10));
+/// How many batches count for the timeout.
+pub(crate) const RECENT_BATCHES: usize = 3;
+/// How many count for the shortest hold. That must not follow a queue at the target, since larger
+/// batches would only lengthen it.
+pub(crate) const REMEMBERED_BATCHES: usize = 24;
+/// How long no packet must have come here, or since a probe failed, before the next probe.
+pub(crate) const QUIET_TIME: Duration = ms(250);
+/// A move that has released nothing is undone after this many retries.
+pub(crate) const MAX_RETRIES: u32 = 3;
+/// Or after this long a silence.
+pub(crate) const SILENCE_TIMEOUT: Duration = secs(2);
+/// How long diverting a door's packets to the target may take.
+pub(crate) const DIVERT_TIMEOUT: Duration = secs(10);
+/// A step that takes longer than this is worth telling an operator of.
+pub(crate) const SLOW_STEP: Duration = secs(3);
+/// Doors are also counted whenever the node's connections have changed by this fraction.
+pub(crate) const NOTABLE_CHANGE: f64 = 0.05;

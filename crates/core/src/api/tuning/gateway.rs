@@ -1,0 +1,38 @@
+//! Clients' channels, tokens and handovers.
+
+use std::time::Duration;
+
+use super::{ms, secs, variable};
+use crate::api::access::Rate;
+
+variable! {
+    Gateway:
+    /// An idle session is attached again this often within its timeout, which keeps it alive.
+    refreshes_per_timeout: u32 = 3, drawn from 3 => 8;
+    /// How many other nodes a client is told of.
+    doors_named: usize = 4, drawn from 2 => 6;
+    /// A client that was asked to hand over, and is still here, is asked again.
+    ask_again_after: Duration = secs(3), drawn from secs(1) => secs(3);
+    /// Tokens that were issued together expire together, and their reminders must not fill a pass.
+    reminders_per_tick: usize = 500, drawn from 1 => 500;
+}
+
+/// How many channels a player's connection may have open.
+pub(crate) const PLAYER_CHANNELS: usize = 64;
+/// How many a backend's may.
+pub(crate) const BACKEND_CHANNELS: usize = 16_384;
+/// An actor remembers a closed session for a while, so a player that joined and left at full speed
+/// would fill it up. This limit comes to 20 joins a second.
+pub(crate) const PLAYER_JOINS: Rate = Rate { amount: 256, per: ms(12_800) };
+/// Each request brings a new pass, so this only has to cover a dial and the nodes' clocks.
+pub(crate) const PASS_LIFE: Duration = secs(120);
+/// By this long after a handover, the actors have heard from the client's new node.
+pub(crate) const TIME_TO_REATTACH: Duration = secs(4);
+/// Allows for a clock that is ahead of that of the token's issuer.
+pub(crate) const EXPIRY_LEEWAY: Duration = secs(5);
+/// How long a connection on trial has to resume its channels, or to fetch a new token.
+pub(crate) const TRIAL: Duration = secs(5);
+/// How long before its token expires a client is first reminded, unless that is over half its life.
+pub(crate) const FIRST_REMINDER: Duration = secs(60);
+/// The pauses between later reminders. They grow with the time since the expiry, within these.
+pub(crate) const REMINDER_PAUSES: (Duration, Duration) = (secs(20), secs(600));

@@ -1,0 +1,48 @@
+//! Moving a shard to another node.
+
+use std::time::Duration;
+
+use super::{ms, secs, variable};
+
+variable! {
+    Handoff:
+    /// The least and the most time that stopped actors wait for the directory to answer a claim.
+    wait_for_claim: (Duration, Duration) = (ms(100), ms(1600));
+    /// How many shards a node takes in at once, so that their copying doesn't slow its own players.
+    arrivals_at_once: usize = 2, drawn from 1 => 6;
+    /// A dead node's actors are unavailable until they arrive, so more of those shards are taken at
+    /// once.
+    recoveries_at_once: usize = 8, drawn from 6 => 16;
+    /// Whatever the target lacks at the fence, it must apply while players wait. So the fence waits
+    /// until the target is no more than one commit interval and this much behind.
+    fence_lag: Duration = ms(3), drawn from ms(1) => ms(20);
+    /// The lag that is tolerated grows by the time spent waiting, divided by this.
+    lag_per_wait: u32 = 50, drawn from 10 => 50;
+    /// Of an actor that is far behind, only this many messages are sent on: enough to keep it busy
+    /// until their senders, who still have them all, have heard of the move.
+    forwarded_per_actor: usize = 64, drawn from 1 => 64;
+}
+
+/// How long a target remembers that it renounced a move, in case the source missed the message.
+pub(crate) const RENUNCIATION_KEPT: Duration = secs(60);
+/// How many bytes of images may be on their way to the target, where they delay other messages on
+/// the link.
+pub(crate) const WINDOW_BYTES: usize = 1 << 20;
+/// If what waits to go out hasn't shrunk by a quarter in this time, the actors write about as fast
+/// as the link carries, or faster.
+pub(crate) const BACKLOG_SHRINKS_WITHIN: Duration = secs(4);
+/// How long the target may take, besides the directory's time, before the source races its claim.
+pub(crate) const TIME_TO_CLAIM: Duration = ms(800);
+/// A source that has nothing to send tells the target this often that the move goes on.
+pub(crate) const SOURCE_SIGN_OF_LIFE: Duration = secs(1);
+/// A source that sends nothing for this long is given up.
+pub(crate) const LONGEST_SOURCE_SILENCE: Duration = secs(10);
+/// One actor can take long to load or replay. The source hears this often that the move goes on.
+pub(crate) const TARGET_SIGN_OF_LIFE: Duration = ms(500);
+/// The deadline on each step before the fence: a target that is silent for this long is given up.
+pub(crate) const LONGEST_TARGET_SILENCE: Duration = secs(2);
+/// A target that is still behind after this long can't replay as fast as the actors run. The move
+/// begins again, and sends their states instead.
+pub(crate) const CATCH_UP: Duration = secs(4);
+/// An export is saved, compared, applied and loaded.
+pub(crate) const SAVES_IN_AN_EXPORT: u32 = 4;

@@ -1,0 +1,20 @@
+//! The largest things that a game, a client or an operator may make or ask for.
+
+use std::time::Duration;
+
+use super::{ms, secs};
+
+/// The largest body of a message that a turn or an effect may make. A turn that makes a larger one
+/// is undone, and fails as too large.
+pub const MAX_BODY_BYTES: usize = 4 << 20;
+/// The largest state that an actor may have, as saved. A turn that makes a larger one is undone. A
+/// replayed actor isn't saved after each turn, so it halts instead, at its next snapshot.
+pub const MAX_STATE_BYTES: usize = 512 << 20;
+/// How much of a panic's message is kept. It is logged, and may quote a whole state.
+pub(crate) const PANIC_CHARS: usize = 1000;
+/// Limiting the size of a token or a pass limits what it costs to check one from a stranger.
+pub const MAX_TOKEN_BYTES: usize = 8 << 10;
+/// A timer that repeats comes no more often than this.
+pub(crate) const SHORTEST_PERIOD: Duration = ms(1);
+/// A drain's deadline is cut to this, so that sums of times can't overflow.
+pub(crate) const LONGEST_DEADLINE: Duration = secs(365 * 24 * 60 * 60);

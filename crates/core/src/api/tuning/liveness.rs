@@ -1,0 +1,33 @@
+//! How a node keeps time, and tells whether its peers are alive.
+
+use std::time::Duration;
+
+use super::ms;
+
+/// How often a node checks its deadlines, and sends again whatever has gone unanswered.
+pub const TICK: Duration = ms(100);
+/// How often a node reviews its moves and replicas while nothing in the cluster changes.
+pub(crate) const REPLAN: Duration = ms(250);
+/// How often a node is pinged by those that watch it.
+pub const PING_INTERVAL: Duration = ms(300);
+/// A peer counts as running for this long after its last ping.
+pub(crate) const PING_COUNTS_FOR: Duration = PING_INTERVAL.saturating_mul(2);
+/// How many nodes watch each node.
+pub(crate) const WATCHERS: usize = 3;
+/// [`PING_INTERVAL`] in ticks.
+pub(crate) const TICKS_BETWEEN_PINGS: u32 = (PING_INTERVAL.as_millis() / TICK.as_millis()) as u32;
+/// How long another watcher's suspicion counts.
+pub(crate) const SUSPICION_LASTS: Duration = ms(300);
+/// How many timeouts pass before one watcher acts alone, if no other speaks: they may be dead too.
+pub(crate) const TIMEOUTS_ALONE: u32 = 5;
+/// How many timeouts are allowed to a node that sends other messages but no pong. It may be
+/// overloaded, with its pongs in a queue, and declaring it dead would only overload the other
+/// nodes.
+pub(crate) const TIMEOUTS_BUSY: u32 = 6;
+/// How many timeouts a node gets to make its first links.
+pub(crate) const TIMEOUTS_STARTING: u32 = 4;
+/// A timeout grows by this many times the time that few round trips exceed, since TCP doubles its
+/// wait with each loss.
+pub(crate) const ROUND_TRIPS_PER_TIMEOUT: u32 = 4;
+/// The most times as long that a timeout gets.
+pub(crate) const MOST_TIMEOUT_STRETCH: u32 = 10;

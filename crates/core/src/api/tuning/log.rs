@@ -1,0 +1,65 @@
+//! Writing, replicating, trimming and reading a node's log.
+
+use std::time::Duration;
+
+use super::{ms, secs, variable};
+
+variable! {
+    Log:
+    /// The most batches in flight. More would only queue at a slow disk, where one larger batch is
+    /// cheaper.
+    batches_in_flight: usize = 2, drawn from 1 => 8;
+    /// An idle node commits an empty batch this many times in a lease, to keep it.
+    renewals_per_lease: u32 = 3, drawn from 3 => 6;
+    /// How long after a commit was due a batch may still be cut for it.
+    longest_grace: Duration = ms(2), drawn from ms(0) => ms(5);
+    /// A draining node will soon drop its log, so it replaces a draining replica only after this
+    /// long.
+    keep_draining_replica_for: Duration = secs(20), drawn from secs(2) => secs(20);
+    /// How long a new log waits for links to its best replicas, before it makes do with others.
+    wait_for_links: Duration = ms(500), drawn from ms(100) => secs(1);
+    /// A new segment waits this long for a checkpoint, before the old batches are copied to it
+    /// instead.
+    wait_for_checkpoint: Duration = ms(700), drawn from ms(0) => secs(1);
+    /// Every node must process every write to the directory. So the time between two trims whose
+    /// only use is to free objects grows by this much for each node in the cluster.
+    trim_gap_per_node: Duration = ms(200), drawn from ms(0) => ms(400);
+    /// A new log goes on looking for better replicas while its segment is smaller than this.
+    young_bytes: u64 = 256 << 10, drawn from 0 => 1 << 20;
+    /// And while it has had fewer segments than this.
+    young_segments: u32 = 16, drawn from 2 => 16;
+    /// How many bytes of old batches may be on their way to the slowest replica.
+    backfill_window_bytes: usize = 1 << 20, drawn from 4 << 10 => 1 << 20;
+    /// How often a node that can't reach the directory offers its log's change to a peer.
+    between_offers: Duration = ms(500), drawn from ms(100) => secs(1);
+    /// A replica is read in large pages, because a reader waits for one before it asks for the next.
+    page_bytes: usize = 1 << 20, drawn from 4 << 10 => 1 << 20;
+    /// Reading stays this many pages ahead of its user at most.
+    pages_ahead: usize = 2, drawn from 1 => 4;
+    /// A reader asks a silent replica again after this long.
+    ticks_to_ask_again: u32 = 5, drawn from 2 => 10;
+}
+
+/// Large payloads are cut up, so that other actors' turns can go between the pieces.
+pub(crate) const PIECE_BYTES: usize = 64 << 10;
+/// No turn starts while this many bytes wait for the disks.
+pub(crate) const UNCOMMITTED_BYTES: usize = 8 << 20;
+/// Large payloads add to a batch only while it is smaller than this, so that its commit stays
+/// quick.
+pub(crate) const BULK_BATCH_BYTES: usize = 4 * PIECE_BYTES;
+/// What a batch takes on a disk beyond its records, roughly. Counting it makes an idle log get
+/// trimmed too.
+pub(crate) const BATCH_OVERHEAD_BYTES: u64 = 64;
+/// How many batches may be on their way to one replica. The link would keep a copy of each for a
+/// replica that is slow.
+pub(crate) const MAX_IN_FLIGHT: u64 = 256;
+/// And how many bytes.
+pub(crate) const MAX_BYTES_IN_FLIGHT: usize = 8 << 20;
+/// A replica that takes this long over a batch is replaced, and then passed over for a while.
+pub const SLOW_REPLICA: Duration = secs(3);
+/// It gets this many of the writer's quickest round trips more.
+pub(crate) const ROUND_TRIPS_PER_BATCH: u32 = 8;
+/// The memory that batches may take while they wait for the slowest replica.
+pub(crate) const RETAINED_BYTES: usize = 64 << 20;
+/// A reader turns from a silent replica to another after this long.
+pub(crate) const TICKS_TO_GIVE_UP: u32 = 30;

@@ -1,0 +1,17 @@
+//! Finding an actor, and sending again what it has not acknowledged.
+
+/// What keeping a message costs beyond its own bytes, roughly.
+pub(crate) const OVERHEAD_BYTES: usize = 96;
+/// The silence after which a sender first sends again. It then doubles.
+pub(crate) const TICKS_TO_RESEND: u32 = 5;
+/// The longest that it gets.
+pub(crate) const MOST_TICKS_TO_RESEND: u32 = 40;
+/// How many of a node's senders may resend in a tick, on average.
+pub(crate) const RESENDS_PER_TICK: u32 = 16;
+/// Lookups only stand in for a view that is behind, so they may be slow but must be few.
+pub(crate) const LOOKUPS_PER_TICK: u32 = 4;
+/// Without the directory they are the only way to find an actor that has moved.
+pub(crate) const LOOKUPS_PER_TICK_IF_CUT_OFF: u32 = 32;
+/// Redirects are counted for this many messages, which is enough for a drain. Then the count starts
+/// again.
+pub(crate) const REDIRECTS_REMEMBERED: usize = 1 << 14;

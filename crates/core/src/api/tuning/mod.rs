@@ -1,0 +1,57 @@
+//! The table of the protocol's numbers: every timeout, period, size, count and ratio that is a choice
+//! and no setting.
+//!
+//! Each area has a file, and each number appears there once, with its reason. A number is either
+//!
+//! - *variable*: a field of [`Tuning`], which the code reads from its configuration, and which the
+//!   simulator draws from the range beside it; or
+//! - *fixed*: a `const`, because a promise or a client counts on it, or because the code that uses
+//!   it has no configuration.
+//!
+//! No promise about answers depends on a variable number. [`Tuning::check`] says how the numbers
+//! must relate, and the compiler holds the defaults to it.
+
+pub mod actors;
+pub mod backups;
+pub mod credit;
+pub mod doors;
+pub mod drains;
+pub mod gateway;
+pub mod handoff;
+pub mod health;
+pub mod limits;
+pub mod liveness;
+pub mod log;
+pub mod mail;
+pub mod objects;
+pub mod operator;
+pub mod pace;
+pub mod placement;
+pub mod recovery;
+mod relations;
+pub mod snapshots;
+mod table;
+pub mod turns;
+pub mod usage;
+
+use table::{areas, variable};
+pub use table::{ms, secs, us};
+
+areas! {
+    backups: Backups,
+    credit: Credit,
+    doors: Doors,
+    drains: Drains,
+    gateway: Gateway,
+    handoff: Handoff,
+    health: Health,
+    log: Log,
+    objects: Objects,
+    operator: Operator,
+    placement: Placement,
+    recovery: Recovery,
+    snapshots: Snapshots,
+    turns: Turns,
+}
+
+const _: () = Tuning::DEFAULT.check();

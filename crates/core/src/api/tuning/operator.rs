@@ -1,0 +1,33 @@
+//! What operators' commands may cost, and how much a status tells.
+
+use std::time::Duration;
+
+use super::{ms, secs, variable};
+
+variable! {
+    Operator:
+    /// A command works on at most this many actors at once, since each pass of the loop checks
+    /// them.
+    treated_at_once: usize = 64, drawn from 1 => 64;
+    /// How often it is tried meanwhile.
+    move_request_retry: Duration = ms(10), drawn from ms(1) => ms(100);
+}
+
+/// A node gives a command about actors up after this long.
+pub const ACTOR_COMMAND_TIMEOUT: Duration = secs(15);
+/// A larger state is not turned into JSON, which can take a hundred times its memory.
+pub const MAX_SHOWN_BYTES: usize = 4 << 20;
+/// How many of an actor's parked inputs are shown.
+pub const MAX_SHOWN_INPUTS: usize = 1000;
+/// The most actors on a page. A page is built in one pass of the event loop, which delays turns.
+pub(crate) const PAGE_ACTORS: usize = 500;
+/// How many halted actors a status or a backup names, how many in quarantine, and how many objects.
+pub(crate) const ACTORS_NAMED: usize = 10;
+/// How many of the clients that a drain has closed its status names.
+pub(crate) const SUBJECTS_NAMED: usize = 100;
+/// A list of connections is made in one pass of the event loop, and sent in one answer.
+pub(crate) const MOST_LISTED: usize = 10_000;
+/// A player's bar from a handler ends by itself, since the bug may be no fault of the player's.
+pub(crate) const BAR_LASTS: Duration = secs(3600);
+/// How long an ordered move may wait for its shard, or its target, to be free.
+pub(crate) const MOVE_REQUEST_TIMEOUT: Duration = secs(20);

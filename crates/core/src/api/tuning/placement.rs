@@ -1,0 +1,53 @@
+//! Which node gets what, and when it is worth moving.
+
+use std::time::Duration;
+
+use super::{ms, secs, variable};
+
+variable! {
+    Placement:
+    /// How often a node that can't be given doors looks whether it has too few clients.
+    invite_every: Duration = secs(10), drawn from secs(1) => secs(10);
+    /// It has if it is below this many percent of the mean, by more than this many clients.
+    too_few_clients: (u64, u64) = (80, 16);
+    /// Nodes tend to join in groups, so balancing waits for the last.
+    calm: Duration = ms(500), drawn from ms(50) => secs(1);
+    /// Shards that have been left alone for this long are merged.
+    merge_after: Duration = secs(20), drawn from secs(2) => secs(20);
+    /// Many nodes give shards to one new node, which accepts only a few at once. So each
+    /// consecutive refusal lengthens the sender's backoff by up to this much, for a limited number
+    /// of refusals.
+    backoff: Duration = ms(200), drawn from ms(20) => ms(200);
+    /// For how many refusals the backoff grows.
+    most_backoffs: u32 = 5, drawn from 1 => 5;
+    /// A node asks its peers for their loads no more often than this.
+    survey_every: Duration = secs(1), drawn from ms(200) => secs(1);
+}
+
+/// An average node's share is given away in about this many parts.
+pub(crate) const PARTS: f64 = 16.0;
+/// How many move units a node's share may differ from its fair share. This is above 1, so that
+/// moving a unit always improves the balance.
+pub(crate) const SHARE_TOLERANCE: f64 = 1.1;
+/// A shard is moved without a split if it is at most this many times the wanted size.
+pub(crate) const OVERSIZE: f64 = 1.25;
+/// Extra tolerance for rounding, which differs between nodes. A share that its owner considers
+/// balanced must look balanced to every other node too.
+pub(crate) const LENIENCE: f64 = 1.001;
+/// A canary may stay below its share by this fraction.
+pub(crate) const SHORTFALL: f64 = 1.0 / 16.0;
+/// How many move units a target may have beyond the emptiest.
+pub(crate) const NEAR: f64 = 1.5;
+/// A drain fills no node beyond this fraction of its capacity while another has room. The rest is
+/// headroom for bursts.
+pub(crate) const CROWDED: f64 = 0.7;
+/// How much fuller than it last reported a target may turn out, and still be the right one.
+pub(crate) const DRIFT: f64 = 0.1;
+/// How long the answers to a survey have to come in.
+pub(crate) const SURVEY_TIME: Duration = secs(1);
+/// A node's load report expires after this long.
+pub(crate) const REPORT_LASTS: Duration = secs(3);
+/// For how long a node that is only busy is passed over.
+pub(crate) const BUSY_FOR: Duration = ms(50);
+/// How long the best target is waited for while it keeps refusing.
+pub(crate) const LONGEST_WAIT: Duration = secs(1);

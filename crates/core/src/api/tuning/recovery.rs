@@ -1,0 +1,24 @@
+//! Sealing a dead node's log, and giving its shards away.
+
+use std::time::Duration;
+
+use super::{ms, secs, variable};
+
+variable! {
+    Recovery:
+    /// What may be on its way to a new owner. No pace limits it, since these actors are unavailable
+    /// until it has arrived.
+    window_bytes: usize = 1 << 20, drawn from 4 << 10 => 1 << 20;
+    /// How many shards are being given away at once.
+    shards_at_once: usize = 32, drawn from 4 => 32;
+    /// After a new owner has opened a shard, the coordinator waits this long for its view to show
+    /// that.
+    view_lag: Duration = secs(1), drawn from ms(200) => secs(2);
+}
+
+/// Missing answers to a seal are normal for this long, while leases run out and nodes restart.
+pub(crate) const WAIT_FOR_SEALS: Duration = secs(3);
+/// The time before a round of sealing begins again.
+pub(crate) const SEAL_PAUSE: Duration = secs(1);
+/// How many records are read between two looks at the clock.
+pub(crate) const RECORDS_PER_LOOK: usize = 256;

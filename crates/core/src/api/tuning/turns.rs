@@ -1,0 +1,47 @@
+//! How actors share the workers.
+
+use std::time::Duration;
+
+use super::{ms, us, variable};
+
+variable! {
+    Turns:
+    /// Bounds what it costs to keep trying messages that are postponed.
+    resumed_per_tick: usize = 256, drawn from 2 => 256;
+}
+
+/// How long an actor runs turns before it lets the next one have the worker.
+pub(crate) const SLICE: Duration = ms(1);
+/// An actor that still has a backlog after this many visits in a row leaves the quick lane. It then
+/// gets longer slices, since each trip through the event loop leaves it idle for a moment.
+pub(crate) const VISITS_TO_FALL_BEHIND: u32 = 3;
+/// The slice outside the quick lane.
+pub(crate) const LONG_SLICE: Duration = SLICE.saturating_mul(4);
+/// A turn that takes longer than this counts as slow.
+pub(crate) const SLOW_TURN: Duration = SLICE.saturating_mul(2);
+/// One slow turn may only mean that its thread had to wait for a core, so a move stops an actor
+/// early only after this many. While a shard closes, they needn't be in a row.
+pub(crate) const SLOW_VISITS_TO_STOP: u32 = 2;
+/// Loading or saving this much may take long, and gets a thread of its own.
+pub(crate) const LARGE_BYTES: usize = 1 << 20;
+/// Replaying more than this many bytes of entries may be slow.
+pub(crate) const FEW_ENTRY_BYTES: usize = 4 << 10;
+/// A visit starts no turn later than this after it was handed out. So a visit that is abandoned
+/// after twice this time is either still in a turn that began earlier, or runs no turn at all.
+pub(crate) const START_WITHIN: Duration = ms(500);
+/// A move gives up a visit that has taken this long. The turn runs again at the target.
+pub(crate) const LONGEST_VISIT: Duration = START_WITHIN.saturating_mul(2);
+/// A visit that has taken longer than this may take much longer, so the fence waits for its end.
+pub(crate) const LONG_VISIT: Duration = SLICE.saturating_mul(5);
+/// Roughly what a turn costs outside the game's code: delivery, logging and the answer.
+pub(crate) const COST_OF_A_TURN: Duration = us(100);
+/// How many slices of work each worker is given in advance.
+pub(crate) const SLICES_AHEAD: u32 = 2;
+/// How much unused time an actor can save up. Among a hundred actors with backlogs, a virtual
+/// millisecond lasts a hundred times as long. Without savings, one visit whose thread had to wait
+/// for a core would cost a quiet actor's players half a second.
+pub(crate) const SAVINGS: Duration = SLICE.saturating_mul(32);
+/// The least cost that is assumed for a visit.
+pub(crate) const SHORTEST_VISIT: Duration = us(5);
+/// Beyond this, a shard's queue takes only mail that nobody would send again.
+pub(crate) const QUEUE_BYTES: usize = 64 << 20;

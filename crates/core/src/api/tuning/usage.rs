@@ -1,0 +1,32 @@
+//! Telling which actors are heavy, and placing them by what they use.
+
+use std::time::Duration;
+
+use super::secs;
+
+/// Microseconds of CPU time in a second, on one core.
+pub(crate) const CORE: u64 = 1_000_000;
+/// An actor or a shard that takes this much CPU time is *hot*, and is placed by it.
+pub(crate) const HOT: u64 = CORE / 20;
+/// An actor that takes this much CPU time leaves a drained or dead node in a shard of its own. Two
+/// such are then placed apart, and no other actor waits while a target catches up with them.
+pub(crate) const MOVES_ALONE: u64 = CORE / 4;
+/// A move that evens out loads must have looked worthwhile for this long, so that a short burst
+/// moves nothing.
+pub(crate) const UNEVEN_FOR: Duration = secs(30);
+/// After a move, the next must look worth it for this long.
+pub(crate) const UNEVEN_AGAIN_FOR: Duration = secs(15);
+/// After the move, the target's fullness must be at most this fraction of what the source's was.
+pub(crate) const GAIN: f64 = 0.75;
+/// What an awake actor counts for besides its image.
+pub(crate) const SLOT_BYTES: u64 = 1 << 10;
+/// How many of the heaviest actors are remembered, by CPU time and again by size.
+pub(crate) const HEAVIEST: usize = 8;
+/// An actor is *large* if this many of its size would fill the node.
+pub(crate) const LARGE_PART: u64 = 100;
+/// This many sweeps after a shard was opened, at least one sweep has measured all of it.
+pub(crate) const SWEEPS_TO_MEASURE: u32 = 3;
+/// An actor that takes longer than this to save would hold its shard up in a move.
+pub(crate) const SLOW_SAVE: Duration = super::snapshots::LONGEST_OWN_SAVE.saturating_mul(2);
+/// How many of the busiest actors a status names.
+pub(crate) const HOTTEST: usize = 8;
