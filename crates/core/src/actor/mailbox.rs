@@ -208,7 +208,7 @@ impl Actor {
             SessionMail::Away(epoch) => sessions.with(id, |session, _| {
                 if epoch >= session.holder.epoch {
                     session.going_away = true;
-                    queue.push_back(Input::Away(id, 0));
+                    queue.push_back(Input::Away(id));
                 }
             }),
             SessionMail::Leave => {
@@ -241,7 +241,7 @@ impl Actor {
             if attachment.wanted == Wanted::Nothing {
                 // A `Back` may be in the mailbox. If not, and it is away already, this is dropped.
                 session.going_away = true;
-                self.mailbox.from_clients.push_back(Input::Away(id, 0));
+                self.mailbox.from_clients.push_back(Input::Away(id));
             } else if std::mem::take(&mut session.going_away) || session.away.is_some() {
                 self.mailbox.from_clients.push_back(Input::Back(id));
             }
@@ -311,7 +311,7 @@ impl Actor {
                 found.is_some_and(|it| it.unread.bytes(feed) > 0 || it.deferred > 0)
             }
             Input::Leave { session, .. } => open(session).is_some(),
-            Input::Away(session, _) => open(session).is_some_and(|it| it.away.is_none()),
+            Input::Away(session) => open(session).is_some_and(|it| it.away.is_none()),
             Input::Back(session) => open(session).is_some_and(|it| it.away.is_some()),
             Input::EffectDone { effect, .. } => self.runtime.effects.contains_key(&effect),
             Input::CloseStream(receiver) => self.runtime.letters.can_close(receiver),

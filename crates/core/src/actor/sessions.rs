@@ -180,7 +180,7 @@ impl Sessions {
                 inputs.push(Input::Leave { session: id, why: expired() });
             } else if session.away.is_none() && dropped_out {
                 session.going_away = true;
-                inputs.push(Input::Away(id, silent - 1));
+                inputs.push(Input::Away(id));
             }
             true
         });

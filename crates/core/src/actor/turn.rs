@@ -34,8 +34,9 @@ pub(crate) enum Input {
         session: SessionId,
         why: Failure,
     },
-    /// The client has dropped out, and has been silent for this many sweeps already.
-    Away(SessionId, u32),
+    /// The client has dropped out. Its time to come back starts now, and not when its gateway was last
+    /// heard of: that of an idle session speaks only three times in a timeout.
+    Away(SessionId),
     Back(SessionId),
     Letter(Letter),
     Timer(TimerId),
@@ -157,7 +158,7 @@ impl RuntimeState {
                 let open = self.sessions.get(session).filter(|it| it.is_open())?;
                 Call::Leave { session, client: &open.client, why }
             }
-            Input::Away(session, _) => Call::Away { session, client: client(session)? },
+            Input::Away(session) => Call::Away { session, client: client(session)? },
             Input::Back(session) => Call::Back { session, client: client(session)? },
             Input::Timer(id) => tell(Sender::Timer(id), &self.timers.get(&id)?.message),
             Input::EffectDone { effect, ref result } => {

@@ -229,11 +229,7 @@ impl World {
         }
         player.away = true;
         match player.client.library() {
-            Some(session) if choice == 1 => {
-                session.set_online(now, false);
-                player.links.clear();
-                links.iter().for_each(|(_, id)| self.abandon(*id));
-            }
+            Some(_) if choice == 1 => self.player_vanishes(number),
             session => {
                 session.into_iter().for_each(|session| session.set_reading(now, false));
                 links.iter().for_each(|(_, id)| self.congest(*id, true));
@@ -241,6 +237,14 @@ impl World {
         }
         self.agenda.after(span.min(6 * SECOND), Happening::PlayerReturns(number));
         Ok(())
+    }
+
+    /// Its library loses the network without a word, until the player returns.
+    pub(crate) fn player_vanishes(&mut self, number: usize) {
+        let (now, player) = (self.instant(), &mut self.players.all[number]);
+        player.away = true;
+        player.client.library().into_iter().for_each(|session| session.set_online(now, false));
+        std::mem::take(&mut player.links).into_values().for_each(|id| self.abandon(id));
     }
 
     pub(crate) fn player_returns(&mut self, number: usize) -> Verdict {

@@ -278,3 +278,20 @@ fn an_effect_ends_though_its_node_has_yet_to_see_the_founding() {
         },
     );
 }
+
+/// The actor last heard of the idle session up to 40 s before its gateway died.
+#[test]
+fn a_client_whose_node_dies_has_the_whole_timeout_to_come_back() {
+    tell(|world| {
+        let seat = world.sit(SAVED)?;
+        let counts = (0..5).map(|host| world.status(host).map(|it| (it.connections, host)));
+        let (_, gateway) = counts.collect::<Result<Vec<_>, _>>()?.into_iter().max().expect("five");
+        world.place(SAVED, (gateway + 1) % 5)?;
+        world.run_for(30 * SECOND)?;
+        world.player_vanishes(seat.player);
+        world.power_off(gateway)?;
+        world.run_for(115 * SECOND)?;
+        world.player_returns(seat.player)?;
+        world.ask(seat, Deed::Nothing)
+    });
+}
