@@ -36,12 +36,17 @@ use crate::{AdminToken, Metrics};
 /// The largest head of a request. Anybody can make a connection hold this much.
 const HEAD_BYTES: usize = 64 << 10;
 
+/// The first byte that a client of TLS sends.
+const TLS_HANDSHAKE: u8 = 22;
+
 /// What a connection is served with.
 #[derive(Clone)]
 pub(super) struct Site {
     pub(super) token: AdminToken,
     pub(super) tls: Option<TlsAcceptor>,
     pub(super) router: Router,
+    /// What is served without TLS although the port has it.
+    pub(super) health_checks: Router,
 }
 
 /// Whether a connection has shown the token.
@@ -104,6 +109,14 @@ impl Connections {
 async fn greet(stream: TcpStream, site: Site, trust: Trust) {
     let _ = stream.set_nodelay(true);
     let Some(tls) = &site.tls else { return serve(stream, site, trust).await };
+    let mut first = [0];
+    let Ok(Ok(_)) = timeout(IDLE_TIMEOUT, stream.peek(&mut first)).await else { return };
+    // A busy load balancer puts the handshake of a health check behind those of its clients. The check
+    // would then time out, and fail every node just when many clients need one.
+    if first != [TLS_HANDSHAKE] {
+        let site = Site { router: site.health_checks.clone(), ..site };
+        return serve(stream, site, trust).await;
+    }
     if let Ok(Ok(stream)) = timeout(IDLE_TIMEOUT, tls.accept(stream)).await {
         serve(stream, site, trust).await;
     }

@@ -127,9 +127,10 @@ impl Parts {
         let ca = tls.as_ref().map(|tls| &*tls.ca);
         let peers = Client::new(&self.address.to_string(), token.clone(), ca)?;
         let tls = tls.as_ref().map(tls::server_config).transpose()?;
-        let node = Node::new(self.handle.clone(), self.metrics.clone(), peers);
+        let node = Arc::new(Node::new(self.handle.clone(), self.metrics.clone(), peers));
+        let health_checks = routes::health_checks(node.clone());
         let router = routes::router(node, token.clone());
-        Ok(Site { token, tls: tls.map(|tls| Arc::new(tls).into()), router })
+        Ok(Site { token, tls: tls.map(|tls| Arc::new(tls).into()), router, health_checks })
     }
 }
 

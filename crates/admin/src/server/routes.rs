@@ -40,7 +40,7 @@ type Here = State<Arc<Node>>;
 const MONITORING: [&str; 5] =
     ["/metrics", "/v1/cluster", "/v1/fleet", "/v1/status", "/v1/nodes/{name}/status"];
 
-pub(super) fn router(node: Node, token: AdminToken) -> Router {
+pub(super) fn router(node: Arc<Node>, token: AdminToken) -> Router {
     let guarded = Router::new()
         .route("/metrics", get(metrics))
         .route("/v1/cluster", get(cluster))
@@ -73,8 +73,11 @@ pub(super) fn router(node: Node, token: AdminToken) -> Router {
         .route("/v1/bans/show", post(ban_of))
         .route("/v1/directory/memory", get(memory))
         .layer(middleware::from_fn_with_state(token, guard));
-    let open = dashboard::router().route("/healthz", get(health)).route("/readyz", get(readiness));
-    open.merge(guarded).with_state(Arc::new(node))
+    dashboard::router().merge(guarded).with_state(node.clone()).merge(health_checks(node))
+}
+
+pub(super) fn health_checks(node: Arc<Node>) -> Router {
+    Router::new().route("/healthz", get(health)).route("/readyz", get(readiness)).with_state(node)
 }
 
 async fn guard(State(token): State<AdminToken>, request: Request, next: Next) -> Response {

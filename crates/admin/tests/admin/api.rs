@@ -109,7 +109,18 @@ async fn the_token_is_not_shown_to_a_server_of_another_authority() {
     let client = Client::new(&fleet.addresses[0], token, Some(other.as_bytes())).unwrap();
     let error = client.status().await.unwrap_err();
     assert!(error.to_string().contains("certificate"), "{error}");
-    assert!(!raw(&fleet.addresses[0], "GET /healthz", "", "").await.starts_with("HTTP"));
+}
+
+#[tokio::test]
+async fn a_port_with_tls_answers_only_health_checks_without_it() {
+    let fleet = Scripted::start(1, true).await;
+    let token = bearer(&fleet.credentials.admin_token);
+    let statuses =
+        [("/healthz", 200), ("/readyz", 200), ("/v1/status", 404), ("/metrics", 404), ("/", 404)];
+    for (path, status) in statuses {
+        let answer = raw(&fleet.addresses[0], &format!("GET {path}"), &token, "").await;
+        assert!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{path}: {answer}");
+    }
 }
 
 #[tokio::test]
