@@ -30,10 +30,45 @@ It needed one more change: a `hello` closed the session's older connection on th
 | what went | what it was for | now |
 | --- | --- | --- |
 | Hanging up after an unanswered ping | Leaving a dead node | A dial beside it, and a `probe`. |
-| Racing dials, one each 0.4 s | Getting past a dead door quickly | One dial. It has 1 s if there is another door to try, and each timeout gives the next half as much again. |
+| Racing dials, one each 0.4 s | Getting past a dead door quickly | One dial. It has 1 s if there is another door to try, and each timeout gives the next twice as much. |
 | Unasked pongs, each 400 ms | Keeping the clients of a node that can't read their pings | The probe keeps them. `behind` spares them the dial: six frames in the first minute, where there were 150. |
 | A ping after each 0.7 s of silence, however many were unanswered | | One at a time. |
 | Hanging up the old connection at a handover's `welcome` | Having one source of deliveries | Both carry messages until `resumed`. Deliveries have numbers, so two sources do no harm. |
 | The gateway's list of replaced connections | Not closing the old connection of a handover to the same node before its client had the `welcome` | A `resume` comes after the `welcome`. |
 
 A handover's messages go on both connections, and not on the old one alone. Otherwise the new door would have to be sent all that is unacknowledged at the moment of the change.
+
+## What it came to
+
+These ran on a busy machine, so they show counts and not times. `starved-balancer.toml` has 5,000 clients, a hiccup of 3 s, and a drain of 1,250 of them through an HAProxy with 90% of the CPU time that it needs.
+
+| | reconnects | dials | drain |
+| --- | --- | --- | --- |
+| These clients, all asked to hand over within 2 s | 0 | 17,600 | over 90 s |
+| The same, asked only as fast as handovers end | 0 | 4,879 | 35 s |
+
+The hiccup cost two dials for three clients. The first row shows that no client can make up for being asked too fast: HAProxy had time for about 75 handshakes a second, and spent it on dials that had been given up.
+
+With a node paused, which sends no reset, clients of all three libraries that only listened were back after 4.5 s. They left a broken path after 5.5 s. A client that is idle now costs a ping, a pong and
+an acknowledgement every 3 s, and not every 30 s: 5,000 packets a second for a node with 5,000 of them, by arithmetic. One that sends or hears anything in 3 s costs nothing more.
+
+## A node dies behind that balancer
+
+We then killed one of five nodes during that drain, and everything collapsed: 24,553 dials, 11,749 reconnects, and 41 expired sessions. There were two causes.
+
+**HAProxy's health checks used TLS.** It runs handshakes one at a time, so theirs queued behind a thousand clients' and timed out. All nodes were marked down, and each dial got a full handshake and a 503.
+No client can mend that. With gentler dials there were still 8,413 reconnects, and 5,010 if HAProxy also accepted only one connection in a pass. With checks that need no handshake there were none. So the admin port now answers
+health checks in plain HTTP too.
+
+**An idle session lost up to a third of its timeout.** Its gateway speaks for it every 40 s, and an actor counted its absence from the last such word. Now it counts from when it learns that the client is gone.
+
+With those mended, we tried how fast a dial's time limit should grow, one run each:
+
+| growth | dials | the longest wait of a client | time to get past two dead nodes behind a balancer |
+| --- | --- | --- | --- |
+| 1.5 | 9,774 | 47 s | 7.5 s |
+| **2** | 7,752 | 30 s | 9 s |
+| 3 | 6,780 | 22 s | 12 s |
+| 3, and a rest after each timeout (health checks by TCP alone) | 6,021 | not noted | up to 25 s |
+
+A client can't tell a queue from a dial that the balancer sent to a dead node. The last row failed in the simulator, where that happened twice in a row. So only a dial that was *refused* slowly earns a rest.

@@ -12,8 +12,10 @@ namespace Decant.Protocol
     {
         const int ConfiguredPerRound = 4;
         const double FirstBackoffMs = 20, MaxBackoffMs = 2000;
-        /// <summary>A dial's time limit grows by this factor, until it has reached the longest.</summary>
-        const double Growth = 1.5, LongestLimitMs = 30000;
+        /// <summary>A dial's time limit doubles, until it has reached this.</summary>
+        const double LongestLimitMs = 30000;
+        /// <summary>The longest that a refused dial can add to the pause before the next.</summary>
+        const double LongestRestMs = 10000;
 
         sealed class Attempt
         {
@@ -101,9 +103,12 @@ namespace Decant.Protocol
 
         public void Fail(double now)
         {
-            if (Deadline <= now) timeouts++;
+            var timedOut = Deadline <= now;
+            if (timedOut) timeouts++;
+            // A door that is slow to refuse is short of time, and each dial takes more of that.
+            var rest = timedOut || HasOtherDoor(attempt.Url) ? 0 : (now - attempt.Began) * tries;
             attempt = null;
-            Retry(now);
+            nextAt = now + Backoff() + Math.Min(rest, LongestRestMs) * random.NextDouble();
         }
 
         public void Succeed()
@@ -124,7 +129,7 @@ namespace Decant.Protocol
             if (round.Count == 0) return null;
             var url = round.Dequeue();
             var first = FirstLimitMs(cause, url);
-            var grown = Math.Max(first, slownessMs * 2) * Math.Pow(Growth, timeouts);
+            var grown = Math.Max(first, slownessMs * 2) * Math.Pow(2, timeouts);
             var limit = Math.Min(grown, Math.Max(LongestLimitMs, first));
             tries++;
             attempt = new Attempt
@@ -134,11 +139,13 @@ namespace Decant.Protocol
             return new SessionEvent.Dial { Link = attempt.Link, Url = url };
         }
 
+        bool HasOtherDoor(string url) => offered.Concat(configured).Any(door => door != url);
+
         double FirstLimitMs(Cause cause, string url)
         {
             // The old connection works meanwhile.
             if (cause == Cause.Handover) return usualMs * 2;
-            if (cause == Cause.First || offered.Concat(configured).All(door => door == url)) return usualMs;
+            if (cause == Cause.First || !HasOtherDoor(url)) return usualMs;
             // The game waits, and this door may have died together with the last.
             return Math.Min(Math.Max(tookMs * 2, usualMs / 3), usualMs);
         }

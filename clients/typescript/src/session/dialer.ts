@@ -7,9 +7,10 @@ import type { Cause } from "./api.js";
 
 const FIRST_BACKOFF_MS = 20;
 const MAX_BACKOFF_MS = 2000;
-/** A dial's time limit grows by this factor, until it has reached the longest. */
-const GROWTH = 1.5;
+/** A dial's time limit doubles, until it has reached this. */
 const LONGEST_LIMIT_MS = 30_000;
+/** The longest that a refused dial can add to the pause before the next. */
+const LONGEST_REST_MS = 10_000;
 /** How many of the configured doors one round tries. */
 const CONFIGURED_PER_ROUND = 4;
 
@@ -100,9 +101,14 @@ export class Dialer {
   }
 
   fail(now: number): void {
-    if (this.deadline <= now) this.#timeouts += 1;
+    const timedOut = this.deadline <= now;
+    if (timedOut) this.#timeouts += 1;
+    if (!this.#dial) return;
+    const { url, began } = this.#dial;
+    // A door that is slow to refuse is short of time, and each dial takes more of that.
+    const rest = timedOut || this.#hasOtherDoor(url) ? 0 : (now - began) * this.#tries;
     this.#dial = undefined;
-    this.retry(now);
+    this.#nextAt = now + this.#backoff() + Math.min(rest, LONGEST_REST_MS) * Math.random();
   }
 
   succeed(): void {
@@ -118,7 +124,7 @@ export class Dialer {
     const url = this.#round.shift();
     if (url === undefined) return undefined;
     const first = this.#firstLimitMs(cause, url);
-    const grown = Math.max(first, slownessMs * 2) * GROWTH ** this.#timeouts;
+    const grown = Math.max(first, slownessMs * 2) * 2 ** this.#timeouts;
     const limit = Math.min(grown, Math.max(LONGEST_LIMIT_MS, first));
     const link = ++this.#lastLink;
     this.#tries += 1;
@@ -127,11 +133,14 @@ export class Dialer {
     return { link, url };
   }
 
+  #hasOtherDoor(url: string): boolean {
+    return [...this.#offered, ...this.configured].some((door) => door !== url);
+  }
+
   #firstLimitMs(cause: Cause, url: string): number {
     // The old connection works meanwhile.
     if (cause === "handover") return this.usualMs * 2;
-    const hasOtherDoor = [...this.#offered, ...this.configured].some((door) => door !== url);
-    if (cause === "first" || !hasOtherDoor) return this.usualMs;
+    if (cause === "first" || !this.#hasOtherDoor(url)) return this.usualMs;
     // The game waits, and this door may have died together with the last.
     return Math.min(Math.max(this.#tookMs * 2, this.usualMs / 3), this.usualMs);
   }

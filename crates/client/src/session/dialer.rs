@@ -12,9 +12,10 @@ use super::{Cause, Link};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
-/// A dial's time limit grows by this factor, until it has reached the longest.
-const GROWTH: f64 = 1.5;
+/// A dial's time limit doubles, until it has reached this.
 const LONGEST_LIMIT: Duration = Duration::from_secs(30);
+/// The longest that a refused dial can add to the pause before the next.
+const LONGEST_REST: Duration = Duration::from_secs(10);
 /// How many of the configured doors one round tries.
 const CONFIGURED_PER_ROUND: usize = 4;
 
@@ -41,7 +42,7 @@ pub(super) struct Dialer {
     next_at: Option<Instant>,
     last_link: u32,
     tries: u32,
-    timeouts: i32,
+    timeouts: u32,
     /// How long the last dial that was welcomed took.
     took: Duration,
     random: fastrand::Rng,
@@ -119,9 +120,17 @@ impl Dialer {
     }
 
     pub(super) fn fail(&mut self, now: Instant) {
-        self.timeouts += i32::from(self.overdue(now).is_some());
-        self.dial = None;
-        self.retry(now);
+        let timed_out = self.overdue(now).is_some();
+        self.timeouts += u32::from(timed_out);
+        let Some(Dial { url, began, .. }) = self.dial.take() else { return };
+        // A door that is slow to refuse is short of time, and each dial takes more of that.
+        let rest = if timed_out || self.has_other_door(&url) {
+            Duration::ZERO
+        } else {
+            (now - began) * self.tries
+        };
+        self.next_at =
+            Some(now + self.backoff() + rest.min(LONGEST_REST).mul_f64(self.random.f64()));
     }
 
     pub(super) fn succeed(&mut self) {
@@ -151,7 +160,7 @@ impl Dialer {
             self.plan_round(cause);
         }
         let url = self.round.pop()?;
-        let has_other_door = self.offered.iter().chain(&*self.configured).any(|it| *it != url);
+        let has_other_door = self.has_other_door(&url);
         let first_limit = match cause {
             // The game waits, and this door may have died together with the last.
             Cause::Resume if has_other_door => (self.took * 2).clamp(usual / 3, usual),
@@ -159,7 +168,7 @@ impl Dialer {
             // The old connection works meanwhile.
             Cause::Handover => usual * 2,
         };
-        let limit = first_limit.max(slowness * 2).mul_f64(GROWTH.powi(self.timeouts.min(32)));
+        let limit = first_limit.max(slowness * 2) * (1 << self.timeouts.min(16));
         let limit = limit.min(LONGEST_LIMIT.max(first_limit));
         (self.last_link, self.tries) = (self.last_link + 1, self.tries + 1);
         let (link, give_up_at) = (Link(self.last_link), Some(now + limit));
@@ -171,6 +180,10 @@ impl Dialer {
             give_up_at,
         });
         Some((link, url))
+    }
+
+    fn has_other_door(&self, url: &str) -> bool {
+        self.offered.iter().chain(&*self.configured).any(|it| **it != *url)
     }
 
     /// Offered and configured doors take turns, since either list may be out of date as a whole.

@@ -58,11 +58,11 @@ fn no_session_expires_and_no_dials_pile_up_behind_a_balancer_that_stands_still()
     let mut talk = Talk::start(libraries(&cluster, &balancer.url)?)?;
     let before = balancer.dials();
     balancer.hold(|_| true);
-    // Dials begin after 2.2, 5.2, 9.7 and 16.5 s.
+    // Dials begin after 2.2, 5.2 and 11.2 s.
     thread::sleep(Duration::from_secs(20));
     balancer.hold(|_| false);
     talk.wait_for_progress()?;
-    ensure!(balancer.dials() <= before + 4 * CLIENTS, "{} dials", balancer.dials() - before);
+    ensure!(balancer.dials() <= before + 3 * CLIENTS, "{} dials", balancer.dials() - before);
     each_resumed(&talk.finish()?, 0)
 }
 
