@@ -39,7 +39,11 @@ Each row is one run of `sick-node.toml`, or of its first minute, on a machine th
   message arrived. So bytes now count as a sign of life, and a sick node's links use BBR. Healthy links keep Reno, for the [reason found earlier](stalls.md).
 - **The sick node blamed its replicas.** It replaced them three times in 6 s, and sent its open batches anew each time.
 - **Still bad:** the node's players wait for over 20 s at the start. The likely cause is that BBR inherits the connection's least round trip from before
-  the fault, and keeps it for 10 s.
+  the fault, and keeps it for 10 s. Dialling the backed-up links anew was tried, twice, on a machine that was too busy to count for times. The longest commit
+  fell from 9 s to 3.5 s and the worst wait to 18 s, and the node was empty no sooner (43 s). It wasn't kept, since it breaks links just when they are hardest to make.
+- **With 20% lost in each direction** the node is named and not given up, but isn't empty within a minute, and 5 of 6,000 clients left a connection that had
+  been silent for 8 s or more.
+- **Starved nodes stay alive:** there was no false death in `starved.toml` with a share of 0.2, nor in `slow-owner.toml` with 0.04 cores.
 
 ## What went, and what took its place
 

@@ -114,6 +114,38 @@ fn small_and_huge_messages_arrive_in_order_at_a_node_that_never_heard_of_the_sen
 }
 
 #[test]
+fn a_part_of_a_long_message_shows_that_its_sender_is_alive() {
+    let [mut a, mut b] = pair(true);
+    a.link(&b);
+    run(&mut a, &mut b, |a, b| a.heard == [Up(b.id)] && b.heard == [Up(a.id)]);
+    b.send(a.id, &"x".repeat(20 << 20));
+    run(&mut a, &mut b, |a, b| a.peers.senders_of_parts.contains(&b.id));
+    assert_eq!(a.heard, [Up(b.id)]);
+}
+
+#[cfg(linux)]
+#[test]
+fn a_link_uses_bbr_only_while_either_of_its_ends_is_lossy() {
+    let [mut a, mut b] = pair(false);
+    let algorithm = |end: &End| {
+        let connection = end.peers.connections.values().next().unwrap();
+        let name = socket2::SockRef::from(&connection.socket).tcp_congestion().unwrap();
+        String::from_utf8(name).unwrap().trim_end_matches('\0').to_owned()
+    };
+    let allowed = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_allowed_congestion_control");
+    if !allowed.is_ok_and(|names| names.contains("bbr")) {
+        return eprintln!("SKIPPED: this system doesn't allow BBR");
+    }
+    a.peers.expect_loss(vec![b.id]);
+    a.link(&b);
+    run(&mut a, &mut b, |a, b| a.heard == [Up(b.id)] && b.heard == [Up(a.id)]);
+    assert_eq!([algorithm(&a), algorithm(&b)], ["bbr", "reno"]);
+    a.peers.expect_loss(Vec::new());
+    b.peers.expect_loss(vec![b.id]);
+    assert_eq!([algorithm(&a), algorithm(&b)], ["reno", "bbr"]);
+}
+
+#[test]
 fn the_fast_lane_overtakes_a_backlog_which_stays_in_order() {
     let [mut a, mut b] = pair(true);
     a.link(&b);
