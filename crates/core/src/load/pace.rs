@@ -128,9 +128,11 @@ impl Pace {
         drain: Option<(Deadline, usize)>,
         now: Instant,
     ) {
+        // The last shard may have next to no share, and still waits until the one before is paid for.
+        let share = left.share.max(0.0) - self.meters[Work::Shards as usize].credit.min(0.0);
         let all = [
             (Work::Bytes, left.bytes as f64),
-            (Work::Shards, left.share.max(0.0)),
+            (Work::Shards, share),
             (Work::Clients, left.clients as f64),
         ];
         for (work, left) in all {
@@ -149,7 +151,7 @@ impl Pace {
             *shards = Meter::default();
         }
         // What a drain has moved already is still part of its work.
-        shards.top = shards.top.max(left.share.max(LEAST_SHARE) / QUICKEST_DRAIN.as_secs_f64());
+        shards.top = shards.top.max(share.max(LEAST_SHARE) / QUICKEST_DRAIN.as_secs_f64());
         self.sharers = drain.map_or(1, |(_, count)| count.max(1)) as f64;
         self.follow(pressure, drain.is_some());
     }
@@ -180,6 +182,22 @@ mod tests {
         };
         assert_eq!((0..20).map(|_| tick(1, false)).last(), Some(FIRST_HALVINGS));
         assert_eq!([2, 2, 2, 9, 9, 2].map(|commit_ms| tick(commit_ms, true)), [1, 0, 0, 1, 2, 1]);
+    }
+
+    #[test]
+    fn a_shard_that_came_and_went_between_two_plans_holds_up_no_other() {
+        let (config, pressure) = (Config::default(), Pressure::default());
+        let (mut pace, deadline) =
+            (Pace::new(&config), Deadline::firm(Duration::from_secs(10), Instant(0)));
+        pace.spend(Work::Shards, 0.02);
+
+        let allows = |tick: u32| {
+            let now = Instant(0) + Duration::from_millis(100) * tick;
+            let left = Holdings { bytes: 0, share: 0.0, clients: 0 };
+            pace.plan((&config, &pressure), left, Some((deadline, 50)), now);
+            pace.allows(now, Work::Shards, Urgency::Awaited).is_ok()
+        };
+        assert!((0..80).any(allows));
     }
 
     #[test]
