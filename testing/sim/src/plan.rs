@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use decant_core::api::config::Config;
 use decant_core::api::door::{DoorId, DoorPool};
-use decant_core::api::tuning::credit::Credit;
+use decant_core::api::tuning::{Tuning, credit::Credit};
 use decant_core::ids::AddressKey;
 use fastrand::Rng;
 
@@ -65,6 +65,17 @@ pub(crate) fn pick<T: Copy>(rng: &mut Rng, options: &[T]) -> T {
 impl Plan {
     /// The plan that this seed stands for.
     pub fn of(seed: u64) -> Self {
+        let mut plan = Self::with_usual_tuning(seed);
+        let rng = &mut Rng::with_seed(seed ^ 0x7475_6e65);
+        if rng.u8(..3) == 0 {
+            vary(&mut plan.config.tuning, rng);
+        }
+        plan
+    }
+
+    /// The same, with no number drawn from its range. A story that was written to reach one rare
+    /// path starts from this.
+    pub fn with_usual_tuning(seed: u64) -> Self {
         let rng = &mut Rng::with_seed(seed ^ 0x706c_616e);
         let mut plan = Self {
             seed,
@@ -212,6 +223,15 @@ fn with_object_store(config: Config, rng: &mut Rng) -> Config {
         max_idle_bytes: pick(rng, &[0, 2 << 10, 32 << 20]),
         ..config
     }
+}
+
+/// Each number keeps its value, or takes an end of its range, where bugs are likeliest, or any value.
+fn vary(tuning: &mut Tuning, rng: &mut Rng) {
+    tuning.vary(|least, most| {
+        let any = rng.u64(least..=most);
+        pick(rng, &[None, Some(least), Some(most), Some(any)])
+    });
+    tuning.check();
 }
 
 /// Credit so scarce that the few small messages of a run have to wait for it.

@@ -17,7 +17,7 @@ fn keeps_every_promise(seeds: u64, plan: fn(u64) -> Plan) {
 
 /// A short, dense storm of a few faults.
 fn family(seed: u64, faults: &[Fault]) -> Plan {
-    let mut plan = Plan { storm: 3_000_000, fault_gap: 300_000, ..Plan::of(seed) };
+    let mut plan = Plan { storm: 3_000_000, fault_gap: 300_000, ..Plan::with_usual_tuning(seed) };
     (plan.nodes, plan.config.replicas, plan.faults) = (5, 3, faults.to_vec());
     Plan { early: false, heavy: false, ..plan }
 }
@@ -90,7 +90,13 @@ fn no_client_is_sent_away_while_every_node_drains() {
             Fault::DirectoryCut,
             Fault::DirectoryFlaky,
         ];
-        Plan { seed, faults, storm: 2_000_000, fault_gap: 30_000, ..Plan::of(75_935) }
+        Plan {
+            seed,
+            faults,
+            storm: 2_000_000,
+            fault_gap: 30_000,
+            ..Plan::with_usual_tuning(75_935)
+        }
     });
 }
 

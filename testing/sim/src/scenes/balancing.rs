@@ -21,7 +21,7 @@ const A_GOOD_WHILE: Micros = 70 * SECOND;
 /// The default settings, and no faults.
 fn plan(nodes: usize) -> Plan {
     let (latency, sync, directory_latency) = (300, MILLISECOND, 3 * MILLISECOND);
-    let plan = Plan { nodes, latency, sync, directory_latency, ..Plan::of(0) };
+    let plan = Plan { nodes, latency, sync, directory_latency, ..Plan::with_usual_tuning(0) };
     let mut config = Config::default();
     super::stage::let_one_player_stand_for_many(&mut config);
     Plan { config, faults: Vec::new(), ambush_percent: 0, early: false, ..plan }

@@ -35,7 +35,8 @@ fn play(plan: fn(u64) -> Plan, scene: fn(&mut World) -> Verdict) {
 #[test]
 fn the_only_heir_of_a_shard_is_not_drained() {
     let plan = |seed| {
-        let mut plan = Plan { nodes: 2, faults: vec![Fault::Crash], ..Plan::of(seed) };
+        let mut plan =
+            Plan { nodes: 2, faults: vec![Fault::Crash], ..Plan::with_usual_tuning(seed) };
         plan.config.replicas = 1;
         plan
     };
@@ -60,7 +61,12 @@ fn the_only_heir_of_a_shard_is_not_drained() {
 fn an_actor_that_has_been_handed_on_counts_only_at_its_target() {
     let plan = |seed| {
         let directory_latency = 20 * MILLISECOND;
-        Plan { faults: Vec::new(), ambush_percent: 0, directory_latency, ..Plan::of(seed) }
+        Plan {
+            faults: Vec::new(),
+            ambush_percent: 0,
+            directory_latency,
+            ..Plan::with_usual_tuning(seed)
+        }
     };
     play(plan, |world| {
         let player = world.add_player(false);

@@ -76,7 +76,14 @@ pub(super) fn plan(seed: u64) -> Plan {
     };
     let_one_player_stand_for_many(&mut config);
     let (latency, sync, directory_latency) = (300, MILLISECOND, 3 * MILLISECOND);
-    let plan = Plan { nodes: 5, zones: 0, latency, sync, directory_latency, ..Plan::of(seed) };
+    let plan = Plan {
+        nodes: 5,
+        zones: 0,
+        latency,
+        sync,
+        directory_latency,
+        ..Plan::with_usual_tuning(seed)
+    };
     Plan { config, actors: 4, faults: vec![Fault::Crash], early: false, ..plan }
 }
 
