@@ -1,7 +1,5 @@
 //! The IO of backups: storing a node's part, closing a backup, and restoring one.
 
-use std::time::Duration;
-
 use decant_core::api::{
     Event,
     backup::{Export, Manifest},
@@ -12,15 +10,13 @@ use decant_core::api::{
 use decant_directory::Directory;
 use decant_objects::{Objects, Options};
 
+use crate::tuning::startup::{RETRY, WRITES_IN_A_TXN};
 use crate::{
     Config, ConfigError,
     admission::value,
     config::Snapshots,
     inbox::{Inbox, Input},
 };
-
-const RETRY: Duration = Duration::from_millis(250);
-const WRITES_IN_A_TXN: usize = 100;
 
 #[derive(Clone)]
 pub(crate) struct Backups {

@@ -1,6 +1,6 @@
 //! What a node tells `decant doctor`, and the trials that it runs for it.
 
-use std::{fs, time::Duration};
+use std::fs;
 
 use decant_admin::Checkup;
 use decant_directory::EtcdOptions;
@@ -8,9 +8,8 @@ use decant_objects::Objects;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio::{sync::watch, time::timeout};
 
+use crate::tuning::startup::STORE_TIME;
 use crate::{Config, config::Secrets, files::FileBudget, start};
-
-const STORE_TIME: Duration = Duration::from_secs(8);
 
 #[derive(Clone)]
 pub(crate) struct Examiner {

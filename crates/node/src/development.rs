@@ -4,17 +4,16 @@ use std::{
     env, fs,
     path::{Path, PathBuf},
     sync::OnceLock,
-    time::Duration,
 };
 
 use decant_core::api::config::Identity;
 use decant_credentials::{Claims, Credentials};
 
+use crate::tuning::credentials::TOKEN_LIFE;
 use crate::{App, Config, ConfigError, Error, Mode, config::Snapshots, in_process, start::Started};
 
 /// Hands the folder on when the process restarts itself, so that tokens and actors survive that.
 const FOLDER_VARIABLE: &str = "DECANT_DEVELOPMENT_FOLDER";
-const TOKEN_LIFE: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 
 static FOLDER: OnceLock<PathBuf> = OnceLock::new();
 

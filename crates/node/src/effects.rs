@@ -1,7 +1,7 @@
 //! Runs effects, which are the work that actors ask for outside the cluster. They have threads of
 //! their own, so that an effect that blocks stalls only other effects.
 
-use std::{io, pin::Pin, sync::Arc, time::Duration};
+use std::{io, pin::Pin, sync::Arc};
 
 use decant_core::{
     api::Event,
@@ -10,16 +10,11 @@ use decant_core::{
 use decant_wire::{Address, Message};
 use tokio::runtime::{Builder, Runtime};
 
+use crate::tuning::effects::{FIRST_RETRY, SLOWEST_RETRY, THREADS, WORRYING_RETRY};
 use crate::{
     health::Health,
     inbox::{Inbox, Input},
 };
-
-const THREADS: usize = 2;
-const FIRST_RETRY: Duration = Duration::from_millis(100);
-/// An effect that has failed so often that it waits this long is a problem in the node's status.
-const WORRYING_RETRY: Duration = Duration::from_secs(1);
-const SLOWEST_RETRY: Duration = Duration::from_secs(30);
 
 /// Does the outside work that actors ask for.
 pub trait EffectRunner: Send + Sync + 'static {

@@ -24,6 +24,7 @@ use decant_objects::Objects;
 use decant_store::Store;
 use rustc_hash::FxHashMap;
 
+use crate::tuning::event_loop::{BULK_TIME, LONGEST_SLEEP, OWN_JOBS_TIME, REST_BEFORE_COMMIT};
 use crate::{
     backups::Backups,
     clients::{Clients, EdgeCommand},
@@ -36,15 +37,6 @@ use crate::{
     stalls::{self, Stopwatch},
     workers::Workers,
 };
-
-/// How long the protocol may do bulk work before the sockets are looked at again.
-const BULK_TIME: Duration = Duration::from_micros(500);
-/// How long it may run cheap turns itself in one pass. The rest go to the workers.
-const OWN_JOBS_TIME: Duration = Duration::from_micros(400);
-const LONGEST_SLEEP: Duration = Duration::from_secs(1);
-/// What peers send this shortly before the next commit waits for it anyway, so it is read in one
-/// pass.
-const REST_BEFORE_COMMIT: Duration = Duration::from_millis(1);
 
 /// Why the loop ended.
 pub(crate) enum Ending {

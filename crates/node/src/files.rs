@@ -4,9 +4,7 @@
 //! together they leave files for the links, the log, the directory and the game's effects.
 
 use crate::process;
-
-/// What clients may never use, unless that is over half of the limit.
-const RESERVED: usize = 2048;
+use crate::tuning::clients::RESERVED_FILES;
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct FileBudget {
@@ -21,7 +19,7 @@ impl FileBudget {
     /// Raises the limit as far as is allowed, and shares it out.
     pub(crate) fn claim() -> Self {
         let limit = usize::try_from(process::raise_file_limit()).unwrap_or(usize::MAX);
-        let reserved = RESERVED.min(limit / 2);
+        let reserved = RESERVED_FILES.min(limit / 2);
         Self {
             clients: limit - reserved,
             peer_handshakes: reserved / 2,

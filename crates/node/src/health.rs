@@ -6,7 +6,7 @@ use std::{
     fs,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard, PoisonError},
-    time::{Duration, Instant, SystemTime},
+    time::{Instant, SystemTime},
 };
 
 use decant_core::ids::{ActorId, EffectId, NodeId};
@@ -14,14 +14,9 @@ use decant_store::Wait;
 use serde::{Deserialize, Serialize};
 
 use crate::process;
+use crate::tuning::stopping::{LOOP_RUNS, LOOP_TIME, NAMESAKE_SHOWN, STALLED_DISK};
 
 const RUNS_FILE: &str = "runs.json";
-/// This many crashes within [`LOOP_TIME`] count as a crash loop.
-const LOOP_RUNS: usize = 3;
-const LOOP_TIME: Duration = Duration::from_secs(300);
-const NAMESAKE_SHOWN: Duration = Duration::from_secs(60);
-/// As long as the other nodes wait for a replica before they replace it.
-const STALLED_DISK: Duration = Duration::from_secs(3);
 
 /// What a node's data folder remembers of its runs.
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -42,6 +42,7 @@ mod shutdown;
 mod sleeper;
 mod stalls;
 mod start;
+mod tuning;
 mod workers;
 
 use std::{panic, path::PathBuf, process::ExitCode, sync::Arc, thread};
@@ -52,8 +53,7 @@ use decant_core::api::game::Game;
 pub use effects::EffectRunner;
 use start::Started;
 
-/// As much as a main thread has on Linux.
-const STACK_BYTES: usize = 8 << 20;
+use crate::tuning::workers::STACK_BYTES;
 
 /// What a node runs.
 pub struct App {

@@ -11,9 +11,8 @@ use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::{Layer, filter::Targets, fmt, prelude::*};
 
 use crate::config::{Log, LogFormat, LogLevel};
+use crate::tuning::stopping::QUEUED_LINES;
 
-/// Lines beyond these are dropped.
-const QUEUED_LINES: usize = 8192;
 /// At `debug` and below these libraries print what they carry, credentials included.
 const TALKATIVE: [&str; 9] =
     ["h2", "hyper", "hyper_util", "mio", "reqwest", "rustls", "tonic", "tower", "tungstenite"];

@@ -3,9 +3,7 @@
 use std::env;
 
 use crate::logging;
-
-/// What a process may usually open, if the system won't say.
-const USUAL_FILE_LIMIT: u64 = 1024;
+use crate::tuning::clients::USUAL_FILE_LIMIT;
 
 /// Tells the next run in this process why the last one ended.
 const REASON_VARIABLE: &str = "DECANT_RESTARTED_BECAUSE";

@@ -18,17 +18,14 @@ use decant_core::api::{
     work::{Job, JobId},
 };
 
+use crate::tuning::event_loop::SHORTEST_GAP;
+use crate::tuning::workers::STACK_BYTES;
 use crate::{
-    STACK_BYTES,
     event_loop::{Ending, EventLoop},
     inbox::Input,
     stalls::Stopwatch,
     workers::Runner,
 };
-
-/// The sentinel looks once in a commit interval, but not more often than this. A job holds the loop
-/// up for two looks at most.
-const SHORTEST_GAP: Duration = Duration::from_millis(2);
 
 type Outcome = io::Result<(Ending, Box<EventLoop>)>;
 

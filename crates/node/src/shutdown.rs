@@ -12,14 +12,8 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::signal::windows::{CtrlBreak, CtrlC, ctrl_break, ctrl_c};
 use tokio::time::sleep;
 
+use crate::tuning::stopping::{LINGER, LONGEST_SAVE, LOOK_GAP, NO_ROOM_FOR};
 use crate::{health::Health, inbox::Inbox};
-
-const LOOK_GAP: Duration = Duration::from_millis(50);
-/// A node that has had nowhere to drain to for this long is probably stopping with all the others.
-const NO_ROOM_FOR: Duration = Duration::from_secs(2);
-const LONGEST_SAVE: Duration = Duration::from_secs(5);
-/// Other nodes that stop at the same moment need this one's disk to commit their states.
-const LINGER: Duration = Duration::from_millis(500);
 
 #[cfg(unix)]
 pub(crate) struct Signals {

@@ -8,38 +8,35 @@ use std::{
 
 use decant_core::api::operator::Stall;
 
-const SHORTEST: Duration = Duration::from_millis(10);
-/// A status has the stalls of this last while, and no more than so many.
-const KEPT_FOR: Duration = Duration::from_secs(15);
-const MOST_KEPT: usize = 128;
-/// Stalls of one cause that end this close together are kept as one, the longest.
-const MERGED_WITHIN: Duration = Duration::from_millis(250);
+use crate::tuning::stopping::{
+    MOST_STALLS_KEPT, SHORTEST_STALL, STALLS_KEPT_FOR, STALLS_MERGED_WITHIN,
+};
 
 /// The process's stalls, each with when it ended. Any thread may add one.
 static RECENT: Mutex<VecDeque<(Instant, Stall)>> = Mutex::new(VecDeque::new());
 
 /// Records that something has just taken this long, if that is a stall.
 pub(crate) fn note(took: Duration, cause: impl FnOnce() -> String) {
-    if took <= SHORTEST {
+    if took <= SHORTEST_STALL {
         return;
     }
     let (now, cause, ms) = (Instant::now(), cause(), took.as_millis() as u64);
     tracing::debug!(ms, cause, "stalled");
     let mut recent = RECENT.lock().unwrap_or_else(PoisonError::into_inner);
     let number = recent.back().map_or(0, |(_, last)| last.number + 1);
-    let mut latest = recent.iter_mut().rev().take_while(|(at, _)| now - *at < MERGED_WITHIN);
+    let mut latest = recent.iter_mut().rev().take_while(|(at, _)| now - *at < STALLS_MERGED_WITHIN);
     match latest.find(|(_, stall)| stall.cause == cause) {
         Some((_, stall)) => stall.ms = stall.ms.max(ms),
         None => recent.push_back((now, Stall { number, ago_ms: 0, ms, cause })),
     }
-    if recent.len() > MOST_KEPT {
+    if recent.len() > MOST_STALLS_KEPT {
         recent.pop_front();
     }
 }
 
 pub(crate) fn recent() -> Vec<Stall> {
     let recent = RECENT.lock().unwrap_or_else(PoisonError::into_inner);
-    let kept = recent.iter().filter(|(at, _)| at.elapsed() < KEPT_FOR);
+    let kept = recent.iter().filter(|(at, _)| at.elapsed() < STALLS_KEPT_FOR);
     kept.map(|(at, it)| Stall { ago_ms: at.elapsed().as_millis() as u64, ..it.clone() }).collect()
 }
 
@@ -61,7 +58,7 @@ impl Stopwatch {
     pub(crate) fn lap(&mut self, step: &str) -> Instant {
         let now = Instant::now();
         let took = now - std::mem::replace(&mut self.lap_began, now);
-        if now - self.cpu.0 > SHORTEST / 2 {
+        if now - self.cpu.0 > SHORTEST_STALL / 2 {
             let cpu = cpu_time();
             let waited = cpu.is_some_and(|cpu| cpu.saturating_sub(self.cpu.1) < took / 2);
             let how = if waited { ", mostly without a core" } else { "" };

@@ -11,9 +11,10 @@ use decant_edge::{DoorConfig, Edge, EdgeConfig, StartError};
 use decant_store::Store;
 use mio::Registry;
 
+use crate::tuning::clients::{MAX_HELLO_BYTES, PLACES_TO_REFUSE_IN};
 use crate::{
     App, Config, ConfigError, Error, Mode,
-    clients::{ClientLoop, MAX_HELLO_BYTES, Meters, SOCKET_TOKENS, Translator},
+    clients::{ClientLoop, Meters, SOCKET_TOKENS, Translator},
     clock::Clock,
     config::Secrets,
     credentials::Upkeep,
@@ -28,9 +29,6 @@ use crate::{
     sleeper::Sleeper,
     workers::Workers,
 };
-
-/// A full node still has this many places for strangers, so that it can tell them that it is full.
-const PLACES_TO_REFUSE_IN: usize = 64;
 
 /// A node that listens, and is about to join its cluster.
 pub(crate) struct Started {

@@ -5,8 +5,6 @@
 //! name is in use, unless it knows that it was the previous one itself. It asks through the
 //! directory, which is the one thing that both are sure to reach.
 
-use std::time::Duration;
-
 use decant_core::{
     api::{
         config::Identity,
@@ -21,13 +19,12 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{LOOK_GAP, value};
+use super::value;
+use crate::tuning::startup::{ANSWER_TIME, LOOK_GAP};
 use crate::{ConfigError, health::Health, process};
 
 /// `roll-call/NAME/ASKER` holds a [`Call`] for a second at most.
 pub(super) const ROLL_CALL: &str = "roll-call/";
-/// If an answer is later than this, the newcomer takes the name, and the other then asks in turn.
-const ANSWER_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Call {

@@ -12,7 +12,6 @@ use std::{
     io,
     path::PathBuf,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
-    time::Duration,
 };
 
 use decant_core::api::{Event, config::Identity, directory::DirectoryEvent};
@@ -21,14 +20,13 @@ use decant_schema::Schema;
 use tokio::{sync::Notify, time::sleep};
 
 pub(crate) use self::snapshots::SnapshotStore;
+use crate::tuning::startup::LOOK_GAP;
 use crate::{
     Error, Mode,
     backups::Backups,
     health::Health,
     inbox::{Inbox, Input},
 };
-
-const LOOK_GAP: Duration = Duration::from_millis(5);
 
 /// Passes the directory's events on to the loop, once it is open.
 #[derive(Clone)]

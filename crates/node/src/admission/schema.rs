@@ -4,18 +4,13 @@
 //! new in it, on condition that the list is still as long as when it was checked. So of two builds
 //! that start at once, the second is checked against the first.
 
-use std::time::Duration;
-
 use decant_core::api::directory::{Outcome, SCHEMA, Txn};
 use decant_directory::Directory;
 use decant_schema::{History, Record, Schema};
 use tokio::time::sleep;
 
+use crate::tuning::startup::{RECORD_BYTES, RETRY};
 use crate::{ConfigError, Mode};
-
-/// Well below the 1.5 MiB that etcd takes in one request.
-const RECORD_BYTES: usize = 256 << 10;
-const RETRY: Duration = Duration::from_millis(250);
 
 pub(super) async fn admit(
     directory: &Directory,

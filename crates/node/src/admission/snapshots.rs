@@ -3,7 +3,7 @@
 //! A node that has read the cluster's marker notes that on its disk, and needs no answer from the
 //! store when it starts again. Otherwise an outage of the store would keep crashed nodes down.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{fs, path::PathBuf};
 
 use decant_admin::Metrics;
 use decant_core::api::{
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::value;
+use crate::tuning::startup::{NEW_NODE_TRIES_FOR, OLD_NODE_TRIES_FOR, RETRY};
 use crate::{
     Config, ConfigError, Error,
     inbox::{Inbox, Input},
@@ -26,11 +27,6 @@ use crate::{
 /// The directory's key that names the cluster's marker. It is written once.
 const MARKER_KEY: &str = "snapshots";
 const NOTE_FILE: &str = "snapshots-marker.json";
-/// How long a new node keeps trying a store that fails, which may be starting too.
-const NEW_NODE_PATIENCE: Duration = Duration::from_secs(5);
-/// How long a node that knows the store waits to hear whether its access key is still good.
-const OLD_NODE_PATIENCE: Duration = Duration::from_millis(500);
-const RETRY: Duration = Duration::from_millis(250);
 
 /// Where a node last read the marker.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -77,7 +73,7 @@ impl SnapshotStore {
             return Ok(());
         }
         let address = self.objects.address();
-        match timeout(OLD_NODE_PATIENCE, self.objects.check_access()).await {
+        match timeout(OLD_NODE_TRIES_FOR, self.objects.check_access()).await {
             Ok(Ok(())) => {}
             Ok(Err(denied @ StoreError::Denied(_))) => return Err(denied),
             Ok(Err(why)) => tracing::warn!(address, %why, "starting without the object store"),
@@ -169,7 +165,7 @@ fn encode(note: &Note) -> Vec<u8> {
 async fn patiently<F: Future<Output = Result<(), StoreError>>>(
     call: impl Fn() -> F,
 ) -> Result<(), StoreError> {
-    let until = Instant::now() + NEW_NODE_PATIENCE;
+    let until = Instant::now() + NEW_NODE_TRIES_FOR;
     loop {
         match call().await {
             Err(StoreError::Unreachable(_)) if Instant::now() < until => sleep(RETRY).await,

@@ -23,10 +23,7 @@ use decant_wire::{Code, Failure};
 use serde_json::Value;
 use tokio::sync::Notify;
 
-/// The message with the hello has room for a few more frames.
-pub(crate) const MAX_HELLO_BYTES: usize = MAX_TOKEN_BYTES + (2 << 10);
-/// Beyond this, clients are told to try again.
-const MOST_WAITING: usize = 256;
+use crate::tuning::clients::MOST_WAITING;
 
 /// Why a client is refused: for the metric, and for the client.
 pub(super) type Refusal = (Refused, Failure);

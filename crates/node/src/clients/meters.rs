@@ -3,10 +3,7 @@
 //! Both are counted here, on the clients' thread, because that is where they cost time. A subject
 //! that sends too fast loses nothing: its connections are not read until it has paid off its debt.
 
-use std::{
-    collections::BTreeSet,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeSet, time::Instant};
 
 use decant_core::{
     api::access::{AccessLimits, Buckets, Rate, Refused, SubjectId},
@@ -17,10 +14,7 @@ use decant_wire::{Code, Failure};
 use rustc_hash::FxHashMap;
 
 use super::logins::Refusal;
-
-/// In this time a subject may show as many tokens as would replace all its connections four times.
-const LOGIN_PERIOD: Duration = Duration::from_secs(5);
-const LOGINS_PER_CONNECTION: u64 = 4;
+use crate::tuning::clients::{LOGIN_PERIOD, LOGINS_PER_CONNECTION};
 
 /// Whose budget a connection uses.
 #[derive(Clone, Copy)]

@@ -36,10 +36,11 @@ use mio::Registry;
 
 use self::reading::Reading;
 pub(crate) use self::{
-    logins::{Fetched, Logins, MAX_HELLO_BYTES},
+    logins::{Fetched, Logins},
     meters::Meters,
     translator::Translator,
 };
+use crate::tuning::clients::{UNTAKEN_BYTES, UNTAKEN_WAIT};
 use crate::{
     Config,
     clock::Clock,
@@ -49,11 +50,6 @@ use crate::{
 };
 
 pub(crate) const SOCKET_TOKENS: Range<usize> = 0..1 << 32;
-
-/// No socket is read while the event loop has this much yet to take, so a busy node slows its
-/// clients down instead of queueing for them.
-const UNTAKEN_BYTES: usize = 4 << 20;
-const UNTAKEN_WAIT: Duration = Duration::from_micros(500);
 
 pub(crate) enum EdgeCommand {
     Client(ConnectionId, ClientAction),

@@ -10,10 +10,7 @@ use std::time::{Duration, Instant};
 
 use decant_core::time::WallTime;
 
-/// With fewer sockets ready in an interval, waking for each is cheaper than waking for the next
-/// commit.
-const BUSY_SOCKETS: f64 = 4.0;
-const COUNTED_FOR: Duration = Duration::from_millis(50);
+use crate::tuning::clients::{BUSY_SOCKETS, COUNTED_FOR};
 
 pub(super) struct Reading {
     interval: Duration,

@@ -29,6 +29,7 @@ use super::{
     meters::{Meters, Payer},
 };
 use crate::clock::Clock;
+use crate::tuning::clients::{FRAME_BYTES, LAST_HANDSHAKES};
 
 /// The connection has not said `Hello`.
 const STRANGER: u32 = 0;
@@ -38,13 +39,6 @@ const SPEAKS_JSON: u32 = 2;
 const WELCOMED: u32 = 4;
 /// Added if it named a session. Only such a client dials by itself when it hears nothing.
 const RESUMES: u32 = 8;
-
-/// What a frame counts for beyond its bytes, since even the smallest takes some work.
-const FRAME_BYTES: usize = 64;
-
-/// How long a drained node waits for clients that are in their handshake. A stranger that says
-/// nothing can hold a drain up no longer than this.
-const LAST_HANDSHAKES: Duration = Duration::from_secs(1);
 
 /// Takes a connection's events.
 type Emit<'a> = &'a mut dyn FnMut(ClientEvent);

@@ -12,9 +12,7 @@ use super::{
     ConfigError,
     check::{check_url, require},
 };
-
-/// A longer notice would leave too little of a drain's 90 s for the handovers.
-const LONGEST_NOTICE_MS: u64 = 60_000;
+use crate::tuning::settings::LONGEST_NOTICE_MS;
 
 #[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -1,8 +1,7 @@
 //! Checks the rules of the configuration that the types of its keys can't express.
 
 use super::{Config, ConfigError, Oidc};
-
-const MAX_NAME_BYTES: usize = 63;
+use crate::tuning::settings::MAX_NAME_BYTES;
 
 pub(super) fn require(holds: bool, key: &str, problem: &str) -> Result<(), ConfigError> {
     if holds { Ok(()) } else { Err(ConfigError::key(key, problem)) }

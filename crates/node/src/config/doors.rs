@@ -12,6 +12,7 @@ use decant_edge::Hook;
 use serde::Deserialize;
 
 use super::ConfigError;
+use crate::tuning::settings::HOOK_TIMEOUT;
 
 #[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -25,9 +26,6 @@ pub(crate) struct Doors {
     hook: Option<Vec<String>>,
     hook_timeout_s: Option<NonZeroU32>,
 }
-
-/// Some providers take two minutes to move an address.
-const HOOK_TIMEOUT: Duration = Duration::from_secs(180);
 
 /// Whether this is a host's name or IPv4 address, with or without a port.
 fn is_public_name(name: &str) -> bool {

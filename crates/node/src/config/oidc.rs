@@ -7,8 +7,7 @@ use serde::Deserialize;
 use url::{Host, Url};
 
 use super::{ConfigError, check::require};
-
-const REFRESH: Duration = Duration::from_secs(300);
+use crate::tuning::credentials::REFRESH;
 
 #[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -5,7 +5,7 @@ use std::{fmt, time::Duration};
 use decant_core::api::config::Config;
 use serde::Deserialize;
 
-use super::relations::LONGEST_ACK_DELAY;
+use crate::tuning::settings::LONGEST_ACK_DELAY;
 
 #[derive(Clone, Default, Deserialize)]
 #[serde(deny_unknown_fields)]

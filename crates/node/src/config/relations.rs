@@ -3,17 +3,11 @@
 use std::time::Duration;
 
 use super::{Config, ConfigError};
-use crate::peers::Patience;
+use crate::tuning::peers::SHORTEST_SESSION_TIMEOUT;
+use crate::tuning::settings::{
+    LONGEST_ACK_DELAY, LONGEST_COMMIT_INTERVAL, LONGEST_STEP, SHORTEST_LEASE,
+};
 use decant_core::api::tuning::liveness::PING_INTERVAL;
-
-/// With less, a commit can take longer than the lease that it renews, and no turn ever runs.
-const SHORTEST_LEASE: Duration = Duration::from_millis(100);
-/// A move whose claim is in doubt waits 800 ms and two commits, and promise 6 allows it 2 s.
-const LONGEST_COMMIT_INTERVAL: Duration = Duration::from_millis(500);
-/// The protocol sends its pings and counts silence in ticks of this length.
-const LONGEST_STEP: Duration = Duration::from_millis(100);
-/// A sender takes an acknowledgement that is much later for a loss.
-pub(super) const LONGEST_ACK_DELAY: Duration = Duration::from_millis(200);
 
 impl Config {
     pub(super) fn check_relations(&self) -> Result<(), ConfigError> {
@@ -59,7 +53,7 @@ impl Config {
         let require =
             |least, why| at_least("session_timeout_ms", protocol.session_timeout, least, why);
         require(
-            Patience::SHORTEST_SESSION_TIMEOUT,
+            SHORTEST_SESSION_TIMEOUT,
             "or a letter could still be on its way once its receiver has forgotten it, and run twice",
         )?;
         require(

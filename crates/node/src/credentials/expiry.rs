@@ -1,17 +1,11 @@
 //! When a certificate's expiry is worth telling an operator.
 
-use std::{
-    ops::Range,
-    time::{Duration, SystemTime},
-};
+use std::{ops::Range, time::SystemTime};
 
 use decant_credentials::validities;
 
 use super::Finding;
-
-/// How long before the end the warning begins. A short-lived certificate gets the last sixth of its
-/// life, since automatic renewal usually comes when a third is left.
-const NOTICE: Duration = Duration::from_secs(30 * 24 * 3600);
+use crate::tuning::credentials::NOTICE;
 
 /// A chain ends with the first of its certificates that does.
 pub(super) fn of_chain(key: &str, pem: &[u8]) -> Option<Finding> {

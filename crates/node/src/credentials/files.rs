@@ -3,7 +3,7 @@
 //! The files are read at intervals, and compared with those in use. That also works where a file is
 //! swapped through a link, as Kubernetes does it, and it needs no signal.
 
-use std::{fs, time::Duration};
+use std::fs;
 
 use decant_admin::Reloader;
 use decant_core::api::Event;
@@ -11,6 +11,7 @@ use decant_edge::Certificate;
 use tokio::sync::watch;
 
 use super::{Finding, Findings, expiry};
+use crate::tuning::credentials::INTERVAL;
 use crate::{
     Config, ConfigError,
     clients::EdgeCommand,
@@ -18,8 +19,6 @@ use crate::{
     inbox::{Inbox, Input, Queue},
     peers::PeerTls,
 };
-
-const INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) struct Reload {
     pub(super) config: Config,

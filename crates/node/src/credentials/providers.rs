@@ -1,11 +1,6 @@
 //! Fetching the keys of an OIDC provider: now and then, and when a token names a new one.
 
-use std::{
-    error::Error,
-    fs, iter,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{error::Error, fs, iter, sync::Arc, time::Instant};
 
 use decant_credentials::Keys;
 use reqwest::{Certificate, Client, redirect::Policy};
@@ -16,19 +11,13 @@ use tokio::{
 };
 
 use super::{Finding, Findings};
+use crate::tuning::credentials::{LEAST_GAP, MOST_BYTES, MOST_REDIRECTS, REQUEST_TIME, RETRY};
 use crate::{
     ConfigError,
     clients::{EdgeCommand, Fetched},
     config::{Oidc, is_safe_for_keys},
     inbox::Queue,
 };
-
-/// Anybody can send a token with a made-up `kid`, so fetches are at least this far apart.
-const LEAST_GAP: Duration = Duration::from_secs(2);
-const RETRY: Duration = Duration::from_secs(5);
-const REQUEST_TIME: Duration = Duration::from_secs(5);
-const MOST_BYTES: usize = 1 << 20;
-const MOST_REDIRECTS: usize = 5;
 
 type Failure = Box<dyn Error + Send + Sync>;
 

@@ -14,11 +14,7 @@ use super::{
     Lane, Patience,
     frames::{Frames, invalid},
 };
-
-/// What one link may write in one pass, so that bulk doesn't hold up the rest of the loop.
-const WRITE_BYTES_PER_PASS: usize = 256 << 10;
-/// Once this much waits to be written, here and again in the kernel, mail waits behind all else.
-const SHORT_QUEUE_BYTES: usize = 128 << 10;
+use crate::tuning::peers::{SHORT_QUEUE_BYTES, WRITE_BYTES_PER_PASS};
 
 #[cfg(linux)]
 fn tune(socket: &TcpStream, patience: Patience) -> io::Result<()> {

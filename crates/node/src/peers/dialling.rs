@@ -18,16 +18,9 @@ use super::{
     hello::Hello,
     link::Link,
 };
-
-/// Spaces the dials that no message waits for, because a handshake holds up the loop.
-const IDLE_DIAL_GAP: Duration = Duration::from_millis(4);
-/// The node with the higher id waits this long for the other to dial, so that few dials cross.
-const HEAD_START: Duration = Duration::from_millis(1000);
-/// TCP would repeat a lost SYN after a second, and then ever more rarely.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-const ACCEPTS_PER_PASS: usize = 2;
-const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+use crate::tuning::peers::{
+    ACCEPT_RETRY, ACCEPTS_PER_PASS, CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT, HEAD_START, IDLE_DIAL_GAP,
+};
 
 impl<M: Serialize + DeserializeOwned> Peers<M> {
     /// Keeps a link to this node from now on.

@@ -4,10 +4,9 @@ use std::io;
 
 use serde::{Serialize, de::DeserializeOwned};
 
-pub(super) const MAX_FRAME_BYTES: usize = 64 << 20;
+use crate::tuning::peers::{KEEP_BYTES, MAX_FRAME_BYTES};
+
 const HEADER_BYTES: usize = 4;
-/// An emptied buffer that is larger than this is freed, since a node has hundreds of links.
-const KEEP_BYTES: usize = 32 << 10;
 
 /// Frames as bytes, on their way in or out.
 #[derive(Default)]

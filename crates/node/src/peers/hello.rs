@@ -7,9 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use super::frames::invalid;
 
-/// The largest frame that is accepted from a peer that has not identified itself.
-pub(super) const MAX_HELLO_BYTES: usize = 1024;
-
 /// Later versions may only add fields at the end.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Hello {

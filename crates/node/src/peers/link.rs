@@ -1,16 +1,11 @@
 //! What a node knows of its link to one other, whether or not a connection carries it just now.
 
-use std::{
-    net::SocketAddr,
-    time::{Duration, Instant},
-};
+use std::{net::SocketAddr, time::Instant};
 
 use mio::Token;
 
 use super::frames::Frames;
-
-const FIRST_BACKOFF: Duration = Duration::from_millis(10);
-const MAX_BACKOFF: Duration = Duration::from_millis(250);
+use crate::tuning::peers::{FIRST_BACKOFF, MAX_BACKOFF};
 
 pub(super) struct Link {
     /// Absent while we only know the node because it dialled us.

@@ -19,41 +19,27 @@ use std::{
     io::{self, ErrorKind},
     mem,
     net::SocketAddr,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use connection::{Connection, Stage};
 use decant_core::ids::NodeId;
-use frames::{Frames, MAX_FRAME_BYTES, invalid};
+use frames::{Frames, invalid};
 pub(crate) use hello::Greeter;
-use hello::MAX_HELLO_BYTES;
 use link::Link;
 use mio::{Interest, Registry, Token, event::Event, net::TcpListener};
 pub(crate) use patience::Patience;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Serialize, de::DeserializeOwned};
+
+use crate::tuning::peers::{
+    COMPLAINT_GAP, LAZY_BYTES, LAZY_SLACK, MAX_FRAME_BYTES, MAX_HELLO_BYTES, MAX_OUTPUT_BYTES,
+    MAX_WAITING_BYTES, READ_BYTES_PER_PASS,
+};
 pub(crate) use tls::PeerTls;
 
 /// Connections get the tokens after this one, and none is used twice.
 const LISTENER: Token = Token(0);
-
-/// What one link may read in one pass, so that bulk doesn't starve small messages on the others.
-/// It is more than a link writes in one, so that queues form at the sender, where there are lanes.
-const READ_BYTES_PER_PASS: usize = 512 << 10;
-/// A peer that falls this far behind loses its link, and the protocol sends again what matters.
-const MAX_OUTPUT_BYTES: usize = 4 * MAX_FRAME_BYTES;
-const MAX_WAITING_BYTES: usize = 4 << 20;
-/// Once this many bytes wait, they are sent without waiting for more.
-const LAZY_BYTES: usize = 1000;
-/// A message that is due to be sent waits this much longer for a pass, before the loop is woken for
-/// it.
-const LAZY_SLACK: Duration = Duration::from_millis(3);
-/// After many small messages, Linux may offer a window of under 60 KB. On a network whose packets
-/// are larger than that, a move would then crawl at one packet in 200 ms, with the players' mail
-/// behind it. The listener's limit holds for both directions of every link.
-#[cfg(linux)]
-const MAX_SEGMENT_BYTES: u32 = 16 << 10;
-const COMPLAINT_GAP: Duration = Duration::from_secs(1);
 
 /// Messages stay in order within a lane. On a link that is behind, the fast lane overtakes.
 #[derive(Debug, Clone, Copy)]
@@ -118,7 +104,7 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
         // A node that joins is dialled by the whole cluster at once.
         socket2::SockRef::from(&listener).listen(4096)?;
         #[cfg(linux)]
-        socket2::SockRef::from(&listener).set_tcp_mss(MAX_SEGMENT_BYTES)?;
+        socket2::SockRef::from(&listener).set_tcp_mss(crate::tuning::peers::MAX_SEGMENT_BYTES)?;
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
         let now = Instant::now();
         Ok(Self {

@@ -6,9 +6,7 @@
 
 use std::time::Duration;
 
-/// After a cut, TCP's own retries soon lie many seconds apart. A new connection is quicker.
-const LONGEST_UNACKNOWLEDGED: Duration = Duration::from_secs(2);
-const LONGEST_BETWEEN_LOOKS: Duration = Duration::from_secs(30);
+use crate::tuning::peers::{LONGEST_BETWEEN_LOOKS, LONGEST_UNACKNOWLEDGED};
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Patience {
@@ -20,9 +18,6 @@ pub(crate) struct Patience {
 }
 
 impl Patience {
-    /// With less, a link would have to break before TCP has sent a lost packet again even once.
-    pub(crate) const SHORTEST_SESSION_TIMEOUT: Duration = Duration::from_secs(2);
-
     pub(crate) fn within(session_timeout: Duration) -> Self {
         let eighth = session_timeout / 8;
         let unacknowledged = eighth.min(LONGEST_UNACKNOWLEDGED);

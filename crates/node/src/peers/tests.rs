@@ -11,6 +11,7 @@ use mio::{Events, Poll};
 
 use super::{PeerEvent::*, *};
 use crate::config::Certificates;
+use crate::tuning::peers::LAZY_SLACK;
 
 struct End {
     id: NodeId,

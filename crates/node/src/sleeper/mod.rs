@@ -11,10 +11,10 @@ use std::{
 use mio::{Events, Poll, Registry, Token, event::Event};
 
 use crate::inbox::Queue;
+use crate::tuning::event_loop::EVENTS_PER_LOOK;
 
 /// For the queue and the alarm, whose events say nothing but "wake up".
 const WAKE: Token = Token(usize::MAX - 1);
-const EVENTS_PER_LOOK: usize = 1024;
 
 pub(crate) struct Sleeper<T> {
     pub(crate) queue: Queue<T>,

@@ -12,12 +12,7 @@ use std::{
 };
 
 use super::{thread::IN_TURN, thread_state::Thread};
-
-/// After an overflow this handler runs on top of the standard library's, whose stack fits only one.
-const STACK_BYTES: usize = 256 << 10;
-/// The turn may have stopped inside the allocator, and so stop the watchdog. Then SIGALRM ends it
-/// all.
-const GIVE_UP_SECONDS: u32 = 30;
+use crate::tuning::workers::{ABORT_STACK_BYTES, GIVE_UP_SECONDS};
 
 /// The id of the thread that has aborted, or 0.
 static CAUGHT: AtomicI32 = AtomicI32::new(0);
@@ -36,9 +31,12 @@ impl Drop for SignalStack {
 
 /// Must be called on each thread that runs turns.
 pub(super) fn catch_aborts_in_turns() -> io::Result<SignalStack> {
-    let mut memory = SignalStack(Vec::with_capacity(STACK_BYTES));
-    let stack =
-        libc::stack_t { ss_sp: memory.0.as_mut_ptr().cast(), ss_flags: 0, ss_size: STACK_BYTES };
+    let mut memory = SignalStack(Vec::with_capacity(ABORT_STACK_BYTES));
+    let stack = libc::stack_t {
+        ss_sp: memory.0.as_mut_ptr().cast(),
+        ss_flags: 0,
+        ss_size: ABORT_STACK_BYTES,
+    };
     // SAFETY: the stack is freed only once the kernel has forgotten it, and zeros are a valid
     // `sigaction`.
     let failed = unsafe {

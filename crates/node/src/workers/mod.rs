@@ -14,12 +14,7 @@ mod thread;
 mod thread_state;
 pub(crate) mod watchdog;
 
-use std::{
-    collections::VecDeque,
-    io,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::VecDeque, io, sync::Arc, time::Instant};
 
 use decant_core::api::work::{Done, Job, JobId, Lane};
 #[cfg(not(linux))]
@@ -27,11 +22,8 @@ use portable::{aborts, thread_state};
 pub(crate) use thread::{Roster, Runner, quieten_panics_in_turns};
 
 use self::pool::Pool;
+use crate::tuning::workers::{CHEAP, LOOK_GAP};
 use crate::{clock::Clock, inbox::Inbox};
-
-const CHEAP: Duration = Duration::from_micros(100);
-/// While jobs wait, the loop looks this often whether they need another thread.
-const LOOK_GAP: Duration = Duration::from_millis(1);
 
 /// The event loop's handle on the workers.
 pub(crate) struct Workers {

@@ -13,14 +13,12 @@ use std::{
 use decant_core::api::work::{Done, Job, JobId, Lane};
 
 use super::thread::{self, Roster};
+use crate::tuning::workers::WORTH_A_WAKE;
 use crate::{
     clock::Clock,
     inbox::{Inbox, Input},
     stalls,
 };
-
-/// This much waiting work is worth another thread, and a result waits no longer for company.
-const WORTH_A_WAKE: Duration = Duration::from_micros(200);
 
 pub(super) struct Pool {
     pub(super) lane: Lane,

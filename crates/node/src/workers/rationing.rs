@@ -16,22 +16,10 @@ use std::{
 use decant_core::api::work::Admission;
 
 use super::thread::Notes;
-
-/// A node restarts to be rid of this many abandoned threads.
-pub(super) const MOST_ABANDONED: usize = 2048;
-/// From here on players can't call a handler that has hung, so they can never restart a node.
-const MOST_ABANDONED_BY_PLAYERS: usize = MOST_ABANDONED * 3 / 4;
-const OVERDUE_PER_PLAYER: usize = 4;
-/// A handler may have two overdue turns for each core, and this many more.
-const SPARE_OVERDUE_PER_HANDLER: usize = 8;
-/// An honest player may meet a bug, and try once more.
-const HANGS_TO_BAR: u32 = 3;
-const PLAYERS_TO_BESIEGE: usize = 4;
-/// A siege ends this long after its last hang.
-const SIEGE_LASTS: Duration = Duration::from_secs(60);
-
-/// During a siege a player's call may have this many times less time than usual.
-pub(super) const SIEGE_HASTE: u32 = 25;
+use crate::tuning::workers::{
+    HANGS_TO_BAR, MOST_ABANDONED_BY_PLAYERS, OVERDUE_PER_PLAYER, PLAYERS_TO_BESIEGE, SIEGE_HASTE,
+    SIEGE_LASTS, SPARE_OVERDUE_PER_HANDLER,
+};
 
 /// A kind of actor, and the name of one of its handlers.
 pub(super) type Handler = (String, String);

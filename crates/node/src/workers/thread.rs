@@ -23,11 +23,8 @@ use super::{
     rationing::{Handler, Rationing},
     thread_state::Thread,
 };
-use crate::{STACK_BYTES, allocator, clock::Clock, inbox::Inbox};
-
-/// A thread gets a cache for its memory after this many jobs, or passes of the loop. One that
-/// replaces a hung thread may soon hang too, and would keep its cache for good.
-const ROUNDS_TO_SETTLE: u64 = 256;
+use crate::tuning::workers::{ROUNDS_TO_SETTLE, STACK_BYTES};
+use crate::{allocator, clock::Clock, inbox::Inbox};
 
 thread_local! {
     pub(super) static IN_TURN: Cell<bool> = const { Cell::new(false) };

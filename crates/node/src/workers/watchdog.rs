@@ -20,17 +20,16 @@ use tokio::{sync::mpsc, time::sleep};
 
 use super::{
     Roster, aborts,
-    rationing::{Handler, MOST_ABANDONED, SIEGE_HASTE},
+    rationing::Handler,
     thread::{Call, Notes},
     thread_state::Thread,
 };
 use crate::inbox::{Inbox, Input};
+use crate::tuning::workers::{LONGEST_GAP, LOOKS_PER_LIMIT, MOST_ABANDONED, SIEGE_HASTE};
 
 /// The watchdog's transactions. The protocol counts its own from zero.
 pub(crate) const TXN: TxnId = TxnId(u64::MAX);
 
-const LOOKS_PER_LIMIT: u32 = 10;
-const LONGEST_GAP: Duration = Duration::from_millis(200);
 /// An abandoned thread that spins gets only what no other wants.
 const LOWEST_PRIORITY: i32 = 19;
 

@@ -32,7 +32,7 @@ pub(crate) const WINDOW_BYTES: usize = 1 << 20;
 /// as the link carries, or faster.
 pub(crate) const BACKLOG_SHRINKS_WITHIN: Duration = secs(4);
 /// How long the target may take, besides the directory's time, before the source races its claim.
-pub(crate) const TIME_TO_CLAIM: Duration = ms(800);
+pub const TIME_TO_CLAIM: Duration = ms(800);
 /// A source that has nothing to send tells the target this often that the move goes on.
 pub(crate) const SOURCE_SIGN_OF_LIFE: Duration = secs(1);
 /// A source that sends nothing for this long is given up.

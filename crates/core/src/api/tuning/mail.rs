@@ -3,7 +3,7 @@
 /// What keeping a message costs beyond its own bytes, roughly.
 pub(crate) const OVERHEAD_BYTES: usize = 96;
 /// The silence after which a sender first sends again. It then doubles.
-pub(crate) const TICKS_TO_RESEND: u32 = 5;
+pub const TICKS_TO_RESEND: u32 = 5;
 /// The longest that it gets.
 pub(crate) const MOST_TICKS_TO_RESEND: u32 = 40;
 /// How many of a node's senders may resend in a tick, on average.

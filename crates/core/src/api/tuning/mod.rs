@@ -35,7 +35,7 @@ pub mod turns;
 pub mod usage;
 
 use table::{areas, variable};
-pub use table::{ms, secs, us};
+pub use table::{fits, ms, secs, us};
 
 areas! {
     backups: Backups,

@@ -30,7 +30,7 @@ variable! {
 /// A store that leaves a request unanswered for this long counts as away.
 pub(crate) const STORE_AWAY_AFTER: Duration = secs(5);
 /// A store that fails at once is asked again this often.
-pub const STORE_RETRY: Duration = ms(250);
+pub(crate) const STORE_RETRY: Duration = ms(250);
 /// An object takes no more images once it is this large.
 pub(crate) const OBJECT_BYTES: usize = 32 << 20;
 /// Larger buffers are uploaded as they are, and smaller ones are copied together.

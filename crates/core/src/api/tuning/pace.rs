@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{ms, secs};
 
 /// Work may wait this much longer than usual before bulk work backs off.
-pub(crate) const WAIT_TOLERANCE: Duration = ms(3);
+pub const WAIT_TOLERANCE: Duration = ms(3);
 /// A slow commit says that this node is loaded only up to here. Beyond it, a replica is in trouble.
 pub(crate) const SLOWEST_COMMIT: Duration = ms(50);
 /// At each tick, the recorded peak wait shrinks by itself divided by this number.

@@ -1,17 +1,10 @@
 //! How the numbers must relate. Whoever changes one learns here what else counts on it.
 
-use std::time::Duration;
-
 use super::liveness::{PING_INTERVAL, TICK};
 use super::{
-    Tuning, actors, credit, doors, drains, gateway, handoff, health, limits, liveness, log, mail,
-    objects, operator, pace, placement, recovery, secs, snapshots, turns, usage,
+    Tuning, actors, credit, doors, drains, fits, gateway, handoff, health, limits, liveness, log,
+    mail, objects, operator, pace, placement, recovery, secs, snapshots, turns, usage,
 };
-
-/// Whether `times` of `short` fit into `long`.
-const fn fits(times: u32, short: Duration, long: Duration) -> bool {
-    short.as_micros() * times as u128 <= long.as_micros()
-}
 
 impl Tuning {
     /// Panics unless the numbers fit together.

@@ -17,6 +17,11 @@ pub const fn us(microseconds: u64) -> Duration {
     Duration::from_micros(microseconds)
 }
 
+/// Whether `times` of `short` fit into `long`.
+pub const fn fits(times: u32, short: Duration, long: Duration) -> bool {
+    short.as_micros() * times as u128 <= long.as_micros()
+}
+
 /// A type whose values can be drawn as whole numbers.
 pub(super) trait Whole {
     fn to_whole(self) -> u64;

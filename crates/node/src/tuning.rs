@@ -1,0 +1,344 @@
+//! The table of the driver's numbers: every timeout, period, size and count that is a choice and no
+//! setting. The protocol's are in [`decant_core::api::tuning`]. The relations are at the end.
+
+use decant_core::api::tuning::{self as protocol, fits, ms, secs, us};
+
+/// Joining a cluster, and checking a node before it does.
+pub(crate) mod startup {
+    use std::time::Duration;
+
+    use super::{ms, secs};
+
+    /// A running node has this long to claim its name. If it is later, the newcomer takes the name,
+    /// and the other then asks in turn.
+    pub(crate) const ANSWER_TIME: Duration = secs(1);
+    /// How often a node that waits to be admitted looks at the directory's answers.
+    pub(crate) const LOOK_GAP: Duration = ms(5);
+    /// A schema is written in pieces well below the 1.5 MiB that etcd takes in one request.
+    pub(crate) const RECORD_BYTES: usize = 256 << 10;
+    /// The pause before the directory or the object store is asked again.
+    pub(crate) const RETRY: Duration = ms(250);
+    /// How long a new node keeps trying a store that fails, which may be starting too.
+    pub(crate) const NEW_NODE_TRIES_FOR: Duration = secs(5);
+    /// How long a node that knows the store waits to hear whether its access key is still good.
+    pub(crate) const OLD_NODE_TRIES_FOR: Duration = ms(500);
+    /// A restore writes this many keys at once, since etcd takes 128.
+    pub(crate) const WRITES_IN_A_TXN: usize = 100;
+    /// How long a checkup waits for the object store.
+    pub(crate) const STORE_TIME: Duration = secs(8);
+}
+
+/// Stopping, and telling of trouble.
+pub(crate) mod stopping {
+    use std::time::Duration;
+
+    use super::{ms, secs};
+
+    /// How often a node that is stopping looks how far it has come.
+    pub(crate) const LOOK_GAP: Duration = ms(50);
+    /// A node that has had nowhere to drain to for this long is probably stopping with all the
+    /// others.
+    pub(crate) const NO_ROOM_FOR: Duration = secs(2);
+    /// How long it then tries to save its actors.
+    pub(crate) const LONGEST_SAVE: Duration = secs(5);
+    /// Other nodes that stop at the same moment need this one's disk to commit their states.
+    pub(crate) const LINGER: Duration = ms(500);
+    /// This many crashes within [`LOOP_TIME`] count as a crash loop.
+    pub(crate) const LOOP_RUNS: usize = 3;
+    /// The time in which crashes are counted.
+    pub(crate) const LOOP_TIME: Duration = secs(300);
+    /// How long a status tells that another node has tried to take this one's name.
+    pub(crate) const NAMESAKE_SHOWN: Duration = secs(60);
+    /// As long as the other nodes wait for a replica before they replace it.
+    pub(crate) const STALLED_DISK: Duration = super::protocol::log::SLOW_REPLICA;
+    /// The event loop has stalled if it was held up for longer than this.
+    pub(crate) const SHORTEST_STALL: Duration = ms(10);
+    /// A status has the stalls of this last while.
+    pub(crate) const STALLS_KEPT_FOR: Duration = secs(15);
+    /// And no more than so many.
+    pub(crate) const MOST_STALLS_KEPT: usize = 128;
+    /// Stalls of one cause that end this close together are kept as one, the longest.
+    pub(crate) const STALLS_MERGED_WITHIN: Duration = ms(250);
+    /// Lines of the log that wait beyond these are dropped.
+    pub(crate) const QUEUED_LINES: usize = 8192;
+}
+
+/// Bounds on settings, and the defaults of optional ones.
+pub(crate) mod settings {
+    use std::time::Duration;
+
+    use super::{ms, secs};
+
+    /// A longer notice would leave too little of a drain's 90 s for the handovers.
+    pub(crate) const LONGEST_NOTICE_MS: u64 = 60_000;
+    /// A name is no longer than a label in DNS.
+    pub(crate) const MAX_NAME_BYTES: usize = 63;
+    /// Some providers take two minutes to move an address.
+    pub(crate) const HOOK_TIMEOUT: Duration = secs(180);
+    /// With less, a commit can take longer than the lease that it renews, and no turn ever runs.
+    pub(crate) const SHORTEST_LEASE: Duration = ms(100);
+    /// A move whose claim is in doubt waits 800 ms and two commits, and promise 6 allows it 2 s.
+    pub(crate) const LONGEST_COMMIT_INTERVAL: Duration = ms(500);
+    /// The protocol sends its pings and counts silence in ticks of this length.
+    pub(crate) const LONGEST_STEP: Duration = super::protocol::liveness::TICK;
+    /// A sender takes an acknowledgement that is much later for a loss.
+    pub(crate) const LONGEST_ACK_DELAY: Duration = ms(200);
+}
+
+/// Keeping certificates and keys current.
+pub(crate) mod credentials {
+    use std::time::Duration;
+
+    use super::secs;
+
+    /// How often an identity provider's keys are fetched, unless a setting says.
+    pub(crate) const REFRESH: Duration = secs(300);
+    /// Anybody can send a token with a made-up `kid`, so fetches are at least this far apart.
+    pub(crate) const LEAST_GAP: Duration = secs(2);
+    /// The pause after a fetch that failed.
+    pub(crate) const RETRY: Duration = secs(5);
+    /// How long one request may take.
+    pub(crate) const REQUEST_TIME: Duration = secs(5);
+    /// How large its answer may be.
+    pub(crate) const MOST_BYTES: usize = 1 << 20;
+    /// How often it may be redirected.
+    pub(crate) const MOST_REDIRECTS: usize = 5;
+    /// How long before a certificate's end the warning begins. A short-lived one gets the last
+    /// sixth of its life, since automatic renewal usually comes when a third is left.
+    pub(crate) const NOTICE: Duration = secs(30 * 24 * 3600);
+    /// How often the files are read again.
+    pub(crate) const INTERVAL: Duration = secs(2);
+    /// The life of a token that is made for development.
+    pub(crate) const TOKEN_LIFE: Duration = secs(30 * 24 * 60 * 60);
+}
+
+/// Reading from clients, and logging them in.
+pub(crate) mod clients {
+    use std::time::Duration;
+
+    use super::{ms, secs, us};
+
+    /// The message with the hello has room for a few more frames.
+    pub(crate) const MAX_HELLO_BYTES: usize = super::protocol::limits::MAX_TOKEN_BYTES + (2 << 10);
+    /// While more logins than this wait, clients are told to try again.
+    pub(crate) const MOST_WAITING: usize = 256;
+    /// In this time a subject may show a few tokens for each connection that it may have.
+    pub(crate) const LOGIN_PERIOD: Duration = secs(5);
+    /// How many: enough to replace them all four times.
+    pub(crate) const LOGINS_PER_CONNECTION: u64 = 4;
+    /// No socket is read while the event loop has this much yet to take, so a busy node slows its
+    /// clients down instead of queueing for them.
+    pub(crate) const UNTAKEN_BYTES: usize = 4 << 20;
+    /// How often the reader looks whether it may go on.
+    pub(crate) const UNTAKEN_WAIT: Duration = us(500);
+    /// With fewer sockets ready in an interval, waking for each is cheaper than waking for the next
+    /// commit.
+    pub(crate) const BUSY_SOCKETS: f64 = 4.0;
+    /// How long ready sockets are counted to decide that.
+    pub(crate) const COUNTED_FOR: Duration = ms(50);
+    /// What a frame counts for beyond its bytes, since even the smallest takes some work.
+    pub(crate) const FRAME_BYTES: usize = 64;
+    /// How long a drained node waits for clients that are in their handshake. A stranger that says
+    /// nothing can hold a drain up no longer than this.
+    pub(crate) const LAST_HANDSHAKES: Duration = secs(1);
+    /// A full node still has this many places for strangers, so that it can tell them that it is
+    /// full.
+    pub(crate) const PLACES_TO_REFUSE_IN: usize = 64;
+    /// The open files that clients may never use, unless that is over half of the limit.
+    pub(crate) const RESERVED_FILES: usize = 2048;
+    /// What a process may usually open, if the system won't say.
+    pub(crate) const USUAL_FILE_LIMIT: u64 = 1024;
+}
+
+/// The links between nodes.
+pub(crate) mod peers {
+    use std::time::Duration;
+
+    use super::{ms, secs};
+
+    /// What one link may write in one pass, so that bulk doesn't hold up the rest of the loop.
+    pub(crate) const WRITE_BYTES_PER_PASS: usize = 256 << 10;
+    /// Once this much waits to be written, here and again in the kernel, mail waits behind all
+    /// else.
+    pub(crate) const SHORT_QUEUE_BYTES: usize = 128 << 10;
+    /// What one link may read in one pass, so that bulk doesn't starve small messages on the
+    /// others. It is more than a link writes in one, so that queues form at the sender, where there
+    /// are lanes.
+    pub(crate) const READ_BYTES_PER_PASS: usize = 512 << 10;
+    /// The largest message between nodes.
+    pub(crate) const MAX_FRAME_BYTES: usize = 64 << 20;
+    /// An emptied buffer that is larger than this is freed, since a node has hundreds of links.
+    pub(crate) const KEEP_BYTES: usize = 32 << 10;
+    /// The largest frame that is accepted from a peer that has not identified itself.
+    pub(crate) const MAX_HELLO_BYTES: usize = 1024;
+    /// A peer that falls this far behind loses its link, and the protocol sends again what matters.
+    pub(crate) const MAX_OUTPUT_BYTES: usize = 4 * MAX_FRAME_BYTES;
+    /// What may wait for a link that isn't up yet. Beyond it messages are dropped.
+    pub(crate) const MAX_WAITING_BYTES: usize = 4 << 20;
+    /// Once this many bytes wait, they are sent without waiting for more.
+    pub(crate) const LAZY_BYTES: usize = 1000;
+    /// A message that is due to be sent waits this much longer for a pass, before the loop is woken
+    /// for it.
+    pub(crate) const LAZY_SLACK: Duration = ms(3);
+    /// After many small messages, Linux may offer a window of under 60 KB. On a network whose packets
+    /// are larger than that, a move would then crawl at one packet in 200 ms, with the players' mail
+    /// behind it. The listener's limit holds for both directions of every link.
+    #[cfg(linux)]
+    pub(crate) const MAX_SEGMENT_BYTES: u32 = 16 << 10;
+    /// Refused peers are logged no more often than this.
+    pub(crate) const COMPLAINT_GAP: Duration = secs(1);
+    /// Spaces the dials that no message waits for, because a handshake holds up the loop.
+    pub(crate) const IDLE_DIAL_GAP: Duration = ms(4);
+    /// The node with the higher id waits this long for the other to dial, so that few dials cross.
+    pub(crate) const HEAD_START: Duration = ms(1000);
+    /// TCP would repeat a lost SYN after a second, and then ever more rarely.
+    pub(crate) const CONNECT_TIMEOUT: Duration = ms(500);
+    /// How long a new connection has to identify itself.
+    pub(crate) const HANDSHAKE_TIMEOUT: Duration = secs(5);
+    /// Few connections are accepted in one pass, for a handshake holds up the loop.
+    pub(crate) const ACCEPTS_PER_PASS: usize = 2;
+    /// The pause after accepting has failed.
+    pub(crate) const ACCEPT_RETRY: Duration = ms(100);
+    /// The pause after a first failed dial.
+    pub(crate) const FIRST_BACKOFF: Duration = ms(10);
+    /// The longest that it gets.
+    pub(crate) const MAX_BACKOFF: Duration = ms(250);
+    /// After a cut, TCP's own retries soon lie many seconds apart. A new connection is quicker.
+    pub(crate) const LONGEST_UNACKNOWLEDGED: Duration = secs(2);
+    /// A link is checked for progress at least this often.
+    pub(crate) const LONGEST_BETWEEN_LOOKS: Duration = secs(30);
+    /// With less, a link would have to break before TCP has sent a lost packet again even once.
+    pub(crate) const SHORTEST_SESSION_TIMEOUT: Duration = secs(2);
+}
+
+/// How the event loop spends a pass.
+pub(crate) mod event_loop {
+    use std::time::Duration;
+
+    use super::{ms, secs, us};
+
+    /// How long the protocol may do bulk work before the sockets are looked at again.
+    pub(crate) const BULK_TIME: Duration = us(500);
+    /// How long it may run cheap turns itself in one pass. The rest go to the workers.
+    pub(crate) const OWN_JOBS_TIME: Duration = us(400);
+    /// It makes a pass this often even if nothing is due.
+    pub(crate) const LONGEST_SLEEP: Duration = secs(1);
+    /// What peers send this shortly before the next commit waits for it anyway, so it is read in
+    /// one pass.
+    pub(crate) const REST_BEFORE_COMMIT: Duration = ms(1);
+    /// How many ready sockets it takes from the kernel at once.
+    pub(crate) const EVENTS_PER_LOOK: usize = 1024;
+    /// The sentinel looks once in a commit interval, but not more often than this. A job holds the
+    /// loop up for two looks at most.
+    pub(crate) const SHORTEST_GAP: Duration = ms(2);
+}
+
+/// The threads that run the game's code, and what happens when it hangs.
+pub(crate) mod workers {
+    use std::time::Duration;
+
+    use super::{ms, secs, us};
+
+    /// The game's code has as much stack as a main thread on Linux.
+    pub(crate) const STACK_BYTES: usize = 8 << 20;
+    /// The loop may itself run a job that is expected to take less than this.
+    pub(crate) const CHEAP: Duration = us(100);
+    /// While jobs wait, the loop looks this often whether they need another thread.
+    pub(crate) const LOOK_GAP: Duration = ms(1);
+    /// This much waiting work is worth another thread, and a result waits no longer for company.
+    pub(crate) const WORTH_A_WAKE: Duration = us(200);
+    /// A thread gets a cache for its memory after this many jobs, or passes of the loop. One that
+    /// replaces a hung thread may soon hang too, and would keep its cache for good.
+    pub(crate) const ROUNDS_TO_SETTLE: u64 = 256;
+    /// The watchdog looks this many times within a turn's limit.
+    pub(crate) const LOOKS_PER_LIMIT: u32 = 10;
+    /// And at least this often.
+    pub(crate) const LONGEST_GAP: Duration = ms(200);
+    /// After an overflow the handler of aborts runs on top of the standard library's, whose stack
+    /// fits only one.
+    #[cfg(linux)]
+    pub(crate) const ABORT_STACK_BYTES: usize = 256 << 10;
+    /// The turn may have stopped inside the allocator, and so stop the watchdog. Then SIGALRM ends
+    /// it all.
+    #[cfg(linux)]
+    pub(crate) const GIVE_UP_SECONDS: u32 = 30;
+    /// A node restarts to be rid of this many abandoned threads.
+    pub(crate) const MOST_ABANDONED: usize = 2048;
+    /// From here on players can't call a handler that has hung, so they can never restart a node.
+    pub(crate) const MOST_ABANDONED_BY_PLAYERS: usize = MOST_ABANDONED * 3 / 4;
+    /// How many overdue turns one player may have.
+    pub(crate) const OVERDUE_PER_PLAYER: usize = 4;
+    /// A handler may have two overdue turns for each core, and this many more.
+    pub(crate) const SPARE_OVERDUE_PER_HANDLER: usize = 8;
+    /// A player is barred after this many hangs. An honest one may meet a bug, and try once more.
+    pub(crate) const HANGS_TO_BAR: u32 = 3;
+    /// A handler is under siege once this many players have made it hang.
+    pub(crate) const PLAYERS_TO_BESIEGE: usize = 4;
+    /// A siege ends this long after its last hang.
+    pub(crate) const SIEGE_LASTS: Duration = secs(60);
+    /// During a siege a player's call may have this many times less time than usual.
+    pub(crate) const SIEGE_HASTE: u32 = 25;
+}
+
+/// Running a game's outside work.
+pub(crate) mod effects {
+    use std::time::Duration;
+
+    use super::{ms, secs};
+
+    /// How many threads run effects.
+    pub(crate) const THREADS: usize = 2;
+    /// The pause after an effect's first failure.
+    pub(crate) const FIRST_RETRY: Duration = ms(100);
+    /// An effect that has failed so often that it waits this long is a problem in the node's
+    /// status.
+    pub(crate) const WORRYING_RETRY: Duration = secs(1);
+    /// The longest that the pause gets.
+    pub(crate) const SLOWEST_RETRY: Duration = secs(30);
+}
+
+/// How the driver's numbers must relate to the protocol's.
+const _: () = {
+    use protocol::liveness::{PING_INTERVAL, TICK};
+    let drains = protocol::Tuning::DEFAULT.drains;
+    assert!(
+        fits(3, ms(settings::LONGEST_NOTICE_MS), drains.drain_within.saturating_mul(2)),
+        "a third of a drain's time is left for handovers"
+    );
+    assert!(fits(10, clients::LAST_HANDSHAKES, drains.drain_within), "strangers hold no drain");
+    let commits = settings::LONGEST_COMMIT_INTERVAL.saturating_mul(2);
+    assert!(
+        fits(1, protocol::handoff::TIME_TO_CLAIM.saturating_add(commits), secs(2)),
+        "promise 6 allows a pause of 2 s"
+    );
+    assert!(
+        fits(2, settings::LONGEST_ACK_DELAY, TICK.saturating_mul(protocol::mail::TICKS_TO_RESEND)),
+        "a delayed acknowledgement must not cause a resend"
+    );
+    assert!(fits(1, peers::MAX_BACKOFF, PING_INTERVAL), "a link is dialled again for each ping");
+    assert!(fits(10, peers::LAZY_SLACK, TICK), "waiting for company must not pass for silence");
+    assert!(
+        2 * protocol::limits::MAX_BODY_BYTES <= peers::MAX_FRAME_BYTES,
+        "a link carries any message that a game may make"
+    );
+    assert!(
+        fits(1, event_loop::BULK_TIME, protocol::pace::WAIT_TOLERANCE),
+        "bulk work must not pass for pressure"
+    );
+};
+
+/// How they must relate to each other.
+const _: () = {
+    use workers::{MOST_ABANDONED, MOST_ABANDONED_BY_PLAYERS};
+    assert!(peers::WRITE_BYTES_PER_PASS < peers::READ_BYTES_PER_PASS, "queues form at the sender");
+    assert!(fits(1, peers::FIRST_BACKOFF, peers::MAX_BACKOFF), "a backoff only grows");
+    assert!(fits(1, peers::CONNECT_TIMEOUT, peers::HEAD_START), "one dial fits into a head start");
+    assert!(fits(1, workers::CHEAP, event_loop::OWN_JOBS_TIME), "a cheap job fits into a pass");
+    assert!(MOST_ABANDONED_BY_PLAYERS < MOST_ABANDONED, "players can't restart a node");
+    assert!(
+        fits(2, effects::FIRST_RETRY, effects::WORRYING_RETRY)
+            && fits(1, effects::WORRYING_RETRY, effects::SLOWEST_RETRY),
+        "an effect that keeps failing becomes a problem, and one failure doesn't"
+    );
+    assert!(fits(1, credentials::LEAST_GAP, credentials::RETRY), "a retry is not held back");
+};
