@@ -37,6 +37,9 @@ Letting the full nodes push was not built: each would see the same empty node, a
 
 - **Closing every silent client.** When the path to the clients is cut, they all look as if they had vanished. If more than a tenth is silent, nobody is closed before the last call.
 - **The share of ids that is left is a sum of floats.** At the end of a drain it came out a hair below zero, so the floor was negative and the last shard never moved.
+- **A floor that fell with what was left.** Near its planned end, work got a quarter of the remaining time, again and again, so the last clients of `spot-notice.toml` were asked after 11 to 13 s of 15, not 9.
+  One run in 40 closed 56 of them. The floor now never falls before the deadline.
+- **Three retries at the balancer.** With three nodes refusing, a login could bounce among them before any was marked down, and got a 503 in 4 runs of 40.
 - **A bucket without a burst.** On a starved node the loop comes round rarely, and credit that it couldn't use in between was lost, so the floor wasn't kept. The burst is now the floor's work in the longest recent wait.
 - **Steering held packets by time**, for 5 ms in a pass in place of 256 packets. We guessed that a starved node steers too few. In five pairs of runs of `starved.toml`,
   each pair on one VM, it gave 8,229, 6,742, 7,089, 6,284 and 6,092 answers a second against 6,468, 6,738, 5,579, 6,278 and 6,055. But its drains took 51, 44, 45, 46 and 62 s against 44, 43, 50, 45 and 45.

@@ -62,6 +62,8 @@ pub(crate) struct Pace {
     halvings: u32,
     /// Among how many drains the gentle pace is shared.
     sharers: f64,
+    /// Whether the floors were last set for a deadline that was still ahead.
+    is_timed: bool,
     /// How many ticks have passed since the pace last delayed work that somebody waits for.
     idle_ticks: u32,
 }
@@ -74,7 +76,7 @@ impl Pace {
             config.tuning.drains.clients_per_second.into(),
         ];
         let meters = tops.map(|top| Meter { top, ..Meter::default() });
-        Self { meters, halvings: FIRST_HALVINGS, sharers: 1.0, idle_ticks: u32::MAX }
+        Self { meters, halvings: FIRST_HALVINGS, sharers: 1.0, is_timed: false, idle_ticks: u32::MAX }
     }
 
     /// Whether another piece may go now, or else when.
@@ -135,16 +137,21 @@ impl Pace {
             (Work::Shards, share),
             (Work::Clients, left.clients as f64),
         ];
+        let is_timed =
+            drain.is_some_and(|(it, _)| it.time_left(now).is_some_and(|left| !left.is_zero()));
         for (work, left) in all {
             let time = drain.and_then(|(deadline, _)| deadline.time_for(&config.tuning, work, now));
             let meter = &mut self.meters[work as usize];
             // Nothing drives the clients of a node that stays.
             let is_driven = work == Work::Bytes || drain.is_some();
-            meter.floor =
+            let needed =
                 if is_driven { left / time.unwrap_or(LONGEST_COPY).as_secs_f64() } else { 0.0 };
+            // A floor that fell with what is left would draw the last of it out to the very end.
+            meter.floor = if is_timed && self.is_timed { meter.floor.max(needed) } else { needed };
             // A loop that comes round late must be able to make up for that.
             meter.burst = meter.floor * pressure.peak().as_secs_f64();
         }
+        self.is_timed = is_timed;
         let [bytes, shards, _] = &mut self.meters;
         (bytes.floor, bytes.burst) = (bytes.floor.max(LEAST_BYTES_PER_SECOND), BURST_BYTES);
         if drain.is_none() {
@@ -198,6 +205,21 @@ mod tests {
             pace.allows(now, Work::Shards, Urgency::Awaited).is_ok()
         };
         assert!((0..80).any(allows));
+    }
+
+    #[test]
+    fn at_the_floor_alone_the_last_client_goes_when_planned() {
+        let (config, pressure) = (Config::default(), Pressure::default());
+        let (mut pace, deadline) =
+            (Pace::new(&config), Deadline::firm(Duration::from_secs(15), Instant(0)));
+        let mut clients = 3000.0_f64;
+        for tick in 0..91 {
+            let now = Instant(0) + Duration::from_millis(100) * tick;
+            let left = Holdings { bytes: 0, share: 0.0, clients: clients as u64 };
+            pace.plan((&config, &pressure), left, Some((deadline, 3)), now);
+            clients -= pace.rate(Work::Clients, Urgency::Floor) / 10.0;
+        }
+        assert!((-100.0..=0.0).contains(&clients), "{clients} are left after 9 s of 15");
     }
 
     #[test]
