@@ -75,6 +75,7 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 - [The lab across machines](lab-across-machines.md): how parts keep in step and on one clock, and what 50 and 200 machines found.
 - [One harness](one-harness.md): why all tests of real clusters share a launcher, a raw client and a checker.
 - [Making `make test` short and steady](test-time.md): how the tests share a machine, and why some were flaky.
+- [One table of tuning](tuning.md): where the numbers live, how they must relate, and which the simulator draws.
 - [The audit](audit.md): a judge that shares no code with the rest.
 - [Separate machines](separate-machines.md): power loss, skewed clocks, growth and a roll, on real networks.
 - [Other games](other-games.md): first tries of thirteen unfamiliar workloads, moves that never ended, and clients that gave up.

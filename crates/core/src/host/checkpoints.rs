@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use super::Host;
 use super::slot::Slot;
-use crate::api::tuning::snapshots::{LONGEST_INDEX, LONGEST_REPLAY};
+use crate::api::tuning::snapshots::LONGEST_REPLAY;
 use crate::api::work::Lane;
 use crate::context::{Budget, Context};
 use crate::encoding::encode_into;
@@ -126,10 +126,10 @@ impl Checkpoints {
         }
     }
 
-    fn is_time_for_whole_index(&self) -> bool {
+    fn is_time_for_whole_index(&self, cx: &Context) -> bool {
         let Some(((_, whole), later)) = self.index.split_first() else { return true };
         let changes = self.changes.len() + later.iter().map(|(_, bytes)| bytes).sum::<usize>();
-        self.index.len() >= LONGEST_INDEX || changes > 2 * whole
+        self.index.len() >= cx.config.tuning.snapshots.longest_index || changes > 2 * whole
     }
 }
 
@@ -162,7 +162,7 @@ impl Host {
         it.awaited_bytes = 0;
         let written = (cx.now.wall.0 / 1_000_000) as u32;
         let index = ObjectId { written, writer: cx.me.id, checkpoint: it.number, part: 0 };
-        let is_whole = has_changes && it.is_time_for_whole_index();
+        let is_whole = has_changes && it.is_time_for_whole_index(cx);
         let kept = it.index.iter().filter(|_| !is_whole).map(|(object, _)| *object);
         let (batch, record) = log.cut(kept.chain(has_changes.then_some(index)).collect());
         let (left, changes) = (std::mem::take(&mut it.dirty), std::mem::take(&mut it.changes));

@@ -21,13 +21,13 @@ variable! {
     /// Of an actor that is far behind, only this many messages are sent on: enough to keep it busy
     /// until their senders, who still have them all, have heard of the move.
     forwarded_per_actor: usize = 64, drawn from 1 => 64;
+    /// How many bytes of images may be on their way to the target, where they delay other messages
+    /// on the link.
+    window_bytes: usize = 1 << 20, drawn from 4 << 10 => 1 << 20;
 }
 
 /// How long a target remembers that it renounced a move, in case the source missed the message.
 pub(crate) const RENUNCIATION_KEPT: Duration = secs(60);
-/// How many bytes of images may be on their way to the target, where they delay other messages on
-/// the link.
-pub(crate) const WINDOW_BYTES: usize = 1 << 20;
 /// If what waits to go out hasn't shrunk by a quarter in this time, the actors write about as fast
 /// as the link carries, or faster.
 pub(crate) const BACKLOG_SHRINKS_WITHIN: Duration = secs(4);

@@ -5,8 +5,8 @@
 //!
 //! - *variable*: a field of [`Tuning`], which the code reads from its configuration, and which the
 //!   simulator draws from the range beside it; or
-//! - *fixed*: a `const`, because a promise or a client counts on it, or because the code that uses
-//!   it has no configuration.
+//! - *fixed*: a `const`, because a promise or a client counts on it, because no simulated run is
+//!   large enough to reach it, or because the code that uses it has no configuration.
 //!
 //! No promise about answers depends on a variable number. [`Tuning::check`] says how the numbers
 //! must relate, and the compiler holds the defaults to it.

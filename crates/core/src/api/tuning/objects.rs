@@ -13,8 +13,8 @@ variable! {
     /// How many unreadable objects are tried at once: half of the driver's connections, since each
     /// may hang until its deadline.
     tries_at_once: usize = 32, drawn from 2 => 32;
-    /// A round that a fault has spoiled is repeated after this time, so that frequent faults can't
-    /// keep all garbage in the store.
+    /// A round of collecting garbage that a fault has spoiled is repeated after this time, so that
+    /// frequent faults can't keep all garbage in the store.
     collect_again_after: Duration = secs(1), drawn from ms(100) => secs(2);
     /// An object isn't compacted until it is this many rounds old, because most of what a newer one
     /// holds is about to be replaced anyway.

@@ -10,6 +10,8 @@ variable! {
     actors_per_look: usize = 32, drawn from 1 => 32;
     /// How many rows of the catalog are looked at between two checks of the time budget.
     rows_per_look: usize = 256, drawn from 1 => 256;
+    /// A recovery reads this many objects of an index at most.
+    longest_index: usize = 32, drawn from 2 => 32;
 }
 
 /// An actor is due a snapshot once its log entries are twice the size of its last one, and at least
@@ -26,8 +28,6 @@ pub(crate) const LONGEST_OWN_SAVE: Duration = ms(2);
 /// A twin gets this many saves' time to load and save, besides that for its replay. If the actor's
 /// new turns come to more, it is saved itself after all.
 pub(crate) const TWIN_TIME_IN_SAVES: u32 = 8;
-/// A recovery reads this many objects of an index at most.
-pub(crate) const LONGEST_INDEX: usize = 32;
 /// An actor whose recovery would replay for longer than this brings the next checkpoint forward.
 pub(crate) const LONGEST_REPLAY: Duration = secs(1);
 /// A sleeper is loaded this long before its timer is due, so that the timer isn't late.

@@ -10,9 +10,7 @@ use super::repair::Repair;
 use super::{Objection, Offer, Parts, Purpose, ToSource, ToTarget, Transfer};
 use crate::actor::Exported;
 use crate::api::operator::{MoveStatus, Notice, Phase};
-use crate::api::tuning::handoff::{
-    BACKLOG_SHRINKS_WITHIN, SOURCE_SIGN_OF_LIFE, TIME_TO_CLAIM, WINDOW_BYTES,
-};
+use crate::api::tuning::handoff::{BACKLOG_SHRINKS_WITHIN, SOURCE_SIGN_OF_LIFE, TIME_TO_CLAIM};
 use crate::api::tuning::liveness::TICK;
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::writes::Write;
@@ -204,7 +202,7 @@ impl Departure {
         let players_wait = has_stopped || copier.is_outrun();
         let mut bytes = 0;
         if !copier.has_all()
-            && self.transfer.unlogged_bytes() < WINDOW_BYTES
+            && self.transfer.unlogged_bytes() < cx.config.tuning.handoff.window_bytes
             && (players_wait || cx.may_do(Work::Bytes, urgency))
         {
             bytes = host.copy(cx, range, &self.exported);
