@@ -70,6 +70,12 @@ impl Plan {
         if rng.u8(..3) == 0 {
             vary(&mut plan.config.tuning, rng);
         }
+        if plan.is_prompt(true) {
+            // A full mailbox passes its size once in a commit and two round trips. One that holds
+            // two messages passes fewer than the players send, and no wait could be bounded.
+            let mailbox_bytes = &mut plan.config.tuning.credit.mailbox_bytes;
+            *mailbox_bytes = (2 << 10).max(*mailbox_bytes);
+        }
         plan
     }
 
