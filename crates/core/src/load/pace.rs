@@ -76,7 +76,13 @@ impl Pace {
             config.tuning.drains.clients_per_second.into(),
         ];
         let meters = tops.map(|top| Meter { top, ..Meter::default() });
-        Self { meters, halvings: FIRST_HALVINGS, sharers: 1.0, is_timed: false, idle_ticks: u32::MAX }
+        Self {
+            meters,
+            halvings: FIRST_HALVINGS,
+            sharers: 1.0,
+            is_timed: false,
+            idle_ticks: u32::MAX,
+        }
     }
 
     /// Whether another piece may go now, or else when.
