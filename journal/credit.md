@@ -68,7 +68,10 @@ At first a burst beyond the pool closed its connection. But an honest client tha
 Large messages wait for a permit, where the other choice was to close whoever holds the oldest or the largest one. That would close honest
 players whenever enough of them upload at once. The price is that n accounts that stall can delay other players' large messages by n/16 times 5 s.
 
+A broadcast has a receipt for each member until it is sent, so one player's burst of chat to 1,000 members grew their owner by 115 MB. Counting the receipts that wait for
+a commit left 118 MB: they then wait on the link, since an owner makes them faster than a gateway takes them. Now the player pays for them at the actor (`actor/fan_out.rs`).
+
 Three things still grow with the number of accounts or of actors:
-- A broadcast has a receipt for each member until it is sent. Two bursts of 500 lines to 1,000 members took 90 MB at their owner.
+- Nobody pays for a broadcast that a letter causes, such as chat that a player's own actor passes on to a room.
 - What actors keep is bounded for each subject and for each actor, but not for a node.
 - Mailboxes are bounded one by one.

@@ -7,6 +7,7 @@ mod clock;
 mod delta;
 mod export;
 mod failures;
+mod fan_out;
 mod feed;
 mod hoards;
 mod inspection;
@@ -86,6 +87,7 @@ pub(crate) struct Actor {
     state: State,
     mailbox: Mailbox,
     clock: Clock,
+    fan_out: fan_out::FanOut,
     /// How many of the next turns are saved one by one, because their group failed.
     ungrouped: usize,
     /// See [`Setup::saves_all`].
@@ -95,7 +97,15 @@ pub(crate) struct Actor {
 impl Actor {
     fn assemble(runtime: RuntimeState, state: State) -> Self {
         let (mailbox, clock) = Default::default();
-        Self { runtime, state, mailbox, clock, ungrouped: 0, state_is_logged: false }
+        Self {
+            runtime,
+            state,
+            mailbox,
+            clock,
+            fan_out: Default::default(),
+            ungrouped: 0,
+            state_is_logged: false,
+        }
     }
 
     /// An actor that has had no turn, and its snapshot.

@@ -23,6 +23,7 @@ pub(super) struct Run<'a, 'b> {
     pub(super) runner: &'a mut GameRunner<'b>,
     pub(super) report: &'a mut Report,
     pub(super) time: WallTime,
+    pub(super) now: Instant,
     pub(super) generation: Generation,
     pub(super) random: fastrand::Rng,
     /// No turn starts from then on, because the node may no longer own the actor.
@@ -130,13 +131,18 @@ impl Actor {
     /// Runs the handler of an input, if it has one. Returns nothing if the state can't be loaded,
     /// or if the input has to wait.
     fn run_handler(&mut self, run: &mut Run, input: Input) -> Option<TurnRecord> {
-        let (Self { runtime, state, mailbox, .. }, setup) = (self, run.runner.setup);
+        let (Self { runtime, state, mailbox, fan_out, .. }, setup) = (self, run.runner.setup);
         let (time, seed) = (run.time.max(runtime.time), run.random.u64(..));
         let obstacle = runtime.obstacle(&input);
         let Some(call) = runtime.call_for(&input).filter(|_| obstacle.is_none()) else {
             let result = obstacle.map_or(Ok(TurnResult::default()), Err);
             return Some(TurnRecord { time, seed, input, result, replay: None });
         };
+        let payer = call.player().filter(|_| matches!(input, Input::Send { .. }));
+        if payer.is_some_and(|it| fan_out.is_in_debt(&setup.tuning, it, run.now)) {
+            mailbox.postpone(input);
+            return None;
+        }
         match run.runner.admits(&runtime.address, call, time) {
             Ok(true) => {}
             Ok(false) => {
@@ -161,6 +167,9 @@ impl Actor {
         run.runner.worker.blame(call.name(), call.player());
         let result = state.run_handler(run.runner, task, call, (time, seed, &setting));
         state.is_ahead |= result.is_ok();
+        if let (Some(player), Ok(turn)) = (payer, &result) {
+            fan_out.charge(&setup.tuning, player, (&turn.outputs, runtime.sessions.len()), run.now);
+        }
         run.report.handlers += 1;
         Some(TurnRecord { time, seed, input, result, replay: Some(setting) })
     }

@@ -37,6 +37,10 @@ impl Sessions {
         }
     }
 
+    pub(super) fn len(&self) -> usize {
+        self.all.len()
+    }
+
     pub(super) fn any_open(&self) -> bool {
         self.all.values().any(|session| session.is_open())
     }

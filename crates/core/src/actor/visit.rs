@@ -173,7 +173,7 @@ impl Visit {
         actor.clock.reach(time, now.instant);
         let slice_end = runner.worker.now() + self.slice;
         let random = fastrand::Rng::with_seed(self.seed);
-        let run = &mut Run { runner, report, time, generation, random, deadline };
+        let run = &mut Run { runner, report, time, now: now.instant, generation, random, deadline };
         if chores.interrupt {
             actor.interrupt(run);
         }

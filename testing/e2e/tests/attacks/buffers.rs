@@ -185,6 +185,24 @@ fn deliveries_that_are_six_times_as_long_in_json_fill_no_node() -> Result<()> {
 }
 
 #[test]
+fn a_burst_of_chat_in_a_large_room_fills_no_node() -> Result<()> {
+    let cluster = start(&[])?;
+    let mob = mob(&cluster, &cluster.client_url(TARGET), "lobby/loud")?;
+    let siege = Siege::begin(&cluster)?;
+    let token = token_for(&cluster, "mallory", 600);
+    let shout = |node: &&str| -> Result<_> {
+        let mut client = log_in(&cluster, node, &token)?;
+        client.join("lobby/loud")?;
+        send_all(&mut client, (0..900).map(|_| frame(1, false, &Say { text: "x".into() })));
+        Ok(client)
+    };
+    let _shouters = ["n1", "n3", "n4"].iter().map(shout).collect::<Result<Vec<_>>>()?;
+    thread::sleep(Duration::from_secs(5));
+    drop(mob);
+    siege.end()
+}
+
+#[test]
 fn what_closed_connections_leave_in_a_mailbox_fills_no_node() -> Result<()> {
     let cluster = start(&[])?;
     let (actor, mut accomplice) = slow_actor(&cluster)?;

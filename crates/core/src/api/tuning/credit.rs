@@ -26,6 +26,8 @@ variable! {
     free_resend_bytes: u32 = 16 << 10;
     /// What it sends again for an attach that a connection has paid for.
     paid_resend_bytes: u32 = 128 << 10;
+    /// How many deliveries of broadcasts one player may cause in a second, at one actor.
+    fan_out_per_second: u64 = 100_000;
     /// While the pool of output is empty, a client that has read nothing for this long is closed.
     longest_stall: Duration = secs(5);
 }
@@ -38,6 +40,8 @@ pub(crate) const WINDOW_BYTES: usize = (2 << 20) + WINDOW * 128;
 pub(crate) const BOOKKEEPING_BYTES: usize = 256;
 /// A join or a resume counts as this many messages, since it may wake an actor and cause a resend.
 pub(crate) const PRICE_OF_OPENING: u64 = 10;
+/// A turn with no more deliveries of broadcasts than this is paid for by the limit on messages.
+pub(crate) const FREE_FAN_OUT: usize = 100;
 /// What a library gives one channel unless it is told otherwise.
 pub(crate) const WIDEST_WINDOW: usize = WINDOW / 2;
 /// An actor is told what its client has received once that comes to this much.
