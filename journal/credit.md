@@ -64,6 +64,8 @@ With all remedies, no node grew by over 85 MB. The last 35 were in the allocator
 At first a full mailbox dropped messages silently, and the simulator showed players waiting 3 s for a resend. It now calls their gateways back.
 
 At first a burst beyond the pool closed its connection. But an honest client that has waited for a slow node sends just such a burst, and `slow-owner.toml` had 5 reconnects.
+Once those connections stayed, 2,500 tells from each grew the node by 135 to 152 MB. An allowance counted only its messages' weight, and so held 82 empty
+tells that took about 700 bytes each. Counting their bookkeeping there too gave 96 MB, and counting 512 bytes for it in place of 256 gave 72.
 
 Large messages wait for a permit, where the other choice was to close whoever holds the oldest or the largest one. That would close honest
 players whenever enough of them upload at once. The price is that n accounts that stall can delay other players' large messages by n/16 times 5 s.

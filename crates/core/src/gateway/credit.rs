@@ -105,6 +105,11 @@ impl Account {
         self.unacked = (self.unacked.0 - count, self.unacked.1 - bytes);
     }
 
+    /// The memory that its unacknowledged messages take.
+    fn queued(&self) -> usize {
+        self.unacked.1 + self.unacked.0 * BOOKKEEPING_BYTES
+    }
+
     pub(super) fn free_reserved(&mut self, bytes: usize) {
         self.reserved -= bytes;
     }
@@ -204,8 +209,9 @@ impl Connection {
     fn is_out_of_credit(&self, cx: &Context, credit: &Credit) -> bool {
         let (count, bytes) = self.account.unacked;
         count > WINDOW
-            || bytes
-                > WINDOW_BYTES.min(cx.config.tuning.credit.allowance_bytes + credit.free_input(cx))
+            || bytes > WINDOW_BYTES
+            || self.account.queued()
+                > cx.config.tuning.credit.allowance_bytes + credit.free_input(cx)
             || !self.account.to_pay.is_empty()
     }
 
@@ -237,12 +243,10 @@ impl Connection {
     }
 
     fn draw(&mut self, cx: &Context, credit: &mut Credit) {
-        let Account { unacked, overflow, unwritten, reserved, drawn, .. } = &mut self.account;
         let allowance = cx.config.tuning.credit.allowance_bytes;
-        let beyond = unacked.1.saturating_sub(allowance);
-        let bookkeeping = unacked.0 * BOOKKEEPING_BYTES;
-        let queued = if beyond > 0 { beyond + bookkeeping } else { 0 };
-        credit.input.draw(&mut drawn.0, queued + overflow.len());
+        let beyond = self.account.queued().saturating_sub(allowance);
+        let Account { overflow, unwritten, reserved, drawn, .. } = &mut self.account;
+        credit.input.draw(&mut drawn.0, beyond + overflow.len());
         credit.output.draw(&mut drawn.1, (*unwritten + *reserved).saturating_sub(allowance));
     }
 

@@ -137,6 +137,12 @@ fn large_messages_to_a_slow_actor_fill_no_node() -> Result<()> {
 
 #[test]
 fn thousands_of_tells_in_one_message_fill_no_node() -> Result<()> {
+    flood_a_slow_actor(&tells([(CHANNEL, 0); 2500]))
+}
+
+/// Each of these is too small to wait for a permit.
+#[test]
+fn thousands_of_tells_in_two_messages_fill_no_node() -> Result<()> {
     flood_a_slow_actor(&tells([(CHANNEL, 0); 1250]).repeat(2))
 }
 

@@ -37,7 +37,7 @@ pub(crate) const WINDOW: usize = 4096;
 /// Nor while it has more bytes than this.
 pub(crate) const WINDOW_BYTES: usize = (2 << 20) + WINDOW * 128;
 /// What a waiting message takes beyond its weight, since it is also mail and in a mailbox.
-pub(crate) const BOOKKEEPING_BYTES: usize = 256;
+pub(crate) const BOOKKEEPING_BYTES: usize = 512;
 /// A join or a resume counts as this many messages, since it may wake an actor and cause a resend.
 pub(crate) const PRICE_OF_OPENING: u64 = 10;
 /// A turn with no more deliveries of broadcasts than this is paid for by the limit on messages.
