@@ -17,10 +17,11 @@ use crate::placer::{self, Survey};
 
 impl Node {
     pub(super) fn tend_health(&mut self) {
-        // Rounds are counted in ticks, so that a freeze is one bad round however long it lasts.
-        self.ticks_of_round += 1;
-        if TICK * self.ticks_of_round >= self.cx.config.tuning.health.checkup_every {
-            self.ticks_of_round = 0;
+        // A round ends by the clock, since a slow loop has few ticks. The next one begins only then,
+        // so that a freeze is one bad round however long it lasts.
+        let now = self.cx.now.instant;
+        if now.since(self.round_began) + TICK / 2 >= self.cx.config.tuning.health.checkup_every {
+            self.round_began = now;
             self.check_up();
         }
         if !self.is_emptying_itself() && self.checkup.is_emptying() {

@@ -66,7 +66,7 @@ pub struct Node {
     /// Why it drains, if it will cancel that by itself.
     unordered: Option<Unordered>,
     checkup: Checkup,
-    ticks_of_round: u32,
+    round_began: Instant,
     /// As the driver was last told.
     sick_nodes: Vec<NodeId>,
     backup: Backup,
@@ -113,7 +113,7 @@ impl Node {
             proof: Proof::new(),
             unordered: None,
             checkup: Checkup::default(),
-            ticks_of_round: 0,
+            round_began: now.instant,
             sick_nodes: Vec::new(),
             backup: Backup::default(),
             quarantines: Quarantines::default(),

@@ -128,6 +128,16 @@ fn a_node_with_a_bad_network_a_slow_disk_or_little_cpu_is_named_and_empties_itse
 }
 
 #[test]
+fn a_node_whose_passes_take_several_ticks_is_named_in_time() {
+    tell_with(gentle, |world| {
+        world.machines[0].slowness = Slowness { pass: 300 * MILLISECOND, ..STARVED };
+        let took = world.await_health(0, Health::Sick)?;
+        ensure!(took < 10 * SECOND, Progress, "it was named after {took} us");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_sick_node_keeps_what_it_has_and_gets_nothing_from_a_drain_or_a_recovery() {
     let with_a_death = |plan: &mut Plan| {
         without_self_emptying(plan);

@@ -79,7 +79,7 @@ impl Tuning {
         assert!(fits(3, it.survey_every, placement::REPORT_LASTS), "a report outlasts a lost one");
         assert!(fits(1, placement::SURVEY_TIME, it.invite_every), "a survey ends before the next");
         assert!(fits(1, it.calm, it.merge_after), "shards are balanced before they are merged");
-        assert!(fits(1, TICK, self.health.checkup_every), "checkups are counted in ticks");
+        assert!(fits(1, TICK, self.health.checkup_every), "checkups are made on ticks");
         let retry = self.operator.move_request_retry;
         assert!(fits(10, retry, operator::MOVE_REQUEST_TIMEOUT), "an ordered move gets many tries");
     }
