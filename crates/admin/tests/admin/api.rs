@@ -121,6 +121,8 @@ async fn a_port_with_tls_answers_only_health_checks_without_it() {
         let answer = raw(&fleet.addresses[0], &format!("GET {path}"), &token, "").await;
         assert!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{path}: {answer}");
     }
+    let answer = raw(&fleet.addresses[0], "POST /v1/nodes/node-1/drain", &token, "").await;
+    assert!(!answer.starts_with("HTTP/1.1 200") && fleet.world().nodes[0].drain.is_none());
 }
 
 #[tokio::test]

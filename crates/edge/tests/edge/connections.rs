@@ -241,3 +241,24 @@ fn a_client_that_is_left_unread_is_told_to_wait_ever_more_rarely_and_a_quiet_one
     });
     assert_eq!(told, [2, 4, 8, 16, 16, 16].map(|seconds| (id, seconds)));
 }
+
+#[test]
+fn a_client_that_is_left_unread_is_not_told_to_wait_while_it_hears_other_things() {
+    let server = server();
+    let (mut client, id) = server.connect();
+    server.with(move |edge| edge.pause(id));
+    client.send("unread".into()).unwrap();
+    std::thread::sleep(Duration::from_millis(200));
+    let told = server.with(move |edge| {
+        let began = Instant::now();
+        [(1, true), (2, true), (3, true), (4, false)].map(|(round, is_written_to)| {
+            let now = began + Duration::from_millis(500) * round;
+            if is_written_to {
+                edge.send(id, Kind::Text, b"alive");
+            }
+            edge.flush(now);
+            !edge.take_kept_waiting(now).is_empty()
+        })
+    });
+    assert_eq!(told, [false, false, false, true]);
+}

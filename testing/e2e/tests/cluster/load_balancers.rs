@@ -7,7 +7,7 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -128,7 +128,7 @@ fn clients_that_will_not_leave_are_cut_with_1012_just_before_the_deadline_and_na
     let mut drain = stage.drain("n1")?;
     drain.subjects_cut.sort();
     assert_eq!(drain.subjects_cut, ["deaf", "player"], "{drain:?}");
-    assert!(drain.elapsed_ms >= 8000, "{drain:?}");
+    assert!((8000..=10_000).contains(&drain.elapsed_ms), "{drain:?}");
     assert_eq!(stage.status("n1")?.counters.connections_cut, 2);
     for reader in readers {
         assert_eq!(reader.join().ok(), Some((Code::Unavailable, CloseCode::Restart)));
@@ -148,7 +148,9 @@ fn sigterm_has_a_deadline_that_neither_a_slow_balancer_nor_a_vanished_client_out
         client.hello(&stage.token(&format!("gone-{number}"), &["*"], false), None).map(|()| client)
     };
     let _vanished: Vec<_> = (0..4).map(log_in).collect::<Result<_, _>>()?;
+    let signalled = Instant::now();
     ensure!(stage.terminate("n2")?.success(), "n2 didn't exit in good order");
+    ensure!(signalled.elapsed() < Duration::from_secs(15), "it took {:?}", signalled.elapsed());
     let log = stage.log("n2");
     ensure!(log.contains("clients that had fallen silent"), "{log}");
     crowd.finish_undisturbed()

@@ -37,8 +37,9 @@ fn quarantined(cluster: &Cluster) -> Vec<Quarantined> {
 fn await_quarantine(cluster: &Cluster, actor: &str, message: &str) {
     let listed =
         eventually("it is listed", || Some(quarantined(cluster)).filter(|all| !all.is_empty()));
-    let listed: Vec<_> = listed.iter().map(|it| (&*it.actor, &*it.message)).collect();
-    assert_eq!(listed, [(actor, message)]);
+    // A turn that hangs stops only the player who sent it. All else stops every sender.
+    let player = ["hang", "spin", "hang_in_save"].contains(&message).then(|| "player".into());
+    assert_eq!(listed, [Quarantined { actor: actor.into(), message: message.into(), player }]);
     eventually("a status names it", || {
         cluster.problems().ok()?.into_iter().find(|it| it.contains(&format!("quarantined {actor}")))
     });

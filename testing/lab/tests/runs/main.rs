@@ -326,8 +326,8 @@ fn the_control_moves_nothing_and_reports_every_field_of_the_definition() {
         {
             section = if first.is_empty() { section } else { first };
             // The times of a fault are null in a run without it.
-            let value =
-                report[section].get(field).filter(|it| section == "faults" || !it.is_null());
+            let may_be_null = section == "faults" && field.ends_with("_s");
+            let value = report[section].get(field).filter(|it| may_be_null || !it.is_null());
             assert!(value.is_some(), "{section}.{field} is missing");
             fields += 1;
         }

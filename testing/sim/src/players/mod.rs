@@ -181,7 +181,9 @@ impl World {
                     self.forget_plain_client(number);
                 }
             }
-            Event::Disconnected { .. } => {
+            Event::Disconnected { silent, .. } => {
+                let left_a_live_node = silent && self.plan.spares_nodes();
+                ensure!(!left_a_live_node, Undisturbed, "p{number} left a node for being slow");
                 ensure!(!self.plan.is_gentle(), Undisturbed, "p{number} lost its connection");
             }
             Event::Acked { channel, ack } => self.on_ack(number, channel, ack)?,
@@ -201,7 +203,7 @@ impl World {
                     }
                     Code::Halted => self.objects.was_damaged || self.plan.is_ruinous(),
                     Code::Expired => {
-                        config.session_timeout.as_secs() < 60 && !self.plan.is_gentle()
+                        config.session_timeout.as_secs() < 60 && !self.plan.spares_nodes()
                     }
                     _ => false,
                 };

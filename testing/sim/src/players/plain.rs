@@ -48,10 +48,15 @@ impl Plain {
             DoorFrame::Closed { channel, ack, why } => {
                 self.events.push_back(Event::Closed { channel, ack, why });
             }
-            DoorFrame::Handover { .. } | DoorFrame::Error { .. } => self.lose(),
+            DoorFrame::Error { .. } => self.lose(),
+            DoorFrame::Handover { .. }
+            | DoorFrame::Window { .. }
+            | DoorFrame::Behind { .. }
+            | DoorFrame::Resumed { .. }
+            | DoorFrame::Gone
+            | DoorFrame::Alive => panic!("a plain client was sent {frame:?}"),
             DoorFrame::Welcome { .. } | DoorFrame::Moved { .. } | DoorFrame::Pong => {}
-            DoorFrame::Skip { .. } | DoorFrame::Resumed { .. } | DoorFrame::Window { .. } => {}
-            DoorFrame::Gone | DoorFrame::Alive | DoorFrame::Behind { .. } => {}
+            DoorFrame::Skip { .. } => {}
             DoorFrame::Expiring { .. } | DoorFrame::Renewed | DoorFrame::RenewFailed { .. } => {}
         }
     }
