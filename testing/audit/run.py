@@ -13,10 +13,10 @@ from .client.crowd import Load
 from .client.load import Plan, address_of
 from .cluster import network
 from .cluster.launcher import Cluster, wait_for
-from .faults import attacks, crowds, damage, episodes, phases, probes, releases, stores, writers
+from .faults import attacks, crowds, damage, episodes, parking, phases, pressure, probes, releases, stores, writers
 from .faults.stage import Missed, Stage, Stuck
 
-FAMILIES = (episodes, phases, crowds, probes, writers, stores, attacks, releases, damage)
+FAMILIES = (episodes, phases, crowds, probes, writers, stores, attacks, releases, damage, pressure, parking)
 CATALOGUE = {name: episode for family in FAMILIES for name, episode in family.CATALOGUE.items()}
 # A standard run draws one episode from the catalogue for each of these patterns.
 STANDARD = [
@@ -28,14 +28,14 @@ STANDARD = [
 ]
 # Then it plays all of these. They are not drawn, so that a seed that once found a bug still plays the same episodes first.
 ALWAYS = [*writers.CATALOGUE, "coordinator_cut", "backlog", "directory_lost", "backlog:saved", "death_after_uncordon"]
-ALWAYS += [*stores.CATALOGUE, *attacks.CATALOGUE, *releases.CATALOGUE, *damage.CATALOGUE]
+ALWAYS += [*stores.CATALOGUE, *attacks.CATALOGUE, *releases.CATALOGUE, *damage.CATALOGUE, *pressure.CATALOGUE, *parking.CATALOGUE]
 GROUPS = ("a", "b", "c")
 
 
 def programme(options, isolated):
     """The names of the episodes to play, in order."""
     draw = random.Random(options.seed)
-    possible = [name for name in CATALOGUE if isolated or "cut" not in name]
+    possible = [name for name in CATALOGUE if isolated or not re.search("cut|starved", name)]
     possible = [name for name in possible if isolated and not options.no_doors or "sockets" not in name]
     names = []
     for _ in range(options.rounds):

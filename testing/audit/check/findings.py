@@ -30,6 +30,7 @@ PROMISES = {
     "bad_input": "12",
     "access": "13",
     "backup": "14",
+    "sick": "19",
     "store": "the object store",
     "release": "releases",
 }

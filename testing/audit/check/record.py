@@ -110,9 +110,9 @@ class Record:
         if kind == "moved":
             client.node = frame["node"]
             self.findings.checked["sockets_moved"] += 1
-        elif kind == "handover" and client.plain:
-            self.findings.add("protocol", self.now, f"{name} is plain, and was sent a handover")
-        elif kind not in ("handover", "error"):
+        elif kind in ("handover", "behind", "window") and client.plain:
+            self.findings.add("protocol", self.now, f"{name} is plain, and was sent {frame}")
+        elif kind not in ("handover", "error", "behind", "window", "resumed", "alive", "gone"):
             channel = self.channels.get((name, frame.get("channel")))
             if channel is None or channel.closed:
                 return self.findings.add("protocol", self.now, f"{name} has no channel for {frame}")

@@ -47,6 +47,7 @@ class Plan:
     jars: int = 0
     large_ledger: bool = False
     slow_ledgers: bool = False
+    turn_ms: int = 0
     plain: bool = True
     quirks: bool = True
     patience_s: float = 45
@@ -117,7 +118,7 @@ class World:
     async def witness(self, key, cells):
         client = await self.client(ResumingClient, "witness")
         client.on_push = self.count_owed
-        costs = SLOW.get(self.keys.index(key), {}) if self.plan.slow_ledgers else {}
+        costs = SLOW.get(self.keys.index(key), {}) if self.plan.slow_ledgers else {"turn_ms": self.plan.turn_ms}
         client.send(client.join(address_of(key), True), "open", {"every_ms": 250, "cells": cells, **costs})
         return client
 

@@ -13,6 +13,8 @@ from .websocket import Socket
 
 DELIVERIES = ("answer", "failed", "push")
 BUSY_S, PATIENCE_S, NEXT_DIAL_S, DIAL_S = 0.7, 1.5, 0.4, 3.0
+# The rules of "Silence": the first pause between probes, the wait after `alive`, and the longest silence.
+PROBE_S, ALIVE_S, SILENCE_S = 0.5, 3.0, 45.0
 # A stock client waits on a dead door for as long as TCP does. This is longer than any delay that is promised.
 PLAIN_PATIENCE_S = 8.0
 
@@ -23,6 +25,8 @@ class Channel:
         self.binding = None
         self.closed = self.leaving = False
         self.sent = self.ack = self.received = self.confirmed = 0
+        # The last message that this connection has carried, and how many may be unacknowledged on it.
+        self.transmitted = self.window = 0
         self.unacknowledged = collections.deque()
         self.unanswered = set()
 
@@ -39,12 +43,12 @@ class Client:
     def __init__(self, world, name, timed=True):
         self.world, self.name = world, name
         self.token = world.token(name)
-        self.socket = None
+        self.socket = self.node = None
         self.channels = {}
         self.over = False
         self.heard, self.pinged = time.time(), None
-        self.hold_back = 0
-        self.on_push = lambda frame: None
+        self.hold_back = self.behind_until = self.window = 0
+        self.on_push = self.on_answer = lambda frame: None
         self.note("client", {"plain": isinstance(self, PlainClient), "timed": timed})
         world.clients.add(self)
 
@@ -53,7 +57,7 @@ class Client:
 
     def join(self, actor, subscribe):
         channel = Channel(len(self.channels), actor, subscribe)
-        self.channels[channel.number] = channel
+        self.channels[channel.number], channel.window = channel, self.window // 2
         self.note("join", channel.join_frame())
         if self.socket:
             self.socket.send(channel.join_frame())
@@ -93,26 +97,38 @@ class Client:
             if done:
                 await asyncio.sleep(self.world.random.uniform(0.02, 0.1))
 
-    async def connect(self, urls, cause):
-        urls = itertools.cycle(urls)
+    async def log_in(self, urls):
+        """A new connection, its welcome, and a queue of what it says next. A dial that runs out of time gives the next twice as much."""
+        patience_s = DIAL_S
         while not self.over:
             socket, heard = await self.first_to_open(urls), asyncio.Queue()
             socket.on_frame = lambda frame, text: heard.put_nowait((frame, text))
             socket.on_close = lambda why: heard.put_nowait(({"type": "lost"}, why))
             socket.send(self.hello())
-            with contextlib.suppress(asyncio.TimeoutError):
-                first, _ = await asyncio.wait_for(heard.get(), PATIENCE_S)
+            try:
+                async with asyncio.timeout(patience_s):
+                    first, _ = await heard.get()
                 if first["type"] == "welcome":
-                    return self.adopt(socket, first, heard, cause)
+                    return socket, first, heard
+            except asyncio.TimeoutError:
+                patience_s = min(2 * patience_s, 30)
+            except asyncio.CancelledError:
+                socket.abort()
+                raise
             socket.abort()
             await asyncio.sleep(self.world.random.uniform(0.02, 0.1))
+
+    async def connect(self, urls, cause):
+        if login := await self.log_in(itertools.cycle(urls)):
+            self.adopt(*login, cause)
 
     def adopt(self, socket, welcome, early, cause):
         if self.over:
             return socket.abort()
         if self.socket:
             self.socket.abort()
-        self.socket, self.doors = socket, welcome["doors"]
+        self.socket, self.doors, self.node, self.window = socket, welcome["doors"], welcome["node"], welcome["window"]
+        self.behind_until = 0
         self.heard, self.pinged = time.time(), None
         self.note("connected", {"url": socket.url, "node": welcome["node"], "cause": cause})
         socket.on_frame, socket.on_close = self.receive, self.broke
@@ -129,6 +145,10 @@ class Client:
         self.world.record.write_text(self.name, "got", text)
         if kind == "error":
             return self.broke(text)
+        if kind == "moved":
+            self.node = frame["node"]
+        if kind == "behind":
+            self.behind_until = self.heard + frame["seconds"]
         if kind == "handover":
             return self.hand_over(frame["doors"], frame.get("pass"))
         if channel := self.channels.get(frame.get("channel")):
@@ -144,18 +164,21 @@ class Client:
             channel.unanswered.discard(frame.get("to"))
             if kind == "push":
                 self.on_push(frame)
+            elif kind == "answer":
+                self.on_answer(frame)
+        elif kind == "window":
+            channel.window = min(frame["messages"], self.window // 2)
         elif kind == "joined":
             channel.binding = frame["binding"]
         elif kind == "closed":
             channel.closed = True
 
-    def watch(self, now, patience_s):
+    def is_silent(self, now, patience_s):
         if self.pinged is None:
             if now - self.heard > BUSY_S:
                 self.pinged = now
                 self.socket.send({"type": "ping"})
-        elif now - self.pinged > patience_s:
-            self.broke("silent")
+        return self.pinged is not None and now > max(self.pinged + patience_s, self.behind_until)
 
     def forgive(self):
         """Our own process was stalled, so the silence says nothing about the door."""
@@ -190,18 +213,18 @@ class PlainClient(Client):
     def tick(self, now):
         if self.socket and self.world.stopping:
             self.socket.write(b"")
-        if self.socket and self.socket.transport.is_reading():
-            self.watch(now, PLAIN_PATIENCE_S)
+        if self.socket and self.socket.transport.is_reading() and self.is_silent(now, PLAIN_PATIENCE_S):
+            self.broke("silent")
 
 
 class ResumingClient(Client):
-    """Follows the seven steps of "A resuming client"."""
+    """Follows the seven steps of "A resuming client", and the rules of "Silence"."""
 
     def __init__(self, world, name, timed=True):
         super().__init__(world, name, timed)
         self.session = f"{world.random.getrandbits(64):016x}"
         self.epoch = 0
-        self.dialling = None
+        self.dialling = self.doubt = None
         self.handover_pass = None
 
     def hello(self):
@@ -211,6 +234,7 @@ class ResumingClient(Client):
 
     def continue_channels(self):
         for channel in self.channels.values():
+            channel.transmitted, channel.window = channel.ack, self.window // 2
             if channel.closed:
                 continue
             if channel.binding is None:
@@ -218,18 +242,17 @@ class ResumingClient(Client):
                 continue
             state = {"binding": channel.binding, "ack": channel.ack, "received": channel.received}
             self.socket.send({"type": "resume", "channel": channel.number, "actor": channel.actor, **state})
-            self.send_unacknowledged(channel)
+            self.transmit(channel)
+            if channel.leaving:
+                self.leave(channel)
 
-    def send_unacknowledged(self, channel):
-        for frame in channel.unacknowledged:
-            self.transmit(channel, frame)
-        if channel.leaving:
-            self.leave(channel)
-
-    def transmit(self, channel, frame):
-        if self.socket and channel.binding is not None:
-            channel.confirmed = channel.received
-            self.socket.send({**frame, "received": channel.received})
+    def transmit(self, channel, frame=None):
+        """Sends what this connection has yet to carry, as far as the channel's window allows."""
+        if self.socket and channel.binding is not None and not channel.closed:
+            channel.transmitted = max(channel.transmitted, channel.ack)
+            while channel.transmitted < min(channel.sent, channel.ack + channel.window):
+                self.socket.send({**channel.unacknowledged[channel.transmitted - channel.ack], "received": channel.received})
+                channel.transmitted, channel.confirmed = channel.transmitted + 1, channel.received
 
     def leave(self, channel):
         if not channel.leaving:
@@ -239,10 +262,8 @@ class ResumingClient(Client):
             self.socket.send({"type": "leave", "channel": channel.number})
 
     def update(self, channel, frame):
-        was_joining = channel.binding is None
         super().update(channel, frame)
-        if was_joining and channel.binding is not None:
-            self.send_unacknowledged(channel)
+        self.transmit(channel)
         if channel.received - channel.confirmed >= 64:
             self.confirm(channel)
 
@@ -256,8 +277,59 @@ class ResumingClient(Client):
         lost = self.socket.url
         self.socket.abort()
         self.socket = None
-        others = sorted({*self.doors, *self.world.doors} - {lost})
-        self.dial(self.world.random.sample(others, len(others)) + [lost], "resume")
+        self.dial(self.doors_after(lost), "resume")
+
+    def doors_after(self, last):
+        others = sorted({*self.doors, *self.world.doors} - {last})
+        return self.world.random.sample(others, len(others)) + [last]
+
+    def receive(self, frame, text):
+        self.drop_spare()
+        super().receive(frame, text)
+
+    def finish(self):
+        self.drop_spare()
+        super().finish()
+
+    def drop_spare(self):
+        if self.doubt:
+            self.doubt.cancel()
+        self.doubt = None
+
+    async def ask_about_silence(self):
+        """Dials beside a silent connection, and changes to the spare only if the cluster's answer says so."""
+        urls = itertools.cycle(self.doors_after(self.socket.url))
+        while True:
+            spare, welcome, heard = await self.log_in(urls)
+            try:
+                why = await self.probe(spare, heard)
+            except asyncio.CancelledError:
+                spare.abort()
+                raise
+            if why:
+                self.doubt = None
+                self.note("broke", {"why": why})
+                return self.adopt(spare, welcome, heard, "resume")
+            spare.abort()
+
+    async def probe(self, spare, heard):
+        """Why the old connection is given up, or None if the spare is of no use."""
+        pause_s, give_up_at = PROBE_S, self.heard + SILENCE_S
+        while time.time() < give_up_at:
+            spare.send({"type": "probe", "node": self.node})
+            again_at, pause_s = time.time() + pause_s, 1.5 * pause_s
+            with contextlib.suppress(asyncio.TimeoutError):
+                while True:
+                    # `wait_for` would swallow a cancellation that comes with a frame.
+                    async with asyncio.timeout(min(again_at, give_up_at) - time.time()):
+                        frame, _ = await heard.get()
+                    if frame["type"] == "gone":
+                        return "gone"
+                    if frame["type"] in ("lost", "error", "handover"):
+                        return None
+                    if frame["type"] == "alive":
+                        give_up_at = min(give_up_at, time.time() + ALIVE_S)
+        return "silent"
 
     def drop(self):
         """Loses the connection on purpose."""
@@ -269,6 +341,7 @@ class ResumingClient(Client):
         self.dial(self.world.random.sample(doors, len(doors)) + self.world.doors, "handover")
 
     def dial(self, urls, cause):
+        self.drop_spare()
         if self.dialling is None or self.dialling.done() or self.dialling is asyncio.current_task():
             self.dialling = asyncio.create_task(self.connect(urls, cause))
 
@@ -276,4 +349,5 @@ class ResumingClient(Client):
         if self.socket:
             for channel in self.channels.values():
                 self.confirm(channel)
-            self.watch(now, PATIENCE_S)
+            if self.is_silent(now, PATIENCE_S) and not self.doubt and (self.dialling is None or self.dialling.done()):
+                self.doubt = asyncio.create_task(self.ask_about_silence())

@@ -157,8 +157,8 @@ class Cluster:
     def get(self, name, path):
         return self.admin.get(self.addresses[name], path)
 
-    def order(self, name, verb, body=None):
-        return self.admin.call(self.addresses[name], f"/v1/nodes/{name}/{verb}", body or {}, timeout_s=3)
+    def order(self, name, verb, body=None, timeout_s=3):
+        return self.admin.call(self.addresses[name], f"/v1/nodes/{name}/{verb}", body or {}, timeout_s)
 
     def where(self, name, actors):
         status, answer = self.admin.call(self.addresses[name], "/v1/where", {"actors": actors}, timeout_s=3)

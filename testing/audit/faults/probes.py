@@ -142,7 +142,9 @@ class Prober:
         """A 4 MB actor is fenced for 300 ms and moves, under 5,000 messages a second."""
         actor, sent = f"{kind}/hot-{len(self.stage.episodes)}", []
         opening = {"type": "ask", "name": "open", "body": {"id": "", "every_ms": 0, "cells": LARGE_CELLS}}
-        until = await self.open(self.hello(), {"type": "join", "actor": actor, "subscribe": False}, opening)
+        # No single player may send so much.
+        hello = {"type": "hello", "token": token.mint(self.secret, f"backend-{len(self.stage.episodes)}", backend=True)}
+        until = await self.open(hello, {"type": "join", "actor": actor, "subscribe": False}, opening)
         home = (await until("answer"))["body"]["node"]
         target = next(node for node in self.stage.nodes if node != home)
         move = asyncio.create_task(asyncio.to_thread(self.cluster.move, home, actor, target, hold_ms=300))

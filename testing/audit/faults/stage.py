@@ -51,11 +51,12 @@ class Stage:
             self.episode["end"] = self.episode["bounds"][-1]["end"] = time.time()
 
     def check_shares(self):
-        """A cluster that calls itself settled has given every node, new or uncordoned, its part of actors and doors."""
-        actors = [(self.cluster.get(node, "/v1/status") or {}).get("actors") for node in self.cluster.names]
-        actors = [count for count in actors if count is not None]
+        """A cluster that calls itself settled has given every node that isn't sick, new or uncordoned, its part of actors and doors."""
+        statuses = {node: self.cluster.get(node, "/v1/status") for node in self.cluster.names}
+        statuses = {node: status for node, status in statuses.items() if not status or status["health"]["state"] == "well"}
+        actors = [status["actors"] for status in statuses.values() if status]
         owners = [door["owner"] for door in (self.cluster.get(self.nodes[0], "/v1/cluster") or {}).get("doors", [])]
-        doors = [owners.count(node) for node in self.cluster.names]
+        doors = [owners.count(node) for node in statuses]
         if sum(actors) > 100 * len(actors) and min(actors) < sum(actors) / len(actors) / 2 or max(doors) - min(doors) > 1:
             self.flag("unsettled", f"the cluster is called settled with actors {actors} and doors {doors}")
 
@@ -195,8 +196,8 @@ class Stage:
             raise Missed(f"nobody knows where {actor} is")
         return found[0]["node"]
 
-    def drain(self, node):
-        status, answer = self.cluster.order(node, "drain")
+    def drain(self, node, within_s=None, patience_s=3):
+        status, answer = self.cluster.order(node, "drain", within_s and {"within_ms": round(1000 * within_s)}, patience_s)
         self.say(f"drain {node}: {status} {answer or ''}")
         if status != 200:
             self.flag("drain", f"the order to drain {node} was met with {status} {answer}")
