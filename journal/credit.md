@@ -63,6 +63,19 @@ but not what came before it or after it. `attacks/buffers.rs` has each attack. T
 With all remedies, no node grew by over 85 MB. The last 35 were in the allocator's caches of the threads that write, which now keep only small blocks.
 At first a full mailbox dropped messages silently, and the simulator showed players waiting 3 s for a resend. It now calls their gateways back.
 
+That still let the nearest gateway take all the room, both in the mailbox and in the queue that fills while the actor is on a worker. With room for 200 bytes, 14 of the
+simulator's seeds show it. These are the longest times in which a waiting channel had nothing acknowledged, and the longest waits of a message:
+
+| | no progress, s | wait, s |
+|---|---|---|
+| as it was | 14.8 | 29.5 |
+| inquiries and attaches take no room from messages | 10.5 | 26.3 |
+| room is set aside for those that have waited longest | 1.5 | 16.1 |
+| both | 0.7 | 4.8 |
+
+The wait that is left is a backlog: two messages in a round trip are fewer than the players send. So for such plans the simulator bounds the time without progress.
+The line was first kept in the order of arrival, which a move forgot: an actor that moved six times in 3 s starved a player again. Now it goes by when each session was last served.
+
 At first a burst beyond the pool closed its connection. But an honest client that has waited for a slow node sends just such a burst, and `slow-owner.toml` had 5 reconnects.
 Once those connections stayed, 2,500 tells from each grew the node by 135 to 152 MB. An allowance counted only its messages' weight, and so held 82 empty
 tells that took about 700 bytes each. Counting their bookkeeping there too gave 96 MB, and counting 512 bytes for it in place of 256 gave 72.

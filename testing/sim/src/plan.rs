@@ -180,11 +180,15 @@ impl Plan {
     /// as long as the log has room.
     pub(crate) fn is_prompt(&self, is_awake: bool) -> bool {
         let needs_no_store = is_awake && self.config.log_limit_bytes > 1 << 30;
-        // With no pool for input, a client waits for each message's commit before the next.
-        let has_credit = self.config.tuning.credit.input_pool_bytes > 1;
-        self.is_gentle()
-            && has_credit
-            && (needs_no_store || !self.faults.iter().any(|it| it.is_of_store()))
+        self.is_gentle() && (needs_no_store || !self.faults.iter().any(|it| it.is_of_store()))
+    }
+
+    /// What carries only a message or two in each round trip, which is less than players send. Then
+    /// a message's wait counts from when that last made progress.
+    pub(crate) fn bottleneck(&self) -> Option<Bottleneck> {
+        let credit = &self.config.tuning.credit;
+        let of_connection = (credit.input_pool_bytes == 1).then_some(Bottleneck::Connection);
+        of_connection.or((credit.mailbox_bytes <= 200).then_some(Bottleneck::Channel))
     }
 
     /// Whether every connection must outlast the run, even that of a client with no library.
@@ -196,6 +200,14 @@ impl Plan {
     pub(crate) fn is_ruinous(&self) -> bool {
         self.faults.contains(&Fault::LoseManyDisks)
     }
+}
+
+/// Where a backlog of messages waits.
+pub(crate) enum Bottleneck {
+    /// In the socket, where one channel's messages are behind another's.
+    Connection,
+    /// At the gateway, for room in the actor's mailbox.
+    Channel,
 }
 
 fn config(rng: &mut Rng) -> Config {

@@ -3,6 +3,8 @@
 //! A bare seed would stop showing its bug at the next change to the protocol. `make mutants` puts
 //! each bug back, and shows that its family still finds it.
 
+use decant_core::api::config::Config;
+use decant_core::api::tuning::credit::Credit;
 use decant_sim::{Fault, Plan, Totals, Trace, run, sweep};
 
 #[track_caller]
@@ -59,6 +61,18 @@ fn a_message_that_was_resent_to_a_fenced_shard_is_redirected_once() {
             family(seed, &[Fault::Move, Fault::Move, Fault::Drain, Fault::DirectoryFlaky]);
         plan.config.session_timeout = std::time::Duration::from_secs(4);
         Plan { ambush_percent: 10, ..plan }
+    });
+}
+
+#[test]
+fn every_player_gets_its_turn_at_a_mailbox_that_is_always_full() {
+    keeps_every_promise(40, |seed| {
+        let mut plan =
+            Plan { players: 8, actors: 2, think: 20_000, ..family(seed, &[Fault::Move]) };
+        (plan.latency, plan.storm, plan.heavy) = (4_000, 4_000_000, false);
+        plan.config.tuning.credit =
+            Credit { allowance_bytes: 0, mailbox_bytes: 200, ..Config::default().tuning.credit };
+        plan
     });
 }
 

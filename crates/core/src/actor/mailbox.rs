@@ -13,6 +13,7 @@ use super::interruption::{VOID, went_back};
 use super::session::{Attachment, Holder};
 use super::sessions::expired;
 use super::turn::{Entry, Input, TurnRecord};
+use super::waiting_line::WaitingLine;
 use super::{Actor, Report, Setup};
 use crate::api::tuning::Tuning;
 use crate::encoding::encode_into;
@@ -29,6 +30,7 @@ pub(super) struct Mailbox {
     postponed: BTreeMap<SessionId, Vec<Input>>,
     /// The sessions whose next message found no room.
     turned_away: BTreeSet<SessionId>,
+    line: WaitingLine,
     /// Timers, clients and the rest take turns at going first.
     rotation: u8,
 }
@@ -186,14 +188,18 @@ impl Actor {
             SessionMail::Send { seq, received, ask, message } => {
                 sessions.with(id, |session, feed| {
                     session.hear(feed, received);
-                    let is_modest = session.taken() == session.ran
-                        && message_weight(&message) <= tuning.credit.allowance_bytes;
+                    if seq != session.taken() + 1 {
+                        return;
+                    }
+                    let weight = message_weight(&message);
+                    let is_modest =
+                        session.taken() == session.ran && weight <= tuning.credit.allowance_bytes;
                     let fits = queue.bytes < tuning.credit.mailbox_bytes
                         || is_modest
                         || session.client.backend;
-                    if !fits {
+                    if !self.mailbox.line.admits(id, seq, weight, fits) {
                         self.mailbox.turned_away.insert(id);
-                    } else if seq == session.taken() + 1 {
+                    } else {
                         session.queued = seq;
                         queue.push_back(Input::Send { session: id, seq, ask, message });
                     }
@@ -220,12 +226,22 @@ impl Actor {
 
     /// Has gateways send again what found no room, once there is some.
     pub(super) fn call_back_the_turned_away(&mut self, setup: &Setup, report: &mut Report) {
-        if self.mailbox.from_clients.bytes <= setup.tuning.credit.mailbox_bytes / 2 {
+        let half = setup.tuning.credit.mailbox_bytes / 2;
+        if !self.mailbox.turned_away.is_empty() && self.mailbox.from_clients.bytes <= half {
+            let mut line = std::mem::take(&mut self.mailbox.line);
+            line.set_aside(half, |id, seq| self.awaited_since(id, seq));
+            self.mailbox.line = line;
             for id in std::mem::take(&mut self.mailbox.turned_away) {
                 let out = &mut report.outputs;
                 self.runtime.sessions.with(id, |it, feed| it.tell(feed, News::Reattach, out));
             }
         }
+    }
+
+    /// When the session was last served, if this message of it has yet to come and still can.
+    pub(crate) fn awaited_since(&self, id: SessionId, seq: u64) -> Option<WallTime> {
+        let it = self.runtime.sessions.get(id)?;
+        (it.is_open() && it.away.is_none() && it.taken() < seq).then_some(it.ran_at)
     }
 
     fn attach(&mut self, id: SessionId, attachment: Attachment, report: &mut Report) {

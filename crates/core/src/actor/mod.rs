@@ -25,6 +25,7 @@ mod state;
 mod turn;
 mod unread;
 mod visit;
+mod waiting_line;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -47,6 +48,7 @@ use self::state::State;
 pub(crate) use self::turn::Entry;
 pub(crate) use self::turn::only_ages;
 pub(crate) use self::visit::{Chores, Report, Visit, save_twin};
+pub(crate) use self::waiting_line::WaitingLine;
 use crate::api::access::Ban;
 use crate::api::game::Game;
 use crate::api::tuning::Tuning;

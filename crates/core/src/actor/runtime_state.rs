@@ -177,20 +177,22 @@ impl RuntimeState {
     }
 
     pub(super) fn consume(&mut self, input: &Input, sink: &mut Sink) {
-        let watches_presence = self.watches_presence;
+        let (watches_presence, time) = (self.watches_presence, self.time);
         let (Self { sessions, .. }, out) = (&mut *self, &mut *sink.out);
         match *input {
             Input::Join { session: id, ref client, holder } => {
                 let binding = Binding(sink.random.u64(1..1 << 53));
                 let mut session = Session::new(id, client.clone(), binding, holder, &sessions.feed);
-                session.heard_here = sink.is_live;
+                (session.heard_here, session.ran_at) = (sink.is_live, time);
                 session.tell(&sessions.feed, session.attached(watches_presence), out);
                 sessions.all.insert(id, Box::new(session));
                 // The game must not hear that a session has left while that is open again.
                 self.parking
                     .remove_all(|it| matches!(it, Unrun::Leave { session, .. } if *session == id));
             }
-            Input::Send { session, seq, .. } => sessions.with(session, |it, _| it.ran = seq),
+            Input::Send { session, seq, .. } => {
+                sessions.with(session, |it, _| (it.ran, it.ran_at) = (seq, time))
+            }
             Input::Leave { session, ref why } => {
                 sessions.with(session, |it, feed| it.abandon(feed, why.clone(), out));
                 self.forget_asks_of(session);

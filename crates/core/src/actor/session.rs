@@ -9,6 +9,7 @@ use crate::api::game::Client;
 use crate::api::tuning::actors::DEFERRED_ASK_BYTES;
 use crate::ids::{NodeId, SessionId};
 use crate::mail::{Epoch, News, Outgoing, Receipt, Wanted, delivery_weight};
+use crate::time::WallTime;
 
 /// The node that has the client's connection.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +28,8 @@ pub(super) struct Session {
     pub(super) ran: u64,
     #[serde(skip)]
     pub(super) queued: u64,
+    /// When that last one ran, or it joined. That is its place in a [line](super::waiting_line).
+    pub(super) ran_at: WallTime,
     pub(super) unread: Unread,
     /// How many of its asks a later turn is to answer.
     pub(super) deferred: u32,
@@ -70,6 +73,7 @@ impl Session {
             binding,
             holder,
             ran: 0,
+            ran_at: WallTime::default(),
             deferred: 0,
             queued: 0,
             closed: None,

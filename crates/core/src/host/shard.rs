@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::actor::{Actor, WaitingLine};
 use crate::api::tuning::turns::QUEUE_BYTES;
 use crate::cluster::records::ShardRecord;
 use crate::context::Context;
@@ -45,12 +46,19 @@ pub(super) enum Gate {
 pub(crate) struct Queue {
     envelopes: Vec<Envelope>,
     bytes: usize,
+    /// The part of that which is clients' messages. Inquiries and attaches must not crowd those out.
+    message_bytes: usize,
+    /// Few queues are ever full.
+    line: Option<Box<WaitingLine>>,
 }
 
 impl Queue {
     pub(crate) fn push(&mut self, envelope: Envelope) {
         if self.bytes < QUEUE_BYTES || !envelope.mail.is_kept_by_its_sender() {
             self.bytes += envelope.weight();
+            if let Mail::Session(.., SessionMail::Send { .. }) = envelope.mail {
+                self.message_bytes += envelope.weight();
+            }
             self.envelopes.push(envelope);
         }
     }
@@ -58,8 +66,11 @@ impl Queue {
     /// Beyond so many bytes, a client's message makes way for an inquiry, whose answer has its
     /// gateway send it again.
     pub(super) fn push_within(&mut self, bytes: usize, mut envelope: Envelope) {
-        if let Mail::Session(session, _, mail @ SessionMail::Send { .. }) = &mut envelope.mail
-            && self.bytes > bytes
+        let (weight, fits) = (envelope.weight(), self.message_bytes <= bytes);
+        if let Mail::Session(session, _, mail) = &mut envelope.mail
+            && let SessionMail::Send { seq, .. } = *mail
+            && (!fits || self.line.is_some())
+            && !self.line.get_or_insert_default().admits(*session, seq, weight, fits)
         {
             let last = self.envelopes.last().map(|it| &it.mail);
             if matches!(last, Some(Mail::Session(other, _, SessionMail::Inquire)) if other == session)
@@ -69,6 +80,13 @@ impl Queue {
             *mail = SessionMail::Inquire;
         }
         self.push(envelope);
+    }
+
+    /// Sets room aside for those that were turned away, before the actor asks them again.
+    pub(super) fn set_aside(&mut self, room: usize, actor: &Actor) {
+        if let Some(line) = &mut self.line {
+            line.set_aside(room, |id, seq| actor.awaited_since(id, seq));
+        }
     }
 
     pub(super) fn envelopes(&self) -> &[Envelope] {
@@ -82,7 +100,8 @@ impl Queue {
     }
 
     pub(super) fn take(&mut self) -> Vec<Envelope> {
-        std::mem::take(self).envelopes
+        (self.bytes, self.message_bytes) = (0, 0);
+        std::mem::take(&mut self.envelopes)
     }
 }
 

@@ -102,6 +102,9 @@ impl Host {
             visit.chores.load = arrival.checks_states || slot.image.bytes() > LARGE_BYTES / 16;
             arrival.note_visit(id);
         } else if lease.is_some() {
+            if let Some(actor) = &visit.actor {
+                slot.mail.set_aside(cx.config.tuning.credit.mailbox_bytes / 2, actor);
+            }
             (visit.mail, visit.chores) = (slot.mail.take(), std::mem::take(&mut slot.chores));
             visit.remedy = slot.remedy;
             rebuilds |=

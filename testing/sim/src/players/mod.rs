@@ -16,6 +16,7 @@ use self::plain::Plain;
 use crate::agenda::{Micros, SECOND};
 use crate::check::{ChannelLog, Heard, Verdict, ensure};
 use crate::game::Note;
+use crate::plan::Bottleneck;
 use crate::world::{BALANCER, FlowId, Happening, Trace, World};
 
 /// The longest that a message may wait when nothing that it needs fails.
@@ -38,6 +39,8 @@ struct Player {
     channels: BTreeMap<Channel, Open>,
     timeout_at: Micros,
     away: bool,
+    /// When a message of any of its channels was last acknowledged.
+    advanced_at: Micros,
 }
 
 /// A channel that has not been closed.
@@ -47,6 +50,8 @@ struct Open {
     leaving: bool,
     /// When each unacknowledged message was sent, and whether its actor was known to be awake.
     waiting: VecDeque<(Micros, bool)>,
+    /// When one was last acknowledged.
+    advanced_at: Micros,
 }
 
 impl Players {
@@ -97,7 +102,7 @@ impl World {
         };
         let (links, channels) = (BTreeMap::new(), BTreeMap::new());
         let timeout_at = Micros::MAX;
-        Player { client, session, links, channels, timeout_at, away: false }
+        Player { client, session, links, channels, timeout_at, away: false, advanced_at: 0 }
     }
 
     /// Its channels are over without a word. While the storm lasts, the player dials anew.
@@ -218,14 +223,20 @@ impl World {
     }
 
     fn on_ack(&mut self, number: usize, channel: Channel, ack: u64) -> Verdict {
-        let now = self.now();
-        let Some(open) = self.players.all[number].channels.get_mut(&channel) else { return Ok(()) };
+        let (now, player) = (self.now(), &mut self.players.all[number]);
+        let Some(open) = player.channels.get_mut(&channel) else { return Ok(()) };
+        let queued_until = match self.plan.bottleneck() {
+            Some(Bottleneck::Connection) => player.advanced_at,
+            Some(Bottleneck::Channel) => open.advanced_at,
+            None => 0,
+        };
         let log = &mut self.players.logs[open.log];
         ensure!(ack <= log.sent.len() as u64, OnceInOrder, "p{number} got ack {ack} too early");
         for (sent_at, was_awake) in
             open.waiting.drain(..ack.saturating_sub(log.acknowledged) as usize)
         {
-            let waited = now - sent_at;
+            let waited = now - sent_at.max(queued_until);
+            (open.advanced_at, player.advanced_at) = (now, now);
             let is_in_time = waited < GENTLE_WAIT || !self.plan.is_prompt(was_awake);
             ensure!(is_in_time, Undisturbed, "p{number} waited {waited} us for {}", log.actor);
         }

@@ -150,8 +150,13 @@ impl World {
     pub(crate) fn join(&mut self, number: usize, actor: Address, subscribe: bool) -> Channel {
         let (player, logs) = (&mut self.players.all[number], &mut self.players.logs);
         let channel = player.client.join(actor.clone(), subscribe);
-        let open =
-            Open { log: logs.len(), asked_last: false, leaving: false, waiting: VecDeque::new() };
+        let open = Open {
+            log: logs.len(),
+            asked_last: false,
+            leaving: false,
+            waiting: VecDeque::new(),
+            advanced_at: 0,
+        };
         player.channels.insert(channel, open);
         logs.push(ChannelLog {
             actor,

@@ -11,7 +11,8 @@ variable! {
     /// What all of a node's connections share beyond that, for unacknowledged messages.
     input_pool_bytes: usize = 16 << 20;
     /// While this much waits in an actor's mailbox, a player can add only one small message to it.
-    /// As much again waits while the actor is on a worker. Gateways are asked again for the rest.
+    /// As much again waits while the actor is on a worker. Gateways are asked again for the rest,
+    /// and each queue has half as much more for those that have waited longest.
     mailbox_bytes: usize = 4 << 20;
     /// What all of a node's connections share for deliveries that wait to be written.
     output_pool_bytes: usize = 8 << 20;
