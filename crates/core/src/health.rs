@@ -136,3 +136,36 @@ pub(crate) fn is_under_the_cap(view: &View) -> bool {
     let is_emptying = |it: &&Member| it.health == Health::Emptying;
     living().filter(is_emptying).count() < (living().count() / NODES_PER_EMPTYING).max(1)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SLOW: Duration = Duration::from_millis(200);
+
+    fn after_long(mine: Vitals, peers: Vitals, has_hot_actors: bool) -> Health {
+        let mut checkup = Checkup::default();
+        (0..3 * EMPTIES_AT).for_each(|_| checkup.judge(&mine, &[peers; 3], has_hot_actors));
+        checkup.health(true)
+    }
+
+    #[test]
+    fn hot_actors_excuse_a_late_loop_but_not_a_slow_network() {
+        let usual = Vitals::default();
+        let (late, distant) =
+            (Vitals { lateness: SLOW, ..usual }, Vitals { round_trip: SLOW, ..usual });
+        assert_eq!(after_long(late, usual, true), Health::Sick);
+        assert_eq!(after_long(late, usual, false), Health::Emptying);
+        assert_eq!(after_long(distant, usual, true), Health::Emptying);
+    }
+
+    #[test]
+    fn heavy_writes_excuse_a_slow_disk_unless_the_peers_write_as_much() {
+        let (idle, heavy) =
+            (Vitals::default(), Vitals { bytes: 2 * BUSY_BYTES, ..Vitals::default() });
+        let slow = |vitals| Vitals { sync: SLOW, ..vitals };
+        assert_eq!(after_long(slow(heavy), idle, false), Health::Sick);
+        assert_eq!(after_long(slow(heavy), heavy, false), Health::Emptying);
+        assert_eq!(after_long(slow(Vitals { bytes: 1000, ..idle }), idle, false), Health::Emptying);
+    }
+}

@@ -56,6 +56,15 @@ async fn any_node_passes_an_order_to_the_node_concerned() {
 }
 
 #[tokio::test]
+async fn a_sick_node_is_alive_but_not_ready() {
+    let fleet = Scripted::start(1, false).await;
+    fleet.world().nodes[0].health.is_avoided = true;
+    let answer = raw(&fleet.addresses[0], "GET /readyz", "", "").await;
+    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("sick"), "{answer}");
+    assert!(raw(&fleet.addresses[0], "GET /healthz", "", "").await.starts_with("HTTP/1.1 200"));
+}
+
+#[tokio::test]
 async fn an_order_never_hits_a_node_that_took_over_anothers_address() {
     let fleet = Scripted::start(3, false).await;
     fleet.world().cluster.members[1].identity.admin_address = fleet.addresses[2].clone();

@@ -302,6 +302,25 @@ fn mail_that_waits_through_several_aborted_moves_is_redirected_once_for_each() {
     });
 }
 
+/// The link from n0 is held up while a letter is sent again and again, and then delivers all copies.
+#[test]
+fn the_copies_of_a_letter_that_reach_its_old_owner_together_are_redirected_once() {
+    let patient = |plan: &mut Plan| plan.config.failure_timeout *= 4;
+    tell_with(patient, |world| {
+        world.place(SAVED, 0)?;
+        world.place(REPLAYED, 1)?;
+        let seat = world.sit_at(0, SAVED)?;
+        world.delay_packets(0, 1, 2500 * MILLISECOND);
+        world.send_from(seat, Deed::Tell(REPLAYED, Deed::Nothing.into()))?;
+        world.run_for(2 * SECOND)?;
+        world.place(REPLAYED, 2)?;
+        world.run_for(SECOND)?;
+        let redirects = world.status(0)?.counters.max_redirects_per_move;
+        ensure!(redirects == 1, Routes, "{redirects} redirects for a move");
+        Ok(())
+    });
+}
+
 /// New actors and large turns go out like images. Here they come faster than the target can say
 /// that it has followed one, and the move must not wait for a gap between them.
 #[test]

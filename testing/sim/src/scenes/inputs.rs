@@ -61,11 +61,13 @@ fn a_sleepers_timer_fires_though_it_was_due_behind_the_fence_of_a_move_that_was_
         let due = world.now() + 6 * SECOND;
         world.ask_and_let_sleep(SAVED, Deed::Timer { ms: 6000, repeats: false })?;
         world.run_for((due - 2 * SECOND).saturating_sub(world.now()))?;
-        world.order(2, Command::Park(Phase::Transferred));
+        world.order(1, Command::Park(Phase::Fenced));
         world.order_move(SAVED, 2)?;
         world.until_step("fenced")?;
-        world.run_for((due - SECOND / 2).saturating_sub(world.now()))?;
+        world.run_for((due + SECOND / 2).saturating_sub(world.now()))?;
+        ensure!(!world.has_run(is_timer), Timers, "it fired, so the fence was gone too early");
         world.power_off(2)?;
+        world.order(1, Command::Unpark);
 
         world.until("the timer", |world| world.has_run(is_timer))?;
         assert_eq!(world.owner(SAVED)?, 1);

@@ -105,3 +105,36 @@ fn a_node_that_comes_back_empty_is_given_its_part_of_the_clients() {
         },
     );
 }
+
+#[test]
+fn a_target_that_is_half_a_second_late_with_its_claim_keeps_the_shard() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        world.order(2, Command::Park(Phase::Transferred));
+        world.order_move(SAVED, 2)?;
+        world.until_step("fenced")?;
+        world.run_for(SECOND / 2)?;
+        world.order(2, Command::Unpark);
+        world.run_for(SECOND / 4)?;
+        ensure!(world.count_steps("aborted") == 0, Progress, "it was given up");
+        assert_eq!(world.owner(SAVED)?, 2);
+        Ok(())
+    });
+}
+
+/// The target has no progress to report, since what the source has sent is still on its way.
+#[test]
+fn a_move_whose_images_take_seconds_to_arrive_is_not_given_up() {
+    let patient = |plan: &mut Plan| plan.config.failure_timeout *= 4;
+    tell_with(patient, |world| {
+        world.place(SAVED, 1)?;
+        world.sit_at(0, SAVED)?;
+        world.order_move(SAVED, 2)?;
+        world.until_step("accepted")?;
+        world.delay_packets(1, 2, 3 * SECOND);
+        world.run_for(4 * SECOND)?;
+        ensure!(world.count_steps("aborted") == 0, Progress, "it was given up");
+        assert_eq!(world.owner(SAVED)?, 2);
+        Ok(())
+    });
+}

@@ -204,7 +204,11 @@ fn a_replay_is_not_accepted_for_an_actor_that_is_moving_to_its_old_version() {
         world.run_for(SECOND / 2)?;
         (0..5).for_each(|host| world.order(host, Command::Unpark));
         world.run_for(SECOND)?;
-        world.ask(seat, Deed::Nothing)
+        world.ask(seat, Deed::Nothing)?;
+        // A state that it can't read would have been sent back to the new version.
+        let owner = world.owner(REPLAYED)?;
+        ensure!(owner == old, Progress, "it is at n{owner}, and not at its old version");
+        Ok(())
     });
 }
 

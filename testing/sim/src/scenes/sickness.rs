@@ -118,6 +118,10 @@ fn a_node_with_a_bad_network_a_slow_disk_or_little_cpu_is_named_and_empties_itse
         world.run_for(SECOND / 2)?;
         let warnings = world.operator.statuses[&host].warnings.concat();
         ensure!(warnings.contains(symptom), Progress, "it warns: {warnings}");
+        world.order(host, Command::Status);
+        world.run_for(SECOND / 2)?;
+        let is_avoided = world.operator.statuses[&host].health.is_avoided;
+        ensure!(is_avoided, Progress, "it doesn't ask the load balancer to pass it over");
         world.await_emptying(host)?;
         world.watch_healths(|all| all[host] == Health::Emptying)?;
         world.ask(seat, Deed::Nothing)
@@ -194,6 +198,7 @@ fn a_sick_node_takes_what_nobody_else_can() {
         world.await_health(0, Health::Sick)?;
         (1..3).for_each(|host| world.drain(host));
         world.until("the drains' end", |world| world.running() == [0])?;
+        ensure!(!world.status(0)?.health.is_avoided, Progress, "the last node turns clients away");
         world.ask(seat, Deed::Nothing)
     });
 }
@@ -368,5 +373,61 @@ fn a_node_that_was_slow_and_then_dies_is_given_up() {
         let node = world.node_on(0).expect("it is running");
         world.power_off(0)?;
         world.until("its death", |world| world.directory.has_given_up(node))
+    });
+}
+
+#[test]
+fn a_sick_node_leaves_the_recovery_of_its_neighbour_to_a_healthy_one() {
+    let with_a_death = |plan: &mut Plan| {
+        without_self_emptying(plan);
+        plan.faults = vec![Fault::Crash];
+    };
+    tell_with(with_a_death, |world| {
+        world.wait_until("the cluster doesn't come to rest", World::unrest)?;
+        let mut ring = world.running();
+        ring.sort_by_key(|host| world.node_on(*host));
+        world.machines[ring[1]].slowness = SLOW_DISK;
+        world.await_health(ring[1], Health::Sick)?;
+        world.run_for(2 * SECOND)?;
+        world.power_off(ring[0])?;
+        world.until_step("offered")?;
+        let coordinator = world.last_mover;
+        ensure!(coordinator == ring[2], Progress, "n{coordinator} of {ring:?} coordinates");
+        Ok(())
+    });
+}
+
+/// Other replicas would be no quicker, and a new segment would cross the slow link once more.
+#[test]
+fn a_node_whose_own_network_is_slow_keeps_its_replicas() {
+    tell_with(without_self_emptying, |world| {
+        world.wait_until("the cluster doesn't come to rest", World::unrest)?;
+        let key = format!("member/{}", world.node_on(0).expect("it is running"));
+        let before = world.directory.keys[&key].clone();
+        for step in 1..=24 {
+            world.machines[0].slowness = Slowness { link: step * 100 * MILLISECOND, ..BAD_NETWORK };
+            world.run_for(2 * SECOND)?;
+        }
+        let after = world.directory.keys[&key].clone();
+        world.mend(0);
+        ensure!(after == before, Progress, "{before} became {after}");
+        world.run_for(10 * SECOND)
+    });
+}
+
+/// Its pressure never falls, so only its deadline sets the pace.
+#[test]
+fn a_starved_node_empties_itself_sooner_than_a_drain_is_planned() {
+    tell_with(gentle, |world| {
+        world.wait_until("the cluster doesn't come to rest", World::unrest)?;
+        world.machines[0].slowness = Slowness { pass: 120 * MILLISECOND, ..STARVED };
+        world.await_health(0, Health::Emptying)?;
+        let began = world.now();
+        world.wait_until("the node keeps shards", |world| {
+            Ok((world.holdings(0)[1] > 0).then(String::new))
+        })?;
+        let took = world.now() - began;
+        ensure!(took < 25 * SECOND, Progress, "it took {took} us");
+        Ok(())
     });
 }

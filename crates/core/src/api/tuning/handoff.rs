@@ -37,7 +37,7 @@ pub const TIME_TO_CLAIM: Duration = ms(800);
 pub(crate) const SOURCE_SIGN_OF_LIFE: Duration = secs(1);
 /// A source that sends nothing for this long is given up.
 pub(crate) const LONGEST_SOURCE_SILENCE: Duration = secs(10);
-/// One actor can take long to load or replay. The source hears this often that the move goes on.
+/// One chunk can take long to arrive and be logged. The source hears this often that the move goes on.
 pub(crate) const TARGET_SIGN_OF_LIFE: Duration = ms(500);
 /// The deadline on each step before the fence: a target that is silent for this long is given up.
 pub(crate) const LONGEST_TARGET_SILENCE: Duration = secs(2);
