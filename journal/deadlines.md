@@ -39,6 +39,8 @@ Letting the full nodes push was not built: each would see the same empty node, a
 - **The share of ids that is left is a sum of floats.** At the end of a drain it came out a hair below zero, so the floor was negative and the last shard never moved.
 - **A floor that fell with what was left.** Near its planned end, work got a quarter of the remaining time, again and again, so the last clients of `spot-notice.toml` were asked after 11 to 13 s of 15, not 9.
   One run in 40 closed 56 of them. The floor now never falls before the deadline.
+- **Counting a client as done when it was asked.** On an overloaded VM a handover took seconds, and 6 runs of 48 closed clients. Open handovers now count as work that is left, which ended the drain
+  0.2 to 1.5 s sooner in each of 12 pairs of runs.
 - **Three retries at the balancer.** With three nodes refusing, a login could bounce among them before any was marked down, and got a 503 in 4 runs of 40.
 - **A bucket without a burst.** On a starved node the loop comes round rarely, and credit that it couldn't use in between was lost, so the floor wasn't kept. The burst is now the floor's work in the longest recent wait.
 - **Steering held packets by time**, for 5 ms in a pass in place of 256 packets. We guessed that a starved node steers too few. In five pairs of runs of `starved.toml`,

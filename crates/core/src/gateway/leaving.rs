@@ -28,15 +28,6 @@ pub(super) struct Leavers {
 }
 
 impl Gateway {
-    /// How many clients the pacer has yet to see off.
-    pub(crate) fn clients_to_move(&self) -> u64 {
-        if self.leavers.is_for_all {
-            self.leavers.unasked.len() as u64
-        } else {
-            self.connection_count()
-        }
-    }
-
     /// Finds the clients that are to be asked, asks the slow ones again, and listens for silence.
     pub(crate) fn list_leavers(&mut self, cx: &mut Context) {
         let (mut unasked, mut slow) = (Vec::new(), Vec::new());

@@ -260,7 +260,7 @@ impl Node {
         let Self { cx, host, .. } = self;
         let bytes = host.census.loads.total().bytes + self.chain.backfill_bytes(&self.log);
         let share = cx.view.holding(cx.me.id).share;
-        cx.plan_pace(Holdings { bytes, share, clients: self.gateway.clients_to_move() });
+        cx.plan_pace(Holdings { bytes, share, clients: self.gateway.connection_count() });
         if cx.is_cordoned() {
             let remains = self.remains();
             self.placement.drain.tick(&mut self.cx, remains);
