@@ -14,9 +14,11 @@ impl Clock {
         Self { origin: Instant::now() }
     }
 
-    /// The protocol's form of `now`, with the wall clock beside it.
-    pub(crate) fn read(&self, now: Instant) -> Now {
-        Now { instant: self.instant(now), wall: Self::wall() }
+    /// Both clocks, and the wall clock first. An actor's time runs on from this pair, so a stall
+    /// before a later reading of the wall clock would put it ahead, and fire its timers early.
+    pub(crate) fn read(&self) -> Now {
+        let wall = Self::wall();
+        Now { instant: self.instant(Instant::now()), wall }
     }
 
     pub(crate) fn wall() -> WallTime {

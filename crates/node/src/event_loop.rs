@@ -119,7 +119,7 @@ impl EventLoop {
         self.workers.give_up_cheap_jobs();
         if !self.pending.results.is_empty() {
             let now = stopwatch.lap("ran turns");
-            let time = self.clock.read(now);
+            let time = self.clock.read();
             self.pending.results.drain(..).for_each(|it| self.node.handle(time, Event::Done(it)));
             self.work(now, Duration::ZERO)?;
         }
@@ -154,12 +154,12 @@ impl EventLoop {
             .commit_at
             .take()
             .and_then(|commit_at| commit_at.checked_duration_since(now));
-        let to_step = self.step.map(|step| self.clock.read(now).wall.until_multiple_of(step));
+        let to_step = self.step.map(|step| Clock::wall().until_multiple_of(step));
         to_commit.filter(|span| *span < REST_BEFORE_COMMIT).or(to_step).unwrap_or_default()
     }
 
     fn read(&mut self, now: Instant) -> io::Result<()> {
-        let time = self.clock.read(now);
+        let time = self.clock.read();
         self.sleeper.queue.collect(&mut self.pending.inputs);
         for input in self.pending.inputs.drain(..) {
             match input {
@@ -210,7 +210,7 @@ impl EventLoop {
     /// could never finish a drain.
     fn work(&mut self, now: Instant, reading: Duration) -> io::Result<()> {
         let until = now + BULK_TIME.max(reading / 4);
-        self.node.advance(self.clock.read(now), &mut || Instant::now() < until);
+        self.node.advance(self.clock.read(), &mut || Instant::now() < until);
 
         self.act(now)
     }

@@ -1,6 +1,6 @@
 //! Puts a node together.
 
-use std::{io, net::SocketAddr, time::Duration, time::Instant};
+use std::{io, net::SocketAddr, time::Duration};
 
 use decant_core::{
     Node,
@@ -81,7 +81,7 @@ impl Started {
             terms: (&config.settings()).into(),
         };
         let clock = Clock::new();
-        let (mut settings, now) = (config.settings(), clock.read(Instant::now()));
+        let (mut settings, now) = (config.settings(), clock.read());
         settings.fresh_address_key =
             AddressKey(u128::from(random()?) << 64 | u128::from(random()?));
         let commit_interval = settings.commit_interval;

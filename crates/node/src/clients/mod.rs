@@ -111,7 +111,6 @@ pub(crate) struct ClientLoop {
     sleeper: Sleeper<EdgeCommand>,
     reading: Reading,
     ack_delay: Duration,
-    clock: Clock,
     untaken: Arc<AtomicUsize>,
 }
 
@@ -121,7 +120,6 @@ impl ClientLoop {
             sleeper: Sleeper::new()?,
             reading: Reading::new(config.settings().commit_interval, config.protocol.read_lead()),
             ack_delay: config.protocol.ack_delay(),
-            clock: Clock::new(),
             untaken: Arc::default(),
         })
     }
@@ -224,7 +222,7 @@ impl ClientLoop {
         }
         let sockets = self.sleeper.wait(deadline)?.map(|event| translator.edge.note(event)).count();
         let now = Instant::now();
-        self.reading.note(sockets, now, self.clock.read(now).wall);
+        self.reading.note(sockets, now, Clock::wall());
         Ok(deadline)
     }
 }
