@@ -39,7 +39,8 @@ impl Checkup {
                 if self.score == 0 { (false, false) } else { (self.is_sick, self.is_kept) };
             return;
         };
-        let has_more_work = has_hot_actors || mine.mail > usual.mail + usual.mail / 4;
+        let is_hot = has_hot_actors && mine.turn_cpu > usual.turn_cpu;
+        let has_more_work = is_hot || mine.mail > usual.mail + usual.mail / 4;
         self.is_busy = (has_more_work && mine.lateness > BUSY_LATENESS)
             || mine.bytes > BUSY_BYTES.max(2 * usual.bytes);
         self.symptom = symptom;
@@ -113,6 +114,7 @@ fn usual(peers: &[Vitals]) -> Option<Vitals> {
         lateness: median(peers, |it| it.lateness),
         mail: median(peers, |it| it.mail),
         bytes: median(peers, |it| it.bytes),
+        turn_cpu: median(peers, |it| it.turn_cpu),
     })
 }
 
@@ -152,11 +154,19 @@ mod tests {
     #[test]
     fn hot_actors_excuse_a_late_loop_but_not_a_slow_network() {
         let usual = Vitals::default();
+        let hot = Vitals { turn_cpu: SLOW, ..usual };
         let (late, distant) =
-            (Vitals { lateness: SLOW, ..usual }, Vitals { round_trip: SLOW, ..usual });
+            (Vitals { lateness: SLOW, ..hot }, Vitals { round_trip: SLOW, ..hot });
         assert_eq!(after_long(late, usual, true), Health::Sick);
         assert_eq!(after_long(late, usual, false), Health::Emptying);
         assert_eq!(after_long(distant, usual, true), Health::Emptying);
+    }
+
+    #[test]
+    fn actors_that_only_look_hot_on_a_starved_node_excuse_nothing() {
+        let usual = Vitals { turn_cpu: SLOW, ..Vitals::default() };
+        let starved = Vitals { lateness: SLOW, turn_cpu: SLOW / 8, ..usual };
+        assert_eq!(after_long(starved, usual, true), Health::Emptying);
     }
 
     #[test]

@@ -98,6 +98,7 @@ pub(crate) struct Report {
     /// If a handler ran on an actor that was at rest, the time since its turn before.
     pub(crate) rested_for: Option<Duration>,
     pub(crate) took: Duration,
+    pub(crate) cpu_time: Duration,
     pub(crate) longest_turn: Duration,
     /// What `entries` add to the time that restoring the actor would take.
     pub(crate) restore_time: Duration,
@@ -105,7 +106,7 @@ pub(crate) struct Report {
 
 impl Visit {
     pub(crate) fn run(mut self, worker: &mut dyn Worker) -> Report {
-        let (setup, began) = (self.setup.clone(), worker.now());
+        let (setup, began, cpu_time) = (self.setup.clone(), worker.now(), worker.cpu_time());
         let (runner, mut report) = (&mut GameRunner { setup: &setup, worker }, Report::default());
         match self.prepare(runner) {
             Ok(mut actor) => {
@@ -125,6 +126,7 @@ impl Visit {
             Err(why) => report.unreadable = why,
         }
         report.took = runner.worker.now().since(began);
+        report.cpu_time = runner.worker.cpu_time().since(cpu_time);
         report
     }
 

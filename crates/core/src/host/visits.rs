@@ -152,6 +152,8 @@ impl Host {
     ) {
         let Some(running) = self.scheduler.end(job) else { return cx.discard(report) };
         let (id, slot) = (running.actor, self.slots.get_mut(running.actor).expect("it is visited"));
+        cx.meter.mail += u64::from(report.turns);
+        cx.meter.turn_cpu += report.cpu_time;
         let usage = &mut slot.usage;
         usage.last_visit = report.took;
         usage.virtual_ends[running.lane as usize] += report.took;

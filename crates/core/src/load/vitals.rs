@@ -17,9 +17,12 @@ pub(crate) struct Vitals {
     pub(crate) commit: Duration,
     /// How late the latest pass of its event loop was, in an average tick.
     pub(crate) lateness: Duration,
-    /// The messages to and from actors that it handled, and the bytes that it wrote to its disk.
+    /// The turns that it ran and the news that it passed on to clients, and the bytes that it wrote
+    /// to its disk. Messages that merely arrive don't count, since a slow node is sent them again.
     pub(crate) mail: u64,
     pub(crate) bytes: u64,
+    /// The CPU time of those turns. By the clock, a starved node's actors all look hot.
+    pub(crate) turn_cpu: Duration,
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -48,6 +51,7 @@ pub(crate) struct Meter {
     pub(crate) commit: Mean,
     pub(crate) mail: u64,
     pub(crate) bytes: u64,
+    pub(crate) turn_cpu: Duration,
     sync: Mean,
     /// Of the ticks so far, and of this one.
     lateness: Mean,
@@ -85,6 +89,7 @@ impl Meter {
             lateness: self.lateness.take().unwrap_or_default(),
             mail: std::mem::take(&mut self.mail),
             bytes: std::mem::take(&mut self.bytes),
+            turn_cpu: std::mem::take(&mut self.turn_cpu),
         })
     }
 }

@@ -27,7 +27,7 @@ impl Node {
 
     pub(super) fn handle_traffic(&mut self, from: NodeId, traffic: Traffic) {
         let Self { cx, log, host, .. } = self;
-        cx.meter.mail += u64::from(matches!(traffic, Traffic::ToActor(_) | Traffic::ToGateway(_)));
+        cx.meter.mail += u64::from(matches!(traffic, Traffic::ToGateway(_)));
         match traffic {
             Traffic::ToActor(envelope) => {
                 let stray =
