@@ -128,7 +128,10 @@ impl Parts {
         let peers = Client::new(&self.address.to_string(), token.clone(), ca)?;
         let tls = tls.as_ref().map(tls::server_config).transpose()?;
         let node = Arc::new(Node::new(self.handle.clone(), self.metrics.clone(), peers));
-        let health_checks = routes::health_checks(node.clone());
+        let why = "this port needs TLS for all but health checks".into();
+        let refusal = crate::ClientError::Unreachable { address: self.address.to_string(), why };
+        let refuse = async move || (axum::http::StatusCode::NOT_FOUND, axum::Json(refusal));
+        let health_checks = routes::health_checks(node.clone()).fallback(refuse);
         let router = routes::router(node, token.clone());
         Ok(Site { token, tls: tls.map(|tls| Arc::new(tls).into()), router, health_checks })
     }
