@@ -20,7 +20,8 @@ const TIME_TO_BOUNCE: Duration = Duration::from_secs(45);
 
 #[test]
 fn hot_rooms_leave_a_busy_node_and_do_not_bounce_though_another_is_idle() -> Result<()> {
-    let stage = Stage::start(plan(4, &[]))?;
+    // One player stands for the crowds of three rooms.
+    let stage = Stage::start(plan(4, &["limits.player.messages_per_second=100000"]))?;
     let rooms = ["a", "b", "c"].map(Ledger::at);
     let (stop, stopped) = watch::channel(false);
     let mut players = Vec::new();

@@ -97,7 +97,7 @@ fn a_blocked_drain_shows_whoever_ordered_it() -> Result<()> {
     reports(&cluster, "n2: it was told to stop, and its drain is blocked: 1 clients")?;
     let status = decant(&cluster, "status --json").json(6)?;
     for node in ["n1", "n2"] {
-        has(&status["drains"][node]["blocked"].to_string(), "would cut them")?;
+        has(&status["drains"][node]["blocked"].to_string(), "closed just before the deadline")?;
     }
 
     drop(players);
