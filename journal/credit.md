@@ -25,6 +25,20 @@ An attach that nobody has paid for brings at most 16 KB. That covers what a clie
 What actors keep is bounded at their owner (`host/hoards.rs`), since a subject's sessions may come through any number of gateways, and a gateway
 sees nothing of a session that is away.
 
+A slow node must not be sent more than it can hold, by any number of gateways. So each gateway has a part of a pool for every owner, and tells the libraries to narrow the
+windows of the channels to one that is behind (`gateway/window.rs`). On `slow-owner.toml`, on VMs of 8 cores, the largest node had:
+
+| design | MB |
+| --- | --- |
+| no windows | 1,379 |
+| windows that open fully at the first acknowledgement | 736 |
+| windows that double once a tick | 617, 668, 686 |
+| and only a window of bytes for a slow replica, whose link's queue had held 284 MB in a heap profile | 603 to 715 in six runs |
+| and the edge's bounds, below | 520 to 564 in seven runs |
+
+The replica's window didn't lower the peak, which is another node's. It stays because nothing else bounds that queue. While the slow node is starved it has at most 340 MB.
+Its peak comes in the two seconds after it gets its CPU back, and takes in all that waited: 94 MB in its links' queues, 59 from clients, 53 from peers and 64 of letters.
+
 ## Options that lost
 
 - **A fixed window for each connection.** Small enough for 18,000 connections, it starves a backend; large enough for that, it bounds nothing. So
