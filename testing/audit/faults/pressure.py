@@ -60,7 +60,7 @@ def deadline_missed(stage):
 
 
 def starved(stage, then):
-    """A node gets an eighth of the CPU time that it used. It must be named, and lose neither its id nor a connection."""
+    """A node gets an eighth of the CPU time that it used. It must be named, empty itself, and lose neither its id nor a connection."""
     cluster = stage.cluster
 
     def is_named(node):
@@ -84,7 +84,10 @@ def starved(stage, then):
                 stage.sleep(0, 10)
                 stage.kill(other)
             stage.sleep(max(LOST_FOR_S, since + STARVED_S - time.time()))
-            stage.say(f"{node} is {(cluster.get(node, '/v1/status') or {}).get('health')}")
+            health = wait_for(lambda: (cluster.get(node, "/v1/status") or {}).get("health"), NAMED_S) or {}
+            stage.say(f"{node} is {health}")
+            if then == "calm" and health.get("state") != "emptying":
+                stage.flag("sick", f"{node} doesn't empty itself after {STARVED_S} s: {health}")
     stage.sleep(2)
 
 
