@@ -80,16 +80,18 @@ impl Meter {
         }
     }
 
-    pub(crate) fn end_round(&mut self, round_trip: Duration, now: Instant) -> Vitals {
+    /// A slow loop ends its rounds late, so its work is divided by the `stretch` of this one.
+    pub(crate) fn end_round(&mut self, round_trip: Duration, stretch: f64, now: Instant) -> Vitals {
+        let per_round = |count: &mut u64| (std::mem::take(count) as f64 / stretch) as u64;
         let unsynced = self.syncing.map(|(_, since)| now.since(since));
         *self.last.insert(Vitals {
             round_trip,
             sync: self.sync.take().or(unsynced).unwrap_or_default(),
             commit: self.commit.take().unwrap_or_default(),
             lateness: self.lateness.take().unwrap_or_default(),
-            mail: std::mem::take(&mut self.mail),
-            bytes: std::mem::take(&mut self.bytes),
-            turn_cpu: std::mem::take(&mut self.turn_cpu),
+            mail: per_round(&mut self.mail),
+            bytes: per_round(&mut self.bytes),
+            turn_cpu: std::mem::take(&mut self.turn_cpu).div_f64(stretch),
         })
     }
 }

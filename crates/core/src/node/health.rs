@@ -20,9 +20,11 @@ impl Node {
         // A round ends by the clock, since a slow loop has few ticks. The next one begins only then,
         // so that a freeze is one bad round however long it lasts.
         let now = self.cx.now.instant;
-        if now.since(self.round_began) + TICK / 2 >= self.cx.config.tuning.health.checkup_every {
+        let (took, planned) =
+            (now.since(self.round_began), self.cx.config.tuning.health.checkup_every);
+        if took + TICK / 2 >= planned {
             self.round_began = now;
-            self.check_up();
+            self.check_up(took.div_duration_f64(planned));
         }
         if !self.is_emptying_itself() && self.checkup.is_emptying() {
             self.checkup.end_emptying();
@@ -42,11 +44,11 @@ impl Node {
         }
     }
 
-    fn check_up(&mut self) {
+    fn check_up(&mut self, stretch: f64) {
         let Self { cx, host, checkup, .. } = self;
         let (round_trip, peers) = self.liveness.end_round(cx);
         let now = cx.now.instant;
-        let mine = cx.meter.end_round(round_trip, now);
+        let mine = cx.meter.end_round(round_trip, stretch, now);
         let is_crowded = host.load().cpu as f64 > Load::capacity(&cx.config).cpu as f64 * CROWDED;
         let is_hot = is_crowded || host.census.loads.heavy().any(|(_, it)| it.cpu >= MOVES_ALONE);
         let was_sick = checkup.is_sick();
