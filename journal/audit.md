@@ -254,3 +254,38 @@ The same reader checked the tests that had been changed since the last round. Th
 - The test of a large backup had dropped its time limit for the restore, as well as for the setup that needed that.
 - The mutant `snapshot-during-a-copy` had been widened to remove the guard everywhere. The old one, which removes it in one place, survived all 59 tests of the simulator's library.
   It is back as `own-snapshot-during-a-copy`, with a story that catches it. The story with a quick actor is back too.
+
+## Again, with deadlines, starved nodes, parked inputs and bursts
+
+Another reader added eight episodes, and taught the resuming client to probe a silent connection and to keep to windows. The runs shared a machine of 32 cores
+whose load was between 14 and 86. None lost, repeated or reordered a message, or showed a wrong state, two owners or a late drain. Three runs that only logged
+a starved node's vitals are left out.
+
+| programs | seed | what | acknowledged | faults, drains | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 7dfec9c | 3568876216 | standard, 69 episodes | 2,578,705 | 87, 69 | **failed** (19, 23, 24) |
+| | 486957250 | deadlines, bursts and parked inputs | 252,972 | 3, 6 | passed |
+| | 2158045657 | those, backlogs and attacks, without doors | 326,421 | 6, 8 | **failed** (24) |
+| | 1320898213 | starved to two fifths | 214,996 | 4, 1 | **failed** (24) |
+| | 351005976 | starved to an eighth | 279,717 | 4, 1 | **failed** (20, 24) |
+| with 4d8fe3d | 2245416093 | starved, and backlogs | 292,702 | 4, 1 | **failed** (24) |
+| 2993b69 | 2580923899 | starved | 92,688 | 1, 0 | **failed** (21) |
+| f4f338f | 2762640825 | 24 episodes, without doors | 715,902 | 31, 19 | passed |
+| 33b9729 | 2750620413 | starved, four times | 326,935 | 4, 0 | passed |
+| b0f187e | 555251161 | the new episodes, backlogs and a hung turn | 509,115 | 8, 8 | passed |
+| | 2250334233 | 18 episodes, with a storm | 398,810 | 21, 5 | passed |
+| | 2403752418 | starved, three times; from here on it must empty itself | 251,491 | 3, 0 | **failed** (22) |
+| with 22 mended | 915652360 | starved, twice | 172,351 | 2, 0 | passed |
+| | 3323173320 | the same | 169,368 | 2, 0 | passed |
+| | 1898742105 | the same | 171,393 | 2, 0 | passed |
+
+19. **Letters that had waited for a halted sleeper ran 14 and 23 s after its object was put back,** though it answered others within 2 s. Probably that is because a sender
+    that the limit on resends refuses waits 4 s for its next chance, and senders that began to wait together fall due together. It is neither proved nor mended.
+20. **A starved node was named after 14 to 17 s,** since rounds were counted in ticks and it had few. They now end by the clock, and it takes 4 to 6 s.
+21. **A timer fired at least 48 ms early.** The wall clock was read later than the monotonic time that it was paired with, and a stall between the two put
+    an actor's clock ahead. That cause was found by reading. Both are now read together.
+22. **A starved node didn't empty itself,** since it seemed to have more work than its peers. Resends counted as its mail, its turns were timed by the clock,
+    and its rounds were up to half as long again as theirs. With the first two mended it emptied itself within 25 s in 5 tries of 8. Its work is now divided by the round's length.
+23. **A node at two fifths of its CPU time was not always named.** It only made larger batches, and committed within 13 ms. So the episode now leaves it an eighth.
+24. **The audit itself was wrong,** as in 23. `backlog` sent 5,000 messages a second as one player, who may now send 500, so it is a backend. An empty node that
+    is sick is owed no share. And the client once gave up a connection that had spoken again, probably because Python's `wait_for` swallowed a cancellation.
