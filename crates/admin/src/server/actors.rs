@@ -18,8 +18,9 @@ use crate::ClientError;
 const PAGE_ACTORS: usize = 500;
 const PAGE_TIME: Duration = Duration::from_secs(1);
 /// How many nodes are asked in turn, while the actor keeps moving ahead of the command.
-const MOST_HOPS: u32 = 6;
+const MOST_HOPS: u32 = 32;
 /// Nodes learn of a move at different times, and may redirect to each other until all have.
+/// The pause doesn't grow, or an actor that moves often would be gone again after each.
 const PAUSE_PER_HOP: Duration = Duration::from_millis(20);
 
 impl Node {
@@ -111,6 +112,6 @@ impl Node {
 
 async fn sleep_before(hop: u32) {
     if hop > 0 {
-        sleep(PAUSE_PER_HOP * hop).await;
+        sleep(PAUSE_PER_HOP).await;
     }
 }
