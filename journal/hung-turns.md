@@ -34,3 +34,11 @@ that is the first ever to be that slow, just then: its player is barred from tha
 | A thousand accounts, two messages each | About 1,050 turns hang, and all are refused after 7 s. An honest player's message to that handler waits as long. No node restarts. |
 
 That last attack at first grew the node by 108 MB. A hung thread's stack took 25 KB, and most of the rest was its cache in jemalloc. Now a thread gets a cache only once it has done some work.
+
+## What bystanders still notice
+
+A hundred accounts, a new one every 100 ms, each hang two turns. On four VMs of 8 cores the bystanders' p99 went from about 3 ms to 25, 37, 38 and 39 ms, where the goal is at most twice.
+The messages that the ration held back are tried again together, and each takes a worker's share for the 10 ms until it is overdue.
+
+Trying them in the slow lane gave 5, 5, 9 and 22 ms. But that lane waits 250 ms before a turn is overdue, so under a thousand accounts an honest user of the handler waited 28 s in place of 7, and once
+longer than its test allows. We kept the shorter outage, and the other design is [an attempt](attempts/postponed-in-the-slow-lane.patch). A lane of its own, with the quick lane's 10 ms, may give both.
