@@ -12,7 +12,7 @@ relied on. `Context` had 25 fields, and any part could change nearly all of them
 | The view held the doors' records, and the gateway asked the doors for URLs. | `cluster/door_record.rs` and `gateway` |
 | The rule for resending used the context, which held its state. | The rule is in `mail/resend.rs`, and the context applies it. |
 
-**The check** is `crates/core/tests/layers.rs`, which lists the allowed order. It reads tokens, because a regular expression misses
+**The check** is `testing/layers`, to which `tests/layers.rs` in core and in the node each give the allowed order. It reads tokens, because a regular expression misses
 nested `use` trees and chains of `super`, and trips over comments. A crate for each layer would let the compiler check the order, but
 most items would have to become public, and the enum of peers' messages would still tie all layers together. That was not tried.
 

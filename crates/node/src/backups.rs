@@ -12,9 +12,7 @@ use decant_objects::{Objects, Options};
 
 use crate::tuning::startup::{RETRY, WRITES_IN_A_TXN};
 use crate::{
-    Config, ConfigError,
-    admission::value,
-    config::Snapshots,
+    config::{Config, ConfigError, Snapshots},
     inbox::{Inbox, Input},
 };
 
@@ -62,8 +60,8 @@ impl Backups {
         me: &Identity,
     ) -> Result<(), ConfigError> {
         // In this order, because a cluster is founded only after it was restored.
-        let is_founded = value(directory, FOUNDED).is_some();
-        let Some(url) = self.restore_from.as_ref().filter(|_| value(directory, RESTORED).is_none())
+        let is_founded = directory.value(FOUNDED).is_some();
+        let Some(url) = self.restore_from.as_ref().filter(|_| directory.value(RESTORED).is_none())
         else {
             return Ok(());
         };

@@ -9,7 +9,10 @@ use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio::{sync::watch, time::timeout};
 
 use crate::tuning::startup::STORE_TIME;
-use crate::{Config, config::Secrets, files::FileBudget, start};
+use crate::{
+    config::{Config, Secrets},
+    files::FileBudget,
+};
 
 #[derive(Clone)]
 pub(crate) struct Examiner {
@@ -30,7 +33,7 @@ impl Examiner {
         let settings = Checkup {
             balancer: config.balancer.as_ref().map(|balancer| balancer.describe()),
             wanted_connections: config.limits.connections as u64,
-            max_connections: start::max_connections(config, files) as u64,
+            max_connections: files.max_connections(config) as u64,
             ..Checkup::default()
         };
         Self { settings, secrets, etcd: config.etcd(), objects }

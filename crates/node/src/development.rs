@@ -3,28 +3,25 @@
 use std::{
     env, fs,
     path::{Path, PathBuf},
-    sync::OnceLock,
 };
 
 use decant_core::api::config::Identity;
 use decant_credentials::{Claims, Credentials};
 
 use crate::tuning::credentials::TOKEN_LIFE;
-use crate::{App, Config, ConfigError, Error, Mode, config::Snapshots, in_process, start::Started};
+use crate::{
+    config::{Config, ConfigError, Mode, Snapshots},
+    error::Error,
+    process,
+    start::{App, Started, in_process},
+};
 
 /// Hands the folder on when the process restarts itself, so that tokens and actors survive that.
 const FOLDER_VARIABLE: &str = "DECANT_DEVELOPMENT_FOLDER";
 
-static FOLDER: OnceLock<PathBuf> = OnceLock::new();
-
-#[cfg(unix)]
-pub(crate) fn inheritance() -> Option<(&'static str, &'static PathBuf)> {
-    FOLDER.get().map(|folder| (FOLDER_VARIABLE, folder))
-}
-
 /// With no folder to keep, the run begins empty and leaves nothing behind.
 pub(crate) fn run(port: u16, kept: Option<PathBuf>, app: App) -> Result<(), Error> {
-    crate::process::keep_files_private();
+    process::keep_files_private();
     let is_kept = kept.is_some();
     let folder = match kept.or_else(|| env::var_os(FOLDER_VARIABLE).map(PathBuf::from)) {
         Some(folder) => folder,
@@ -32,8 +29,8 @@ pub(crate) fn run(port: u16, kept: Option<PathBuf>, app: App) -> Result<(), Erro
     };
     let unusable = |why| ConfigError::key("--data", format!("{}: {why}", folder.display()));
     fs::create_dir_all(folder.join("snapshots")).map_err(unusable)?;
-    let folder = folder.canonicalize().map_err(unusable)?;
-    let folder = FOLDER.get_or_init(|| folder);
+    let folder = &folder.canonicalize().map_err(unusable)?;
+    process::hand_on(FOLDER_VARIABLE, folder.clone());
     if !folder.join("credentials").exists() {
         Credentials::generate(&[])?.write(&folder.join("credentials"))?;
     }

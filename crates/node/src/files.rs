@@ -3,8 +3,8 @@
 //! Anybody can connect to the clients', the peers' and the admin port. So each has a bound, and
 //! together they leave files for the links, the log, the directory and the game's effects.
 
-use crate::process;
-use crate::tuning::clients::RESERVED_FILES;
+use crate::tuning::clients::{PLACES_TO_REFUSE_IN, RESERVED_FILES};
+use crate::{config::Config, process};
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct FileBudget {
@@ -25,5 +25,12 @@ impl FileBudget {
             peer_handshakes: reserved / 2,
             admin_connections: reserved / 8,
         }
+    }
+
+    /// How many clients may be logged in: as many as are configured, and as there are files for.
+    pub(crate) fn max_connections(self, config: &Config) -> usize {
+        // The rest of what is set aside here is for the files that every node has open anyway.
+        let room = self.clients.saturating_sub(4 * PLACES_TO_REFUSE_IN).max(self.clients / 2);
+        config.limits.connections.min(room)
     }
 }

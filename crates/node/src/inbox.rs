@@ -2,7 +2,10 @@
 
 use std::{
     io, mem,
-    sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError},
+    sync::{
+        Arc, Condvar, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Instant,
 };
 
@@ -13,7 +16,7 @@ use decant_core::api::{
 use mio::{Registry, Token, Waker};
 use tokio::sync::oneshot;
 
-use crate::{clients::Gathered, peers::PeerTls};
+use crate::peers::PeerTls;
 
 pub(crate) type Replier = oneshot::Sender<Result<Reply, Refusal>>;
 
@@ -29,6 +32,35 @@ pub(crate) enum Input {
     Exit,
     /// End the loop and the process, because another thread has failed.
     Failed(io::Error),
+}
+
+/// What clients did in one pass.
+pub(crate) struct Gathered {
+    pub(crate) events: Vec<Event>,
+    /// The commit that they were read for. Until then the event loop has nothing better to do.
+    pub(crate) commit_at: Option<Instant>,
+    bytes: usize,
+    untaken: Arc<AtomicUsize>,
+}
+
+impl Gathered {
+    /// Counts its size in `untaken` until it is dropped.
+    pub(crate) fn new(
+        events: Vec<Event>,
+        commit_at: Option<Instant>,
+        message_bytes: usize,
+        untaken: Arc<AtomicUsize>,
+    ) -> Self {
+        let bytes = message_bytes + mem::size_of_val(&events[..]);
+        untaken.fetch_add(bytes, Relaxed);
+        Self { events, commit_at, bytes, untaken }
+    }
+}
+
+impl Drop for Gathered {
+    fn drop(&mut self) {
+        self.untaken.fetch_sub(self.bytes, Relaxed);
+    }
 }
 
 pub(crate) type Inbox = Queue<Input>;

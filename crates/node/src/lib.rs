@@ -29,8 +29,10 @@ mod config;
 mod credentials;
 mod development;
 mod effects;
+mod error;
 mod event_loop;
 mod files;
+mod findings;
 mod health;
 mod inbox;
 mod logging;
@@ -45,59 +47,15 @@ mod start;
 mod tuning;
 mod workers;
 
-use std::{panic, path::PathBuf, process::ExitCode, sync::Arc, thread};
+use std::{path::PathBuf, process::ExitCode};
 
 use clap::{ArgGroup, Parser};
+use config::Mode;
 pub use config::{Config, ConfigError};
-use decant_core::api::game::Game;
 pub use effects::EffectRunner;
-use start::Started;
-
-use crate::tuning::workers::STACK_BYTES;
-
-/// What a node runs.
-pub struct App {
-    /// The actors.
-    pub game: Arc<dyn Game + Send + Sync>,
-    /// Only the same version replays a turn.
-    pub version: u32,
-    /// The shapes of its states and messages.
-    pub schema: decant_schema::Schema,
-    /// The outside work.
-    pub effects: Arc<dyn EffectRunner>,
-}
-
-/// Why a node could not start, or had to stop.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// A key is wrong, or what it names can't be used.
-    #[error(transparent)]
-    Config(#[from] ConfigError),
-    /// The directory's settings or files can't be used. One that is merely down is waited for.
-    #[error("directory: {0}")]
-    Directory(#[from] decant_directory::Error),
-    /// The object store doesn't answer, and this node has never read the cluster's marker there.
-    #[error("can't use the object store {0}; check [snapshots], and that the store is up")]
-    Snapshots(String),
-    /// Development mode can't make its keys.
-    #[error(transparent)]
-    Credentials(#[from] decant_credentials::CredentialsError),
-    /// A cluster's node needs code that this build doesn't have.
-    #[error(
-        "this program runs only with --dev; for a cluster, build it for Linux with the feature \
-         `linux` of decant, which is on by default"
-    )]
-    DevelopmentOnly,
-    /// The system refused a thread, a file or a timer.
-    #[error(transparent)]
-    System(#[from] std::io::Error),
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Mode {
-    Cluster,
-    Development,
-}
+pub use error::Error;
+pub use start::App;
+use start::{Started, in_process};
 
 /// Runs one node of this game's cluster. SIGTERM drains it, and then ends it.
 #[derive(Parser)]
@@ -139,26 +97,4 @@ pub fn run(config: Config, app: App) -> Result<(), Error> {
     }
     process::keep_files_private();
     in_process(&config, || Started::new(&config, Mode::Cluster, app)?.run())
-}
-
-/// Sets up what the whole process shares.
-fn in_process(
-    config: &Config,
-    run: impl FnOnce() -> Result<(), Error> + Send,
-) -> Result<(), Error> {
-    let _logs = logging::start(&config.log);
-    workers::quieten_panics_in_turns();
-    outside_tokio(run)
-}
-
-/// A thread that is inside a Tokio runtime, as under `#[tokio::main]`, may not wait for the node's
-/// own runtimes. The node then gets a new thread, and this one waits for that.
-fn outside_tokio(run: impl FnOnce() -> Result<(), Error> + Send) -> Result<(), Error> {
-    if tokio::runtime::Handle::try_current().is_err() {
-        return run();
-    }
-    thread::scope(|scope| {
-        let node = thread::Builder::new().name("node".into()).stack_size(STACK_BYTES);
-        node.spawn_scoped(scope, run)?.join().unwrap_or_else(|panic| panic::resume_unwind(panic))
-    })
 }

@@ -1,12 +1,25 @@
 //! The process itself: its limits, and starting it anew.
 
-use std::env;
+use std::{env, io, path::PathBuf, sync::OnceLock};
 
 use crate::logging;
 use crate::tuning::clients::USUAL_FILE_LIMIT;
 
 /// Tells the next run in this process why the last one ended.
 const REASON_VARIABLE: &str = "DECANT_RESTARTED_BECAUSE";
+
+/// A variable that the next run in this process gets.
+static HANDED_ON: OnceLock<(&str, PathBuf)> = OnceLock::new();
+
+/// Has a restart set this variable. Only the first call counts.
+pub(crate) fn hand_on(variable: &'static str, folder: PathBuf) {
+    HANDED_ON.get_or_init(|| (variable, folder));
+}
+
+/// A number from the system's own source of randomness.
+pub(crate) fn random() -> io::Result<u64> {
+    Ok(getrandom::u64()?)
+}
 
 /// Why the node restarted itself, unless somebody else started this run.
 pub(crate) fn last_restart() -> Option<String> {
@@ -34,7 +47,7 @@ pub(crate) fn keep_files_private() {
 /// Takes all capabilities from the calling thread for good, and so from the threads and programs
 /// that it starts.
 #[cfg(linux)]
-pub(crate) fn drop_capabilities() -> std::io::Result<()> {
+pub(crate) fn drop_capabilities() -> io::Result<()> {
     use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities, set_no_new_privs};
 
     // Otherwise a program that root starts would get them all back.
@@ -61,7 +74,7 @@ pub(crate) fn restart(reason: &str) -> ! {
     command.arg0(arguments.next().unwrap_or_default()).args(arguments);
     // A reason may quote a client, and a variable can't hold every text.
     command.env(REASON_VARIABLE, reason.replace('\0', "").chars().take(500).collect::<String>());
-    let why = command.envs(crate::development::inheritance()).exec();
+    let why = command.envs(HANDED_ON.get().cloned()).exec();
     eprintln!("error: can't restart: {why}");
     std::process::exit(1)
 }

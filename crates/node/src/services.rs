@@ -27,13 +27,13 @@ use tokio::{
 };
 
 use crate::{
-    Config, ConfigError, Error, Mode,
     admission::{Admission, Gate, SnapshotStore},
     backups::Backups,
     checkup::Examiner,
-    config::Secrets,
-    credentials::Findings,
+    config::{Config, ConfigError, Mode, Secrets},
+    error::Error,
     files::FileBudget,
+    findings::Findings,
     health::Health,
     inbox::{Inbox, Input},
     logging, process,

@@ -1,10 +1,10 @@
 //! Puts a node together.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{net::SocketAddr, panic, sync::Arc, thread, time::Duration};
 
 use decant_core::{
     Node,
-    api::{Event, PeerMessage, config::Identity},
+    api::{Event, PeerMessage, config::Identity, game::Game},
     ids::{AddressKey, NodeId},
 };
 use decant_edge::{DoorConfig, Edge, EdgeConfig, StartError};
@@ -12,23 +12,38 @@ use decant_store::Store;
 use mio::Registry;
 
 use crate::tuning::clients::{MAX_HELLO_BYTES, PLACES_TO_REFUSE_IN};
+use crate::tuning::workers::STACK_BYTES;
 use crate::{
-    App, Config, ConfigError, Error, Mode,
     clients::{ClientLoop, Meters, SOCKET_TOKENS, Translator},
     clock::Clock,
-    config::Secrets,
+    config::{Config, ConfigError, Mode, Secrets},
     credentials::Upkeep,
-    effects::Effects,
+    effects::{EffectRunner, Effects},
+    error::Error,
     event_loop::{Ending, EventLoop, Pending},
     files::FileBudget,
     health::Health,
     inbox::Input,
+    logging,
     peers::{Greeter, Patience, PeerTls, Peers},
+    process::random,
     relay,
     services::Services,
     sleeper::Sleeper,
-    workers::Workers,
+    workers::{self, Workers},
 };
+
+/// What a node runs.
+pub struct App {
+    /// The actors.
+    pub game: Arc<dyn Game + Send + Sync>,
+    /// Only the same version replays a turn.
+    pub version: u32,
+    /// The shapes of its states and messages.
+    pub schema: decant_schema::Schema,
+    /// The outside work.
+    pub effects: Arc<dyn EffectRunner>,
+}
 
 /// A node that listens, and is about to join its cluster.
 pub(crate) struct Started {
@@ -62,7 +77,7 @@ impl Started {
         let (credentials, logins) =
             Upkeep::start(config, &services, inbox.clone(), client_loop.commands())
                 .inspect_err(|_| health.finish())?;
-        let meters = Meters::new(config.limits.access(), max_connections(config, files));
+        let meters = Meters::new(config.limits.access(), files.max_connections(config));
 
         let identity = Identity {
             id,
@@ -146,8 +161,26 @@ impl Started {
     }
 }
 
-pub(crate) fn random() -> io::Result<u64> {
-    Ok(getrandom::u64()?)
+/// Sets up what the whole process shares.
+pub(crate) fn in_process(
+    config: &Config,
+    run: impl FnOnce() -> Result<(), Error> + Send,
+) -> Result<(), Error> {
+    let _logs = logging::start(&config.log);
+    workers::quieten_panics_in_turns();
+    outside_tokio(run)
+}
+
+/// A thread that is inside a Tokio runtime, as under `#[tokio::main]`, may not wait for the node's
+/// own runtimes. The node then gets a new thread, and this one waits for that.
+fn outside_tokio(run: impl FnOnce() -> Result<(), Error> + Send) -> Result<(), Error> {
+    if tokio::runtime::Handle::try_current().is_err() {
+        return run();
+    }
+    thread::scope(|scope| {
+        let node = thread::Builder::new().name("node".into()).stack_size(STACK_BYTES);
+        node.spawn_scoped(scope, run)?.join().unwrap_or_else(|panic| panic::resume_unwind(panic))
+    })
 }
 
 fn listen_for_peers(
@@ -165,20 +198,13 @@ fn listen_for_peers(
     })
 }
 
-/// How many clients may be logged in: as many as are configured, and as there are files for.
-pub(crate) fn max_connections(config: &Config, files: FileBudget) -> usize {
-    // The rest of what is set aside here is for the files that every node has open anyway.
-    let room = files.clients.saturating_sub(4 * PLACES_TO_REFUSE_IN).max(files.clients / 2);
-    config.limits.connections.min(room)
-}
-
 fn listen_for_clients(
     config: &Config,
     secrets: &Secrets,
     files: FileBudget,
     registry: &Registry,
 ) -> Result<Edge, Error> {
-    let connections = max_connections(config, files);
+    let connections = files.max_connections(config);
     if connections < config.limits.connections {
         tracing::info!(connections, "the limit on open files caps the connections");
     }

@@ -83,6 +83,11 @@ impl Directory {
         outcome.await.unwrap_or(Outcome::Unknown)
     }
 
+    /// The value of a key, as of the last event.
+    pub fn value(&self, key: &str) -> Option<String> {
+        self.shared.memory().view.as_ref()?.entries.get(key).cloned()
+    }
+
     /// The keys that start with `prefix`, as of the last event.
     pub fn entries(&self, prefix: &str) -> Vec<(String, String)> {
         let memory = self.shared.memory();

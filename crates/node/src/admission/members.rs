@@ -19,9 +19,8 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::value;
 use crate::tuning::startup::{ANSWER_TIME, LOOK_GAP};
-use crate::{ConfigError, health::Health, process};
+use crate::{config::ConfigError, health::Health, process};
 
 /// `roll-call/NAME/ASKER` holds a [`Call`] for a second at most.
 pub(super) const ROLL_CALL: &str = "roll-call/";
@@ -56,7 +55,7 @@ pub(super) fn identity(directory: &Directory, node: NodeId) -> Option<Identity> 
     struct Record {
         identity: Identity,
     }
-    let record = value(directory, &format!("{MEMBER}{node}"))?;
+    let record = directory.value(&format!("{MEMBER}{node}"))?;
     serde_json::from_str(&record).ok().map(|record: Record| record.identity)
 }
 
@@ -103,17 +102,17 @@ async fn answers(directory: &Directory, me: &Identity, holder: NodeId) -> bool {
     let call = Call { to: holder, from: me.peer_address.clone(), answered: false };
     let write = |value| Txn { expect: Vec::new(), write: vec![(key.clone(), value)] };
     let live = format!("{LIVE}{}", me.name);
-    let (held, answer) = (value(directory, &live), call.answer());
+    let (held, answer) = (directory.value(&live), call.answer());
 
     directory.transact(write(call.encode())).await;
     let until = Instant::now() + ANSWER_TIME;
-    while value(directory, &key) != answer
-        && value(directory, &live) == held
+    while directory.value(&key) != answer
+        && directory.value(&live) == held
         && Instant::now() < until
     {
         sleep(LOOK_GAP).await;
     }
-    let answered = value(directory, &key) == answer;
+    let answered = directory.value(&key) == answer;
     directory.transact(write(None)).await;
     answered
 }

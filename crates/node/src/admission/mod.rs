@@ -22,8 +22,9 @@ use tokio::{sync::Notify, time::sleep};
 pub(crate) use self::snapshots::SnapshotStore;
 use crate::tuning::startup::LOOK_GAP;
 use crate::{
-    Error, Mode,
     backups::Backups,
+    config::Mode,
+    error::Error,
     health::Health,
     inbox::{Inbox, Input},
 };
@@ -109,9 +110,4 @@ impl Admission {
         release::note(me, data_dir);
         Ok(())
     }
-}
-
-/// The value of a key, as of the directory's last event.
-pub(crate) fn value(directory: &Directory, key: &str) -> Option<String> {
-    directory.entries(key).into_iter().find(|entry| entry.0 == key).map(|entry| entry.1)
 }

@@ -13,7 +13,7 @@ use decant_directory::Directory;
 use serde::Deserialize;
 
 use super::members;
-use crate::ConfigError;
+use crate::config::ConfigError;
 
 /// Holds the identity of the last run that joined from this data folder.
 const NOTE_FILE: &str = "last-identity.json";

@@ -9,8 +9,8 @@ use decant_directory::Directory;
 use decant_schema::{History, Record, Schema};
 use tokio::time::sleep;
 
+use crate::config::{ConfigError, Mode};
 use crate::tuning::startup::{RECORD_BYTES, RETRY};
-use crate::{ConfigError, Mode};
 
 pub(super) async fn admit(
     directory: &Directory,

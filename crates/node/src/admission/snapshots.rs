@@ -15,13 +15,12 @@ use decant_objects::{Error as StoreError, Finished, Marker, Objects};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::value;
 use crate::tuning::startup::{NEW_NODE_TRIES_FOR, OLD_NODE_TRIES_FOR, RETRY};
 use crate::{
-    Config, ConfigError, Error,
+    config::{Config, ConfigError},
+    error::Error,
     inbox::{Inbox, Input},
-    process,
-    start::random,
+    process::{self, random},
 };
 
 /// The directory's key that names the cluster's marker. It is written once.
@@ -84,7 +83,7 @@ impl SnapshotStore {
 
     /// Reads the marker that the directory names. The cluster's first node writes it.
     pub(super) async fn recognise(&self, directory: &Directory, cluster: u64) -> Result<(), Error> {
-        let named = match value(directory, MARKER_KEY) {
+        let named = match directory.value(MARKER_KEY) {
             Some(named) => named,
             None => self.propose(directory, cluster).await?,
         };

@@ -10,7 +10,7 @@ mod reading;
 mod translator;
 
 use std::{
-    io, mem,
+    io,
     ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::{
@@ -23,7 +23,6 @@ use std::{
 
 use decant_core::{
     api::{
-        Event,
         client::ClientAction,
         door::{DoorAction, Ownership},
         trust::Trust,
@@ -42,9 +41,9 @@ pub(crate) use self::{
 };
 use crate::tuning::clients::{UNTAKEN_BYTES, UNTAKEN_WAIT};
 use crate::{
-    Config,
     clock::Clock,
-    inbox::{Inbox, Input, Queue},
+    config::Config,
+    inbox::{Gathered, Inbox, Input, Queue},
     sleeper::Sleeper,
     stalls::Stopwatch,
 };
@@ -64,21 +63,6 @@ pub(crate) enum EdgeCommand {
     TokenKeys(Option<Keys>, Trust),
     ProviderKeys(Fetched),
     Stop,
-}
-
-/// What clients did in one pass.
-pub(crate) struct Gathered {
-    pub(crate) events: Vec<Event>,
-    /// The commit that they were read for. Until then the event loop has nothing better to do.
-    pub(crate) commit_at: Option<Instant>,
-    bytes: usize,
-    untaken: Arc<AtomicUsize>,
-}
-
-impl Drop for Gathered {
-    fn drop(&mut self) {
-        self.untaken.fetch_sub(self.bytes, Relaxed);
-    }
 }
 
 /// The event loop's handle on the thread. Dropping it closes every connection.
@@ -197,14 +181,8 @@ impl ClientLoop {
         }
         let commit_at = self.reading.take_cut();
         if !events.is_empty() {
-            bytes += mem::size_of_val(&events[..]);
-            self.untaken.fetch_add(bytes, Relaxed);
-            inbox.post(Input::Clients(Gathered {
-                events,
-                commit_at,
-                bytes,
-                untaken: self.untaken.clone(),
-            }));
+            let gathered = Gathered::new(events, commit_at, bytes, self.untaken.clone());
+            inbox.post(Input::Clients(gathered));
         }
     }
 

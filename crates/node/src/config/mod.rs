@@ -22,6 +22,13 @@ pub(crate) use secrets::{Certificates, Secrets};
 use serde::Deserialize;
 pub(crate) use snapshots::Snapshots;
 
+/// How the node was started: with a configuration, or with `--dev`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Mode {
+    Cluster,
+    Development,
+}
+
 /// The configuration can't be used.
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {

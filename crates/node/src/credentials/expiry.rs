@@ -4,7 +4,7 @@ use std::{ops::Range, time::SystemTime};
 
 use decant_credentials::validities;
 
-use super::Finding;
+use crate::findings::Finding;
 use crate::tuning::credentials::NOTICE;
 
 /// A chain ends with the first of its certificates that does.

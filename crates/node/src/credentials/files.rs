@@ -10,12 +10,12 @@ use decant_core::api::Event;
 use decant_edge::Certificate;
 use tokio::sync::watch;
 
-use super::{Finding, Findings, expiry};
+use super::expiry;
 use crate::tuning::credentials::INTERVAL;
 use crate::{
-    Config, ConfigError,
     clients::EdgeCommand,
-    config::Secrets,
+    config::{Config, ConfigError, Secrets},
+    findings::{Finding, Findings},
     inbox::{Inbox, Input, Queue},
     peers::PeerTls,
 };

@@ -10,12 +10,11 @@ use tokio::{
     time::{sleep_until, timeout},
 };
 
-use super::{Finding, Findings};
 use crate::tuning::credentials::{LEAST_GAP, MOST_BYTES, MOST_REDIRECTS, REQUEST_TIME, RETRY};
 use crate::{
-    ConfigError,
     clients::{EdgeCommand, Fetched},
-    config::{Oidc, is_safe_for_keys},
+    config::{ConfigError, Oidc, is_safe_for_keys},
+    findings::{Finding, Findings},
     inbox::Queue,
 };
 

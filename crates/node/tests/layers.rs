@@ -1,0 +1,23 @@
+//! Checks that the node's modules form layers: each may use only modules of lower layers.
+
+use decant_layers::{faults, sources};
+
+/// From the bottom to the top. Modules of one layer may not use each other.
+const LAYERS: &[&[&str]] = &[
+    &["tuning", "clock", "allocator", "findings"],
+    &["config", "stalls"],
+    &["error", "logging", "peers"],
+    &["process", "inbox"],
+    &["files", "health", "sleeper", "workers", "backups"],
+    &["admission", "checkup", "clients", "effects", "shutdown"],
+    &["services", "event_loop"],
+    &["credentials", "relay"],
+    &["start"],
+    &["development"],
+];
+
+#[test]
+fn every_module_uses_only_lower_layers() {
+    let faults = faults(&sources(env!("CARGO_MANIFEST_DIR")), LAYERS);
+    assert!(faults.is_empty(), "see LAYERS in {}:\n{}", file!(), faults.join("\n"));
+}
