@@ -33,9 +33,10 @@ impl Instant {
 
 impl WallTime {
     /// How long it is until the next multiple of `period`: more than zero, and at most `period`.
+    /// A period of zero needs no wait.
     pub fn until_multiple_of(self, period: Duration) -> Duration {
-        let period = micros(period).max(1);
-        Duration::from_micros(period - self.0 % period)
+        let period = micros(period);
+        Duration::from_micros(period - self.0.checked_rem(period).unwrap_or(0))
     }
 
     /// How long after `earlier` this is, or zero.
