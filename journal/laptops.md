@@ -30,7 +30,7 @@ These commands used Debian's `rustc-web` and `rust-web-src`. With rustup, `rustu
 export RUSTC=/usr/bin/rustc RUSTC_BOOTSTRAP=1
 
 # Needs gcc-mingw-w64-x86-64, nasm and wine64.
-CARGO_TARGET_X86_64_PC_WINDOWS_GNU_RUNNER=wine cargo test -Zbuild-std --target x86_64-pc-windows-gnu -p decant --tests
+CARGO_TARGET_X86_64_PC_WINDOWS_GNU_RUNNER=wine cargo test -Zbuild-std --target x86_64-pc-windows-gnu -p decant -p decant-testing --tests
 
 # No C compiler for macOS was at hand, so `true` stands in for it, and only the Rust is checked.
 CC_aarch64_apple_darwin=true AR_aarch64_apple_darwin=true cargo check -Zbuild-std --target aarch64-apple-darwin -p decant

@@ -49,26 +49,22 @@ impl Effects {
             schema.insert(Part::Effect { name: name.to_string() }, reader.clone());
         }
     }
+}
 
+impl EffectRunner for Effects {
     /// Runs the work once. Every failure is a panic inside the future, which a node answers by
     /// running it again: giving up would leave its actor waiting for ever.
-    pub(crate) fn attempt(&self, job: Job, work: decant_wire::Message) -> Attempt {
+    fn run(&self, actor: Address, id: EffectId, work: decant_wire::Message) -> Attempt {
         let worker = self.0.get(&*work.name).map(|(worker, _)| worker.clone());
         Box::pin(async move {
             let name = work.name;
             let Some(worker) = worker else {
                 panic!("the game has no effect {name:?}; add it with `Game::effect`");
             };
-            let running = worker(&work.body, job);
+            let running = worker(&work.body, Job { actor, id });
             running
                 .unwrap_or_else(|error| panic!("the effect {name:?} can't be read: {error}"))
                 .await
         })
-    }
-}
-
-impl EffectRunner for Effects {
-    fn run(&self, actor: Address, id: EffectId, work: decant_wire::Message) -> Attempt {
-        self.attempt(Job { actor, id }, work)
     }
 }

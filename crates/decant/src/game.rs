@@ -11,14 +11,13 @@ use crate::instance::Kind;
 use crate::state::{HEADER_BYTES, version_of};
 use crate::{Actor, Address, Code, Failure, Inbox, Job, Message, NodeError};
 
-/// Everything that a node runs. Build it in `main`, or hand it to a
-/// [`World`](crate::testing::World).
+/// Everything that a node runs. Build it in `main`, or hand it to a `World` of `decant-testing`.
 #[derive(Clone)]
 #[must_use = "a game does nothing until `main` is called"]
 pub struct Game {
     version: u32,
-    pub(crate) kinds: Kinds,
-    pub(crate) effects: Effects,
+    kinds: Kinds,
+    effects: Effects,
 }
 
 impl Game {
@@ -91,7 +90,7 @@ impl Game {
     ///
     /// It blocks the calling thread. That may be one of a Tokio runtime, as under `#[tokio::main]`.
     pub fn main(self) -> ExitCode {
-        decant_node::main(self.into_app())
+        decant_node::main(self.into())
     }
 
     /// Runs a node with this configuration file, for a game that has a command line of its own.
@@ -99,7 +98,7 @@ impl Game {
     /// The node takes the process over: it handles signals, and if the cluster gives it up it
     /// executes the program anew, with the same arguments.
     pub fn run(self, config: impl AsRef<Path>) -> Result<(), NodeError> {
-        decant_node::run(Config::load(config.as_ref())?, self.into_app())
+        decant_node::run(Config::load(config.as_ref())?, self.into())
     }
 
     /// The shapes of its states, messages and replies. A cluster refuses a build whose shapes
@@ -110,16 +109,19 @@ impl Game {
         self.effects.describe(&mut schema);
         schema
     }
+}
 
-    fn into_app(self) -> App {
-        let (schema, Self { version, kinds, effects }) = (self.schema(), self);
-        App { game: Arc::new(kinds), version, schema, effects: Arc::new(effects) }
+#[doc(hidden)]
+impl From<Game> for App {
+    fn from(game: Game) -> Self {
+        let (schema, Game { version, kinds, effects }) = (game.schema(), game);
+        Self { game: Arc::new(kinds), version, schema, effects: Arc::new(effects) }
     }
 }
 
 /// The game's kinds of actor, by name.
 #[derive(Clone, Default)]
-pub(crate) struct Kinds(BTreeMap<&'static str, Arc<dyn Kind>>);
+struct Kinds(BTreeMap<&'static str, Arc<dyn Kind>>);
 
 impl Kinds {
     fn of(&self, address: &Address) -> Result<Arc<dyn Kind>, String> {

@@ -26,8 +26,8 @@
 //! | waiting for any of these before it answers | [`HandleLater`] |
 //!
 //! A kind whose state is too large or too busy to save that often can choose
-//! [`REPLAY`](Actor::REPLAY), and its handlers must then be deterministic. The [`testing`] module
-//! checks each kind's rule on every turn of a unit test.
+//! [`REPLAY`](Actor::REPLAY), and its handlers must then be deterministic. The crate
+//! `decant-testing` checks each kind's rule on every turn of a unit test.
 //!
 //! A handler that panics fails that one message. Its sender is told, nothing that it sent leaves,
 //! and the state is as before it. A refusal that the game expects is better off as a `Result` in
@@ -37,17 +37,20 @@
 //! [goes back](HandleUndelivered) with its body. A timer, an effect's result or a letter that can't
 //! run is *parked* with its actor, shows in `decant status`, and runs once a build can run it.
 
+#![forbid(unsafe_code)]
+
 mod actor;
 mod context;
 mod effect;
 mod game;
 mod inbox;
 mod instance;
+#[doc(hidden)]
+pub mod internals;
 mod later;
 mod reference;
 mod shapes;
 mod state;
-pub mod testing;
 
 pub use actor::{Actor, Handle, HandleAnswer, HandleUndelivered};
 pub use context::{Backlogged, Context};

@@ -9,8 +9,8 @@ use arcade::room::{
     Board, Career, Cell, Direction, Left, Look, MATCH_SECONDS, Over, Step, Stepped, Taken,
 };
 use arcade::{Lobby, Player, Room};
-use decant::testing::{Session, World};
 use decant::{Actor, Code};
+use decant_testing::{Session, World};
 
 fn queue_up(world: &mut World, name: &str) -> Session<Player> {
     let session = world.join(&Player::at(name), name).unwrap();

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use auction::{Auction, Bid, Sold, Verdict};
-use decant::{Actor, Failure, Game, testing::World};
+use decant::{Actor, Failure, Game};
+use decant_testing::World;
 
 #[test]
 fn the_highest_bid_wins_after_thirty_quiet_seconds() -> Result<(), Failure> {

@@ -50,6 +50,7 @@ pub(crate) fn inspect(
         state: state.unwrap_or_default(),
         caveat,
         state_bytes: saved.len(),
+        saved,
         sessions: runtime.sessions.all.values().filter(|it| it.is_open()).count(),
         timers: runtime.timers.len(),
         effects: runtime.effects.len(),

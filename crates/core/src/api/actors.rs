@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use bytes::Bytes;
 use decant_wire::{Address, AddressError};
 use serde::{Deserialize, Serialize};
 
@@ -229,6 +230,9 @@ pub struct ActorContents {
     pub caveat: Option<String>,
     /// The size of the state, as saved.
     pub state_bytes: usize,
+    /// The state as it is saved. It doesn't leave the node's process.
+    #[serde(skip)]
+    pub saved: Bytes,
     /// How many sessions are open.
     pub sessions: usize,
     /// How many timers are set.

@@ -190,7 +190,7 @@ pub enum Output {
 
 /// Fails a turn that made a message over [`MAX_BODY_BYTES`]. One that no link can carry would be
 /// sent again for ever, and break the link each time.
-pub fn check_size(answer: Option<&Bytes>, outputs: &[Output]) -> Result<(), Failure> {
+pub(crate) fn check_size(answer: Option<&Bytes>, outputs: &[Output]) -> Result<(), Failure> {
     let sizes = outputs.iter().map(|output| match output {
         Output::Tell { message, .. }
         | Output::Push { message, .. }
@@ -212,12 +212,12 @@ pub fn check_size(answer: Option<&Bytes>, outputs: &[Output]) -> Result<(), Fail
 }
 
 /// Why a deferred ask failed, if its actor ended.
-pub fn ended_unanswered() -> Failure {
+pub(crate) fn ended_unanswered() -> Failure {
     Failure::new(Code::Ended, "the actor took the ask, and ended before it answered")
 }
 
 /// Why a deferred ask failed, if its time ran out.
-pub fn never_answered() -> Failure {
+pub(crate) fn never_answered() -> Failure {
     Failure::new(Code::Expired, "the actor took the ask, and did not answer it in time")
 }
 

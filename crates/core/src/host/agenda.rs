@@ -99,6 +99,10 @@ impl Agenda {
 }
 
 impl Host {
+    pub(crate) fn next_alarm(&self) -> Instant {
+        self.agenda.alarms.first().map_or(Instant::NEVER, |(rings, _)| *rings)
+    }
+
     pub(super) fn ring_alarms(&mut self, cx: &mut Context) {
         while let Some(&(due, id)) = self.agenda.alarms.first() {
             if due > cx.now.instant {

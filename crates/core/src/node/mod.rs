@@ -220,6 +220,12 @@ impl Node {
         self.cx.deadline()
     }
 
+    /// When time next gives one of its actors something to do. Until then the node has only its
+    /// upkeep, which a test's clock may skip.
+    pub fn next_alarm(&self) -> Instant {
+        self.host.next_alarm()
+    }
+
     fn tick(&mut self) {
         self.plan_pace();
         let cx = &mut self.cx;

@@ -3,9 +3,10 @@
 use std::{fs, panic::catch_unwind, thread};
 
 use anyhow::{Result, ensure};
-use decant::{Actor, Code, Game, testing::World};
+use decant::{Actor, Code, Game};
 use decant_e2e::hazards::gambler::{Act, Gamble, Gambler, Show, system_time};
 use decant_harness::crowd::Crowd;
+use decant_testing::World;
 
 use crate::support::{actors_on, await_no_problems, start};
 

@@ -3,10 +3,8 @@
 
 use std::time::Duration;
 
-use decant::{
-    Client, Game,
-    testing::{Session, World},
-};
+use decant::{Client, Game};
+use decant_testing::{Session, World};
 
 use super::{Check::*, *};
 use crate::{

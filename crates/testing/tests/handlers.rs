@@ -3,11 +3,11 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use decant::testing::{Session, World};
 use decant::{
     Actor, Address, Client, Code, Context, Failure, Game, Handle, HandleAnswer, Inbox, Job, Ref,
     SessionId, TimerId, message,
 };
+use decant_testing::{Session, World};
 use serde::{Deserialize, Serialize};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -26,6 +26,7 @@ enum Do {
     Cancel,
     Relay(Ref<Diary>, Note),
     Consult(Ref<Diary>, Note),
+    Mumble(Ref<Diary>),
     Fetch,
     Shout,
     Ramble,
@@ -98,6 +99,7 @@ impl Handle<Do> for Diary {
             Do::Consult(to, note) => {
                 cx.ask(&to, note, "answer".into()).expect("the receiver keeps up")
             }
+            Do::Mumble(to) => cx.tell(&to, Garbage(0.5)).expect("the receiver keeps up"),
             Do::Fetch => _ = cx.effect(Fetch),
             Do::Shout => cx.broadcast(&note("hear ye")),
             Do::Ramble => {
@@ -178,8 +180,14 @@ fn an_actor_starts_once_in_each_life_and_not_again_after_a_move() {
 fn neither_a_refused_client_nor_a_bad_message_starts_an_actor() {
     let (mut world, diary) = (World::new(game()), Diary::at("a"));
     assert_eq!(world.join(&diary, "troll").err(), Some(Failure::new(Code::Denied, "no trolls")));
-    assert_eq!(world.ask_as_actor(&diary, Garbage(0.5)).unwrap_err().code, Code::Malformed);
-    assert_eq!(world.ask_as_actor(&diary, Unlisted).unwrap_err().code, Code::Unknown);
+    assert!(world.state(&diary).is_none());
+
+    world.allow_warnings();
+    let bob = world.join(&Diary::at("b"), "bob").unwrap();
+    assert_eq!(world.ask(&bob, Garbage(0.5)).unwrap_err().code, Code::Malformed);
+    assert_eq!(world.ask(&bob, Unlisted).unwrap_err().code, Code::Unknown);
+    world.ask(&bob, Do::Mumble(diary.clone())).unwrap();
+    assert_eq!(world.parked(&diary).len(), 1);
     assert!(world.state(&diary).is_none());
 }
 

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use decant::testing::{Session, World};
 use decant::{
     Actor, Asker, Client, Code, Context, Failure, Game, Handle, HandleAnswer, HandleLater, Inbox,
     Ref, SessionId, message,
 };
+use decant_testing::{Session, World};
 use serde::{Deserialize, Serialize};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -18,7 +18,7 @@ struct Table {
 #[derive(Serialize, Deserialize)]
 enum Do {
     Broadcast(Option<String>, Note),
-    Push(String, Note),
+    Push(SessionId, String, Note),
     Release,
     End,
 }
@@ -72,7 +72,7 @@ impl Handle<Do> for Table {
         match order {
             Do::Broadcast(None, note) => cx.broadcast(&note),
             Do::Broadcast(Some(key), note) => cx.broadcast_newest(key, &note),
-            Do::Push(key, note) => cx.push_newest(SessionId(0), key, &note),
+            Do::Push(to, key, note) => cx.push_newest(to, key, &note),
             Do::Release => self.waiting.iter().for_each(|it| cx.answer(*it, "released".into())),
             Do::End => cx.end(),
         }
@@ -125,11 +125,11 @@ fn start() -> (World, Session<Table>, Session<Table>) {
 fn a_client_that_comes_back_gets_the_newest_of_each_key_and_all_else_in_order() {
     let (mut world, ann, bob) = start();
     world.drop_out(&ann);
-    world.ask(&bob, Do::Push("a".into(), Note(10))).unwrap();
+    world.ask(&bob, Do::Push(ann.id(), "a".into(), Note(10))).unwrap();
     for (number, key) in (0..).zip([Some("a"), Some("b"), None, Some("a"), None]) {
         world.ask(&bob, Do::Broadcast(key.map(Into::into), Note(number))).unwrap();
     }
-    world.ask(&bob, Do::Push("a".into(), Note(11))).unwrap();
+    world.ask(&bob, Do::Push(ann.id(), "a".into(), Note(11))).unwrap();
     assert_eq!(world.received::<Note>(&ann), []);
     world.come_back(&ann);
     assert_eq!(world.received::<Note>(&ann), [1, 2, 3, 4, 11].map(Note));
@@ -143,9 +143,11 @@ fn a_session_expires_only_if_its_client_stays_away() {
     world.drop_out(&bob);
     world.advance(Duration::from_secs(119));
     world.come_back(&bob);
-    world.advance(Duration::from_secs(2));
+    world.advance(Duration::from_secs(12));
     let news = world.state(&Table::at(1)).unwrap().news;
     assert_eq!(news, ["ann away", "bob away", "bob back", "ann Expired"]);
+    world.come_back(&ann);
+    assert_eq!(world.closed(&ann).unwrap().code, Code::Expired);
 }
 
 #[test]

@@ -1,6 +1,11 @@
-//! Unit tests for actors, with no cluster and a clock that the test turns.
+//! Unit tests for a game's actors, with no cluster and a clock that the test turns. Add this crate
+//! to the game's `[dev-dependencies]`.
 //!
-//! A [`World`] checks every turn, with no assertion of the test's own:
+//! A [`World`] is a real node, whose disk, directory and object store are in memory. Timers, letters,
+//! sessions, parking and the limits on sizes are those of a cluster with the default settings. It has
+//! no sockets or tokens, and it doesn't slow down a client that sends fast.
+//!
+//! It also checks every turn, with no assertion of the test's own:
 //!
 //! - An actor is saved and loaded after each turn, as if it moved every time. A state that doesn't
 //!   come back as it was fails the test, and a field that isn't saved is lost at once.
@@ -31,7 +36,7 @@
 //! # impl Handle<Boom> for Bomb {
 //! #     fn handle(&mut self, boom: Boom, cx: &mut Context<Self>) { cx.broadcast(&boom); cx.end(); }
 //! # }
-//! let mut world = testing::World::new(Game::new(1).actor::<Bomb>());
+//! let mut world = decant_testing::World::new(Game::new(1).actor::<Bomb>());
 //! let bomb = Bomb::at("red");
 //! let ann = world.join(&bomb, "ann")?;
 //!
@@ -44,44 +49,58 @@
 //! # Ok::<(), Failure>(())
 //! ```
 
+mod bodies;
 mod checked;
 mod clock;
-mod runtime;
-mod session;
+mod cluster;
+mod driver;
+mod envoy;
+mod player;
+mod storage;
 
+use std::cell::RefCell;
 use std::marker::PhantomData;
 use std::time::Duration;
 
-use decant_core::api::game::Sender;
-use decant_schema::Reader;
-use decant_wire::typed;
+use decant::{Actor, Client, Failure, Game, HandleLater, Message, Ref, SessionId};
+pub use decant_core::api::actors::{ParkedInput, ParkedSort};
 
-use self::runtime::Runtime;
-use crate::context::pack;
-use crate::state::State;
-use crate::{Actor, Client, Code, Failure, Game, HandleLater, Message, Ref, SessionId};
+use self::bodies::{pack, read};
+use self::driver::Driver;
 
 /// A game's actors in one thread. Each call returns once all the messages that it set off have run.
 ///
 /// # Panics
 ///
-/// When a check on a turn fails, and when a turn that no client or actor waits for fails, such as
-/// a timer's. A node would only log the latter.
+/// When a check on a turn fails, and when the node would warn its operator, as it does when a timer
+/// or a letter can't run and is parked. See [`allow_warnings`](Self::allow_warnings).
 pub struct World {
-    runtime: Runtime,
+    /// Even looking at an actor is work for its node.
+    driver: RefCell<Driver>,
+    /// The test's session with the actor that writes its letters, once it has needed one.
+    envoy: Option<usize>,
 }
 
 /// A test's session with one actor of the kind `A`.
 #[derive(Debug)]
 pub struct Session<A> {
     id: SessionId,
-    actor: Ref<A>,
+    player: usize,
+    actor: PhantomData<fn() -> A>,
+}
+
+impl<A> Session<A> {
+    /// What its actor knows it by.
+    pub fn id(&self) -> SessionId {
+        self.id
+    }
 }
 
 /// An ask of an `M`, whose answer [`World::answer`] gives once there is one.
 #[derive(Debug)]
 pub struct Pending<M> {
-    number: usize,
+    player: usize,
+    number: u64,
     message: PhantomData<fn() -> M>,
 }
 
@@ -91,9 +110,9 @@ impl World {
         Self::with_seed(game, 0)
     }
 
-    /// The same, with other values from [`Context::random`](crate::Context::random).
+    /// The same, with other values from [`Context::random`](decant::Context::random).
     pub fn with_seed(game: Game, seed: u64) -> Self {
-        Self { runtime: Runtime::new(game, seed) }
+        Self { driver: Driver::new(game, seed).into(), envoy: None }
     }
 
     /// Opens a subscribed session for the client whose token names `subject`.
@@ -108,35 +127,48 @@ impl World {
     /// Opens a session for any client, such as a backend.
     #[track_caller]
     pub fn join_as<A>(&mut self, actor: &Ref<A>, client: Client) -> Result<Session<A>, Failure> {
-        let id = self.runtime.join(actor.address(), client)?;
-        Ok(Session { id, actor: actor.clone() })
+        let driver = self.driver.get_mut();
+        let player = driver.join(actor.address(), client)?;
+        Ok(Session { id: driver.players[player].id(), player, actor: PhantomData })
     }
 
     /// Ends a session as its client would.
     #[track_caller]
     pub fn leave<A>(&mut self, session: Session<A>) {
-        self.runtime.leave(session.id, &Failure::new(Code::Left, "the client left"));
+        let driver = self.driver.get_mut();
+        driver.send(session.player, driver.players[session.player].leave());
     }
 
     /// Has a session's client drop out, which calls [`Actor::on_away`]. It receives nothing until
-    /// it [comes back](Self::come_back), and its session expires if that takes two minutes.
+    /// it [comes back](Self::come_back), and its session expires soon after two minutes.
     #[track_caller]
     pub fn drop_out<A>(&mut self, session: &Session<A>) {
-        self.runtime.drop_out(session.id);
+        let is_open = self.closed(session).is_none();
+        let driver = self.driver.get_mut();
+        match driver.connection_of(session.player) {
+            Some(connection) => driver.disconnect(connection),
+            None => assert!(!is_open, "this client is away already"),
+        }
     }
 
     /// Gives a client that dropped out what it has missed, but for the messages that
-    /// [newer ones replaced](crate::Context::broadcast_newest), and calls [`Actor::on_back`].
+    /// [newer ones replaced](decant::Context::broadcast_newest), and calls [`Actor::on_back`].
     #[track_caller]
     pub fn come_back<A>(&mut self, session: &Session<A>) {
-        self.runtime.come_back(session.id);
+        if self.closed(session).is_none() {
+            let driver = self.driver.get_mut();
+            let is_away = driver.connection_of(session.player).is_none();
+            assert!(is_away, "this client is not away; call `drop_out` first");
+            driver.connect(session.player);
+        }
     }
 
-    /// Makes every tell and ask to this actor fail with [`Backlogged`](crate::Backlogged), as if it
-    /// were halted or far behind, or lets it take mail again.
+    /// Makes every tell and ask to this actor fail with [`Backlogged`](decant::Backlogged), as if
+    /// it were halted or far behind, or lets it take mail again.
     pub fn set_backlogged<A>(&mut self, actor: &Ref<A>, is_backlogged: bool) {
-        self.runtime.backlogged.retain(|other| other != actor.address());
-        self.runtime.backlogged.extend(is_backlogged.then(|| actor.address().clone()));
+        let backlogged = &mut self.driver.get_mut().board.notes().backlogged;
+        backlogged.retain(|other| other != actor.address());
+        backlogged.extend(is_backlogged.then(|| actor.address().clone()));
     }
 
     /// Sends a message as a session's client, and returns the answer.
@@ -161,54 +193,74 @@ impl World {
         session: &Session<A>,
         message: M,
     ) -> Pending<M> {
-        let open = self.runtime.session(session.id);
-        let (client, is_away) = (open.client.clone(), open.kept.is_some());
-        assert!(!is_away, "{} is away, and can send nothing until `come_back`", client.subject);
-        self.send(&session.actor, Sender::Session(session.id, &client), &message)
+        self.send(session.player, pack(&message))
     }
 
     /// The answer to an ask that was [begun](Self::begin), if it has come.
     #[track_caller]
     pub fn answer<M: Message>(&self, ask: &Pending<M>) -> Option<Result<M::Reply, Failure>> {
-        Some(self.runtime.answers[ask.number].clone()?.map(|body| read(&body)))
+        let mut answer = self.driver.borrow().players[ask.player].answer(ask.number)?;
+        if self.envoy == Some(ask.player) {
+            answer = answer.and_then(|body| envoy::outcome(&body));
+        }
+        Some(answer.map(|body| read(&body)))
     }
 
-    /// Sends a message as another actor would, so an internal one too, and returns the answer.
+    /// Sends a message as another actor would, so an internal one too, and returns the answer. It
+    /// comes from `test/world`.
     #[track_caller]
     pub fn ask_as_actor<A: HandleLater<M>, M: Message>(
         &mut self,
         actor: &Ref<A>,
         message: M,
     ) -> Result<M::Reply, Failure> {
-        let from = "test/world".parse().expect("a valid address");
-        let pending = self.send(actor, Sender::Actor(&from), &message);
+        let envoy = *self.envoy.get_or_insert_with(|| {
+            let test =
+                Client { subject: envoy::ADDRESS.into(), backend: true, ..Client::default() };
+            let address = envoy::ADDRESS.parse().expect("a valid address");
+            self.driver.get_mut().join(&address, test).expect("it admits everybody")
+        });
+        let pending = self.send::<M>(envoy, envoy::errand(actor.address(), pack(&message)));
         self.expect_answer(&pending)
     }
 
     /// Takes the pushes and broadcasts of type `M` that a session has received, oldest first.
     #[track_caller]
     pub fn received<M: Message>(&mut self, session: &Session<impl Actor>) -> Vec<M> {
-        let unread = &mut self.runtime.session(session.id).unread;
+        let unread = &mut self.driver.get_mut().players[session.player].unread;
         let taken = unread.extract_if(.., |message| message.name == M::NAME);
         taken.map(|message| read(&message.body)).collect()
     }
 
-    /// Why the session is closed, if it is.
-    pub fn closed<A>(&mut self, session: &Session<A>) -> Option<Failure> {
-        self.runtime.session(session.id).closed.clone()
+    /// Why the session is closed, if it is. A client that is away finds out when it comes back.
+    pub fn closed<A>(&self, session: &Session<A>) -> Option<Failure> {
+        self.driver.borrow().players[session.player].closed.clone()
     }
 
     /// A copy of an actor's state, unless it hasn't started or has ended.
+    #[track_caller]
     pub fn state<A: Actor>(&self, actor: &Ref<A>) -> Option<A> {
-        let state = State::<A>::load(self.runtime.saved(actor.address())?, &Reader::of::<A>());
-        let state = state.unwrap_or_else(|why| panic!("{why}"));
-        state.started.then_some(state.actor)
+        let saved = self.driver.borrow_mut().show(actor.address()).saved;
+        decant::internals::load(&saved).unwrap_or_else(|why| panic!("{why}"))
+    }
+
+    /// Lets the test go on when the node warns of something, so that it can see what becomes of
+    /// [parked](Self::parked) inputs.
+    pub fn allow_warnings(&mut self) {
+        self.driver.get_mut().allows_warnings = true;
+    }
+
+    /// The timers, results and letters that couldn't run at an actor, oldest first, as
+    /// `decant parked` would show them.
+    #[track_caller]
+    pub fn parked<A>(&self, actor: &Ref<A>) -> Vec<ParkedInput> {
+        self.driver.borrow_mut().show(actor.address()).parked
     }
 
     /// Turns the clock forward, and fires the timers on the way, in order.
     #[track_caller]
     pub fn advance(&mut self, span: Duration) {
-        self.runtime.advance(span);
+        self.driver.get_mut().advance(span);
     }
 
     /// Runs the effects that wait, and hands each result to its actor. Each runs twice under one
@@ -220,20 +272,23 @@ impl World {
     /// If an effect panics.
     #[track_caller]
     pub fn run_effects(&mut self) {
-        self.runtime.run_effects();
+        self.driver.get_mut().run_effects();
     }
 
-    /// Moves every actor to a new node that runs `game`, at a higher generation. With a newer game
-    /// this tests [`Actor::migrate`]. If a state can't be loaded nothing moves, and the error says
-    /// why.
+    /// Drains the node into a new one that runs `game`, which takes a second or so of the world's
+    /// time. With a newer game this tests [`Actor::migrate`]. If a state can't be loaded nothing
+    /// moves, and the error says why.
+    #[track_caller]
     pub fn move_to(&mut self, game: Game) -> Result<(), String> {
-        self.runtime.move_to(game)
+        self.driver.get_mut().move_to(game)
     }
 
     #[track_caller]
-    fn send<A, M: Message>(&mut self, to: &Ref<A>, from: Sender, message: &M) -> Pending<M> {
-        let number = self.runtime.ask(to.address(), from, &pack(message));
-        Pending { number, message: PhantomData }
+    fn send<M>(&mut self, player: usize, message: decant_wire::Message) -> Pending<M> {
+        let driver = self.driver.get_mut();
+        let (number, frame) = driver.players[player].ask(message);
+        driver.send(player, frame);
+        Pending { player, number, message: PhantomData }
     }
 
     #[track_caller]
@@ -243,9 +298,4 @@ impl World {
         };
         answer
     }
-}
-
-fn read<T: serde::de::DeserializeOwned>(body: &[u8]) -> T {
-    typed::decode(body)
-        .unwrap_or_else(|error| panic!("a {} can't be read: {error}", std::any::type_name::<T>()))
 }

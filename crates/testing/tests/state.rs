@@ -1,11 +1,12 @@
 //! States across versions, and the mistakes that the test kit must catch.
 
 use std::collections::{HashMap, HashSet};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Instant, SystemTime};
 
-use decant::testing::World;
-use decant::{Actor, Code, Context, Game, Handle, Inbox, Saved, message};
+use decant::{Actor, Context, Game, Handle, Inbox, Saved, message};
+use decant_testing::World;
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -263,9 +264,12 @@ fn a_letter_with_a_field_of_a_newer_build_does_not_run_but_a_clients_message_doe
     }
 
     let mut world = World::new(Game::new(1).actor::<Jar>());
-    let why = world.ask_as_actor(&Jar::at(1), NewerTip { gems: 5 }).unwrap_err();
-    assert!(why.code == Code::Malformed && why.reason.contains("`gems`"), "{why}");
     let session = world.join(&Jar::at(1), "ann").unwrap();
     world.ask(&session, NewerTip { gems: 5 }).unwrap();
+    world.allow_warnings();
+    let letter = || world.ask_as_actor(&Jar::at(1), NewerTip { gems: 5 });
+    assert!(catch_unwind(AssertUnwindSafe(letter)).is_err(), "it gets no answer");
+    let why = &world.parked(&Jar::at(1))[0].why;
+    assert!(why.contains("`gems`"), "{why}");
     assert_eq!(world.state(&Jar::at(1)).unwrap().0, 1);
 }

@@ -19,7 +19,7 @@ static IS_WATCHED: LazyLock<bool> = LazyLock::new(|| {
 
 /// Runs `code`, and says whether it was seen to read the clock. Where that can't be seen, it first
 /// lets the clock go on to another millisecond, so that the reading at least differs from the last.
-pub(super) fn watching<T>(code: impl FnOnce() -> T) -> (T, bool) {
+pub(crate) fn watching<T>(code: impl FnOnce() -> T) -> (T, bool) {
     if !*IS_WATCHED {
         std::thread::sleep(Duration::from_millis(1));
     }
@@ -35,8 +35,8 @@ fn noticing<T>(code: impl FnOnce() -> T) -> (T, bool) {
 /// Redirects this program's calls of `clock_gettime` through a function that records them.
 ///
 /// A program calls the C library through a table of addresses, which the loader fills in and then
-/// makes read-only. Changing that table once a test needs it costs a real node nothing, whereas a
-/// symbol of our own would replace the function in every game.
+/// makes read-only. Changing that table once a test needs it leaves other tests alone, whereas a
+/// symbol of our own would replace the function in every program that links this crate.
 #[cfg(all(target_os = "linux", feature = "linux"))]
 #[allow(unsafe_code, reason = "it changes the table through which the program calls libc")]
 mod redirection {

@@ -1,0 +1,15 @@
+//! What `decant-testing` needs. A game has no use for it.
+
+pub use decant_node::App;
+use decant_schema::Reader;
+
+use crate::{Actor, state::State};
+
+/// The actor that these bytes were saved from, if there are any and it has started.
+pub fn load<A: Actor>(saved: &[u8]) -> Result<Option<A>, String> {
+    if saved.is_empty() {
+        return Ok(None);
+    }
+    let state = State::<A>::load(saved, &Reader::of::<A>())?;
+    Ok(state.started.then_some(state.actor))
+}
