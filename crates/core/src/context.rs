@@ -9,21 +9,22 @@ use std::time::Duration;
 
 use decant_wire::Address;
 
-use crate::api::Action;
 use crate::api::backup::CutNumber;
 use crate::api::config::{Config, Identity};
 use crate::api::directory::{Entry, Txn, TxnId};
 use crate::api::game::catching;
 use crate::api::objects::{ObjectRequest, RequestId};
 use crate::api::operator::{Counters, Location, Notice, Reply, Standing};
-use crate::api::work::{Job, JobId, Lane, Worker};
+use crate::api::work::{JobId, Lane, Worker};
 use crate::cluster::drains::ConcurrentDrains;
 use crate::cluster::lookups::Lookups;
 use crate::cluster::records;
 use crate::cluster::routes::{Route, Routes};
 use crate::cluster::view::View;
 use crate::cluster::writes::{Write, Writes};
+use crate::driver::Action;
 use crate::ids::{ActorId, Generation, NodeId};
+use crate::jobs::{Job, JobResult};
 use crate::load::{Deadline, Holdings, Meter, Pace, Peers, Pressure, Urgency, Work};
 use crate::mail::resend::{self, ResendLimiter};
 use crate::mail::{Envelope, Mail, Outgoing};
@@ -188,20 +189,20 @@ impl Context {
     }
 
     /// Runs a job on a worker. Its result comes back in an `Event::Done`.
-    pub(crate) fn spawn<T: Send + 'static>(
+    pub(crate) fn spawn(
         &mut self,
         lane: Lane,
-        run: impl FnOnce(&mut dyn Worker) -> T + Send + 'static,
+        run: impl FnOnce(&mut dyn Worker) -> JobResult + Send + 'static,
     ) -> JobId {
         self.spawn_expecting(lane, Duration::from_millis(1), run)
     }
 
     /// Runs a job whose cost is roughly known on a worker.
-    pub(crate) fn spawn_expecting<T: Send + 'static>(
+    pub(crate) fn spawn_expecting(
         &mut self,
         lane: Lane,
         cost: Duration,
-        run: impl FnOnce(&mut dyn Worker) -> T + Send + 'static,
+        run: impl FnOnce(&mut dyn Worker) -> JobResult + Send + 'static,
     ) -> JobId {
         self.jobs += 1;
         self.act(Action::Work(Job::new(JobId(self.jobs), (lane, cost), run)));
@@ -210,7 +211,10 @@ impl Context {
 
     /// Drops a value on a worker, since that may take long or run the game's code.
     pub(crate) fn discard(&mut self, garbage: impl Send + 'static) {
-        self.spawn_expecting(Lane::Bulk, Duration::ZERO, move |_| _ = catching(|| drop(garbage)));
+        self.spawn_expecting(Lane::Bulk, Duration::ZERO, move |_| {
+            _ = catching(|| drop(garbage));
+            JobResult::Nothing
+        });
     }
 
     pub(crate) fn act(&mut self, action: Action) {

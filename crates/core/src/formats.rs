@@ -14,12 +14,12 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::actor::{Entry, RuntimeState};
 use crate::api::disk::LOG_FORMAT;
-use crate::api::{PEER_VERSIONS, PeerMessage};
+use crate::driver::{PEER_VERSIONS, PeerMessage};
 use crate::encoding::encode;
 use crate::gateway::Connection;
 use crate::ids::{ActorId, NodeId};
 use crate::log::{INDEX_SEAL, Record};
-use crate::snapshots::{Item, Object, ObjectId, Packer, Snapshot, Wake};
+use crate::stored::{Item, Object, ObjectId, Packer, Snapshot, Wake};
 
 /// Each walk takes one variant at each place. This many reach them all, many times over.
 const WALKS: u64 = 20_000;

@@ -1,11 +1,12 @@
 //! Decant's protocol, as state machines with no IO, clock or randomness of their own.
 //!
-//! A driver owns a [`Node`] and talks to it through [`api`]. To read the rest, follow a message:
+//! A driver owns a [`Node`] and talks to it as [`driver`] says. To read the rest, follow a message:
 //! `gateway` → `host` → `actor` → `log`. Then `handoff`, which moves a shard, `placement`, which
 //! decides to, and `recovery`, which does it for a dead node. `doors` moves the sockets, and
 //! `cluster` is the directory's side.
 
 pub mod api;
+pub mod driver;
 pub mod ids;
 pub mod time;
 
@@ -22,6 +23,7 @@ mod handoff;
 mod health;
 mod hold_points;
 mod host;
+mod jobs;
 mod liveness;
 mod load;
 mod log;
@@ -34,5 +36,6 @@ mod range_map;
 mod recovery;
 mod requests;
 mod snapshots;
+mod stored;
 
 pub use node::Node;

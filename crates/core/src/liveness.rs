@@ -9,8 +9,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use crate::api::directory::Txn;
 use crate::api::operator::Notice;
 use crate::api::tuning::liveness::{
@@ -24,33 +22,13 @@ use crate::context::Context;
 use crate::ids::NodeId;
 use crate::load::{Mean, Vitals};
 use crate::peer::Traffic;
+use crate::peer::liveness::{Bulletin, Echo, LivenessMessage};
 use crate::time::{Instant, RoundTrip};
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum LivenessMessage {
-    Ping(Echo),
-    Pong(Echo, Bulletin),
-    Suspect(NodeId),
-    /// Answers a suspicion: the sender still hears that node.
-    Vouch(NodeId),
-}
-
-/// When a ping was sent, by its sender's clock. The pong brings it back.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Echo(u64);
 
 impl LivenessMessage {
     pub(crate) fn ping(cx: &Context) -> Traffic {
         Traffic::Liveness(Self::Ping(Echo(cx.now.instant.0)))
     }
-}
-
-/// What a node reports about itself in each pong.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Bulletin {
-    vitals: Option<Vitals>,
-    /// A node that can't reach the directory doesn't learn of other nodes' deaths.
-    reaches_directory: bool,
 }
 
 #[derive(Debug, Default)]

@@ -8,11 +8,13 @@ const LAYERS: &[&[&str]] = &[
     &["ids"],
     &["range_map"],
     &["api"],
-    &["mail", "cluster", "requests"],
-    &["load"],
+    &["mail", "cluster", "requests", "stored"],
+    &["load", "actor"],
+    &["peer", "jobs"],
+    &["driver"],
     &["context"],
     &["placer", "health", "liveness", "snapshots", "hold_points"],
-    &["log", "actor"],
+    &["log"],
     &["host", "gateway"],
     &["handoff", "doors"],
     &["placement"],
@@ -24,9 +26,7 @@ const LAYERS: &[&[&str]] = &[
 
 #[test]
 fn every_module_uses_only_lower_layers() {
-    let mut faults = faults(&sources(env!("CARGO_MANIFEST_DIR")), LAYERS);
-    // The one exception. Its enum lists every part's messages, and every part sends through it.
-    faults.retain(|fault| !fault.contains("`peer`"));
+    let faults = faults(&sources(env!("CARGO_MANIFEST_DIR")), LAYERS);
     assert!(faults.is_empty(), "see LAYERS in {}:\n{}", file!(), faults.join("\n"));
 }
 

@@ -1,11 +1,13 @@
 //! The IO of backups: storing a node's part, closing a backup, and restoring one.
 
-use decant_core::api::{
-    Event,
-    backup::{Export, Manifest},
-    config::Identity,
-    directory::{FOUNDED, Outcome, RESTORED, Txn},
-    disk::LOG_FORMAT,
+use decant_core::{
+    api::{
+        backup::{Export, Manifest},
+        config::Identity,
+        directory::{FOUNDED, Outcome, RESTORED, Txn},
+        disk::LOG_FORMAT,
+    },
+    driver::Event,
 };
 use decant_directory::Directory;
 use decant_objects::{Objects, Options};

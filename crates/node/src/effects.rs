@@ -4,7 +4,7 @@
 use std::{io, pin::Pin, sync::Arc};
 
 use decant_core::{
-    api::Event,
+    driver::Event,
     ids::{ActorId, EffectId},
 };
 use decant_wire::{Address, Message};

@@ -12,11 +12,11 @@ use decant_admin::Metrics;
 use decant_core::{
     Node,
     api::{
-        Action, Event, PeerMessage,
         disk::{DiskEvent, DiskRequest},
         operator::{Notice, Reply, Ticket},
-        work::{Done, Job, JobId},
+        work::JobId,
     },
+    driver::{Action, Done, Event, Job, PeerMessage},
     ids::NodeId,
 };
 use decant_directory::Directory;

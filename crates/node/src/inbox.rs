@@ -9,9 +9,9 @@ use std::{
     time::Instant,
 };
 
-use decant_core::api::{
-    Event,
-    operator::{Command, NodeStatus, Refusal, Reply},
+use decant_core::{
+    api::operator::{Command, NodeStatus, Refusal, Reply},
+    driver::Event,
 };
 use mio::{Registry, Token, Waker};
 use tokio::sync::oneshot;

@@ -13,9 +13,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use decant_core::api::{
-    Event,
-    work::{Job, JobId},
+use decant_core::{
+    api::work::JobId,
+    driver::{Event, Job},
 };
 
 use crate::tuning::event_loop::SHORTEST_GAP;

@@ -4,7 +4,8 @@ use std::{net::SocketAddr, panic, sync::Arc, thread, time::Duration};
 
 use decant_core::{
     Node,
-    api::{Event, PeerMessage, config::Identity, game::Game},
+    api::{config::Identity, game::Game},
+    driver::{Event, PeerMessage},
     ids::{AddressKey, NodeId},
 };
 use decant_edge::{DoorConfig, Edge, EdgeConfig, StartError};

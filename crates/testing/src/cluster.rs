@@ -10,7 +10,7 @@ use decant_core::api::directory::{DirectoryEvent, LIVE, Outcome, Txn};
 use decant_core::api::disk::Inventory;
 use decant_core::api::game::Game;
 use decant_core::api::work::Worker;
-use decant_core::api::{Action, Event};
+use decant_core::driver::{Action, Event};
 use decant_core::ids::NodeId;
 use decant_core::time::{Instant, Now, WallTime};
 

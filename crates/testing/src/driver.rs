@@ -9,7 +9,7 @@ use decant_core::api::actors::{ActorContents, ActorName, ListRequest};
 use decant_core::api::client::{ClientAction, ClientEvent};
 use decant_core::api::config::{Config, Identity};
 use decant_core::api::operator::{Command, NodeStatus, Notice, Refusal, Reply, Ticket};
-use decant_core::api::{Action, Event};
+use decant_core::driver::{Action, Event};
 use decant_core::ids::{ActorId, ConnectionId, DiskId, NodeId};
 use decant_core::time::{Instant, WallTime};
 use decant_wire::{ClientFrame, Message};

@@ -4,13 +4,13 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use decant_core::api::Event;
 use decant_core::api::backup::{
     BackupOrder, BackupStatus, BackupStep, Cut, CutNumber, Export, Manifest, divide,
 };
 use decant_core::api::directory::RESTORED;
 use decant_core::api::disk::LOG_FORMAT;
 use decant_core::api::operator::Command;
+use decant_core::driver::Event;
 use decant_core::ids::{NodeId, Range};
 use decant_wire::Address;
 

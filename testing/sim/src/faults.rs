@@ -1,8 +1,8 @@
 //! What goes wrong, and when.
 
-use decant_core::api::Event;
 use decant_core::api::disk::{DiskEvent, Room};
 use decant_core::api::operator::{Command, Phase};
+use decant_core::driver::Event;
 use decant_core::ids::NodeId;
 
 use crate::agenda::{MILLISECOND, Micros, SECOND};

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use decant_core::api::Event;
 use decant_core::api::operator::{
     ClusterStatus, Command, Health, Location, NodeStatus, Refusal, Reply, Standing, Ticket,
 };
+use decant_core::driver::Event;
 use decant_core::ids::{Generation, NodeId};
 use decant_wire::Address;
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::api::tuning::actors::SLEW;
-use crate::snapshots::Sleep;
+use crate::stored::Sleep;
 use crate::time::{Instant, Now, WallTime};
 
 /// It is the wall clock, unless the actor has seen a later time: on another node, or before this

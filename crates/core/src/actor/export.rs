@@ -12,7 +12,7 @@ use super::delta;
 use super::turn::Entry;
 use crate::encoding::{Rope, encode_into, take};
 use crate::ids::ActorId;
-use crate::snapshots::Snapshot;
+use crate::stored::Snapshot;
 
 /// Which actors of a shard are exported.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

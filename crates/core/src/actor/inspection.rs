@@ -11,7 +11,7 @@ use crate::api::work::Worker;
 use crate::encoding::{Rope, take};
 use crate::ids::ParkedId;
 use crate::mail::Content;
-use crate::snapshots::Snapshot;
+use crate::stored::Snapshot;
 
 /// An encoded runtime state begins with its address, which takes this much at most.
 pub(crate) const ADDRESS_BYTES: usize = 2 + Address::MAX_BYTES;

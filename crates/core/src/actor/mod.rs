@@ -56,7 +56,7 @@ use crate::api::work::Quarantined;
 use crate::encoding::encode;
 use crate::ids::{ActorId, AddressKey, NodeId};
 use crate::mail::Outgoing;
-use crate::snapshots::{Sleep, Snapshot, Wake};
+use crate::stored::{Sleep, Snapshot, Wake};
 use crate::time::{Instant, Now, WallTime};
 
 /// The game and the settings that all of a node's actors run with. Workers share it, so a change

@@ -10,7 +10,7 @@ use super::state::{GameRunner, Halt, State};
 use super::turn::{Entry, TurnRecord};
 use crate::api::work::REPLAY;
 use crate::encoding::take;
-use crate::snapshots::Snapshot;
+use crate::stored::Snapshot;
 
 /// Which logged turns may run again.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

@@ -19,7 +19,7 @@ use crate::api::work::Worker;
 use crate::encoding::{Rope, encode, encode_into};
 use crate::ids::Generation;
 use crate::mail::{Envelope, News, Outgoing};
-use crate::snapshots::Snapshot;
+use crate::stored::Snapshot;
 use crate::time::{Instant, Now};
 
 pub(crate) struct Visit {

@@ -141,7 +141,7 @@ pub struct Manifest {
 }
 
 /// An object for the driver to store in a backup. It answers with
-/// [`Event::Exported`](super::Event::Exported).
+/// [`Event::Exported`](crate::driver::Event::Exported).
 #[derive(Debug)]
 pub struct Export {
     /// Names the backup in the answer.

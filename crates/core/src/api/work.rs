@@ -1,13 +1,9 @@
 //! Work that the protocol hands to worker threads: all of the game's code, and everything whose
 //! cost grows with a state's size or a room's members.
 //!
-//! The driver answers each [`Job`] once, with [`Event::Done`](super::Event::Done) or
-//! [`Event::Hung`](super::Event::Hung). Jobs may finish in any order. Before that it may report a job
-//! as [overdue](super::Event::Overdue).
-
-use std::any::Any;
-use std::fmt;
-use std::time::Duration;
+//! The driver answers each [`Job`](crate::driver::Job) once, with [`Event::Done`](crate::driver::Event::Done) or
+//! [`Event::Hung`](crate::driver::Event::Hung). Jobs may finish in any order. Before that it may report a job
+//! as [overdue](crate::driver::Event::Overdue).
 
 use decant_wire::Address;
 use serde::{Deserialize, Serialize};
@@ -132,27 +128,6 @@ impl Quarantine {
     }
 }
 
-type Output = Box<dyn Any + Send>;
-type Run = Box<dyn FnOnce(&mut dyn Worker) -> Output + Send>;
-
-/// Something for a worker to do. It owns all that it touches.
-pub struct Job {
-    /// Names it in its result.
-    pub id: JobId,
-    /// Which threads should run it.
-    pub lane: Lane,
-    /// A guess at its cost, by which the driver can decide how many threads to wake.
-    pub expected: Duration,
-    run: Run,
-}
-
-/// The result of a [`Job`].
-#[derive(Debug)]
-pub struct Done {
-    pub(crate) id: JobId,
-    output: Output,
-}
-
 /// A job whose call of the game's code doesn't return. The driver has abandoned its thread.
 #[derive(Debug, Clone)]
 pub struct Hung {
@@ -166,33 +141,4 @@ pub struct Hung {
     pub player: Option<String>,
     /// Whether that player has to be kept from this handler on all actors.
     pub bars_player: bool,
-}
-
-impl Job {
-    pub(crate) fn new<T: Any + Send>(
-        id: JobId,
-        (lane, expected): (Lane, Duration),
-        run: impl FnOnce(&mut dyn Worker) -> T + Send + 'static,
-    ) -> Self {
-        Self { id, lane, expected, run: Box::new(|worker| Box::new(run(worker))) }
-    }
-
-    /// Does the work on this thread.
-    pub fn run(self, worker: &mut dyn Worker) -> Done {
-        Done { id: self.id, output: (self.run)(worker) }
-    }
-}
-
-impl Done {
-    /// The result if it is a `T`, or else the whole again.
-    pub(crate) fn take<T: Any>(self) -> Result<Box<T>, Self> {
-        let id = self.id;
-        self.output.downcast().map_err(|output| Self { id, output })
-    }
-}
-
-impl fmt::Debug for Job {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:?} in lane {:?}", self.id, self.lane)
-    }
 }

@@ -19,12 +19,14 @@ use self::writer::Writer;
 use crate::api::backup::{BackupOrder, BackupStatus, BackupStep, Cut, CutNumber, Part};
 use crate::api::operator::{Notice, Standing};
 use crate::api::tuning::backups::ABANDONED_AFTER;
-use crate::api::work::{Done, JobId};
+use crate::api::work::JobId;
 use crate::cluster::records::LogStart;
 use crate::context::{Budget, Context};
 use crate::host::Host;
 use crate::ids::{NodeId, Range};
-use crate::log::{Chain, Log, Page, Source};
+use crate::jobs::{BackupSoFar, Fetched};
+use crate::log::{Chain, Log, Source};
+use crate::peer::log::Page;
 use crate::recovery::Reading;
 use crate::time::Instant;
 
@@ -147,13 +149,26 @@ impl Backup {
         }
     }
 
-    /// Gives back the result of a job that isn't the backup's.
-    pub(crate) fn take_done(&mut self, cx: &mut Context, done: Done) -> Option<Done> {
-        let Step::Writing(writer) = &mut self.step else { return Some(done) };
-        writer.take_done(done).unwrap_or_else(|why| {
+    pub(crate) fn take_packed(
+        &mut self,
+        cx: &mut Context,
+        job: JobId,
+        packed: Result<BackupSoFar, String>,
+    ) {
+        let Step::Writing(writer) = &mut self.step else { return };
+        match packed {
+            _ if !writer.waits_for(job) => {}
+            Ok(packed) => writer.take_packed(packed),
+            Err(why) => self.go_to(cx, Step::Failed(why)),
+        }
+    }
+
+    pub(crate) fn take_fetched(&mut self, cx: &mut Context, fetched: Fetched) {
+        if let Step::Writing(writer) = &mut self.step
+            && let Err(why) = writer.take_fetched(fetched)
+        {
             self.go_to(cx, Step::Failed(why));
-            None
-        })
+        }
     }
 
     pub(crate) fn take_hung(&mut self, cx: &mut Context, job: JobId) {

@@ -13,7 +13,7 @@ use crate::encoding::take;
 use crate::host::Host;
 use crate::log::{Log, Record};
 use crate::recovery::check_index;
-use crate::snapshots::{Sleep, Wake};
+use crate::stored::{Sleep, Wake};
 
 #[derive(Debug)]
 pub(crate) struct Restore {

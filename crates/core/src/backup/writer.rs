@@ -4,28 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::actor::{Setup, interruption, save_twin};
-use crate::api::Action;
 use crate::api::backup::{Export, Part};
 use crate::api::tuning::backups::{BATCH_ACTORS, BATCH_BYTES};
 use crate::api::tuning::operator::ACTORS_NAMED;
-use crate::api::work::{Done, JobId, Lane, Worker};
+use crate::api::work::{JobId, Lane, Worker};
 use crate::context::{Budget, Context};
+use crate::driver::Action;
 use crate::encoding::{Rope, encode_into};
 use crate::ids::{self, ActorId, Range};
+use crate::jobs::{BackupSoFar, Errand, Fetched, JobResult};
 use crate::log::{INDEX_SEAL, Record};
 use crate::recovery::RecoveredState;
-use crate::snapshots::{Fetched, Fetcher, Image, Item, Object, ObjectId, Packer, Parcel, Wake};
-
-/// Tells the backup's fetches from the host's.
-struct FetchedForBackup(Fetched);
-
-/// What has been packed so far. It goes to the worker with each batch.
-struct Packed {
-    index: ObjectId,
-    records: Vec<u8>,
-    packer: Packer,
-    part: Part,
-}
+use crate::snapshots::Fetcher;
+use crate::stored::{Image, Item, Object, ObjectId, Packer, Parcel, Wake};
 
 pub(super) struct Writer {
     url: String,
@@ -36,7 +27,7 @@ pub(super) struct Writer {
     batch_bytes: usize,
     fetcher: Fetcher,
     /// Absent while the `job` has it.
-    packed: Option<Packed>,
+    packed: Option<BackupSoFar>,
     job: Option<JobId>,
     is_last_batch: bool,
     is_exporting: bool,
@@ -55,8 +46,13 @@ impl Writer {
             left,
             batch: BTreeMap::new(),
             batch_bytes: 0,
-            fetcher: Fetcher::giving_up(),
-            packed: Some(Packed { index, records: Vec::new(), packer: Packer::after(index), part }),
+            fetcher: Fetcher::new(Errand::Backup),
+            packed: Some(BackupSoFar {
+                index,
+                records: Vec::new(),
+                packer: Packer::after(index),
+                part,
+            }),
             job: None,
             is_last_batch: false,
             is_exporting: false,
@@ -79,7 +75,7 @@ impl Writer {
             cx.wake_now();
             return None;
         }
-        self.fetcher.advance_wrapping(cx, FetchedForBackup);
+        self.fetcher.advance(cx);
         let packed = self.packed.as_mut().filter(|_| !self.is_exporting)?;
         if let Some(object) = packed.packer.objects.pop() {
             packed.part.objects += 1;
@@ -93,7 +89,9 @@ impl Writer {
             (self.is_last_batch, self.batch_bytes) = (self.left.is_empty(), 0);
             let (packed, batch) = (self.packed.take()?, std::mem::take(&mut self.batch));
             let (setup, is_last) = (setup.clone(), self.is_last_batch);
-            let pack = move |worker: &mut dyn Worker| packed.add(&setup, worker, batch, is_last);
+            let pack = move |worker: &mut dyn Worker| {
+                JobResult::Backup(Box::new(packed.add(&setup, worker, batch, is_last)))
+            };
             self.job = Some(cx.spawn(Lane::Bulk, pack));
             cx.wake_now();
         }
@@ -121,23 +119,17 @@ impl Writer {
         true
     }
 
-    /// Gives back the result of a job that isn't the writer's.
-    pub(super) fn take_done(&mut self, done: Done) -> Result<Option<Done>, String> {
-        if self.job.take_if(|job| *job == done.id).is_some() {
-            let packed = *done.take::<Result<Packed, String>>().expect("the job packs");
-            self.actors = self.packed.insert(packed?).part.actors;
-            return Ok(None);
-        }
-        let fetched = match done.take::<FetchedForBackup>() {
-            Ok(fetched) => fetched.0,
-            Err(done) => return Ok(Some(done)),
-        };
+    pub(super) fn take_packed(&mut self, packed: BackupSoFar) {
+        (self.job, self.actors) = (None, self.packed.insert(packed).part.actors);
+    }
+
+    pub(super) fn take_fetched(&mut self, fetched: Fetched) -> Result<(), String> {
         for (actor, extents) in self.fetcher.gather(fetched) {
             let mut image = Rope::default();
             extents?.into_iter().for_each(|extent| image.push(extent));
             self.batch.get_mut(&actor).expect("it was fetched for the batch").image = Some(image);
         }
-        Ok(None)
+        Ok(())
     }
 
     pub(super) fn waits_for(&self, job: JobId) -> bool {
@@ -154,7 +146,7 @@ impl Writer {
     }
 }
 
-impl Packed {
+impl BackupSoFar {
     fn add(
         mut self,
         setup: &Setup,

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use crate::api::Action;
 use crate::api::door::{DoorAction, Ownership};
 use crate::api::operator::Notice;
 use crate::api::tuning::doors::{ANNOUNCE_AGAIN_AFTER, ANSWER_FOR};
 use crate::context::Context;
+use crate::driver::Action;
 use crate::time::Instant;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

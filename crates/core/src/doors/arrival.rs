@@ -4,13 +4,13 @@
 use bytes::Bytes;
 
 use super::address::DoorAddress;
-use super::message::{Answer, BatchNumber, DoorMessage, Request};
-use crate::api::Action;
 use crate::api::door::{DoorAction, DoorEvent, Ownership};
 use crate::context::Context;
+use crate::driver::Action;
 use crate::gateway::Gateway;
 use crate::ids::{ConnectionId, NodeId};
 use crate::peer::Traffic;
+use crate::peer::door::{Answer, BatchNumber, DoorMessage, Request};
 
 #[derive(Debug)]
 struct SilentBatch {

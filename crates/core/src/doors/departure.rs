@@ -11,19 +11,19 @@ use bytes::Bytes;
 use super::address::DoorAddress;
 use super::batches::Batches;
 use super::confirmation::Confirmation;
-use super::message::{Answer, BatchNumber, DoorMessage, FrozenConnection, Request};
 use super::move_id;
-use crate::api::Action;
 use crate::api::door::{DoorAction, DoorEvent, Ownership};
 use crate::api::operator::{Notice, Phase};
 use crate::api::tuning::doors::{DIVERT_TIMEOUT, MAX_RETRIES, SILENCE_TIMEOUT, SLOW_STEP};
 use crate::api::tuning::liveness::TICK;
 use crate::context::Context;
+use crate::driver::Action;
 use crate::gateway::Gateway;
 use crate::hold_points::HoldPoints;
 use crate::ids::{ConnectionId, NodeId};
 use crate::load::{Urgency, Work};
 use crate::peer::Traffic;
+use crate::peer::door::{Answer, BatchNumber, DoorMessage, FrozenConnection, Request};
 use crate::time::Instant;
 
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -6,13 +6,13 @@ use bytes::Bytes;
 
 use super::address::DoorAddress;
 use super::departure::{Departure, Ending};
-use super::message::{Answer, BatchNumber};
-use crate::api::Action;
 use crate::api::config::{Config, Identity};
 use crate::api::door::{DoorAction, DoorEvent, DoorId, Ownership};
 use crate::context::Context;
+use crate::driver::Action;
 use crate::gateway::Gateway;
 use crate::ids::{ConnectionId, Generation, NodeId};
+use crate::peer::door::{Answer, BatchNumber};
 use crate::time::{Instant, Now, WallTime};
 
 struct Source {

@@ -9,10 +9,10 @@ use std::time::Duration;
 use decant_wire::{Code, DoorFrame, Failure};
 
 use super::{Connection, Gateway, send};
-use crate::api::Action;
 use crate::api::client::ClientAction;
 use crate::api::tuning::drains::MOST_VANISHED;
 use crate::context::Context;
+use crate::driver::Action;
 use crate::ids::{ConnectionId, NodeId};
 use crate::load::{Cargo, Urgency, Work};
 use crate::placer;

@@ -28,10 +28,8 @@ use rustc_hash::FxHashMap;
 
 pub(crate) use self::connection::Connection;
 use self::credit::Credit;
-pub(crate) use self::probes::ProbeMessage;
 use self::subjects::Subjects;
 use self::watchlist::Watchlist;
-use crate::api::Action;
 use crate::api::access::Buckets;
 use crate::api::client::{ClientAction, ClientEvent};
 use crate::api::trust::Trust;
@@ -39,6 +37,7 @@ use crate::api::tuning::credit::WINDOW;
 use crate::api::tuning::liveness::TICK;
 use crate::cluster::door_record::{DoorRecord, is_gone};
 use crate::context::Context;
+use crate::driver::Action;
 use crate::encoding::encode_into;
 use crate::ids::{ActorId, ConnectionId, Range, SessionId};
 use crate::load::Cargo;

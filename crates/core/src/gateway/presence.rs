@@ -10,10 +10,10 @@ use decant_wire::Channel;
 
 use super::channel::Presence;
 use super::{Connection, Gateway, Shared};
-use crate::api::Action;
 use crate::api::client::ClientAction;
 use crate::api::tuning::gateway::TIME_TO_REATTACH;
 use crate::context::Context;
+use crate::driver::Action;
 use crate::ids::ConnectionId;
 use crate::mail::SessionMail;
 use crate::time::Instant;

@@ -6,19 +6,12 @@
 //! here, since the client asks again.
 
 use decant_wire::DoorFrame;
-use serde::{Deserialize, Serialize};
 
 use super::{Gateway, send};
 use crate::context::Context;
-use crate::ids::{ConnectionId, NodeId, SessionId};
+use crate::ids::{ConnectionId, NodeId};
 use crate::peer::Traffic;
-
-/// Between the node that a client asked, over the connection `spare`, and the one that it asked about.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) enum ProbeMessage {
-    Write { session: SessionId, spare: ConnectionId },
-    Written { session: SessionId, spare: ConnectionId },
-}
+use crate::peer::liveness::ProbeMessage;
 
 impl Gateway {
     pub(super) fn probe(&mut self, cx: &mut Context, spare: ConnectionId, name: &str) {

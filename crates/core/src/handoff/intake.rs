@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
 
-use super::{Parts, Progress};
+use super::Parts;
 use crate::encoding::take;
 use crate::ids::{Index, Range};
+use crate::peer::handoff::Progress;
 
 #[derive(Default)]
 pub(super) struct Intake {

@@ -36,99 +36,26 @@ mod source;
 mod target;
 mod transfer;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
-
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use self::source::Departure;
 pub(crate) use self::source::{Ended, Plan};
 use self::target::Arrival;
 pub(crate) use self::transfer::Transfer;
-use crate::actor::Exported;
 use crate::api::operator::MoveStatus;
 use crate::api::tuning::handoff::RENUNCIATION_KEPT;
-use crate::cluster::records::ShardRecord;
 use crate::cluster::shares::Shares;
 use crate::context::{Budget, Context};
 use crate::hold_points::HoldPoints;
 use crate::host::Host;
-use crate::ids::{ActorId, MoveId, NodeId, Range};
+use crate::ids::{MoveId, NodeId, Range};
 use crate::load::{Cargo, Load};
 use crate::log::Log;
 use crate::mail::Envelope;
 use crate::peer::Traffic;
+use crate::peer::handoff::{Objection, Offer, Purpose, ToSource, ToTarget};
 use crate::time::Instant;
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum ToTarget {
-    Offer(Box<Offer>),
-    /// Records of the log, numbered from 1.
-    Chunk(u32, Bytes),
-    /// The shard is stopped, and this was the last chunk. The target waits this long for the
-    /// directory to answer its claim.
-    Fence(u32, Duration),
-    /// Please renounce, if it isn't too late.
-    Abort,
-}
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum ToSource {
-    /// The offer is taken.
-    Progress(Progress),
-    Opened,
-    /// The target never ran the shard in this move, and never will.
-    Renounced(Objection),
-}
-
-/// How far the target has come, in chunks.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Progress {
-    /// Its log has committed these.
-    logged: u32,
-    /// And its actors have caught up with these.
-    followed: u32,
-}
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Offer {
-    pub(crate) record: ShardRecord,
-    pub(crate) purpose: Purpose,
-    /// How many are awake.
-    pub(crate) actors: u64,
-    pub(crate) load: Load,
-    /// Actors that can't run on the source either, and so are no reason to refuse.
-    pub(crate) halted: BTreeSet<ActorId>,
-    /// The actors whose turns the target doesn't replay, because it gets the states that they led to.
-    pub(crate) exported: Exported,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Purpose {
-    /// An operator's order, or another move for which no other target would do.
-    Required,
-    /// To even out shares. The source has this surplus.
-    Balance(f64),
-    /// The owner is dead.
-    Recovery,
-    /// To take load off a node that drains or is too full. The target declines if that would make
-    /// it fuller than this, since the source has then chosen it by an old report.
-    Unload(f64),
-}
-
-/// Why a move didn't happen.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub(crate) enum Objection {
-    #[error("the target is busy")]
-    Busy,
-    #[error("the target is at its max_actors or its max_state_bytes")]
-    Full,
-    #[error("the target can't run {0}")]
-    Unfit(String),
-    #[error("{0}")]
-    Failed(String),
-}
 
 impl Objection {
     /// Has the placer pass over the node that made it.
@@ -142,18 +69,6 @@ impl Objection {
 
     pub(crate) fn silence() -> Self {
         Self::Failed("the target doesn't answer".into())
-    }
-}
-
-impl Offer {
-    /// The record that `target` claims with.
-    pub(crate) fn claim(&self, target: NodeId) -> ShardRecord {
-        let ShardRecord { range, owner, generation, .. } = self.record;
-        let (generation, source) = match self.purpose {
-            Purpose::Recovery => (generation.recovered(), None),
-            _ => (generation.claimed(), Some(owner)),
-        };
-        ShardRecord { range, owner: target, generation, source }
     }
 }
 

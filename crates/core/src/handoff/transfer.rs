@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{Offer, Progress, ToTarget};
 use crate::api::operator::{MoveStatus, Notice};
 use crate::api::tuning::handoff::LONGEST_TARGET_SILENCE;
 use crate::context::Context;
 use crate::ids::{MoveId, NodeId, Range};
+use crate::peer::handoff::{Offer, Progress, ToTarget};
 
 use crate::peer::Traffic;
 use crate::time::Instant;

@@ -11,7 +11,7 @@ use crate::api::tuning::snapshots::WAKE_EARLY;
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::log::Log;
-use crate::snapshots::{Sleep, Wake};
+use crate::stored::{Sleep, Wake};
 use crate::time::{Instant, Now, WallTime};
 
 #[derive(Default)]

@@ -10,7 +10,7 @@ use crate::actor::{Exported, Halt};
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::log::{Assembly, Log, Payload, Record};
-use crate::snapshots::{Image, Wake};
+use crate::stored::{Image, Wake};
 
 pub(super) struct Arrival {
     range: Range,

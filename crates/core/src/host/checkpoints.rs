@@ -21,8 +21,10 @@ use crate::api::work::Lane;
 use crate::context::{Budget, Context};
 use crate::encoding::encode_into;
 use crate::ids::{ActorId, Index, Range};
+use crate::jobs::{JobResult, Packed};
 use crate::log::{INDEX_SEAL, Log, Record};
-use crate::snapshots::{Catalog, Item, Object, ObjectId, Packer, Place, Upload, Wake};
+use crate::snapshots::{Catalog, Upload};
+use crate::stored::{Item, Object, ObjectId, Packer, Place, Wake};
 use crate::time::Instant;
 
 #[derive(Default)]
@@ -66,11 +68,6 @@ enum Step {
 enum Base {
     Changes(Vec<u8>),
     Whole(Box<Catalog>),
-}
-
-pub(super) struct Packed {
-    objects: Vec<Object>,
-    places: Vec<(ActorId, Place)>,
 }
 
 impl Checkpoints {
@@ -183,6 +180,10 @@ impl Host {
         cx.wake_now();
     }
 
+    pub(crate) fn take_packed(&mut self, packed: Packed) {
+        self.checkpoints.take_packed(packed);
+    }
+
     /// Steps 2 to 5.
     pub(super) fn advance_checkpoint(&mut self, cx: &mut Context, log: &mut Log, budget: Budget) {
         while self.step_checkpoint(cx, log) {
@@ -210,7 +211,9 @@ impl Host {
                 let (items, base) =
                     (std::mem::take(items), std::mem::replace(base, Base::Changes(Vec::new())));
                 let (index, record) = (under_way.index, std::mem::take(&mut under_way.record));
-                cx.spawn(Lane::Bulk, move |_| pack(index, record, items, base));
+                cx.spawn(Lane::Bulk, move |_| {
+                    JobResult::Checkpoint(pack(index, record, items, base))
+                });
                 under_way.step = Step::Packing;
             }
             Step::Packing => return false,

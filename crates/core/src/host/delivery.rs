@@ -11,7 +11,7 @@ use crate::encoding::Rope;
 use crate::ids::ActorId;
 use crate::log::{Log, Payload, Piece};
 use crate::mail::{Envelope, Mail, Outgoing, SessionMail};
-use crate::snapshots::{Image, Wake};
+use crate::stored::{Image, Wake};
 
 impl Host {
     /// Takes mail in, or gives it back if its shard isn't here.

@@ -5,7 +5,7 @@ use crate::context::Context;
 use crate::ids::{Index, NodeId};
 use crate::log::Log;
 use crate::peer::Traffic;
-use crate::snapshots::GarbageMessage;
+use crate::peer::store::GarbageMessage;
 
 impl Host {
     pub(crate) fn answer_collector(

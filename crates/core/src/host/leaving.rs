@@ -14,10 +14,11 @@ use crate::api::work::{JobId, Lane};
 use crate::cluster::records::ShardRecord;
 use crate::context::Context;
 use crate::ids::{ActorId, NodeId, Range};
+use crate::jobs::JobResult;
 use crate::log::{Copier, Log};
 use crate::mail::Envelope;
 use crate::peer::Traffic;
-use crate::snapshots::Parcel;
+use crate::stored::Parcel;
 
 impl Host {
     /// The actors in `range` that can't run.
@@ -82,11 +83,13 @@ impl Host {
         if !slot.is_dear_to_save() {
             self.ask_for_export(id);
         } else if let Some((image, export)) = slot.image.contents().zip(slot.export.as_mut()) {
-            export.reader = Some(cx.spawn(Lane::Bulk, move |_| (id, HeadStart::read(&image))));
+            export.reader = Some(cx.spawn(Lane::Bulk, move |_| {
+                JobResult::HeadStart(Box::new((id, HeadStart::read(&image))))
+            }));
         }
     }
 
-    pub(super) fn take_head_start(&mut self, job: JobId, (id, read): (ActorId, Option<HeadStart>)) {
+    pub(crate) fn take_head_start(&mut self, job: JobId, (id, read): (ActorId, Option<HeadStart>)) {
         let export = self.slots.get_mut(id).and_then(|slot| slot.export.as_mut());
         if let Some(export) = export.filter(|it| it.reader == Some(job)) {
             export.head_start = read;

@@ -55,6 +55,7 @@ use crate::api::game::Game;
 use crate::cluster::records::ShardRecord;
 use crate::context::{Budget, Context};
 use crate::ids::{ActorId, Generation, Index, Range};
+use crate::jobs::Errand;
 use crate::log::{Log, Record};
 use crate::mail::{Envelope, Mail, Outgoing};
 use crate::range_map::RangeMap;
@@ -174,7 +175,7 @@ impl Host {
             writes: Writes::default(),
             checkpoints: Checkpoints::default(),
             references: References::default(),
-            fetcher: Fetcher::default(),
+            fetcher: Fetcher::new(Errand::Waking),
             unfetched: BTreeSet::new(),
             recovering: BTreeSet::new(),
             compaction: Compaction::default(),

@@ -10,9 +10,10 @@ use crate::api::operator::Notice;
 use crate::api::tuning::snapshots::WAKE_EARLY;
 use crate::context::{Budget, Context};
 use crate::ids::{self, ActorId, Range};
+use crate::jobs::Fetched;
 use crate::log::{Log, Record};
 use crate::mail::{Envelope, Mail};
-use crate::snapshots::{Fetched, Image, ObjectId, Place, Wake};
+use crate::stored::{Image, ObjectId, Place, Wake};
 
 /// A walk through the catalog, for the actors in objects that are mostly garbage.
 #[derive(Default)]
@@ -77,10 +78,7 @@ impl Host {
         self.fetcher.advance(cx);
     }
 
-    pub(super) fn take_fetched(&mut self, cx: &mut Context, log: &mut Log, fetched: Fetched) {
-        if fetched.ticket.is_some() {
-            return self.take_fetched_for_look(cx, fetched);
-        }
+    pub(crate) fn take_fetched(&mut self, cx: &mut Context, log: &mut Log, fetched: Fetched) {
         for (id, extents) in self.fetcher.gather(fetched) {
             self.recovering.remove(&id);
             let Some(slot) = self.slots.get_mut(id).filter(|it| !it.image.is_loaded()) else {

@@ -12,7 +12,7 @@ use crate::api::actors::Remedy;
 use crate::api::tuning::snapshots::LONGEST_OWN_SAVE;
 use crate::api::work::{JobId, Lane};
 use crate::ids::{ActorId, Index, Range};
-use crate::snapshots::{Image, Wake};
+use crate::stored::{Image, Wake};
 use crate::time::{Instant, WallTime};
 
 pub(super) struct Slot {

@@ -19,16 +19,8 @@ use crate::api::tuning::turns::LARGE_BYTES;
 use crate::api::work::{JobId, Lane};
 use crate::context::Context;
 use crate::ids::ActorId;
-use crate::snapshots::Snapshot;
-
-/// What a twin's job returns.
-pub(super) struct TwinSaved {
-    actor: ActorId,
-    runtime: Bytes,
-    /// How many bytes of the actor's entries it covers.
-    covered: usize,
-    state: Result<Bytes, String>,
-}
+use crate::jobs::{JobResult, TwinSaved};
+use crate::stored::Snapshot;
 
 impl Host {
     /// Takes in the snapshot that was asked for, or asks for the next one.
@@ -51,11 +43,13 @@ impl Host {
         {
             let setup = self.setup.clone();
             slot.usage.restore_time = Duration::ZERO;
-            slot.twin = Twin::Saving(cx.spawn(Lane::Bulk, move |worker| TwinSaved {
-                actor: id,
-                runtime,
-                covered,
-                state: save_twin(&setup, worker, &image).map(|it| it.state),
+            slot.twin = Twin::Saving(cx.spawn(Lane::Bulk, move |worker| {
+                JobResult::Twin(Box::new(TwinSaved {
+                    actor: id,
+                    runtime,
+                    covered,
+                    state: save_twin(&setup, worker, &image).map(|it| it.state),
+                }))
             }));
         } else if let Some(actor) = slot.actor.as_ref().filter(|it| it.halt().is_none())
             && is_due_a_snapshot(slot, actor.save_time())
@@ -69,7 +63,7 @@ impl Host {
         }
     }
 
-    pub(super) fn take_twin(&mut self, cx: &mut Context, job: JobId, saved: TwinSaved) {
+    pub(crate) fn take_twin(&mut self, cx: &mut Context, job: JobId, saved: TwinSaved) {
         let TwinSaved { actor: id, runtime, covered, state } = saved;
         let Some(slot) = self.slots.get_mut(id).filter(|it| it.twin == Twin::Saving(job)) else {
             return cx.discard(state);

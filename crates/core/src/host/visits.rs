@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use super::operator::Inspected;
 use super::scheduler::{Running, expected_cost};
 use super::slot::{Slot, Status, Stay, Twin};
 use super::writes::Then;
@@ -13,9 +12,10 @@ use crate::api::tuning::turns::{
     FEW_ENTRY_BYTES, LARGE_BYTES, LONG_SLICE, SLICE, SLOW_TURN, SLOW_VISITS_TO_STOP, START_WITHIN,
     VISITS_TO_FALL_BEHIND,
 };
-use crate::api::work::{Done, Hung, JobId, Lane};
+use crate::api::work::{Hung, JobId, Lane};
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
+use crate::jobs::JobResult;
 use crate::log::Log;
 
 impl Host {
@@ -122,28 +122,14 @@ impl Host {
         }
         slot.status = Status::Visited;
         let expected = expected_cost(lane, &slot.usage);
-        let job = cx.spawn_expecting(lane, expected, move |worker| visit.run(worker));
+        let job = cx.spawn_expecting(lane, expected, move |worker| {
+            JobResult::Visit(Box::new(visit.run(worker)))
+        });
         let (since, runs_turns) = (cx.now.instant, lease.is_some());
         self.scheduler.begin(job, Running { actor: id, lane, since, runs_turns, expected });
     }
 
-    pub(crate) fn handle_done(&mut self, cx: &mut Context, log: &mut Log, done: Done) {
-        let job = done.id;
-        let Err(done) = done.take().map(|report| self.take_report(cx, log, job, report)) else {
-            return;
-        };
-        let Err(done) = done.take().map(|saved| self.take_twin(cx, job, *saved)) else { return };
-        let Err(done) = done.take().map(|read| self.take_head_start(job, *read)) else { return };
-        let Err(done) = done.take().map(|fetched| self.take_fetched(cx, log, *fetched)) else {
-            return;
-        };
-        let Err(done) = done.take::<Inspected>().map(|it| self.take_inspected(cx, *it)) else {
-            return;
-        };
-        _ = done.take().map(|packed| self.checkpoints.take_packed(*packed));
-    }
-
-    fn take_report(
+    pub(crate) fn take_report(
         &mut self,
         cx: &mut Context,
         log: &mut Log,

@@ -14,7 +14,7 @@ use crate::api::tuning::log::PIECE_BYTES;
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::log::{Log, Payload, Piece, Pieces};
-use crate::snapshots::Image;
+use crate::stored::Image;
 
 /// What happens once a payload is in the log.
 pub(super) enum Then {

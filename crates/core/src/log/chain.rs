@@ -9,9 +9,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::backfill::Backfill;
-use super::choice::{self, Choice, Score};
+use super::choice::{self, Score};
 use super::replication::Leader;
-use super::{Log, Page, ProxyMessage, Source};
+use super::{Log, Source};
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{Notice, Standing};
 use crate::api::tuning::log::{RETAINED_BYTES, ROUND_TRIPS_PER_BATCH, SLOW_REPLICA};
@@ -19,9 +19,10 @@ use crate::cluster::records::{LogStart, MemberRecord, ReplicaRecord, SegmentReco
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::ids::{Index, NodeId, SegmentId};
-use crate::liveness::LivenessMessage;
 use crate::load::{Cargo, Urgency};
 use crate::peer::Traffic;
+use crate::peer::liveness::LivenessMessage;
+use crate::peer::log::{Choice, Page, ProxyMessage};
 use crate::time::{Instant, TrueSince};
 
 pub(crate) struct Chain {

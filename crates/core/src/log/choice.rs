@@ -2,25 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
-
 use crate::api::config::Identity;
-use crate::api::directory::Entry;
 use crate::api::operator::Standing;
 use crate::cluster::records::{self, ReplicaRecord};
 use crate::cluster::view::Member;
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::load::Cargo;
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Choice {
-    /// The writer comes first.
-    pub(super) replicas: Vec<ReplicaRecord>,
-    /// The directory entries that must still hold for the other replicas. A node that has begun to
-    /// drain since must not be chosen, because it may be switched off before it is written to.
-    pub(super) expect: Vec<Entry>,
-}
+use crate::peer::log::Choice;
 
 /// Rates a set of replicas. Each field counts the replicas with some quality, and the most
 /// important field comes first.

@@ -23,8 +23,8 @@ mod writer;
 pub(crate) use chain::Chain;
 pub(crate) use copier::Copier;
 
-pub(crate) use proxy::{Proxy, ProxyMessage};
-pub(crate) use reader::{Page, Reader, Source};
+pub(crate) use proxy::Proxy;
+pub(crate) use reader::{Reader, Source};
 pub(crate) use record::{Assembly, INDEX_SEAL, Payload, Piece, Pieces, Record};
-pub(crate) use replica::{Replica, SealResponse, ToReplica};
+pub(crate) use replica::Replica;
 pub(crate) use writer::Log;

@@ -8,9 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-
-use super::choice::{self, Choice};
+use super::choice::{self};
 use crate::api::directory::{Outcome, Txn, TxnId};
 use crate::api::operator::Standing;
 use crate::cluster::records;
@@ -19,17 +17,8 @@ use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::peer::Traffic;
+use crate::peer::log::ProxyMessage;
 use crate::time::Instant;
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum ProxyMessage {
-    /// A replica tells the writer that it is draining and can reach the directory, and proposes the
-    /// next replicas.
-    Offer(Option<Choice>),
-    /// A writer that can't reach the directory asks the replica to run this change to its chain.
-    Run(TxnId, Txn),
-    Outcome(TxnId, Outcome),
-}
 
 /// The replica's side. The writer's is in `chain`.
 #[derive(Default)]

@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::ToReplica;
 use crate::api::tuning::log::TICKS_TO_GIVE_UP;
 use crate::context::Context;
 use crate::ids::{Index, NodeId, SegmentId};
 use crate::peer::Traffic;
+use crate::peer::log::{Page, ToReplica};
 
 /// What one replica has of one segment.
 #[derive(Debug, Clone, Copy)]
@@ -17,14 +17,6 @@ pub(crate) struct Source {
     pub(crate) segment: SegmentId,
     /// The last batch to read from it.
     pub(crate) end: Index,
-}
-
-/// A replica's batches from `from` on; none if it can't read them.
-#[derive(Debug, Clone, serde::Serialize, serde::Deserialize)]
-pub(crate) struct Page {
-    pub(crate) segment: SegmentId,
-    pub(crate) from: Index,
-    pub(crate) batches: Vec<Bytes>,
 }
 
 /// Reads to the end of the longest replica. A batch has the same bytes wherever it is found, since

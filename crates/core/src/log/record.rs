@@ -10,7 +10,7 @@ use crate::api::tuning::log::PIECE_BYTES;
 use crate::encoding::{Rope, encode_into};
 use crate::ids::{ActorId, Generation, Range};
 use crate::load::Profile;
-use crate::snapshots::{ObjectId, Place};
+use crate::stored::{ObjectId, Place};
 
 /// Each checksum covers an actor's id. An index belongs to no actor, so it uses this id.
 pub(crate) const INDEX_SEAL: ActorId = ActorId(0);

@@ -8,45 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
-use super::Page;
-use super::replication::{Follower, ToFollower};
-use crate::api::Action;
+use super::replication::Follower;
 use crate::api::disk::{DiskRequest, Inventory, ReadId, Room};
 use crate::context::Context;
-use crate::ids::{DiskId, Index, NodeId, SegmentId};
+use crate::driver::Action;
+use crate::ids::{Index, NodeId, SegmentId};
 use crate::peer::Traffic;
+use crate::peer::log::{Page, SealResponse, ToReplica};
 use crate::time::Instant;
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum ToReplica {
-    Append {
-        segment: SegmentId,
-        first: Index,
-        replicas: Vec<NodeId>,
-        /// The last batch at which a recovery may start, or 0.
-        checkpoint: Index,
-        message: ToFollower,
-    },
-    /// Asks the replica to accept nothing more from this dead writer, and to report what it has.
-    Seal(NodeId),
-    Read {
-        segment: SegmentId,
-        from: Index,
-    },
-}
-
-/// What a replica tells the coordinator of a dead writer's recovery.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct SealResponse {
-    /// The last checkpoint that the writer told of, or 0. The directory may know only an older one.
-    pub(crate) checkpoint: Index,
-    pub(crate) disk: DiskId,
-    pub(crate) damaged: bool,
-    /// The last synced batch of each of the writer's segments that it has, by number.
-    pub(crate) ends: BTreeMap<u32, Index>,
-}
 
 #[derive(Default)]
 struct StoredSegment {

@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 
-use super::ToReplica;
+use crate::driver::Action;
+use crate::peer::log::{ToLeader, ToReplica};
+use crate::stored::ObjectId;
 
 use super::record::{Pieces, Record};
-use super::replication::{Leader, ToLeader};
-use crate::api::Action;
+use super::replication::Leader;
 use crate::api::disk::{DiskRequest, Room};
 use crate::api::operator::Notice;
 use crate::api::tuning::log::{BATCH_OVERHEAD_BYTES, BULK_BATCH_BYTES, UNCOMMITTED_BYTES};
@@ -19,7 +20,6 @@ use crate::ids::{Generation, Index, NodeId, SegmentId};
 use crate::mail::{Mail, Outgoing};
 use crate::peer::Traffic;
 use crate::range_map::RangeMap;
-use crate::snapshots::ObjectId;
 use crate::time::Instant;
 
 struct Proposal {

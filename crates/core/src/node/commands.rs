@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use super::{Node, status};
-use crate::api::Action;
 use crate::api::backup::BackupOrder;
 use crate::api::operator::{Command, Phase, Refusal, Reply, Ticket};
 use crate::api::tuning::limits::LONGEST_DEADLINE;
+use crate::driver::Action;
 use crate::load::Deadline;
 use crate::placement::Drain;
 

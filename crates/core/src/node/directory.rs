@@ -1,10 +1,10 @@
 //! Applies the directory's changes to the view, and tells the parts that they concern.
 
 use super::Node;
-use crate::api::Action;
 use crate::api::directory::DirectoryEvent;
 use crate::cluster::view::Changes;
 use crate::context::Facts;
+use crate::driver::Action;
 use crate::ids::NodeId;
 
 impl Node {

@@ -4,13 +4,13 @@
 //! never ends: the node goes on measuring its disk and its peers, and can come back by itself.
 
 use super::{Node, Unordered};
-use crate::api::Action;
 use crate::api::operator::{Health, HealthStatus, Notice, Refusal};
 use crate::api::tuning::liveness::TICK;
 use crate::api::tuning::placement::CROWDED;
 use crate::api::tuning::usage::MOVES_ALONE;
 use crate::cluster::view::Member;
 use crate::context::Context;
+use crate::driver::Action;
 use crate::load::{Deadline, Load};
 use crate::placement::Drain;
 use crate::placer::{self, Survey};

@@ -19,15 +19,16 @@ use crate::api::game::Game;
 use crate::api::operator::Notice;
 use crate::api::tuning::limits::MAX_BODY_BYTES;
 use crate::api::tuning::liveness::{REPLAN, TICK};
-use crate::api::{Action, Event};
 use crate::backup::Backup;
 use crate::context::{Budget, Context};
 use crate::doors::{Doors, Drains};
+use crate::driver::{Action, Event};
 use crate::gateway::Gateway;
 use crate::handoff::{Handoffs, Parts};
 use crate::health::Checkup;
 use crate::host::Host;
 use crate::ids::NodeId;
+use crate::jobs::{Done, Errand, JobResult};
 use crate::liveness::Liveness;
 use crate::load::{Deadline, Holdings};
 use crate::log::{Chain, Log, Proxy, Replica};
@@ -144,11 +145,7 @@ impl Node {
             Event::Disk(event) => self.handle_disk(event),
             Event::Object(id, reply) => cx.store.handle(id, reply, now.instant),
             Event::Exported(number, result) => self.backup.take_exported(cx, number, result),
-            Event::Done(done) => {
-                if let Some(done) = self.backup.take_done(cx, done) {
-                    self.host.handle_done(cx, &mut self.log, done);
-                }
-            }
+            Event::Done(done) => self.handle_done(done),
             Event::Hung(hung) => {
                 self.backup.take_hung(cx, hung.id);
                 self.host.handle_hung(cx, &hung);
@@ -177,6 +174,24 @@ impl Node {
                 cx.post(actor, Mail::EffectDone { effect, result })
             }
             Event::Command(ticket, command) => self.handle_command(ticket, command),
+        }
+    }
+
+    fn handle_done(&mut self, Done { id: job, result }: Done) {
+        let Self { cx, log, host, backup, .. } = self;
+        match result {
+            JobResult::Visit(report) => host.take_report(cx, log, job, report),
+            JobResult::Twin(saved) => host.take_twin(cx, job, *saved),
+            JobResult::HeadStart(read) => host.take_head_start(job, *read),
+            JobResult::Checkpoint(packed) => host.take_packed(packed),
+            JobResult::Fetch(Errand::Waking, fetched) => host.take_fetched(cx, log, fetched),
+            JobResult::Fetch(Errand::Look(ticket), fetched) => {
+                host.take_fetched_for_look(cx, ticket, fetched)
+            }
+            JobResult::Inspection(ticket, found) => host.take_inspected(cx, ticket, *found),
+            JobResult::Fetch(Errand::Backup, fetched) => backup.take_fetched(cx, fetched),
+            JobResult::Backup(packed) => backup.take_packed(cx, job, *packed),
+            JobResult::Nothing => {}
         }
     }
 

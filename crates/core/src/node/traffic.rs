@@ -2,12 +2,13 @@
 
 use super::Node;
 use crate::api::directory::DirectoryEvent;
-use crate::handoff::{Parts, ToTarget};
+use crate::handoff::Parts;
 use crate::ids::NodeId;
 use crate::load::{Load, LoadMessage, Report};
-use crate::log::ProxyMessage;
 use crate::peer::Traffic;
-use crate::snapshots::GarbageMessage;
+use crate::peer::handoff::ToTarget;
+use crate::peer::log::ProxyMessage;
+use crate::peer::store::GarbageMessage;
 
 impl Node {
     /// Handles what the node sent to itself, and resends along the routes that have changed.

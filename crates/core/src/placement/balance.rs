@@ -13,10 +13,11 @@ use crate::cluster::records::ShardRecord;
 use crate::cluster::shares::{self, Shares};
 use crate::cluster::view::View;
 use crate::context::Context;
-use crate::handoff::{Ended, Handoffs, Purpose};
+use crate::handoff::{Ended, Handoffs};
 use crate::host::{Host, Shard};
 use crate::ids::{ActorId, NodeId, Range};
 use crate::load::Cargo;
+use crate::peer::handoff::Purpose;
 use crate::placer;
 use crate::time::Instant;
 

@@ -10,9 +10,10 @@ use crate::api::tuning::placement::{OVERSIZE, SHORTFALL};
 use crate::cluster::shares::{self, Shares};
 use crate::cluster::view::View;
 use crate::context::Context;
-use crate::handoff::{Handoffs, Purpose};
+use crate::handoff::Handoffs;
 use crate::host::Host;
 use crate::load::Cargo;
+use crate::peer::handoff::Purpose;
 use crate::placer;
 
 /// Less than this is a rounding error, or the shards of single actors.

@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::takes_from;
-use crate::api::Action;
 use crate::api::directory::Txn;
 use crate::api::operator::{DrainStatus, Health, Notice, Refusal, Standing};
 use crate::api::tuning::drains::WRITERS_LAG;
@@ -19,6 +18,7 @@ use crate::cluster::shares;
 use crate::cluster::view::Member;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
+use crate::driver::Action;
 use crate::health;
 use crate::load::Deadline;
 use crate::time::{Instant, TrueSince};

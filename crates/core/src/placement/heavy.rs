@@ -8,10 +8,11 @@
 use super::{Choice, takes_from};
 use crate::api::tuning::usage::{GAIN, UNEVEN_AGAIN_FOR, UNEVEN_FOR};
 use crate::context::Context;
-use crate::handoff::{Handoffs, Purpose};
+use crate::handoff::Handoffs;
 use crate::host::Host;
 use crate::ids::{ActorId, NodeId, Range};
 use crate::load::{Cargo, Load};
+use crate::peer::handoff::Purpose;
 use crate::placer;
 use crate::time::Instant;
 

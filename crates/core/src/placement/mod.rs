@@ -23,10 +23,11 @@ use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::shares;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
-use crate::handoff::{Ended, Handoffs, Objection, Plan, Purpose};
+use crate::handoff::{Ended, Handoffs, Plan};
 use crate::host::{Host, Shard};
 use crate::ids::{ActorId, NodeId, Range};
 use crate::load::{Urgency, Work};
+use crate::peer::handoff::{Objection, Purpose};
 use crate::placer::{self, Survey};
 
 /// What to do next with one of this node's shards.

@@ -5,13 +5,14 @@ use std::time::Duration;
 use decant_wire::Address;
 
 use super::{Choice, Placement};
-use crate::api::Action;
 use crate::api::operator::{Refusal, Reply, Ticket};
 use crate::api::tuning::operator::MOVE_REQUEST_TIMEOUT;
 use crate::context::Context;
-use crate::handoff::{Handoffs, Objection, Purpose};
+use crate::driver::Action;
+use crate::handoff::Handoffs;
 use crate::host::Host;
 use crate::ids::{ActorId, NodeId, Range};
+use crate::peer::handoff::{Objection, Purpose};
 use crate::time::Instant;
 
 pub(super) struct MoveRequest {

@@ -5,9 +5,9 @@ use crate::actor::Halt;
 use crate::api::config::Identity;
 use crate::cluster::shares;
 use crate::context::Context;
-use crate::handoff::Purpose;
 use crate::host::{Host, Stopped};
 use crate::ids::Range;
+use crate::peer::handoff::Purpose;
 use crate::placer;
 
 pub(super) fn next(cx: &mut Context, host: &Host) -> Option<Choice> {

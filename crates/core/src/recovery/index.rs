@@ -6,7 +6,7 @@ use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::api::operator::Notice;
 use crate::context::Context;
 use crate::log::INDEX_SEAL;
-use crate::snapshots::{ObjectId, unseal};
+use crate::stored::{ObjectId, unseal};
 
 pub(super) struct IndexRead {
     /// The copy that is read only if the first can't be.

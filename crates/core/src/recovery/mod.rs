@@ -27,17 +27,17 @@ use self::reassign::{LACKS_A_SHARD, Reassignments};
 use self::salvage::Salvage;
 use self::seal::Sealing;
 pub(crate) use self::state::{Reading, RecoveredState};
-use crate::api::Action;
 use crate::api::directory::Txn;
 use crate::api::operator::{Loss, Notice, Standing};
 use crate::cluster::records::{self, MemberRecord};
 use crate::cluster::view::Member;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::{Budget, Context};
-use crate::handoff::ToSource;
+use crate::driver::Action;
 use crate::ids::{MoveId, NodeId, Range};
 use crate::liveness::Liveness;
-use crate::log::{Page, SealResponse};
+use crate::peer::handoff::ToSource;
+use crate::peer::log::{Page, SealResponse};
 use crate::placer::{self, Survey};
 
 enum Stage {

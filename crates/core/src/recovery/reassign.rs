@@ -11,9 +11,10 @@ use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::shares;
 use crate::cluster::writes::Write;
 use crate::context::{Budget, Context};
-use crate::handoff::{Objection, Offer, Purpose, ToSource, ToTarget, Transfer};
+use crate::handoff::Transfer;
 use crate::ids::{ActorId, MoveId, Range};
 use crate::log::Copier;
+use crate::peer::handoff::{Objection, Offer, Purpose, ToSource, ToTarget};
 use crate::placer;
 use crate::time::Instant;
 

@@ -10,7 +10,7 @@ use super::state::{Reading, RecoveredState};
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::context::{Budget, Context};
 use crate::ids::NodeId;
-use crate::snapshots::{ObjectId, PREFIX};
+use crate::stored::{ObjectId, PREFIX};
 
 enum Step {
     Log(Reading),

@@ -8,8 +8,8 @@ use crate::cluster::records::{LogStart, MemberRecord, ReplicaRecord, SegmentReco
 use crate::context::Context;
 use crate::ids::{NodeId, SegmentId};
 use crate::log::Source;
-use crate::log::{SealResponse, ToReplica};
 use crate::peer::Traffic;
+use crate::peer::log::{SealResponse, ToReplica};
 use crate::time::Instant;
 
 pub(super) struct Sealing {

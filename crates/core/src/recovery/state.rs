@@ -18,7 +18,8 @@ use crate::ids::{ActorId, Generation, Index, Range};
 use crate::load::Profile;
 use crate::log::{Assembly, Payload, Piece, Reader, Record, Source};
 use crate::range_map::RangeMap;
-use crate::snapshots::{Catalog, Image, ObjectId, Parcel, Wake};
+use crate::snapshots::Catalog;
+use crate::stored::{Image, ObjectId, Parcel, Wake};
 use crate::time::WallTime;
 
 /// The actors and shards that result from applying a log.

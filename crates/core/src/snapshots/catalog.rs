@@ -4,9 +4,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::{Extent, ObjectId, Place, Sleep, Wake};
 use crate::api::tuning::snapshots::{ROWS_PER_GROWTH, ROWS_PER_PAGE};
 use crate::ids::{ActorId, Range};
+use crate::stored::{Extent, ObjectId, Place, Sleep, Wake};
 
 /// Marks a row's `object` if the actor was awake.
 const AWAKE: u32 = 1 << 31;

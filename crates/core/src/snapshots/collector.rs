@@ -18,8 +18,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::ObjectId;
-use super::place::PREFIX;
 use crate::api::directory::Txn;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::api::operator::Standing;
@@ -29,21 +27,12 @@ use crate::cluster::writes::Write;
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::peer::Traffic;
+use crate::peer::store::GarbageMessage;
+use crate::stored::{ObjectId, PREFIX};
 use crate::time::Instant;
 
 /// The directory's key for the [`RoundRecord`].
 const ROUND: &str = "garbage-round";
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum GarbageMessage {
-    Pin(u64),
-    Pinned(u64),
-    Collect(u64),
-    /// All that the sender has referred to since the pin, with the bytes that it uses now.
-    InUse(u64, Vec<(ObjectId, u64)>),
-    /// These objects are mostly garbage. Please upload again what you have in them.
-    Compact(Vec<ObjectId>),
-}
 
 /// What the directory has of the last round.
 #[derive(Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,34 +12,23 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use super::pack::CHECKSUM_BYTES;
 use super::unreadable::Unreadable;
-use super::{Extent, unseal};
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
-use crate::api::operator::Ticket;
 use crate::api::tuning::objects::{GAP_BYTES, GETS_AHEAD, GETS_AT_ONCE, JOINED_BYTES};
 use crate::api::work::Lane;
 use crate::context::Context;
 use crate::ids::ActorId;
+use crate::jobs::{Errand, Fetched, JobResult};
+use crate::stored::{CHECKSUM_BYTES, Extent, unseal};
 use crate::time::TrueSince;
 
 /// Extents of one object, in order.
 type Wanted = Vec<(Extent, ActorId)>;
 
-/// Checked extents, as a worker returns them.
-pub(crate) struct Fetched {
-    /// The operator's command that they were fetched for, if any.
-    pub(crate) ticket: Option<Ticket>,
-    extents: Vec<(Extent, ActorId, Result<Bytes, String>)>,
-}
-
-#[derive(Default)]
 pub(crate) struct Fetcher {
-    ticket: Option<Ticket>,
+    errand: Errand,
     /// Whether it fetches only the first bytes of extents, so that checksums can't be verified.
     peeks: bool,
-    /// Whether it reports an object that stays unreadable as an error, rather than wait for it.
-    gives_up: bool,
     /// Whether it makes no new request for now.
     pub(crate) is_paused: bool,
     unasked: Wanted,
@@ -55,12 +44,19 @@ pub(crate) struct Fetcher {
 }
 
 impl Fetcher {
-    pub(crate) fn for_command(ticket: Ticket) -> Self {
-        Self { ticket: Some(ticket), ..Self::default() }
-    }
-
-    pub(crate) fn giving_up() -> Self {
-        Self { gives_up: true, ..Self::default() }
+    pub(crate) fn new(errand: Errand) -> Self {
+        Self {
+            errand,
+            peeks: false,
+            is_paused: false,
+            unasked: Wanted::new(),
+            ahead: BTreeMap::new(),
+            is_behind: TrueSince::default(),
+            is_starved: TrueSince::default(),
+            getting: BTreeMap::new(),
+            unreadable: Unreadable::default(),
+            gathering: BTreeMap::new(),
+        }
     }
 
     /// Whether the actor waits for an object that stays unreadable though the store works.
@@ -118,16 +114,7 @@ impl Fetcher {
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context) {
-        self.advance_wrapping(cx, std::convert::identity);
-    }
-
-    /// The same, with workers that return what `wrap` makes of their results.
-    pub(crate) fn advance_wrapping<T: Send + 'static>(
-        &mut self,
-        cx: &mut Context,
-        wrap: fn(Fetched) -> T,
-    ) {
-        self.take_replies(cx, wrap);
+        self.take_replies(cx);
         if self.is_paused {
             return;
         }
@@ -140,11 +127,11 @@ impl Fetcher {
         self.ask_ahead(cx);
     }
 
-    fn take_replies<T: Send + 'static>(&mut self, cx: &mut Context, wrap: fn(Fetched) -> T) {
-        let (ticket, peeks) = (self.ticket, self.peeks);
+    fn take_replies(&mut self, cx: &mut Context) {
+        let (errand, peeks) = (self.errand, self.peeks);
         let deliver = |cx: &mut Context, wanted, reply| {
             cx.spawn(lane_for(&reply), move |_| {
-                wrap(Fetched { ticket, extents: check(wanted, reply, peeks) })
+                JobResult::Fetch(errand, check(wanted, reply, peeks))
             });
         };
         self.getting.retain(|&get, wanted| {
@@ -158,10 +145,12 @@ impl Fetcher {
         });
         let readable = self.unreadable.advance(cx, |cx, one, reply| deliver(cx, vec![one], reply));
         self.unasked.extend(readable);
-        let given_up = if self.gives_up { self.unreadable.give_up() } else { Vec::new() };
+        // An actor waits for an object that stays unreadable, but a backup fails.
+        let given_up =
+            if errand == Errand::Backup { self.unreadable.give_up() } else { Vec::new() };
         if !given_up.is_empty() {
             let extents = given_up.into_iter().map(|(it, actor, why)| (it, actor, Err(why)));
-            cx.spawn(Lane::Quick, move |_| wrap(Fetched { ticket, extents: extents.collect() }));
+            cx.spawn(Lane::Quick, move |_| JobResult::Fetch(errand, extents.collect()));
         }
     }
 
@@ -216,7 +205,7 @@ impl Fetcher {
         fetched: Fetched,
     ) -> Vec<(ActorId, Result<Vec<Bytes>, String>)> {
         let mut ended = Vec::new();
-        for (extent, actor, bytes) in fetched.extents {
+        for (extent, actor, bytes) in fetched {
             let Some(extents) = self.gathering.get_mut(&actor) else { continue };
             let Some((_, found)) = extents.iter_mut().find(|(it, _)| *it == extent) else {
                 continue;
@@ -246,11 +235,7 @@ fn lane_for(reply: &Option<ObjectReply>) -> Lane {
     if is_large { Lane::Bulk } else { Lane::Quick }
 }
 
-fn check(
-    wanted: Wanted,
-    reply: Option<ObjectReply>,
-    peeks: bool,
-) -> Vec<(Extent, ActorId, Result<Bytes, String>)> {
+fn check(wanted: Wanted, reply: Option<ObjectReply>, peeks: bool) -> Fetched {
     let (start, is_alone) = (wanted[0].0.offset, wanted.len() == 1);
     let cut = |extent: Extent, actor| {
         let key = extent.object.key();
@@ -272,11 +257,11 @@ fn check(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::api::Action;
     use crate::api::config::{Config, Identity};
     use crate::api::tuning::Tuning;
+    use crate::driver::Action;
     use crate::ids::NodeId;
-    use crate::snapshots::ObjectId;
+    use crate::stored::ObjectId;
     use crate::time::{Instant, Now, WallTime};
 
     /// Each actor is in an object of its own, so no two share a request.
@@ -299,7 +284,7 @@ mod tests {
         let now = Now { instant: Instant(1_000_000), wall: WallTime(0) };
         let cx = &mut Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
         cx.store.is_proven = true;
-        let fetcher = &mut Fetcher::default();
+        let fetcher = &mut Fetcher::new(Errand::Waking);
         (0..1000).for_each(|it| fetcher.fetch_ahead(ActorId(it.into()), vec![extent(it)]));
         assert_eq!(asked(fetcher, cx).len(), GETS_AHEAD.0);
         cx.facts_mut().now.instant = cx.after(Tuning::DEFAULT.objects.behind_for * 2);

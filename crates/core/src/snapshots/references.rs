@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::ObjectId;
 use crate::api::tuning::objects::PIN_LASTS;
 use crate::ids::Index;
+use crate::stored::ObjectId;
 use crate::time::Instant;
 
 #[derive(Debug, Default)]

@@ -5,11 +5,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::{Extent, ObjectId};
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::api::tuning::objects::{OUTAGE_RULED_OUT, STORE_RETRY};
 use crate::context::Context;
 use crate::ids::ActorId;
+use crate::stored::{Extent, ObjectId};
 use crate::time::Instant;
 
 #[derive(Clone, Copy)]

@@ -14,7 +14,8 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
-use decant_core::api::{Event, config::Identity, directory::DirectoryEvent};
+use decant_core::api::{config::Identity, directory::DirectoryEvent};
+use decant_core::driver::Event;
 use decant_directory::Directory;
 use decant_schema::Schema;
 use tokio::{sync::Notify, time::sleep};

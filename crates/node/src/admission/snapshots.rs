@@ -6,9 +6,9 @@
 use std::{fs, path::PathBuf};
 
 use decant_admin::Metrics;
-use decant_core::api::{
-    Event,
-    directory::{Outcome, Txn},
+use decant_core::{
+    api::directory::{Outcome, Txn},
+    driver::Event,
 };
 use decant_directory::Directory;
 use decant_objects::{Error as StoreError, Finished, Marker, Objects};

@@ -11,12 +11,12 @@ use bytes::Bytes;
 use decant_admin::Metrics;
 use decant_core::{
     api::{
-        Event,
         access::{Refused, SubjectId},
         client::{ClientAction, ClientEvent, Grant},
         door::DoorEvent,
         trust::PassKey,
     },
+    driver::Event,
     ids::ConnectionId,
 };
 use decant_edge::{Edge, EdgeEvent, Kind};

@@ -6,7 +6,7 @@
 use std::fs;
 
 use decant_admin::Reloader;
-use decant_core::api::Event;
+use decant_core::driver::Event;
 use decant_edge::Certificate;
 use tokio::sync::watch;
 

@@ -9,7 +9,7 @@ mod providers;
 
 use std::sync::Arc;
 
-use decant_core::api::Event;
+use decant_core::driver::Event;
 use decant_credentials::Verifier;
 use tokio::sync::{Notify, oneshot};
 

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use decant_core::{api::PEER_VERSIONS, ids::NodeId};
+use decant_core::{driver::PEER_VERSIONS, ids::NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::frames::invalid;

@@ -16,7 +16,8 @@ pub(crate) mod watchdog;
 
 use std::{collections::VecDeque, io, sync::Arc, time::Instant};
 
-use decant_core::api::work::{Done, Job, JobId, Lane};
+use decant_core::api::work::{JobId, Lane};
+use decant_core::driver::{Done, Job};
 #[cfg(not(linux))]
 use portable::{aborts, thread_state};
 pub(crate) use thread::{Roster, Runner, quieten_panics_in_turns};

@@ -10,7 +10,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use decant_core::api::work::{Done, Job, JobId, Lane};
+use decant_core::api::work::{JobId, Lane};
+use decant_core::driver::{Done, Job};
 
 use super::thread::{self, Roster};
 use crate::tuning::workers::WORTH_A_WAKE;

@@ -12,7 +12,8 @@ use std::{
 };
 
 use decant_core::{
-    api::work::{Admission, Done, Job, JobId, Lane, Worker},
+    api::work::{Admission, JobId, Lane, Worker},
+    driver::{Done, Job},
     time::Instant,
 };
 use decant_wire::Address;

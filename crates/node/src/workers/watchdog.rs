@@ -10,10 +10,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use decant_core::api::{
-    Event,
-    directory::{LAST_LIFT, Outcome, QUARANTINE, Txn, TxnId},
-    work::{EVERY_TASK, Hung, LOAD, REPLAY, SAVE},
+use decant_core::{
+    api::{
+        directory::{LAST_LIFT, Outcome, QUARANTINE, Txn, TxnId},
+        work::{EVERY_TASK, Hung, LOAD, REPLAY, SAVE},
+    },
+    driver::Event,
 };
 use decant_directory::Directory;
 use tokio::{sync::mpsc, time::sleep};

@@ -10,7 +10,7 @@ mod world;
 
 use std::{env, panic};
 
-use decant_core::{api::PeerMessage, ids::Range};
+use decant_core::{driver::PeerMessage, ids::Range};
 use fastrand::Rng;
 use world::World;
 

@@ -10,7 +10,6 @@ use bytes::Bytes;
 use decant_core::{
     Node,
     api::{
-        Action, Event, PeerMessage,
         client::{ClientAction, ClientEvent, Grant},
         config::{Config, Identity},
         directory::{DirectoryEvent, Outcome, Txn, TxnId},
@@ -19,6 +18,7 @@ use decant_core::{
         operator::{Command, Notice, Ticket},
         work::Worker,
     },
+    driver::{Action, Event, PeerMessage},
     ids::{ConnectionId, DiskId, Index, NodeId, SegmentId},
     time::{Instant, Now, WallTime},
 };

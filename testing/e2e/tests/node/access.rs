@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use decant_core::api::PEER_VERSIONS;
+use decant_core::driver::PEER_VERSIONS;
 use decant_credentials::{Claims, Credentials, PEER_NAME};
 use decant_harness::{
     cluster::Cluster,

@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use decant_client::session::Link;
-use decant_core::api::Event;
 use decant_core::api::client::{ClientAction, ClientEvent, Grant};
 use decant_core::api::door::DoorId;
+use decant_core::driver::Event;
 use decant_core::ids::ConnectionId;
 use decant_wire::{Channel, ClientFrame, DoorFrame};
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use decant_core::api::Event;
 use decant_core::api::directory::{DirectoryEvent, Entry, Outcome, QUARANTINE, Txn, TxnId};
+use decant_core::driver::Event;
 use decant_core::ids::NodeId;
 use rustc_hash::FxHashSet;
 

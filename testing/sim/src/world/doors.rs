@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use decant_core::api::Event;
 use decant_core::api::door::{DoorAction, DoorEvent, DoorId, Ownership};
+use decant_core::driver::Event;
 use decant_core::ids::{ConnectionId, NodeId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -8,7 +8,7 @@ use decant_core::api::config::Identity;
 use decant_core::api::disk::DiskEvent;
 use decant_core::api::door::DoorAction::{Freeze, Release, Restore, Wake, Yield};
 use decant_core::api::operator::{Command, Notice, Reply, Ticket};
-use decant_core::api::{Action, Event};
+use decant_core::driver::{Action, Event};
 use decant_core::ids::NodeId;
 use decant_core::time::{Instant, Now, WallTime};
 

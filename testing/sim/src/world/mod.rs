@@ -13,12 +13,11 @@ mod workers;
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use decant_core::api::Event;
 use decant_core::api::directory::{Txn, TxnId};
 use decant_core::api::door::Ownership;
 use decant_core::api::objects::{ObjectRequest, RequestId};
 use decant_core::api::operator::Command;
-use decant_core::api::work::Job;
+use decant_core::driver::{Event, Job};
 use decant_core::ids::{EffectId, NodeId};
 use fastrand::Rng;
 use rustc_hash::FxHashMap;

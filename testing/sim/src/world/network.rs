@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use decant_core::api::{Event, PeerMessage};
+use decant_core::driver::{Event, PeerMessage};
 use decant_core::ids::NodeId;
 
 use super::{Happening, Host, World};

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use decant_core::api::Event;
 use decant_core::api::objects::{ObjectError, ObjectReply, ObjectRequest, RequestId};
+use decant_core::driver::Event;
 use decant_core::ids::NodeId;
 
 use super::{Happening, Host, World};

@@ -2,9 +2,9 @@
 
 use std::sync::{Arc, Mutex};
 
-use decant_core::api::Event;
 use decant_core::api::game::catching;
-use decant_core::api::work::{Hung, Job, Worker};
+use decant_core::api::work::{Hung, Worker};
+use decant_core::driver::{Event, Job};
 use decant_core::ids::NodeId;
 use decant_core::time::Instant;
 use decant_wire::Address;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::repair::Repair;
-use super::{Objection, Offer, Parts, Purpose, ToSource, ToTarget, Transfer};
+use super::{Parts, Transfer};
 use crate::actor::Exported;
 use crate::api::operator::{MoveStatus, Notice, Phase};
 use crate::api::tuning::handoff::{BACKLOG_SHRINKS_WITHIN, SOURCE_SIGN_OF_LIFE, TIME_TO_CLAIM};
@@ -20,6 +20,7 @@ use crate::host::Host;
 use crate::ids::{ActorId, MoveId, NodeId, Range};
 use crate::load::{Urgency, Work};
 use crate::log::Copier;
+use crate::peer::handoff::{Objection, Offer, Purpose, ToSource, ToTarget};
 use crate::time::Instant;
 
 #[derive(Debug, Clone, Copy)]

@@ -10,9 +10,10 @@ use crate::actor::Exported;
 use crate::api::tuning::handoff::CATCH_UP;
 use crate::cluster::records::ShardRecord;
 use crate::cluster::writes::Verdict;
+use crate::handoff::Parts;
 use crate::handoff::repair::Repair;
-use crate::handoff::{Objection, Parts, ToTarget};
 use crate::host::Shard;
+use crate::peer::handoff::{Objection, ToTarget};
 
 impl Departure {
     /// Calls the move off if the target or the directory is out of reach, unless it is too late.

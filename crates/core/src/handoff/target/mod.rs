@@ -4,9 +4,9 @@ mod parking;
 
 use std::time::Duration;
 
+use super::Parts;
 use super::intake::Intake;
 use super::repair::Repair;
-use super::{Objection, Offer, Parts, Progress, Purpose, ToSource, ToTarget};
 use crate::api::operator::{MoveStatus, Notice};
 use crate::api::tuning::handoff::{LONGEST_SOURCE_SILENCE, TARGET_SIGN_OF_LIFE};
 use crate::cluster::records::{self, ShardRecord};
@@ -18,6 +18,7 @@ use crate::ids::{Index, MoveId, NodeId};
 use crate::log::{Log, Record};
 use crate::mail::Envelope;
 use crate::peer::Traffic;
+use crate::peer::handoff::{Objection, Offer, Progress, Purpose, ToSource, ToTarget};
 use crate::time::Instant;
 
 enum Step {

@@ -7,7 +7,6 @@ use decant_wire::Address;
 
 use super::Outcome;
 use crate::actor::{ADDRESS_BYTES, Halt, address_in, inspect};
-use crate::api::Action;
 use crate::api::actors::{
     ActorContents, ActorDetails, ActorName, ActorPage, ActorSummary, Condition, ListRequest,
 };
@@ -15,12 +14,15 @@ use crate::api::operator::{Refusal, Reply, Ticket};
 use crate::api::tuning::operator::{ACTOR_COMMAND_TIMEOUT, PAGE_ACTORS};
 use crate::api::work::Lane;
 use crate::context::Context;
+use crate::driver::Action;
 use crate::encoding::Rope;
 use crate::host::Host;
 use crate::host::slot::Status;
 use crate::ids::{self, ActorId, Range};
+use crate::jobs::{Errand, Fetched, JobResult};
 use crate::log::Log;
-use crate::snapshots::{Fetched, Fetcher, Image, Place, Snapshot};
+use crate::snapshots::Fetcher;
+use crate::stored::{Image, Place, Snapshot};
 use crate::time::Instant;
 
 pub(super) struct Look {
@@ -44,9 +46,6 @@ enum Step {
     Done(Outcome),
 }
 
-/// What that worker returns.
-pub(in crate::host) struct Inspected(Ticket, Result<(Address, ActorContents), String>);
-
 impl Host {
     pub(crate) fn list(&mut self, cx: &mut Context, ticket: Ticket, request: ListRequest) {
         self.begin_look(cx, ticket, request.from, Step::ToList(request));
@@ -57,7 +56,8 @@ impl Host {
     }
 
     fn begin_look(&mut self, cx: &Context, ticket: Ticket, id: ActorId, step: Step) {
-        let (deadline, fetcher) = (cx.after(ACTOR_COMMAND_TIMEOUT), Fetcher::for_command(ticket));
+        let (deadline, fetcher) =
+            (cx.after(ACTOR_COMMAND_TIMEOUT), Fetcher::new(Errand::Look(ticket)));
         self.commands.looks.push(Look { ticket, deadline, id, fetcher, step });
     }
 
@@ -169,7 +169,9 @@ impl Host {
         image: (Snapshot, Rope),
     ) -> Step {
         let setup = self.setup.clone();
-        cx.spawn(Lane::Bulk, move |worker| Inspected(ticket, inspect(&setup, worker, &image)));
+        cx.spawn(Lane::Bulk, move |worker| {
+            JobResult::Inspection(ticket, Box::new(inspect(&setup, worker, &image)))
+        });
         Step::Reading(summary)
     }
 
@@ -180,8 +182,13 @@ impl Host {
         Step::Done(Ok(Reply::Actor(Box::new(details))))
     }
 
-    pub(in crate::host) fn take_fetched_for_look(&mut self, cx: &mut Context, fetched: Fetched) {
-        let Some(mut look) = self.take_look(fetched.ticket) else { return cx.discard(fetched) };
+    pub(crate) fn take_fetched_for_look(
+        &mut self,
+        cx: &mut Context,
+        ticket: Ticket,
+        fetched: Fetched,
+    ) {
+        let Some(mut look) = self.take_look(ticket) else { return cx.discard(fetched) };
         for (id, extents) in look.fetcher.gather(fetched) {
             match &mut look.step {
                 Step::Listing(actors, _) => {
@@ -201,12 +208,17 @@ impl Host {
         self.commands.looks.push(look);
     }
 
-    pub(in crate::host) fn take_inspected(&mut self, cx: &mut Context, inspected: Inspected) {
-        let Some(mut look) = self.take_look(Some(inspected.0)) else {
+    pub(crate) fn take_inspected(
+        &mut self,
+        cx: &mut Context,
+        ticket: Ticket,
+        inspected: Result<(Address, ActorContents), String>,
+    ) {
+        let Some(mut look) = self.take_look(ticket) else {
             return cx.discard(inspected);
         };
         if let Step::Reading(summary) = look.step {
-            look.step = match inspected.1 {
+            look.step = match inspected {
                 Ok((actor, contents)) => {
                     self.details(ActorSummary { actor: Some(actor), ..summary }, Some(contents))
                 }
@@ -216,8 +228,8 @@ impl Host {
         self.commands.looks.push(look);
     }
 
-    fn take_look(&mut self, ticket: Option<Ticket>) -> Option<Look> {
-        self.commands.looks.extract_if(.., |look| Some(look.ticket) == ticket).next()
+    fn take_look(&mut self, ticket: Ticket) -> Option<Look> {
+        self.commands.looks.extract_if(.., |look| look.ticket == ticket).next()
     }
 }
 

@@ -6,15 +6,14 @@
 mod looks;
 mod treatments;
 
-pub(super) use self::looks::Inspected;
 use self::looks::Look;
 use self::treatments::Treatment;
 use super::{Gate, Host};
-use crate::api::Action;
 use crate::api::actors::ActorName;
 use crate::api::operator::{Refusal, Reply, Ticket};
 use crate::api::tuning::operator::ACTOR_COMMAND_TIMEOUT;
 use crate::context::Context;
+use crate::driver::Action;
 use crate::ids::{ActorId, Index};
 use crate::log::Log;
 use crate::time::Instant;

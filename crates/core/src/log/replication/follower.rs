@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::{ToFollower, ToLeader};
 use crate::ids::{Index, NodeId};
+use crate::peer::log::{ToFollower, ToLeader};
 
 /// Puts a segment's batches in order for the disk, and answers once they are synced.
 pub(crate) struct Follower {

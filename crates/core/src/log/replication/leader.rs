@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::{ToFollower, ToLeader};
 use crate::api::tuning::log::{MAX_BYTES_IN_FLIGHT, MAX_IN_FLIGHT};
 use crate::ids::{Index, NodeId};
+use crate::peer::log::{ToFollower, ToLeader};
 
 /// Sends a segment's batches to its other replicas, and works out what is committed.
 pub(crate) struct Leader {

@@ -2,7 +2,8 @@ use bytes::Bytes;
 use fastrand::Rng;
 
 use super::*;
-use crate::ids::NodeId;
+use crate::ids::{Index, NodeId};
+use crate::peer::log::{ToFollower, ToLeader};
 
 const WRITER: NodeId = NodeId(70);
 const REPLICAS: [NodeId; 3] = [WRITER, NodeId(90), NodeId(0)];

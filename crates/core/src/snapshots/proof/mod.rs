@@ -12,9 +12,7 @@ mod witness;
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-
-use self::verdict::{Testimony, Verdict};
+use self::verdict::Verdict;
 use self::witness::Witness;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::api::operator::Notice;
@@ -22,17 +20,10 @@ use crate::api::tuning::objects::PROVE_EVERY;
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::peer::Traffic;
+use crate::peer::store::{ProofMessage, Testimony};
 use crate::time::Instant;
 
 const PREFIX: &str = "proofs/";
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum ProofMessage {
-    /// The sender has written the challenge with this number. It asks until it has a verdict.
-    Challenge(u32),
-    /// What the witness has found so far. It says that they share once its receipt is stored.
-    Answer(u32, Testimony),
-}
 
 fn challenge_key(asker: NodeId, number: u32) -> String {
     format!("{PREFIX}{asker}-{number}")

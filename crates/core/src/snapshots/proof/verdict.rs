@@ -5,21 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-
 use crate::api::operator::Standing;
 use crate::api::tuning::objects::WITNESSES;
 use crate::context::Context;
 use crate::ids::NodeId;
-
-/// What a witness says.
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Testimony {
-    /// Whether it has made its own proof.
-    pub(super) is_proven: bool,
-    /// Whether it and the asker see each other's writes, once that is known.
-    pub(super) shares: Option<bool>,
-}
+use crate::peer::store::Testimony;
 
 pub(super) enum Verdict {
     Shares,

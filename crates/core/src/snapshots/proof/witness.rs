@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use super::verdict::Testimony;
-use super::{ProofMessage, challenge_key, get, put, receipt_key};
+use super::{challenge_key, get, put, receipt_key};
 use crate::api::objects::RequestId;
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::peer::Traffic;
+use crate::peer::store::{ProofMessage, Testimony};
 
 #[derive(Clone, Copy)]
 enum Step {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 /// Counts the batches of one move, from 1. A batch that is given back never has its number again.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct BatchNumber(pub(super) u32);
+pub(crate) struct BatchNumber(pub(crate) u32);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum DoorMessage {
@@ -33,9 +33,9 @@ pub(crate) enum Request {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct FrozenConnection {
     /// Its TCP, TLS and WebSocket state.
-    pub(super) socket: Bytes,
+    pub(crate) socket: Bytes,
     /// What the gateway knows of it, unless the client has yet to say `Hello`.
-    pub(super) session: Option<Bytes>,
+    pub(crate) session: Option<Bytes>,
 }
 
 impl std::fmt::Debug for FrozenConnection {

@@ -1,18 +1,15 @@
 //! Packing many actors' images into few objects, and uploading those.
 
-use std::collections::VecDeque;
-
 use bytes::{Buf, Bytes};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 use super::{Extent, ObjectId, Place, Wake};
-use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
+use crate::api::objects::ObjectRequest;
 use crate::api::tuning::objects::{COPIED_BYTES, OBJECT_BYTES};
-use crate::context::Context;
 use crate::encoding::Rope;
 use crate::ids::ActorId;
 
-pub(super) const CHECKSUM_BYTES: usize = 8;
+pub(crate) const CHECKSUM_BYTES: usize = 8;
 
 /// What one actor adds to the store.
 #[derive(Debug)]
@@ -61,7 +58,7 @@ impl Object {
         self.parts
     }
 
-    fn into_requests(self) -> impl Iterator<Item = ObjectRequest> {
+    pub(crate) fn into_requests(self) -> impl Iterator<Item = ObjectRequest> {
         let (keys, parts) = (self.id.keys(), self.into_parts());
         keys.map(move |key| ObjectRequest::Put { key, parts: parts.clone() })
     }
@@ -105,29 +102,5 @@ impl Packer {
         };
         more.push(extent);
         Place { first, more, wake }
-    }
-}
-
-/// Objects that are being uploaded. Failed uploads are retried until they succeed.
-#[derive(Debug)]
-pub(crate) struct Upload {
-    waiting: VecDeque<Object>,
-    putting: Vec<RequestId>,
-}
-
-impl Upload {
-    pub(crate) fn new(objects: Vec<Object>) -> Self {
-        Self { waiting: objects.into(), putting: Vec::new() }
-    }
-
-    /// Returns whether the store has them all.
-    pub(crate) fn advance(&mut self, cx: &mut Context) -> bool {
-        self.putting.retain(|put| !matches!(cx.store.reply(*put), Some(Some(ObjectReply::Stored))));
-        while self.putting.len() < cx.config.tuning.objects.puts_at_once
-            && let Some(object) = self.waiting.pop_front()
-        {
-            self.putting.extend(object.into_requests().map(|put| cx.request(put)));
-        }
-        self.putting.is_empty()
     }
 }

@@ -1,25 +1,28 @@
-//! What nodes say to each other.
+//! What nodes say to each other. These are only the words: the parts that speak them lie above.
+
+pub(crate) mod door;
+pub(crate) mod handoff;
+pub(crate) mod liveness;
+pub(crate) mod log;
+pub(crate) mod store;
 
 use serde::{Deserialize, Serialize};
 
+use self::door::DoorMessage;
+use self::handoff::{ToSource, ToTarget};
+use self::liveness::{LivenessMessage, ProbeMessage};
+use self::log::{Page, ProxyMessage, SealResponse, ToLeader, ToReplica};
+use self::store::{GarbageMessage, ProofMessage};
 use crate::api::backup::CutNumber;
 use crate::api::disk::Room;
 use crate::api::door::Ownership;
 use crate::cluster::routes::Route;
-use crate::doors::DoorMessage;
-use crate::gateway::ProbeMessage;
-use crate::handoff::{ToSource, ToTarget};
 use crate::ids::{ActorId, MoveId, NodeId, SegmentId};
-use crate::liveness::LivenessMessage;
 use crate::load::LoadMessage;
-use crate::log::replication::ToLeader;
-use crate::log::{Page, ProxyMessage, SealResponse, ToReplica};
 use crate::mail::{Dispatch, Envelope, Mail, SessionMail};
-use crate::snapshots::{GarbageMessage, ProofMessage};
 
-/// The oldest and the newest version of the peer protocol that this build speaks. A release that
-/// changes the protocol must also speak the previous release's, so that a cluster can be upgraded
-/// one node at a time.
+/// The oldest and the newest version of the peer protocol that this build speaks. Two nodes link
+/// only if theirs overlap.
 pub const PEER_VERSIONS: (u16, u16) = (4, 4);
 
 /// A message between nodes. The driver only encodes it, with serde. It also tells of its sender's

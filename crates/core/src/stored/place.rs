@@ -54,7 +54,7 @@ pub(crate) struct Extent {
 }
 
 impl Extent {
-    pub(super) fn end(self) -> u64 {
+    pub(crate) fn end(self) -> u64 {
         u64::from(self.offset) + u64::from(self.len)
     }
 }

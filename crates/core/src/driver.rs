@@ -1,0 +1,105 @@
+//! Everything that crosses the boundary between the protocol and what drives it.
+//!
+//! The driver feeds [`Event`]s in and carries [`Action`]s out. It owes the protocol this:
+//!
+//! 1. A link delivers a prefix of what was sent on it, in order. When it is made again, both ends
+//!    get [`Event::LinkUp`]. Messages for a node with no link may be dropped. The one exception is
+//!    that mail may fall behind all else: see [`PeerMessage::is_mail`].
+//! 2. The disk works through its requests in order, and reports `Synced` only after a real sync.
+//! 3. Every directory transaction gets exactly one outcome, within a second or so.
+//! 4. After [`Action::Restart`] the node is dropped, and a new one starts with a new id.
+
+use decant_wire::{Address, Message};
+
+use crate::api::{backup, client, directory, disk, door, objects, operator, trust, work};
+use crate::ids::{ActorId, ConnectionId, EffectId, NodeId};
+pub use crate::jobs::{Done, Job};
+pub use crate::peer::{PEER_VERSIONS, PeerMessage};
+
+/// Something that happened outside.
+#[derive(Debug)]
+#[allow(missing_docs, reason = "the fields are described with their variants")]
+pub enum Event {
+    /// A message came from another node.
+    Peer { from: NodeId, message: PeerMessage },
+    /// A link to this node was made, or made again. Messages before it may have been lost.
+    LinkUp(NodeId),
+    /// A part of a long message came from this node, which shows that it is alive.
+    Receiving(NodeId),
+    /// The directory changed or answered.
+    Directory(directory::DirectoryEvent),
+    /// The disk finished something.
+    Disk(disk::DiskEvent),
+    /// The object store answered.
+    Object(objects::RequestId, Result<objects::ObjectReply, objects::ObjectError>),
+    /// The last [`Action::Export`] for this backup is durable, or has failed for this reason.
+    Exported(backup::CutNumber, Result<(), String>),
+    /// A worker has finished a job.
+    Done(Done),
+    /// A worker never will.
+    Hung(work::Hung),
+    /// A job is taking longer than its lane is for, and the lane has another thread in its place.
+    Overdue(work::JobId),
+    /// A client connection did something.
+    Client(ConnectionId, client::ClientEvent),
+    /// The node has read its credentials. Until this first comes it accepts every grant, and gives
+    /// out no pass.
+    Trust(trust::Trust),
+    /// Since [`Action::CloseEntrance`], the clients that were still logging in have had their answer.
+    EntranceClosed,
+    /// A door reports.
+    Door(door::Ownership, door::DoorEvent),
+    /// An effect finished, and `result` is the message for its actor.
+    EffectDone { actor: ActorId, effect: EffectId, result: Message },
+    /// An operator asked for something. One [`Action::Reply`] will carry the same ticket.
+    Command(operator::Ticket, operator::Command),
+}
+
+/// Something for the driver to do.
+#[derive(Debug)]
+#[allow(missing_docs, reason = "the fields are described with their variants")]
+pub enum Action {
+    /// Send a message to another node.
+    Send { to: NodeId, message: PeerMessage },
+    /// Keep a link to this node, whose peers' port is at `address`, from now on.
+    Link { node: NodeId, address: String },
+    /// This node is dead: drop its link, and accept no other from it.
+    Unlink(NodeId),
+    /// From now on these nodes are sick, this one perhaps among them. Their links may lose packets
+    /// without being congested.
+    ExpectLoss(Vec<NodeId>),
+    /// Run a transaction on the directory.
+    Directory(directory::TxnId, directory::Txn),
+    /// Read the whole directory afresh, and report it as a snapshot.
+    ReloadDirectory,
+    /// Use the disk.
+    Disk(disk::DiskRequest),
+    /// Use the object store. Exactly one [`Event::Object`] will carry the same id.
+    Object(objects::RequestId, objects::ObjectRequest),
+    /// Store an object in a backup.
+    Export(backup::Export),
+    /// Run a job on a worker.
+    Work(Job),
+    /// Use a client connection.
+    Client(ConnectionId, client::ClientAction),
+    /// While this is on, leave players' connections unread at the start of a large message. Pausing
+    /// a connection comes only after such a message, and a thousand of them would fill a node.
+    HoldLargeMessages(bool),
+    /// Refuse new connections to the node's own address, so that a load balancer or a client tries
+    /// another node.
+    RefuseClients,
+    /// The same, and [`Event::EntranceClosed`] follows.
+    CloseEntrance,
+    /// Accept new clients again.
+    OpenEntrance,
+    /// Use a door.
+    Door(door::Ownership, door::DoorAction),
+    /// Start outside work, and report it with [`Event::EffectDone`].
+    RunEffect { actor: ActorId, address: Address, effect: EffectId, work: Message },
+    /// Answer an operator.
+    Reply(operator::Ticket, Result<operator::Reply, operator::Refusal>),
+    /// Tell the logs and the metrics.
+    Notice(operator::Notice),
+    /// The cluster has given this node up. Start again under a new id, with the same disk.
+    Restart { reason: String },
+}

@@ -1,0 +1,109 @@
+//! Jobs for the workers, and all that one can return.
+
+use std::fmt;
+use std::time::Duration;
+
+use bytes::Bytes;
+use decant_wire::Address;
+
+use crate::actor::{HeadStart, Report};
+use crate::api::actors::ActorContents;
+use crate::api::backup::Part;
+use crate::api::operator::Ticket;
+use crate::api::work::{JobId, Lane, Worker};
+use crate::ids::ActorId;
+use crate::stored::{Extent, Object, ObjectId, Packer, Place};
+
+/// Something for a worker to do. It owns all that it touches.
+pub struct Job {
+    /// Names it in its result.
+    pub id: JobId,
+    /// Which threads should run it.
+    pub lane: Lane,
+    /// A guess at its cost, by which the driver can decide how many threads to wake.
+    pub expected: Duration,
+    run: Run,
+}
+
+type Run = Box<dyn FnOnce(&mut dyn Worker) -> JobResult + Send>;
+
+/// The result of a [`Job`].
+pub struct Done {
+    pub(crate) id: JobId,
+    pub(crate) result: JobResult,
+}
+
+/// The large ones are boxed, because every event is as large as the largest.
+pub(crate) enum JobResult {
+    Visit(Box<Report>),
+    Twin(Box<TwinSaved>),
+    HeadStart(Box<(ActorId, Option<HeadStart>)>),
+    Fetch(Errand, Fetched),
+    Inspection(Ticket, Box<Result<(Address, ActorContents), String>>),
+    Checkpoint(Packed),
+    Backup(Box<Result<BackupSoFar, String>>),
+    /// It only freed memory.
+    Nothing,
+}
+
+/// The snapshot that a twin has made of a large replayed actor.
+pub(crate) struct TwinSaved {
+    pub(crate) actor: ActorId,
+    pub(crate) runtime: Bytes,
+    /// How many bytes of the actor's entries it covers.
+    pub(crate) covered: usize,
+    pub(crate) state: Result<Bytes, String>,
+}
+
+/// What images are fetched for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Errand {
+    Waking,
+    /// An operator's command.
+    Look(Ticket),
+    Backup,
+}
+
+/// Extents whose checksums were checked.
+pub(crate) type Fetched = Vec<(Extent, ActorId, Result<Bytes, String>)>;
+
+/// A checkpoint's objects, and where in them its actors are.
+pub(crate) struct Packed {
+    pub(crate) objects: Vec<Object>,
+    pub(crate) places: Vec<(ActorId, Place)>,
+}
+
+/// What has been packed for a backup. It goes to a worker with each batch, and comes back.
+pub(crate) struct BackupSoFar {
+    pub(crate) index: ObjectId,
+    pub(crate) records: Vec<u8>,
+    pub(crate) packer: Packer,
+    pub(crate) part: Part,
+}
+
+impl Job {
+    pub(crate) fn new(
+        id: JobId,
+        (lane, expected): (Lane, Duration),
+        run: impl FnOnce(&mut dyn Worker) -> JobResult + Send + 'static,
+    ) -> Self {
+        Self { id, lane, expected, run: Box::new(run) }
+    }
+
+    /// Does the work on this thread.
+    pub fn run(self, worker: &mut dyn Worker) -> Done {
+        Done { id: self.id, result: (self.run)(worker) }
+    }
+}
+
+impl fmt::Debug for Job {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} in lane {:?}", self.id, self.lane)
+    }
+}
+
+impl fmt::Debug for Done {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the result of {:?}", self.id)
+    }
+}

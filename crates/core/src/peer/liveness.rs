@@ -1,0 +1,34 @@
+//! How nodes ask whether one of them is alive, for themselves or for a client.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{ConnectionId, NodeId, SessionId};
+use crate::load::Vitals;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum LivenessMessage {
+    Ping(Echo),
+    Pong(Echo, Bulletin),
+    Suspect(NodeId),
+    /// Answers a suspicion: the sender still hears that node.
+    Vouch(NodeId),
+}
+
+/// When a ping was sent, by its sender's clock. The pong brings it back.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Echo(pub(crate) u64);
+
+/// What a node reports about itself in each pong.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Bulletin {
+    pub(crate) vitals: Option<Vitals>,
+    /// A node that can't reach the directory doesn't learn of other nodes' deaths.
+    pub(crate) reaches_directory: bool,
+}
+
+/// Between the node that a client asked, over the connection `spare`, and the one that it asked about.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum ProbeMessage {
+    Write { session: SessionId, spare: ConnectionId },
+    Written { session: SessionId, spare: ConnectionId },
+}

@@ -1,0 +1,88 @@
+//! What a log's replicas say to its writer and to those who read it, and what they are told.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::api::directory::{Entry, Outcome, Txn, TxnId};
+use crate::cluster::records::ReplicaRecord;
+use crate::ids::{DiskId, Index, NodeId, SegmentId};
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum ToReplica {
+    Append {
+        segment: SegmentId,
+        first: Index,
+        replicas: Vec<NodeId>,
+        /// The last batch at which a recovery may start, or 0.
+        checkpoint: Index,
+        message: ToFollower,
+    },
+    /// Asks the replica to accept nothing more from this dead writer, and to report what it has.
+    Seal(NodeId),
+    Read {
+        segment: SegmentId,
+        from: Index,
+    },
+}
+
+/// From the writer of a segment to another replica.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum ToFollower {
+    /// Keep these batches, which follow the one at `after`. With none, it asks whether `after`
+    /// arrived.
+    Append { after: Index, batches: Vec<Bytes> },
+    /// The writer has waited a whole tick for this replica.
+    Ping,
+}
+
+/// From a replica of a segment to its writer.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum ToLeader {
+    /// The copy is synced up to here.
+    Stored(Index),
+    /// An append that followed `after` was dropped, because the copy ends at `last`.
+    Gap { after: Index, last: Index },
+    /// Answers a ping.
+    Pong,
+}
+
+/// What a replica tells the coordinator of a dead writer's recovery.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct SealResponse {
+    /// The last checkpoint that the writer told of, or 0. The directory may know only an older one.
+    pub(crate) checkpoint: Index,
+    pub(crate) disk: DiskId,
+    pub(crate) damaged: bool,
+    /// The last synced batch of each of the writer's segments that it has, by number.
+    pub(crate) ends: BTreeMap<u32, Index>,
+}
+
+/// A replica's batches from `from` on; none if it can't read them.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Page {
+    pub(crate) segment: SegmentId,
+    pub(crate) from: Index,
+    pub(crate) batches: Vec<Bytes>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum ProxyMessage {
+    /// A replica tells the writer that it is draining and can reach the directory, and proposes the
+    /// next replicas.
+    Offer(Option<Choice>),
+    /// A writer that can't reach the directory asks the replica to run this change to its chain.
+    Run(TxnId, Txn),
+    Outcome(TxnId, Outcome),
+}
+
+/// The replicas for a segment.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Choice {
+    /// The writer comes first.
+    pub(crate) replicas: Vec<ReplicaRecord>,
+    /// The directory entries that must still hold for the other replicas. A node that has begun to
+    /// drain since must not be chosen, because it may be switched off before it is written to.
+    pub(crate) expect: Vec<Entry>,
+}

@@ -1,0 +1,33 @@
+//! What nodes tell each other about the object store: which objects are garbage, and whether they share it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::stored::ObjectId;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum GarbageMessage {
+    Pin(u64),
+    Pinned(u64),
+    Collect(u64),
+    /// All that the sender has referred to since the pin, with the bytes that it uses now.
+    InUse(u64, Vec<(ObjectId, u64)>),
+    /// These objects are mostly garbage. Please upload again what you have in them.
+    Compact(Vec<ObjectId>),
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum ProofMessage {
+    /// The sender has written the challenge with this number. It asks until it has a verdict.
+    Challenge(u32),
+    /// What the witness has found so far. It says that they share once its receipt is stored.
+    Answer(u32, Testimony),
+}
+
+/// What a witness says.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    /// Whether it has made its own proof.
+    pub(crate) is_proven: bool,
+    /// Whether it and the asker see each other's writes, once that is known.
+    pub(crate) shares: Option<bool>,
+}
