@@ -15,6 +15,7 @@ use crate::api::directory::{Entry, Txn, TxnId};
 use crate::api::game::catching;
 use crate::api::objects::{ObjectRequest, RequestId};
 use crate::api::operator::{Counters, Location, Notice, Reply, Standing};
+use crate::api::warning::Warning;
 use crate::api::work::{JobId, Lane, Worker};
 use crate::cluster::drains::ConcurrentDrains;
 use crate::cluster::lookups::Lookups;
@@ -22,7 +23,7 @@ use crate::cluster::records;
 use crate::cluster::routes::{Route, Routes};
 use crate::cluster::view::View;
 use crate::cluster::writes::{Write, Writes};
-use crate::driver::Action;
+use crate::driver::{Action, RestartReason};
 use crate::ids::{ActorId, Generation, NodeId};
 use crate::jobs::{Job, JobResult};
 use crate::load::{Deadline, Holdings, Meter, Pace, Peers, Pressure, Urgency, Work};
@@ -264,9 +265,13 @@ impl Context {
         self.act(Action::Notice(notice));
     }
 
-    pub(crate) fn restart(&mut self, reason: &str) {
+    pub(crate) fn warn(&mut self, warning: Warning) {
+        self.notice(Notice::Warning(Box::new(warning)));
+    }
+
+    pub(crate) fn restart(&mut self, reason: RestartReason) {
         if !std::mem::replace(&mut self.restarting, true) {
-            self.act(Action::Restart { reason: reason.into() });
+            self.act(Action::Restart { reason });
         }
     }
 

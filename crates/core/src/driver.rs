@@ -101,5 +101,15 @@ pub enum Action {
     /// Tell the logs and the metrics.
     Notice(operator::Notice),
     /// The cluster has given this node up. Start again under a new id, with the same disk.
-    Restart { reason: String },
+    Restart { reason: RestartReason },
+}
+
+/// Why a node starts again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant is described by its message")]
+pub enum RestartReason {
+    #[error("its peers declared it dead")]
+    DeclaredDead,
+    #[error("another node took its name while it joined")]
+    NameTaken,
 }

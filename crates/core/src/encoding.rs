@@ -42,9 +42,8 @@ pub(crate) fn encode(value: &impl Serialize) -> Bytes {
 }
 
 /// Takes the first value off `bytes`.
-pub(crate) fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, String> {
-    let (value, rest) = postcard::take_from_bytes(bytes)
-        .map_err(|error| format!("stored data is unreadable: {error}"))?;
+pub(crate) fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> postcard::Result<T> {
+    let (value, rest) = postcard::take_from_bytes(bytes)?;
     *bytes = rest;
     Ok(value)
 }

@@ -11,6 +11,7 @@ use crate::api::tuning::health::{
     BUSY_BYTES, BUSY_LATENESS, EMPTIES_AT, MOST_DOUBLINGS, NODES_PER_EMPTYING, PROBATION, SICK_AT,
     STANDS_OUT,
 };
+use crate::api::warning::Warning;
 use crate::cluster::view::{Member, View};
 use crate::load::Vitals;
 
@@ -89,14 +90,13 @@ impl Checkup {
     }
 
     /// What an operator should know, if the node is sick.
-    pub(crate) fn warning(&self) -> Option<String> {
+    pub(crate) fn warning(&self) -> Option<Warning> {
         let outlook = match self.probation {
             Some(_) => "it empties itself until it has been well for a while; look at its machine",
             None if self.is_busy => "it has more work than they have, and is given nothing new",
             None => "it is given nothing new; look at its machine",
         };
-        self.is_sick
-            .then(|| format!("it is slower than its peers ({}), so {outlook}", self.symptom))
+        self.is_sick.then(|| Warning::Sick { symptom: self.symptom.clone(), outlook })
     }
 }
 

@@ -9,6 +9,7 @@ use decant_wire::Address;
 use crate::actor::{HeadStart, Report};
 use crate::api::actors::ActorContents;
 use crate::api::backup::Part;
+use crate::api::errors::{DataError, Halt};
 use crate::api::operator::Ticket;
 use crate::api::work::{JobId, Lane, Worker};
 use crate::ids::ActorId;
@@ -39,9 +40,9 @@ pub(crate) enum JobResult {
     Twin(Box<TwinSaved>),
     HeadStart(Box<(ActorId, Option<HeadStart>)>),
     Fetch(Errand, Fetched),
-    Inspection(Ticket, Box<Result<(Address, ActorContents), String>>),
+    Inspection(Ticket, Box<Result<(Address, ActorContents), DataError>>),
     Checkpoint(Packed),
-    Backup(Box<Result<BackupSoFar, String>>),
+    Backup(Box<Result<BackupSoFar, DataError>>),
     /// It only freed memory.
     Nothing,
 }
@@ -52,7 +53,7 @@ pub(crate) struct TwinSaved {
     pub(crate) runtime: Bytes,
     /// How many bytes of the actor's entries it covers.
     pub(crate) covered: usize,
-    pub(crate) state: Result<Bytes, String>,
+    pub(crate) state: Result<Bytes, Halt>,
 }
 
 /// What images are fetched for.
@@ -65,7 +66,7 @@ pub(crate) enum Errand {
 }
 
 /// Extents whose checksums were checked.
-pub(crate) type Fetched = Vec<(Extent, ActorId, Result<Bytes, String>)>;
+pub(crate) type Fetched = Vec<(Extent, ActorId, Result<Bytes, DataError>)>;
 
 /// A checkpoint's objects, and where in them its actors are.
 pub(crate) struct Packed {

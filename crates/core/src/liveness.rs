@@ -10,11 +10,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::api::directory::Txn;
-use crate::api::operator::Notice;
 use crate::api::tuning::liveness::{
     MOST_TIMEOUT_STRETCH, PING_INTERVAL, ROUND_TRIPS_PER_TIMEOUT, SUSPICION_LASTS, TICK,
     TICKS_BETWEEN_PINGS, TIMEOUTS_ALONE, TIMEOUTS_BUSY, TIMEOUTS_STARTING, WATCHERS,
 };
+use crate::api::warning::Warning;
 use crate::cluster::records;
 use crate::cluster::view::Member;
 use crate::cluster::writes::Write;
@@ -170,10 +170,7 @@ impl Watch {
             || self.seconded_until > cx.now.instant
             || silence >= timeout * TIMEOUTS_ALONE + TICK * self.vouched_ticks;
         if agreed && cx.view.reachable && self.condemning.is_none() {
-            let name = cx.view.name(node);
-            cx.notice(Notice::Warning(format!(
-                "declaring {name} dead, after {silence:?} of silence"
-            )));
+            cx.warn(Warning::DeclaringDead { node: cx.view.name(node), silence });
             let write = vec![(live.0.clone(), None)];
             self.condemning = Some(cx.submit(Txn { expect: vec![live], write }));
         }

@@ -9,6 +9,7 @@ use std::{
 };
 
 use decant_admin::Metrics;
+use decant_core::driver::RestartReason;
 use decant_core::{
     Node,
     api::{
@@ -41,7 +42,7 @@ use crate::{
 /// Why the loop ended.
 pub(crate) enum Ending {
     Exit,
-    Restart { reason: String },
+    Restart { reason: RestartReason },
 }
 
 pub(crate) struct EventLoop {

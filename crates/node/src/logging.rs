@@ -91,7 +91,7 @@ pub(crate) fn log(notice: &Notice) {
             "move" = %id, step, %peer, first = %range.first, last = %range.last, "a move goes on"
         ),
         Notice::Info(text) => tracing::info!("{text}"),
-        Notice::Warning(text) => tracing::warn!("{text}"),
+        Notice::Warning(warning) => tracing::warn!("{warning}"),
         Notice::Pause(_) | Notice::EarlyPause(_) | Notice::Commit(_) | Notice::Refused(_) => {}
     }
 }

@@ -156,7 +156,7 @@ impl Started {
             (Ending::Restart { reason }, event_loop) => {
                 // Clients learn at once that they must resume elsewhere.
                 drop(event_loop.clients);
-                self.services.leave.or_restart(&reason)
+                self.services.leave.or_restart(&reason.to_string())
             }
         }
     }

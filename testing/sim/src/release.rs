@@ -1,6 +1,8 @@
 //! A release of a newer game: clean stops, going back, and the ways out for actors that wait for a
 //! build that no node runs.
 
+use decant_core::api::actors::ActorName;
+use decant_core::api::errors::Halt;
 use decant_core::api::operator::Command;
 use decant_core::ids::NodeId;
 
@@ -9,9 +11,15 @@ use crate::check::{Verdict, ensure};
 use crate::game::CHANGED_KIND;
 use crate::world::{Death, Happening, Host, Process, World};
 
-/// How a node says that an actor needs another build.
-pub(crate) const WAITS: &str = "it waits for";
-const WAITS_FOR_OLD_GAME: &str = "it waits for version 1";
+/// Whether a problem in a status names an actor that waits for the old build or the new one.
+pub(crate) fn names_a_wait(problem: &str) -> bool {
+    let mut waits = (0..=2).flat_map(|it| [Halt::WaitsForVersion(it), Halt::WaitsForReader(it)]);
+    waits.any(|why| problem.contains(&why.to_string()))
+}
+
+fn names_a_wait_for_the_old_game(problem: &str) -> bool {
+    problem.contains(&Halt::WaitsForVersion(1).to_string())
+}
 
 impl World {
     /// Undoes the release the hard way: kills its nodes, and starts the old game on them.
@@ -35,16 +43,30 @@ impl World {
     }
 
     /// An actor may wait only for a build of which a node has died with what the actor needs.
-    pub(crate) fn hear_of_waiting_actor(&mut self, host: Host, warning: &str) -> Verdict {
+    pub(crate) fn hear_of_waiting_actor(
+        &mut self,
+        host: Host,
+        actor: &ActorName,
+        why: &Halt,
+    ) -> Verdict {
         let operator = &self.operator;
-        let (what, upgraded, was_left) = if warning.contains(WAITS_FOR_OLD_GAME) {
-            ("actors that waited for a version", false, operator.left_turns)
-        } else if warning.contains("it waits for version") {
-            ("actors that waited for a version", true, operator.left_new_turns)
-        } else {
-            let has_changed = warning.starts_with(&format!("halted {CHANGED_KIND}/"));
-            ensure!(has_changed, Contained, "its kind is unchanged, n{host}: {warning}");
-            ("actors that waited for a reader", true, operator.left_new_states)
+        let (what, upgraded, was_left) = match why {
+            Halt::WaitsForVersion(1) => {
+                ("actors that waited for a version", false, operator.left_turns)
+            }
+            Halt::WaitsForVersion(_) => {
+                ("actors that waited for a version", true, operator.left_new_turns)
+            }
+            _ => {
+                let has_changed =
+                    matches!(actor, ActorName::Address(it) if it.kind() == CHANGED_KIND);
+                ensure!(
+                    has_changed,
+                    Contained,
+                    "its kind is unchanged, n{host} halted {actor}: {why}"
+                );
+                ("actors that waited for a reader", true, operator.left_new_states)
+            }
         };
         self.totals.count(what, 1);
         self.operator.last_waiting = self.now();
@@ -52,7 +74,11 @@ impl World {
         let mut processes = self.machines.iter().filter_map(|it| it.process.as_ref());
         let has_died =
             processes.any(|it| it.upgraded == upgraded && self.directory.has_deposed(it.id));
-        ensure!(was_left || has_died, Contained, "after clean stops, n{host}: {warning}");
+        ensure!(
+            was_left || has_died,
+            Contained,
+            "after clean stops, n{host} halted {actor}: {why}"
+        );
         Ok(())
     }
 
@@ -112,10 +138,10 @@ impl World {
             return Ok(());
         }
         self.ask_for_statuses()?;
-        if !self.actors_that(WAITS).is_empty() {
+        if !self.problems(names_a_wait).is_empty() {
             self.operator.last_waiting = self.now();
         }
-        for (host, _) in self.actors_that(WAITS_FOR_OLD_GAME) {
+        for (host, _) in self.problems(names_a_wait_for_the_old_game) {
             if self.operator.accepts_replays {
                 self.history().may_replay_others.extend(self.node_on(host));
                 self.order(host, Command::AcceptReplay(1));
@@ -131,12 +157,11 @@ impl World {
         Ok(())
     }
 
-    /// The machines whose status names an actor with these words, and what it says.
-    pub(crate) fn actors_that(&self, words: &str) -> Vec<(Host, String)> {
-        let waits = |problem: &&String| problem.contains(words);
+    /// The machines whose status has such a problem, and what it says.
+    fn problems(&self, such: fn(&str) -> bool) -> Vec<(Host, String)> {
         let statuses = self.operator.statuses.iter();
         statuses
-            .filter_map(|(host, it)| Some((*host, it.problems.iter().find(waits)?.clone())))
+            .filter_map(|(host, it)| Some((*host, it.problems.iter().find(|it| such(it))?.clone())))
             .collect()
     }
 
@@ -149,7 +174,7 @@ impl World {
         self.run_for(SECOND)?;
         self.wait_until("the release doesn't end", |world| {
             let unrest = world.unrest()?;
-            let waiting = world.actors_that(WAITS).pop().map(|(_, problem)| problem);
+            let waiting = world.problems(names_a_wait).pop().map(|(_, problem)| problem);
             let old = world.outdated().pop().map(|host| world.operator.statuses.get(&host));
             Ok(unrest.or(waiting).or(old.map(|status| format!("the old game runs: {status:?}"))))
         })

@@ -6,6 +6,7 @@
 use memchr::memmem;
 use serde::{Deserialize, Serialize};
 
+use crate::api::errors::DataError;
 use crate::api::tuning::actors::{ANCHOR, SHIFT};
 use crate::encoding::{encode_into, take};
 
@@ -31,13 +32,15 @@ pub(super) fn between(old: &[u8], new: &[u8]) -> Vec<u8> {
     delta
 }
 
-pub(super) fn apply(old: &[u8], mut delta: &[u8]) -> Result<Vec<u8>, String> {
+pub(super) fn apply(old: &[u8], mut delta: &[u8]) -> Result<Vec<u8>, DataError> {
     let mut out = Vec::with_capacity(old.len());
     while !delta.is_empty() {
         let Step { new, from, count } = take(&mut delta)?;
         let copied = old.get(from..).and_then(|rest| rest.get(..count));
         out.extend_from_slice(new);
-        out.extend_from_slice(copied.ok_or("a logged change doesn't fit its state")?);
+        out.extend_from_slice(
+            copied.ok_or(DataError::Inconsistent("a logged change doesn't fit its state"))?,
+        );
     }
     Ok(out)
 }

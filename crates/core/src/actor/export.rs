@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::delta;
 use super::turn::Entry;
+use crate::api::errors::DataError;
 use crate::encoding::{Rope, encode_into, take};
 use crate::ids::ActorId;
 use crate::stored::Snapshot;
@@ -59,7 +60,7 @@ impl Mirror {
     pub(super) fn of_image(
         (snapshot, entries): &(Snapshot, Rope),
         head_start: Option<HeadStart>,
-    ) -> Result<Self, String> {
+    ) -> Result<Self, DataError> {
         let (mut mirror, read) = head_start
             .map_or((Self::of_snapshot(snapshot.state.clone()), 0), |it| {
                 (it.mirror, it.entry_bytes)
@@ -76,7 +77,7 @@ impl Mirror {
     }
 
     /// Applies entries as the target does.
-    pub(super) fn follow(&mut self, mut entries: &[u8]) -> Result<(), String> {
+    pub(super) fn follow(&mut self, mut entries: &[u8]) -> Result<(), DataError> {
         while !entries.is_empty() {
             match take(&mut entries)? {
                 Entry::Turn(turn) if turn.ends_actor() => *self = Self::of_snapshot(Bytes::new()),

@@ -3,10 +3,12 @@
 use decant_wire::{Address, json};
 
 use super::parking::{Parked, Unrun};
-use super::state::{GameRunner, Halt};
+use super::state::GameRunner;
 use super::{Actor, Replay, Setup};
 use crate::api::actors::{ActorContents, ParkedInput, ParkedSort};
+use crate::api::errors::{DataError, Halt};
 use crate::api::tuning::operator::{MAX_SHOWN_BYTES, MAX_SHOWN_INPUTS};
+use crate::api::warning::Warning;
 use crate::api::work::Worker;
 use crate::encoding::{Rope, take};
 use crate::ids::ParkedId;
@@ -16,8 +18,8 @@ use crate::stored::Snapshot;
 /// An encoded runtime state begins with its address, which takes this much at most.
 pub(crate) const ADDRESS_BYTES: usize = 2 + Address::MAX_BYTES;
 
-pub(crate) fn address_in(mut runtime: &[u8]) -> Result<Address, String> {
-    take(&mut runtime)
+pub(crate) fn address_in(mut runtime: &[u8]) -> Result<Address, DataError> {
+    Ok(take(&mut runtime)?)
 }
 
 /// The state that results from applying an image. A replayed actor's last turns run again for that,
@@ -26,11 +28,11 @@ pub(crate) fn inspect(
     setup: &Setup,
     worker: &mut dyn Worker,
     (snapshot, entries): &(Snapshot, Rope),
-) -> Result<(Address, ActorContents), String> {
+) -> Result<(Address, ActorContents), DataError> {
     let (runner, entries) = (&mut GameRunner { setup, worker }, entries.joined());
     let mut copy = Actor::restore(runner, snapshot, &entries, Replay::OwnVersion)?;
     let (address, mut caveat) = (copy.address().clone(), None);
-    if matches!(copy.halt(), Some(Halt::Broken(_))) {
+    if matches!(copy.halt(), Some(Halt::Unreadable(_) | Halt::Broken(_))) {
         copy = Actor::restore(runner, snapshot, &entries, Replay::Unchecked)?;
         caveat = Some("this is what a replay gives, though it differs from the first run".into());
     }
@@ -99,8 +101,11 @@ fn show_input(id: ParkedId, parked: &Parked, room: &mut usize) -> ParkedInput {
 
 impl Actor {
     /// Names its newest parked input and the reason, for the node's log.
-    pub(crate) fn describe_parked(&self) -> Option<String> {
+    pub(crate) fn warning_of_parked(&self) -> Option<Warning> {
         let (id, parked) = self.runtime.parking.iter().last()?;
-        Some(format!("parked at {}: {}", self.address(), show_input(id, parked, &mut 0)))
+        Some(Warning::Parked {
+            actor: self.address().clone(),
+            input: show_input(id, parked, &mut 0).to_string(),
+        })
     }
 }

@@ -42,7 +42,6 @@ use self::mailbox::Mailbox;
 pub(crate) use self::restore::Replay;
 pub(crate) use self::runtime_state::RuntimeState;
 pub(crate) use self::sessions::expired;
-pub(crate) use self::state::Halt;
 use self::state::State;
 #[cfg(test)]
 pub(crate) use self::turn::Entry;
@@ -50,6 +49,7 @@ pub(crate) use self::turn::only_ages;
 pub(crate) use self::visit::{Chores, Report, Visit, save_twin};
 pub(crate) use self::waiting_line::WaitingLine;
 use crate::api::access::Ban;
+use crate::api::errors::Halt;
 use crate::api::game::Game;
 use crate::api::tuning::Tuning;
 use crate::api::work::Quarantined;

@@ -6,8 +6,9 @@
 use super::Actor;
 use super::parking::may_run_later;
 use super::runtime_state::{RuntimeState, Sink};
-use super::state::{GameRunner, Halt, State};
+use super::state::{GameRunner, State};
 use super::turn::{Entry, TurnRecord};
+use crate::api::errors::{DataError, Halt};
 use crate::api::work::REPLAY;
 use crate::encoding::take;
 use crate::stored::Snapshot;
@@ -32,7 +33,7 @@ impl Actor {
         snapshot: &Snapshot,
         entries: &[u8],
         replay: Replay,
-    ) -> Result<Self, String> {
+    ) -> Result<Self, DataError> {
         let runtime: RuntimeState = take(&mut &snapshot.runtime[..])?;
         let mut actor = Self::assemble(runtime, State::from_saved(snapshot.state.clone()));
         actor.follow(runner, entries, replay)?;
@@ -45,7 +46,7 @@ impl Actor {
         runner: &mut GameRunner,
         mut entries: &[u8],
         replay: Replay,
-    ) -> Result<(), String> {
+    ) -> Result<(), DataError> {
         let mut unseen = Vec::new();
         while !entries.is_empty() {
             match take(&mut entries)? {

@@ -1,6 +1,5 @@
 //! The game's part of an actor. Every call of the game's code goes through here.
 
-use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,41 +7,11 @@ use decant_wire::{Address, Code, Failure};
 
 use super::turn::{Setting, TurnResult};
 use super::{Setup, delta};
+use crate::api::errors::{DataError, Halt};
 use crate::api::game::{Call, Instance, Turn, catching, check_size};
 use crate::api::tuning::limits::MAX_STATE_BYTES;
 use crate::api::work::{Admission, LOAD, SAVE, Worker};
 use crate::time::WallTime;
-
-/// Why an actor runs no turn. Its image is kept as it is.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub(crate) enum Halt {
-    /// It has turns that only this other version of the game may replay.
-    WaitsForVersion(u32),
-    /// Its state is at this version of its kind, which only another build can read.
-    WaitsForReader(u32),
-    Broken(String),
-}
-
-impl Halt {
-    /// Whether another build of the game would run the actor as it is.
-    pub(crate) fn is_wait(&self) -> bool {
-        matches!(self, Self::WaitsForVersion(_) | Self::WaitsForReader(_))
-    }
-}
-
-impl fmt::Display for Halt {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::WaitsForVersion(version) => {
-                write!(f, "it waits for version {version} of the game to replay its last turns")
-            }
-            Self::WaitsForReader(version) => {
-                write!(f, "it waits for a build that reads its kind at state version {version}")
-            }
-            Self::Broken(why) => f.write_str(why),
-        }
-    }
-}
 
 /// A worker, and the game as this node has it.
 pub(super) struct GameRunner<'a> {
@@ -243,7 +212,7 @@ impl State {
     }
 
     /// Takes in a logged change. It also makes the turns before it needless to replay.
-    pub(super) fn apply_delta(&mut self, change: &[u8]) -> Result<(), String> {
+    pub(super) fn apply_delta(&mut self, change: &[u8]) -> Result<(), DataError> {
         let saved = delta::apply(&self.saved, change)?.into();
         *self = Self { save_time: self.save_time, ..Self::from_saved(saved) };
         Ok(())

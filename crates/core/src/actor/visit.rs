@@ -10,10 +10,11 @@ use super::export::{HeadStart, Mirror};
 use super::restore::Replay;
 use super::run::Run;
 use super::sessions::Sessions;
-use super::state::{GameRunner, Halt};
+use super::state::GameRunner;
 use super::turn::{Entry, Input};
 use super::{Actor, Clock, Setup, delta};
 use crate::api::actors::Remedy;
+use crate::api::errors::{DataError, Halt};
 use crate::api::tuning::turns::SLICE;
 use crate::api::work::Worker;
 use crate::encoding::{Rope, encode, encode_into};
@@ -90,7 +91,7 @@ pub(crate) struct Report {
     /// Entries for the target of a move only.
     pub(crate) exported: Vec<u8>,
     pub(crate) mirror: Option<Mirror>,
-    pub(crate) unreadable: String,
+    pub(crate) unreadable: Option<DataError>,
     /// Whether the visit had a remedy to apply.
     pub(crate) was_treated: bool,
     pub(crate) turns: u32,
@@ -117,13 +118,13 @@ impl Visit {
                 let exported = self.export(&mut actor, runner, &mut report);
                 if let Err(why) = exported.and_then(|()| self.save(&mut actor, runner, &mut report))
                 {
-                    actor.state.stop(Halt::Broken(why));
+                    actor.state.stop(why);
                     actor.empty_mailbox();
                     actor.ask_gateways_to_reattach(&mut report);
                 }
                 report.actor = Some(actor);
             }
-            Err(why) => report.unreadable = why,
+            Err(why) => report.unreadable = Some(why),
         }
         report.took = runner.worker.now().since(began);
         report.cpu_time = runner.worker.cpu_time().since(cpu_time);
@@ -131,7 +132,7 @@ impl Visit {
     }
 
     /// Brings the actor up to date with its image.
-    fn prepare(&mut self, runner: &mut GameRunner) -> Result<Box<Actor>, String> {
+    fn prepare(&mut self, runner: &mut GameRunner) -> Result<Box<Actor>, DataError> {
         let replay = match self.remedy {
             None | Some(Remedy::Parked(_)) => self.replay,
             Some(Remedy::Resume) => Replay::Unchecked,
@@ -139,7 +140,8 @@ impl Visit {
             Some(Remedy::Reset | Remedy::Delete) => Replay::Nothing,
         };
         let restore = |runner: &mut GameRunner| {
-            let (snapshot, entries) = self.image.as_ref().ok_or("its image is missing")?;
+            let (snapshot, entries) =
+                self.image.as_ref().ok_or(DataError::Inconsistent("its image is missing"))?;
             Actor::restore(runner, snapshot, &entries.joined(), replay)
         };
         let mut actor = match self.actor.take() {
@@ -227,7 +229,7 @@ impl Visit {
         actor: &mut Actor,
         runner: &mut GameRunner,
         report: &mut Report,
-    ) -> Result<(), String> {
+    ) -> Result<(), Halt> {
         let exports = self.chores.export && actor.can_be_saved();
         let mirror = match (self.mirror.take(), &self.image) {
             (Some(mirror), _) => report.mirror.insert(mirror),
@@ -239,7 +241,7 @@ impl Visit {
         mirror.follow(&report.entries)?;
         if exports && mirror.is_behind() {
             let state = actor.state.bytes(runner, &actor.runtime.address);
-            mirror.export(state.map_err(|why| why.reason)?, &mut report.exported);
+            mirror.export(state.map_err(|why| Halt::Broken(why.reason))?, &mut report.exported);
         }
         Ok(())
     }
@@ -249,11 +251,11 @@ impl Visit {
         actor: &mut Actor,
         runner: &mut GameRunner,
         report: &mut Report,
-    ) -> Result<(), String> {
+    ) -> Result<(), Halt> {
         let chores = self.chores;
         if chores.snapshot && actor.can_be_saved() {
             let state = actor.state.bytes(runner, &actor.runtime.address);
-            let state = state.map_err(|why| why.reason)?;
+            let state = state.map_err(|why| Halt::Broken(why.reason))?;
             report.covered_turns = actor.is_ahead();
             actor.state.set_saved(state.clone());
             actor.runtime.letters.ended_a_stream = false;
@@ -329,13 +331,14 @@ pub(crate) fn save_twin(
     setup: &Setup,
     worker: &mut dyn Worker,
     (snapshot, entries): &(Snapshot, Rope),
-) -> Result<Snapshot, String> {
+) -> Result<Snapshot, Halt> {
     let runner = &mut GameRunner { setup, worker };
     let mut twin = Actor::restore(runner, snapshot, &entries.joined(), Replay::OwnVersion)?;
     let state = match twin.halt() {
-        Some(halt) => Err(halt.to_string()),
-        None => twin.state.bytes(runner, &twin.runtime.address).map_err(|why| why.reason),
+        Some(halt) => Err(halt.clone()),
+        None => {
+            twin.state.bytes(runner, &twin.runtime.address).map_err(|why| Halt::Broken(why.reason))
+        }
     };
-    let state = state.map_err(|why| format!("{}: {why}", twin.address()))?;
-    Ok(Snapshot { runtime: twin.encode_runtime_state(), state })
+    Ok(Snapshot { runtime: twin.encode_runtime_state(), state: state? })
 }

@@ -23,6 +23,15 @@ pub enum ActorName {
     Id(ActorId),
 }
 
+impl ActorName {
+    pub(crate) fn in_a_sentence(&self) -> String {
+        match self {
+            Self::Address(address) => address.to_string(),
+            Self::Id(id) => format!("the actor with the id {id}"),
+        }
+    }
+}
+
 impl FromStr for ActorName {
     type Err = AddressError;
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::errors::BackupError;
 use crate::ids::{AddressKey, Generation, NodeId, Range};
 use crate::range_map::RangeMap;
 use crate::time::WallTime;
@@ -75,9 +76,9 @@ pub struct Cut {
 ///
 /// It fails if the cuts may miss an actor's last turns. That takes a change of the members, or a
 /// whole move, between two nodes' cuts.
-pub fn divide(cuts: &BTreeMap<NodeId, Cut>) -> Result<BTreeMap<NodeId, Vec<Range>>, String> {
+pub fn divide(cuts: &BTreeMap<NodeId, Cut>) -> Result<BTreeMap<NodeId, Vec<Range>>, BackupError> {
     if cuts.values().any(|cut| !cut.members.iter().eq(cuts.keys())) {
-        return Err("a node joined, left or died while the cut was taken".into());
+        return Err(BackupError::MembersChanged);
     }
     let mut claims = Vec::new();
     for (&node, cut) in cuts {
@@ -90,7 +91,7 @@ pub fn divide(cuts: &BTreeMap<NodeId, Cut>) -> Result<BTreeMap<NodeId, Vec<Range
     claims.into_iter().for_each(|(_, node, range)| writers.insert(range, node));
     let mut ranges: BTreeMap<_, _> = cuts.keys().map(|&node| (node, Vec::new())).collect();
     for (range, node) in writers.iter() {
-        let node = node.ok_or("a shard was between two nodes while the cut was taken")?;
+        let node = node.ok_or(BackupError::ShardInBetween)?;
         ranges.entry(node).or_default().push(range);
     }
     Ok(ranges)

@@ -9,12 +9,14 @@ pub mod config;
 pub mod directory;
 pub mod disk;
 pub mod door;
+pub mod errors;
 pub mod game;
 pub mod objects;
 pub mod operator;
 pub mod strangers;
 pub mod trust;
 pub mod tuning;
+pub mod warning;
 pub mod work;
 
 pub use crate::encoding::encode_into;

@@ -10,6 +10,7 @@ use super::actors::{ActorDetails, ActorName, ActorPage, ListRequest, Remedy};
 use super::backup::{BackupOrder, BackupStatus};
 use super::config::Identity;
 use super::door::DoorId;
+use super::warning::Warning;
 use crate::ids::{AddressKey, Generation, MoveId, NodeId, Range};
 use crate::time::WallTime;
 
@@ -455,5 +456,5 @@ pub enum Notice {
     /// Something ordinary and rare happened.
     Info(String),
     /// Something went wrong.
-    Warning(String),
+    Warning(Box<Warning>),
 }

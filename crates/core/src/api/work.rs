@@ -115,6 +115,11 @@ impl Quarantine {
         }
     }
 
+    /// Names its player, for the end of a sentence.
+    pub(crate) fn for_whom(&self) -> String {
+        self.player().map(|player| format!(" for the player {player:?}")).unwrap_or_default()
+    }
+
     pub(crate) fn stops(&self, task: &str, player: Option<&str>) -> bool {
         [task, EVERY_TASK].contains(&self.task())
             && self.player().is_none_or(|it| Some(it) == player)

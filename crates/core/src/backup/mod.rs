@@ -17,8 +17,10 @@ mod writer;
 pub(crate) use self::restore::Restore;
 use self::writer::Writer;
 use crate::api::backup::{BackupOrder, BackupStatus, BackupStep, Cut, CutNumber, Part};
-use crate::api::operator::{Notice, Standing};
+use crate::api::errors::{BackupError, DataError};
+use crate::api::operator::Standing;
 use crate::api::tuning::backups::ABANDONED_AFTER;
+use crate::api::warning::Warning;
 use crate::api::work::JobId;
 use crate::cluster::records::LogStart;
 use crate::context::{Budget, Context};
@@ -38,7 +40,7 @@ enum Step {
     Reading(Box<Reading>, String, Vec<Range>),
     Writing(Box<Writer>),
     Written(Part),
-    Failed(String),
+    Failed(BackupError),
 }
 
 #[derive(Default)]
@@ -99,7 +101,7 @@ impl Backup {
             Step::Reading(..) => BackupStep::Writing(0),
             Step::Writing(writer) => BackupStep::Writing(writer.actors()),
             Step::Written(part) => BackupStep::Written(part.clone()),
-            Step::Failed(why) => BackupStep::Failed(why.clone()),
+            Step::Failed(why) => BackupStep::Failed(why.to_string()),
         };
         BackupStatus { node: cx.me.id, number: cx.last_cut, step }
     }
@@ -137,7 +139,7 @@ impl Backup {
             }
             _ => return,
         };
-        if let Some(next) = next.unwrap_or_else(|why| Some(Step::Failed(why))) {
+        if let Some(next) = next.unwrap_or_else(|why| Some(Step::Failed(why.into()))) {
             self.go_to(cx, next);
             cx.wake_now();
         }
@@ -153,13 +155,13 @@ impl Backup {
         &mut self,
         cx: &mut Context,
         job: JobId,
-        packed: Result<BackupSoFar, String>,
+        packed: Result<BackupSoFar, DataError>,
     ) {
         let Step::Writing(writer) = &mut self.step else { return };
         match packed {
             _ if !writer.waits_for(job) => {}
             Ok(packed) => writer.take_packed(packed),
-            Err(why) => self.go_to(cx, Step::Failed(why)),
+            Err(why) => self.go_to(cx, Step::Failed(why.into())),
         }
     }
 
@@ -167,13 +169,13 @@ impl Backup {
         if let Step::Writing(writer) = &mut self.step
             && let Err(why) = writer.take_fetched(fetched)
         {
-            self.go_to(cx, Step::Failed(why));
+            self.go_to(cx, Step::Failed(why.into()));
         }
     }
 
     pub(crate) fn take_hung(&mut self, cx: &mut Context, job: JobId) {
         if matches!(&self.step, Step::Writing(writer) if writer.waits_for(job)) {
-            self.go_to(cx, Step::Failed("the replay of an actor never ended".into()));
+            self.go_to(cx, Step::Failed(BackupError::Hung));
         }
     }
 
@@ -186,14 +188,14 @@ impl Backup {
         match (&mut self.step, result) {
             _ if number != cx.last_cut => {}
             (Step::Writing(writer), Ok(())) => writer.note_exported(),
-            (Step::Writing(_), Err(why)) => self.go_to(cx, Step::Failed(why)),
+            (Step::Writing(_), Err(why)) => self.go_to(cx, Step::Failed(BackupError::Export(why))),
             _ => {}
         }
     }
 
     fn go_to(&mut self, cx: &mut Context, next: Step) {
         if let Step::Failed(why) = &next {
-            cx.notice(Notice::Warning(format!("its part of a backup failed: {why}")));
+            cx.warn(Warning::BackupFailed(why.clone()));
         }
         match std::mem::replace(&mut self.step, next) {
             Step::Reading(reading, ..) => reading.stop(cx),

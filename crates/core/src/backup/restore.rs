@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 
 use crate::api::backup::Manifest;
+use crate::api::errors::DataError;
 use crate::api::objects::{ObjectRequest, RequestId};
 use crate::context::Context;
 use crate::encoding::take;
@@ -37,11 +38,13 @@ impl Restore {
         cx: &mut Context,
         log: &mut Log,
         host: &mut Host,
-    ) -> Result<bool, String> {
+    ) -> Result<bool, DataError> {
         let mut rest = &self.records[..];
         while !rest.is_empty() && log.has_room_for_bulk() {
             let Record::Stored(actor, mut place) = take(&mut rest)? else {
-                return Err("an index of the backup has an unknown record".into());
+                return Err(DataError::Inconsistent(
+                    "an index of the backup has an unknown record",
+                ));
             };
             if place.wake == Wake::Now {
                 self.wakes_in += cx.config.tuning.backups.wake_gap;

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::actor::{Setup, interruption, save_twin};
+use crate::actor::{Setup, address_in, interruption, save_twin};
+use crate::api::actors::ActorName;
 use crate::api::backup::{Export, Part};
+use crate::api::errors::DataError;
 use crate::api::tuning::backups::{BATCH_ACTORS, BATCH_BYTES};
 use crate::api::tuning::operator::ACTORS_NAMED;
 use crate::api::work::{JobId, Lane, Worker};
@@ -123,7 +125,7 @@ impl Writer {
         (self.job, self.actors) = (None, self.packed.insert(packed).part.actors);
     }
 
-    pub(super) fn take_fetched(&mut self, fetched: Fetched) -> Result<(), String> {
+    pub(super) fn take_fetched(&mut self, fetched: Fetched) -> Result<(), DataError> {
         for (actor, extents) in self.fetcher.gather(fetched) {
             let mut image = Rope::default();
             extents?.into_iter().for_each(|extent| image.push(extent));
@@ -153,7 +155,7 @@ impl BackupSoFar {
         worker: &mut dyn Worker,
         batch: BTreeMap<ActorId, Parcel>,
         is_last: bool,
-    ) -> Result<Self, String> {
+    ) -> Result<Self, DataError> {
         for Parcel { actor, place, image, entries } in batch.into_values() {
             let (mut bytes, wake) =
                 (image.unwrap_or_default(), place.map_or(Wake::Now, |it| it.wake));
@@ -163,7 +165,11 @@ impl BackupSoFar {
                 let image = Image::decode(bytes.joined())?.contents().expect("it is in memory");
                 match save_twin(setup, worker, &image) {
                     Ok(snapshot) => bytes = snapshot.encode(Rope::default()),
-                    Err(why) if self.part.halted.len() < ACTORS_NAMED => self.part.halted.push(why),
+                    Err(why) if self.part.halted.len() < ACTORS_NAMED => {
+                        let name = address_in(&image.0.runtime)
+                            .map_or(ActorName::Id(actor), ActorName::Address);
+                        self.part.halted.push(format!("{name}: {why}"))
+                    }
                     Err(_) => {}
                 }
             }

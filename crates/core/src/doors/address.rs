@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use crate::api::door::{DoorAction, Ownership};
-use crate::api::operator::Notice;
 use crate::api::tuning::doors::{ANNOUNCE_AGAIN_AFTER, ANSWER_FOR};
+use crate::api::warning::Warning;
 use crate::context::Context;
 use crate::driver::Action;
 use crate::time::Instant;
@@ -102,9 +102,9 @@ impl DoorAddress {
             Step::Announcing => Step::Open(cx.after(cx.config.tuning.doors.reopen_after)),
             Step::Closed(_) | Step::Open(_) => return,
         };
-        let failure = format!("door {} is not served: {reason}", ownership.door);
-        cx.notice(Notice::Warning(failure.clone()));
-        self.failure = Some(failure);
+        let warning = Warning::DoorNotServed { door: ownership.door, why: reason };
+        self.failure = Some(warning.to_string());
+        cx.warn(warning);
     }
 
     /// A node without a lease may have been declared dead, so it neither announces an address nor

@@ -16,6 +16,7 @@ use crate::api::door::{DoorAction, DoorEvent, Ownership};
 use crate::api::operator::{Notice, Phase};
 use crate::api::tuning::doors::{DIVERT_TIMEOUT, MAX_RETRIES, SILENCE_TIMEOUT, SLOW_STEP};
 use crate::api::tuning::liveness::TICK;
+use crate::api::warning::Warning;
 use crate::context::Context;
 use crate::driver::Action;
 use crate::gateway::Gateway;
@@ -283,9 +284,7 @@ impl Departure {
     /// The caller knows that nothing was released, or that the target is dead.
     pub(super) fn fail(&mut self, cx: &mut Context, gateway: &mut Gateway, reason: &str) {
         let (door, target) = (self.ownership.door, cx.view.name(self.target));
-        cx.notice(Notice::Warning(format!(
-            "the move of door {door} to {target} is undone: {reason}"
-        )));
+        cx.warn(Warning::DoorMoveUndone { door, target, why: reason.into() });
         self.give_back(cx, gateway);
         self.enter(cx, Stage::Failed);
         // The sockets go back at once, so that players don't wait for the directory.

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use bytes::{Buf, Bytes};
 
 use super::Parts;
+use crate::api::errors::DataError;
 use crate::encoding::take;
 use crate::ids::{Index, Range};
 use crate::peer::handoff::Progress;
@@ -47,7 +48,7 @@ impl Intake {
         &mut self,
         Parts { cx, log, host }: &mut Parts,
         range: Range,
-    ) -> Result<bool, String> {
+    ) -> Result<bool, DataError> {
         let number = self.received + 1 - self.chunks.len() as u32;
         let is_ready = log.has_room() && host.has_logged(range);
         let Some(chunk) = self.chunks.front_mut().filter(|_| is_ready) else { return Ok(false) };

@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Host;
 use super::slot::{Slot, Status};
 use super::writes::Then;
-use crate::actor::{Exported, Halt};
+use crate::actor::Exported;
+use crate::api::errors::{DataError, Halt};
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::log::{Assembly, Log, Payload, Record};
@@ -114,11 +115,11 @@ impl Host {
                 Halt::WaitsForVersion(_) => false,
                 // A source of this version can't run it either, though it may not have noticed yet.
                 Halt::WaitsForReader(_) => checks_states,
-                Halt::Broken(_) => true,
+                Halt::Unreadable(_) | Halt::Broken(_) => true,
             };
             is_readable && is_unfit && !excused.contains(id)
         });
-        stopped.next().map(|(id, it)| it.describe(*id))
+        stopped.next().map(|(id, it)| it.warning(*id).to_string())
     }
 
     /// Logs and applies one record of a move's stream.
@@ -128,7 +129,7 @@ impl Host {
         log: &mut Log,
         (range, chunk): (Range, u32),
         record: Record,
-    ) -> Result<(), String> {
+    ) -> Result<(), DataError> {
         let arrival = self.arriving.of(range.first).expect("the shard is expected");
         arrival.chunk = chunk;
         match record {
@@ -146,7 +147,7 @@ impl Host {
                 let Some(bytes) = arrival.assembly.add(&piece) else { return Ok(()) };
                 self.take_payload(cx, log, piece.actor, piece.payload, bytes)
             }
-            _ => Err("a record belongs to another shard".into()),
+            _ => Err(DataError::Inconsistent("a record belongs to another shard")),
         }
     }
 
@@ -157,7 +158,7 @@ impl Host {
         id: ActorId,
         payload: Payload,
         bytes: bytes::Bytes,
-    ) -> Result<(), String> {
+    ) -> Result<(), DataError> {
         match payload {
             Payload::Image => {
                 let image = Image::decode(bytes.clone())?;
@@ -166,16 +167,20 @@ impl Host {
             }
             Payload::StoredImage => {
                 let slot = self.slots.get_mut(id).filter(|slot| !slot.image.is_loaded());
-                slot.ok_or("an image arrived before the record of where it is stored")?
-                    .image
-                    .fill(vec![bytes])?;
+                slot.ok_or(DataError::Inconsistent(
+                    "an image arrived before the record of where it is stored",
+                ))?
+                .image
+                .fill(vec![bytes])?;
                 self.unfetched.remove(&id);
                 self.follow(id, &[]);
             }
             Payload::Entries if self.slots.get(id).is_some() || self.wake(id) => {
                 self.write_entries(cx, log, id, bytes.into(), Then::Follow);
             }
-            Payload::Entries => return Err("a turn arrived before its actor's image".into()),
+            Payload::Entries => {
+                return Err(DataError::Inconsistent("a turn arrived before its actor's image"));
+            }
         }
         Ok(())
     }

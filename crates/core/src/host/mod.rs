@@ -49,9 +49,11 @@ use self::slot::{Slot, Slots};
 pub(crate) use self::upkeep::Census;
 use self::upkeep::Sweep;
 use self::writes::Writes;
-use crate::actor::{Halt, Setup};
+use crate::actor::Setup;
 use crate::api::actors::ActorName;
+use crate::api::errors::Halt;
 use crate::api::game::Game;
+use crate::api::warning::Warning;
 use crate::cluster::records::ShardRecord;
 use crate::context::{Budget, Context};
 use crate::ids::{ActorId, Generation, Index, Range};
@@ -106,16 +108,17 @@ pub(crate) struct Stopped {
 }
 
 impl Stopped {
-    pub(crate) fn describe(&self, id: ActorId) -> String {
-        match &self.address {
-            Some(address) => format!("halted {address}: {}", self.why),
-            None => format!("halted the actor with the id {id}: {}", self.why),
-        }
+    fn name(&self, id: ActorId) -> ActorName {
+        self.address.clone().map_or(ActorName::Id(id), ActorName::Address)
+    }
+
+    pub(crate) fn warning(&self, id: ActorId) -> Warning {
+        Warning::Halted { actor: self.name(id), why: self.why.clone() }
     }
 
     /// Describes why the actor can't run, and what an operator can do about it.
     pub(crate) fn advise(&self, id: ActorId) -> String {
-        let name = self.address.clone().map_or(ActorName::Id(id), ActorName::Address);
+        let name = self.name(id);
         let advice = match self.why {
             Halt::WaitsForVersion(version) => format!(
                 "start a node of that version with `canary_share = 0`, or run `decant actor accept-replay --version {version}`"
@@ -123,11 +126,11 @@ impl Stopped {
             Halt::WaitsForReader(_) => {
                 "start a node of such a build, and it goes on by itself".into()
             }
-            Halt::Broken(_) => {
+            Halt::Unreadable(_) | Halt::Broken(_) => {
                 format!("see `decant actor show {name}`, and then resume, reset or delete it")
             }
         };
-        format!("{}; {advice}", self.describe(id))
+        format!("{}; {advice}", self.warning(id))
     }
 
     /// The refusal for a client that tries to join. A client that has already joined waits instead.

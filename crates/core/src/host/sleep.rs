@@ -5,8 +5,7 @@ use std::collections::BTreeSet;
 use super::delivery::refuse;
 use super::slot::{Slot, Status};
 use super::{Host, Stopped};
-use crate::actor::Halt;
-use crate::api::operator::Notice;
+use crate::api::errors::DataError;
 use crate::api::tuning::snapshots::WAKE_EARLY;
 use crate::context::{Budget, Context};
 use crate::ids::{self, ActorId, Range};
@@ -100,14 +99,14 @@ impl Host {
     }
 
     /// Stops an actor whose image is missing or unreadable. It is never started empty.
-    pub(super) fn lose(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, why: String) {
+    pub(super) fn lose(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, why: DataError) {
         let Some(slot) = self.slots.get_mut(id) else { return };
         slot.status = Status::Lost;
-        let stopped = Stopped { address: slot.address.clone(), why: Halt::Broken(why) };
+        let stopped = Stopped { address: slot.address.clone(), why: why.into() };
         let mail = slot.mail.take();
         self.arriving.of(id).into_iter().for_each(|arrival| arrival.forget(id));
         if !self.stopped.contains_key(&id) {
-            cx.notice(Notice::Warning(stopped.describe(id)));
+            cx.warn(stopped.warning(id));
         }
         self.stopped.insert(id, stopped);
         mail.iter().for_each(|envelope| self.refuse_for_lost(cx, log, envelope));

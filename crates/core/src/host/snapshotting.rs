@@ -10,12 +10,12 @@ use bytes::Bytes;
 use super::Host;
 use super::slot::{Slot, Twin};
 use crate::actor::save_twin;
-use crate::api::operator::Notice;
 use crate::api::tuning::snapshots::{
     LEAST_ENTRY_BYTES, LONGEST_OWN_SAVE, MOST_ENTRY_BYTES, RESTORE_TIME, RESTORE_TIMES_SAVE,
     TWIN_TIME_IN_SAVES,
 };
 use crate::api::tuning::turns::LARGE_BYTES;
+use crate::api::warning::Warning;
 use crate::api::work::{JobId, Lane};
 use crate::context::Context;
 use crate::ids::ActorId;
@@ -77,7 +77,7 @@ impl Host {
             Ok(state) => cx.discard(state),
             Err(why) => {
                 slot.chores.snapshot = true;
-                cx.notice(Notice::Warning(format!("a crash would halt actor {id}: {why}")));
+                cx.warn(Warning::CrashWouldHalt { actor: id, why });
             }
         }
     }

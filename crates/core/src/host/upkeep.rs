@@ -9,13 +9,13 @@ use super::agenda::Resend;
 use super::meter::Loads;
 use super::slot::{Status, Stay};
 use crate::api::config::Config;
-use crate::api::operator::Notice;
 use crate::api::tuning::actors::{
     DEAR_SAVE, LEAST_SWEEPS_TO_EXPIRE, LONGEST_SWEEP, TURNS_TO_JUDGE,
 };
 use crate::api::tuning::liveness::TICK;
 use crate::api::tuning::turns::COST_OF_A_TURN;
 use crate::api::tuning::usage::HOTTEST;
+use crate::api::warning::Warning;
 use crate::context::{Budget, Context};
 use crate::ids::{self, ActorId, Range};
 use crate::load::Load;
@@ -94,7 +94,7 @@ impl Host {
     fn end_sweep(&mut self, cx: &mut Context, log: &mut Log) {
         let last = std::mem::replace(&mut self.census, std::mem::take(&mut self.sweep.census));
         if let Some(warning) = self.dear_save().filter(|_| last.dearest.is_none()) {
-            cx.notice(Notice::Warning(warning));
+            cx.warn(warning);
         }
         if log.is_open() && self.census.loads.total() != last.loads.total() {
             self.log_loads(cx, log);
@@ -103,12 +103,9 @@ impl Host {
         self.slots.shrink();
     }
 
-    pub(crate) fn dear_save(&self) -> Option<String> {
-        let (actor, time) = self.census.dearest.as_ref()?;
-        Some(format!(
-            "saving {actor} takes {time:.1?} after each turn; make its state smaller, \
-             or give its kind `const REPLAY: bool = true` if its handlers are deterministic"
-        ))
+    pub(crate) fn dear_save(&self) -> Option<Warning> {
+        let (actor, time) = self.census.dearest.clone()?;
+        Some(Warning::SlowSave { actor, time })
     }
 
     fn count(&mut self, cx: &Context, id: ActorId) {

@@ -7,7 +7,6 @@ use super::slot::{Slot, Status, Stay, Twin};
 use super::writes::Then;
 use super::{Gate, Host, Stopped};
 use crate::actor::{Chores, Replay, Report, Visit};
-use crate::api::operator::Notice;
 use crate::api::tuning::turns::{
     FEW_ENTRY_BYTES, LARGE_BYTES, LONG_SLICE, SLICE, SLOW_TURN, SLOW_VISITS_TO_STOP, START_WITHIN,
     VISITS_TO_FALL_BEHIND,
@@ -179,9 +178,10 @@ impl Host {
         mut report: Box<Report>,
     ) {
         let slot = self.slots.get_mut(id).expect("it is visited");
-        let Some(actor) = report.actor.take() else {
-            return self.lose(cx, log, id, std::mem::take(&mut report.unreadable));
-        };
+        if let Some(why) = report.unreadable.take() {
+            return self.lose(cx, log, id, why);
+        }
+        let actor = report.actor.take().expect("only an unreadable actor stays away");
         slot.address.get_or_insert_with(|| actor.address().clone());
         (slot.usage.save_time, slot.is_logged) = (actor.save_time(), actor.is_logged());
         slot.has_past_life = actor.has_past_life() && actor.halt().is_none();
@@ -248,13 +248,13 @@ impl Host {
             self.tombstones.remove(&id);
         }
         if self.agenda.note_parked(id, actor.parked()) && self.shards.get(id).is_some() {
-            actor.describe_parked().into_iter().for_each(|it| cx.notice(Notice::Warning(it)));
+            actor.warning_of_parked().into_iter().for_each(|it| cx.warn(it));
         }
         let Some(halt) = actor.halt() else { return drop(self.stopped.remove(&id)) };
         if self.stopped.get(&id).is_none_or(|known| known.why != *halt) {
             let stopped = Stopped { address: Some(actor.address().clone()), why: halt.clone() };
             if self.shards.get(id).is_some() {
-                cx.notice(Notice::Warning(stopped.describe(id)));
+                cx.warn(stopped.warning(id));
             }
             self.stopped.insert(id, stopped);
         }

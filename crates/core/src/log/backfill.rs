@@ -6,6 +6,7 @@
 
 use super::reader::{Reader, Source};
 use super::writer::Segment;
+use crate::api::errors::DataError;
 use crate::cluster::records::SegmentRecord;
 use crate::context::Context;
 use crate::ids::{Index, SegmentId};
@@ -46,7 +47,11 @@ impl Backfill {
     }
 
     /// Returns whether every live replica has it all, and those are a majority.
-    pub(super) fn advance(&mut self, cx: &mut Context, urgency: Urgency) -> Result<bool, String> {
+    pub(super) fn advance(
+        &mut self,
+        cx: &mut Context,
+        urgency: Urgency,
+    ) -> Result<bool, DataError> {
         while self.segment.leader.retained_bytes() < cx.config.tuning.log.backfill_window_bytes
             && !self.reader.is_done()
             && cx.may_do(Work::Bytes, urgency)

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
+use crate::api::errors::DataError;
 use crate::api::tuning::log::TICKS_TO_GIVE_UP;
 use crate::context::Context;
 use crate::ids::{Index, NodeId, SegmentId};
@@ -85,14 +86,14 @@ impl Reader {
     }
 
     /// The next batch, if it has come.
-    pub(crate) fn poll(&mut self, cx: &mut Context) -> Result<Option<Bytes>, String> {
+    pub(crate) fn poll(&mut self, cx: &mut Context) -> Result<Option<Bytes>, DataError> {
         self.pages.retain(|page| page.len() > 0);
         if !self.has_read_all()
             && !self.asked
             && self.pages.len() < cx.config.tuning.log.pages_ahead
         {
-            let unreadable = || format!("no replica can read batch {} of its log", self.next.0);
-            let Source { replica, segment, .. } = self.source().ok_or_else(unreadable)?;
+            let Source { replica, segment, .. } =
+                self.source().ok_or(DataError::UnreadableBatch(self.next))?;
             cx.send(replica, Traffic::ToReplica(ToReplica::Read { segment, from: self.next }));
             self.asked = true;
         }

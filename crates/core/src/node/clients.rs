@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use super::Node;
 use crate::api::client::ClientEvent;
-use crate::api::operator::Notice;
 use crate::api::tuning::drains::TICKS_OF_THE_LAST_CALL;
+use crate::api::warning::Warning;
 use crate::gateway;
 use crate::ids::ConnectionId;
 
@@ -91,8 +91,7 @@ impl Node {
         if let Some(first) = subjects.first() {
             let count = subjects.len();
             self.cx.counters.connections_cut += count as u64;
-            let news = format!("the drain closed {count} clients that {why}, such as {first:?}");
-            self.cx.notice(Notice::Warning(news));
+            self.cx.warn(Warning::ClientsClosed { count, why, example: first.to_string() });
             self.placement.drain.note_cut(subjects);
         }
     }

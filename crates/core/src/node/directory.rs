@@ -4,7 +4,7 @@ use super::Node;
 use crate::api::directory::DirectoryEvent;
 use crate::cluster::view::Changes;
 use crate::context::Facts;
-use crate::driver::Action;
+use crate::driver::{Action, RestartReason};
 use crate::ids::NodeId;
 
 impl Node {
@@ -20,7 +20,7 @@ impl Node {
             }
             DirectoryEvent::Outcome(id, outcome) => {
                 if cx.writes.handle(id, outcome, &cx.guard(), cx.now.instant) {
-                    cx.restart("its peers declared it dead");
+                    cx.restart(RestartReason::DeclaredDead);
                 }
                 Changes::default()
             }
@@ -68,7 +68,7 @@ impl Node {
         }
         for node in died {
             if node == cx.me.id {
-                return cx.restart("its peers declared it dead");
+                return cx.restart(RestartReason::DeclaredDead);
             }
             self.chain.forget_link(node);
             cx.act(Action::Unlink(node));

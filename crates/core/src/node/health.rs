@@ -8,6 +8,7 @@ use crate::api::operator::{Health, HealthStatus, Notice, Refusal};
 use crate::api::tuning::liveness::TICK;
 use crate::api::tuning::placement::CROWDED;
 use crate::api::tuning::usage::MOVES_ALONE;
+use crate::api::warning::Warning;
 use crate::cluster::view::Member;
 use crate::context::Context;
 use crate::driver::Action;
@@ -33,8 +34,7 @@ impl Node {
         self.placement.drain.health = health;
         let is_granted = health == Health::Emptying && self.placement.drain.is_granted();
         if is_granted && !self.cx.is_cordoned() {
-            self.cx
-                .notice(Notice::Warning("the node has long been sick, and empties itself".into()));
+            self.cx.warn(Warning::EmptiesItself);
             self.drain_by(Deadline::for_sickness(&self.cx.config.tuning, self.cx.now.instant));
             self.unordered = Some(Unordered::Sickness);
             self.checkup.begin_emptying();
@@ -54,7 +54,7 @@ impl Node {
         let was_sick = checkup.is_sick();
         checkup.judge(&mine, &peers, is_hot);
         match checkup.warning() {
-            Some(warning) if !was_sick => cx.notice(Notice::Warning(warning)),
+            Some(warning) if !was_sick => cx.warn(warning),
             None if was_sick => cx.notice(Notice::Info("the node is well again".into())),
             _ => {}
         }

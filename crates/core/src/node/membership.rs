@@ -2,11 +2,13 @@
 
 use crate::api::backup::Manifest;
 use crate::api::directory::{RESTORED, Txn};
-use crate::api::operator::Notice;
+use crate::api::errors::DataError;
+use crate::api::warning::Warning;
 use crate::backup::Restore;
 use crate::cluster::records::{self, MemberRecord, ShardRecord};
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
+use crate::driver::RestartReason;
 use crate::host::{Host, Queue};
 use crate::ids::{AddressKey, Generation, Index, Range};
 use crate::log::{Log, Record};
@@ -20,7 +22,7 @@ pub(crate) enum Membership {
     Waiting,
     Restoring(Box<Restore>, Origin),
     /// The backup can't be read, for this reason.
-    Unrestorable(String),
+    Unrestorable(DataError),
     /// The log must hold the first shard before the directory may say so.
     Logging(Index, Origin),
     Founding(Write, Origin),
@@ -76,7 +78,7 @@ impl Membership {
 
     pub(crate) fn problem(&self) -> Option<String> {
         let Self::Unrestorable(why) = self else { return None };
-        Some(format!("the backup can't be restored: {why}"))
+        Some(Warning::Unrestorable(why.clone()).to_string())
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context, log: &mut Log, host: &mut Host) {
@@ -89,7 +91,7 @@ impl Membership {
                 Some(Verdict::Lost(found)) if found.contains(&cx.guard()) => Self::Waiting,
                 // Either the view was old, or an earlier try won and this run is dead already.
                 Some(Verdict::Lost(_)) => {
-                    return cx.restart("another node took its name while it joined");
+                    return cx.restart(RestartReason::NameTaken);
                 }
             },
             Self::Waiting if cx.view.is_founded() => Self::Joined,
@@ -111,7 +113,7 @@ impl Membership {
                     Self::Waiting
                 }
                 Err(why) => {
-                    cx.notice(Notice::Warning(format!("the backup can't be restored: {why}")));
+                    cx.warn(Warning::Unrestorable(why.clone()));
                     Self::Unrestorable(why)
                 }
             },

@@ -16,9 +16,9 @@ use self::quarantine::Quarantines;
 use crate::api::config::{Config, Identity};
 use crate::api::disk::{DiskEvent, Inventory};
 use crate::api::game::Game;
-use crate::api::operator::Notice;
 use crate::api::tuning::limits::MAX_BODY_BYTES;
 use crate::api::tuning::liveness::{REPLAN, TICK};
+use crate::api::warning::Warning;
 use crate::backup::Backup;
 use crate::context::{Budget, Context};
 use crate::doors::{Doors, Drains};
@@ -164,11 +164,7 @@ impl Node {
             }
             Event::EffectDone { actor, effect, mut result } => {
                 if result.body.len() > MAX_BODY_BYTES {
-                    let name = &result.name;
-                    let why = format!(
-                        "{name} fails, since an effect may return at most {MAX_BODY_BYTES} bytes"
-                    );
-                    cx.notice(Notice::Warning(why));
+                    cx.warn(Warning::ResultTooLarge { message: result.name.to_string() });
                     result.body = Default::default();
                 }
                 cx.post(actor, Mail::EffectDone { effect, result })
@@ -357,12 +353,9 @@ impl Node {
                 self.log.note_room(self.cx.me.id, room);
             }
             DiskEvent::Failed(why) => {
-                let problem = format!(
-                    "the disk failed, so this node drains; keep its data folder until the drain \
-                     says that it is safe, since it may have the last replica of a log: {why}"
-                );
-                self.cx.notice(Notice::Warning(problem.clone()));
-                self.disk_failure = Some(problem);
+                let warning = Warning::DiskFailed { why };
+                self.disk_failure = Some(warning.to_string());
+                self.cx.warn(warning);
                 self.begin_drain();
             }
         }

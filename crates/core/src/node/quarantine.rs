@@ -9,8 +9,8 @@ use decant_wire::Address;
 
 use crate::api::access::Ban;
 use crate::api::directory::{BAN, Entry, LAST_LIFT, QUARANTINE, Txn};
-use crate::api::operator::Notice;
 use crate::api::tuning::operator::BAR_LASTS;
+use crate::api::warning::Warning;
 use crate::api::work::{Hung, Quarantine, Quarantined};
 use crate::cluster::records;
 use crate::cluster::writes::Write;
@@ -44,11 +44,7 @@ impl Quarantines {
             .map(|it| &it.quarantine)
             .or(cx.view.quarantined().get(&actor));
         let quarantine = old.map(|old| old.and(&new)).unwrap_or(new);
-        let (task, whom) = (quarantine.task(), for_whom(&quarantine));
-        cx.notice(Notice::Warning(format!(
-            "{task:?} never ended, and is in quarantine at {actor}{whom}; fix the handler, and then \
-             run `decant quarantine lift {actor}`"
-        )));
+        cx.warn(Warning::Quarantined { actor: actor.clone(), quarantine: quarantine.clone() });
         let write = vec![records::entry(format!("{QUARANTINE}{actor}"), &quarantine)];
         let last_lift = cx.view.entry(LAST_LIFT);
         let write = cx.submit(Txn { expect: vec![last_lift.clone()], write });
@@ -69,9 +65,7 @@ impl Quarantines {
         };
         handlers.push(handler.into());
         let reason = format!("too many of its turns in {} never ended", handlers.join(", "));
-        cx.notice(Notice::Warning(format!(
-            "{player:?} is barred for an hour, since {reason}; see `decant bans`"
-        )));
+        cx.warn(Warning::Barred { player: player.to_string(), reason: reason.clone() });
         let ban = Ban { since: now, until: Some(now + BAR_LASTS), reason, handlers };
         let expected = old.map_or((key.clone(), None), |old| records::entry(key.clone(), &old));
         self.bars.push(
@@ -98,9 +92,4 @@ impl Quarantines {
         }
         all
     }
-}
-
-/// The end of a sentence about a quarantine.
-pub(super) fn for_whom(quarantine: &Quarantine) -> String {
-    quarantine.player().map(|player| format!(" for the player {player:?}")).unwrap_or_default()
 }

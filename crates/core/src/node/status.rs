@@ -1,7 +1,6 @@
 //! What a node tells operators about itself and the cluster.
 
 use super::Node;
-use super::quarantine::for_whom;
 use crate::api::actors::SEE_PARKED;
 use crate::api::operator::{ClusterStatus, Health, MemberStatus, NodeStatus, Standing};
 use crate::api::tuning::operator::ACTORS_NAMED;
@@ -48,7 +47,7 @@ impl Node {
             garbage_overdue_ms: self.collector.overdue(cx).as_millis() as u64,
             unreadable_objects: host.unreadable_objects().count() as u64,
             problems: self.problems(),
-            warnings: Vec::from_iter(self.checkup.warning()),
+            warnings: Vec::from_iter(self.checkup.warning().map(|it| it.to_string())),
             stalls: Vec::new(),
             counters: cx.counters.clone(),
         }
@@ -66,7 +65,7 @@ impl Node {
             |actor| cx.view.shard(cx.view.id_of(actor)).is_some_and(|it| it.owner == cx.me.id);
         let mut mine = self.host.quarantined().iter().filter(|(actor, _)| is_mine(actor));
         let describe = |(actor, quarantine): (_, &Quarantine)| {
-            let (name, whom) = (quarantine.task(), for_whom(quarantine));
+            let (name, whom) = (quarantine.task(), quarantine.for_whom());
             format!(
                 "quarantined {actor}: {name:?} once never ended, and now fails{whom}; fix it, and \
                  then run `decant quarantine lift {actor}`"
@@ -114,7 +113,7 @@ impl Node {
         let others = [
             more,
             self.log.hindrance(&self.cx),
-            self.proof.problem(),
+            self.proof.problem().map(|it| it.to_string()),
             self.collector.problem(&self.cx),
         ];
         trouble.into_iter().chain(named).chain(others.into_iter().flatten())

@@ -13,6 +13,7 @@ use crate::api::operator::{DrainStatus, Health, Notice, Refusal, Standing};
 use crate::api::tuning::drains::WRITERS_LAG;
 use crate::api::tuning::liveness::TICK;
 use crate::api::tuning::operator::SUBJECTS_NAMED;
+use crate::api::warning::Warning;
 use crate::cluster::records::{self, ShardRecord, StandingRecord};
 use crate::cluster::shares;
 use crate::cluster::view::Member;
@@ -116,9 +117,7 @@ impl Drain {
                 .is_some_and(|it| is_slow(run.at_start.connections, remains.connections, it));
         if !std::mem::replace(&mut run.is_late, is_late) && is_late {
             let Remains { actors, connections, .. } = remains;
-            cx.notice(Notice::Warning(format!(
-                "at this pace the drain misses its deadline: {actors} actors and {connections} connections are left"
-            )));
+            cx.warn(Warning::DrainIsLate { actors, connections });
         }
     }
 

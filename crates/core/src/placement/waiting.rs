@@ -1,8 +1,8 @@
 //! Sends actors that wait for another build of the game to a node that runs it.
 
 use super::{Choice, takes_from};
-use crate::actor::Halt;
 use crate::api::config::Identity;
+use crate::api::errors::Halt;
 use crate::cluster::shares;
 use crate::context::Context;
 use crate::host::{Host, Stopped};

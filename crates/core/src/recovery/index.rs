@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 
+use crate::api::errors::DataError;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::api::operator::Notice;
 use crate::context::Context;
@@ -13,7 +14,7 @@ pub(super) struct IndexRead {
     unasked: Option<String>,
     asked: Vec<(String, RequestId)>,
     /// What was wrong with the first copy that could not be used.
-    fault: Option<String>,
+    fault: Option<DataError>,
 }
 
 impl IndexRead {
@@ -24,7 +25,7 @@ impl IndexRead {
     }
 
     /// Returns the index's records once they have come, or an error if no copy is sound.
-    pub(super) fn poll(&mut self, cx: &mut Context) -> Result<Option<Bytes>, String> {
+    pub(super) fn poll(&mut self, cx: &mut Context) -> Result<Option<Bytes>, DataError> {
         let mut records = None;
         self.asked.retain(|(key, get)| {
             let Some(reply) = cx.store.reply(*get) else { return true };
@@ -46,7 +47,7 @@ impl IndexRead {
             self.asked.extend(self.unasked.take().map(|key| get(cx, key)));
         }
         match self.fault.take_if(|_| self.asked.is_empty()) {
-            Some(why) => Err(format!("{why}, and so is its copy; restore one of them")),
+            Some(why) => Err(DataError::BadCopyToo(Box::new(why))),
             None => Ok(None),
         }
     }
@@ -60,10 +61,10 @@ fn get(cx: &mut Context, key: String) -> (String, RequestId) {
     (key.clone(), cx.request(ObjectRequest::Get { key, range: None }))
 }
 
-pub(crate) fn check_index(key: &str, reply: Option<ObjectReply>) -> Result<Bytes, String> {
+pub(crate) fn check_index(key: &str, reply: Option<ObjectReply>) -> Result<Bytes, DataError> {
     let records = match reply {
         Some(ObjectReply::Data(bytes)) => unseal(INDEX_SEAL, bytes),
         _ => None,
     };
-    records.ok_or_else(|| format!("its index {key} in the object store is missing or damaged"))
+    records.ok_or_else(|| DataError::BadIndex(key.into()))
 }

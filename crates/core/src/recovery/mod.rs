@@ -23,12 +23,14 @@ mod state;
 use std::collections::BTreeMap;
 
 pub(crate) use self::index::check_index;
-use self::reassign::{LACKS_A_SHARD, Reassignments};
+use self::reassign::Reassignments;
 use self::salvage::Salvage;
 use self::seal::Sealing;
 pub(crate) use self::state::{Reading, RecoveredState};
 use crate::api::directory::Txn;
+use crate::api::errors::RecoveryError;
 use crate::api::operator::{Loss, Notice, Standing};
+use crate::api::warning::Warning;
 use crate::cluster::records::{self, MemberRecord};
 use crate::cluster::view::Member;
 use crate::cluster::writes::{Verdict, Write};
@@ -57,7 +59,7 @@ struct Case {
     dead: MemberRecord,
     stage: Stage,
     /// Why the recovery is stuck, if it is.
-    problem: Option<String>,
+    problem: Option<RecoveryError>,
     consent: Option<Consent>,
     loss: Option<Loss>,
 }
@@ -192,7 +194,7 @@ impl Case {
     fn lacks_replicas(&self) -> bool {
         match self.stage {
             Stage::Sealing(_) => self.problem.is_some(),
-            _ => self.problem.as_deref() == Some(LACKS_A_SHARD),
+            _ => self.problem == Some(RecoveryError::LacksAShard),
         }
     }
 
@@ -221,12 +223,12 @@ impl Case {
             Stage::Salvaging(salvage) => {
                 salvage.reading().into_iter().for_each(|reading| reading.log.tick(cx));
                 let trouble = cx.store.trouble(cx.now.instant);
-                self.problem = trouble.map(|_| "its recovery waits for the object store".into());
+                self.problem = trouble.map(|_| RecoveryError::StoreIsAway);
             }
             Stage::Reading(reading) => {
                 reading.log.tick(cx);
                 if reading.waits_for_store() && cx.store.trouble(cx.now.instant).is_some() {
-                    self.problem = Some("its recovery waits for the object store".into());
+                    self.problem = Some(RecoveryError::StoreIsAway);
                 }
             }
             Stage::Reassigning(reassignments) => self.problem = reassignments.tick(cx),
@@ -241,7 +243,7 @@ impl Case {
                 Ok(Some(state)) => self.reassign(cx, state),
                 Err(problem) => {
                     reading.stop(cx);
-                    self.problem = Some(problem);
+                    self.problem = Some(problem.into());
                     self.stage = Stage::Sealing(Sealing::after_a_pause(cx));
                 }
             },
@@ -296,7 +298,7 @@ impl Case {
         let actors = ranges.iter().map(|range| state.count_in(*range) as u64).sum();
         let (node, since) = (self.dead.identity.name.clone(), state.time());
         let loss = Loss { node, ranges, actors, since, from_store: state.is_from_store, empty };
-        cx.notice(Notice::Warning(format!("an operator has accepted a loss: {loss:?}")));
+        cx.warn(Warning::LossAccepted(Box::new(loss.clone())));
         loss
     }
 

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use super::state::RecoveredState;
 use crate::actor::Exported;
 use crate::api::config::Identity;
+use crate::api::errors::RecoveryError;
 use crate::api::tuning::usage::MOVES_ALONE;
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::shares;
@@ -17,9 +18,6 @@ use crate::log::Copier;
 use crate::peer::handoff::{Objection, Offer, Purpose, ToSource, ToTarget};
 use crate::placer;
 use crate::time::Instant;
-
-pub(super) const LACKS_A_SHARD: &str =
-    "what is left of its log lacks a shard that the directory says it owns; bring back its disks";
 
 /// What is under way for one of the dead node's shards.
 enum Reassignment {
@@ -39,7 +37,7 @@ pub(super) struct Reassignments {
     /// By the shard's first id, with the record that it was begun from.
     under_way: BTreeMap<ActorId, (ShardRecord, Reassignment)>,
     seen_updates: u64,
-    problem: Option<String>,
+    problem: Option<RecoveryError>,
 }
 
 impl Reassignments {
@@ -66,7 +64,7 @@ impl Reassignments {
     }
 
     /// Returns what keeps the recovery from ending, if anything does.
-    pub(super) fn tick(&mut self, cx: &mut Context) -> Option<String> {
+    pub(super) fn tick(&mut self, cx: &mut Context) -> Option<RecoveryError> {
         self.begin_more(cx);
         self.problem.clone()
     }
@@ -144,12 +142,12 @@ impl Reassignments {
         &mut self,
         cx: &mut Context,
         shard: ShardRecord,
-    ) -> Result<Option<Reassignment>, String> {
+    ) -> Result<Option<Reassignment>, RecoveryError> {
         if !self.state.holds(&shard) {
             // The node died after its claim but before its log committed the shard, so no output of
             // its turns has left it. Or else that part of its log is lost, which the source must
             // know.
-            let back = shard.handed_back().ok_or(LACKS_A_SHARD)?;
+            let back = shard.handed_back().ok_or(RecoveryError::LacksAShard)?;
             let mut txn = records::swap(&[shard], &[back]);
             let warning = records::entry(records::salvaged(self.dead.id), &true);
             txn.write.extend(self.state.is_salvaged.then_some(warning));
@@ -170,7 +168,7 @@ impl Reassignments {
             (Some(node.id) != shard.source).then_some(flaws)
         };
         let best = cx.view.active().filter_map(|it| rank(it.identity())).min();
-        let best = best.ok_or("no active node could take them; start one")?;
+        let best = best.ok_or(RecoveryError::NoTarget)?;
         let sending =
             self.under_way.values().filter_map(|(shard, reassignment)| match reassignment {
                 Reassignment::Sending { transfer, .. } => Some((transfer.target, shard.range)),

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::api::errors::RecoveryError;
 use crate::api::tuning::recovery::{SEAL_PAUSE, WAIT_FOR_SEALS};
 use crate::cluster::records::{LogStart, MemberRecord, ReplicaRecord, SegmentRecord};
 use crate::context::Context;
@@ -28,7 +29,7 @@ impl Sealing {
     }
 
     /// Asks whoever now runs under each replica's name. Returns what is missing, if it is overdue.
-    pub(super) fn ask(&mut self, cx: &mut Context, dead: &MemberRecord) -> Option<String> {
+    pub(super) fn ask(&mut self, cx: &mut Context, dead: &MemberRecord) -> Option<RecoveryError> {
         if !cx.is_past(self.begins) {
             return None;
         }
@@ -57,7 +58,7 @@ impl Sealing {
     }
 
     /// The replicas to read, if between them they must have every committed batch.
-    pub(super) fn verdict(&self, dead: &MemberRecord) -> Result<Vec<Source>, String> {
+    pub(super) fn verdict(&self, dead: &MemberRecord) -> Result<Vec<Source>, RecoveryError> {
         dead.segments.iter().try_for_each(|segment| self.judge(segment))?;
         Ok(self.sources(dead))
     }
@@ -81,7 +82,7 @@ impl Sealing {
     /// silent. A replica that has restarted can't tell whether its disk is an older one. Its
     /// response counts only once all replicas have responded, and then at most a minority of the
     /// disks may be bad.
-    fn judge(&self, segment: &SegmentRecord) -> Result<(), String> {
+    fn judge(&self, segment: &SegmentRecord) -> Result<(), RecoveryError> {
         let replicas = &segment.replicas;
         let heard = |replica: &ReplicaRecord| self.heard.get(&replica.name);
         let never_restarted =
@@ -97,13 +98,9 @@ impl Sealing {
         let silent = names(replicas.iter().filter(|replica| heard(replica).is_none()));
         if replicas.iter().filter(lost).count() >= majority {
             let lost = names(replicas.iter().filter(lost));
-            Err(format!(
-                "too many replicas of its log are lost; bring back the disk of one of {lost}"
-            ))
+            Err(RecoveryError::ReplicasLost(lost))
         } else if !silent.is_empty() {
-            Err(format!(
-                "too few replicas of its log answer; start {silent}, with an empty disk if it is gone"
-            ))
+            Err(RecoveryError::ReplicasSilent(silent))
         } else {
             Ok(())
         }

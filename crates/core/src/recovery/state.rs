@@ -10,6 +10,7 @@ use bytes::{Buf, Bytes};
 
 use super::index::IndexRead;
 use crate::actor::{interruption, time_of};
+use crate::api::errors::DataError;
 use crate::api::tuning::recovery::RECORDS_PER_LOOK;
 use crate::cluster::records::{LogStart, ShardRecord};
 use crate::context::{Budget, Context};
@@ -93,7 +94,7 @@ impl RecoveredState {
         }
     }
 
-    fn apply(&mut self, record: Record) -> Result<(), String> {
+    fn apply(&mut self, record: Record) -> Result<(), DataError> {
         match record {
             Record::Piece(piece) => return self.add(&piece),
             Record::Stored(actor, place) => {
@@ -113,7 +114,7 @@ impl RecoveredState {
         Ok(())
     }
 
-    fn add(&mut self, piece: &Piece) -> Result<(), String> {
+    fn add(&mut self, piece: &Piece) -> Result<(), DataError> {
         let (actor, Some(bytes)) = (piece.actor, self.assembly.add(piece)) else { return Ok(()) };
         if piece.payload != Payload::Entries {
             self.images.insert(actor, Image::decode(bytes)?);
@@ -131,10 +132,10 @@ impl RecoveredState {
         Ok(())
     }
 
-    fn check_strays(&self) -> Result<(), String> {
+    fn check_strays(&self) -> Result<(), DataError> {
         let is_held = |actor: &ActorId| self.holds.within(Range::only(*actor)).next().is_some();
         match self.strays.iter().any(is_held) {
-            true => Err("its log has a turn of an unknown actor".into()),
+            true => Err(DataError::Inconsistent("its log has a turn of an unknown actor")),
             false => Ok(()),
         }
     }
@@ -193,7 +194,7 @@ impl Reading {
         &mut self,
         cx: &mut Context,
         budget: Budget,
-    ) -> Result<Option<RecoveredState>, String> {
+    ) -> Result<Option<RecoveredState>, DataError> {
         loop {
             match self.queue.pop_front() {
                 Some(Unapplied::Index(mut read)) => {
@@ -223,7 +224,7 @@ impl Reading {
                     None => return Ok(None),
                 },
                 None if self.expects_checkpoint => {
-                    return Err("no replica has its checkpoint".into());
+                    return Err(DataError::Inconsistent("no replica has its checkpoint"));
                 }
                 None => {
                     self.state.check_strays()?;
@@ -238,10 +239,10 @@ impl Reading {
     }
 
     /// Asks for the indexes of the checkpoint that `batch` begins with, if it is the first.
-    fn begin(&mut self, cx: &mut Context, batch: &[u8]) -> Result<(), String> {
+    fn begin(&mut self, cx: &mut Context, batch: &[u8]) -> Result<(), DataError> {
         if std::mem::take(&mut self.expects_checkpoint) {
             let Record::Checkpoint { index, holds } = take(&mut &batch[..])? else {
-                return Err("its log doesn't begin with a checkpoint".into());
+                return Err(DataError::Inconsistent("its log doesn't begin with a checkpoint"));
             };
             self.queue.extend(index.into_iter().map(|it| Unapplied::Index(IndexRead::new(cx, it))));
             self.queue.push_back(Unapplied::Holds(holds));
@@ -249,7 +250,7 @@ impl Reading {
         Ok(())
     }
 
-    fn apply_some(&mut self, mut records: Bytes) -> Result<(), String> {
+    fn apply_some(&mut self, mut records: Bytes) -> Result<(), DataError> {
         let mut rest = &records[..];
         for _ in 0..RECORDS_PER_LOOK {
             if rest.is_empty() {

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::unreadable::Unreadable;
+use crate::api::errors::DataError;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::api::tuning::objects::{GAP_BYTES, GETS_AHEAD, GETS_AT_ONCE, JOINED_BYTES};
 use crate::api::work::Lane;
@@ -203,7 +204,7 @@ impl Fetcher {
     pub(crate) fn gather(
         &mut self,
         fetched: Fetched,
-    ) -> Vec<(ActorId, Result<Vec<Bytes>, String>)> {
+    ) -> Vec<(ActorId, Result<Vec<Bytes>, DataError>)> {
         let mut ended = Vec::new();
         for (extent, actor, bytes) in fetched {
             let Some(extents) = self.gathering.get_mut(&actor) else { continue };
@@ -240,7 +241,7 @@ fn check(wanted: Wanted, reply: Option<ObjectReply>, peeks: bool) -> Fetched {
     let cut = |extent: Extent, actor| {
         let key = extent.object.key();
         let Some(ObjectReply::Data(data)) = &reply else {
-            return Err(format!("the object {key} is missing from the store"));
+            return Err(DataError::MissingObject(key));
         };
         let from = (extent.offset - start) as usize;
         let bytes = data.get(from..from + extent.len as usize).unwrap_or_default();
@@ -249,7 +250,7 @@ fn check(wanted: Wanted, reply: Option<ObjectReply>, peeks: bool) -> Fetched {
         if peeks {
             return Ok(bytes.slice(CHECKSUM_BYTES.min(bytes.len())..));
         }
-        unseal(actor, bytes).ok_or_else(|| format!("the object {key} in the store is damaged"))
+        unseal(actor, bytes).ok_or(DataError::DamagedObject(key))
     };
     wanted.into_iter().map(|(extent, actor)| (extent, actor, cut(extent, actor))).collect()
 }

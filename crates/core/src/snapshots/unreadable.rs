@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use crate::api::errors::DataError;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::api::tuning::objects::{OUTAGE_RULED_OUT, STORE_RETRY};
 use crate::context::Context;
@@ -93,10 +94,10 @@ impl Unreadable {
     }
 
     /// Takes out the extents of the objects that are at fault, each with the reason.
-    pub(super) fn give_up(&mut self) -> Vec<(Extent, ActorId, String)> {
+    pub(super) fn give_up(&mut self) -> Vec<(Extent, ActorId, DataError)> {
         let at_fault = self.0.iter_mut().filter(|(_, object)| object.is_at_fault);
         let extents = at_fault.flat_map(|(id, object)| {
-            let why = format!("{}: {}", cant_be_read(*id), object.why);
+            let why = DataError::UnreadableObject { key: id.key(), why: object.why.to_string() };
             object.wanted.drain(..).map(move |(extent, actor)| (extent, actor, why.clone()))
         });
         extents.collect()
@@ -105,7 +106,7 @@ impl Unreadable {
     pub(super) fn problems(&self) -> impl Iterator<Item = String> {
         self.0.iter().filter(|(_, object)| object.failed_again).map(|(id, object)| {
             let (actors, why) = (object.wanted.len(), &object.why);
-            format!("{}, so {actors} actors wait to wake: {why}", cant_be_read(*id))
+            format!("the object {} in the object store can't be read, so {actors} actors wait to wake: {why}", id.key())
         })
     }
 
@@ -141,8 +142,4 @@ impl Object {
     fn stop(&self, cx: &mut Context) {
         self.trying.into_iter().for_each(|it| cx.store.abandon(it.get));
     }
-}
-
-fn cant_be_read(object: ObjectId) -> String {
-    format!("the object {} in the object store can't be read", object.key())
 }

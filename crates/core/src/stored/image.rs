@@ -4,6 +4,7 @@
 use bytes::{Buf, BufMut, Bytes};
 
 use super::{Extent, Item, Place, Wake};
+use crate::api::errors::DataError;
 use crate::api::tuning::objects::MOST_EXTENTS;
 use crate::encoding::Rope;
 use crate::ids::ActorId;
@@ -92,8 +93,9 @@ impl Image {
         Self { snapshot: None, entries, newest_entries, stored, uploading: None }
     }
 
-    pub(crate) fn decode(mut bytes: Bytes) -> Result<Self, String> {
-        let snapshot = Snapshot::decode(&mut bytes).ok_or("a snapshot is cut short")?;
+    pub(crate) fn decode(mut bytes: Bytes) -> Result<Self, DataError> {
+        let snapshot = Snapshot::decode(&mut bytes)
+            .ok_or(DataError::Inconsistent("a snapshot is cut short"))?;
         Ok(Self { entries: bytes.into(), ..Self::new(snapshot) })
     }
 
@@ -148,7 +150,7 @@ impl Image {
     }
 
     /// Takes in the stored part, one buffer for each extent that it had when it was only there.
-    pub(crate) fn fill(&mut self, extents: Vec<Bytes>) -> Result<(), String> {
+    pub(crate) fn fill(&mut self, extents: Vec<Bytes>) -> Result<(), DataError> {
         let mut extents = extents.into_iter();
         let Self { snapshot, mut entries, .. } = Self::decode(extents.next().unwrap_or_default())?;
         extents.for_each(|more| entries.push(more));

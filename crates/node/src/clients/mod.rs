@@ -27,7 +27,6 @@ use decant_core::{
         door::{DoorAction, Ownership},
         trust::Trust,
     },
-    driver::Event,
     ids::ConnectionId,
 };
 use decant_credentials::Keys;

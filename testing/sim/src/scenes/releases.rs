@@ -6,7 +6,7 @@ use super::stage::{A_ROUND, REPLAYED, SAVED, Seat, tell, tell_with};
 use crate::agenda::SECOND;
 use crate::check::{Verdict, Violation, ensure};
 use crate::game::{Deed, address};
-use crate::release::WAITS;
+use crate::release::names_a_wait;
 use crate::world::World;
 
 /// A saved actor of the kind that has not changed, and a room that the release never ran.
@@ -35,7 +35,7 @@ fn go_back(world: &mut World) -> Verdict {
 fn expect_waiting(world: &mut World, actors: &[u32]) -> Verdict {
     world.ask_for_statuses()?;
     let problems = world.operator.statuses.values().flat_map(|it| &it.problems);
-    let waiting: Vec<_> = problems.filter(|it| it.contains(WAITS)).collect();
+    let waiting: Vec<_> = problems.filter(|it| names_a_wait(it)).collect();
     let is_named = |actor| waiting.iter().any(|it| it.contains(&format!("{}:", address(actor))));
     let is_right = waiting.len() == actors.len() && actors.iter().copied().all(is_named);
     ensure!(is_right, Contained, "{actors:?} should wait, and not {waiting:?}");

@@ -7,8 +7,10 @@ use decant_core::Node;
 use decant_core::api::config::Identity;
 use decant_core::api::disk::DiskEvent;
 use decant_core::api::door::DoorAction::{Freeze, Release, Restore, Wake, Yield};
+use decant_core::api::errors::{BackupError, DataError, Halt};
 use decant_core::api::operator::{Command, Notice, Reply, Ticket};
-use decant_core::driver::{Action, Event};
+use decant_core::api::warning::Warning;
+use decant_core::driver::{Action, Event, RestartReason};
 use decant_core::ids::NodeId;
 use decant_core::time::{Instant, Now, WallTime};
 
@@ -18,7 +20,6 @@ use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::game::{CHANGED_KIND, Note, Witness};
 use crate::plan::pick;
-use crate::release::WAITS;
 
 /// The wall clock when a run begins.
 const EPOCH: Micros = 1_800_000_000 * SECOND;
@@ -301,7 +302,7 @@ impl World {
                 // A node with no log yet lost a race for its name, which no player can notice.
                 let logs = self.machines[host].disk.inventory().segments;
                 let worked = logs.iter().any(|(segment, _)| segment.writer == id);
-                let lost_race = !worked && reason.contains("took its name while it joined");
+                let lost_race = !worked && reason == RestartReason::NameTaken;
                 ensure!(
                     lost_race || !self.plan.spares_nodes(),
                     Undisturbed,
@@ -315,23 +316,30 @@ impl World {
     }
 
     /// An actor may halt only for a reason that the run has given it.
-    fn hear_warning(&mut self, host: Host, warning: &str) -> Verdict {
-        if warning.contains(WAITS) {
-            self.hear_of_waiting_actor(host, warning)?;
-        } else if warning.contains("from the store") || warning.contains("in the store is damaged")
-        {
-            // What only a deposed node points to is garbage.
-            let id = self.node_on(host).expect("it is running");
-            let is_deposed = self.directory.has_given_up(id);
-            self.totals.count("actors without their object", u64::from(!is_deposed));
-            ensure!(is_deposed || self.objects.was_damaged, Garbage, "n{host}: {warning}");
-        } else if warning.contains("part of a backup failed") {
-            let is_deposed = self.node_on(host).is_some_and(|id| self.directory.has_given_up(id));
-            let lacks_index = warning.contains("its index") && !self.objects.was_damaged;
-            ensure!(is_deposed || !lacks_index, Garbage, "n{host}: {warning}");
-        } else {
-            let halts = warning.starts_with("halted") || warning.starts_with("a crash would halt");
-            ensure!(!halts, Contained, "n{host}: {warning}");
+    fn hear_warning(&mut self, host: Host, warning: &Warning) -> Verdict {
+        use DataError::{BadCopyToo, BadIndex, DamagedObject, MissingObject};
+        // What only a deposed node points to is garbage.
+        let is_deposed = self.node_on(host).is_some_and(|id| self.directory.has_given_up(id));
+        let may_lack_objects = is_deposed || self.objects.was_damaged;
+        match warning {
+            Warning::Halted { actor, why } if why.is_wait() => {
+                self.hear_of_waiting_actor(host, actor, why)?;
+            }
+            Warning::Halted {
+                why: Halt::Unreadable(MissingObject(_) | DamagedObject(_)), ..
+            }
+            | Warning::BackupFailed(BackupError::Data(MissingObject(_) | DamagedObject(_))) => {
+                self.totals.count("actors without their object", u64::from(!is_deposed));
+                ensure!(may_lack_objects, Garbage, "n{host}: {warning}");
+            }
+            Warning::BackupFailed(BackupError::Data(BadIndex(_) | BadCopyToo(_))) => {
+                ensure!(may_lack_objects, Garbage, "n{host}: {warning}");
+            }
+            _ => {
+                let halts =
+                    matches!(warning, Warning::Halted { .. } | Warning::CrashWouldHalt { .. });
+                ensure!(!halts, Contained, "n{host}: {warning}");
+            }
         }
         Ok(())
     }

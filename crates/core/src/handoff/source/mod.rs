@@ -12,6 +12,7 @@ use crate::actor::Exported;
 use crate::api::operator::{MoveStatus, Notice, Phase};
 use crate::api::tuning::handoff::{BACKLOG_SHRINKS_WITHIN, SOURCE_SIGN_OF_LIFE, TIME_TO_CLAIM};
 use crate::api::tuning::liveness::TICK;
+use crate::api::warning::Warning;
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::writes::Write;
 use crate::context::Context;
@@ -378,7 +379,7 @@ impl Departure {
             Err(why) => {
                 cx.counters.moves_aborted += 1;
                 self.transfer.notice(cx, "aborted");
-                cx.notice(Notice::Warning(format!("move {} was aborted: {why}", self.transfer.id)));
+                cx.warn(Warning::MoveAborted { id: self.transfer.id, why: why.to_string() });
             }
         }
         let (range, target) = (self.before.range, self.transfer.target);

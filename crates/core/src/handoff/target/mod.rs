@@ -143,7 +143,7 @@ impl Arrival {
                 Ok(true) if budget() => continue,
                 Ok(true) => parts.cx.wake_now(),
                 Ok(false) => {}
-                Err(why) => self.doom(&why),
+                Err(why) => self.doom(&why.to_string()),
             }
             break;
         }

@@ -6,10 +6,11 @@ use bytes::Bytes;
 use decant_wire::Address;
 
 use super::Outcome;
-use crate::actor::{ADDRESS_BYTES, Halt, address_in, inspect};
+use crate::actor::{ADDRESS_BYTES, address_in, inspect};
 use crate::api::actors::{
     ActorContents, ActorDetails, ActorName, ActorPage, ActorSummary, Condition, ListRequest,
 };
+use crate::api::errors::{DataError, Halt};
 use crate::api::operator::{Refusal, Reply, Ticket};
 use crate::api::tuning::operator::{ACTOR_COMMAND_TIMEOUT, PAGE_ACTORS};
 use crate::api::work::Lane;
@@ -122,7 +123,7 @@ impl Host {
         let (slot, stopped) = (self.slots.get(id), self.stopped.get(&id));
         let condition = match (stopped.map(|it| &it.why), slot) {
             (Some(Halt::WaitsForVersion(_)), _) => Condition::Waiting,
-            (Some(Halt::Broken(_)), _) => Condition::Halted,
+            (Some(Halt::Unreadable(_) | Halt::Broken(_)), _) => Condition::Halted,
             _ if self.tombstones.contains(&id) => Condition::Ended,
             (None, Some(slot)) if slot.sleeps_until.is_none() => Condition::Awake,
             _ => Condition::Asleep,
@@ -199,7 +200,13 @@ impl Host {
                         (summary.clone(), extents.and_then(|it| image.fill(it)));
                     look.step = match image.contents() {
                         Some(image) => self.read(cx, look.ticket, summary, image),
-                        None => self.details(ActorSummary { why: filled.err(), ..summary }, None),
+                        None => self.details(
+                            ActorSummary {
+                                why: filled.err().map(|why| why.to_string()),
+                                ..summary
+                            },
+                            None,
+                        ),
                     };
                 }
                 _ => {}
@@ -212,7 +219,7 @@ impl Host {
         &mut self,
         cx: &mut Context,
         ticket: Ticket,
-        inspected: Result<(Address, ActorContents), String>,
+        inspected: Result<(Address, ActorContents), DataError>,
     ) {
         let Some(mut look) = self.take_look(ticket) else {
             return cx.discard(inspected);
@@ -222,7 +229,9 @@ impl Host {
                 Ok((actor, contents)) => {
                     self.details(ActorSummary { actor: Some(actor), ..summary }, Some(contents))
                 }
-                Err(why) => self.details(ActorSummary { why: Some(why), ..summary }, None),
+                Err(why) => {
+                    self.details(ActorSummary { why: Some(why.to_string()), ..summary }, None)
+                }
             };
         }
         self.commands.looks.push(look);
@@ -233,12 +242,12 @@ impl Host {
     }
 }
 
-fn note_address(summary: &mut ActorSummary, beginning: Result<Vec<Bytes>, String>) {
+fn note_address(summary: &mut ActorSummary, beginning: Result<Vec<Bytes>, DataError>) {
     let read =
         |it: Vec<Bytes>| address_in(it.concat().get(Snapshot::LEDGER_OFFSET..).unwrap_or_default());
     match beginning.and_then(read) {
         Ok(address) => summary.actor = Some(address),
-        Err(why) => summary.why = Some(why),
+        Err(why) => summary.why = Some(why.to_string()),
     }
 }
 

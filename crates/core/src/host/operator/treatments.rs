@@ -4,8 +4,8 @@
 //! visit that is given up.
 
 use super::Outcome;
-use crate::actor::Halt;
 use crate::api::actors::{ActorName, Remedy};
+use crate::api::errors::Halt;
 use crate::api::operator::{Notice, Refusal, Reply, Ticket};
 use crate::api::tuning::operator::ACTOR_COMMAND_TIMEOUT;
 use crate::context::Context;
@@ -151,7 +151,8 @@ impl Host {
             // It has left before its visit. Its new owner must be asked.
             return Some(self.runs_here(cx, id).and_then(|_| Err(self.delay(id))));
         };
-        let still_stopped = self.stopped.get(&id).map(|it| Refusal::StillStopped(it.describe(id)));
+        let still_stopped =
+            self.stopped.get(&id).map(|it| Refusal::StillStopped(it.warning(id).to_string()));
         let Some(remedy) = slot.remedy else { return Some(still_stopped.map_or(Ok(()), Err)) };
         let is_lost =
             slot.status == Status::Lost || (remedy.ends_actor() && self.fetcher.is_in_vain(id));

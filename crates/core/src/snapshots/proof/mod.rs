@@ -15,8 +15,8 @@ use std::collections::BTreeMap;
 use self::verdict::Verdict;
 use self::witness::Witness;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
-use crate::api::operator::Notice;
 use crate::api::tuning::objects::PROVE_EVERY;
+use crate::api::warning::Warning;
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::peer::Traffic;
@@ -85,12 +85,8 @@ impl Proof {
         !cx.store.is_proven && !cx.is_past(self.since + cx.config.failure_timeout)
     }
 
-    pub(crate) fn problem(&self) -> Option<String> {
-        let others = self.apart_from.as_ref()?;
-        Some(format!(
-            "its object store is not that of {others}, so it takes no actors; its snapshots.url \
-             or its mount leads to a copy"
-        ))
+    pub(crate) fn problem(&self) -> Option<Warning> {
+        Some(Warning::OtherStore { others: self.apart_from.clone()? })
     }
 
     pub(crate) fn handle(&mut self, cx: &mut Context, from: NodeId, message: ProofMessage) {
@@ -190,7 +186,7 @@ impl Proof {
             }
         };
         if let Some(problem) = self.problem().filter(|_| !had_failed) {
-            cx.notice(Notice::Warning(problem));
+            cx.warn(problem);
         }
         cx.store.is_proven = !self.has_failed();
         cx.repeat_requests();

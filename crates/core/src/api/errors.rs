@@ -1,0 +1,90 @@
+//! What can go wrong with an actor, a recovery or a backup.
+//!
+//! A `String` in here is a name, or the words of the game or of the system that failed.
+
+use thiserror::Error;
+
+use crate::ids::Index;
+
+/// Why something that was stored or logged can't be used.
+#[derive(Debug, Clone, PartialEq, Eq, Error)]
+#[allow(missing_docs, reason = "each variant is described by its message")]
+pub enum DataError {
+    #[error("the object {0} is missing from the store")]
+    MissingObject(String),
+    #[error("the object {0} in the store is damaged")]
+    DamagedObject(String),
+    #[error("the object {key} in the object store can't be read: {why}")]
+    UnreadableObject { key: String, why: String },
+    #[error("its index {0} in the object store is missing or damaged")]
+    BadIndex(String),
+    #[error("{0}, and so is its copy; restore one of them")]
+    BadCopyToo(Box<Self>),
+    #[error("no replica can read batch {} of its log", .0.0)]
+    UnreadableBatch(Index),
+    #[error("stored data is unreadable: {0}")]
+    Undecodable(#[from] postcard::Error),
+    /// Each part can be read, but they don't fit together.
+    #[error("{0}")]
+    Inconsistent(&'static str),
+}
+
+/// Why an actor runs no turn. Its image is kept as it is.
+#[derive(Debug, Clone, PartialEq, Eq, Error)]
+pub enum Halt {
+    /// It has turns that only this other version of the game may replay.
+    #[error("it waits for version {0} of the game to replay its last turns")]
+    WaitsForVersion(u32),
+    /// Its state is at this version of its kind, which only another build can read.
+    #[error("it waits for a build that reads its kind at state version {0}")]
+    WaitsForReader(u32),
+    /// Its image can't be had, or makes no sense.
+    #[error(transparent)]
+    Unreadable(#[from] DataError),
+    /// The game failed to load, save or replay it.
+    #[error("{0}")]
+    Broken(String),
+}
+
+impl Halt {
+    /// Whether another build of the game would run the actor as it is.
+    pub fn is_wait(&self) -> bool {
+        matches!(self, Self::WaitsForVersion(_) | Self::WaitsForReader(_))
+    }
+}
+
+/// Why a dead node's actors can't be recovered for now.
+#[derive(Debug, Clone, PartialEq, Eq, Error)]
+pub(crate) enum RecoveryError {
+    #[error(transparent)]
+    Data(#[from] DataError),
+    #[error("too many replicas of its log are lost; bring back the disk of one of {0}")]
+    ReplicasLost(String),
+    #[error("too few replicas of its log answer; start {0}, with an empty disk if it is gone")]
+    ReplicasSilent(String),
+    #[error(
+        "what is left of its log lacks a shard that the directory says it owns; bring back its disks"
+    )]
+    LacksAShard,
+    #[error("its recovery waits for the object store")]
+    StoreIsAway,
+    #[error("no active node could take them; start one")]
+    NoTarget,
+}
+
+/// Why a backup, or a node's part of one, has failed.
+#[derive(Debug, Clone, PartialEq, Eq, Error)]
+#[allow(missing_docs, reason = "each variant is described by its message")]
+pub enum BackupError {
+    #[error("a node joined, left or died while the cut was taken")]
+    MembersChanged,
+    #[error("a shard was between two nodes while the cut was taken")]
+    ShardInBetween,
+    #[error(transparent)]
+    Data(#[from] DataError),
+    #[error("the replay of an actor never ended")]
+    Hung,
+    /// The backup's own store refused an object.
+    #[error("{0}")]
+    Export(String),
+}

@@ -1,0 +1,77 @@
+//! What a node warns of in its log, at the moment that it happens.
+
+use std::time::Duration;
+
+use decant_wire::Address;
+
+use super::actors::ActorName;
+use super::door::DoorId;
+use super::errors::{BackupError, DataError};
+use super::operator::Loss;
+use super::tuning::limits::MAX_BODY_BYTES;
+use super::work::Quarantine;
+use crate::api::errors::Halt;
+use crate::ids::{ActorId, MoveId};
+
+/// Something went wrong. Programs match the variant, and only people read the message.
+#[derive(Debug, Clone, PartialEq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant is described by its message")]
+pub enum Warning {
+    #[error("halted {}: {why}", actor.in_a_sentence())]
+    Halted { actor: ActorName, why: Halt },
+    #[error("a crash would halt actor {actor}: {why}")]
+    CrashWouldHalt { actor: ActorId, why: Halt },
+    #[error("parked at {actor}: {input}")]
+    Parked { actor: Address, input: String },
+    #[error(
+        "saving {actor} takes {time:.1?} after each turn; make its state smaller, \
+         or give its kind `const REPLAY: bool = true` if its handlers are deterministic"
+    )]
+    SlowSave { actor: Address, time: Duration },
+    #[error(
+        "{:?} never ended, and is in quarantine at {actor}{}; fix the handler, and then \
+         run `decant quarantine lift {actor}`", quarantine.task(), quarantine.for_whom()
+    )]
+    Quarantined { actor: Address, quarantine: Quarantine },
+    #[error("{player:?} is barred for an hour, since {reason}; see `decant bans`")]
+    Barred { player: String, reason: String },
+    #[error("{message} fails, since an effect may return at most {MAX_BODY_BYTES} bytes")]
+    ResultTooLarge { message: String },
+
+    #[error("move {id} was aborted: {why}")]
+    MoveAborted { id: MoveId, why: String },
+    #[error("the move of door {door} to {target} is undone: {why}")]
+    DoorMoveUndone { door: DoorId, target: String, why: String },
+    #[error("door {door} is not served: {why}")]
+    DoorNotServed { door: DoorId, why: String },
+    #[error(
+        "at this pace the drain misses its deadline: {actors} actors and {connections} connections are left"
+    )]
+    DrainIsLate { actors: u64, connections: u64 },
+    #[error("the drain closed {count} clients that {why}, such as {example:?}")]
+    ClientsClosed { count: usize, why: &'static str, example: String },
+
+    #[error("it is slower than its peers ({symptom}), so {outlook}")]
+    Sick { symptom: String, outlook: &'static str },
+    #[error("the node has long been sick, and empties itself")]
+    EmptiesItself,
+    #[error(
+        "the disk failed, so this node drains; keep its data folder until the drain \
+         says that it is safe, since it may have the last replica of a log: {why}"
+    )]
+    DiskFailed { why: String },
+    #[error(
+        "its object store is not that of {others}, so it takes no actors; its snapshots.url \
+         or its mount leads to a copy"
+    )]
+    OtherStore { others: String },
+    #[error("declaring {node} dead, after {silence:?} of silence")]
+    DeclaringDead { node: String, silence: Duration },
+
+    #[error("an operator has accepted a loss: {0:?}")]
+    LossAccepted(Box<Loss>),
+    #[error("its part of a backup failed: {0}")]
+    BackupFailed(BackupError),
+    #[error("the backup can't be restored: {0}")]
+    Unrestorable(DataError),
+}
