@@ -22,9 +22,8 @@ const ABANDONED: Duration = Duration::from_secs(3600);
 pub(crate) fn open(root: &Path) -> Result<(String, LocalFileSystem), Error> {
     let prefix = ObjectPath::from_absolute_path(root);
     let prefix = prefix.map_err(|why| Error::Options(why.to_string()))?;
-    // To remove empty folders the library needs the root of all paths, and Windows has none.
-    let store = LocalFileSystem::new().with_fsync(true).with_automatic_cleanup(cfg!(unix));
-    Ok((prefix.into(), store))
+    // Its cleanup of empty folders stays off: it wouldn't stop at the store's own, or at its parents.
+    Ok((prefix.into(), LocalFileSystem::new().with_fsync(true)))
 }
 
 pub(crate) async fn require(root: &Path) -> Result<(), Error> {

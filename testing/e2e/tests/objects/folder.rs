@@ -50,6 +50,15 @@ fn a_folder_that_is_gone_or_unmounted_is_unavailable_and_takes_no_write() {
 }
 
 #[test]
+fn the_folder_stays_when_its_last_object_is_deleted() {
+    let root = tempdir().unwrap();
+    let client = Client::stranger(options(root.path(), "mount"));
+    wait(client.objects.propose(MARKER)).unwrap();
+    wait(client.objects.withdraw(MARKER)).unwrap();
+    assert!(root.path().join("a folder/mount").exists());
+}
+
+#[test]
 fn what_a_crash_left_half_written_is_never_listed_and_goes_once_it_is_old() {
     let root = tempdir().unwrap();
     let home = root.path().join(format!("cluster-{MARKER}"));
