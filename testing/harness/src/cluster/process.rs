@@ -13,7 +13,10 @@ use std::{
 
 use anyhow::{Context, Result};
 use nix::{
-    sys::signal::{Signal, kill},
+    sys::{
+        signal::{Signal, kill},
+        wait::{Id, WaitPidFlag, waitid},
+    },
     unistd::{Pid, gettid},
 };
 
@@ -87,8 +90,18 @@ pub struct Usage {
 }
 
 impl Process {
+    /// After SIGSTOP this waits until the process has stopped. The kernel leaves that to one of its
+    /// threads, and while that one waits for a core or for the disk, the others run on.
     pub(super) fn signal(&self, signal: Signal) -> Result<()> {
-        Ok(kill(Pid::from_raw(self.0.id() as i32), signal)?)
+        let pid = Pid::from_raw(self.0.id() as i32);
+        kill(pid, signal)?;
+        if signal == Signal::SIGSTOP {
+            waitid(
+                Id::Pid(pid),
+                WaitPidFlag::WSTOPPED | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT,
+            )?;
+        }
+        Ok(())
     }
 
     pub(super) fn exit_status(&mut self) -> Option<ExitStatus> {
