@@ -11,7 +11,7 @@ use decant_e2e::{
 };
 use decant_harness::{
     check,
-    cluster::{Cluster, Plan},
+    cluster::Cluster,
     crowd::Crowd,
     eventually,
     stage::{Line, Stage},
@@ -24,6 +24,9 @@ use crate::{
     erasure::files_with,
     plan,
 };
+
+/// Compaction takes sleepers into memory, which would hide whether a command does.
+const NO_COMPACTION: &str = "protocol.garbage_interval_ms=3600000";
 
 fn show<A>(cluster: &Cluster, actor: &Ref<A>) -> Result<Value> {
     decant(cluster, &format!("actor show {} --json", actor.address())).json(0)
@@ -63,7 +66,7 @@ fn count(cluster: &Cluster) -> (u64, u64) {
 
 #[test]
 fn sleepers_are_listed_and_shown_without_waking_and_looking_creates_no_actor() -> Result<()> {
-    let stage = Stage::start(plan(3).with(&HASTE))?;
+    let stage = Stage::start(plan(3).with(&HASTE).with(&[NO_COMPACTION]))?;
     let (saved, replayed) = (Counter::at("ann"), ReplayedCounter::at("bob"));
     let line = stage.backend(&ReplayedCounter::at("awake"))?;
     line.ask(Add(None))?;
@@ -73,6 +76,8 @@ fn sleepers_are_listed_and_shown_without_waking_and_looking_creates_no_actor() -
     }
     await_sleep(&stage, &saved)?;
     await_sleep(&stage, &replayed)?;
+    let wakes = || stage.statuses().iter().map(|it| it.counters.fetches).sum::<u64>();
+    let wakes_before = wakes();
 
     assert_eq!(show(&stage, &saved)?["contents"]["state"], 2);
     assert_eq!(show(&stage, &replayed)?["contents"]["state"], 2);
@@ -89,43 +94,55 @@ fn sleepers_are_listed_and_shown_without_waking_and_looking_creates_no_actor() -
     }
     has(&order(&stage, "resume", &saved, 5)?, "not halted")?;
     has(&decant(&stage, "actor show nonsense").exits_with(2)?, "KIND/KEY")?;
-    assert_eq!(count(&stage), (3, 2));
+    assert_eq!((count(&stage), wakes()), ((3, 2), wakes_before));
     Ok(())
 }
 
 #[test]
 fn a_list_of_many_pages_has_each_actor_once_though_nodes_drain_under_load() -> Result<()> {
-    list_during_a_drain(plan(4).with(&HASTE), |_| Ok(()))
+    let stage = Stage::start(plan(4).with(&HASTE))?;
+    let _maker = found_puppets(&stage)?;
+    list_during_a_drain(&stage)?.finish_undisturbed()
 }
 
 #[test]
 fn a_list_wakes_no_actor() -> Result<()> {
-    // Compaction takes sleepers into memory, which would hide whether the list does.
-    let plan = plan(4).with(&HASTE).with(&["protocol.garbage_interval_ms=3600000"]);
-    list_during_a_drain(plan, |stage| {
-        check!(count(stage).1 >= ACTORS, "the list woke some: {:?}", count(stage))
-    })
+    let stage = Stage::start(plan(4).with(&HASTE).with(&[NO_COMPACTION]))?;
+    // An actor that moves sends its latest letters again, which wakes their receivers. One that
+    // sleeps has none left to send.
+    let maker = found_puppets(&stage)?;
+    stage.tasks().block_on(maker.channel.leave())?;
+    eventually(|| check!(count(&stage).1 > ACTORS, "{:?} aren't all asleep", count(&stage)))?;
+
+    let crowd = list_during_a_drain(&stage)?;
+    let counts = count(&stage);
+    ensure!(counts.1 > ACTORS, "the list woke some: {counts:?}");
+    crowd.finish_undisturbed()
 }
 
 const ACTORS: u64 = 20_000;
 
-fn list_during_a_drain(plan: Plan, afterwards: impl Fn(&Stage) -> Result<()>) -> Result<()> {
-    let stage = Stage::start(plan)?;
+/// Has one puppet start all the others, and waits until those sleep.
+fn found_puppets(stage: &Stage) -> Result<Line> {
     let maker = stage.backend(&Puppet::at("maker"))?;
     for first in (0..ACTORS).step_by(1000) {
         maker.ask(Order::Found { first, count: 1000 })?;
     }
-    eventually(|| check!(count(&stage).1 >= ACTORS, "{:?} aren't all asleep", count(&stage)))?;
+    eventually(|| check!(count(stage).1 >= ACTORS, "{:?} aren't all asleep", count(stage)))?;
+    Ok(maker)
+}
+
+fn list_during_a_drain(stage: &Stage) -> Result<Crowd<'_>> {
     let shards = stage.statuses().into_iter().flat_map(|status| status.ranges);
     let largest = shards.map(|range| range.share() * ACTORS as f64).fold(0.0, f64::max);
     ensure!(largest > 600.0, "no shard has more actors than a page");
-    let crowd = Crowd::start(&stage)?;
+    let crowd = Crowd::start(stage)?;
 
     thread::scope(|scope| {
         let drain = scope.spawn(|| stage.drain("n2").map(drop));
         loop {
             let was_drained = drain.is_finished();
-            let listed = list(&stage, "--kind puppet")?;
+            let listed = list(stage, "--kind puppet")?;
             let names: BTreeSet<_> = listed.iter().flat_map(|it| it["actor"].as_str()).collect();
             assert_eq!([listed.len() as u64, names.len() as u64], [ACTORS + 1; 2]);
             if was_drained {
@@ -133,8 +150,7 @@ fn list_during_a_drain(plan: Plan, afterwards: impl Fn(&Stage) -> Result<()>) ->
             }
         }
     })?;
-    afterwards(&stage)?;
-    crowd.finish_undisturbed()
+    Ok(crowd)
 }
 
 #[test]
