@@ -1,11 +1,16 @@
-# Each target installs what it lacks on a Debian machine. See scripts/install-tools.
+# `check` and `lint` install nothing. The targets that do depend on `*-tools`, which lists what a
+# Debian machine lacks and then installs it. See scripts/install-tools and CONTRIBUTING.md.
 export PATH := $(CURDIR)/target/tools/bin:$(CURDIR)/target/node/node_modules/.bin:$(HOME)/.cargo/bin:$(PATH):/usr/sbin:/sbin
 
-.PHONY: build test clients networks packages dependencies simulate mutants audit demo
-.PHONY: lint formatting clippy rustdoc mutant-patches build-tools lab-tools test-tools
+.PHONY: build check test clients networks packages dependencies simulate mutants audit demo
+.PHONY: lint formatting clippy rustdoc test-kit mutant-patches build-tools lab-tools test-tools
 
 build: lab-tools
 	cargo build --release --locked
+
+# The protocol's own tests, the simulator and the model. They start no process and need no root.
+check: lint
+	cargo test --locked --no-fail-fast -p decant-core -p decant-sim -p decant-model
 
 test: test-tools
 	@scripts/test
@@ -43,16 +48,26 @@ audit: lab-tools
 	python3 -m unittest testing.audit.check.test_planted
 	python3 -m testing.audit run $(AUDIT)
 
-lint: formatting clippy rustdoc mutant-patches
+lint: formatting clippy rustdoc test-kit mutant-patches
 
-formatting: test-tools
+# The tests of real clusters look at etcd with a library that is built with protoc.
+ifeq ($(shell command -v "$${PROTOC:-protoc}"),)
+unlinted := arcade decant-directory decant-e2e decant-harness decant-lab
+endif
+linted := --workspace $(addprefix --exclude ,$(unlinted))
+
+formatting:
 	cargo fmt --all --check
 
-clippy: test-tools
-	cargo clippy --workspace --all-targets --locked -- -D warnings
+clippy:
+	$(if $(unlinted),@echo "NOTE: without protoc these packages are not linted: $(unlinted)")
+	cargo clippy $(linted) --all-targets --locked -- -D warnings
 
-rustdoc: test-tools
-	RUSTDOCFLAGS=-Dwarnings cargo doc --workspace --no-deps --locked
+rustdoc:
+	RUSTDOCFLAGS=-Dwarnings cargo doc $(linted) --no-deps --locked
+
+test-kit:
+	scripts/check-test-kit
 
 mutant-patches:
 	scripts/mutants --check
