@@ -163,6 +163,46 @@ has the commands and the worse runs.
 
 ## The comparison with the present design
 
-In [the benchmarks](../docs/benchmarks.md#against-the-first-design), the first design is 1534f68, run by its own lab, which needs no object store.
+Here the first design is 1534f68, run by its own lab, which needs no object store.
 The present design was a development branch, aa95f8f, that added the last changes for speed to 548f2a6. That branch was later rebased, so
 its hash is not in this history, and the commits after 548f2a6 hold further changes that were not timed.
+
+The two designs ran in turn, with the same seeds. The last column is a separate run of a slightly earlier version of the present design.
+
+| workload | figure | goal | first design | present design | verdict | earlier run |
+| --- | --- | --- | --- | --- | --- | --- |
+| `heavy-state`: 500 MB a node, a drain and a kill | drain, s | 4 | 13.2, 13.1, 12.9 | 2.7, 2.6, 2.5 | met | 2.8 |
+| | main number, ms | 30 | 367, 323, 311 | 34.1, 20.5, 20.0 | **missed** in two runs of four | 47.4 |
+| | worst delay after the kill, s | 3 | 9.9, 15.5, 9.0 | 2.44, 2.39, 2.44 | met | 2.35 |
+| | stored, as a multiple of the state | 2.5 | 7.6, 7.8, 7.6 | 1.96, 2.00, 2.08 | met | 2.04 |
+| | written, likewise | 3 | 8.3, 8.9, 8.0 | 2.33, 2.44, 2.32 | met | 2.28 |
+| | quiet p99, ms | | 8.6, 34.7, 7.9 | 11.7, 9.7, 9.7 | | |
+| | CPU for a message, µs | | 241, 254, 233 | 270, 269, 271 | | |
+| `half-the-fleet`: 6 of 12 nodes leave at once | slowest drain, s | 6 | 10.6, 10.3 | 5.4, 5.4 | met | 5.4 |
+| | main number, ms | 50 | 91.1, 58.1 | 71.5, 64.5 | **missed** | 94.4 |
+| | quiet p99, ms | | 10.2, 10.2 | 11.9, 11.9 | | |
+| | CPU for a message, µs | | 304, 307 | 359, 357 | | |
+| `bad-night`: six faults and a drain | worst delay, s | 4 | failed | 3.02 | met | |
+| `drain-one`: 1 of 8 nodes leaves | main number, ms | median 20, worst 50 | 13.8, 22.5 | 18.7, 19.2 | met, but in three runs where the goal asks for ten | 33.1 |
+| | CPU for a message, µs | no more than before | 135, 136 | 157, 157 | **missed** by 16% | 162 |
+| | drain, s | | 3.6, 3.9 | 3.9, 3.8 | | |
+| | quiet p99, ms | 10 | 8.9, 9.0 | 10.1, 10.4 | **missed** | |
+
+In `bad-night`, the first design's drain had not ended after 90 s, and the run was stopped at 200 s without a report. The present
+design's drain took 3.8 s, with a main number of 2.7 s; that workload cuts off a target in the middle of the drain.
+
+The present design drains and recovers much faster when there is much state. It is no faster on the light load of `drain-one`, and there it
+costs more CPU and adds about 1 ms to the quiet p99.
+
+They also ran in turn on [a slower machine](../docs/benchmarks.md#on-a-slower-machine). **The light workloads are slower than in the first design.**
+That cost bought states that no clock or release can change, and drains that don't grow with the state.
+
+| workload | figure | first design | present design |
+| --- | --- | --- | --- |
+| `drain-one` | main number, ms | 115, 114, 62 | 228, 91, 107, 101, 178, 2,113, 124, 81, 77, 130; median 116 |
+| | quiet p99, ms | 25, 19, 18 | 23 to 115; median 45 |
+| | CPU for a message, µs | 201, 207, 202 | 228 to 246; median 237 |
+| `backlog` | main number, ms; CPU, µs | 327; 578 | 334; 752 |
+| `hot-room` | the same | 22; 602 | 25; 640 |
+| `beside-pekko` | the same | 21; 189 | 49; 240 |
+| `scripts/heavy-turns` | turns of 2 ms in a second, on 2 cores | 460 | 858 |

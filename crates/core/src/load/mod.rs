@@ -1,7 +1,8 @@
-//! One measure of how loaded the node is, and one budget for all its bulk work.
+//! One measure of how loaded the node is, and one pacer for what it copies or moves.
 //!
 //! `pressure` is how long the node's own work has lately had to wait. Deadlines on peers stretch
-//! with it, and the `pace` of bulk work backs off when it rises, as far as a drain's `deadline` allows. Their constants are all here.
+//! with it, and the `pace` of bulk work backs off when it rises, as far as a drain's `deadline`
+//! allows. Recoveries, checkpoints and backups are not paced.
 //!
 //! `usage` measures the CPU time and memory that actors use. `peers` has what the others use.
 //! `vitals` measures how quick the machine is.

@@ -1,4 +1,4 @@
-//! The one pacer, for all that a node copies or moves while its players go on.
+//! The one pacer, for the shards, copies of logs and clients that a node moves while its players go on.
 //!
 //! Its *gentle* pace follows the delay that it causes: it starts slowly, speeds up while the pressure
 //! stays as it was, and backs off when that rises. Nodes that drain together share one such pace,
