@@ -2,56 +2,57 @@
 
 Why Decant is as it is: each problem, the options with their numbers, and what failed. The figures are those of their day;
 [benchmarks](../docs/benchmarks.md) has the latest. Read the [architecture](../docs/architecture.md) first, and then these, in this order.
+Where a later decision has replaced an earlier one, a note in italics says so, at the top of the entry or after the passage.
 
 **The protocol**
 
-- [Delivery](delivery.md): exactly once and in order, with nothing left on a drained node.
+- [Delivery](delivery.md): exactly once and in order, with nothing left on a drained node. *Partly superseded.*
 - [Parked inputs](parked.md): what becomes of an input whose turn can't run, and a sleeper's timers.
-- [The handoff](handoff.md): what lies inside the pause, and stop-and-copy against copying ahead.
+- [The handoff](handoff.md): what lies inside the pause, and stop-and-copy against copying ahead. *Partly superseded.*
 - [Two stops](two-stops.md): keeping a slow actor from holding up its shard, and sending states in place of replays.
 - [Saved or replayed](saved-or-replayed.md): why a state is saved after each turn by default, and what that costs.
 - [Where turns run](workers.md): workers, fair shares, and cheap turns on the loop's own thread.
 - [State at rest](checkpoints.md): checkpoints, sleeping actors and garbage in the object store.
-- [One measure of load](pressure.md): one budget for bulk work, in place of four mechanisms.
+- [One measure of load](pressure.md): one budget for bulk work, in place of four mechanisms. *Partly superseded.*
 - [Deadlines](deadlines.md): one pacer that plans back from a drain's end, and the seven mechanisms that it replaced.
 - [Real-time play](realtime.md): noticing a silent client, dropping old positions, and answering later.
 - [Shards or actors](shards-or-actors.md): why the directory has a record for each range of ids.
-- [Segments](segments.md): a log whose keepers are listed in the directory.
-- [Replication](replication.md): why plain quorum appends replaced raft-rs.
+- [Segments](segments.md): a log whose replicas are listed in the directory. *Partly superseded.*
+- [Replication](replication.md): why plain quorum appends replaced raft-rs. *Partly superseded.*
 - [The envoy](envoy.md): a drain that ends though a writer has lost the directory.
-- [Balancing](balancing.md): placing by CPU time, memory and connections, without a rush or a bounce.
+- [Balancing](balancing.md): placing by CPU time, memory and connections, without a rush or a bounce. *Partly superseded.*
 - [Sick nodes](sick-nodes.md): naming, sparing and emptying a slow node, and the one placer that it took.
-- [Releases](releases.md): who may take whose actors, refusing a rollback, and canaries.
+- [Releases](releases.md): who may take whose actors, refusing a rollback, and canaries. *Partly superseded.*
 - [Schemas](schemas.md): knowing the shapes of a game without another derive, and refusing a build that would lose a field.
 - [Going back](going-back.md): why one changed kind no longer stops a quarter of all actors.
 - [Backups](backups.md): a consistent cut that nobody waits for, and going on when a log is lost.
 - [The baseline](baseline.md): the first commit that did the whole job, and its figures.
-- [The beat](beat.md): each step from the baseline to an invisible drain, and the wrong guesses.
-- [Stalls](stalls.md): the four causes of the rare bad drain.
-- [Rolls](rolls.md): why the worst moment of a roll came after its last drain.
-- [Overload](overload.md): what a starved cluster does, and what kept it from coming back.
+- [The beat](beat.md): each step from the baseline to an invisible drain, and the wrong guesses. *Partly superseded.*
+- [Stalls](stalls.md): the four causes of the rare bad drain. *Partly superseded.*
+- [Rolls](rolls.md): why the worst moment of a roll came after its last drain. *Partly superseded.*
+- [Overload](overload.md): what a starved cluster does, and what kept it from coming back. *Partly superseded.*
 
 **Around it**
 
 - [Layers](layers.md): how core's modules came to have no cycle, and what the context still holds.
-- [The store](store.md): what a sync costs, and how the disk is laid out.
-- [The object store](objects.md): one try for each request, and a marker that tells a missing object from a missing store.
+- [The store](store.md): what a sync costs, and how the disk is laid out. *Partly superseded.*
+- [The object store](objects.md): one try for each request, and a marker that tells a missing object from a missing store. *Partly superseded.*
 - [One store for each cluster](one-store.md): keys that name their cluster, and the proof that nodes see each other's writes.
 - [Worn storage](worn-storage.md): objects that can't be read, a collector that has stopped, and disks that fill.
 - [SlateDB](slatedb.md): why state rests in a thin format of our own.
 - [Refusals](refusals.md): times that break a promise, two machines with one name, and "problems none".
 - [The directory](directory.md): trusting etcd as little as possible.
-- [Doors](doors.md): moving TCP, TLS and WebSocket without dropping a packet.
+- [Doors](doors.md): moving TCP, TLS and WebSocket without dropping a packet. *Partly superseded.*
 - [Doors on real networks](doors-on-real-networks.md): handshakes, strangers, path MTUs, and knowing that an address has moved.
-- [Behind a load balancer](load-balancers.md): handovers through one URL, slow health checks, and the doctor.
-- [The node](node.md): the event loop, the links and the watchdog.
-- [Reconnects](client-reconnects.md): how a client notices a dead door, and finds another.
+- [Behind a load balancer](load-balancers.md): handovers through one URL, slow health checks, and the doctor. *Partly superseded.*
+- [The node](node.md): the event loop, the links and the watchdog. *Partly superseded.*
+- [Reconnects](client-reconnects.md): how a client notices a dead door, and finds another. *Superseded.*
 - [Silence](silence.md): why a client asks the cluster before it leaves a silent node, and what a handover overlaps.
-- [Access](access.md): what strangers and subjects may cost, tokens that expire, and OIDC.
+- [Access](access.md): what strangers and subjects may cost, tokens that expire, and OIDC. *Partly superseded.*
 - [Credit](credit.md): paying for output before it is queued, and where a backlog waits.
 - [How access ends](access-ends.md): expired tokens, passes for handovers, and revoked keys.
 - [Hung turns](hung-turns.md): how players are kept from using up a node's threads.
-- [The typed API](typed-api.md): the shape of the library that a game links.
+- [The typed API](typed-api.md): the shape of the library that a game links. *Partly superseded.*
 - [The C# client](csharp.md): one thread, no packages, and what Mono gets wrong.
 - [Laptops](laptops.md): building a game without Linux or `protoc`.
 - [Reaching an actor's data](operator-commands.md): listing, showing, resetting and really erasing actors.
@@ -59,28 +60,28 @@ Why Decant is as it is: each problem, the options with their numbers, and what f
 
 **What it costs**
 
-- [Benchmarks of the first design](first-design-benchmarks.md): every run from before the object store and the workers, and which commits were compared since.
+- [Benchmarks of the first design](first-design-benchmarks.md): every run from before the object store and the workers, and which commits were compared since. *Superseded.*
 - [The floor](floor.md): a bare echo and a bare sync, and our ratio to them.
-- [Top rates](throughput.md): one room, eight nodes, and a drain beside Pekko.
+- [Top rates](throughput.md): one room, eight nodes, and a drain beside Pekko. *Partly superseded.*
 - [Pekko and Restate](peers.md): one load with durable state on all three, and what made it hard to be fair.
-- [Memory](memory.md): an idle actor, a burst of them, and an idle stream.
+- [Memory](memory.md): an idle actor, a burst of them, and an idle stream. *Partly superseded.*
 
 **How we know**
 
 - [The model](model.md): four arguments, checked in every reachable state.
 - [The simulator](simulator.md): the real protocol under seeded faults.
-- [Two hundred nodes](two-hundred-nodes.md): what gave out on one machine.
+- [Two hundred nodes](two-hundred-nodes.md): what gave out on one machine. *Partly superseded.*
 - [A thousand nodes](thousand-nodes.md): what grows with the cluster, simulated.
 - [The lab](lab.md): how real clusters are checked and cleaned up.
-- [The lab across machines](lab-across-machines.md): how parts keep in step and on one clock, and what 50 and 200 machines found.
+- [The lab across machines](lab-across-machines.md): how parts keep in step and on one clock, and what 50 and 200 machines found. *Partly superseded.*
 - [One harness](one-harness.md): why all tests of real clusters share a launcher, a raw client and a checker.
 - [Making `make test` short and steady](test-time.md): how the tests share a machine, and why some were flaky.
 - [One table of tuning](tuning.md): where the numbers live, how they must relate, and which the simulator draws.
 - [The audit](audit.md): a judge that shares no code with the rest.
-- [Separate machines](separate-machines.md): power loss, skewed clocks, growth and a roll, on real networks.
-- [Other games](other-games.md): first tries of thirteen unfamiliar workloads, moves that never ended, and clients that gave up.
+- [Separate machines](separate-machines.md): power loss, skewed clocks, growth and a roll, on real networks. *Partly superseded.*
+- [Other games](other-games.md): first tries of thirteen unfamiliar workloads, moves that never ended, and clients that gave up. *Partly superseded.*
 - [Long runs](long-runs.md): the sizes of the checks, and the hours of random faults.
-- [Bugs](bugs.md): what the fault tests found, each with its regression test.
+- [Bugs](bugs.md): what the fault tests found, each with its regression test. *Partly superseded.*
 
 [`attempts/`](attempts) keeps the designs that lost, as patches.
 

@@ -35,6 +35,8 @@ waits, the node accepted all of those faster than it could sign, and it signed f
 one connection in a pass and leaves the rest in the kernel's queue, and it drops a dial that was closed before its handshake. All 5,000 then log in.
 In one run 2,188 dials of the library were still evicted or late; 5,000 plain clients, which dial once, meet no refusal.
 
+*Superseded: the libraries now make [one dial at a time](silence.md).*
+
 A refused stranger was at first read to its end, so that a reset would not overtake the reason. The attacker then sent 996 Mbit/s, and the median went from 11.0
 to 23.9 ms. Now only 32 KiB more are read.
 
@@ -46,7 +48,7 @@ a round trip into every login. JSON bodies are now packed in one pass, without a
 **An expired token may still open a connection**, if it names a session and a later epoch. It can only resume channels whose binding it knows. The
 other way, a pass that the old node signs for a handover, would not help after a crash. The price is that a leaked, expired token can hold that
 subject's idle connections until it is banned. The door tells the client when to renew, so no library needs a clock or a JWT parser.
-That price proved too high, and [How access ends](access-ends.md) replaces this decision.
+*Superseded: that price proved too high, and [How access ends](access-ends.md) replaces this decision.*
 
 **A secret must say that it is one.** A list of the forms of public keys can't be complete: a bare Ed25519 key in hex looks just like the secrets that we
 used to generate. So generated secrets begin with `decant-secret-`, and any other needs a setting.

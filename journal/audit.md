@@ -1,7 +1,7 @@
 # How the audit judges from outside
 
 **The problem.** The lab shares its client's logic and its frames with the runtime, so both could be wrong in the same way.
-The [audit](../audit) was written from the documents alone, in another language.
+The [audit](../testing/audit) was written from the documents alone, in another language.
 
 **A full history, not a digest.** A digest at the end says that something went wrong. A ledger that broadcasts every turn
 says which message, on which node, at which generation, and shows a turn that two clients were told differently. It costs 3.4

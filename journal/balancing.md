@@ -42,6 +42,8 @@ that a node takes one hot actor in 15 s. The four scenes of hot rooms gave the s
 Left out: the evening out of shares doesn't look at CPU time, because every node must be able to tell from the directory alone that it has ended.
 Where there are no doors, no client is moved unless its node drains.
 
+*Superseded: a node with too few clients now [invites some](deadlines.md), and handovers follow the drain's pacer.*
+
 ## Recovery by load
 
 A recovery went by shares of ids alone, because the dead node could no longer say what its shards cost. So its two busiest rooms could land on one node that was
@@ -72,7 +74,7 @@ A drain matches its largest doors with the emptiest targets. A node that stays f
 then sends a door back, which is chosen by size too, so a trade needs no protocol of its own. On a real cluster, a drain of doors with 30, 20, 10 and 0 connections onto nodes
 with 0, 10, 20 and 30 now leaves 30 on each. The tests are in `testing/e2e/tests/cluster/placement.rs`.
 
-The trade with a neighbour [has since gone](sick-nodes.md#one-placer).
+*Superseded: the trade with a neighbour [has since gone](sick-nodes.md#one-placer).*
 
 ## Declined offers
 

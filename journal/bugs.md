@@ -1,7 +1,9 @@
 # Bugs that fault tests found
 
+*Partly superseded. The bugs are real, and their tests have today's names. Many of the fixes have since been replaced by [workers](workers.md), [the pacer](deadlines.md), [silence](silence.md) and [going back](going-back.md).*
+
 - **Racing dials superseded the winner.** Under CPU load `every-key.toml` counted thousands of reconnects: two dials said hello to one node, which closed the older just as the client chose it. Now only the first to open says hello. Tests: the two cases on hello in `clients/conformance/connecting.script`.
-- **A crash late in an upgrade halted actors for good.** When the last node of the old version died, a new one replayed its turns, got other answers, and halted those actors as not deterministic; and nothing moves back to an older version. Now the new node refuses the shard, which waits for a node of the old version, and `decant status` says so. The price is that the shard's other actors wait too. Test: `turns_that_only_the_old_version_can_replay_wait_for_it_when_its_last_node_crashes`.
+- **A crash late in an upgrade halted actors for good.** When the last node of the old version died, a new one replayed its turns, got other answers, and halted those actors as not deterministic; and nothing moves back to an older version. Now the new node refuses the shard, which waits for a node of the old version, and `decant status` says so. The price is that the shard's other actors wait too. Test: `only_replayed_turns_wait_for_the_old_version_when_its_last_node_crashes`.
 - **A half-upgraded cluster never settled**, which `decant roll` waits for. It wanted even shares, but a newer node can't give its surplus to an older one. Now only differences that a move could remove count. Test: `a_cluster_settles_though_a_newer_node_cannot_give_its_surplus_back`.
 - **A corrupt disk kept a node from starting.** The audit damaged every file, and the node exited over `directory-mark.json`, for ever. Worse, a changed digit that still parsed would have made it close a sound directory. Both of its files now have a checksum, and a damaged one counts as none. Test: `a_damaged_mark_is_ignored_rather_than_believed`.
 - **A roll stopped at its own work.** It took the emptied last run of a restarted node for a dead node, and the moment before a new run's first commit for a failed log. Test: `every_node_is_restarted_and_no_player_notices`.
@@ -9,21 +11,21 @@
 - **A trim during the founding dropped the first shard.** The founder's hold was in its log but not yet in its host, so a new segment left it out, and the shard was lost when the founder died. Now nothing is trimmed until the directory has answered. Simulator: `the_first_shard_survives_a_trim_during_the_founding`.
 - **A join whose answer was lost restarted a working node.** The repeat found the node's record changed, by the node itself, and took that for a loss. Now it looks at the live key. Simulator: `a_node_whose_join_went_unanswered_keeps_running`.
 - **One message got three redirects for one move**, one for each copy in the fenced queue. Now each sender is told once. Simulator: `a_message_that_was_resent_to_a_fenced_shard_is_redirected_once`.
-- **A late copy of a join brought a buried node back.** A burial left its keys absent, which is what the join expected; the cluster never settled, and the node's other late writes could have won. Now a burial changes a key that the join expects, and the simulator checks that no value ever comes back. Simulator: `a_late_join_brings_no_buried_node_back`.
+- **A late copy of a join brought a buried node back.** A burial left its keys absent, which is what the join expected; the cluster never settled, and the node's other late writes could have won. Now a burial changes a key that the join expects, and the simulator checks that no value ever comes back. Simulator: `a_late_join_brings_no_removed_node_back`.
 - **With one copy, a drain could take a shard's only heir.** The target of a move died, and its source may not inherit. Now that drain is refused until the recovery is done. Simulator: `the_only_heir_of_a_shard_is_not_drained`.
 - **A peer's bad numbers overflowed.** Fuzzing found that a range that ends before it begins reached an estate, and that offers' counts of actors were summed unchecked. Now such a range can't be decoded, and the sum saturates. Tests: `a_range_that_ends_before_it_begins_is_not_decoded`, and seeds 206 and 246 of `no_message_of_a_peer_brings_a_node_down`.
-- **On a busy machine a spinning turn stopped several nodes.** The watchdog waited for a second of CPU time, and peers recovered the actor first. Now it counts its own looks. Test: `a_turn_that_spins_on_a_third_of_a_core_stops_no_second_node`.
+- **On a busy machine a spinning turn stopped several nodes.** The watchdog waited for a second of CPU time, and peers recovered the actor first. Now it counts its own looks. Test: `a_turn_that_spins_on_a_third_of_a_core_stops_no_node`.
 - **A share right at the balancer's limit never settled.** Its owner rounded it to just inside, and another node to just outside. Now the status is a little more lenient than the balancer. Found by the simulator; test: `a_share_that_is_over_the_limit_by_a_rounding_error_counts_as_balanced`.
 - **A busy node took 12 s to read a dead node's log.** Turns used up each pass, which left the recovery one batch a pass. Now it goes before the turns; a later read, of 6,293 actors, took 0.6 s (both on a starved machine). Found by `every-key.toml`. It is a matter of speed, so the worst delay of `faults.toml` is its only test.
-- **Slow nodes froze the same players again and again.** In a starved run of `every-key.toml`, the wait for a batch of sockets fell back to 100 ms after each success, and a source that was itself late gave back batches that had been restored. Now the wait follows the last holds, and an answer always releases. Tests: `a_target_that_is_always_slow_costs_one_give_back`, `a_source_that_was_itself_late_releases_a_restored_batch`.
+- **Slow nodes froze the same players again and again.** In a starved run of `every-key.toml`, the wait for a batch of sockets fell back to 100 ms after each success, and a source that was itself late gave back batches that had been restored. Now the wait follows the last holds, and an answer always releases. Tests: `a_target_that_is_always_slow_costs_one_retry`, `a_source_that_was_itself_late_releases_a_restored_batch`.
 - **One watcher gave up a healthy node.** After 7.5 s a watcher acts alone, in case the others are dead, and it did so when only its own link was cut. Now a watcher that still hears the node vouches for it. Found by the audit; test: `make audit AUDIT="--only death_with_cut:pair"`.
 - **A node whose disk failed at its start founded the cluster in a log that it was closing.** The first shard's hold went with the closed segment, and the shard was lost when the node died. Now a draining node founds nothing. Simulator: `a_node_that_is_closing_its_log_founds_no_cluster`.
 - **A letter ran twice after a log stalled.** The letter waited for the source's commit while its sender moved, sent it again and closed the stream; when the log recovered, the receiver had forgotten the stream. It takes a stall of twice `session_timeout`. Now a letter that was held for half of one is dropped. Found by the simulator; test: `a_letter_that_waited_until_its_stream_could_be_forgotten_is_dropped`.
 - **One clock that was an hour ahead stopped timers for an hour**, in every actor that had been on its node. An actor's time never goes back, and its timers waited for the wall clock. On separate machines 1,603 alarms had not rung 40 s after the load. Now an actor that is ahead goes on by the monotonic clock, a little slowly. Test: `a_clock_that_was_an_hour_ahead_hardly_delays_a_timer`.
 - **Overload fed itself**, and could end in a false death that blocked recovery: see [overload](overload.md). Tests: `a_surge_with_a_drain_and_a_kill_in_it_is_worked_off`, `the_fast_lane_overtakes_a_backlog_which_stays_in_order`.
 - **A letter too large for a link would have broken it for ever**, or the log if it was local. Now a turn with a message over 4 MiB is undone and fails. Found by reading, like the next six. Test: `a_turn_with_a_huge_output_fails_and_is_undone`.
-- **An actor that couldn't be saved rewrote all its turns at every checkpoint**, until a batch outgrew the links and its node's log stopped. Now nothing is rewritten, and the actor halts at 16 MiB of turns. Test: `an_actor_that_cannot_be_saved_goes_on_for_a_while_and_then_halts`.
-- **A `save` or `load` that hung stopped one node after another**, in silence: the watchdog saw only turns. Now they are quarantined too. Tests: `a_save_that_hangs_is_quarantined_and_the_actor_goes_on`, `a_load_that_hangs_is_quarantined_and_halts_the_actor`.
+- **An actor that couldn't be saved rewrote all its turns at every checkpoint**, until a batch outgrew the links and its node's log stopped. Now nothing is rewritten, and the actor halts at 16 MiB of turns. Test: `a_replayed_actor_that_cannot_be_saved_halts_before_its_turns_pile_up`.
+- **A `save` or `load` that hung stopped one node after another**, in silence: the watchdog saw only turns. Now they are quarantined too. Tests: `a_turn_whose_save_hangs_is_quarantined_and_the_actor_goes_on`, `a_load_that_hangs_is_quarantined_and_halts_the_actor`.
 - **A move never ended if an actor ran faster than its replay.** Its new turns kept the images out of the window, and piled up at the target. Now the shard is stopped after 2 s of that. The test for this then found that a target counted as silent while it replayed one long chunk; now it gives signs of life, and is told of the fence only once it has nearly caught up. Test: `an_actor_that_runs_faster_than_it_is_replayed_can_be_moved`.
 - **Setting or firing a timer looked at all of the actor's timers**, so one turn that set many could stop its node. Test: `an_actor_may_have_very_many_timers`.
 - **One player could fill an actor with closed sessions**, by joining and leaving at full speed. Joins now have a rate. Test: `a_player_that_joins_without_end_is_slowed_down`.
@@ -37,7 +39,7 @@
 - **A move was given up because its neighbour took all of the pace.** The first departure in the order of ids spent every pass's credit, and the other's target was then held to be silent. It cost time, and 9 moves of 800 on `fleet-200.toml`. Now they take turns. Found in the audit's logs. Test: `two_large_rooms_that_share_a_slow_pace_both_move_at_the_first_try`.
 - **A drain waited without a word for a node that couldn't reach the directory.** Only a log's writer can replace its keepers. At first we only named that node. Now the draining keeper runs its writes ([the envoy](envoy.md)). Found by the audit, seed 3552357160. Test: `make audit AUDIT="--only 'writer_cut:.*'"`.
 - **A dead node's actors stayed down while its executor was cut from the directory,** and nobody reported it. Now pongs say whether a node reaches the directory, and the next on the ring stands in. Found by the audit, seed 1846466338. Test: `make audit AUDIT="--only executor_cut"`.
-- **A busy connection was held through the rest between two batches,** for seconds where drains were spread far, so clients gave it up. Now a flow is held only when the next pick is soon. Test: `make audit AUDIT="--only crowd:calm --set protocol.drain_spread_ms=45000"`.
+- **A busy connection was held through the rest between two batches,** for seconds where drains were spread far, so clients gave it up. Now a flow is held only when the next pick is soon. Its test used a setting that [has since gone](deadlines.md).
 - **A quiet node hung up without its reason.** A closing connection's 2 s were counted from the last pass of the loop, so after a longer sleep they were over before its `error` was written. Now they count from the close. Found by reading. Test: `last_words_are_written_also_by_an_edge_that_has_slept_for_long`.
 - **A writer without the directory ran out of keepers to choose** once drains had been cancelled ([the envoy](envoy.md)). Found by the audit, seed 4212302550. Test: `make audit AUDIT="--only writer_cut:cancels"`.
 - **A login at a node without the directory could wait 8 s.** Its old routes named machines that were off, and it asked those same machines for new ones: it picked a peer by the gaps between ids, among all that it had ever been linked to. Now it asks one that has just pinged it. Found by the audit, seed 1302645676. Test: `make audit AUDIT="--only writer_cut:stale_routes"`.

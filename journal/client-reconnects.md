@@ -1,6 +1,6 @@
 # How a client notices a dead door, and finds another
 
-This is the earlier design. [Silence](silence.md) says what has replaced its giving up and its racing dials.
+*Superseded, but for its last two paragraphs. [Silence](silence.md) says what has replaced its giving up and its racing dials.*
 
 A player may wait 5 s through the loss of a node, and recovery takes about half of that. A dead machine sends no reset, a
 door without a live owner is silent, and so a client can only go by the clock. But 400,000 idle streams can't all ping each

@@ -43,3 +43,5 @@ is proposed after the mail came: if that commits, the node was still the owner.
 An actor with over 1 MB of unacknowledged letters stops taking messages from clients, whose windows then fill. It can't also stop
 taking letters, or two actors that flood each other would wait for ever. If it took them freely, the middle of a chain
 A → B → C would grow without bound when C is slow. So it takes them as fast as its own letters leave, plus 16 KB a tick.
+
+*Superseded: an actor is no longer slowed down for its letters. Each stream has a window, and `tell` and `ask` fail once too much waits for one receiver (`actor/letters.rs`).*

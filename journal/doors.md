@@ -53,3 +53,5 @@ retransmit timeout.
 - **A fixed timeout, likewise.** One run gave back 118 batches, some players' three times. See `bugs.md`.
 - **A busy door never looked empty.** Its tap and its listener share a token, so each packet made it seem that somebody
   waited to be accepted. Ten moves took 150 s in place of 3.
+
+*Superseded: sockets now move at the rate of [the drain's pacer](deadlines.md), in batches that are sized as described.*

@@ -1,7 +1,9 @@
 # Benchmarks of the first design
 
+*Superseded. [The benchmarks](../docs/benchmarks.md) have the present figures.*
+
 In the first design, snapshots lived in the turn log, and one thread ran every turn of a node. These are its figures, and "now" below
-means that design at the commit named. [The benchmarks](../docs/benchmarks.md) have the figures of the present design.
+means that design at the commit named.
 
 Unless it says otherwise, each figure is from one machine of 32 virtual cores that also runs etcd and the clients, with TLS, syncs,
 socket moves and every check on. The *main number* is the p99, over affected players, of each one's worst delay. **Bold** marks a missed goal.

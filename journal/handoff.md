@@ -13,6 +13,8 @@ Three things could be in that time: copying the state, syncs, and the claim.
 | Copy ahead, then send dirty pages | Whatever was rewritten meanwhile. It needs a diff of serde's output, and loses on a room that rewrites much. Not built. |
 | **Copy ahead, then send the turns** | The turns of the last few milliseconds. Turns are deterministic anyway, for recovery. |
 
+*Superseded: only a kind that sets `REPLAY` must be deterministic. For any other, what is sent is [the change to its state](saved-or-replayed.md).*
+
 We ran the first against the last: `hot-room.toml` cut to ten moves, alternately, once on each of 3 VMs of 8 cores. The main number, in ms:
 
 | the 4 MB room rewrites | copy ahead | stop and copy ([patch](attempts/stop-and-copy.patch)) | quiet |
@@ -26,6 +28,8 @@ couldn't catch up, but a second run had pauses of 2 ms: the disk had stalled.
 
 Copying ahead costs the target a replay of each turn, and trusts the handlers. So stop and copy stays, as the fallback: between two
 versions of the game, after a replay has differed, and for an actor that runs faster than it can be replayed.
+
+*Superseded: the state is still copied ahead in those cases, and the source then sends [saved states in place of turns](two-stops.md).*
 
 ## Syncs
 

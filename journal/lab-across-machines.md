@@ -1,5 +1,7 @@
 # The lab across machines
 
+*Partly superseded. The lab works as described. Its clients then [gave up on a slow node](silence.md), and handovers had fixed rates in place of [the pacer](deadlines.md).*
+
 **The problem.** On one machine, 200 nodes share a disk and need a commit interval of 49 ms, so their delays say little about a fleet.
 `decant-lab push` could load other machines, but knew no workload, no event and no main number.
 

@@ -85,6 +85,8 @@ tests. Starved nodes fell silent, clients dialled again, and the handshakes kept
 The one run that passed has about 29 KB for each player, against a cluster of 1,000 actors. s2n-tls can free a
 connection's handshake state, but its Rust binding doesn't offer that call. That is the next thing to try.
 
+*Superseded: clients now [stay with a slow node](silence.md).*
+
 ## A node that never restarts
 
 In the first [hour of random faults](long-runs.md#the-hour-of-random-faults), the node that is spared grew from 93 to 109 MB.

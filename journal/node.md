@@ -1,5 +1,7 @@
 # The node: one loop, links, the watchdog
 
+*Partly superseded. Turns now [run on workers](workers.md), and one that hangs [restarts no node](hung-turns.md). The links and the fuzzing are as described.*
+
 All figures are from one 32-core machine that was busy with other work (load average 60 to 130). Times are noisy; counts less so.
 
 ## One thread for the protocol

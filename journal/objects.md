@@ -3,7 +3,8 @@
 **Decision:** the protocol asks for four things (put, get, list and delete), each is tried once, and a marker that the directory names
 tells the cluster's store from any other. The `object_store` crate does the IO, with the same TLS provider as the rest.
 
-The marker alone proved too little; [one store for each cluster](one-store.md) says what was added.
+
+*Partly superseded. The marker alone proved too little; [one store for each cluster](one-store.md) says what was added.*
 
 ## Missing must mean missing
 

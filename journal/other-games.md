@@ -80,6 +80,8 @@ The two real runs were made at the same time, on a busy machine. `empires` then 
 **Still open.** The first of the two starved runs also had 126 reconnects. Nearly all were at doors that were moving while batches of sockets were held for 0.5 to 1.6 s, and their pings
 were not even acknowledged by TCP. Each step of a batch waits for an event loop, and a client gives up after 2.2 s of silence. So a node that is starved that badly can lose clients while a door moves.
 
+*Superseded: a client no longer [gives up on silence](silence.md), so a starved node keeps its clients.*
+
 ## Three more games
 
 They were written after the fixes above, and ran on a machine with a load average of 79 to 132.

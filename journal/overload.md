@@ -1,5 +1,7 @@
 # Overload
 
+*Partly superseded. Overload no longer makes clients reconnect: they [stay with a slow node](silence.md). A node's memory is bounded [as a whole](credit.md), and the wait for a slow node [follows its round trips](sick-nodes.md).*
+
 Twice `drain-one.toml` collapsed on a machine that was starved of CPU, with `lost` and `state_errors` beside millions of
 `unanswered`. Was anything lost, and would the cluster have come back?
 

@@ -1,7 +1,7 @@
 # One measure of load
 
 *Partly superseded. The slowdown by the number of drains had survived under another name, until [the pacer](deadlines.md) took it in.
-The unasked pongs became the main cause of collapse, and [are gone](silence.md).*
+The unasked pongs became the main cause of collapse, and [are gone](silence.md). Overload no longer makes clients reconnect.*
 
 **The problem.** Each bad run of the first version had been answered with one more mechanism: a measure of strain, a period of patience for deadlines, a
 slowdown by the number of draining nodes, and a budget in the driver. Each had its own constants, and they acted on each other, so nobody could say how fast
@@ -10,7 +10,7 @@ a drain would copy.
 **The choice.** `load/pressure.rs` measures one thing: how long this node's own work has lately waited, for the loop and for the log. Deadlines on peers
 stretch with it. `load/pace.rs` is one token bucket for all bulk work, which starts at a quarter of its top rate, speeds up while the pressure stays level,
 and halves when it rises. Nodes that drain onto one disk then share it as TCP flows share a link, without being told of each other. A floor on the rate
-keeps a drain inside its deadline. The four old mechanisms are gone, and the constants are in `load/mod.rs`.
+keeps a drain inside its deadline. Three of the four old mechanisms went; the slowdown by the number of drains stayed, in `cluster/drains.rs`.
 
 We removed them together and did not measure each removal alone.
 

@@ -6,7 +6,7 @@ was stopped, every actor stopped with it. `/readyz` said 200 throughout.
 
 A move between versions now sends states, so what matters is whether the target can read them. The cases are in `testing/e2e/tests/cluster/releases.rs`.
 
-What follows on dead nodes, new kinds and `/readyz` has since been replaced: see [going back](going-back.md).
+*Partly superseded. What follows on dead nodes, new kinds and `/readyz` has been replaced: see [going back](going-back.md).*
 
 ## Who may follow whom
 

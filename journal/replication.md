@@ -69,6 +69,8 @@ The learner is better: its bulk stays off the path of commits. Left out are the 
 its serializing of actors, and the turns since the last checkpoint, which the learner would need too. We pay the
 difference because a new segment is also how the log is trimmed, so there is one mechanism, and it runs all the time.
 
+*Superseded: a new segment no longer holds the state, which [rests in the object store](checkpoints.md).*
+
 ## The simulator
 
 - **raft-rs** has no IO, threads or clock. It draws its election timeout from `thread_rng`, but we never ticked it, and gave

@@ -1,5 +1,7 @@
 # The worst moment of a roll
 
+*Partly superseded. The pace is now [planned from a deadline](deadlines.md), and a new replica [copies no state](checkpoints.md).*
+
 **Problem.** `rolling-50.toml` missed its 10 s for a drain, and its main number was three times its control's. Most drains took 6 s and
 most of the roll was calm, so we looked at single moments: the nodes' logs around each slow drain, and a profile of each worst 0.4 s.
 

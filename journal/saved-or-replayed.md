@@ -64,5 +64,5 @@ that without an assertion, but can't tell it from a handler that is allowed to b
 A replayed kind runs each turn twice, and the results are compared. That misses a clock whenever both runs see the same millisecond, and
 always if the handler keeps only seconds or days. Waiting between the runs mends only the first. A shifted clock would miss a comparison
 with a far deadline. So the kit notices the reading itself: it points the test program's link to `clock_gettime` at a function that takes note
-(`decant/src/testing/clock.rs`). A symbol of our own would have done that in every real node too. This needs Linux and a program that is linked
+(`crates/testing/src/clock.rs`). A symbol of our own would have done that in every real node too. This needs Linux and a program that is linked
 dynamically; elsewhere the kit waits a millisecond. [The example's `clippy.toml`](../examples/arcade/clippy.toml) also covers handlers that no test reaches.

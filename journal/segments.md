@@ -22,6 +22,8 @@ Replacing a keeper and trimming are one operation: open a segment, checkpoint ev
 catching up from disk, no snapshot transfer and no joint configuration. A restarted node is a new node, whose old copies
 acknowledge nothing and only serve as evidence.
 
+*Superseded: checkpoints now [go to the object store](checkpoints.md), so a new segment copies no state, and the first cost below is gone.*
+
 | cost | why we accept it |
 | --- | --- |
 | Replacing one keeper writes the node's state three times, not once. | It is paced, and it trims the log as well. |

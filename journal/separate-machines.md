@@ -1,5 +1,7 @@
 # Separate machines
 
+*Partly superseded. These runs are of the [first design](first-design-benchmarks.md). [The lab across machines](lab-across-machines.md) has later ones.*
+
 **The problem.** On one machine a killed process keeps its page cache, all clocks agree, and nodes share their cores. So
 a missing sync, a wrong clock and growth with nodes can't be seen there.
 

@@ -1,5 +1,7 @@
 # The rare bad drain
 
+*Partly superseded. The causes stand. The fixed rates for sockets and copies have given way to [one pacer](deadlines.md).*
+
 After [the beat](beat.md) a good drain cost 15 to 27 ms, but one run in three had a stall of 50 to 400 ms that we put down to the host.
 The main number is near a maximum, so those runs are the result. Most of it was not the host.
 

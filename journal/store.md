@@ -70,6 +70,8 @@ treats every restarted disk as possibly old.
 After a failed write the store still frees forgotten copies, though it can't record that. Otherwise a disk that it had
 filled itself would stay full. The next start may then report damage that harms nothing.
 
+*Superseded: that is now recorded in the name of an empty file, so a sound disk reports no damage ([bugs](bugs.md)).*
+
 The fuzz test changes real folders at random and checks that recovery never panics, returns a wrong batch or hides a loss.
 It runs 2,000 cases by default; 11,700 (`DECANT_FUZZ_SECONDS=45`) found nothing.
 

@@ -1,5 +1,7 @@
 # Top rates
 
+*Partly superseded. These figures are of the [first design](first-design-benchmarks.md), whose clients [gave up on a slow node](silence.md).*
+
 All on one machine of 32 virtual cores, which also runs the clients. TLS, syncs and every check are on. The tables are
 from 502ef48 on the idle machine, and have every run made there. The runs are short: 7 or 8 timed seconds.
 

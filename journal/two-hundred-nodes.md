@@ -1,5 +1,7 @@
 # Two hundred nodes on one machine
 
+*Partly superseded. The spread of drains has given way to [one pacer](deadlines.md), and clients no longer [reconnect under overload](silence.md).*
+
 `fleet-200.toml` and `rolling-50.toml` put a million actors and 400,000 streams on 32 virtual cores and one disk. Each row is one run.
 Nothing was ever lost, repeated or reordered. Some runs were cut to a shorter warm-up, and those marked * shared the machine with builds.
 

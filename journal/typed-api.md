@@ -4,6 +4,8 @@ The protocol sees an actor as bytes in and bytes out. The library puts types on 
 actor libraries don't have: a queue must travel, a turn must replay, and the sender may be a stranger's browser.
 Only the chosen designs were built; the others were turned down on paper.
 
+*Superseded: only a kind that [chooses replay](saved-or-replayed.md) has to replay its turns.*
+
 **Handlers.** One enum for each actor, with one `match`, needs no registration, but gives every message the same reply
 type, and lets a client send any variant. Plain methods listed in a table, as in a web router, are shortest, but a send
 to an actor without that handler would compile. We took a `Handle<M>` for each message, and a list in `register`. The
