@@ -53,6 +53,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [How access ends](access-ends.md): expired tokens, passes for handovers, and revoked keys.
 - [Hung turns](hung-turns.md): how players are kept from using up a node's threads.
 - [The typed API](typed-api.md): the shape of the library that a game links. *Partly superseded.*
+- [The test kit](test-kit.md): why a game's tests run on a real node, and how its clock stands still and leaps.
 - [The C# client](csharp.md): one thread, no packages, and what Mono gets wrong.
 - [Laptops](laptops.md): building a game without Linux or `protoc`.
 - [Reaching an actor's data](operator-commands.md): listing, showing, resetting and really erasing actors.
