@@ -106,6 +106,14 @@ pub(crate) struct Report {
 }
 
 impl Visit {
+    /// Whether the actor, its state or its mirror must be rebuilt from the image.
+    pub(crate) fn needs_image(&self) -> bool {
+        let needs_state = self.lease.is_some() || self.chores.export;
+        self.actor.as_ref().is_none_or(|actor| needs_state && actor.needs_replay())
+            || self.remedy.is_some()
+            || (self.chores.export && self.mirror.is_none())
+    }
+
     pub(crate) fn run(mut self, worker: &mut dyn Worker) -> Report {
         let (setup, began, cpu_time) = (self.setup.clone(), worker.now(), worker.cpu_time());
         let (runner, mut report) = (&mut GameRunner { setup: &setup, worker }, Report::default());

@@ -1,17 +1,19 @@
-//! Delivers mail to an actor's slot, and wakes or creates the actor if it has none.
+//! Gives an actor work, as mail or as an alarm, and wakes or creates it if it has no slot.
 
 use decant_wire::Address;
 
 use super::Host;
+use super::actors::Slot;
 use super::shard::Shard;
-use super::slot::{Slot, Status};
 use crate::actor::{Actor, expired};
+use crate::api::errors::DataError;
+use crate::api::work::Quarantined;
 use crate::context::Context;
 use crate::encoding::Rope;
-use crate::ids::ActorId;
+use crate::ids::{ActorId, Range};
 use crate::log::{Log, Payload, Piece};
 use crate::mail::{Envelope, Mail, Outgoing, SessionMail};
-use crate::stored::{Image, Wake};
+use crate::time::Instant;
 
 impl Host {
     /// Takes mail in, or gives it back if its shard isn't here.
@@ -26,18 +28,18 @@ impl Host {
         if !shard.takes_turns() {
             return shard.queue(cx, envelope);
         }
-        if self.slots.get(id).is_none() && !self.bring_in(cx, log, &envelope) {
+        if self.actors.get(id).is_none() && !self.bring_in(cx, log, &envelope) {
             return None;
         }
-        let slot = self.slots.get_mut(id)?;
-        if slot.status == Status::Lost {
+        let slot = self.actors.get_mut(id)?;
+        if slot.is_lost() {
             self.refuse_for_lost(cx, log, &envelope);
         } else {
             if !slot.image.is_loaded() {
-                self.fetcher.hurry(id);
+                self.storage.hurry(id);
             }
             slot.mail.push_within(cx.config.tuning.credit.mailbox_bytes, envelope);
-            self.make_ready(id);
+            self.actors.make_ready(id);
         }
         None
     }
@@ -47,12 +49,12 @@ impl Host {
         let id = envelope.to;
         // A sleeper has no open session, unless it was awake when it was stored.
         let is_in_vain = matches!(envelope.mail, Mail::Session(.., SessionMail::Inquire))
-            && self.catalog.get(id).is_none_or(|place| place.wake != Wake::Now);
+            && !self.storage.was_awake_when_stored(id);
         match &envelope.mail {
             // An actor that waits for either of these neither sleeps nor ends, so this mail is
             // stale.
             Mail::LettersRan { .. } | Mail::EffectDone { .. } => return false,
-            _ if !is_in_vain && self.wake(id) => {}
+            _ if !is_in_vain && self.storage.wake(&mut self.actors, id) => {}
             Mail::Join { actor: address, .. } | Mail::Letter { to: address, .. } => {
                 if let Some(refusal) = self.new_actors.refusal(cx, envelope) {
                     // A node that has lost the shard doesn't know of newer actors. So the refusal
@@ -75,20 +77,89 @@ impl Host {
         let (actor, snapshot) = Actor::new(address);
         let image = snapshot.encode(Rope::default()).joined();
         let last_batch = log.append(&Piece::whole(id, Payload::Image, &image));
-        self.add_slot(
-            id,
-            Slot { actor: Some(Box::new(actor)), last_batch, ..Slot::new(Image::new(snapshot)) },
-        );
-        self.tombstones.insert(id);
+        let slot = Slot::newborn(actor, snapshot, last_batch);
+        self.storage.add_slot(&mut self.actors, id, slot);
         if let Some(copier) = self.shards.of(id).and_then(Shard::copier_mut) {
             copier.follow(id, &[]);
         }
+    }
+
+    pub(super) fn lose(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, why: DataError) {
+        self.actors.lose(cx, id, why);
+        self.moves.arrival_mut(id).into_iter().for_each(|arrival| arrival.forget(id));
+        let mail = self.actors.get_mut(id).expect("it was just lost").mail.take();
+        mail.iter().for_each(|envelope| self.refuse_for_lost(cx, log, envelope));
+    }
+
+    /// Drops mail for an actor whose image is lost, but learns the actor's address from it.
+    fn refuse_for_lost(&mut self, cx: &mut Context, log: &mut Log, envelope: &Envelope) {
+        if let Mail::Join { actor: address, .. } | Mail::Letter { to: address, .. } = &envelope.mail
+        {
+            self.actors.name_lost(envelope.to, address);
+        }
+        let refusal = self.actors.stopped(envelope.to).and_then(|it| it.refusal(envelope));
+        refuse(cx, log, refusal.into_iter().collect());
+    }
+
+    pub(super) fn ring_alarms(&mut self, cx: &mut Context) {
+        while let Some(id) = self.actors.pop_alarm(cx.now.instant) {
+            self.ring(id);
+        }
+        let due = self.next_alarm();
+        if due != Instant::NEVER {
+            // What the turn does can't leave before the log's next batch anyway.
+            let by_the_wall = cx.now.wall + due.since(cx.now.instant);
+            cx.wake_at(due + by_the_wall.until_multiple_of(cx.config.commit_interval));
+        }
+    }
+
+    pub(super) fn ring_overdue_alarms(&mut self) {
+        let running = self.shards.iter().filter(|shard| shard.takes_turns());
+        let due = running.flat_map(|it| self.actors.agenda.take_overdue(it.record().range));
+        due.collect::<Vec<_>>().into_iter().for_each(|id| self.ring(id));
+    }
+
+    /// Has the actor visited, as soon as its shard runs.
+    fn ring(&mut self, id: ActorId) {
+        if !self.shards.runs(id) {
+            self.actors.agenda.put_off(id);
+        } else if self.storage.wake(&mut self.actors, id) {
+            self.actors.make_ready(id);
+        }
+    }
+
+    /// Has the actors in `range` try their parked inputs again.
+    pub(super) fn retry_parked(&mut self, range: Range) {
+        for (id, _) in self.actors.agenda.parked(range).collect::<Vec<_>>() {
+            self.retry_parked_of(id);
+        }
+    }
+
+    /// Changes which handlers are in quarantine. What one that is freed couldn't run is tried again.
+    pub(crate) fn set_quarantined(&mut self, all: Quarantined) {
+        let before = self.setup.quarantined.iter();
+        let freed = before.filter(|(actor, task)| all.get(*actor) != Some(task));
+        for id in freed.map(|(actor, _)| self.setup.key.id_of(actor)).collect::<Vec<_>>() {
+            self.retry_parked_of(id);
+        }
+        self.change_setup(|setup| setup.quarantined = all);
+    }
+
+    /// An actor that is with a worker may be parking an input just now, so it isn't asked whether
+    /// it has any.
+    fn retry_parked_of(&mut self, id: ActorId) {
+        if let Some(slot) = self.actors.get_mut(id) {
+            slot.chores.retry = true;
+        } else if self.actors.agenda.parked(Range::only(id)).next().is_none() {
+            return;
+        }
+        self.ring(id);
     }
 }
 
 /// Sends refusals once a commit has proved that this node still owns their actor. A deposed node
 /// knows nothing of newer sessions, and the objects that it points to may have been deleted.
-pub(super) fn refuse(cx: &mut Context, log: &mut Log, mut refusals: Vec<Outgoing>) {
+fn refuse(cx: &mut Context, log: &mut Log, mut refusals: Vec<Outgoing>) {
     if !refusals.is_empty() {
         let proof = log.next_batch();
         log.hold(cx, proof, &mut refusals);

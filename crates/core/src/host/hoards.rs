@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::slot::Slots;
+use super::actors::Actors;
 use crate::api::access::Refused;
 use crate::api::operator::Notice;
 use crate::context::Context;
@@ -25,8 +25,8 @@ struct Sizes {
 
 impl Hoards {
     /// Looks at an actor after a visit, and ends its sessions whose subjects are over their limit.
-    pub(super) fn review(&mut self, cx: &mut Context, slots: &mut Slots, id: ActorId) {
-        let actor = slots.get_mut(id).and_then(|slot| slot.actor.as_mut());
+    pub(super) fn review(&mut self, cx: &mut Context, actors: &mut Actors, id: ActorId) {
+        let actor = actors.get_mut(id).and_then(|slot| slot.actor.as_mut());
         let Some(actor) = actor else { return };
         if !actor.take_growth() {
             return;
@@ -37,10 +37,10 @@ impl Hoards {
             sizes.set(id, hoard.bytes());
             let most = cx.config.access.of(hoard.is_backend).kept_bytes;
             if sizes.total > most {
-                sizes.measure(slots, &subject);
+                sizes.measure(actors, &subject);
             }
             if sizes.total > most
-                && let Some(actor) = slots.get_mut(id).and_then(|slot| slot.actor.as_mut())
+                && let Some(actor) = actors.get_mut(id).and_then(|slot| slot.actor.as_mut())
             {
                 let reason = format!(
                     "one node kept over {most} bytes of this subject's unread deliveries and open asks"
@@ -53,10 +53,10 @@ impl Hoards {
     }
 
     /// Forgets the subjects that no actor has named for a whole sweep, in which each names its own.
-    pub(super) fn tidy(&mut self, slots: &Slots) {
+    pub(super) fn tidy(&mut self, actors: &Actors) {
         self.0.retain(|_, sizes| std::mem::take(&mut sizes.is_fresh));
         for sizes in self.0.values_mut() {
-            sizes.each.retain(|id, _| slots.get(*id).is_some());
+            sizes.each.retain(|id, _| actors.get(*id).is_some());
             sizes.total = sizes.each.values().sum();
         }
     }
@@ -69,9 +69,9 @@ impl Sizes {
     }
 
     /// Brings the sizes up to date, but for those of actors that are on a worker.
-    fn measure(&mut self, slots: &Slots, subject: &str) {
+    fn measure(&mut self, actors: &Actors, subject: &str) {
         self.each.retain(|&id, bytes| {
-            let Some(slot) = slots.get(id) else { return false };
+            let Some(slot) = actors.get(id) else { return false };
             if let Some(actor) = &slot.actor {
                 *bytes = actor.hoards().get(subject).map_or(0, |it| it.bytes()).min(*bytes);
             }

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 
 use super::Host;
+use super::actors::Slot;
 use super::shard::Shard;
-use super::slot::{Slot, Status};
 use crate::actor::{Exported, HeadStart};
 use crate::api::tuning::handoff::SAVES_IN_AN_EXPORT;
 use crate::api::tuning::turns::{COST_OF_A_TURN, LONG_VISIT, LONGEST_VISIT};
@@ -14,7 +14,6 @@ use crate::api::work::{JobId, Lane};
 use crate::cluster::records::ShardRecord;
 use crate::context::Context;
 use crate::ids::{ActorId, NodeId, Range};
-use crate::jobs::JobResult;
 use crate::log::{Copier, Log};
 use crate::mail::Envelope;
 use crate::peer::Traffic;
@@ -23,18 +22,19 @@ use crate::stored::Parcel;
 impl Host {
     /// The actors in `range` that can't run.
     pub(crate) fn stopped_in(&self, range: Range) -> BTreeSet<ActorId> {
-        self.stopped.range(range.ids()).map(|(id, _)| *id).collect()
+        self.actors.stopped_in(range).map(|(id, _)| id).collect()
     }
 
     /// The replayed actors in `range` whose turns cost clearly more than saving them does.
     pub(crate) fn dear_to_replay(&self, range: Range) -> BTreeSet<ActorId> {
-        let is_dear = |slot: &Slot| {
-            slot.usage.slowness > COST_OF_A_TURN.max(slot.usage.save_time * SAVES_IN_AN_EXPORT)
-                // An actor that has never been saved may be of any size.
- && !slot.usage.save_time.is_zero() && !slot.is_dear_to_save()
-                && slot.address.as_ref().is_some_and(|it| self.setup.game.replays(it))
+        let is_dear = |Slot { usage, address, .. }: &Slot| {
+            // An actor that has never been saved may be of any size.
+            let is_quick_to_save = !usage.save_time.is_zero() && !usage.is_slow_to_save();
+            is_quick_to_save
+                && usage.slowness > COST_OF_A_TURN.max(usage.save_time * SAVES_IN_AN_EXPORT)
+                && address.as_ref().is_some_and(|it| self.setup.game.replays(it))
         };
-        self.slots.within(range).filter(|(_, slot)| is_dear(slot)).map(|(id, _)| id).collect()
+        self.actors.within(range).filter(|(_, slot)| is_dear(slot)).map(|(id, _)| id).collect()
     }
 
     pub(crate) fn begin_copy(&mut self, range: Range) {
@@ -51,7 +51,7 @@ impl Host {
     /// The state of an `exported` actor follows its image, and from then on each of its visits,
     /// unless that is slow.
     pub(crate) fn copy(&mut self, cx: &mut Context, range: Range, exported: &Exported) -> usize {
-        let Self { shards, slots, catalog, .. } = self;
+        let Self { shards, actors, storage, .. } = self;
         let Some(copier) = shards.of(range.first).and_then(Shard::copier_mut) else {
             return 0;
         };
@@ -60,49 +60,25 @@ impl Host {
         let early_sleep = *exported != Exported::All && cx.store.trouble(cx.now.instant).is_none();
         let mut to_export = Vec::new();
         let bytes = copier.copy(|left| {
-            let stored = catalog.within(left).next();
+            let stored = storage.catalog().within(left).next();
             let is_first = |id: &ActorId| stored.as_ref().is_none_or(|(other, _)| id <= other);
-            let Some(id) = slots.ids(left).next().filter(is_first) else {
+            let Some(id) = actors.ids(left).next().filter(is_first) else {
                 return stored.map(|(id, place)| Parcel::pointer(id, place));
             };
-            let slot = slots.get_mut(id)?;
+            let slot = actors.get_mut(id)?;
             if let Some(place) = slot.place_to_sleep(cx).filter(|_| early_sleep) {
                 return Some(Parcel::pointer(id, place));
             }
             let parcel = slot.image.parcel(id);
-            slot.export = (exported.includes(id) && parcel.image.is_some()).then(Box::default);
-            to_export.extend(slot.owes_export().then_some(id));
+            to_export.extend((exported.includes(id) && parcel.image.is_some()).then_some(id));
             Some(parcel)
         });
-        to_export.into_iter().for_each(|id| self.begin_exports(cx, id));
+        to_export.into_iter().for_each(|id| self.moves.exports.begin(cx, &mut self.actors, id));
         bytes
     }
 
-    fn begin_exports(&mut self, cx: &mut Context, id: ActorId) {
-        let slot = self.slots.get_mut(id).expect("it was just copied");
-        if !slot.is_dear_to_save() {
-            self.ask_for_export(id);
-        } else if let Some((image, export)) = slot.image.contents().zip(slot.export.as_mut()) {
-            export.reader = Some(cx.spawn(Lane::Bulk, move |_| {
-                JobResult::HeadStart(Box::new((id, HeadStart::read(&image))))
-            }));
-        }
-    }
-
-    pub(crate) fn take_head_start(&mut self, job: JobId, (id, read): (ActorId, Option<HeadStart>)) {
-        let export = self.slots.get_mut(id).and_then(|slot| slot.export.as_mut());
-        if let Some(export) = export.filter(|it| it.reader == Some(job)) {
-            export.head_start = read;
-        }
-    }
-
-    /// Returns whether the actor owes the target an export.
-    fn ask_for_export(&mut self, id: ActorId) -> bool {
-        let owes = |slot: &&mut Slot| slot.owes_export() && !self.stopped.contains_key(&id);
-        let Some(slot) = self.slots.get_mut(id).filter(owes) else { return false };
-        slot.chores.export = true;
-        self.make_ready(id);
-        true
+    pub(crate) fn take_head_start(&mut self, job: JobId, read: (ActorId, Option<HeadStart>)) {
+        self.moves.exports.take_head_start(job, read);
     }
 
     /// The records that are ready to be sent to the target.
@@ -124,7 +100,7 @@ impl Host {
 
     /// An export may take as long as it needs, since the move can't end without it.
     fn give_up_long_turns(&mut self, cx: &Context, range: Range) {
-        self.give_up_in(cx, range, |it| it.runs_turns && cx.is_past(it.since + LONGEST_VISIT));
+        self.give_up_in(range, |it| it.runs_turns && cx.is_past(it.since + LONGEST_VISIT));
     }
 
     /// Stops all other actors.
@@ -140,18 +116,11 @@ impl Host {
 
     /// Asks for all exports that the target lacks, and returns the actors that owe them.
     pub(crate) fn ask_for_exports(&mut self, range: Range) -> Vec<ActorId> {
-        let exported = self.slots.within(range).filter(|(_, slot)| slot.export.is_some());
-        let mut actors: Vec<_> = exported.map(|(id, _)| id).collect();
-        actors.retain(|id| self.ask_for_export(*id));
-        actors
+        self.moves.exports.ask_all(&mut self.actors, range)
     }
 
-    pub(crate) fn has_exported(&self, actor: ActorId) -> bool {
-        self.slots.get(actor).is_none_or(|slot| {
-            let is_visited = matches!(slot.status, Status::Visited | Status::Writing);
-            // A quick actor is nearly always being visited, and each of its visits exports.
-            !(slot.chores.export || is_visited && slot.owes_export())
-        })
+    pub(crate) fn has_exported(&self, id: ActorId) -> bool {
+        self.actors.get(id).is_none_or(|slot| self.moves.exports.is_made(id, slot))
     }
 
     /// Sends the target the mail that waits, and from now on all that comes.
@@ -159,7 +128,7 @@ impl Host {
         let Some(shard) = self.shards.of(range.first) else { return };
         let (me, generation) = (cx.me.id, shard.record().generation);
         let most = cx.config.tuning.handoff.forwarded_per_actor;
-        let at_actors = self.slots.within(range).flat_map(|(id, slot)| {
+        let at_actors = self.actors.within(range).flat_map(|(id, slot)| {
             let taken = slot.actor.iter().flat_map(move |it| it.queued_mail(id, me, generation));
             taken.chain(slot.mail.envelopes().iter().cloned()).take(most)
         });
@@ -179,15 +148,14 @@ impl Host {
     /// Tells the actors of a shard that is handed back that the target may have run turns of
     /// theirs.
     pub(crate) fn interrupt(&mut self, range: Range) {
-        for id in self.slots.ids(range).collect::<Vec<_>>() {
-            self.slots.get_mut(id).expect("it was just listed").chores.interrupt = true;
-        }
+        self.actors.change_all(range, |slot| slot.chores.interrupt = true);
     }
 
     /// Goes on with a shard whose move was undone, under `record`.
     pub(crate) fn reopen(&mut self, cx: &mut Context, log: &mut Log, record: ShardRecord) {
         if let Some(shard) = self.shards.of(record.range.first) {
             let queue = shard.reopen(record, cx.now.instant);
+            self.moves.exports.end(record.range).into_iter().for_each(|it| cx.discard(it));
             self.start(cx, log, record, queue);
         }
     }
@@ -195,7 +163,8 @@ impl Host {
     /// Forgets a shard that is safe elsewhere.
     pub(crate) fn let_go(&mut self, cx: &mut Context, log: &mut Log, range: Range) {
         if let Some(shard) = self.shards.remove(range) {
-            self.departed.insert(range, shard.record().generation);
+            self.moves.departed.insert(range, shard.record().generation);
+            self.moves.exports.end(range).into_iter().for_each(|it| cx.discard(it));
             cx.counters.actors_moved += self.count_in(range);
             self.clear(cx, log, range);
         }

@@ -1,143 +1,90 @@
 //! The shards that this node owns, and their actors.
 //!
-//! An actor is *awake*, and has a `slot`, or it `sleep`s in the object store and is only a row of
-//! the catalog. `delivery` gives it mail, which makes it ready; the `scheduler` picks it; `visits`
-//! sends it to a worker and takes in the result, which `writes` logs. `checkpoints` uploads what
-//! has changed. `leaving` and `arriving` are what a move does to a shard at its two ends, and
-//! `operator` lists, shows and treats actors on command.
+//! An actor is *awake*, and has a slot and one state in `actors`, or it sleeps in the object store.
+//! Three owners work on that table, and none knows another:
+//!
+//! - the `scheduler` shares the workers among the ready actors;
+//! - `storage` takes images to the object store and back;
+//! - `moves` has what belongs to a shard that is arriving or leaving.
+//!
+//! The [`Host`] passes an actor from one to the next. `delivery` gives it work, `visits` sends it to a
+//! worker and takes it back, and `writes` logs what it did. The `sweep` ages it. `leaving` and
+//! `arriving` are the two ends of a move, and `operator` lists, shows and treats it on command.
 
-mod agenda;
+/// Lends an owner the [`Parts`](parts::Parts) of a host. A method would borrow the owner too.
+macro_rules! parts {
+    ($host:ident, $cx:ident, $log:ident) => {
+        &mut crate::host::parts::Parts {
+            $cx,
+            $log,
+            actors: &mut $host.actors,
+            shards: &$host.shards,
+        }
+    };
+}
+
+mod actors;
 mod arriving;
-mod backup;
-mod checkpoints;
-mod crowding;
 mod delivery;
-mod garbage;
 mod hoards;
 mod leaving;
-mod meter;
+mod loads;
+mod moves;
 mod new_actors;
 mod operator;
-mod parked;
+mod parts;
 mod queries;
+mod resends;
 mod scheduler;
 mod shard;
-mod sleep;
-mod slot;
-mod snapshotting;
-mod upkeep;
+mod storage;
+mod sweep;
 mod visits;
 mod writes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use decant_wire::{Address, Code, Failure};
-
-use self::agenda::Agenda;
-use self::arriving::Arriving;
-use self::checkpoints::Checkpoints;
-use self::crowding::Crowding;
-use self::meter::Newcomer;
+use self::actors::Actors;
+pub(crate) use self::actors::Stopped;
+use self::hoards::Hoards;
+use self::moves::Moves;
+use self::new_actors::NewActors;
 use self::operator::Commands;
 pub(crate) use self::queries::HeadCount;
+use self::resends::{Resend, Resends};
 use self::scheduler::Scheduler;
 use self::shard::{Gate, Shards};
 pub(crate) use self::shard::{Queue, Shard};
-use self::sleep::Compaction;
-use self::slot::{Slot, Slots};
-pub(crate) use self::upkeep::Census;
-use self::upkeep::Sweep;
+use self::storage::Storage;
+use self::sweep::{Census, Sweep};
 use self::writes::Writes;
 use crate::actor::Setup;
-use crate::api::actors::ActorName;
-use crate::api::errors::Halt;
 use crate::api::game::Game;
-use crate::api::warning::Warning;
+use crate::api::tuning::usage::SWEEPS_TO_MEASURE;
+use crate::api::work::JobId;
 use crate::cluster::records::ShardRecord;
 use crate::context::{Budget, Context};
-use crate::ids::{ActorId, Generation, Index, Range};
-use crate::jobs::Errand;
+use crate::ids::{ActorId, Index, NodeId, Range};
+use crate::jobs::{Fetched, TwinSaved};
 use crate::log::{Log, Record};
-use crate::mail::{Envelope, Mail, Outgoing};
-use crate::range_map::RangeMap;
-use crate::snapshots::{Catalog, Fetcher, References};
+use crate::peer::store::GarbageMessage;
 
 pub(crate) struct Host {
     setup: Arc<Setup>,
     shards: Shards,
-    arriving: Arriving,
-    /// For each range that has left this node, the last generation at which this node owned it.
-    departed: RangeMap<Generation>,
-    slots: Slots,
-    catalog: Catalog,
-    /// How many actors have both a slot and a row of the catalog.
-    awake_in_catalog: usize,
-    /// The actors that have runtime state but no game state: they have ended, or no handler has
-    /// run.
-    tombstones: BTreeSet<ActorId>,
-    stopped: BTreeMap<ActorId, Stopped>,
+    actors: Actors,
     scheduler: Scheduler,
-    /// Actors that are ready, while the log lets no turn start.
-    paused: BTreeSet<ActorId>,
-    agenda: Agenda,
-    new_actors: new_actors::NewActors,
-    hoards: hoards::Hoards,
+    pub(crate) storage: Storage,
+    moves: Moves,
     writes: Writes,
-    checkpoints: Checkpoints,
-    references: References,
-    fetcher: Fetcher,
-    /// Actors whose images are yet to be asked for.
-    unfetched: BTreeSet<ActorId>,
-    /// Actors that were awake on a dead node, and are being fetched. Crowding doesn't delay them.
-    recovering: BTreeSet<ActorId>,
-    compaction: Compaction,
-    crowding: Crowding,
-    sweep: Sweep,
+    resends: Resends,
+    new_actors: NewActors,
+    hoards: Hoards,
     commands: Commands,
+    sweep: Sweep,
     /// What the last whole sweep found.
     pub(crate) census: Census,
-    newcomers: Vec<Newcomer>,
-}
-
-/// An actor that can't run.
-pub(crate) struct Stopped {
-    /// If its image can't be read, the address is unknown until a message for the actor arrives.
-    pub(crate) address: Option<Address>,
-    pub(crate) why: Halt,
-}
-
-impl Stopped {
-    fn name(&self, id: ActorId) -> ActorName {
-        self.address.clone().map_or(ActorName::Id(id), ActorName::Address)
-    }
-
-    pub(crate) fn warning(&self, id: ActorId) -> Warning {
-        Warning::Halted { actor: self.name(id), why: self.why.clone() }
-    }
-
-    /// Describes why the actor can't run, and what an operator can do about it.
-    pub(crate) fn advise(&self, id: ActorId) -> String {
-        let name = self.name(id);
-        let advice = match self.why {
-            Halt::WaitsForVersion(version) => format!(
-                "start a node of that version with `canary_share = 0`, or run `decant actor accept-replay --version {version}`"
-            ),
-            Halt::WaitsForReader(_) => {
-                "start a node of such a build, and it goes on by itself".into()
-            }
-            Halt::Unreadable(_) | Halt::Broken(_) => {
-                format!("see `decant actor show {name}`, and then resume, reset or delete it")
-            }
-        };
-        format!("{}; {advice}", self.warning(id))
-    }
-
-    /// The refusal for a client that tries to join. A client that has already joined waits instead.
-    fn refusal(&self, envelope: &Envelope) -> Option<Outgoing> {
-        let Mail::Join { actor, .. } = &envelope.mail else { return None };
-        envelope.refusal(0, Failure::new(Code::Halted, format!("{actor}: {}", self.why)))
-    }
 }
 
 impl Host {
@@ -154,7 +101,7 @@ impl Host {
             letter_backlog_bytes: config.letter_backlog_bytes,
             parked_letter_bytes: config.parked_letter_bytes,
             parked_letter_timeout: config.parked_letter_timeout,
-            sweeps_to_expire: upkeep::sweeps_in(config, config.session_timeout),
+            sweeps_to_expire: sweep::sweeps_in(config, config.session_timeout),
             quarantined: Default::default(),
             barred: Default::default(),
             dead: BTreeSet::new(),
@@ -163,30 +110,17 @@ impl Host {
         Self {
             setup: Arc::new(setup),
             shards: Shards::default(),
-            arriving: Arriving::default(),
-            departed: RangeMap::default(),
-            slots: Slots::default(),
-            catalog: Catalog::default(),
-            awake_in_catalog: 0,
-            tombstones: BTreeSet::new(),
-            stopped: BTreeMap::new(),
+            actors: Actors::default(),
             scheduler: Scheduler::default(),
-            paused: BTreeSet::new(),
-            agenda: Agenda::default(),
-            new_actors: Default::default(),
-            hoards: Default::default(),
+            storage: Storage::new(),
+            moves: Moves::default(),
             writes: Writes::default(),
-            checkpoints: Checkpoints::default(),
-            references: References::default(),
-            fetcher: Fetcher::new(Errand::Waking),
-            unfetched: BTreeSet::new(),
-            recovering: BTreeSet::new(),
-            compaction: Compaction::default(),
-            crowding: Crowding::default(),
-            sweep: Sweep::default(),
+            resends: Resends::default(),
+            new_actors: NewActors::default(),
+            hoards: Hoards::default(),
             commands: Commands::default(),
+            sweep: Sweep::default(),
             census: Census::default(),
-            newcomers: Vec::new(),
         }
     }
 
@@ -205,43 +139,63 @@ impl Host {
 
     /// Does the work that no turn waits for, for as long as the budget lasts.
     pub(crate) fn advance_upkeep(&mut self, cx: &mut Context, log: &mut Log, budget: Budget) {
-        self.advance_checkpoint(cx, log, budget);
-        self.advance_compaction(cx, budget);
-        self.advance_crowding(cx, log, budget);
+        self.storage.advance(parts!(self, cx, log), budget);
         self.advance_sweep(cx, log, budget);
-        self.fetch(cx);
+        self.storage.fetch(parts!(self, cx, log));
     }
 
-    /// Starts to run a shard that has arrived, and the mail that was queued for it. Its outputs
-    /// wait for the batch `hold`.
-    pub(crate) fn open(
+    pub(crate) fn tick(&mut self, cx: &mut Context, log: &mut Log) {
+        self.resends.resend_all(parts!(self, cx, log), Resend::Tick);
+        self.ring_overdue_alarms();
+        self.sweep.tick(cx, self.actors.len());
+        self.scheduler.resume_postponed(parts!(self, cx, log));
+        self.moves
+            .age_newcomers(cx.now.instant, sweep::sweep_period(&cx.config) * SWEEPS_TO_MEASURE);
+        self.storage.tick(parts!(self, cx, log));
+    }
+
+    /// Sends again the unacknowledged letters to actors in `range`.
+    pub(crate) fn reroute(&mut self, cx: &mut Context, log: &mut Log, range: Range) {
+        self.resends.resend_all(parts!(self, cx, log), Resend::To(range));
+    }
+
+    /// Begins a checkpoint, if it is time. `wanted_from` is a batch that the log wants to be trimmed up to.
+    pub(crate) fn cut_checkpoint(
         &mut self,
         cx: &mut Context,
         log: &mut Log,
-        (record, hold): (ShardRecord, Index),
-        queue: Queue,
+        wanted_from: Option<Index>,
     ) {
-        assert_eq!(record.owner, cx.me.id, "only the owner runs a shard");
-        self.arriving.end(record.range);
-        self.shards.insert(Shard::new(record, hold, cx.now.instant));
-        // This node's build may run what the last one couldn't.
-        self.retry_parked(record.range);
-        self.start(cx, log, record, queue);
+        if self.storage.is_checkpoint_due(cx, log, wanted_from) && self.writes.make_way_for_cut() {
+            self.storage.cut_checkpoint(cx, log);
+            self.log_loads(cx, log);
+        }
     }
 
-    fn start(&mut self, cx: &mut Context, log: &mut Log, record: ShardRecord, mut queue: Queue) {
-        cx.routes.learn(record.into());
-        queue.take().into_iter().for_each(|envelope| _ = self.receive(cx, log, envelope));
-        for id in self.slots.ids(record.range).collect::<Vec<_>>() {
-            let slot = self.slots.get_mut(id).expect("it was just listed");
-            slot.chores.resend |= slot.actor.as_ref().is_none_or(|it| it.has_unfinished_outputs());
-            (slot.chores.export, slot.export) = (false, None);
-            slot.chores.load |= self.setup.saves_all && !slot.is_logged;
-            if slot.sleeps_until.is_none() {
-                self.look_ahead(cx, id);
-            }
+    pub(crate) fn take_fetched(&mut self, cx: &mut Context, log: &mut Log, fetched: Fetched) {
+        for (id, why) in self.storage.take_fetched(cx, &mut self.actors, fetched) {
+            self.lose(cx, log, id, why);
         }
-        cx.wake_now();
+    }
+
+    pub(crate) fn take_twin(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        job: JobId,
+        saved: TwinSaved,
+    ) {
+        self.storage.take_twin(parts!(self, cx, log), job, saved);
+    }
+
+    pub(crate) fn answer_collector(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        from: NodeId,
+        message: GarbageMessage,
+    ) {
+        self.storage.answer_collector(parts!(self, cx, log), from, message);
     }
 
     /// Splits or merges open shards, as the directory has.
@@ -259,52 +213,28 @@ impl Host {
         }
     }
 
-    fn add_slot(&mut self, id: ActorId, mut slot: Slot) {
-        slot.is_in_catalog = self.catalog.contains(id);
-        self.awake_in_catalog += usize::from(slot.is_in_catalog);
-        if slot.image.is_dirty() {
-            self.checkpoints.before_change(id, &mut slot);
-        }
-        self.slots.insert(id, slot);
-    }
-
     /// Takes the actors in `range` out of memory. They are freed on a worker, since that takes long
     /// and runs the game's code.
     fn remove_slots(&mut self, cx: &mut Context, range: Range) {
-        let mut removed = Vec::new();
-        for id in self.slots.ids(range).collect::<Vec<_>>() {
-            let mut slot = self.slots.remove(id).expect("it was just listed");
-            self.checkpoints.capture(id, &mut slot);
-            self.awake_in_catalog -= usize::from(slot.is_in_catalog);
-            self.agenda.note(id, &mut slot.alarm, None);
-            self.fetcher.cancel(id);
-            self.unfetched.remove(&id);
-            self.recovering.remove(&id);
-            self.tombstones.remove(&id);
-            self.stopped.remove(&id);
-            removed.push(slot);
-        }
-        if !removed.is_empty() {
-            self.give_up_in(cx, range, |_| true);
-            cx.discard(removed);
+        let ids: Vec<_> = self.actors.ids(range).collect();
+        if !ids.is_empty() {
+            self.give_up_in(range, |_| true);
+            let removed = ids.into_iter().map(|id| self.storage.remove_slot(&mut self.actors, id));
+            cx.discard(removed.collect::<Vec<_>>());
         }
     }
 
     /// Removes every trace of an actor.
     fn forget(&mut self, cx: &mut Context, log: &mut Log, id: ActorId) {
         self.remove_slots(cx, Range::only(id));
-        self.catalog.remove(Range::only(id));
-        self.agenda.forget(Range::only(id));
-        self.checkpoints.log_change(log, &Record::Gone(id));
+        self.storage.remove_rows(parts!(self, cx, log), Range::only(id), &Record::Gone(id));
     }
 
     /// Discards all that this node has of `range`, in memory and in the log.
     fn clear(&mut self, cx: &mut Context, log: &mut Log, range: Range) {
         cx.discard(self.writes.cancel(range));
         self.remove_slots(cx, range);
-        self.catalog.remove(range);
-        self.agenda.forget(range);
-        self.checkpoints.log_change(log, &Record::Clear(range));
+        self.storage.remove_rows(parts!(self, cx, log), range, &Record::Clear(range));
     }
 
     /// Has every replayed actor saved from now on, so that none is left with turns that only this
@@ -312,9 +242,9 @@ impl Host {
     pub(crate) fn save_all(&mut self) {
         if !self.setup.saves_all {
             self.change_setup(|setup| setup.saves_all = true);
-            for id in self.slots.ids(Range::ALL).collect::<Vec<_>>() {
-                self.slots.get_mut(id).expect("it was just listed").chores.load = true;
-                self.make_ready(id);
+            for id in self.actors.ids(Range::ALL).collect::<Vec<_>>() {
+                self.actors.get_mut(id).expect("it was just listed").chores.load = true;
+                self.actors.make_ready(id);
             }
         }
     }

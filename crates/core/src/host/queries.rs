@@ -1,12 +1,19 @@
 //! What the rest of the node may ask about its shards and actors.
 
+use std::sync::Arc;
+
+use super::Host;
+use super::actors::{Obstacle, Slot, Stopped};
 use super::shard::Gate;
 use super::shard::Shard;
-use super::slot::Slot;
-use super::{Host, Stopped};
+use crate::actor::Setup;
+use crate::api::tuning::usage::SLOW_SAVE;
 use crate::api::work::Quarantined;
-use crate::ids::{ActorId, Range};
+use crate::context::Context;
+use crate::ids::{ActorId, Generation, Range};
+use crate::load::Load;
 use crate::log::Log;
+use crate::time::Instant;
 
 /// How many actors a node has, without those that another node counts.
 #[derive(Debug, Clone, Copy)]
@@ -32,37 +39,37 @@ impl Host {
     /// How many actors are in memory, tombstones among them. Only these count against a node's
     /// room.
     pub(crate) fn awake_count(&self) -> u64 {
-        self.slots.len() as u64
+        self.actors.len() as u64
     }
 
     pub(crate) fn awake_in(&self, range: Range) -> u64 {
-        self.slots.ids(range).count() as u64
+        self.actors.ids(range).count() as u64
     }
 
     /// How many actors are here in any form.
     pub(crate) fn actor_count(&self) -> u64 {
-        (self.slots.len() + self.catalog.len() - self.awake_in_catalog) as u64
+        (self.actors.len() + self.storage.sleepers()) as u64
     }
 
     pub(crate) fn count_in(&self, range: Range) -> u64 {
-        let only_awake = self.slots.within(range).filter(|(_, slot)| !slot.is_in_catalog);
-        (self.catalog.count(range) + only_awake.count()) as u64
+        let only_awake = self.actors.within(range).filter(|(_, slot)| !slot.is_in_catalog);
+        (self.storage.catalog().count(range) + only_awake.count()) as u64
     }
 
     pub(crate) fn head_count(&self) -> HeadCount {
         let (mut all, mut awake) = (self.actor_count(), self.awake_count());
-        let mut tombstones = self.tombstones.len() as u64;
+        let mut tombstones = self.actors.tombstones().len() as u64;
         let handed = self.shards().filter(|shard| matches!(shard.gate(), Gate::Handed));
-        for range in handed.map(|shard| shard.record().range).chain(self.arriving.ranges()) {
+        for range in handed.map(|shard| shard.record().range).chain(self.moves.arriving()) {
             (all, awake) = (all - self.count_in(range), awake - self.awake_in(range));
-            tombstones -= self.tombstones.range(range.ids()).count() as u64;
+            tombstones -= self.actors.tombstones().range(range.ids()).count() as u64;
         }
         HeadCount { actors: all - tombstones, asleep: all - awake, tombstones }
     }
 
     /// The actors of this node's shards that can't run.
     pub(crate) fn stopped(&self) -> impl Iterator<Item = (ActorId, &Stopped)> {
-        self.stopped.iter().map(|(id, it)| (*id, it)).filter(|(id, _)| self.shard(*id).is_some())
+        self.actors.stopped_in(Range::ALL).filter(|(id, _)| self.shard(*id).is_some())
     }
 
     /// For each actor in quarantine, the task that it may not run.
@@ -70,14 +77,8 @@ impl Host {
         &self.setup.quarantined
     }
 
-    /// How many actors wait for the object store to give their images.
-    pub(crate) fn waking(&self) -> usize {
-        self.fetcher.waiting()
-    }
-
-    /// Describes each object that can't be read.
-    pub(crate) fn unreadable_objects(&self) -> impl Iterator<Item = String> {
-        self.fetcher.problems()
+    pub(crate) fn next_alarm(&self) -> Instant {
+        self.actors.agenda.next_alarm()
     }
 
     /// Whether more turns will be logged within a moment.
@@ -89,18 +90,66 @@ impl Host {
     /// that.
     pub(crate) fn has_saved_all(&self, log: &Log) -> bool {
         let is_saved = |slot: &Slot| slot.is_logged && slot.last_batch <= log.committed();
-        let mut slots = self.slots.within(Range::ALL);
+        let mut slots = self.actors.within(Range::ALL);
         self.setup.saves_all
-            && slots.all(|(id, slot)| is_saved(slot) || self.stopped.contains_key(&id))
+            && slots.all(|(id, slot)| is_saved(slot) || self.actors.stopped(id).is_some())
     }
 
     /// How many messages wait for a turn, not counting those that a worker has.
     pub(crate) fn backlog(&self) -> u64 {
-        let slots = self.scheduler.waiting().chain(self.paused.iter().copied());
-        let waiting = slots.filter_map(|id| self.slots.get(id)).map(|slot| {
+        let slots = self.scheduler.waiting().chain(self.actors.blocked_by(Obstacle::Log));
+        let waiting = slots.filter_map(|id| self.actors.get(id)).map(|slot| {
             slot.mail.envelopes().len() + slot.actor.as_ref().map_or(0, |actor| actor.waiting())
         });
         let fenced = self.shards().map(|shard| shard.queued().len());
         waiting.chain(fenced).sum::<usize>() as u64
+    }
+
+    pub(crate) fn load_in(&self, range: Range) -> Load {
+        self.moves.load_in(range, &self.census.loads)
+    }
+
+    /// The load of the shards that are here or on their way here.
+    pub(crate) fn load(&self) -> Load {
+        let ranges = self.shards().map(|it| it.record().range).chain(self.moves.arriving());
+        ranges.fold(Load::default(), |sum, range| sum + self.load_in(range))
+    }
+
+    /// An actor whose state a move would have to save, which would keep its shard stopped for long.
+    pub(crate) fn slow_to_save_in(&self, range: Range) -> Option<ActorId> {
+        let mut slow =
+            self.actors.within(range).filter(|(_, slot)| slot.usage.save_time > SLOW_SAVE);
+        let replays = |address| self.setup.game.replays(address);
+        slow.find(|(_, slot)| slot.address.as_ref().is_some_and(replays)).map(|(id, _)| id)
+    }
+
+    pub(crate) fn setup(&self) -> &Arc<Setup> {
+        &self.setup
+    }
+
+    /// The shards that the log has committed. One that was handed to another node is among them,
+    /// since that node's cut may be from before the move, unless it is known to have moved on
+    /// again.
+    pub(crate) fn committed_shards(
+        &self,
+        cx: &Context,
+        log: &Log,
+    ) -> impl Iterator<Item = (Range, Generation)> {
+        let counts = |shard: &&Shard| {
+            let (record, hold) = (shard.record(), shard.hold());
+            let listed = cx.view.shard(record.range.first).map(|it| it.generation);
+            hold <= log.committed() && listed <= Some(record.generation.claimed())
+        };
+        self.shards().filter(counts).map(|shard| (shard.record().range, shard.record().generation))
+    }
+
+    pub(crate) fn departed(&self) -> impl Iterator<Item = (Range, Generation)> {
+        self.moves.departed.iter()
+    }
+
+    /// The actors of this node's shards that have parked inputs, and how many each has.
+    pub(crate) fn parked(&self) -> impl Iterator<Item = (ActorId, u32)> {
+        let here = self.shards().filter(|shard| !matches!(shard.gate(), Gate::Handed));
+        here.flat_map(|shard| self.actors.agenda.parked(shard.record().range))
     }
 }

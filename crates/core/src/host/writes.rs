@@ -7,9 +7,9 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::slot::{Slot, Status};
+use super::actors::{Slot, State};
 use super::{Host, Shard};
-use crate::actor::{Report, only_ages};
+use crate::actor::Report;
 use crate::api::tuning::log::PIECE_BYTES;
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
@@ -39,6 +39,8 @@ struct Write {
 pub(super) struct Writes {
     queue: VecDeque<Write>,
     begun: u64,
+    /// The write that a checkpoint lets finish first, so that it isn't restarted for ever.
+    awaited: Option<u64>,
 }
 
 impl Writes {
@@ -46,15 +48,19 @@ impl Writes {
         self.queue.iter().any(|write| range.contains(write.pieces.actor))
     }
 
-    pub(super) fn oldest(&self) -> Option<u64> {
-        self.queue.iter().map(|write| write.number).min()
-    }
-
-    /// Restarts every large write, because recovery may start after its first pieces.
-    pub(super) fn restart(&mut self) {
+    /// Returns whether a checkpoint may be cut now. If so, every large write starts again, because
+    /// a recovery may begin after its first pieces.
+    pub(super) fn make_way_for_cut(&mut self) -> bool {
+        if let Some(oldest) = self.queue.iter().map(|write| write.number).min()
+            && *self.awaited.get_or_insert(oldest) == oldest
+        {
+            return false;
+        }
+        self.awaited = None;
         for Write { payload, bytes, pieces, .. } in &mut self.queue {
             *pieces = Pieces::new(pieces.actor, *payload, bytes.clone().into());
         }
+        true
     }
 
     pub(super) fn cancel(&mut self, range: Range) -> impl Send + use<> {
@@ -95,7 +101,7 @@ impl Host {
         let payload =
             if matches!(then, Then::Arrive(_)) { Payload::Image } else { Payload::Entries };
         if matches!(then, Then::Report(_)) {
-            self.slots.get_mut(id).expect("it is visited").status = Status::Writing;
+            self.actors.enter(id, State::Writing);
         }
         self.writes.begun += 1;
         let pieces = Pieces::new(id, payload, bytes.clone().into());
@@ -129,16 +135,8 @@ impl Host {
 
     /// Notes that entries were logged, and returns the image that they must be added to.
     fn add_entries(&mut self, log: &mut Log, id: ActorId, entries: &[u8]) -> &mut Image {
-        let slot = self.slots.get_mut(id).expect("only an actor that is awake has new entries");
-        // A sweep that only ages absent sessions is rarely worth an upload. Moves carry every such
-        // entry, and a recovery that lacks some only lets those sessions expire a little later.
-        slot.usage.ageings = if only_ages(entries) { slot.usage.ageings + 1 } else { 0 };
-        match slot.usage.ageings {
-            ageings if ageings == 0 || (ageings > 1 && ageings.is_power_of_two()) => {
-                self.checkpoints.before_change(id, slot)
-            }
-            _ => self.checkpoints.capture(id, slot),
-        }
+        let slot = self.actors.get_mut(id).expect("only an actor that is awake has new entries");
+        self.storage.before_entries(id, slot, entries);
         slot.last_batch = log.next_batch();
         if let Some(copier) = self.shards.of(id).and_then(Shard::copier_mut) {
             copier.follow(id, entries);
@@ -155,10 +153,10 @@ impl Host {
         then: Then,
     ) {
         match then {
-            Then::Report(report) => self.finish_visit(cx, log, id, report),
+            Then::Report(mut report) => self.finish_visit(cx, log, id, &mut report),
             Then::Follow => self.follow(id, entries),
             Then::Arrive(image) => {
-                self.add_slot(id, Slot::new(*image));
+                self.storage.add_slot(&mut self.actors, id, Slot::new(*image));
                 self.follow(id, &[]);
             }
         }

@@ -148,7 +148,7 @@ impl Node {
             Event::Done(done) => self.handle_done(done),
             Event::Hung(hung) => {
                 self.backup.take_hung(cx, hung.id);
-                self.host.handle_hung(cx, &hung);
+                self.host.handle_hung(&hung);
                 self.quarantines.declare(cx, hung);
                 self.host.set_quarantined(self.quarantines.all(cx));
             }
@@ -177,9 +177,9 @@ impl Node {
         let Self { cx, log, host, backup, .. } = self;
         match result {
             JobResult::Visit(report) => host.take_report(cx, log, job, report),
-            JobResult::Twin(saved) => host.take_twin(cx, job, *saved),
+            JobResult::Twin(saved) => host.take_twin(cx, log, job, *saved),
             JobResult::HeadStart(read) => host.take_head_start(job, *read),
-            JobResult::Checkpoint(packed) => host.take_packed(packed),
+            JobResult::Checkpoint(packed) => host.storage.take_packed(packed),
             JobResult::Fetch(Errand::Waking, fetched) => host.take_fetched(cx, log, fetched),
             JobResult::Fetch(Errand::Look(ticket), fetched) => {
                 host.take_fetched_for_look(cx, ticket, fetched)
@@ -257,7 +257,7 @@ impl Node {
         self.proof.tick(cx);
         self.proxy.tick(cx);
         self.backup.tick(cx);
-        self.host.keep_objects(self.backup.needs_objects());
+        self.host.storage.keep_objects(self.backup.needs_objects());
         self.host.tick(cx, &mut self.log);
         self.gateway.tick(cx);
         self.handoffs.tick(cx);
@@ -334,7 +334,7 @@ impl Node {
         host.advance_upkeep(cx, log, budget);
         self.backup.advance(cx, host, budget);
         if !self.backup.needs_log() {
-            self.chain.trim(cx, log, |start| host.frees_objects_at(start));
+            self.chain.trim(cx, log, |start| host.storage.frees_objects_at(start));
         }
     }
 

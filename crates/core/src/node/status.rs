@@ -45,7 +45,7 @@ impl Node {
             parked,
             hottest: host.census.hottest.clone(),
             garbage_overdue_ms: self.collector.overdue(cx).as_millis() as u64,
-            unreadable_objects: host.unreadable_objects().count() as u64,
+            unreadable_objects: host.storage.unreadable_objects().count() as u64,
             problems: self.problems(),
             warnings: Vec::from_iter(self.checkup.warning().map(|it| it.to_string())),
             stalls: Vec::new(),
@@ -102,10 +102,10 @@ impl Node {
 
     fn store_problems(&self) -> impl Iterator<Item = String> {
         let trouble = self.cx.store.trouble(self.cx.now.instant).map(|why| {
-            let waking = self.host.waking();
+            let waking = self.host.storage.waking();
             format!("its requests to the object store fail, so its log grows and {waking} actors wait to wake: {why}")
         });
-        let mut unreadable = self.host.unreadable_objects();
+        let mut unreadable = self.host.storage.unreadable_objects();
         let named: Vec<_> = unreadable.by_ref().take(ACTORS_NAMED).collect();
         let more = Some(unreadable.count()).filter(|more| *more > 0);
         let more =

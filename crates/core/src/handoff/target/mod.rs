@@ -165,7 +165,7 @@ impl Arrival {
         // A dead node's actors have nowhere better to be, so none of them holds the others up.
         let is_live = !self.is_recovery();
         if let Some(why) = host.unfit(range, &self.offer.halted).filter(|_| is_live) {
-            self.doomed = Some(Objection::Unfit(why));
+            self.doomed = Some(Objection::Unfit(why.to_string()));
         }
         if let Some(why) = self.doomed.take() {
             self.renounce(parts, why, false);

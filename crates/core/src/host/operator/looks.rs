@@ -18,7 +18,6 @@ use crate::context::Context;
 use crate::driver::Action;
 use crate::encoding::Rope;
 use crate::host::Host;
-use crate::host::slot::Status;
 use crate::ids::{self, ActorId, Range};
 use crate::jobs::{Errand, Fetched, JobResult};
 use crate::log::Log;
@@ -97,12 +96,12 @@ impl Host {
         let shard = self.shards.get(look.id).expect("it runs here").record().range;
         let range = Range { first: look.id, ..shard };
         let mut found: Vec<_> = if request.parked {
-            self.agenda.parked(range).map(|(id, _)| id).take(PAGE_ACTORS).collect()
+            self.actors.agenda.parked(range).map(|(id, _)| id).take(PAGE_ACTORS).collect()
         } else if request.stopped {
-            self.stopped.range(range.ids()).map(|(id, _)| *id).take(PAGE_ACTORS).collect()
+            self.actors.stopped_in(range).map(|(id, _)| id).take(PAGE_ACTORS).collect()
         } else {
-            let stored = self.catalog.within(range).map(|(id, _)| id).take(PAGE_ACTORS);
-            stored.chain(self.slots.ids(range).take(PAGE_ACTORS)).collect()
+            let stored = self.storage.catalog().within(range).map(|(id, _)| id).take(PAGE_ACTORS);
+            stored.chain(self.actors.ids(range).take(PAGE_ACTORS)).collect()
         };
         found.sort_unstable();
         found.dedup();
@@ -110,7 +109,8 @@ impl Host {
         let mut actors = BTreeMap::new();
         for id in found.into_iter().take(PAGE_ACTORS) {
             let summary = self.summary(cx, id);
-            if let Some(place) = self.catalog.get(id).filter(|_| summary.actor.is_none()) {
+            if let Some(place) = self.storage.catalog().get(id).filter(|_| summary.actor.is_none())
+            {
                 look.fetcher.peek(id, place.first, Snapshot::LEDGER_OFFSET + ADDRESS_BYTES);
             }
             let is_listed = summary.condition != Condition::Ended || summary.parked_inputs > 0;
@@ -120,19 +120,19 @@ impl Host {
     }
 
     fn summary(&self, cx: &Context, id: ActorId) -> ActorSummary {
-        let (slot, stopped) = (self.slots.get(id), self.stopped.get(&id));
+        let (slot, stopped) = (self.actors.get(id), self.actors.stopped(id));
         let condition = match (stopped.map(|it| &it.why), slot) {
             (Some(Halt::WaitsForVersion(_)), _) => Condition::Waiting,
             (Some(Halt::Unreadable(_) | Halt::Broken(_)), _) => Condition::Halted,
-            _ if self.tombstones.contains(&id) => Condition::Ended,
-            (None, Some(slot)) if slot.sleeps_until.is_none() => Condition::Awake,
+            _ if self.actors.tombstones().contains(&id) => Condition::Ended,
+            (None, Some(slot)) if !slot.is_asleep() => Condition::Awake,
             _ => Condition::Asleep,
         };
         let in_image = || address_in(slot?.image.runtime()?).ok();
         let stored_bytes = |place: Place| place.extents().map(|it| u64::from(it.len)).sum();
         let bytes = match slot.filter(|slot| slot.image.is_loaded()) {
             Some(slot) => slot.image.bytes() as u64,
-            None => self.catalog.get(id).map_or(0, stored_bytes),
+            None => self.storage.catalog().get(id).map_or(0, stored_bytes),
         };
         ActorSummary {
             actor: slot.and_then(|slot| slot.address.clone()).or_else(in_image),
@@ -141,14 +141,14 @@ impl Host {
             condition,
             why: stopped.map(|it| it.why.to_string()),
             bytes,
-            parked_inputs: self.agenda.parked(Range::only(id)).map(|(_, count)| count).sum(),
+            parked_inputs: self.actors.agenda.parked(Range::only(id)).map(|(_, count)| count).sum(),
         }
     }
 
     fn find_image(&mut self, cx: &mut Context, look: &mut Look) {
         let summary = self.summary(cx, look.id);
-        look.step = match (self.slots.get_mut(look.id), self.catalog.get(look.id)) {
-            (Some(slot), _) if slot.status == Status::Lost => self.details(summary, None),
+        look.step = match (self.actors.get_mut(look.id), self.storage.catalog().get(look.id)) {
+            (Some(slot), _) if slot.is_lost() => self.details(summary, None),
             (Some(slot), _) => match slot.image.contents() {
                 Some(image) => self.read(cx, look.ticket, summary, image),
                 // It is waking.

@@ -8,6 +8,7 @@ mod treatments;
 
 use self::looks::Look;
 use self::treatments::Treatment;
+use super::actors::{Obstacle, Slot, State};
 use super::{Gate, Host};
 use crate::api::actors::ActorName;
 use crate::api::operator::{Refusal, Reply, Ticket};
@@ -69,17 +70,16 @@ impl Host {
     }
 
     fn has(&self, id: ActorId) -> bool {
-        self.slots.get(id).is_some() || self.catalog.contains(id)
+        self.actors.get(id).is_some() || self.storage.catalog().contains(id)
     }
 
     /// Why a command about this actor has taken too long.
     fn delay(&self, id: ActorId) -> Refusal {
-        let why = if !self.shards.is_at_home(id) {
-            "the actor is in a move that doesn't end"
-        } else if self.slots.get(id).is_some_and(|slot| slot.image.is_loaded()) {
-            "the actor is busy, or its node runs no turns"
-        } else {
-            "the object store doesn't answer"
+        let why = match self.actors.get(id).map(Slot::state) {
+            _ if !self.shards.is_at_home(id) => Obstacle::Move.to_string(),
+            Some(State::Blocked(obstacle)) => obstacle.to_string(),
+            Some(_) => "the actor is busy".into(),
+            None => Obstacle::Fetching.to_string(),
         };
         Refusal::TimedOut(format!("{why}; see `decant status`, and try again"))
     }

@@ -10,7 +10,6 @@ use crate::api::operator::{Notice, Refusal, Reply, Ticket};
 use crate::api::tuning::operator::ACTOR_COMMAND_TIMEOUT;
 use crate::context::Context;
 use crate::host::Host;
-use crate::host::slot::Status;
 use crate::ids::ActorId;
 use crate::log::Log;
 use crate::time::Instant;
@@ -72,7 +71,7 @@ impl Host {
 
     /// Whether an operator's remedy for the actor has yet to take effect.
     pub(crate) fn is_being_treated(&self, id: ActorId) -> bool {
-        self.slots.get(id).is_some_and(|slot| slot.remedy.is_some())
+        self.actors.get(id).is_some_and(|slot| slot.remedy.is_some())
     }
 
     fn begin_treatment(
@@ -119,10 +118,10 @@ impl Host {
 
     /// Gives the actor the remedy. Returns false if that isn't possible yet.
     fn give_remedy(&mut self, cx: &Context, id: ActorId, remedy: Remedy) -> Result<bool, Refusal> {
-        if !self.runs_here(cx, id)? || self.slots.get(id).is_some_and(|it| it.remedy.is_some()) {
+        if !self.runs_here(cx, id)? || self.actors.get(id).is_some_and(|it| it.remedy.is_some()) {
             return Ok(false);
         }
-        match (remedy, self.stopped.get(&id)) {
+        match (remedy, self.actors.stopped(id)) {
             _ if !self.has(id) => return Err(Refusal::NoSuchActor),
             // It may be on its way to the old version, which couldn't read the new one's state.
             (Remedy::AcceptReplay, _) if !self.shards.is_at_home(id) => return Ok(false),
@@ -132,11 +131,9 @@ impl Host {
             }
             _ => {}
         }
-        if self.slots.get(id).is_none() {
-            self.wake(id);
-        }
-        self.slots.get_mut(id).expect("it is awake now").remedy = Some(remedy);
-        self.make_ready(id);
+        self.storage.wake(&mut self.actors, id);
+        self.actors.get_mut(id).expect("it is awake now").remedy = Some(remedy);
+        self.actors.make_ready(id);
         Ok(true)
     }
 
@@ -147,16 +144,15 @@ impl Host {
         id: ActorId,
         is_late: bool,
     ) -> Progress {
-        let Some(slot) = self.slots.get_mut(id) else {
+        let still_stopped =
+            self.actors.stopped(id).map(|it| Refusal::StillStopped(it.warning(id).to_string()));
+        let Some(slot) = self.actors.get_mut(id) else {
             // It has left before its visit. Its new owner must be asked.
             return Some(self.runs_here(cx, id).and_then(|_| Err(self.delay(id))));
         };
-        let still_stopped =
-            self.stopped.get(&id).map(|it| Refusal::StillStopped(it.warning(id).to_string()));
         let Some(remedy) = slot.remedy else { return Some(still_stopped.map_or(Ok(()), Err)) };
-        let is_lost =
-            slot.status == Status::Lost || (remedy.ends_actor() && self.fetcher.is_in_vain(id));
-        if slot.status == Status::Lost && !remedy.ends_actor() {
+        let is_lost = slot.is_lost() || (remedy.ends_actor() && self.storage.fetches_in_vain(id));
+        if slot.is_lost() && !remedy.ends_actor() {
             slot.remedy = None;
             still_stopped.map(Err)
         } else if is_lost && self.shards.is_at_home(id) {
@@ -164,7 +160,7 @@ impl Host {
             cx.notice(Notice::Info(format!("an operator gave up the lost image of actor {id}")));
             self.forget(cx, log, id);
             Some(Ok(()))
-        } else if is_late && !matches!(slot.status, Status::Visited | Status::Writing) {
+        } else if is_late && !slot.state().is_in_a_visit() {
             slot.remedy = None;
             Some(Err(self.delay(id)))
         } else {

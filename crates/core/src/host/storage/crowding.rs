@@ -8,14 +8,15 @@
 //! An actor leaves memory only once the object store has it. If the store falls behind, actors that
 //! are new or asleep wait for it, and those in memory go on.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
-use super::Host;
-use super::slot::Stay;
+use super::Storage;
+use crate::actor::Report;
 use crate::api::tuning::usage::SLOT_BYTES;
 use crate::context::{Budget, Context};
-use crate::ids::ActorId;
-use crate::log::Log;
+use crate::host::actors::{Obstacle, Slot, Stay};
+use crate::host::parts::Parts;
+use crate::ids::{ActorId, Range};
 
 #[derive(Default)]
 pub(super) struct Crowding {
@@ -23,8 +24,6 @@ pub(super) struct Crowding {
     /// used again since, or have left.
     idle: VecDeque<(ActorId, u64)>,
     bytes: u64,
-    /// New actors whose first turn waits for the store to catch up.
-    pub(super) held_back: BTreeSet<ActorId>,
 }
 
 impl Crowding {
@@ -37,62 +36,71 @@ impl Crowding {
     }
 }
 
-impl Host {
+impl Storage {
     /// Whether so much waits for the next checkpoint that no more actors should come into memory.
     /// A store that is away won't catch up, so then new actors are served while there is room.
-    pub(super) fn is_overcrowded(&self, cx: &Context) -> bool {
+    pub(in crate::host) fn is_overcrowded(&self, cx: &Context) -> bool {
         let awaited = self.checkpoints.awaited_bytes();
         awaited > cx.config.max_idle_bytes.saturating_mul(2)
             && (awaited > cx.config.max_state_bytes || cx.store.trouble(cx.now.instant).is_none())
     }
 
+    /// Notes whether a visit has shown the actor to be in use.
+    pub(in crate::host) fn note_use(&mut self, cx: &Context, slot: &mut Slot, report: &Report) {
+        self.checkpoints.note_unstored(slot.usage.unstored_time);
+        if report.rested_for.is_some_and(|time| time < cx.config.sleep_after) {
+            slot.stay = Stay::Regular;
+        } else if report.handlers > 0 && slot.stay == Stay::CrowdedOut {
+            slot.stay = Stay::New;
+        }
+    }
+
     /// Looks at an actor after a visit.
-    pub(super) fn note_if_idle(&mut self, cx: &mut Context, log: &mut Log, id: ActorId) {
-        let Some(slot) = self.slots.get_mut(id) else { return };
+    pub(in crate::host) fn note_if_idle(&mut self, parts: &mut Parts, id: ActorId) {
+        let Some(slot) = parts.actors.get_mut(id) else { return };
         let bytes = SLOT_BYTES + slot.image.bytes() as u64;
-        if slot.stay == Stay::New && slot.wake_if_asleep(cx).is_some() {
+        if slot.stay == Stay::New && slot.wake_if_asleep(parts.cx).is_some() {
             slot.stay = Stay::Listed;
             self.crowding.idle.push_back((id, bytes));
             self.crowding.bytes += bytes;
         } else if slot.stay == Stay::CrowdedOut && slot.image.is_new() {
             self.checkpoints.note_awaited(bytes);
         }
-        self.sleep_if_crowded_out(cx, log, id);
+        self.sleep_if_crowded_out(parts, id);
     }
 
     /// Sends the oldest idle actors to sleep, until the rest fit into `max_idle_bytes`.
-    pub(super) fn advance_crowding(&mut self, cx: &mut Context, log: &mut Log, budget: Budget) {
-        if !self.crowding.held_back.is_empty() && !self.is_overcrowded(cx) {
-            std::mem::take(&mut self.crowding.held_back)
-                .into_iter()
-                .for_each(|id| self.make_ready(id));
-            cx.wake_now();
+    pub(super) fn advance_crowding(&mut self, parts: &mut Parts, budget: Budget) {
+        if !self.is_overcrowded(parts.cx) && parts.actors.unblock(Obstacle::Crowding, Range::ALL) {
+            parts.cx.wake_now();
         }
-        while let Some(id) = self.crowding.pop_beyond(cx.config.max_idle_bytes) {
-            let listed = self.slots.get_mut(id).filter(|it| it.stay == Stay::Listed);
+        while let Some(id) = self.crowding.pop_beyond(parts.cx.config.max_idle_bytes) {
+            let listed = parts.actors.get_mut(id).filter(|it| it.stay == Stay::Listed);
             let Some(slot) = listed else { continue };
-            if slot.wake_if_asleep(cx).is_none() {
+            if slot.wake_if_asleep(parts.cx).is_none() {
                 slot.stay = Stay::New;
                 continue;
             }
             slot.stay = Stay::CrowdedOut;
-            if slot.place_to_sleep(cx).is_none() && self.shards.is_at_home(id) {
+            if slot.place_to_sleep(parts.cx).is_none() && parts.shards.is_at_home(id) {
                 // It must wait for a checkpoint. Meanwhile one snapshot is all that it needs to hold.
                 (slot.chores.snapshot, slot.chores.rest) = (true, true);
-                self.make_ready(id);
+                parts.actors.make_ready(id);
             }
-            self.sleep_if_crowded_out(cx, log, id);
+            self.sleep_if_crowded_out(parts, id);
             if !budget() {
-                return cx.wake_now();
+                return parts.cx.wake_now();
             }
         }
     }
 
-    pub(super) fn sleep_if_crowded_out(&mut self, cx: &mut Context, log: &mut Log, id: ActorId) {
-        let slot = self.slots.get(id).filter(|it| it.stay == Stay::CrowdedOut);
-        if slot.is_some_and(|it| it.place_to_sleep(cx).is_some()) && self.shards.is_at_home(id) {
-            cx.counters.early_sleeps += 1;
-            self.put_to_sleep(cx, log, id);
+    pub(super) fn sleep_if_crowded_out(&mut self, parts: &mut Parts, id: ActorId) {
+        let slot = parts.actors.get(id).filter(|it| it.stay == Stay::CrowdedOut);
+        if slot.is_some_and(|it| it.place_to_sleep(parts.cx).is_some())
+            && parts.shards.is_at_home(id)
+        {
+            parts.cx.counters.early_sleeps += 1;
+            self.put_to_sleep(parts, id);
         }
     }
 }

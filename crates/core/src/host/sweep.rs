@@ -1,13 +1,13 @@
-//! The slow work of a host: the sweep that ages, counts and puts actors to sleep.
+//! The sweep, which passes all awake actors every few seconds. It counts and ages them, and puts the
+//! idle ones to sleep.
 
 use std::time::Duration;
 
 use decant_wire::Address;
 
 use super::Host;
-use super::agenda::Resend;
-use super::meter::Loads;
-use super::slot::{Status, Stay};
+use super::actors::Stay;
+use super::loads::Loads;
 use crate::api::config::Config;
 use crate::api::tuning::actors::{
     DEAR_SAVE, LEAST_SWEEPS_TO_EXPIRE, LONGEST_SWEEP, TURNS_TO_JUDGE,
@@ -16,10 +16,11 @@ use crate::api::tuning::liveness::TICK;
 use crate::api::tuning::turns::COST_OF_A_TURN;
 use crate::api::tuning::usage::HOTTEST;
 use crate::api::warning::Warning;
+use crate::cluster::shares;
 use crate::context::{Budget, Context};
 use crate::ids::{self, ActorId, Range};
-use crate::load::Load;
-use crate::log::Log;
+use crate::load::{Load, Profile};
+use crate::log::{Log, Record};
 use crate::time::Instant;
 
 /// What a sweep finds.
@@ -43,31 +44,28 @@ pub(super) struct Sweep {
     census: Census,
 }
 
-impl Host {
-    pub(crate) fn tick(&mut self, cx: &mut Context, log: &mut Log) {
-        self.resend_letters(cx, log, Resend::Tick);
-        self.ring_overdue_alarms();
+impl Sweep {
+    /// Spreads a sweep of this many actors over its period.
+    pub(super) fn tick(&mut self, cx: &Context, actors: usize) {
         let period = sweep_period(&cx.config);
         let ticks = (period.as_millis() / TICK.as_millis()).max(1) as usize;
-        if self.sweep.cursor.is_some() || cx.is_past(self.sweep.began + period) {
-            self.sweep.owed = self.sweep.owed.max(self.slots.len() / ticks + 1);
+        if self.cursor.is_some() || cx.is_past(self.began + period) {
+            self.owed = self.owed.max(actors / ticks + 1);
         }
-        self.resume_postponed(cx);
-        self.age_newcomers(cx);
-        self.retire_released(log);
-        self.forget_retired(cx, log);
     }
+}
 
+impl Host {
     /// Does a little of the sweep.
     pub(super) fn advance_sweep(&mut self, cx: &mut Context, log: &mut Log, budget: Budget) {
         while self.sweep.owed > 0 {
             self.sweep.owed -= 1;
             if self.sweep.cursor.is_none() {
                 self.begin_sweep(cx);
-                self.hoards.tidy(&self.slots);
+                self.hoards.tidy(&self.actors);
             }
             let left = ids::after(Range::ALL, self.sweep.cursor);
-            self.sweep.cursor = left.and_then(|left| self.slots.ids(left).next());
+            self.sweep.cursor = left.and_then(|left| self.actors.ids(left).next());
             match self.sweep.cursor {
                 Some(id) if self.shards.runs(id) => {
                     self.count(cx, id);
@@ -100,7 +98,15 @@ impl Host {
             self.log_loads(cx, log);
         }
         self.sweep.owed = 0;
-        self.slots.shrink();
+        self.actors.shrink();
+    }
+
+    /// Logs how the load is spread, for whoever may have to recover this node.
+    pub(super) fn log_loads(&self, cx: &Context, log: &mut Log) {
+        let unit = shares::move_unit(&cx.view);
+        let parts = self.shards().flat_map(|shard| shard.record().range.parts(unit));
+        let loads = parts.map(|part| (part, self.load_in(part)));
+        log.append(&Record::Loads(Profile::new(loads, self.census.loads.heavy())));
     }
 
     pub(crate) fn dear_save(&self) -> Option<Warning> {
@@ -109,7 +115,7 @@ impl Host {
     }
 
     fn count(&mut self, cx: &Context, id: ActorId) {
-        let Some(slot) = self.slots.get_mut(id) else { return };
+        let Some(slot) = self.actors.get_mut(id) else { return };
         let census = &mut self.sweep.census;
         let turns = std::mem::take(&mut slot.usage.turns_this_sweep);
         let time = std::mem::take(&mut slot.usage.time_this_sweep) + COST_OF_A_TURN * turns;
@@ -139,22 +145,23 @@ impl Host {
             || self.census.loads.total().bytes > cx.config.max_state_bytes;
         let sweeps_to_sleep =
             if is_crowded { 1 } else { sweeps_in(&cx.config, cx.config.sleep_after) };
-        let Some(slot) = self.slots.get_mut(id) else { return };
-        let is_idle = match slot.sleeps_until {
+        let Some(slot) = self.actors.get_mut(id) else { return };
+        let is_idle = match slot.stay {
             // It is here to be uploaded anew, which can't happen before it is fetched.
-            Some(_) => slot.image.is_loaded(),
-            None => slot.usage.idle_sweeps > sweeps_to_sleep || slot.stay == Stay::CrowdedOut,
+            Stay::Asleep(_) => slot.image.is_loaded(),
+            Stay::CrowdedOut => true,
+            _ => slot.usage.idle_sweeps > sweeps_to_sleep,
         };
-        if slot.status == Status::Lost {
-            self.unfetched.insert(id);
+        if slot.is_lost() {
+            self.storage.ask_for(id, slot);
         } else if self.shards.is_at_home(id) {
             if slot.idle_actor().is_some_and(|actor| actor.is_blank()) && !slot.has_work() {
                 return self.forget(cx, log, id);
             } else if is_idle {
-                self.put_to_sleep(cx, log, id);
+                self.storage.put_to_sleep(parts!(self, cx, log), id);
             }
         }
-        let Some(slot) = self.slots.get_mut(id).filter(|it| it.sleeps_until.is_none()) else {
+        let Some(slot) = self.actors.get_mut(id).filter(|it| !it.is_asleep()) else {
             return;
         };
         let actor = slot.actor.as_deref();
@@ -162,7 +169,7 @@ impl Host {
         slot.chores.snapshot |= self.shards.is_at_home(id) && slot.has_past_life;
         slot.chores.rest |=
             is_idle && (slot.chores.sweep || actor.is_some_and(|it| it.is_loaded()));
-        self.look_ahead(cx, id);
+        self.actors.look_ahead(cx, &self.shards, id);
     }
 }
 

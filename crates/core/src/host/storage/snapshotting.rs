@@ -3,13 +3,11 @@
 //! A replayed actor that is slow to save is saved by a *twin*, which is rebuilt from its image on
 //! another worker, so that the actor itself never stops.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-
-use super::Host;
-use super::slot::{Slot, Twin};
-use crate::actor::save_twin;
+use super::Storage;
+use crate::actor::{Report, Setup, save_twin};
 use crate::api::tuning::snapshots::{
     LEAST_ENTRY_BYTES, LONGEST_OWN_SAVE, MOST_ENTRY_BYTES, RESTORE_TIME, RESTORE_TIMES_SAVE,
     TWIN_TIME_IN_SAVES,
@@ -18,30 +16,36 @@ use crate::api::tuning::turns::LARGE_BYTES;
 use crate::api::warning::Warning;
 use crate::api::work::{JobId, Lane};
 use crate::context::Context;
+use crate::host::actors::{Slot, Twin};
+use crate::host::parts::Parts;
 use crate::ids::ActorId;
 use crate::jobs::{JobResult, TwinSaved};
 use crate::stored::Snapshot;
 
-impl Host {
+impl Storage {
     /// Takes in the snapshot that was asked for, or asks for the next one.
-    pub(super) fn take_snapshot(
+    pub(in crate::host) fn take_snapshot(
         &mut self,
-        cx: &mut Context,
+        Parts { cx, actors, shards, .. }: &mut Parts,
+        setup: &Arc<Setup>,
         id: ActorId,
-        snapshot: Option<Snapshot>,
-        runtime: Option<Bytes>,
+        report: &mut Report,
     ) {
-        let slot = self.slots.get_mut(id).expect("it was visited");
+        let slot = actors.get_mut(id).expect("it was visited");
+        if !shards.is_at_home(id) {
+            let saved = slot.actor.as_mut().filter(|_| report.covered_turns);
+            return saved.into_iter().for_each(|actor| actor.disown_snapshot());
+        }
         let covered = slot.image.entry_bytes();
-        if let Some(snapshot) = snapshot {
+        if let Some(snapshot) = report.snapshot.take() {
             slot.twin = if slot.twin == Twin::Failed { Twin::Failed } else { Twin::None };
             (slot.usage.restore_time, slot.has_past_life) = (Duration::ZERO, false);
             slot.actor.iter_mut().for_each(|actor| actor.forget_past_life());
-            self.rebase(cx, id, snapshot, covered);
+            self.rebase(cx, (id, slot), snapshot, covered);
         } else if let Some((runtime, image)) =
-            runtime.and_then(|it| Some((it, slot.image.contents()?)))
+            report.runtime.take().and_then(|it| Some((it, slot.image.contents()?)))
         {
-            let setup = self.setup.clone();
+            let setup = setup.clone();
             slot.usage.restore_time = Duration::ZERO;
             slot.twin = Twin::Saving(cx.spawn(Lane::Bulk, move |worker| {
                 JobResult::Twin(Box::new(TwinSaved {
@@ -63,16 +67,21 @@ impl Host {
         }
     }
 
-    pub(crate) fn take_twin(&mut self, cx: &mut Context, job: JobId, saved: TwinSaved) {
+    pub(in crate::host) fn take_twin(
+        &mut self,
+        Parts { cx, actors, shards, .. }: &mut Parts,
+        job: JobId,
+        saved: TwinSaved,
+    ) {
         let TwinSaved { actor: id, runtime, covered, state } = saved;
-        let Some(slot) = self.slots.get_mut(id).filter(|it| it.twin == Twin::Saving(job)) else {
+        let Some(slot) = actors.get_mut(id).filter(|it| it.twin == Twin::Saving(job)) else {
             return cx.discard(state);
         };
         slot.twin = if state.is_ok() { Twin::None } else { Twin::Failed };
         match state {
-            Ok(state) if self.shards.is_at_home(id) => {
+            Ok(state) if shards.is_at_home(id) => {
                 cx.counters.twin_saves += 1;
-                self.rebase(cx, id, Snapshot { runtime, state }, covered)
+                self.rebase(cx, (id, slot), Snapshot { runtime, state }, covered)
             }
             Ok(state) => cx.discard(state),
             Err(why) => {
@@ -82,8 +91,13 @@ impl Host {
         }
     }
 
-    fn rebase(&mut self, cx: &mut Context, id: ActorId, snapshot: Snapshot, covered: usize) {
-        let slot = self.slots.get_mut(id).expect("the caller has it");
+    fn rebase(
+        &mut self,
+        cx: &mut Context,
+        (id, slot): (ActorId, &mut Slot),
+        snapshot: Snapshot,
+        covered: usize,
+    ) {
         self.checkpoints.before_change(id, slot);
         // Freeing a large buffer takes long.
         let old = (slot.image.bytes() > LARGE_BYTES).then(|| slot.image.contents());

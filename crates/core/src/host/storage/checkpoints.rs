@@ -14,12 +14,13 @@
 
 use std::time::Duration;
 
-use super::Host;
-use super::slot::Slot;
+use super::Storage;
 use crate::api::tuning::snapshots::LONGEST_REPLAY;
 use crate::api::work::Lane;
 use crate::context::{Budget, Context};
 use crate::encoding::encode_into;
+use crate::host::actors::{Actors, Slot, Stay};
+use crate::host::parts::Parts;
 use crate::ids::{ActorId, Index, Range};
 use crate::jobs::{JobResult, Packed};
 use crate::log::{INDEX_SEAL, Log, Record};
@@ -39,8 +40,6 @@ pub(super) struct Checkpoints {
     is_urgent: bool,
     /// The size of the actors that wait for the next checkpoint so that they can sleep.
     awaited_bytes: u64,
-    /// The large write that the cut lets finish first, so that it isn't restarted for ever.
-    awaited_write: Option<u64>,
     /// The objects of the last index, with their sizes.
     index: Vec<(ObjectId, usize)>,
     under_way: Option<UnderWay>,
@@ -89,7 +88,8 @@ impl Checkpoints {
             unreachable!("the capture of checkpoint {} ended without {id}", self.number - 1);
         };
         slot.usage.unstored_time = Duration::ZERO;
-        items.push(slot.image.begin_upload(id, slot.sleeps_until.unwrap_or(Wake::Now)));
+        let wake = if let Stay::Asleep(wake) = slot.stay { wake } else { Wake::Now };
+        items.push(slot.image.begin_upload(id, wake));
     }
 
     /// Logs a record that changes the catalog, and keeps it for the next index.
@@ -116,11 +116,8 @@ impl Checkpoints {
         self.index.iter().chain(uploading).map(|(object, _)| *object)
     }
 
-    pub(super) fn take_packed(&mut self, Packed { objects, places }: Packed) {
-        if let Some(under_way) = &mut self.under_way {
-            under_way.objects = objects.iter().map(|object| (object.id, object.len)).collect();
-            under_way.step = Step::Uploading(Upload::new(objects), places);
-        }
+    fn has_changes(&self) -> bool {
+        !self.dirty.is_empty() || !self.changes.is_empty()
     }
 
     fn is_time_for_whole_index(&self, cx: &Context) -> bool {
@@ -130,33 +127,29 @@ impl Checkpoints {
     }
 }
 
-impl Host {
-    /// Step 1, if it is time. `wanted_from` is a batch that the log wants to be trimmed up to.
-    pub(crate) fn cut_checkpoint(
-        &mut self,
-        cx: &mut Context,
-        log: &mut Log,
+impl Storage {
+    /// Whether it is time for step 1. `wanted_from` is a batch that the log wants to be trimmed up to.
+    pub(in crate::host) fn is_checkpoint_due(
+        &self,
+        cx: &Context,
+        log: &Log,
         wanted_from: Option<Index>,
-    ) {
-        let it = &mut self.checkpoints;
-        let has_changes = !it.dirty.is_empty() || !it.changes.is_empty();
+    ) -> bool {
+        let it = &self.checkpoints;
         let is_due = it.is_urgent
             || it.awaited_bytes > cx.config.max_idle_bytes
             || log.nears_its_limit(cx)
             || wanted_from.is_some_and(|first| log.checkpoint() < first)
             || (cx.is_past(it.last_cut + cx.config.checkpoint_interval)
-                && (has_changes || self.references.any_needed_from(log.checkpoint())));
-        if !is_due || it.under_way.is_some() || !log.can_cut() {
-            return;
-        }
-        if let Some(oldest) = self.writes.oldest()
-            && *it.awaited_write.get_or_insert(oldest) == oldest
-        {
-            return;
-        }
-        self.writes.restart();
-        (it.last_cut, it.is_urgent, it.awaited_write) = (cx.now.instant, false, None);
-        it.awaited_bytes = 0;
+                && (it.has_changes() || self.references.any_needed_from(log.checkpoint())));
+        is_due && it.under_way.is_none() && log.can_cut()
+    }
+
+    /// Step 1.
+    pub(in crate::host) fn cut_checkpoint(&mut self, cx: &mut Context, log: &mut Log) {
+        let it = &mut self.checkpoints;
+        let has_changes = it.has_changes();
+        (it.last_cut, it.is_urgent, it.awaited_bytes) = (cx.now.instant, false, 0);
         let written = (cx.now.wall.0 / 1_000_000) as u32;
         let index = ObjectId { written, writer: cx.me.id, checkpoint: it.number, part: 0 };
         let is_whole = has_changes && it.is_time_for_whole_index(cx);
@@ -176,35 +169,34 @@ impl Host {
         };
         it.number += 1;
         it.under_way = Some(UnderWay { batch, record, index, is_whole, objects: Vec::new(), step });
-        self.log_loads(cx, log);
         cx.wake_now();
     }
 
-    pub(crate) fn take_packed(&mut self, packed: Packed) {
-        self.checkpoints.take_packed(packed);
+    pub(crate) fn take_packed(&mut self, Packed { objects, places }: Packed) {
+        if let Some(under_way) = &mut self.checkpoints.under_way {
+            under_way.objects = objects.iter().map(|object| (object.id, object.len)).collect();
+            under_way.step = Step::Uploading(Upload::new(objects), places);
+        }
     }
 
     /// Steps 2 to 5.
-    pub(super) fn advance_checkpoint(&mut self, cx: &mut Context, log: &mut Log, budget: Budget) {
-        while self.step_checkpoint(cx, log) {
+    pub(super) fn advance_checkpoint(&mut self, parts: &mut Parts, budget: Budget) {
+        while self.step_checkpoint(parts) {
             if !budget() {
-                return cx.wake_now();
+                return parts.cx.wake_now();
             }
         }
     }
 
     /// Returns whether there is more to do at once.
-    fn step_checkpoint(&mut self, cx: &mut Context, log: &mut Log) -> bool {
+    fn step_checkpoint(&mut self, parts: &mut Parts) -> bool {
+        let Parts { cx, log, actors, .. } = parts;
+        let at_once = cx.config.tuning.snapshots.actors_per_look;
         let Some(under_way) = &mut self.checkpoints.under_way else { return false };
         match &mut under_way.step {
             Step::Capturing { left, .. } if !left.is_empty() => {
-                for id in left.split_off(
-                    left.len().saturating_sub(cx.config.tuning.snapshots.actors_per_look),
-                ) {
-                    self.slots
-                        .get_mut(id)
-                        .into_iter()
-                        .for_each(|it| self.checkpoints.capture(id, it));
+                for id in left.split_off(left.len().saturating_sub(at_once)) {
+                    actors.get_mut(id).into_iter().for_each(|it| self.checkpoints.capture(id, it));
                 }
             }
             Step::Capturing { items, base, .. } => {
@@ -225,11 +217,9 @@ impl Host {
                 under_way.step = Step::Noting(std::mem::take(places));
             }
             Step::Noting(places) if !places.is_empty() => {
-                for (id, place) in places.split_off(
-                    places.len().saturating_sub(cx.config.tuning.snapshots.actors_per_look),
-                ) {
-                    self.note_place(id, place);
-                    self.sleep_if_crowded_out(cx, log, id);
+                for (id, place) in places.split_off(places.len().saturating_sub(at_once)) {
+                    self.note_place(parts.actors, id, place);
+                    self.sleep_if_crowded_out(parts, id);
                 }
             }
             Step::Noting(_) => self.finish_checkpoint(log),
@@ -237,8 +227,8 @@ impl Host {
         true
     }
 
-    fn note_place(&mut self, id: ActorId, place: Place) {
-        let Some(slot) = self.slots.get_mut(id) else { return };
+    fn note_place(&mut self, actors: &mut Actors, id: ActorId, place: Place) {
+        let Some(slot) = actors.get_mut(id) else { return };
         if slot.image.finish_upload(&place) {
             self.awake_in_catalog += usize::from(!std::mem::replace(&mut slot.is_in_catalog, true));
             self.catalog.insert(id, place);

@@ -1,0 +1,232 @@
+//! The table of the awake actors. Each has a `slot` and one `state`, and the indexes here follow from those.
+
+mod agenda;
+mod slot;
+mod state;
+mod stopped;
+mod usage;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use decant_wire::Address;
+use rustc_hash::FxHashMap;
+
+use self::agenda::Agenda;
+pub(super) use self::slot::{Slot, Stay, Twin};
+pub(super) use self::state::{Obstacle, State};
+pub(crate) use self::stopped::Stopped;
+pub(super) use self::usage::Usage;
+use super::shard::Shards;
+use crate::actor::Actor;
+use crate::api::errors::DataError;
+use crate::context::Context;
+use crate::ids::{ActorId, Range};
+use crate::time::Instant;
+
+#[derive(Default)]
+pub(super) struct Actors {
+    /// Every message looks its actor up, so that goes by hash. Moves and sweeps go in order.
+    by_id: FxHashMap<ActorId, Box<Slot>>,
+    order: BTreeSet<ActorId>,
+    /// Those that have become ready since the scheduler last looked.
+    newly_ready: Vec<ActorId>,
+    blocked: BTreeSet<(Obstacle, ActorId)>,
+    /// Why each halted or lost actor is so.
+    stopped: BTreeMap<ActorId, Stopped>,
+    /// Those that have runtime state but no game state: they have ended, or no handler has run.
+    tombstones: BTreeSet<ActorId>,
+    pub(super) agenda: Agenda,
+}
+
+impl Actors {
+    pub(super) fn len(&self) -> usize {
+        self.order.len()
+    }
+
+    pub(super) fn get(&self, id: ActorId) -> Option<&Slot> {
+        self.by_id.get(&id).map(Box::as_ref)
+    }
+
+    pub(super) fn get_mut(&mut self, id: ActorId) -> Option<&mut Slot> {
+        self.by_id.get_mut(&id).map(Box::as_mut)
+    }
+
+    pub(super) fn ids(&self, range: Range) -> impl Iterator<Item = ActorId> {
+        self.order.range(range.ids()).copied()
+    }
+
+    pub(super) fn within(&self, range: Range) -> impl Iterator<Item = (ActorId, &Slot)> {
+        self.ids(range).map(|id| (id, &*self.by_id[&id]))
+    }
+
+    pub(super) fn change_all(&mut self, range: Range, mut change: impl FnMut(&mut Slot)) {
+        for id in self.order.range(range.ids()) {
+            change(self.by_id.get_mut(id).expect("it is listed"));
+        }
+    }
+
+    pub(super) fn blocked_by(&self, obstacle: Obstacle) -> impl Iterator<Item = ActorId> {
+        let all = (obstacle, Range::ALL.first)..=(obstacle, Range::ALL.last);
+        self.blocked.range(all).map(|(_, id)| *id)
+    }
+
+    pub(super) fn stopped(&self, id: ActorId) -> Option<&Stopped> {
+        self.stopped.get(&id)
+    }
+
+    pub(super) fn stopped_in(&self, range: Range) -> impl Iterator<Item = (ActorId, &Stopped)> {
+        self.stopped.range(range.ids()).map(|(id, it)| (*id, it))
+    }
+
+    pub(super) fn tombstones(&self) -> &BTreeSet<ActorId> {
+        &self.tombstones
+    }
+
+    pub(super) fn insert(&mut self, id: ActorId, slot: Slot) {
+        assert!(self.order.insert(id), "{id} is awake twice");
+        if let State::Blocked(obstacle) = slot.state {
+            self.blocked.insert((obstacle, id));
+        }
+        self.tombstones.extend(slot.is_new().then_some(id));
+        self.by_id.insert(id, Box::new(slot));
+    }
+
+    pub(super) fn remove(&mut self, id: ActorId) -> Box<Slot> {
+        self.enter(id, State::Idle);
+        let mut slot = self.by_id.remove(&id).expect("it has just become idle");
+        self.order.remove(&id);
+        self.stopped.remove(&id);
+        self.tombstones.remove(&id);
+        self.agenda.note(id, &mut slot.alarm, None);
+        slot
+    }
+
+    /// Frees the capacity that removed actors have left unused.
+    pub(super) fn shrink(&mut self) {
+        if self.by_id.capacity() > 8 * self.len() {
+            self.by_id.shrink_to(2 * self.len());
+        }
+    }
+
+    /// Every change of state goes through here.
+    pub(super) fn enter(&mut self, id: ActorId, state: State) -> &mut Slot {
+        let slot = self.by_id.get_mut(&id).expect("only an actor that is awake has a state");
+        if let State::Blocked(obstacle) = std::mem::replace(&mut slot.state, state) {
+            self.blocked.remove(&(obstacle, id));
+        }
+        match state {
+            State::Ready => self.newly_ready.push(id),
+            State::Blocked(obstacle) => _ = self.blocked.insert((obstacle, id)),
+            _ => {}
+        }
+        slot
+    }
+
+    /// Has the actor visited when its turn comes, unless that is arranged already or can't be.
+    pub(super) fn make_ready(&mut self, id: ActorId) {
+        let Some(slot) = self.get_mut(id) else { return };
+        if slot.is_asleep() {
+            slot.stay = Stay::New;
+        }
+        if slot.state.heeds_work() {
+            self.enter(id, State::Ready);
+        }
+    }
+
+    /// Has the scheduler look again at those in `range` that `obstacle` held. Returns whether it held any.
+    pub(super) fn unblock(&mut self, obstacle: Obstacle, range: Range) -> bool {
+        let held = self.blocked.range((obstacle, range.first)..=(obstacle, range.last));
+        let held: Vec<_> = held.map(|(_, id)| *id).collect();
+        held.iter().for_each(|id| self.make_ready(*id));
+        !held.is_empty()
+    }
+
+    /// Calls `queue` for each actor that has become ready since the last call.
+    pub(super) fn take_ready(&mut self, mut queue: impl FnMut(ActorId, &Slot)) {
+        for id in self.newly_ready.drain(..) {
+            self.by_id.get(&id).into_iter().for_each(|slot| queue(id, slot));
+        }
+    }
+
+    /// Puts the actor's next timer on the agenda, and has it visited if it has more to do.
+    pub(super) fn look_ahead(&mut self, cx: &Context, shards: &Shards, id: ActorId) {
+        let Some(slot) = self.by_id.get_mut(&id) else { return };
+        let runs = shards.runs(id);
+        if let Some(actor) = slot.actor.as_ref().filter(|_| runs) {
+            self.agenda.forget_sleep(id);
+            self.agenda.note(id, &mut slot.alarm, actor.alarm(cx.now));
+        }
+        let follows = !slot.followed.is_empty() || slot.actor.is_none();
+        if slot.has_work() && (runs || follows || slot.chores.export) {
+            self.make_ready(id);
+        }
+    }
+
+    /// The next actor whose alarm has rung.
+    pub(super) fn pop_alarm(&mut self, now: Instant) -> Option<ActorId> {
+        let (due, id) = self.agenda.pop_due(now)?;
+        if let Some(slot) = self.get_mut(id) {
+            slot.alarm.take_if(|(_, rings)| *rings == due);
+        }
+        Some(id)
+    }
+
+    /// Takes the actor back from a visit. Only its owner warns of what has happened to it.
+    pub(super) fn take_back(
+        &mut self,
+        cx: &mut Context,
+        id: ActorId,
+        actor: Box<Actor>,
+        is_owner: bool,
+    ) {
+        if actor.is_tombstone() {
+            self.tombstones.insert(id);
+        } else {
+            self.tombstones.remove(&id);
+        }
+        if self.agenda.note_parked(id, actor.parked()) && is_owner {
+            actor.warning_of_parked().into_iter().for_each(|it| cx.warn(it));
+        }
+        match actor.halt() {
+            None => _ = self.stopped.remove(&id),
+            Some(why) if self.stopped(id).is_some_and(|known| known.why == *why) => {}
+            Some(why) => {
+                let stopped = Stopped { address: Some(actor.address().clone()), why: why.clone() };
+                if is_owner {
+                    cx.warn(stopped.warning(id));
+                }
+                self.stopped.insert(id, stopped);
+            }
+        }
+        let state = actor.halt().map_or(State::Idle, |_| State::Blocked(Obstacle::Halted));
+        let slot = self.enter(id, state);
+        slot.address.get_or_insert_with(|| actor.address().clone());
+        slot.usage.note_save_time(actor.save_time());
+        slot.is_logged = actor.is_logged();
+        slot.has_past_life = actor.has_past_life() && actor.halt().is_none();
+        slot.actor = Some(actor);
+    }
+
+    /// Stops an actor whose image is missing or unreadable. It is never started empty.
+    pub(super) fn lose(&mut self, cx: &mut Context, id: ActorId, why: DataError) {
+        let address = self.enter(id, State::Blocked(Obstacle::Lost)).address.clone();
+        let stopped = Stopped { address, why: why.into() };
+        if self.stopped(id).is_none() {
+            cx.warn(stopped.warning(id));
+        }
+        self.stopped.insert(id, stopped);
+    }
+
+    /// A lost actor's address may be known only from its mail.
+    pub(super) fn name_lost(&mut self, id: ActorId, address: &Address) {
+        if let Some((slot, stopped)) = self.by_id.get_mut(&id).zip(self.stopped.get_mut(&id)) {
+            (slot.address, stopped.address) = (Some(address.clone()), Some(address.clone()));
+        }
+    }
+
+    /// Notes that the actor's image is in memory now.
+    pub(super) fn note_loaded(&mut self, id: ActorId) -> &mut Slot {
+        self.stopped.remove(&id);
+        self.enter(id, State::Idle)
+    }
+}

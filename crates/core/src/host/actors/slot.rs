@@ -1,0 +1,136 @@
+//! What the host keeps for each actor that is awake.
+
+use decant_wire::Address;
+
+use super::state::{Obstacle, State};
+use super::usage::Usage;
+use crate::actor::{Actor, Chores};
+use crate::api::actors::Remedy;
+use crate::api::work::JobId;
+use crate::host::shard::Queue;
+use crate::ids::Index;
+use crate::stored::{Image, Snapshot, Wake};
+use crate::time::{Instant, WallTime};
+
+pub(in crate::host) struct Slot {
+    /// Only [`Actors`](super::Actors) changes it, which keeps an index of it.
+    pub(super) state: State,
+    /// Absent while a worker has it, and until it is restored from the image.
+    pub(in crate::host) actor: Option<Box<Actor>>,
+    /// Known from its first visit on.
+    pub(in crate::host) address: Option<Address>,
+    /// Whether its state is in the log for good. See [`Host::save_all`](crate::host::Host::save_all).
+    pub(in crate::host) is_logged: bool,
+    /// Always in step with the log, whatever a worker is doing.
+    pub(in crate::host) image: Image,
+    /// The work that waits for its next visit.
+    pub(in crate::host) mail: Queue,
+    pub(in crate::host) followed: Vec<u8>,
+    pub(in crate::host) chores: Chores,
+    /// What an operator has ordered, until a visit has done it.
+    pub(in crate::host) remedy: Option<Remedy>,
+    /// A copy of [`Actor::has_past_life`], because a busy actor is usually with a worker.
+    pub(in crate::host) has_past_life: bool,
+    /// The batch with its last entries, which its outputs wait for.
+    pub(in crate::host) last_batch: Index,
+    /// When its next timer is due by its own clock, and when that is on the agenda.
+    pub(super) alarm: Option<(WallTime, Instant)>,
+    /// The checkpoint that is to upload its changes.
+    pub(in crate::host) dirty_for: Option<u32>,
+    pub(in crate::host) is_in_catalog: bool,
+    pub(in crate::host) stay: Stay,
+    pub(in crate::host) twin: Twin,
+    pub(in crate::host) usage: Usage,
+}
+
+/// How long the actor may stay in memory. See `storage::crowding`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(in crate::host) enum Stay {
+    /// It has yet to become idle.
+    New,
+    /// It has become idle, and may stay until too many others have.
+    Listed,
+    /// It sleeps as soon as the store has it.
+    CrowdedOut,
+    /// It was needed again soon after it became idle, so it may stay.
+    Regular,
+    /// It still sleeps, and is only here so that its image can be uploaded anew.
+    Asleep(Wake),
+}
+
+/// A copy of a large replayed actor, which is saved in its place.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(in crate::host) enum Twin {
+    None,
+    /// The actor's next visit gives the runtime state for it.
+    Wanted,
+    Saving(JobId),
+    /// The twin could not reproduce the actor's state, so the actor itself must be saved.
+    Failed,
+}
+
+impl Slot {
+    pub(in crate::host) fn new(image: Image) -> Self {
+        Self {
+            state: if image.is_loaded() {
+                State::Idle
+            } else {
+                State::Blocked(Obstacle::Unfetched)
+            },
+            actor: None,
+            address: None,
+            is_logged: false,
+            image,
+            mail: Queue::default(),
+            followed: Vec::new(),
+            chores: Chores::default(),
+            remedy: None,
+            has_past_life: false,
+            last_batch: Index::default(),
+            alarm: None,
+            dirty_for: None,
+            is_in_catalog: false,
+            stay: Stay::New,
+            twin: Twin::None,
+            usage: Usage::default(),
+        }
+    }
+
+    /// The slot of an actor that has had no turn, and whose image is in `last_batch`.
+    pub(in crate::host) fn newborn(actor: Actor, snapshot: Snapshot, last_batch: Index) -> Self {
+        Self { actor: Some(Box::new(actor)), last_batch, ..Self::new(Image::new(snapshot)) }
+    }
+
+    pub(in crate::host) fn state(&self) -> State {
+        self.state
+    }
+
+    pub(in crate::host) fn is_lost(&self) -> bool {
+        self.state == State::Blocked(Obstacle::Lost)
+    }
+
+    pub(in crate::host) fn is_asleep(&self) -> bool {
+        matches!(self.stay, Stay::Asleep(_))
+    }
+
+    /// The actor, if nothing is being done with it or waits to be.
+    pub(in crate::host) fn idle_actor(&self) -> Option<&Actor> {
+        self.actor.as_deref().filter(|_| self.state == State::Idle)
+    }
+
+    /// Whether the actor was made here, and has had no visit yet.
+    pub(in crate::host) fn is_new(&self) -> bool {
+        self.address.is_none() && self.actor.is_some()
+    }
+
+    /// Whether a visit would have anything to do, timers aside.
+    pub(in crate::host) fn has_work(&self) -> bool {
+        let of_actor =
+            |actor: &Actor| actor.halt().is_none() && (actor.waiting() > 0 || actor.needs_replay());
+        !self.mail.envelopes().is_empty()
+            || !self.followed.is_empty()
+            || self.remedy.is_some()
+            || self.chores != Chores::default()
+            || self.actor.as_deref().map_or(!self.is_asleep(), of_actor)
+    }
+}

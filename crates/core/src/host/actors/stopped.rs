@@ -1,0 +1,49 @@
+//! What an operator and a client are told of an actor that is halted or lost.
+
+use decant_wire::{Address, Code, Failure};
+
+use crate::api::actors::ActorName;
+use crate::api::errors::Halt;
+use crate::api::warning::Warning;
+use crate::ids::ActorId;
+use crate::mail::{Envelope, Mail, Outgoing};
+
+/// An actor that is halted, or whose image is lost.
+pub(crate) struct Stopped {
+    /// If its image can't be read, the address is unknown until a message for the actor arrives.
+    pub(crate) address: Option<Address>,
+    pub(crate) why: Halt,
+}
+
+impl Stopped {
+    fn name(&self, id: ActorId) -> ActorName {
+        self.address.clone().map_or(ActorName::Id(id), ActorName::Address)
+    }
+
+    pub(crate) fn warning(&self, id: ActorId) -> Warning {
+        Warning::Halted { actor: self.name(id), why: self.why.clone() }
+    }
+
+    /// Describes why the actor can't run, and what an operator can do about it.
+    pub(crate) fn advise(&self, id: ActorId) -> String {
+        let name = self.name(id);
+        let advice = match self.why {
+            Halt::WaitsForVersion(version) => format!(
+                "start a node of that version with `canary_share = 0`, or run `decant actor accept-replay --version {version}`"
+            ),
+            Halt::WaitsForReader(_) => {
+                "start a node of such a build, and it goes on by itself".into()
+            }
+            Halt::Unreadable(_) | Halt::Broken(_) => {
+                format!("see `decant actor show {name}`, and then resume, reset or delete it")
+            }
+        };
+        format!("{}; {advice}", self.warning(id))
+    }
+
+    /// The refusal for a client that tries to join. A client that has already joined waits instead.
+    pub(in crate::host) fn refusal(&self, envelope: &Envelope) -> Option<Outgoing> {
+        let Mail::Join { actor, .. } = &envelope.mail else { return None };
+        envelope.refusal(0, Failure::new(Code::Halted, format!("{actor}: {}", self.why)))
+    }
+}

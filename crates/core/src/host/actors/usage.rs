@@ -1,0 +1,82 @@
+//! What an actor's visits have cost.
+
+use std::time::Duration;
+
+use crate::actor::Report;
+use crate::api::tuning::snapshots::LONGEST_OWN_SAVE;
+use crate::api::tuning::turns::{SLOW_TURN, SLOW_VISITS_TO_STOP, VISITS_TO_FALL_BEHIND};
+use crate::api::work::Lane;
+
+#[derive(Debug, Default)]
+pub(in crate::host) struct Usage {
+    /// Where its last visit in each lane ended, on that lane's virtual clock.
+    pub(in crate::host) virtual_ends: [Duration; Lane::ALL.len()],
+    pub(in crate::host) last_visit: Duration,
+    /// How many visits in a row have ended with messages left.
+    visits_behind: u32,
+    /// How many visits in a row have had a slow turn.
+    slow_visits: u32,
+    /// Whether a visit was given up, and no quick turn has run since.
+    was_given_up: bool,
+    /// The time of its longest recent turn. It halves with each visit.
+    pub(in crate::host) slowness: Duration,
+    pub(in crate::host) save_time: Duration,
+    /// The shortest time that a save has taken in this sweep.
+    pub(in crate::host) quickest_save: Option<Duration>,
+    /// How long restoring it from its image would take, and the same from the object store's.
+    pub(in crate::host) restore_time: Duration,
+    pub(in crate::host) unstored_time: Duration,
+    pub(in crate::host) turns_this_sweep: u32,
+    pub(in crate::host) time_this_sweep: Duration,
+    pub(in crate::host) idle_sweeps: u32,
+    /// How many of its last entries in a row did nothing but age its absent sessions.
+    pub(in crate::host) ageings: u32,
+}
+
+impl Usage {
+    /// While its shard `is_closing`, an actor can only become slower, so that the move gets on.
+    pub(in crate::host) fn note_visit(&mut self, report: &Report, lane: Lane, is_closing: bool) {
+        self.last_visit = report.took;
+        self.virtual_ends[lane as usize] += report.took;
+        self.slowness = report.longest_turn.max(self.slowness / 2);
+        if report.longest_turn > SLOW_TURN || (is_closing && lane != Lane::Quick) {
+            self.slow_visits += 1;
+        } else if report.handlers > 0 && !is_closing {
+            (self.slow_visits, self.was_given_up) = (0, false);
+        }
+        let is_behind = report.actor.as_ref().is_some_and(|actor| actor.waiting() > 0);
+        self.visits_behind = if is_behind { self.visits_behind + 1 } else { 0 };
+        self.restore_time += report.restore_time;
+        self.unstored_time += report.restore_time;
+        self.time_this_sweep += report.took;
+        self.turns_this_sweep += report.handlers;
+        if report.handlers > 0 {
+            self.idle_sweeps = 0;
+        }
+    }
+
+    pub(in crate::host) fn note_save_time(&mut self, time: Duration) {
+        self.save_time = time;
+        self.quickest_save = Some(self.quickest_save.map_or(time, |other| other.min(time)));
+    }
+
+    /// If a move let the actor begin another turn, it would have to give that one up too, for ever.
+    pub(in crate::host) fn note_given_up(&mut self) {
+        self.was_given_up = true;
+    }
+
+    /// Whether it gets mail faster than its visits run it.
+    pub(in crate::host) fn is_behind(&self) -> bool {
+        self.visits_behind >= VISITS_TO_FALL_BEHIND
+    }
+
+    /// Whether its next visit may well be long.
+    pub(in crate::host) fn is_slow(&self) -> bool {
+        self.is_behind() || self.slow_visits >= SLOW_VISITS_TO_STOP || self.was_given_up
+    }
+
+    /// Whether saving it takes so long that its players would notice.
+    pub(in crate::host) fn is_slow_to_save(&self) -> bool {
+        self.save_time > LONGEST_OWN_SAVE
+    }
+}

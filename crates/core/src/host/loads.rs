@@ -1,0 +1,51 @@
+//! The load of any range of this node's actors, as a sweep has measured it.
+
+use crate::api::tuning::usage::{HEAVIEST, HOT, LARGE_PART};
+use crate::ids::{ActorId, Range};
+use crate::load::Load;
+
+/// The loads that one sweep has found.
+#[derive(Debug, Default)]
+pub(crate) struct Loads {
+    /// Each awake actor in the order of ids, with the sum of the loads up to it.
+    sums: Vec<(ActorId, Load)>,
+    hot: Vec<(ActorId, Load)>,
+    large: Vec<(ActorId, Load)>,
+}
+
+impl Loads {
+    /// Adds an actor whose id is above all so far.
+    pub(super) fn push(&mut self, id: ActorId, load: Load, capacity: Load) {
+        self.sums.push((id, self.total() + load));
+        if load.cpu >= HOT {
+            rank(&mut self.hot, (id, load), |it| it.cpu);
+        }
+        if load.bytes >= capacity.bytes / LARGE_PART {
+            rank(&mut self.large, (id, load), |it| it.bytes);
+        }
+    }
+
+    pub(crate) fn total(&self) -> Load {
+        self.sum_of_first(self.sums.len())
+    }
+
+    /// The actors that are hot or large, and so worth a move of their own.
+    pub(crate) fn heavy(&self) -> impl Iterator<Item = (ActorId, Load)> {
+        self.hot.iter().chain(&self.large).copied()
+    }
+
+    pub(super) fn within(&self, range: Range) -> Load {
+        let before = self.sums.partition_point(|(id, _)| *id < range.first);
+        let through = self.sums.partition_point(|(id, _)| *id <= range.last);
+        self.sum_of_first(through) - self.sum_of_first(before)
+    }
+
+    fn sum_of_first(&self, count: usize) -> Load {
+        self.sums[..count].last().map(|(_, sum)| *sum).unwrap_or_default()
+    }
+}
+
+fn rank(top: &mut Vec<(ActorId, Load)>, actor: (ActorId, Load), by: fn(Load) -> u64) {
+    top.insert(top.partition_point(|(_, other)| by(*other) >= by(actor.1)), actor);
+    top.truncate(HEAVIEST);
+}

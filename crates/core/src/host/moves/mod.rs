@@ -1,0 +1,115 @@
+//! The owner of moves: the shards that are on their way in, the exports of those on their way out, and
+//! what that asks of each visit.
+
+mod arrival;
+mod exports;
+
+use std::time::Duration;
+
+use self::arrival::Arrival;
+use self::exports::Exports;
+use super::actors::Slot;
+use super::loads::Loads;
+use super::shard::{Gate, Shard, Shards};
+use crate::actor::{Exported, Report, Visit};
+use crate::api::work::Lane;
+use crate::context::Context;
+use crate::ids::{ActorId, Generation, Range};
+use crate::load::Load;
+use crate::range_map::RangeMap;
+use crate::time::Instant;
+
+#[derive(Default)]
+pub(super) struct Moves {
+    arrivals: Vec<Arrival>,
+    newcomers: Vec<Newcomer>,
+    pub(super) exports: Exports,
+    /// For each range that has left this node, the last generation at which this node owned it.
+    pub(super) departed: RangeMap<Generation>,
+}
+
+/// A shard that is too new here to have been measured, with the load that its source found.
+struct Newcomer {
+    range: Range,
+    load: Load,
+    measured_at: Instant,
+}
+
+impl Moves {
+    pub(super) fn begin_arrival(&mut self, range: Range, exported: Exported, checks_states: bool) {
+        self.arrivals.push(Arrival::new(range, exported, checks_states));
+    }
+
+    pub(super) fn end_arrival(&mut self, range: Range) {
+        self.arrivals.retain(|arrival| arrival.range != range);
+    }
+
+    pub(super) fn arrival(&self, id: ActorId) -> Option<&Arrival> {
+        self.arrivals.iter().find(|arrival| arrival.range.contains(id))
+    }
+
+    pub(super) fn arrival_mut(&mut self, id: ActorId) -> Option<&mut Arrival> {
+        self.arrivals.iter_mut().find(|arrival| arrival.range.contains(id))
+    }
+
+    pub(super) fn arriving(&self) -> impl Iterator<Item = Range> {
+        self.arrivals.iter().map(|arrival| arrival.range)
+    }
+
+    /// Whether a move keeps the actor from running turns in `lane`.
+    pub(super) fn stops(&self, shard: &Shard, (id, slot): (ActorId, &Slot), lane: Lane) -> bool {
+        match shard.gate() {
+            Gate::Open => false,
+            Gate::Closing => {
+                let is_slow_to_export = slot.usage.is_slow_to_save() && self.exports.includes(id);
+                lane == Lane::Bulk || slot.usage.is_slow() || is_slow_to_export
+            }
+            Gate::Fenced { .. } | Gate::Handed => true,
+        }
+    }
+
+    /// Adds to a visit what a move needs of it.
+    pub(super) fn equip(&mut self, id: ActorId, slot: &Slot, visit: &mut Visit) {
+        self.arrival_mut(id).into_iter().for_each(|arrival| arrival.equip(id, slot, visit));
+        self.exports.equip(id, slot, visit);
+    }
+
+    pub(super) fn take_report(
+        &mut self,
+        cx: &mut Context,
+        shards: &mut Shards,
+        id: ActorId,
+        report: &mut Report,
+    ) {
+        self.arrival_mut(id).into_iter().for_each(|arrival| arrival.note_followed(id));
+        if self.exports.take_report(id, report)
+            && let Some(copier) = shards.of(id).and_then(Shard::copier_mut)
+        {
+            copier.follow(id, &report.exported);
+            cx.counters.exports += 1;
+        }
+    }
+
+    /// Counts a shard that is about to arrive at the load that it had, until it is measured here.
+    pub(super) fn expect_load(&mut self, range: Range, load: Load) {
+        self.newcomers.retain(|it| !it.range.overlaps(range));
+        self.newcomers.push(Newcomer { range, load, measured_at: Instant::NEVER });
+    }
+
+    /// Measuring a shard that has arrived `takes` this long.
+    pub(super) fn age_newcomers(&mut self, now: Instant, takes: Duration) {
+        for newcomer in &mut self.newcomers {
+            if !self.arrivals.iter().any(|it| it.range.contains(newcomer.range.first)) {
+                newcomer.measured_at = newcomer.measured_at.min(now + takes);
+            }
+        }
+        self.newcomers.retain(|it| now < it.measured_at);
+    }
+
+    /// The load in `range`: as `measured`, but for the newcomers.
+    pub(super) fn load_in(&self, range: Range, measured: &Loads) -> Load {
+        let newcomers = self.newcomers.iter().filter(|it| range.contains(it.range.first));
+        let unmeasured = newcomers.map(|it| it.load - measured.within(it.range));
+        unmeasured.fold(measured.within(range), |sum, load| sum + load)
+    }
+}

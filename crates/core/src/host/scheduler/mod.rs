@@ -1,0 +1,162 @@
+//! The owner of the workers' time: which ready actor is visited next, in which lane, and the visits
+//! under way.
+
+mod lanes;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use self::lanes::LaneQueue;
+use super::actors::{Actors, Slot, State, Usage};
+use super::parts::Parts;
+use crate::actor::{Chores, Visit};
+use crate::api::tuning::turns::{FEW_ENTRY_BYTES, LARGE_BYTES, SHORTEST_VISIT, SLICE, SLOW_TURN};
+use crate::api::work::{JobId, Lane};
+use crate::context::Context;
+use crate::ids::{ActorId, Range};
+use crate::jobs::JobResult;
+use crate::time::Instant;
+
+#[derive(Default)]
+pub(super) struct Scheduler {
+    lanes: [LaneQueue; Lane::ALL.len()],
+    running: BTreeMap<JobId, Running>,
+    /// The actors that have postponed messages.
+    postponed: BTreeSet<ActorId>,
+}
+
+/// A visit under way.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Running {
+    pub(super) actor: ActorId,
+    pub(super) lane: Lane,
+    pub(super) since: Instant,
+    /// If not, it only saves or follows its actor.
+    pub(super) runs_turns: bool,
+    expected: Duration,
+}
+
+impl Scheduler {
+    /// Puts the actors that have become ready into their lanes.
+    pub(super) fn queue_ready(
+        &mut self,
+        actors: &mut Actors,
+        is_arriving: impl Fn(ActorId) -> bool,
+    ) {
+        actors.take_ready(|id, slot| match is_arriving(id) {
+            true => self.lanes[lane_for(slot) as usize].push_arriving(id),
+            false => self.queue(id, slot),
+        });
+    }
+
+    fn queue(&mut self, id: ActorId, slot: &Slot) {
+        let lane = lane_for(slot) as usize;
+        self.lanes[lane].push(id, slot.usage.virtual_ends[lane]);
+    }
+
+    /// The ready actor that is next in `lane`, if the workers have room for it.
+    pub(super) fn next(
+        &mut self,
+        actors: &mut Actors,
+        lane: Lane,
+        workers: usize,
+    ) -> Option<ActorId> {
+        loop {
+            let (id, start) = self.lanes[lane as usize].pop(workers)?;
+            let Some(slot) = actors.get_mut(id).filter(|it| it.state() == State::Ready) else {
+                continue;
+            };
+            slot.usage.virtual_ends[lane as usize] = start;
+            if !slot.chores.export || lane == lane_for(slot) {
+                return Some(id);
+            }
+            // It was queued before it had that to do.
+            self.queue(id, slot);
+        }
+    }
+
+    pub(super) fn begin(
+        &mut self,
+        cx: &mut Context,
+        (actor, usage): (ActorId, &Usage),
+        lane: Lane,
+        visit: Visit,
+    ) {
+        let (since, runs_turns) = (cx.now.instant, visit.lease.is_some());
+        let least = if lane == Lane::Quick { SHORTEST_VISIT } else { SLICE };
+        let expected = usage.last_visit.clamp(least, SLICE);
+        let job = cx.spawn_expecting(lane, expected, move |worker| {
+            JobResult::Visit(Box::new(visit.run(worker)))
+        });
+        self.lanes[lane as usize].handed_out += expected;
+        self.running.insert(job, Running { actor, lane, since, runs_turns, expected });
+    }
+
+    /// Returns whose visit it was, unless that was given up before.
+    pub(super) fn end(&mut self, job: JobId) -> Option<Running> {
+        let running = self.running.remove(&job)?;
+        self.lanes[running.lane as usize].handed_out -= running.expected;
+        Some(running)
+    }
+
+    /// Gives the share of a visit to others, while it goes on.
+    pub(super) fn release(&mut self, job: JobId) {
+        if let Some(running) = self.running.get_mut(&job) {
+            self.lanes[running.lane as usize].handed_out -= std::mem::take(&mut running.expected);
+        }
+    }
+
+    pub(super) fn note_postponed(&mut self, id: ActorId) {
+        self.postponed.insert(id);
+    }
+
+    /// Has some actors try their postponed messages again. Starting anywhere gives each the same chance.
+    pub(super) fn resume_postponed(&mut self, Parts { cx, actors, shards, .. }: &mut Parts) {
+        if self.postponed.is_empty() {
+            return;
+        }
+        let (start, most) = (ActorId(cx.random.u128(..)), cx.config.tuning.turns.resumed_per_tick);
+        let in_turn = self.postponed.range(start..).chain(self.postponed.range(..start));
+        for id in in_turn.take(most).copied().collect::<Vec<_>>() {
+            self.postponed.remove(&id);
+            actors.get_mut(id).into_iter().for_each(|slot| slot.chores.resume_postponed = true);
+            actors.look_ahead(cx, shards, id);
+        }
+    }
+
+    pub(super) fn running_in(&self, range: Range) -> impl Iterator<Item = (JobId, Running)> {
+        let inside = self.running.iter().filter(move |(_, it)| range.contains(it.actor));
+        inside.map(|(job, running)| (*job, *running))
+    }
+
+    /// Whether results are due within a moment.
+    pub(super) fn expects_results(&self) -> bool {
+        !self.lanes[Lane::Quick as usize].handed_out.is_zero()
+    }
+
+    /// The actors that are in a lane or on a worker.
+    pub(super) fn waiting(&self) -> impl Iterator<Item = ActorId> {
+        let ready = self.lanes.iter().flat_map(LaneQueue::waiting);
+        ready.chain(self.running.values().map(|running| running.actor))
+    }
+}
+
+fn lane_for(slot: &Slot) -> Lane {
+    let actor = slot.actor.as_deref();
+    let Chores { snapshot, export, .. } = slot.chores;
+    let restores = slot.remedy.is_some() || actor.is_none_or(|it| it.needs_replay());
+    let saves = export || (snapshot && actor.is_some_and(|it| it.is_ahead()));
+    let loads = restores || actor.is_some_and(|it| !it.is_loaded());
+
+    if (loads && slot.image.bytes() > LARGE_BYTES) || (saves && slot.usage.is_slow_to_save()) {
+        Lane::Bulk
+    } else if slot.usage.slowness > SLOW_TURN
+        || slot.usage.is_behind()
+        || (restores && slot.image.entry_bytes() > FEW_ENTRY_BYTES)
+        || (!slot.followed.is_empty() && slot.usage.last_visit > SLICE)
+    {
+        Lane::Slow
+    } else {
+        Lane::Quick
+    }
+}

@@ -1,0 +1,45 @@
+//! Lets idle actors leave memory.
+
+use super::Storage;
+use crate::api::tuning::snapshots::WAKE_EARLY;
+use crate::context::Context;
+use crate::host::actors::{Slot, Stay};
+use crate::host::parts::Parts;
+use crate::ids::ActorId;
+use crate::stored::{Place, Wake};
+
+impl Slot {
+    /// When the actor would have to wake if it slept now, or `None` if it must stay awake.
+    pub(super) fn wake_if_asleep(&self, cx: &Context) -> Option<Wake> {
+        if let Stay::Asleep(wake) = self.stay {
+            return Some(wake);
+        }
+        let actor = self.idle_actor().filter(|it| it.is_at_rest() && !self.has_work())?;
+        let too_soon = cx.after(cx.config.sleep_after / 4 + WAKE_EARLY);
+        actor.alarm(cx.now).is_none_or(|(_, rings)| rings > too_soon).then(|| actor.wake(cx.now))
+    }
+
+    /// The actor's place in the object store, if it could go to sleep without another upload.
+    pub(in crate::host) fn place_to_sleep(&self, cx: &Context) -> Option<Place> {
+        let is_bare = self.actor.as_ref().is_none_or(|actor| actor.has_bare_image());
+        let first = self.image.only_extent().filter(|_| is_bare)?;
+        Some(Place { first, more: Vec::new(), wake: self.wake_if_asleep(cx)? })
+    }
+}
+
+impl Storage {
+    /// Takes an idle actor one step towards sleep: a bare snapshot, its upload, and out of memory.
+    pub(in crate::host) fn put_to_sleep(&mut self, parts: &mut Parts, id: ActorId) {
+        let Some(slot) = parts.actors.get_mut(id) else { return };
+        if let Some(place) = slot.place_to_sleep(parts.cx) {
+            parts.cx.discard(self.remove_slot(parts.actors, id));
+            self.log_place(parts, id, place);
+            parts.cx.counters.sleeps += 1;
+        } else if slot.wake_if_asleep(parts.cx).is_some()
+            && let Some(actor) = &slot.actor
+            && !(actor.has_bare_image() && slot.image.is_new())
+        {
+            slot.chores.snapshot = true;
+        }
+    }
+}
