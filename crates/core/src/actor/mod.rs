@@ -142,13 +142,13 @@ impl Actor {
 
     /// Whether its image still holds state from before the actor last ended, which only a new
     /// snapshot erases.
-    pub(crate) fn has_past_life(&self) -> bool {
-        self.runtime.has_past_life
+    pub(crate) fn holds_ended_state(&self) -> bool {
+        self.runtime.holds_ended_state
     }
 
     /// Notes that its last snapshot has replaced all of its image.
-    pub(crate) fn forget_past_life(&mut self) {
-        self.runtime.has_past_life = false;
+    pub(crate) fn forget_ended_state(&mut self) {
+        self.runtime.holds_ended_state = false;
     }
 
     /// Whether its next visit needs its image, to rebuild the state from.
@@ -225,7 +225,7 @@ impl Actor {
     /// Whether the actor can sleep as its image is now. Waking must then need no replay and repeat
     /// no goodbye, and the image must hold no state from before the actor last ended.
     pub(crate) fn has_bare_image(&self) -> bool {
-        !self.is_ahead() && !self.runtime.letters.ended_a_stream && !self.has_past_life()
+        !self.is_ahead() && !self.runtime.letters.ended_a_stream && !self.holds_ended_state()
     }
 
     pub(crate) fn has_unacked_letters(&self) -> bool {

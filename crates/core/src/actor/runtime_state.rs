@@ -64,7 +64,7 @@ pub(crate) struct RuntimeState {
     pub(super) is_interrupted: bool,
     /// Whether the actor has ended since its image's snapshot.
     #[serde(skip)]
-    pub(super) has_past_life: bool,
+    pub(super) holds_ended_state: bool,
     /// The asks that a later turn is to answer, each with its deadline.
     deferred: BTreeMap<AskId, Box<(WallTime, Asker)>>,
     pub(super) parking: Parking,
@@ -104,7 +104,7 @@ impl RuntimeState {
             schedule: BTreeSet::new(),
             effects: BTreeMap::new(),
             is_interrupted: false,
-            has_past_life: false,
+            holds_ended_state: false,
             deferred: BTreeMap::new(),
             parking: Parking::default(),
             parked_letter_timeout: Duration::ZERO,
@@ -268,7 +268,7 @@ impl RuntimeState {
                 sink.out.push(Outgoing::Effect { actor, address, effect, work });
             }
             Output::End => {
-                (self.started, self.has_past_life) = (false, true);
+                (self.started, self.holds_ended_state) = (false, true);
                 while let Some((&ask, _)) = self.deferred.first_key_value() {
                     self.answer_deferred(ask, || Err(ended_unanswered()), sink);
                 }

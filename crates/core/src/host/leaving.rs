@@ -26,15 +26,15 @@ impl Host {
     }
 
     /// The replayed actors in `range` whose turns cost clearly more than saving them does.
-    pub(crate) fn dear_to_replay(&self, range: Range) -> BTreeSet<ActorId> {
-        let is_dear = |Slot { usage, address, .. }: &Slot| {
+    pub(crate) fn slow_to_replay(&self, range: Range) -> BTreeSet<ActorId> {
+        let is_slow = |Slot { usage, address, .. }: &Slot| {
             // An actor that has never been saved may be of any size.
             let is_quick_to_save = !usage.save_time.is_zero() && !usage.is_slow_to_save();
             is_quick_to_save
                 && usage.slowness > COST_OF_A_TURN.max(usage.save_time * SAVES_IN_AN_EXPORT)
                 && address.as_ref().is_some_and(|it| self.setup.game.replays(it))
         };
-        self.actors.within(range).filter(|(_, slot)| is_dear(slot)).map(|(id, _)| id).collect()
+        self.actors.within(range).filter(|(_, slot)| is_slow(slot)).map(|(id, _)| id).collect()
     }
 
     pub(crate) fn begin_copy(&mut self, range: Range) {

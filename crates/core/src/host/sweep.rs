@@ -10,7 +10,7 @@ use super::actors::Stay;
 use super::loads::Loads;
 use crate::api::config::Config;
 use crate::api::tuning::actors::{
-    DEAR_SAVE, LEAST_SWEEPS_TO_EXPIRE, LONGEST_SWEEP, TURNS_TO_JUDGE,
+    LEAST_SWEEPS_TO_EXPIRE, LONGEST_SWEEP, SAVE_TO_WARN_OF, TURNS_TO_JUDGE,
 };
 use crate::api::tuning::liveness::TICK;
 use crate::api::tuning::turns::COST_OF_A_TURN;
@@ -30,7 +30,7 @@ pub(crate) struct Census {
     /// The busiest actors, each with its turns per second, in descending order.
     pub(crate) hottest: Vec<(Address, u64)>,
     /// The actor that spends most on saves after turns, with the time of one, if that is long.
-    pub(crate) dearest: Option<(Address, Duration)>,
+    pub(crate) slowest_to_save: Option<(Address, Duration)>,
 }
 
 #[derive(Default)]
@@ -91,7 +91,7 @@ impl Host {
 
     fn end_sweep(&mut self, cx: &mut Context, log: &mut Log) {
         let last = std::mem::replace(&mut self.census, std::mem::take(&mut self.sweep.census));
-        if let Some(warning) = self.dear_save().filter(|_| last.dearest.is_none()) {
+        if let Some(warning) = self.slow_save().filter(|_| last.slowest_to_save.is_none()) {
             cx.warn(warning);
         }
         if log.is_open() && self.census.loads.total() != last.loads.total() {
@@ -109,8 +109,8 @@ impl Host {
         log.append(&Record::Loads(Profile::new(loads, self.census.loads.heavy())));
     }
 
-    pub(crate) fn dear_save(&self) -> Option<Warning> {
-        let (actor, time) = self.census.dearest.clone()?;
+    pub(crate) fn slow_save(&self) -> Option<Warning> {
+        let (actor, time) = self.census.slowest_to_save.clone()?;
         Some(Warning::SlowSave { actor, time })
     }
 
@@ -131,11 +131,11 @@ impl Host {
             census.hottest.insert(rank, (address.clone(), rate));
             census.hottest.truncate(HOTTEST);
         }
-        if time > census.dearest.as_ref().map_or(DEAR_SAVE, |(_, other)| *other)
+        if time > census.slowest_to_save.as_ref().map_or(SAVE_TO_WARN_OF, |(_, other)| *other)
             && turns >= TURNS_TO_JUDGE
             && !self.setup.game.replays(address)
         {
-            census.dearest = Some((address.clone(), time));
+            census.slowest_to_save = Some((address.clone(), time));
         }
     }
 
@@ -166,7 +166,7 @@ impl Host {
         };
         let actor = slot.actor.as_deref();
         slot.chores.sweep |= actor.is_none_or(|it| it.has_anything_to_age());
-        slot.chores.snapshot |= self.shards.is_at_home(id) && slot.has_past_life;
+        slot.chores.snapshot |= self.shards.is_at_home(id) && slot.holds_ended_state;
         slot.chores.rest |=
             is_idle && (slot.chores.sweep || actor.is_some_and(|it| it.is_loaded()));
         self.actors.look_ahead(cx, &self.shards, id);

@@ -48,7 +48,7 @@ pub(crate) struct Holdings {
 
 /// A token bucket. Its rates are for a second.
 #[derive(Debug, Default)]
-struct Meter {
+struct Bucket {
     top: f64,
     floor: f64,
     burst: f64,
@@ -58,7 +58,7 @@ struct Meter {
 
 #[derive(Debug)]
 pub(crate) struct Pace {
-    meters: [Meter; 3],
+    buckets: [Bucket; 3],
     halvings: u32,
     /// Among how many drains the gentle pace is shared.
     sharers: f64,
@@ -75,9 +75,9 @@ impl Pace {
             0.0,
             config.tuning.drains.clients_per_second.into(),
         ];
-        let meters = tops.map(|top| Meter { top, ..Meter::default() });
+        let buckets = tops.map(|top| Bucket { top, ..Bucket::default() });
         Self {
-            meters,
+            buckets,
             halvings: FIRST_HALVINGS,
             sharers: 1.0,
             is_timed: false,
@@ -93,22 +93,22 @@ impl Pace {
         urgency: Urgency,
     ) -> Result<(), Instant> {
         let rate = self.rate(work, urgency);
-        let meter = &mut self.meters[work as usize];
-        let earned = now.since(std::mem::replace(&mut meter.refilled, now)).as_secs_f64() * rate;
-        meter.credit = meter.burst.min(meter.credit + earned);
-        if meter.credit >= 0.0 {
+        let bucket = &mut self.buckets[work as usize];
+        let earned = now.since(std::mem::replace(&mut bucket.refilled, now)).as_secs_f64() * rate;
+        bucket.credit = bucket.burst.min(bucket.credit + earned);
+        if bucket.credit >= 0.0 {
             return Ok(());
         }
         if urgency <= Urgency::Awaited {
             self.idle_ticks = 0;
         }
-        let wait = (-meter.credit / rate).min(1.0);
+        let wait = (-bucket.credit / rate).min(1.0);
         Err(now + Duration::from_secs_f64(wait) + Duration::from_micros(10))
     }
 
     /// How much of this work may be done in a second just now.
     pub(crate) fn rate(&self, work: Work, urgency: Urgency) -> f64 {
-        let Meter { top, floor, .. } = self.meters[work as usize];
+        let Bucket { top, floor, .. } = self.buckets[work as usize];
         let gentle = |halvings: u32| top / f64::from(1 << halvings);
         floor.max(match urgency {
             Urgency::Repair => gentle(self.halvings),
@@ -120,11 +120,11 @@ impl Pace {
 
     /// Takes work that was done from its budget. Work that came to nothing is given back.
     pub(crate) fn spend(&mut self, work: Work, amount: f64) {
-        let meter = &mut self.meters[work as usize];
-        meter.credit -= amount;
+        let bucket = &mut self.buckets[work as usize];
+        bucket.credit -= amount;
         if work == Work::Bytes {
             // While players wait, bytes go regardless of the pace, and later ones needn't pay for that.
-            meter.credit = meter.credit.max(-2.0 * BURST_BYTES);
+            bucket.credit = bucket.credit.max(-2.0 * BURST_BYTES);
         }
     }
 
@@ -137,7 +137,7 @@ impl Pace {
         now: Instant,
     ) {
         // The last shard may have next to no share, and still waits until the one before is paid for.
-        let share = left.share.max(0.0) - self.meters[Work::Shards as usize].credit.min(0.0);
+        let share = left.share.max(0.0) - self.buckets[Work::Shards as usize].credit.min(0.0);
         let all = [
             (Work::Bytes, left.bytes as f64),
             (Work::Shards, share),
@@ -147,21 +147,22 @@ impl Pace {
             drain.is_some_and(|(it, _)| it.time_left(now).is_some_and(|left| !left.is_zero()));
         for (work, left) in all {
             let time = drain.and_then(|(deadline, _)| deadline.time_for(&config.tuning, work, now));
-            let meter = &mut self.meters[work as usize];
+            let bucket = &mut self.buckets[work as usize];
             // Nothing drives the clients of a node that stays.
             let is_driven = work == Work::Bytes || drain.is_some();
             let needed =
                 if is_driven { left / time.unwrap_or(LONGEST_COPY).as_secs_f64() } else { 0.0 };
             // A floor that fell with what is left would draw the last of it out to the very end.
-            meter.floor = if is_timed && self.is_timed { meter.floor.max(needed) } else { needed };
+            bucket.floor =
+                if is_timed && self.is_timed { bucket.floor.max(needed) } else { needed };
             // A loop that comes round late must be able to make up for that.
-            meter.burst = meter.floor * pressure.peak().as_secs_f64();
+            bucket.burst = bucket.floor * pressure.peak().as_secs_f64();
         }
         self.is_timed = is_timed;
-        let [bytes, shards, _] = &mut self.meters;
+        let [bytes, shards, _] = &mut self.buckets;
         (bytes.floor, bytes.burst) = (bytes.floor.max(LEAST_BYTES_PER_SECOND), BURST_BYTES);
         if drain.is_none() {
-            *shards = Meter::default();
+            *shards = Bucket::default();
         }
         // What a drain has moved already is still part of its work.
         shards.top = shards.top.max(share.max(LEAST_SHARE) / QUICKEST_DRAIN.as_secs_f64());

@@ -1,4 +1,4 @@
-//! A room with dear turns. What its handlers do to its state is deterministic.
+//! A room with slow turns. What its handlers do to its state is deterministic.
 
 use std::{
     path::PathBuf,

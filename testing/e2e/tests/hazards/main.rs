@@ -23,10 +23,10 @@ mod absent_members;
 #[path = "../operator/command.rs"]
 #[allow(dead_code, reason = "the operator's tests use the rest")]
 mod command;
-mod dear_turns;
 mod effects;
 mod large_states;
 mod ordinary_rust;
+mod slow_turns;
 mod stopped_receivers;
 mod support;
 mod versions;

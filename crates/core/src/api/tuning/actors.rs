@@ -28,6 +28,6 @@ pub(crate) const LONGEST_SWEEP: Duration = secs(5);
 /// Sweeps are shorter if a session would otherwise expire after fewer than this many.
 pub(crate) const LEAST_SWEEPS_TO_EXPIRE: u32 = 8;
 /// An actor that is saved after each turn is named in a warning if a save takes longer than this.
-pub(crate) const DEAR_SAVE: Duration = ms(1);
+pub(crate) const SAVE_TO_WARN_OF: Duration = ms(1);
 /// That takes this many turns, since one slow save may only mean that its thread waited for a core.
 pub(crate) const TURNS_TO_JUDGE: u32 = 3;

@@ -110,7 +110,7 @@ impl Departure {
         let exported = if shard.replay_failed() || version != Some(cx.me.game_version) {
             Exported::All
         } else {
-            Exported::Only(host.dear_to_replay(range))
+            Exported::Only(host.slow_to_replay(range))
         };
         let (record, purpose) = (shard.record(), plan.purpose);
         let (actors, halted) = (host.awake_in(range), host.stopped_in(range));

@@ -203,7 +203,7 @@ impl Actors {
         slot.address.get_or_insert_with(|| actor.address().clone());
         slot.usage.note_save_time(actor.save_time());
         slot.is_logged = actor.is_logged();
-        slot.has_past_life = actor.has_past_life() && actor.halt().is_none();
+        slot.holds_ended_state = actor.holds_ended_state() && actor.halt().is_none();
         slot.actor = Some(actor);
     }
 

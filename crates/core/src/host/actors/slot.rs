@@ -29,8 +29,8 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) chores: Chores,
     /// What an operator has ordered, until a visit has done it.
     pub(in crate::host) remedy: Option<Remedy>,
-    /// A copy of [`Actor::has_past_life`], because a busy actor is usually with a worker.
-    pub(in crate::host) has_past_life: bool,
+    /// A copy of [`Actor::holds_ended_state`], because a busy actor is usually with a worker.
+    pub(in crate::host) holds_ended_state: bool,
     /// The batch with its last entries, which its outputs wait for.
     pub(in crate::host) last_batch: Index,
     /// When its next timer is due by its own clock, and when that is on the agenda.
@@ -85,7 +85,7 @@ impl Slot {
             followed: Vec::new(),
             chores: Chores::default(),
             remedy: None,
-            has_past_life: false,
+            holds_ended_state: false,
             last_batch: Index::default(),
             alarm: None,
             dirty_for: None,

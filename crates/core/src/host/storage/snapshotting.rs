@@ -39,8 +39,8 @@ impl Storage {
         let covered = slot.image.entry_bytes();
         if let Some(snapshot) = report.snapshot.take() {
             slot.twin = if slot.twin == Twin::Failed { Twin::Failed } else { Twin::None };
-            (slot.usage.restore_time, slot.has_past_life) = (Duration::ZERO, false);
-            slot.actor.iter_mut().for_each(|actor| actor.forget_past_life());
+            (slot.usage.restore_time, slot.holds_ended_state) = (Duration::ZERO, false);
+            slot.actor.iter_mut().for_each(|actor| actor.forget_ended_state());
             self.rebase(cx, (id, slot), snapshot, covered);
         } else if let Some((runtime, image)) =
             report.runtime.take().and_then(|it| Some((it, slot.image.contents()?)))
@@ -58,8 +58,8 @@ impl Storage {
         } else if let Some(actor) = slot.actor.as_ref().filter(|it| it.halt().is_none())
             && is_due_a_snapshot(slot, actor.save_time())
         {
-            let is_dear = actor.is_ahead() && actor.save_time() > LONGEST_OWN_SAVE;
-            if is_dear && matches!(slot.twin, Twin::None | Twin::Wanted) {
+            let is_slow = actor.is_ahead() && actor.save_time() > LONGEST_OWN_SAVE;
+            if is_slow && matches!(slot.twin, Twin::None | Twin::Wanted) {
                 (slot.chores.runtime, slot.twin) = (true, Twin::Wanted);
             } else {
                 slot.chores.snapshot = true;

@@ -15,8 +15,8 @@ use decant_harness::{check, cluster::Cluster, crowd::Crowd, eventually, stage::L
 use crate::support::{await_no_problems, check_restarts, start, status_names, without_restarts};
 
 for_both_kinds!(
-    a_panic_after_many_dear_turns_fails_one_message,
-    a_recovery_after_many_dear_turns_replays_few_of_them,
+    a_panic_after_many_slow_turns_fails_one_message,
+    a_recovery_after_many_slow_turns_replays_few_of_them,
     a_logged_turn_that_is_too_slow_to_replay_restarts_no_node,
     a_logged_turn_that_aborts_in_a_replay_restarts_one_node_at_most,
 );
@@ -43,7 +43,7 @@ fn check_replay<const R: bool>(trace: &Path, fault: impl FnOnce() -> Result<()>)
     check!(again <= if R { 1500 } else { 0 }, "{again} turns of a millisecond ran again")
 }
 
-fn a_panic_after_many_dear_turns_fails_one_message<const R: bool>() -> Result<()> {
+fn a_panic_after_many_slow_turns_fails_one_message<const R: bool>() -> Result<()> {
     let (stage, trace) = (start(5)?, tempfile::NamedTempFile::new()?);
     let crowd = Crowd::start(&stage)?;
     let line = play_many_steps::<R>(&stage, trace.path())?;
@@ -58,7 +58,7 @@ fn a_panic_after_many_dear_turns_fails_one_message<const R: bool>() -> Result<()
     without_restarts(&stage, || crowd.finish_undisturbed())
 }
 
-fn a_recovery_after_many_dear_turns_replays_few_of_them<const R: bool>() -> Result<()> {
+fn a_recovery_after_many_slow_turns_replays_few_of_them<const R: bool>() -> Result<()> {
     let (stage, trace) = (start(5)?, tempfile::NamedTempFile::new()?);
     let crowd = Crowd::start(&stage)?;
     let line = play_many_steps::<R>(&stage, trace.path())?;
