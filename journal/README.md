@@ -104,6 +104,7 @@ The older entries use words that the code and the documents have since replaced.
 | strain | pressure |
 | ration | resend limiter |
 | relief | moving a hot actor off a busy node |
+| dear | slow, or costly |
 | spell | `TrueSince` |
 | tally; book, books | totals; a load generator's shared records |
 | ledger | an actor's runtime state; in the lab, a conversation; in the embedded directory, the keyspace |

@@ -45,7 +45,7 @@ bytes, and in its log entries. While 400,000 players were created on four nodes,
 they went to sleep. The pages in use were never more than 25 MB above that, so fragmentation was small at this size. We didn't repeat
 this at full size, and so don't know how much of the 694 MB it was.
 
-Now an idle actor sleeps early once 32 MB of others have become idle after it (`host/crowding.rs`). It is first cut down to one snapshot,
+Now an idle actor sleeps early once 32 MB of others have become idle after it (`host/storage/crowding.rs`). It is first cut down to one snapshot,
 and a checkpoint comes as soon as 32 MB wait for one. If 64 MB wait, new and sleeping actors are held back until the store catches up.
 Without that last rule, a story in the simulator with a slow store had idle actors pile up.
 

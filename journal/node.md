@@ -7,7 +7,7 @@ All figures are from one 32-core machine that was busy with other work (load ave
 ## One thread for the protocol
 
 A message costs more in system calls and wake-ups than in our code. So one thread reads what is ready, runs turns for a
-bounded time (500 µs then; `budget.rs` has today's), and writes once to each socket. Other threads wake it only if it sleeps. Deadlines use a timerfd, since
+bounded time (500 µs then), and writes once to each socket. Other threads wake it only if it sleeps. Deadlines use a timerfd, since
 `epoll_wait` rounds up to a millisecond, and the timer is set again only for an earlier deadline. A shared runtime and a
 thread for each core were not built, so this is reasoned and not compared. The clients' sockets later got a thread of their
 own, in `crates/node/src/clients`; the figures below are from before that.

@@ -32,7 +32,7 @@ batched: 172,000 writes between nodes a second, at about 40 µs each with their 
 quiet p99 was 100 ms on 32 cores and 470 on 26. So a drain has about five cores to spend, and one that takes more doesn't just slow
 down. It feeds itself, through resends, give-backs and reconnects.
 
-**So drains must share** (`cluster/exodus.rs`). Each node sees in its view how many are draining, and needs no word from the others:
+**So drains must share** (what is left of this is in `cluster/drains.rs`). Each node sees in its view how many are draining, and needs no word from the others:
 
 - It waits until the orders stop coming. Before, doors and logs moved to nodes that were about to drain: 118,000 sockets for 100,000.
 - It starts at its own moment, and picks among the emptiest targets at random.
