@@ -34,7 +34,7 @@ impl Storage {
         parts.cx.send(from, Traffic::Garbage(answer));
     }
 
-    pub(in crate::host) fn tick(&mut self, parts: &Parts) {
+    pub(in crate::host) fn tick(&mut self, parts: &mut Parts) {
         self.retire_released(parts.log);
         self.forget_retired(parts);
     }
