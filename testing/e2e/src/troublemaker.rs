@@ -9,6 +9,7 @@ use std::{
 };
 
 use decant::{Actor, Context, Game, Handle, Inbox, Job, message};
+use decant_harness::clock::burn;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::Error};
 
 /// It is replayed if `R` is true, and else saved after each turn.
@@ -146,9 +147,14 @@ messages! {
         let _ = fs::write(marker, "");
         (0..50).for_each(|_| thread::sleep(Duration::from_millis(10)));
     };
-    // Takes half of a worker's time for ever, in five turns a second.
+    // Takes half a core for ever, in five turns a second.
     Ponder "ponder" (bool) |_, has_begun, cx| match has_begun {
         false => _ = cx.every(Duration::from_millis(200), Ponder(true)),
+        true => burn(Duration::from_millis(100)),
+    };
+    // Takes as long, but no CPU time.
+    Doze "doze" (bool) |_, has_begun, cx| match has_begun {
+        false => _ = cx.every(Duration::from_millis(200), Doze(true)),
         true => thread::sleep(Duration::from_millis(100)),
     };
     BlockingEffect "blocking_effect" (()) |_, (), cx| _ = cx.effect(Work::Block);

@@ -81,3 +81,17 @@ mod tests {
         assert_eq!(String::from_utf8_lossy(&child.stdout).trim(), boot().0.to_string());
     }
 }
+
+/// Uses this much of the thread's own CPU time, so that a thread that is kept waiting for a core
+/// gets no work done meanwhile. The clock only decides how long a turn takes, not what it does.
+pub fn burn(cpu: Duration) {
+    let used = || {
+        Duration::from(
+            clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).expect("Linux has this clock"),
+        )
+    };
+    let until = used() + cpu;
+    while used() < until {
+        (0..32).for_each(|_| std::hint::spin_loop());
+    }
+}

@@ -118,7 +118,7 @@ impl Host {
         let Some(slot) = self.actors.get_mut(id) else { return };
         let census = &mut self.sweep.census;
         let turns = std::mem::take(&mut slot.usage.turns_this_sweep);
-        let time = std::mem::take(&mut slot.usage.time_this_sweep) + COST_OF_A_TURN * turns;
+        let time = std::mem::take(&mut slot.usage.cpu_this_sweep) + COST_OF_A_TURN * turns;
         let cpu = time.div_f64(self.sweep.span.max(TICK).as_secs_f64()).as_micros() as u64;
         let load = Load { cpu, bytes: slot.image.bytes() as u64 };
         census.loads.push(id, load, Load::capacity(&cx.config));

@@ -7,7 +7,7 @@ use decant::{Actor, Ref};
 use decant_core::api::operator::Command;
 use decant_core::ids::Range;
 use decant_e2e::hazards::arena::{Arena, Play};
-use decant_e2e::troublemaker::{Counter, Ponder};
+use decant_e2e::troublemaker::{Counter, Doze, Ponder};
 use decant_harness::cluster::{Cluster, NetworkKind, Plan};
 
 use crate::support::{Crowd, Line, RawClient, Stage, actor_on, eventually, plan, plan_of, replace};
@@ -16,8 +16,11 @@ use crate::support::{Crowd, Line, RawClient, Stage, actor_on, eventually, plan, 
 const NO_REBALANCING: &str = "protocol.rebalance=false";
 
 /// Puts two rooms of half a core on `n1`, and one on each of the next three nodes. Then has `leave`
-/// empty `n1`, whose rooms must go to the two idle nodes.
+/// empty `n1`, whose rooms must go to the two idle nodes. On one of those, turns are as slow but only wait.
 fn slow_rooms_go_where_they_fit(stage: &Stage, leave: impl FnOnce() -> Result<()>) -> Result<()> {
+    let dozer = Counter::at("f");
+    stage.move_actor(dozer.address(), "n5", Duration::ZERO)?;
+    stage.player("ann", &dozer)?.ask(Doze(false))?;
     let rooms = ["a", "b", "c", "d", "e"].map(Counter::at);
     let homes = ["n1", "n1", "n2", "n3", "n4"];
     for (room, node) in rooms.iter().zip(homes) {
@@ -26,6 +29,7 @@ fn slow_rooms_go_where_they_fit(stage: &Stage, leave: impl FnOnce() -> Result<()
     }
     eventually(|| {
         let loads: Vec<_> = stage.statuses().iter().map(|status| status.cpu).collect();
+        ensure!(loads[4] < 0.25, "waiting counts as CPU time: {loads:?}");
         check!(loads[0] > 0.9 && loads[1..4].iter().all(|cpu| *cpu > 0.45), "{loads:?}")
     })?;
 

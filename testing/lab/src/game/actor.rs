@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use decant::{Actor, Context, Handle, Inbox, Message, SessionId};
-use nix::time::{ClockId, clock_gettime};
+use decant_harness::clock::burn;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -172,19 +172,5 @@ where
     match to.kind() {
         Kind::Player => cx.tell(&to.actor::<Player>(), message).expect("the receiver keeps up"),
         Kind::Room => cx.tell(&to.actor::<Room>(), message).expect("the receiver keeps up"),
-    }
-}
-
-/// Uses this much of the thread's own CPU time, so that a thread that is kept waiting for a core
-/// gets no work done meanwhile. The clock only decides how long a turn takes, not what it does.
-fn burn(cpu: Duration) {
-    let used = || {
-        Duration::from(
-            clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).expect("Linux has this clock"),
-        )
-    };
-    let until = used() + cpu;
-    while used() < until {
-        (0..32).for_each(|_| std::hint::spin_loop());
     }
 }

@@ -27,7 +27,8 @@ pub(in crate::host) struct Usage {
     pub(in crate::host) restore_time: Duration,
     pub(in crate::host) unstored_time: Duration,
     pub(in crate::host) turns_this_sweep: u32,
-    pub(in crate::host) time_this_sweep: Duration,
+    /// Placement goes by this. By the wall clock, all actors of a starved node would look hot.
+    pub(in crate::host) cpu_this_sweep: Duration,
     pub(in crate::host) idle_sweeps: u32,
     /// How many of its last entries in a row did nothing but age its absent sessions.
     pub(in crate::host) ageings: u32,
@@ -48,7 +49,7 @@ impl Usage {
         self.visits_behind = if is_behind { self.visits_behind + 1 } else { 0 };
         self.restore_time += report.restore_time;
         self.unstored_time += report.restore_time;
-        self.time_this_sweep += report.took;
+        self.cpu_this_sweep += report.cpu_time;
         self.turns_this_sweep += report.handlers;
         if report.handlers > 0 {
             self.idle_sweeps = 0;
