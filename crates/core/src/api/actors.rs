@@ -162,7 +162,7 @@ pub enum Condition {
     Asleep,
     /// It is a tombstone: it has no state, and keeps its counters until no resend can come.
     Ended,
-    /// It has turns that only another version of the game may replay.
+    /// Only another build of the game can read its state, or may replay its last turns.
     Waiting,
     /// It runs no turn until an operator steps in.
     Halted,

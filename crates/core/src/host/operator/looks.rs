@@ -10,7 +10,7 @@ use crate::actor::{ADDRESS_BYTES, address_in, inspect};
 use crate::api::actors::{
     ActorContents, ActorDetails, ActorName, ActorPage, ActorSummary, Condition, ListRequest,
 };
-use crate::api::errors::{DataError, Halt};
+use crate::api::errors::DataError;
 use crate::api::operator::{Refusal, Reply, Ticket};
 use crate::api::tuning::operator::{ACTOR_COMMAND_TIMEOUT, PAGE_ACTORS};
 use crate::api::work::Lane;
@@ -122,8 +122,8 @@ impl Host {
     fn summary(&self, cx: &Context, id: ActorId) -> ActorSummary {
         let (slot, stopped) = (self.actors.get(id), self.actors.stopped(id));
         let condition = match (stopped.map(|it| &it.why), slot) {
-            (Some(Halt::WaitsForVersion(_)), _) => Condition::Waiting,
-            (Some(Halt::Unreadable(_) | Halt::Broken(_)), _) => Condition::Halted,
+            (Some(why), _) if why.is_wait() => Condition::Waiting,
+            (Some(_), _) => Condition::Halted,
             _ if self.actors.tombstones().contains(&id) => Condition::Ended,
             (None, Some(slot)) if !slot.is_asleep() => Condition::Awake,
             _ => Condition::Asleep,
