@@ -5,7 +5,7 @@
 
 use decant_wire::{Address, ClientFrame, Code, DoorFrame, Failure};
 
-use super::expiry::Admittance;
+use super::expiry::Standing;
 use super::{Connection, Gateway, send};
 use crate::api::access::{Refused, SubjectId};
 use crate::api::operator::Notice;
@@ -32,7 +32,7 @@ impl Gateway {
         // A session may always have a spare, or it could neither hand over nor resume.
         let has_room = others.len() < most
             || of_its_session.count() == 1
-            || (new.admittance == Admittance::Admitted && self.make_room(cx, subject));
+            || (new.standing == Standing::Admitted && self.make_room(cx, subject));
         if !has_room {
             let reason = format!("a subject may have {most} connections to one node");
             return Err(refusal(cx, Refused::Connections, Code::Limited, reason));
@@ -109,7 +109,7 @@ fn check_channel(cx: &mut Context, of: &Connection, actor: &Address) -> Result<(
     if !of.grant.covers(actor) {
         return Err(not_covered(cx, actor));
     }
-    if of.admittance == Admittance::AwaitsVerdict {
+    if of.standing == Standing::AwaitsVerdict {
         return Err(expired(cx));
     }
     let most = if of.grant.backend { BACKEND_CHANNELS } else { PLAYER_CHANNELS };

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::admission::not_covered;
 use super::channel::{ChannelState, Presence, Stage, Unacked};
 use super::credit::{Account, Credit};
-use super::expiry::Admittance;
+use super::expiry::Standing;
 use super::watchlist::Watchlist;
 use super::{Shared, send, superseded};
 use crate::api::access::SubjectId;
@@ -29,7 +29,7 @@ pub(crate) struct Connection {
     pub(super) plain: bool,
     pub(super) grant: Grant,
     pub(super) subject: SubjectId,
-    pub(super) admittance: Admittance,
+    pub(super) standing: Standing,
     pub(super) channels: BTreeMap<Channel, Box<ChannelState>>,
     /// Whether its client is silent, or nothing if no actor wants to know.
     pub(super) silence: Option<bool>,
@@ -60,7 +60,7 @@ impl Connection {
             plain,
             subject: SubjectId::of(&grant.subject),
             grant,
-            admittance: Admittance::Admitted,
+            standing: Standing::Admitted,
             channels: BTreeMap::new(),
             silence: None,
             account: Account::default(),
@@ -202,7 +202,7 @@ impl Connection {
             return Ok(());
         }
         if matches!(state.stage, Stage::Bound(_)) {
-            self.admittance = Admittance::Admitted;
+            self.standing = Standing::Admitted;
         }
         let mut owes_ack = receipt.ack > state.ack;
         if owes_ack {

@@ -13,7 +13,7 @@ use decant_wire::{Channel, ClientFrame, Code, Delivery};
 use serde::{Deserialize, Serialize};
 
 use super::admission::refusal;
-use super::expiry::Admittance;
+use super::expiry::Standing;
 use super::overflow::Overflow;
 use super::{Connection, Gateway, Shared};
 use crate::api::access::{Buckets, Rate, Refused, SubjectId};
@@ -140,8 +140,8 @@ impl Account {
 impl Connection {
     /// Whose budgets it uses.
     fn payer(&self) -> SubjectId {
-        match self.admittance {
-            Admittance::Admitted => self.subject,
+        match self.standing {
+            Standing::Admitted => self.subject,
             _ => self.subject.with_expired_token(),
         }
     }

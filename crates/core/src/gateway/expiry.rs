@@ -19,7 +19,7 @@ use crate::time::Instant;
 
 /// Whether a connection has shown that it may stay.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Admittance {
+pub(super) enum Standing {
     Admitted,
     OnTrial,
     /// Its trial is over, but some of the actors that it named have yet to answer.
@@ -40,12 +40,12 @@ impl Gateway {
         if cx.is_cordoned() && cx.view.active().next().is_some() {
             return Err(unavailable());
         }
-        new.admittance = Admittance::OnTrial;
+        new.standing = Standing::OnTrial;
         Ok(())
     }
 
     pub(super) fn begin_trial(&mut self, cx: &Context, id: ConnectionId) {
-        if self.connections[&id].admittance != Admittance::Admitted {
+        if self.connections[&id].standing != Standing::Admitted {
             self.trials.push_back((cx.after(TRIAL), id));
         }
     }
@@ -54,15 +54,14 @@ impl Gateway {
         while let Some(&(_, id)) = self.trials.front().filter(|(due, _)| *due <= cx.now.instant) {
             self.trials.pop_front();
             let connection = self.connections.get_mut(&id);
-            let Some(connection) = connection.filter(|it| it.admittance != Admittance::Admitted)
-            else {
+            let Some(connection) = connection.filter(|it| it.standing != Standing::Admitted) else {
                 continue;
             };
             if connection.channels.is_empty() {
                 let why = expired(cx);
                 self.fail(cx, id, why);
             } else {
-                connection.admittance = Admittance::AwaitsVerdict;
+                connection.standing = Standing::AwaitsVerdict;
                 self.begin_trial(cx, id);
             }
         }
@@ -74,7 +73,7 @@ impl Gateway {
         let all = self.subjects.connections(subject).iter().map(|id| (*id, &self.connections[id]));
         let stale = all.filter(|(_, it)| it.grant.has_expired(cx.now.wall));
         let first =
-            stale.min_by_key(|(_, it)| (it.admittance == Admittance::Admitted, it.grant.expires));
+            stale.min_by_key(|(_, it)| (it.standing == Standing::Admitted, it.grant.expires));
         let Some((id, _)) = first else { return false };
         let reason = "the subject has too many connections, and this one's token has expired";
         let why = refusal(cx, Refused::Connections, Code::Limited, reason);

@@ -2,7 +2,7 @@
 
 use decant_wire::DoorFrame;
 
-use super::expiry::Admittance;
+use super::expiry::Standing;
 use super::{Connection, Gateway, other_doors, send, superseded};
 use crate::api::trust::{Pass, Trust};
 use crate::api::tuning::gateway::PASS_LIFE;
@@ -46,10 +46,10 @@ impl Connection {
 
 /// A pass, unless the client's token is sure to be accepted by the next node.
 fn pass_for(cx: &Context, connection: &Connection, trust: &Trust) -> Option<String> {
-    let Connection { grant, session, admittance, .. } = connection;
+    let Connection { grant, session, standing, .. } = connection;
     let until = cx.now.wall + PASS_LIFE;
     let may_be_refused = grant.expires < until || grant.key.issuer().is_some();
-    let pass = (may_be_refused && *admittance == Admittance::Admitted)
+    let pass = (may_be_refused && *standing == Standing::Admitted)
         .then(|| trust.pass_key.seal(&Pass { grant: grant.clone(), session: *session, until }));
     pass.filter(|text| text.len() <= MAX_TOKEN_BYTES)
 }

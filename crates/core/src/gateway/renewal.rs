@@ -5,7 +5,7 @@
 use decant_wire::{Code, DoorFrame, Failure};
 
 use super::admission::{expired, refusal};
-use super::expiry::Admittance;
+use super::expiry::Standing;
 use super::watchlist::Watchlist;
 use super::{Connection, Gateway, send};
 use crate::api::access::Refused;
@@ -29,7 +29,7 @@ impl Gateway {
                 // If the login service hands out the same token again, the client must not be made
                 // to ask it in a loop.
                 let lasts_longer = grant.expires > connection.grant.expires;
-                (connection.grant, connection.admittance) = (grant, Admittance::Admitted);
+                (connection.grant, connection.standing) = (grant, Standing::Admitted);
                 send(cx, id, DoorFrame::Renewed);
                 connection.leave_what_is_not_covered(cx, id, &mut self.shared.watched);
                 if lasts_longer {
