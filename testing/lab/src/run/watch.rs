@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use decant_core::{
     api::operator::{Counters, NodeStatus, Standing},
     ids::NodeId,
@@ -15,11 +15,13 @@ use super::operator::Operator;
 use crate::{
     check::Incarnations,
     clock::{self, Time},
-    cluster::{self, Cluster, Usage},
+    cluster::{self, Cluster, Usage, retry},
     load::{Generators, Instruction},
     workload::Squeezed,
 };
 
+/// How long a node that was started as the run ended may take to become a member.
+const TIME_TO_JOIN: Duration = Duration::from_secs(10);
 const READS_PER_SECOND: u32 = 200;
 /// A listing costs the store CPU that counts against the messages, so few readings make one.
 pub(crate) const LIST_OBJECTS_EVERY: usize = 20;
@@ -121,18 +123,35 @@ pub(crate) fn ask_the_nodes(watch: &Mutex<Watch>, cluster: &dyn Operator) {
 }
 
 /// A node that is stuck never learns that it was given up, so the others are asked about it.
+///
+/// One that has just been started is no member either, but soon will be. One that starts itself
+/// anew meanwhile shows its death by its new id.
 pub(crate) fn look_for_the_given_up(watch: &Mutex<Watch>, cluster: &dyn Operator) {
+    let mut given_up = Vec::new();
+    let _ = retry(TIME_TO_JOIN, || {
+        given_up = outsiders(cluster);
+        let asked = clock::now();
+        for status in cluster.statuses() {
+            watch.lock().note_run(&status, asked);
+        }
+        ensure!(given_up.is_empty(), "some nodes are no members");
+        Ok(())
+    });
+    for node in given_up.iter().flat_map(|node| cluster::number(node)) {
+        watch.lock().incarnations.give_up(node as u32, clock::now());
+    }
+}
+
+/// The nodes that run, though the cluster has no living member of their name.
+fn outsiders(cluster: &dyn Operator) -> Vec<String> {
     let Some(overview) =
         cluster.overview().ok().filter(|all| all.directory_reachable && !all.members.is_empty())
     else {
-        return;
+        return Vec::new();
     };
     let living = overview.members.iter().filter(|member| member.standing != Standing::Dead);
     let living: Vec<_> = living.map(|member| &member.identity.name).collect();
-    let given_up = cluster.running().into_iter().filter(|node| !living.contains(&node));
-    for node in given_up.flat_map(|node| cluster::number(&node)) {
-        watch.lock().incarnations.give_up(node as u32, clock::now());
-    }
+    cluster.running().into_iter().filter(|node| !living.contains(&node)).collect()
 }
 
 impl Watch {
@@ -157,12 +176,16 @@ impl Watch {
         ))
     }
 
-    /// Counters die with their node, so every status that the lab gets should come by here.
-    pub(super) fn note(&mut self, status: &NodeStatus, asked: Time) {
-        const MOST_PROBLEMS: usize = 50;
+    fn note_run(&mut self, status: &NodeStatus, asked: Time) {
         if let Ok(node) = cluster::number(&status.name) {
             self.incarnations.see(node as u32, status.id, asked, clock::now());
         }
+    }
+
+    /// Counters die with their node, so every status that the lab gets should come by here.
+    pub(super) fn note(&mut self, status: &NodeStatus, asked: Time) {
+        const MOST_PROBLEMS: usize = 50;
+        self.note_run(status, asked);
         self.counters.insert(status.id, status.counters.clone());
         for stall in &status.stalls {
             let new = self.stalls.len();
