@@ -40,22 +40,33 @@ pub(crate) struct Excuse {
     pub(crate) doors: Vec<String>,
     /// If it was a cut, from whom.
     pub(crate) cut: Option<Cut>,
+    pub(crate) is_kill: bool,
 }
 
 impl Excuse {
-    fn covers(&self, broken: &Break) -> bool {
+    /// When the fault was over for the doors that were moving. While the directory is out, nobody
+    /// can take an address from a dead node, so sockets that had just left it hear but aren't heard.
+    fn end_for_doors(&self, outages: &[(Time, Time)]) -> Time {
+        let met =
+            outages.iter().filter(|(from, _)| self.is_kill && *from <= self.until + AFTERMATH);
+        met.map(|(_, until)| *until).fold(self.until, Time::max)
+    }
+
+    fn covers(&self, broken: &Break, outages: &[(Time, Time)]) -> bool {
         // Such a node still reaches its clients and its peers, so it must keep every connection.
         if self.cut == Some(Cut::Directory) {
             return false;
         }
-        let over = self.until + AFTERMATH + broken.stall;
+        let is_moving = self.doors.contains(&broken.door);
+        let end = if is_moving { self.end_for_doors(outages) } else { self.until };
+        let over = end + AFTERMATH + broken.stall;
         if broken.at < self.from || broken.last_heard > over {
             return false;
         }
         let held_until = broken.holders.iter().skip(1).map(|(from, _)| *from).chain([broken.at]);
         let mut spells = broken.holders.iter().zip(held_until);
         broken.holders.is_empty()
-            || self.doors.contains(&broken.door)
+            || is_moving
             || spells.any(|((from, node), until)| {
                 self.nodes.contains(node) && *from <= over && self.from <= until
             })
@@ -79,16 +90,17 @@ impl Hold {
     }
 }
 
-/// `zero` is the time that the examples count from.
+/// `outages` are those of the directory, and `zero` is the time that the examples count from.
 pub(crate) fn judge_breaks(
     breaks: &[Break],
     excuses: &[Excuse],
     holds: &[Hold],
+    outages: &[(Time, Time)],
     zero: Time,
     findings: &mut Findings,
 ) {
     let is_excused = |broken| {
-        excuses.iter().any(|excuse| excuse.covers(broken))
+        excuses.iter().any(|excuse| excuse.covers(broken, outages))
             || holds.iter().any(|hold| hold.covers(broken))
     };
     for broken in breaks.iter().filter(|broken| !is_excused(broken)) {

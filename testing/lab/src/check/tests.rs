@@ -275,12 +275,20 @@ fn silence(door: &str, holders: &[(u64, u32)], last_heard: u64, broke: u64) -> B
 }
 
 fn fault_at_n3(cut: Option<Cut>) -> Excuse {
-    Excuse { from: at(10), until: at(12), nodes: vec![3], doors: vec!["moving".into()], cut }
+    Excuse {
+        from: at(10),
+        until: at(12),
+        nodes: vec![3],
+        doors: vec!["moving".into()],
+        cut,
+        is_kill: false,
+    }
 }
 
+/// The directory is out from 8 s to 50 s.
 fn is_counted(broken: Break, excuses: &[Excuse], holds: &[Hold]) -> bool {
     let mut findings = Findings::default();
-    judge_breaks(&[broken], excuses, holds, at(0), &mut findings);
+    judge_breaks(&[broken], excuses, holds, &[(at(8), at(50))], at(0), &mut findings);
     findings.errors[&Reconnects] == 1
 }
 
@@ -295,6 +303,20 @@ fn a_break_is_excused_only_by_a_fault_that_hit_its_socket() {
     assert!(is_reconnect("", &[(1, 3), (5, 4)], 9, 13), "it had moved away");
     assert!(is_reconnect("", &[(1, 3)], 8, 9), "it broke before");
     assert!(is_reconnect("", &[(1, 3)], 20, 21), "it survived, and broke later");
+}
+
+#[test]
+fn an_outage_lengthens_a_kill_only_for_the_doors_that_were_moving() {
+    let kill = [Excuse { is_kill: true, ..fault_at_n3(None) }];
+    let is_reconnect = |broken| is_counted(broken, &kill, &[]);
+    let half_moved = silence("moving", &[(1, 3), (9, 4)], 20, 30);
+    assert!(!is_reconnect(half_moved.clone()));
+    assert!(
+        is_counted(half_moved, &[fault_at_n3(None)], &[]),
+        "a paused node passes packets on again"
+    );
+    assert!(is_reconnect(silence("", &[(1, 3), (9, 4)], 20, 30)), "its door had moved");
+    assert!(is_reconnect(silence("moving", &[(1, 3), (9, 4)], 60, 61)), "the outage was over");
 }
 
 #[test]

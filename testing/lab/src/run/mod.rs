@@ -423,7 +423,8 @@ impl Outcome {
             actors_checked = records.summaries.len();
         }
         std::mem::take(&mut records.owners).judge(findings);
-        check::judge_breaks(&records.breaks, &history.excuses, &history.holds, timed.0, findings);
+        let History { excuses, holds, outages, .. } = &history;
+        check::judge_breaks(&records.breaks, excuses, holds, outages, timed.0, findings);
         Self { population, records, history, watch, census, actors_checked, timed, idle_ping }
     }
 }

@@ -120,7 +120,9 @@ impl Director<'_> {
         };
         let nodes = victims.iter().map(|node| Ok(cluster::number(node)? as u32));
         let cut = if let Action::Cut { from, .. } = action { Some(*from) } else { None };
-        let excuse = Excuse { from, until, nodes: nodes.collect::<Result<_>>()?, doors, cut };
+        let nodes = nodes.collect::<Result<_>>()?;
+        let is_kill = matches!(action, Action::Kill { .. });
+        let excuse = Excuse { from, until, nodes, doors, cut, is_kill };
         self.history.lock().excuses.push(excuse);
         self.count_fault(&format!("{} {}", verb(action), victims.join(", ")), from);
         Ok(from)
