@@ -63,7 +63,7 @@ impl Default for Limits {
             max_strangers_per_address: 6000,
             max_message_bytes: 1 << 20,
             max_hello_bytes: 10 << 10,
-            handshake_timeout: Duration::from_secs(5),
+            handshake_timeout: Duration::from_secs(15),
             silence: Duration::from_secs(4),
         }
     }

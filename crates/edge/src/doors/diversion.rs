@@ -11,7 +11,7 @@ use bytes::Bytes;
 use decant_core::ids::ConnectionId;
 
 use super::{
-    handshakes::Handshakes,
+    handshakes::{Handshakes, TIME_TO_FINISH},
     steering::{Accepted, Forwarding, Kernel, Steering},
 };
 use crate::{
@@ -117,7 +117,7 @@ impl Diversion {
             let Some(mut candidate) = self.waiting.pop_front() else { break };
             let (connection, waited) = (candidate.connection, candidate.waited(now));
             let is_quiet = self.steering.last_packet(connection).is_none_or(|at| now - at >= QUIET);
-            match table.movability(connection.id, waited) {
+            match table.movability(connection.id, waited > TIME_TO_FINISH) {
                 Movability::Ready { bytes } if is_quiet => {
                     batch_bytes += bytes;
                     table.still(connection.id);
@@ -156,7 +156,7 @@ impl Diversion {
         for _ in 0..self.unmovable.len().min(UNMOVABLE_LOOKS) {
             let Some(mut candidate) = self.unmovable.pop_front() else { break };
             let id = candidate.connection.id;
-            match table.movability(id, candidate.waited(now)) {
+            match table.movability(id, candidate.waited(now) > TIME_TO_FINISH) {
                 Movability::Ready { .. } => self.waiting.push_back(candidate),
                 Movability::Later if is_overdue && table.tag(id) == Some(0) => table.abandon(id),
                 Movability::Later => self.unmovable.push_back(candidate),

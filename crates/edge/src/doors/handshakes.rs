@@ -5,9 +5,10 @@
 
 use std::time::{Duration, Instant};
 
-/// Enough to lose the same packet of a TCP handshake twice, which costs 3 s, and then to do TLS
-/// over a round trip of several hundred milliseconds. No stranger can keep a door for longer.
-const TIME_TO_FINISH: Duration = Duration::from_secs(5);
+/// Enough to lose any two packets over a round trip of a few hundred milliseconds. The worst two
+/// cost 5 s: a lost SYN-ACK costs one, and makes the client take the round trip for so long that it
+/// waits four before it repeats a later packet. No stranger can keep a door for longer.
+pub(super) const TIME_TO_FINISH: Duration = Duration::from_secs(7);
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What is known of the TCP handshakes, which only the kernel can see.

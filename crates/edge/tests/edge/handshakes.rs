@@ -93,9 +93,26 @@ fn strangers_who_finish_their_handshakes_one_by_one_do_not_keep_a_door() {
         let _ = stop.send(());
         began.elapsed()
     });
-    // Handshakes get five seconds in all.
+    // Handshakes get seven seconds in all.
     assert!(took < Duration::from_secs(9), "the door left after {took:?}");
     assert_echoes(&mut player, "unharmed");
+}
+
+/// A lost SYN-ACK and one more lost packet hold a distant client up for this long.
+#[test]
+fn a_login_survives_a_move_though_its_handshake_stalls_for_five_seconds() {
+    let Some([a, b]) = two_hosts(None) else { return };
+    let socket = clients::dial(DOOR);
+    thread::scope(|scope| {
+        let login = scope.spawn(|| {
+            thread::sleep(Duration::from_millis(5300));
+            let mut player = clients::upgrade(clients::tls(&TLS13), socket);
+            assert_echoes(&mut player, "logged in");
+            player
+        });
+        a.move_door(&b);
+        assert_echoes(&mut login.join().unwrap(), "at the target");
+    });
 }
 
 /// Logs in while the door moves, with these packets lost for a while.

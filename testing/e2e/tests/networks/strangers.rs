@@ -81,6 +81,6 @@ fn strangers_end_no_connection_and_delay_a_drain_by_seconds_at_most() -> Result<
     })?;
     crowd.finish_undisturbed()?;
     println!("the drain took {} ms", drain.elapsed_ms);
-    // All four doors wait for handshakes side by side. One after another they would need 20 s.
+    // All four doors wait for handshakes side by side. One after another they would need 28 s.
     check!(drain.elapsed_ms < 15_000, "the drain took {} ms", drain.elapsed_ms)
 }

@@ -2,11 +2,7 @@
 //!
 //! A frozen or restored connection has a reserved slot: it has an id, and nothing behind it.
 
-use std::{
-    io, mem,
-    net::SocketAddrV4,
-    time::{Duration, Instant},
-};
+use std::{io, mem, net::SocketAddrV4, time::Instant};
 
 use bytes::{Bytes, BytesMut};
 use decant_core::ids::ConnectionId;
@@ -65,8 +61,8 @@ impl Table {
         })
     }
 
-    /// `waited` is how long this connection has kept its door from leaving.
-    pub(crate) fn movability(&mut self, id: ConnectionId, waited: Duration) -> Movability {
+    /// A connection that `is_overdue` may keep its door from leaving no longer.
+    pub(crate) fn movability(&mut self, id: ConnectionId, is_overdue: bool) -> Movability {
         let connection = find(&mut self.slots, id).filter(|c| c.stage != Stage::Closing);
         let Some(connection) = connection else { return Movability::Ended };
         let stream = &mut connection.stream;
@@ -79,7 +75,7 @@ impl Table {
             return Movability::Ready { bytes };
         }
         // Only a client that stops halfway through a handshake message gets this far.
-        if waited > self.limits.handshake_timeout {
+        if is_overdue {
             self.end(id, &End::Hangup);
             return Movability::Ended;
         }
