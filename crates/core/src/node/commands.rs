@@ -8,7 +8,6 @@ use crate::api::operator::{Command, Phase, Refusal, Reply, Ticket};
 use crate::api::tuning::limits::LONGEST_DEADLINE;
 use crate::driver::Action;
 use crate::load::Deadline;
-use crate::placement::Drain;
 
 impl Node {
     pub(super) fn handle_command(&mut self, ticket: Ticket, command: Command) {
@@ -20,17 +19,6 @@ impl Node {
     fn set_hold_point(&mut self, phase: Option<Phase>) {
         self.handoffs.holds.set(phase);
         self.doors.holds.set(phase);
-    }
-
-    fn order_drain(&mut self, deadline: Deadline) -> Result<(), Refusal> {
-        let cx = &mut self.cx;
-        let refusal = Drain::refusal(cx, self.host.awake_count());
-        if let Some(refusal) = refusal.filter(|_| !cx.is_cordoned()) {
-            cx.counters.moves_refused += u64::from(refusal == Refusal::DirectoryUnreachable);
-            return Err(refusal);
-        }
-        self.drain_by(deadline);
-        Ok(())
     }
 
     /// `None` means that the reply comes later.
@@ -76,12 +64,14 @@ impl Node {
             }
             Command::Drain => {
                 let deadline = Deadline::by_default(&cx.config.tuning, cx.now.instant);
-                self.order_drain(deadline)?;
+                self.order_drain(ticket, deadline);
+                return Ok(None);
             }
             Command::DrainWithin { ms } => {
                 let within = Duration::from_millis(ms).min(LONGEST_DEADLINE);
                 let deadline = Deadline::firm(within, cx.now.instant);
-                self.order_drain(deadline)?;
+                self.order_drain(ticket, deadline);
+                return Ok(None);
             }
             Command::Uncordon if self.disk_failure.is_some() => return Err(Refusal::DiskFailed),
             Command::Uncordon if self.proof.has_failed() => return Err(Refusal::OtherStore),

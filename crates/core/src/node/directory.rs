@@ -54,6 +54,7 @@ impl Node {
         if changes.members {
             self.review_sick_nodes();
         }
+        self.answer_drain_orders();
     }
 
     /// Links to the nodes that have joined, and drops the links to those that have died.

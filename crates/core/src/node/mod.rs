@@ -3,6 +3,7 @@
 mod clients;
 mod commands;
 mod directory;
+mod drain_orders;
 mod health;
 mod membership;
 mod quarantine;
@@ -11,6 +12,7 @@ mod traffic;
 
 use std::sync::Arc;
 
+use self::drain_orders::DrainOrders;
 use self::membership::Membership;
 use self::quarantine::Quarantines;
 use crate::api::config::{Config, Identity};
@@ -57,6 +59,7 @@ pub struct Node {
     handoffs: Handoffs,
     recovery: Recovery,
     placement: Placement,
+    drain_orders: DrainOrders,
     next_tick: Instant,
     /// Whether something has happened that the node's plans depend on.
     replan: bool,
@@ -107,6 +110,7 @@ impl Node {
             handoffs: Handoffs::default(),
             recovery: Recovery::default(),
             placement: Placement::default(),
+            drain_orders: DrainOrders::default(),
             next_tick: now.instant,
             replan: false,
             planned: (0, now.instant),
@@ -269,6 +273,7 @@ impl Node {
         };
         self.doors.tick(cx, drains, self.gateway.connection_count());
         self.placement.invitations.tick(cx, self.gateway.connection_count());
+        self.answer_drain_orders();
         self.tend_health();
         self.send_clients_away();
     }

@@ -110,6 +110,25 @@ fn a_drain_that_will_not_make_it_says_so_early() {
     });
 }
 
+#[test]
+fn a_drain_is_not_refused_for_want_of_a_node_that_is_ready_already() {
+    tell_with(
+        |plan| plan.nodes = 3,
+        |world| {
+            world.machines[1].watch_lags_until = world.now() + SECOND;
+            let new = world.add_machine();
+            world.start(new);
+            world.wait_until("the new node isn't ready", |world| {
+                Ok((!world.status(new)?.ready).then(String::new))
+            })?;
+            world.order_drain(1, Command::Drain);
+            world.run_for(2 * SECOND)?;
+            ensure!(world.status(1)?.drain.is_some(), Progress, "the drain was refused");
+            world.until_safe(1, 20 * SECOND).map(drop)
+        },
+    );
+}
+
 fn behind_a_balancer(plan: &mut Plan) {
     plan.config.balancer = Some(Balancer { url: BALANCER.into(), notice: Duration::from_secs(20) });
 }
