@@ -22,6 +22,13 @@ pub(crate) enum Verdict {
 }
 
 #[derive(Debug)]
+struct OpenWrite {
+    txn: Txn,
+    progress: Progress,
+    was_repeated: bool,
+}
+
+#[derive(Debug)]
 enum Progress {
     /// With the time of its first try, until that has failed.
     Sent(Option<Instant>),
@@ -31,7 +38,7 @@ enum Progress {
 
 #[derive(Debug, Default)]
 pub(crate) struct Writes {
-    open: BTreeMap<Write, (Txn, Progress)>,
+    open: BTreeMap<Write, OpenWrite>,
     submitted: u64,
     round_trip: RoundTrip,
 }
@@ -40,7 +47,8 @@ impl Writes {
     pub(crate) fn add(&mut self, txn: Txn, now: Instant) -> (Write, TxnId) {
         self.submitted += 1;
         let id = TxnId(self.submitted);
-        self.open.insert(Write(id), (txn, Progress::Sent(Some(now))));
+        let progress = Progress::Sent(Some(now));
+        self.open.insert(Write(id), OpenWrite { txn, progress, was_repeated: false });
         (Write(id), id)
     }
 
@@ -53,7 +61,9 @@ impl Writes {
         guard: &Entry,
         now: Instant,
     ) -> bool {
-        let Some((txn, progress)) = self.open.get_mut(&Write(id)) else { return false };
+        let Some(OpenWrite { txn, progress, .. }) = self.open.get_mut(&Write(id)) else {
+            return false;
+        };
         if let Progress::Sent(Some(at)) = *progress
             && !matches!(outcome, Outcome::Unknown)
         {
@@ -83,7 +93,7 @@ impl Writes {
 
     /// Whether some write has had no answer in that time.
     pub(crate) fn is_one_overdue(&self, tuning: &Tuning, now: Instant) -> bool {
-        self.open.values().any(|(_, progress)| match *progress {
+        self.open.values().any(|it| match it.progress {
             Progress::Sent(Some(at)) => now.since(at) > self.patience(tuning),
             Progress::Sent(None) | Progress::Unknown => true,
             Progress::Decided(_) => false,
@@ -92,25 +102,31 @@ impl Writes {
 
     /// The transaction of a write that has no verdict yet.
     pub(crate) fn undecided(&self, write: Write) -> Option<(TxnId, Txn)> {
-        let (txn, progress) = self.open.get(&write)?;
+        let OpenWrite { txn, progress, .. } = self.open.get(&write)?;
         (!matches!(progress, Progress::Decided(_))).then(|| (write.0, txn.clone()))
     }
 
     /// The transactions to send again.
     pub(crate) fn repeats(&mut self) -> Vec<(TxnId, Txn)> {
-        let unknown = self.open.iter_mut().filter(|(_, (_, it))| matches!(it, Progress::Unknown));
-        let repeat = |(write, (txn, progress)): (&Write, &mut (Txn, Progress))| {
-            *progress = Progress::Sent(None);
-            (write.0, txn.clone())
+        let unknown =
+            self.open.iter_mut().filter(|(_, it)| matches!(it.progress, Progress::Unknown));
+        let repeat = |(write, open): (&Write, &mut OpenWrite)| {
+            (open.progress, open.was_repeated) = (Progress::Sent(None), true);
+            (write.0, open.txn.clone())
         };
         unknown.map(repeat).collect()
     }
 
+    /// Whether a try of this write had no answer, so that it may have won unseen.
+    pub(crate) fn was_repeated(&self, write: Write) -> bool {
+        self.open.get(&write).is_some_and(|it| it.was_repeated)
+    }
+
     pub(crate) fn verdict(&mut self, write: Write) -> Option<Verdict> {
-        if !matches!(self.open.get(&write)?.1, Progress::Decided(_)) {
+        if !matches!(self.open.get(&write)?.progress, Progress::Decided(_)) {
             return None;
         }
-        match self.open.remove(&write)?.1 {
+        match self.open.remove(&write)?.progress {
             Progress::Decided(verdict) => Some(verdict),
             Progress::Sent(_) | Progress::Unknown => None,
         }

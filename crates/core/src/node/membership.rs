@@ -84,15 +84,16 @@ impl Membership {
     pub(crate) fn advance(&mut self, cx: &mut Context, log: &mut Log, host: &mut Host) {
         *self = match *self {
             Self::Outside if cx.view.snapshots > 0 => Self::Joining(join(cx)),
-            Self::Joining(write) => match cx.writes.verdict(write) {
-                None => return,
-                Some(Verdict::Won) => Self::Waiting,
+            Self::Joining(write) => match (cx.writes.was_repeated(write), cx.writes.verdict(write))
+            {
+                (_, None) => return,
+                (_, Some(Verdict::Won)) => Self::Waiting,
+                // The view was old: it lacked the death of this node's last run, for example.
+                (false, Some(Verdict::Lost(_))) => Self::Outside,
                 // An earlier try won, and the node has opened its log since.
-                Some(Verdict::Lost(found)) if found.contains(&cx.guard()) => Self::Waiting,
+                (true, Some(Verdict::Lost(found))) if found.contains(&cx.guard()) => Self::Waiting,
                 // Either the view was old, or an earlier try won and this run is dead already.
-                Some(Verdict::Lost(_)) => {
-                    return cx.restart(RestartReason::NameTaken);
-                }
+                (true, Some(Verdict::Lost(_))) => return cx.restart(RestartReason::NameTaken),
             },
             Self::Waiting if cx.view.is_founded() => Self::Joined,
             // A node whose disk has failed is draining, and may be closing its log already.

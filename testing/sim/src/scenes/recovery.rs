@@ -70,6 +70,24 @@ fn a_recovery_whose_coordinator_dies_halfway_is_finished_by_the_next() {
     });
 }
 
+/// The last run is declared dead between the new run's look at the directory and its write.
+#[test]
+fn a_node_that_returns_just_as_it_is_given_up_starts_only_once() {
+    tell(|world| {
+        world.power_off(1)?;
+        world.run_for(SECOND)?;
+        world.directory.slow_for_all_but = Some((2, SECOND));
+        world.start(1);
+        let run = world.node_on(1);
+        world.run_for(2 * SECOND)?;
+        world.directory.slow_for_all_but = None;
+        world.run_for(SECOND)?;
+        ensure!(world.node_on(1) == run, Undisturbed, "n1 has started again");
+        ensure!(world.status(1)?.ready, Progress, "n1 hasn't joined");
+        Ok(())
+    });
+}
+
 /// The node is cut off, and doesn't know that it was given up. Its lease has run out by then.
 #[test]
 fn a_deposed_node_runs_no_turn_after_the_new_owner_has() {
