@@ -86,14 +86,22 @@ pub(crate) fn pick_for_load(
 ) -> Option<(NodeId, f64)> {
     let mut able: Vec<_> = takers(cx, Cargo::Shard, fits).into_iter().map(Member::id).collect();
     let fullness = |node: NodeId| cx.peers.report(node).map(|it| it.fullness_with(load));
-    let awaited = able.iter().filter(|node| cx.peers.is_worth_a_wait(**node, Cargo::Shard));
+    let is_awaited = |node: NodeId| cx.peers.is_worth_a_wait(node, Cargo::Shard, cx.now.instant);
+    let awaited = able.iter().filter(|node| is_awaited(**node));
     let best = awaited.filter_map(|node| fullness(*node)).fold(f64::INFINITY, f64::min);
-    let most = if load.cpu >= HOT || best > CROWDED { best + DRIFT / 2.0 } else { CROWDED };
+    let most =
+        if load.cpu >= HOT || best > CROWDED { with_slack(best, DRIFT / 2.0) } else { CROWDED };
     // A node that hasn't reported declines if it would be crowded, and reports with its answer.
     able.retain(|node| fullness(*node).map_or(most >= CROWDED, |fullness| fullness <= most));
     let target = least_surplus(cx, able, under_way)?;
-    let expected = cx.peers.report(target).map_or(0.0, |it| it.fullness_with(load) + DRIFT);
+    let expected =
+        cx.peers.report(target).map_or(0.0, |it| with_slack(it.fullness_with(load), DRIFT));
     Some((target, expected.max(CROWDED)))
+}
+
+/// A little more than this fullness, but no slack overfills a node that would have had room.
+fn with_slack(fullness: f64, slack: f64) -> f64 {
+    (fullness + slack).min(if fullness <= 1.0 { 1.0 } else { f64::INFINITY })
 }
 
 /// Picks the target for a shard by shares alone.

@@ -143,7 +143,7 @@ impl Handoffs {
     ) -> Option<Objection> {
         let range = offer.record.range;
         let incoming = || self.arrivals.values().filter(|arrival| arrival.is_incoming());
-        let at_once = if offer.purpose == Purpose::Recovery {
+        let at_once = if offer.is_recovery() {
             cx.config.tuning.handoff.recoveries_at_once
         } else {
             cx.config.tuning.handoff.arrivals_at_once
@@ -167,8 +167,8 @@ impl Handoffs {
                 }
                 None => Shares::of(&cx.view).surplus(&cx.me) + share_to_come >= source,
             },
-            Purpose::Unload(most) => load.fullness(capacity) > most,
-            Purpose::Required | Purpose::Recovery => false,
+            Purpose::Unload(most) | Purpose::Recovery(most) => load.fullness(capacity) > most,
+            Purpose::Required => false,
         };
         if !ready
             || cx.is_cordoned()
@@ -184,7 +184,7 @@ impl Handoffs {
         let actors = actors.fold(host.awake_count(), u64::saturating_add);
         let full = actors.saturating_add(offer.actors) > cx.me.max_actors
             || (offer.load.bytes > 0 && load.bytes > capacity.bytes);
-        (full && offer.purpose != Purpose::Recovery).then_some(Objection::Full)
+        (full && !offer.is_recovery()).then_some(Objection::Full)
     }
 
     /// Queues mail for a shard that is on its way in, or gives it back.

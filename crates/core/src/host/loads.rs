@@ -18,10 +18,10 @@ impl Loads {
     pub(super) fn push(&mut self, id: ActorId, load: Load, capacity: Load) {
         self.sums.push((id, self.total() + load));
         if load.cpu >= HOT {
-            rank(&mut self.hot, (id, load), |it| it.cpu);
+            rank(&mut self.hot, (id, load), |it| it.cpu, HEAVIEST);
         }
-        if load.bytes >= capacity.bytes / LARGE_PART {
-            rank(&mut self.large, (id, load), |it| it.bytes);
+        if load.is_large(capacity) {
+            rank(&mut self.large, (id, load), |it| it.bytes, LARGE_PART as usize);
         }
     }
 
@@ -45,7 +45,7 @@ impl Loads {
     }
 }
 
-fn rank(top: &mut Vec<(ActorId, Load)>, actor: (ActorId, Load), by: fn(Load) -> u64) {
+fn rank(top: &mut Vec<(ActorId, Load)>, actor: (ActorId, Load), by: fn(Load) -> u64, most: usize) {
     top.insert(top.partition_point(|(_, other)| by(*other) >= by(actor.1)), actor);
-    top.truncate(HEAVIEST);
+    top.truncate(most);
 }

@@ -84,6 +84,11 @@ impl Peers {
         self.note(node, cargo, Refusal { since: now, until, is_failure: true });
     }
 
+    /// The node is taking such cargo, so however long it has been busy, it isn't stuck.
+    pub(crate) fn note_taking(&mut self, node: NodeId, cargo: Cargo, now: Instant) {
+        self.refusals.entry((node, cargo)).and_modify(|it| it.since = now);
+    }
+
     fn note(&mut self, node: NodeId, cargo: Cargo, refusal: Refusal) {
         let since = self.refusals.get(&(node, cargo)).map_or(refusal.since, |it| it.since);
         self.refusals.insert((node, cargo), Refusal { since, ..refusal });
@@ -98,7 +103,8 @@ impl Peers {
     }
 
     /// Whether the node, if it refuses, has not yet done so for long.
-    pub(crate) fn is_worth_a_wait(&self, node: NodeId, cargo: Cargo) -> bool {
-        self.refusals.get(&(node, cargo)).is_none_or(|it| it.until.since(it.since) < LONGEST_WAIT)
+    pub(crate) fn is_worth_a_wait(&self, node: NodeId, cargo: Cargo, now: Instant) -> bool {
+        let refusal = self.refusals.get(&(node, cargo)).filter(|it| now < it.until);
+        refusal.is_none_or(|it| it.until.since(it.since) < LONGEST_WAIT)
     }
 }

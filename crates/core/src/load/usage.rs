@@ -8,7 +8,7 @@ use std::ops::{Add, Sub};
 use serde::{Deserialize, Serialize};
 
 use crate::api::config::Config;
-use crate::api::tuning::usage::CORE;
+use crate::api::tuning::usage::{CORE, LARGE_PART, MOVES_ALONE};
 
 /// The CPU time and memory that some actors use, or a node's capacity for them.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +28,16 @@ impl Load {
     pub(crate) fn fullness(self, capacity: Self) -> f64 {
         let part = |used: u64, all: u64| used as f64 / all.max(1) as f64;
         part(self.cpu, capacity.cpu).max(part(self.bytes, capacity.bytes))
+    }
+
+    pub(crate) fn is_large(self, capacity: Self) -> bool {
+        self.bytes >= capacity.bytes / LARGE_PART
+    }
+
+    /// Whether an actor of this load leaves a drained or dead node in a shard of its own. Two such
+    /// are then placed apart, and each fits wherever there is room for one.
+    pub(crate) fn moves_alone(self, capacity: Self) -> bool {
+        self.cpu >= MOVES_ALONE || self.is_large(capacity)
     }
 }
 

@@ -60,8 +60,8 @@ pub(crate) enum Purpose {
     Required,
     /// To even out shares. The source has this surplus.
     Balance(f64),
-    /// The owner is dead.
-    Recovery,
+    /// The owner is dead. The target declines as it does for `Unload`, but never for being full.
+    Recovery(f64),
     /// To take load off a node that drains or is too full. The target declines if that would make
     /// it fuller than this, since the source has then chosen it by an old report.
     Unload(f64),
@@ -81,11 +81,15 @@ pub(crate) enum Objection {
 }
 
 impl Offer {
+    pub(crate) fn is_recovery(&self) -> bool {
+        matches!(self.purpose, Purpose::Recovery(_))
+    }
+
     /// The record that `target` claims with.
     pub(crate) fn claim(&self, target: NodeId) -> ShardRecord {
         let ShardRecord { range, owner, generation, .. } = self.record;
         let (generation, source) = match self.purpose {
-            Purpose::Recovery => (generation.recovered(), None),
+            Purpose::Recovery(_) => (generation.recovered(), None),
             _ => (generation.claimed(), Some(owner)),
         };
         ShardRecord { range, owner: target, generation, source }

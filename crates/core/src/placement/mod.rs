@@ -18,7 +18,6 @@ pub(crate) use self::balance::is_balanced;
 pub(crate) use self::drain::{Drain, Remains};
 use self::move_requests::MoveRequest;
 use crate::api::config::Identity;
-use crate::api::tuning::usage::MOVES_ALONE;
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::shares;
 use crate::cluster::writes::{Verdict, Write};
@@ -26,7 +25,7 @@ use crate::context::Context;
 use crate::handoff::{Ended, Handoffs, Plan};
 use crate::host::{Host, Shard};
 use crate::ids::{ActorId, NodeId, Range};
-use crate::load::{Urgency, Work};
+use crate::load::{Load, Urgency, Work};
 use crate::peer::handoff::{Objection, Purpose};
 use crate::placer::{self, Survey};
 
@@ -115,9 +114,10 @@ impl Placement {
         if parts.len() > 1 {
             return Some(Choice::split(shard, parts));
         }
+        let capacity = Load::capacity(&cx.config);
         let mut heavy = host.census.loads.heavy().filter(|_| range.first != range.last);
         if let Some((actor, _)) =
-            heavy.find(|(id, it)| range.contains(*id) && it.cpu >= MOVES_ALONE)
+            heavy.find(|(id, it)| range.contains(*id) && it.moves_alone(capacity))
         {
             return Some(Choice::isolate(shard, actor));
         }

@@ -1,19 +1,18 @@
 //! Hands a dead node's shards to live nodes.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::state::RecoveredState;
 use crate::actor::Exported;
 use crate::api::config::Identity;
 use crate::api::errors::RecoveryError;
-use crate::api::tuning::usage::MOVES_ALONE;
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::shares;
 use crate::cluster::writes::Write;
 use crate::context::{Budget, Context};
 use crate::handoff::Transfer;
 use crate::ids::{ActorId, MoveId, Range};
+use crate::load::{Cargo, Load};
 use crate::log::Copier;
 use crate::peer::handoff::{Objection, Offer, Purpose, ToSource, ToTarget};
 use crate::placer;
@@ -116,6 +115,13 @@ impl Reassignments {
             }
             stands && !matches!(reassignment, Reassignment::Done(until) if cx.is_past(*until))
         });
+        for (_, reassignment) in self.under_way.values() {
+            if let Reassignment::Sending { transfer, .. } = reassignment
+                && transfer.is_accepted()
+            {
+                cx.peers.note_taking(transfer.target, Cargo::Shard, cx.now.instant);
+            }
+        }
         self.problem = None;
         let left = cx
             .view
@@ -123,12 +129,11 @@ impl Reassignments {
             .filter(|it| it.owner == self.dead.id && !self.under_way.contains_key(&it.range.first));
         let room = cx.config.tuning.recovery.shards_at_once.saturating_sub(self.under_way.len());
         // The heaviest go first, while the new owners still have room for them.
-        let mut left: Vec<_> = left.copied().collect();
-        left.sort_by_cached_key(|shard| {
-            let load = self.state.loads.load_in(shard.range);
-            Reverse((load.cpu, load.bytes))
-        });
-        for shard in left.into_iter().take(room) {
+        let capacity = Load::capacity(&cx.config);
+        let weigh = |shard: &ShardRecord| self.state.loads.load_in(shard.range).fullness(capacity);
+        let mut left: Vec<_> = left.map(|shard| (weigh(shard), *shard)).collect();
+        left.sort_by(|(one, _), (other, _)| other.total_cmp(one));
+        for (_, shard) in left.into_iter().take(room) {
             match self.begin(cx, shard) {
                 Ok(reassignment) => {
                     self.under_way.extend(reassignment.map(|it| (shard.range.first, (shard, it))))
@@ -176,14 +181,14 @@ impl Reassignments {
             });
         let able = |it: &Identity| rank(it) == Some(best);
         let load = self.state.loads.load_in(shard.range);
-        let Some((target, _)) = placer::pick_for_load(cx, load, sending, able) else {
+        let Some((target, fullest)) = placer::pick_for_load(cx, load, sending, able) else {
             return Ok(None);
         };
         cx.peers.add(target, load, 0);
         let (actors, halted) = Default::default();
         let offer = Offer {
             record: shard,
-            purpose: Purpose::Recovery,
+            purpose: Purpose::Recovery(fullest),
             actors,
             load,
             halted,
@@ -200,8 +205,9 @@ impl Reassignments {
 
     /// Cuts a range into move units, or else around an actor that is to be placed by itself.
     fn parts_of(&self, cx: &Context, range: Range) -> Vec<Range> {
+        let capacity = Load::capacity(&cx.config);
         let units = range.parts(shares::move_unit(&cx.view));
-        match self.state.loads.heavy_in(range).find(|(_, load)| load.cpu >= MOVES_ALONE) {
+        match self.state.loads.heavy_in(range).find(|(_, load)| load.moves_alone(capacity)) {
             Some((actor, _)) if units.len() == 1 => range.around(Range::only(actor)),
             _ => units,
         }

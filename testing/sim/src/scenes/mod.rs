@@ -8,6 +8,7 @@ mod inputs;
 mod pacing;
 mod recovery;
 mod releases;
+mod room;
 mod sickness;
 mod stage;
 mod storage;

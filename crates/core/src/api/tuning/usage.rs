@@ -8,8 +8,8 @@ use super::secs;
 pub(crate) const CORE: u64 = 1_000_000;
 /// An actor or a shard that takes this much CPU time is *hot*, and is placed by it.
 pub(crate) const HOT: u64 = CORE / 20;
-/// An actor that takes this much CPU time leaves a drained or dead node in a shard of its own. Two
-/// such are then placed apart, and no other actor waits while a target catches up with them.
+/// An actor that takes this much CPU time leaves a drained or dead node in a shard of its own, so
+/// that no other actor waits while a target catches up with it.
 pub(crate) const MOVES_ALONE: u64 = CORE / 4;
 /// A move that evens out loads must have looked worthwhile for this long, so that a short burst
 /// moves nothing.
@@ -20,7 +20,7 @@ pub(crate) const UNEVEN_AGAIN_FOR: Duration = secs(15);
 pub(crate) const GAIN: f64 = 0.75;
 /// What an awake actor counts for besides its image.
 pub(crate) const SLOT_BYTES: u64 = 1 << 10;
-/// How many of the heaviest actors are remembered, by CPU time and again by size.
+/// How many hot actors are remembered. Of the large ones, it is as many as fit.
 pub(crate) const HEAVIEST: usize = 8;
 /// An actor is *large* if this many of its size would fill the node.
 pub(crate) const LARGE_PART: u64 = 100;

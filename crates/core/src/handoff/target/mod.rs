@@ -18,7 +18,7 @@ use crate::ids::{Index, MoveId, NodeId};
 use crate::log::{Log, Record};
 use crate::mail::Envelope;
 use crate::peer::Traffic;
-use crate::peer::handoff::{Objection, Offer, Progress, Purpose, ToSource, ToTarget};
+use crate::peer::handoff::{Objection, Offer, Progress, ToSource, ToTarget};
 use crate::time::Instant;
 
 enum Step {
@@ -73,8 +73,7 @@ impl Arrival {
     ) -> Self {
         let version = cx.view.member(source).map(|member| member.identity().game_version);
         // A state that another version can't read should stop the release, and stay where it runs.
-        let checks_states =
-            offer.purpose != Purpose::Recovery && version != Some(cx.me.game_version);
+        let checks_states = !offer.is_recovery() && version != Some(cx.me.game_version);
 
         host.expect(cx, log, offer.record.range, (offer.exported.clone(), checks_states));
         host.expect_load(offer.record.range, offer.load);
@@ -288,7 +287,7 @@ impl Arrival {
     }
 
     fn is_recovery(&self) -> bool {
-        self.offer.purpose == Purpose::Recovery
+        self.offer.is_recovery()
     }
 
     fn send(&self, cx: &mut Context, message: ToSource) {
