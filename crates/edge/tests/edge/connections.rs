@@ -154,8 +154,6 @@ fn a_message_that_may_wait_goes_with_the_next_and_before_it() {
 fn a_message_that_may_wait_goes_in_the_first_pass_at_its_time_and_asks_for_one_soon_after() {
     let server = undisturbed_server();
     let (mut client, id) = server.connect();
-    // A first message leaves its connection waiting for one more turn, which would be due at once.
-    assert_echoes(&mut client, "again");
     let by = Instant::now() + HOUR;
     let slack = server.with(move |edge| {
         edge.send_by(id, Kind::Text, b"patient", by);

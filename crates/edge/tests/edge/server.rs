@@ -84,6 +84,8 @@ impl Server {
     pub(crate) fn connect(&self) -> (clients::Client, ConnectionId) {
         let mut client = clients::connect(self.address);
         clients::assert_echoes(&mut client, "hello");
+        // A first message leaves its connection waiting for one more turn, which a test would race with.
+        clients::assert_echoes(&mut client, "again");
         match self.next() {
             EdgeEvent::Message { connection, .. } => (client, connection),
             other => panic!("expected a first message, got {other:?}"),
