@@ -206,12 +206,15 @@ fn letters_flow_both_ways_between_an_actor_that_went_back_and_one_that_did_not()
     anns.ask(Mint(0))?;
     sleep(Duration::from_secs(1));
     trade(&anns, 50, 51)?;
+    // Ann's acknowledgements may wait for other mail. Without them, Bob would rightly pay again.
+    anns.ask(Trade(vec![2]))?;
+    eventually(|| check!(bobs.ask(Show)?.received == 52, "the last payment has not come"))?;
     cluster.kill_together(&lost)?;
     cluster.store().resume()?;
     ensure!(kill_and_salvage(&cluster, &lost)?.iter().all(|loss| loss.empty.is_empty()));
 
     let anns = cluster.player("ann", &ann)?;
     ensure!(anns.ask(Show)?.sent == 1, "no turn was lost");
-    ensure!(trade(&anns, 3, 4)? == 54);
+    ensure!(trade(&anns, 3, 4)? == 55);
     Ok(())
 }
