@@ -71,17 +71,6 @@ pub fn sleep_until(time: Time) {
     std::thread::sleep(time.since(now()));
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn every_child_is_given_this_clock() {
-        let child = crate::cluster::tethered("printenv").arg(BOOT_VARIABLE).output().unwrap();
-        assert_eq!(String::from_utf8_lossy(&child.stdout).trim(), boot().0.to_string());
-    }
-}
-
 /// Uses this much of the thread's own CPU time, so that a thread that is kept waiting for a core
 /// gets no work done meanwhile. The clock only decides how long a turn takes, not what it does.
 pub fn burn(cpu: Duration) {
@@ -93,5 +82,16 @@ pub fn burn(cpu: Duration) {
     let until = used() + cpu;
     while used() < until {
         (0..32).for_each(|_| std::hint::spin_loop());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_child_is_given_this_clock() {
+        let child = crate::cluster::tethered("printenv").arg(BOOT_VARIABLE).output().unwrap();
+        assert_eq!(String::from_utf8_lossy(&child.stdout).trim(), boot().0.to_string());
     }
 }
