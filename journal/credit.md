@@ -100,7 +100,25 @@ players whenever enough of them upload at once. The price is that n accounts tha
 A broadcast has a receipt for each member until it is sent, so one player's burst of chat to 1,000 members grew their owner by 115 MB. Counting the receipts that wait for
 a commit left 118 MB: they then wait on the link, since an owner makes them faster than a gateway takes them. Now the player pays for them at the actor (`actor/fan_out.rs`).
 
-Three things still grow with the number of accounts or of actors:
-- Nobody pays for a broadcast that a letter causes, such as chat that a player's own actor passes on to a room.
-- What actors keep is bounded for each subject and for each actor, but not for a node.
-- Mailboxes are bounded one by one.
+## One bound for all of a node's actors
+
+Mailboxes, letters and hoards were each bounded for one actor or subject. Closed connections that left 1 MB each at a hundred slow actors grew a node by 430 MB,
+and now by 75 to 93 with a pool of 32 MB; it has since been halved. They use the same pools as connections (`pool.rs`), and differ only in what happens to those who find no room.
+
+| what | pool | who finds no room |
+| --- | --- | --- |
+| messages and letters that wait for a turn (`host/actors/credit.rs`) | 16 MB | is dropped, waits at its gateway or its writer, and is called back |
+| unacknowledged letters | 16 times `letter_backlog_bytes` | is told that the receiver is backlogged, before it writes |
+| unread deliveries and open asks (`host/hoards.rs`) | 32 times a player's `kept_bytes` | is closed as too slow |
+
+- **No turn waits for room,** and an acknowledgement needs none. So mailboxes empty by themselves, and two full nodes can't block each other. Holding a writer's turns
+  until its letters have room would pass the backlog on to its clients, but would stop them for good when the receiver is halted.
+- **A message may be larger than what is free.** So an actor that holds nothing may overdraw the pool, up to twice its size. An actor that waits for the object store may not,
+  or an outage would fill the pool and keep large messages from the awake ones.
+- **Messages, letters and postponed messages count apart.** Otherwise one player in debt, or a flood of clients, would keep all other mail from an actor.
+- **Only those for whom there is room are called back.** A writer that is called sends its whole window, so calling all would multiply the work when there is least room.
+
+The simulator gives a quarter of its seeds a pool of 1 byte to 4 KB. That found a livelock at once: an actor that was crowded out went back to sleep between calling for
+a letter and getting it, and turned it away again, for ever. Now it stays awake while anybody is in its line.
+
+One thing still grows with the number of accounts: nobody pays for a broadcast that a letter causes, such as chat that a player's own actor passes on to a room.

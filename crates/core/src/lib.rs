@@ -32,6 +32,7 @@ mod node;
 mod peer;
 mod placement;
 mod placer;
+mod pool;
 mod range_map;
 mod recovery;
 mod requests;

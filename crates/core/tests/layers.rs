@@ -6,7 +6,7 @@ use decant_layers::{faults, sources};
 const LAYERS: &[&[&str]] = &[
     &["time", "encoding"],
     &["ids"],
-    &["range_map"],
+    &["range_map", "pool"],
     &["api"],
     &["mail", "cluster", "requests", "stored"],
     &["load", "actor"],

@@ -46,7 +46,7 @@ pub struct Context<'a, A: Actor> {
 }
 
 /// A message was not sent, because its receiver has left too much of this actor's mail waiting:
-/// `letter_backlog_bytes`, which is 16 MiB by default.
+/// `letter_backlog_bytes`, which is 16 MiB by default, or less while many receivers do so.
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Backlogged {

@@ -70,6 +70,12 @@ impl Plan {
         if rng.u8(..3) == 0 {
             vary(&mut plan.config.tuning, rng);
         }
+        let rng = &mut Rng::with_seed(seed ^ 0x706f_6f6c);
+        if rng.u8(..4) == 0 {
+            let credit = &mut plan.config.tuning.credit;
+            credit.mail_pool_bytes = pick(rng, &[1, 200, 4 << 10]);
+            credit.allowance_bytes = credit.allowance_bytes.min(pick(rng, &[0, 150]));
+        }
         if plan.is_prompt(true) {
             // A full mailbox passes its size once in a commit and two round trips. One that holds
             // two messages passes fewer than the players send, and no wait could be bounded.
@@ -188,7 +194,8 @@ impl Plan {
     pub(crate) fn bottleneck(&self) -> Option<Bottleneck> {
         let credit = &self.config.tuning.credit;
         let of_connection = (credit.input_pool_bytes == 1).then_some(Bottleneck::Connection);
-        of_connection.or((credit.mailbox_bytes <= 200).then_some(Bottleneck::Channel))
+        let is_narrow = credit.mailbox_bytes.min(credit.mail_pool_bytes) <= 200;
+        of_connection.or(is_narrow.then_some(Bottleneck::Channel))
     }
 
     /// Whether every connection must outlast the run, even that of a client with no library.
@@ -206,7 +213,7 @@ impl Plan {
 pub(crate) enum Bottleneck {
     /// In the socket, where one channel's messages are behind another's.
     Connection,
-    /// At the gateway, for room in the actor's mailbox.
+    /// At the gateway, for room in the actor's mailbox or in its node's pool.
     Channel,
 }
 

@@ -77,6 +77,18 @@ fn every_player_gets_its_turn_at_a_mailbox_that_is_always_full() {
 }
 
 #[test]
+fn every_actor_gets_its_turn_at_a_pool_of_mail_that_is_always_empty() {
+    keeps_every_promise(40, |seed| {
+        let mut plan =
+            Plan { players: 8, actors: 8, think: 20_000, ..family(seed, &[Fault::Move]) };
+        (plan.latency, plan.storm, plan.heavy) = (4_000, 4_000_000, false);
+        plan.config.tuning.credit =
+            Credit { allowance_bytes: 0, mail_pool_bytes: 200, ..Config::default().tuning.credit };
+        plan
+    });
+}
+
+#[test]
 fn a_late_join_brings_no_removed_node_back() {
     keeps_every_promise(60, |seed| {
         let faults = [Fault::Join, Fault::Drain, Fault::DirectoryFlaky];

@@ -36,6 +36,15 @@ impl Actor {
         hoards
     }
 
+    /// What its players' hoards come to together.
+    pub(crate) fn hoarded_bytes(&self) -> usize {
+        let sessions = &self.runtime.sessions;
+        let of_players = sessions.hoarders().filter(|(_, it)| !it.client.backend);
+        let sizes = of_players.map(|(_, it)| it.kept_bytes(&sessions.feed));
+        let (own, broadcast) = sizes.fold((0, 0), |all, it| (all.0 + it.0, it.1.max(all.1)));
+        own + broadcast
+    }
+
     /// Whether a hoard may have grown since this was last asked.
     pub(crate) fn take_growth(&mut self) -> bool {
         self.runtime.sessions.take_growth()

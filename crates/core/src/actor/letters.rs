@@ -170,6 +170,27 @@ impl Letters {
         }
     }
 
+    /// The last letter of a stream that has run or is in the mailbox.
+    pub(super) fn taken(&self, stream: StreamId) -> u64 {
+        self.inlets.get(&stream).map_or(0, |inlet| inlet.queued.max(inlet.ran))
+    }
+
+    /// Tells a writer whose letters found no room which have run, and from where to send again.
+    pub(super) fn call_back(&self, post: &mut Post, (writer, stream): (ActorId, StreamId)) {
+        let by = post.key.id_of(post.me);
+        let ran = self.inlets.get(&stream).map(|it| Mail::LettersRan { by, stream, upto: it.ran });
+        let wanted = Mail::LettersWanted { by, stream, after: self.taken(stream) };
+        post.out.extend(ran.into_iter().chain([wanted]).map(|it| Outgoing::ToActor(writer, it)));
+    }
+
+    /// Sends again the letters that follow this one.
+    pub(super) fn resend_after(&mut self, post: &mut Post, id: OutletId, after: u64) {
+        let Some(outlet) = self.outlets.get_mut(&id) else { return };
+        let count = after.saturating_sub(outlet.acked).min(outlet.in_flight.0 as u64) as usize;
+        outlet.in_flight = (count, outlet.unacked.range(..count).map(Content::weight).sum());
+        outlet.send(post, id);
+    }
+
     /// Sends again the unacknowledged letters of each stream that `wanted` picks, given its
     /// receiver and its count of silent ticks.
     pub(super) fn resend(

@@ -5,7 +5,7 @@
 //! their messages behind, so they get less in once it is full. Any other message is dropped, and
 //! its sender will send it again.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use decant_wire::{Code, Failure};
 
@@ -17,9 +17,11 @@ use super::waiting_line::WaitingLine;
 use super::{Actor, Report, Setup};
 use crate::api::tuning::Tuning;
 use crate::encoding::encode_into;
-use crate::ids::{ActorId, Generation, NodeId, SessionId};
-use crate::mail::{Envelope, Letter, Mail, News, Outgoing, SessionMail, Wanted, message_weight};
-use crate::time::WallTime;
+use crate::ids::{ActorId, AddressKey, Generation, NodeId, SessionId, StreamId};
+use crate::mail::{
+    Envelope, Letter, Mail, News, Numbered, Origin, Outgoing, SessionMail, Wanted, message_weight,
+};
+use crate::time::{Instant, WallTime};
 
 #[derive(Debug, Default)]
 pub(super) struct Mailbox {
@@ -27,15 +29,26 @@ pub(super) struct Mailbox {
     pub(super) from_within: Inputs,
     /// A session's message that may not run yet, and all that the session sent after it. They
     /// stand aside, so that they hold up no other client.
-    postponed: BTreeMap<SessionId, Vec<Input>>,
+    postponed: BTreeMap<SessionId, Inputs>,
     /// The sessions whose next message found no room.
-    turned_away: BTreeSet<SessionId>,
-    line: WaitingLine,
+    line: WaitingLine<SessionId>,
     /// Timers, clients and the rest take turns at going first.
     rotation: u8,
 }
 
-/// A queue that knows the weight of the clients' messages in it.
+/// The kinds of mail that wait for an actor's turns. One that is long holds up no other.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Backlog {
+    Messages,
+    Letters,
+    Postponed,
+}
+
+impl Backlog {
+    pub(crate) const ALL: [Self; 3] = [Self::Messages, Self::Letters, Self::Postponed];
+}
+
+/// A queue that knows the weight of the messages and letters in it.
 #[derive(Debug, Default)]
 pub(super) struct Inputs {
     all: VecDeque<Input>,
@@ -44,7 +57,11 @@ pub(super) struct Inputs {
 
 impl Inputs {
     fn weight(input: &Input) -> usize {
-        if let Input::Send { message, .. } = input { message_weight(message) } else { 0 }
+        match input {
+            Input::Send { message, .. } => message_weight(message),
+            Input::Letter(letter) => letter.content.weight(),
+            _ => 0,
+        }
     }
 
     pub(super) fn push_front(&mut self, input: Input) {
@@ -83,6 +100,10 @@ impl Mailbox {
         }
     }
 
+    pub(super) fn is_unused(&self) -> bool {
+        self.len() == 0 && !self.has_postponed() && self.line.is_empty()
+    }
+
     pub(super) fn has_postponed(&self) -> bool {
         !self.postponed.is_empty()
     }
@@ -90,13 +111,13 @@ impl Mailbox {
     /// A join is dropped instead, since its gateway repeats it until it is answered.
     pub(super) fn postpone(&mut self, input: Input) {
         if let Input::Send { session, .. } = input {
-            self.postponed.entry(session).or_default().push(input);
+            self.postponed.entry(session).or_default().push_back(input);
         }
     }
 
     /// Gives the postponed messages their places back.
     pub(super) fn resume_postponed(&mut self) {
-        let inputs = std::mem::take(&mut self.postponed).into_values().flatten();
+        let inputs = std::mem::take(&mut self.postponed).into_values().flat_map(|it| it.all);
         inputs.rev().for_each(|input| self.from_clients.push_front(input));
     }
 
@@ -108,7 +129,7 @@ impl Mailbox {
                 return Some(input);
             };
             match self.postponed.get_mut(&session) {
-                Some(earlier) => earlier.push(input),
+                Some(earlier) => earlier.push_back(input),
                 None => return Some(input),
             }
         }
@@ -142,6 +163,9 @@ impl Actor {
             }
             Mail::LettersRan { by, stream, upto } => {
                 letters.acknowledge(&mut post, (by, stream), upto);
+            }
+            Mail::LettersWanted { by, stream, after } => {
+                letters.resend_after(&mut post, (by, stream), after);
             }
             Mail::EffectDone { effect, result } => {
                 self.mailbox.from_within.push_back(Input::EffectDone { effect, result });
@@ -197,9 +221,11 @@ impl Actor {
                     let fits = queue.bytes < tuning.credit.mailbox_bytes
                         || is_modest
                         || session.client.backend;
-                    if !self.mailbox.line.admits(id, seq, weight, fits) {
-                        self.mailbox.turned_away.insert(id);
+                    let numbered = Numbered { origin: Origin::Session(id), seq, weight };
+                    if !fits && !self.mailbox.line.has_room_for(numbered) {
+                        self.mailbox.line.turn_away(numbered, id);
                     } else {
+                        self.mailbox.line.let_in(numbered);
                         session.queued = seq;
                         queue.push_back(Input::Send { session: id, seq, ask, message });
                     }
@@ -225,23 +251,56 @@ impl Actor {
     }
 
     /// Has gateways send again what found no room, once there is some.
-    pub(super) fn call_back_the_turned_away(&mut self, setup: &Setup, report: &mut Report) {
+    pub(super) fn call_back_the_turned_away(
+        &mut self,
+        setup: &Setup,
+        now: Instant,
+        report: &mut Report,
+    ) {
         let half = setup.tuning.credit.mailbox_bytes / 2;
-        if !self.mailbox.turned_away.is_empty() && self.mailbox.from_clients.bytes <= half {
+        if !self.mailbox.line.is_empty() && self.mailbox.from_clients.bytes <= half {
             let mut line = std::mem::take(&mut self.mailbox.line);
-            line.set_aside(half, |id, seq| self.awaited_since(id, seq));
-            self.mailbox.line = line;
-            for id in std::mem::take(&mut self.mailbox.turned_away) {
+            for id in line.call((half, usize::MAX), now, |it| self.awaited_since(it)) {
                 let out = &mut report.outputs;
                 self.runtime.sessions.with(id, |it, feed| it.tell(feed, News::Reattach, out));
             }
+            self.mailbox.line = line;
         }
     }
 
-    /// When the session was last served, if this message of it has yet to come and still can.
-    pub(crate) fn awaited_since(&self, id: SessionId, seq: u64) -> Option<WallTime> {
-        let it = self.runtime.sessions.get(id)?;
+    /// If this message has yet to come and still can, when its session was last served. Streams are
+    /// all equal in that.
+    pub(crate) fn awaited_since(&self, Numbered { origin, seq, .. }: Numbered) -> Option<WallTime> {
+        let it = match origin {
+            Origin::Session(id) => self.runtime.sessions.get(id)?,
+            Origin::Stream(id) => {
+                return (self.runtime.letters.taken(id) < seq).then(WallTime::default);
+            }
+        };
         (it.is_open() && it.away.is_none() && it.taken() < seq).then_some(it.ran_at)
+    }
+
+    pub(crate) fn call_back_writer(
+        &mut self,
+        key: AddressKey,
+        stream: (ActorId, StreamId),
+        out: &mut Vec<Outgoing>,
+    ) {
+        let (letters, mut post) = self.runtime.post(key, out);
+        letters.call_back(&mut post, stream);
+    }
+
+    pub(crate) fn backlog_bytes(&self, backlog: Backlog) -> usize {
+        match backlog {
+            Backlog::Messages => self.mailbox.from_clients.bytes,
+            Backlog::Letters => self.mailbox.from_within.bytes,
+            Backlog::Postponed => self.mailbox.postponed.values().map(|it| it.bytes).sum(),
+        }
+    }
+
+    /// In ascending order.
+    pub(crate) fn postponed_sessions(&self) -> impl Iterator<Item = SessionId> {
+        self.mailbox.postponed.keys().copied()
     }
 
     fn attach(&mut self, id: SessionId, attachment: Attachment, report: &mut Report) {
@@ -369,7 +428,7 @@ impl Actor {
             })
         };
         let Mailbox { postponed, from_clients, from_within, .. } = &self.mailbox;
-        let queued = postponed.values().flatten().chain(&from_clients.all).chain(&from_within.all);
+        let queued = postponed.values().chain([from_clients, from_within]).flat_map(|it| &it.all);
         let envelope = move |(via, mail)| Envelope { to, via, generation, mail };
         queued.filter_map(as_mail).map(envelope)
     }

@@ -38,6 +38,7 @@ pub(crate) use self::clock::Clock;
 pub(crate) use self::export::{Exported, HeadStart, Mirror};
 pub(crate) use self::inspection::{ADDRESS_BYTES, address_in, inspect};
 pub(crate) use self::interruption::{interruption, time_of};
+pub(crate) use self::mailbox::Backlog;
 use self::mailbox::Mailbox;
 pub(crate) use self::restore::Replay;
 pub(crate) use self::runtime_state::RuntimeState;
@@ -70,7 +71,6 @@ pub(crate) struct Setup {
     pub(crate) tuning: Tuning,
     pub(crate) session_backlog_bytes: usize,
     pub(crate) actor_backlog_bytes: usize,
-    pub(crate) letter_backlog_bytes: usize,
     pub(crate) parked_letter_bytes: usize,
     pub(crate) parked_letter_timeout: Duration,
     pub(crate) sweeps_to_expire: u32,
@@ -228,8 +228,12 @@ impl Actor {
         !self.is_ahead() && !self.runtime.letters.ended_a_stream && !self.holds_ended_state()
     }
 
+    pub(crate) fn unacked_letter_bytes(&self) -> usize {
+        self.runtime.letters.unacked_bytes
+    }
+
     pub(crate) fn has_unacked_letters(&self) -> bool {
-        self.runtime.letters.unacked_bytes > 0
+        self.unacked_letter_bytes() > 0
     }
 
     /// Whether a new owner has anything to send again, or an interruption to end.

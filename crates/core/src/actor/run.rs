@@ -28,6 +28,7 @@ pub(super) struct Run<'a, 'b> {
     pub(super) random: fastrand::Rng,
     /// No turn starts from then on, because the node may no longer own the actor.
     pub(super) deadline: Instant,
+    pub(super) room_for_letters: usize,
 }
 
 impl Actor {
@@ -161,7 +162,7 @@ impl Actor {
             game_version: setup.game_version,
             node: setup.node.clone(),
             generation: run.generation,
-            backlogged: runtime.letters.backlogged(setup.letter_backlog_bytes),
+            backlogged: runtime.letters.backlogged(run.room_for_letters),
         };
         let task = (&runtime.address, call.name());
         run.runner.worker.blame(call.name(), call.player());

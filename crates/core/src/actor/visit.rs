@@ -36,6 +36,8 @@ pub(crate) struct Visit {
     pub(crate) followed: Vec<u8>,
     pub(crate) replay: Replay,
     pub(crate) mail: Vec<Envelope>,
+    /// A receiver that has left this much of its letters unacknowledged is backlogged.
+    pub(crate) room_for_letters: usize,
     /// The generation at which turns may start, and until when.
     pub(crate) lease: Option<(Generation, Instant)>,
     /// How long it may go on starting turns.
@@ -185,7 +187,9 @@ impl Visit {
         actor.clock.reach(time, now.instant);
         let slice_end = runner.worker.now() + self.slice;
         let random = fastrand::Rng::with_seed(self.seed);
-        let run = &mut Run { runner, report, time, now: now.instant, generation, random, deadline };
+        let (now, room_for_letters) = (now.instant, self.room_for_letters);
+        let run =
+            &mut Run { runner, report, time, now, generation, random, deadline, room_for_letters };
         if chores.interrupt {
             actor.interrupt(run);
         }
@@ -221,7 +225,7 @@ impl Visit {
             actor.mailbox.resume_postponed();
         }
         actor.run_turns(run, slice_end);
-        actor.call_back_the_turned_away(setup, run.report);
+        actor.call_back_the_turned_away(setup, now, run.report);
         run.report.rested_for = rested_for.filter(|_| run.report.handlers > 0);
         if actor.halt().is_some() {
             actor.empty_mailbox();
@@ -321,7 +325,7 @@ impl Actor {
         let idle_for = if rests && !self.runtime.sessions.any_open() { 0 } else { patience };
         let idle = self.runtime.letters.sweep(idle_for, patience);
         self.mailbox.from_within.extend(idle.into_iter().map(Input::CloseStream));
-        if self.mailbox.len() == 0 && !self.has_postponed() {
+        if self.mailbox.is_unused() {
             self.mailbox = Default::default();
         }
     }

@@ -1,54 +1,100 @@
-//! The sessions whose messages found a queue on the way to their actor full.
+//! The senders whose mail found a queue on the way to their actor full.
 //!
-//! They are asked to send again together, and the nearest gateway answers first. If the room went to
-//! whoever is first, a distant player would get none for as long as a near one floods. So room is
-//! set aside for one message of each of those that were served longest ago. That time is kept with
-//! the session, so a move of the actor costs nobody its place.
+//! They keep that mail anyway, and are called back once there is room. If the room went to whoever
+//! answers first, a distant player would get none for as long as a near one floods. So it is set aside
+//! for one message of each of those that were served longest ago. That time is kept with the
+//! session, so a move of the actor costs no player its place.
 
 use std::collections::BTreeMap;
 
-use crate::ids::SessionId;
-use crate::time::WallTime;
+use crate::api::tuning::mail::CALL_LAPSES;
+use crate::mail::{Numbered, Origin};
+use crate::time::{Instant, WallTime};
 
-#[derive(Debug, Default)]
-pub(crate) struct WaitingLine {
-    places: BTreeMap<SessionId, Place>,
+/// `C` is what it takes to call a sender back.
+#[derive(Debug)]
+pub(crate) struct WaitingLine<C> {
+    places: BTreeMap<Origin, Place<C>>,
+    tickets: u64,
 }
 
 #[derive(Debug)]
-struct Place {
-    /// The message that was turned away, and its weight.
-    seq: u64,
-    weight: usize,
-    has_room: bool,
+struct Place<C> {
+    /// The first message that was turned away.
+    awaited: Numbered,
+    ticket: u64,
+    call: C,
+    /// Since then room is set aside for it.
+    called_at: Option<Instant>,
 }
 
-impl WaitingLine {
-    /// Whether a message gets in, which it does anyway if it `fits`. If not, its session waits in line.
-    pub(crate) fn admits(&mut self, id: SessionId, seq: u64, weight: usize, fits: bool) -> bool {
-        // What follows the awaited message is of no use before that has come.
-        let place = self.places.get(&id).filter(|place| seq <= place.seq);
-        let admits = fits || place.is_some_and(|place| place.has_room);
-        if !admits {
-            self.places.entry(id).or_insert(Place { seq, weight, has_room: false });
-        } else if place.is_some() {
-            self.places.remove(&id);
-        }
-        admits
+impl<C> Default for WaitingLine<C> {
+    fn default() -> Self {
+        Self { places: BTreeMap::new(), tickets: 0 }
+    }
+}
+
+impl<C: Clone> WaitingLine<C> {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.places.is_empty()
     }
 
-    /// Sets `room` aside for the first in line. Those whose messages aren't awaited leave it.
-    pub(crate) fn set_aside(
-        &mut self,
-        mut room: usize,
-        awaited_since: impl Fn(SessionId, u64) -> Option<WallTime>,
-    ) {
-        self.places.retain(|id, place| awaited_since(*id, place.seq).is_some());
-        let mut line: Vec<_> = self.places.iter_mut().collect();
-        line.sort_by_cached_key(|(id, place)| awaited_since(**id, place.seq));
-        for (_, place) in line {
-            place.has_room = room > 0;
-            room = room.saturating_sub(place.weight);
+    pub(crate) fn has_room_for(&self, message: Numbered) -> bool {
+        let place = self.places.get(&message.origin);
+        place.is_some_and(|it| it.called_at.is_some() && message.seq <= it.awaited.seq)
+    }
+
+    /// Notes that a message got in. What follows the awaited one is of no use before that has come.
+    pub(crate) fn let_in(&mut self, message: Numbered) {
+        if self.places.get(&message.origin).is_some_and(|it| message.seq <= it.awaited.seq) {
+            self.places.remove(&message.origin);
         }
+    }
+
+    pub(crate) fn turn_away(&mut self, message: Numbered, call: C) {
+        self.tickets += 1;
+        let new = || Place {
+            awaited: message,
+            ticket: self.tickets,
+            call: call.clone(),
+            called_at: None,
+        };
+        let place = self.places.entry(message.origin).or_insert_with(new);
+        if message.seq <= place.awaited.seq {
+            (place.awaited, place.called_at) = (message, None);
+        }
+        place.call = call;
+    }
+
+    /// Sets `room` aside for the first in line, but for no message above `largest`, and returns whom
+    /// to call. One whose message isn't awaited leaves the line. It is called too, for those that followed.
+    pub(crate) fn call(
+        &mut self,
+        (mut room, largest): (usize, usize),
+        now: Instant,
+        awaited_since: impl Fn(Numbered) -> Option<WallTime>,
+    ) -> Vec<C> {
+        let mut calls = Vec::new();
+        self.places.retain(|_, place| {
+            let is_awaited = awaited_since(place.awaited).is_some();
+            match place.called_at {
+                None if !is_awaited => calls.push(place.call.clone()),
+                Some(at) if !is_awaited || now >= at + CALL_LAPSES => return false,
+                Some(_) => room = room.saturating_sub(place.awaited.weight),
+                None => {}
+            }
+            is_awaited
+        });
+        let waits = |it: &&mut Place<C>| it.called_at.is_none() && it.awaited.weight <= largest;
+        let mut line: Vec<_> = self.places.values_mut().filter(waits).collect();
+        line.sort_by_cached_key(|place| (awaited_since(place.awaited), place.ticket));
+        for place in line {
+            if room == 0 {
+                break;
+            }
+            (place.called_at, room) = (Some(now), room.saturating_sub(place.awaited.weight));
+            calls.push(place.call.clone());
+        }
+        calls
     }
 }

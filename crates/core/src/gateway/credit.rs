@@ -3,9 +3,8 @@
 //! Work is paid for before it is queued, and what can't be paid for waits where it is. A client's
 //! messages wait in its socket, and its deliveries at its actors, which keep them anyway.
 //!
-//! Memory is shared by *dynamic thresholds*, as a switch shares its buffers: a connection may take as
-//! much of a pool as is still free. So a lone fast client gets a large window, many get small ones,
-//! and some of the pool is always left for the next.
+//! What a connection holds beyond its allowance comes from a [`Pool`], so a lone fast client gets a
+//! large window, and many get small ones.
 
 use std::collections::VecDeque;
 
@@ -24,6 +23,7 @@ use crate::context::Context;
 use crate::driver::Action;
 use crate::ids::ConnectionId;
 use crate::mail::delivery_weight;
+use crate::pool::Pool;
 use crate::time::Instant;
 
 /// What all of a node's connections draw on.
@@ -39,13 +39,9 @@ pub(super) struct Credit {
     holds_large_messages: bool,
 }
 
-/// The bytes that connections hold beyond their allowances.
-#[derive(Default)]
-struct Pool(usize);
-
 impl Credit {
     fn free_input(&self, cx: &Context) -> usize {
-        cx.config.tuning.credit.input_pool_bytes.saturating_sub(self.input.0)
+        self.input.free(cx.config.tuning.credit.input_pool_bytes)
     }
 
     /// Has the driver hold large messages back while the pool of input is empty.
@@ -57,14 +53,7 @@ impl Credit {
     }
 
     fn free_output(&self, cx: &Context) -> usize {
-        cx.config.tuning.credit.output_pool_bytes.saturating_sub(self.output.0)
-    }
-}
-
-impl Pool {
-    /// Changes what one connection has `drawn`.
-    fn draw(&mut self, drawn: &mut usize, bytes: usize) {
-        self.0 = self.0 + bytes - std::mem::replace(drawn, bytes);
+        self.output.free(cx.config.tuning.credit.output_pool_bytes)
     }
 }
 
@@ -326,7 +315,7 @@ impl Gateway {
     /// How many connections can be exported together without making one message of them too large.
     pub(crate) fn most_to_export(&self, cx: &Context) -> usize {
         let pool_bytes = cx.config.tuning.credit.input_pool_bytes;
-        if self.shared.credit.input.0 <= pool_bytes / 2 {
+        if self.shared.credit.free_input(cx) >= pool_bytes.div_ceil(2) {
             return usize::MAX;
         }
         (pool_bytes / WINDOW_BYTES).max(1)

@@ -31,15 +31,14 @@ impl Host {
         if self.actors.get(id).is_none() && !self.bring_in(cx, log, &envelope) {
             return None;
         }
-        let slot = self.actors.get_mut(id)?;
+        let slot = self.actors.get(id)?;
         if slot.is_lost() {
             self.refuse_for_lost(cx, log, &envelope);
         } else {
             if !slot.image.is_loaded() {
                 self.storage.hurry(id);
             }
-            slot.mail.push_within(cx.config.tuning.credit.mailbox_bytes, envelope);
-            self.actors.make_ready(id);
+            self.actors.deliver(cx, envelope);
         }
         None
     }
@@ -51,9 +50,11 @@ impl Host {
         let is_in_vain = matches!(envelope.mail, Mail::Session(.., SessionMail::Inquire))
             && !self.storage.was_awake_when_stored(id);
         match &envelope.mail {
-            // An actor that waits for either of these neither sleeps nor ends, so this mail is
+            // An actor that waits for one of these neither sleeps nor ends, so this mail is
             // stale.
-            Mail::LettersRan { .. } | Mail::EffectDone { .. } => return false,
+            Mail::LettersRan { .. } | Mail::LettersWanted { .. } | Mail::EffectDone { .. } => {
+                return false;
+            }
             _ if !is_in_vain && self.storage.wake(&mut self.actors, id) => {}
             Mail::Join { actor: address, .. } | Mail::Letter { to: address, .. } => {
                 if let Some(refusal) = self.new_actors.refusal(cx, envelope) {

@@ -1,19 +1,26 @@
-//! The limit on what all of a node's actors keep for one subject.
+//! The limits on what all of a node's actors keep for one subject, and for all players together.
 //!
 //! An actor bounds each of its sessions, but a subject can have hundreds, through any number of
-//! gateways. Only their owner sees them all.
+//! gateways. Only their owner sees them all. Players also share a [`Pool`], so the more of them
+//! fall behind, the less is kept for each.
 
 use std::collections::BTreeMap;
 
-use super::actors::Actors;
+use super::actors::{Actors, Slot};
 use crate::api::access::Refused;
 use crate::api::operator::Notice;
+use crate::api::tuning::credit::HOARDS_PER_NODE;
 use crate::context::Context;
 use crate::ids::ActorId;
+use crate::pool::Pool;
 
-/// The last known size of each subject's hoards. They shrink unseen, so these are upper bounds.
+/// The last known sizes of the hoards. They shrink unseen, so these are upper bounds.
 #[derive(Default)]
-pub(super) struct Hoards(BTreeMap<String, Sizes>);
+pub(super) struct Hoards {
+    by_subject: BTreeMap<String, Sizes>,
+    pool: Pool,
+    drawn: BTreeMap<ActorId, usize>,
+}
 
 #[derive(Default)]
 struct Sizes {
@@ -31,11 +38,16 @@ impl Hoards {
         if !actor.take_growth() {
             return;
         }
+        self.pool.draw(self.drawn.entry(id).or_default(), actor.hoarded_bytes());
         let hoards = actor.hoards().into_iter().map(|(subject, it)| (subject.to_owned(), it));
         for (subject, hoard) in Vec::from_iter(hoards) {
-            let sizes = self.0.entry(subject.clone()).or_default();
+            let sizes = self.by_subject.entry(subject.clone()).or_default();
+            let is_first = sizes.total == 0 && self.pool.may_be_overdrawn(pool_bytes(cx));
             sizes.set(id, hoard.bytes());
-            let most = cx.config.access.of(hoard.is_backend).kept_bytes;
+            let mut most = cx.config.access.of(hoard.is_backend).kept_bytes;
+            if !hoard.is_backend && !is_first {
+                most = most.min(self.pool.free(pool_bytes(cx)));
+            }
             if sizes.total > most {
                 sizes.measure(actors, &subject);
             }
@@ -52,14 +64,35 @@ impl Hoards {
         }
     }
 
+    /// Nobody is to be closed for bytes that have been read, so a pool that runs low is counted often.
+    pub(super) fn tick(&mut self, cx: &Context, actors: &Actors) {
+        if self.pool.free(pool_bytes(cx)) < pool_bytes(cx) / 2 {
+            self.measure_pool(actors);
+        }
+    }
+
+    fn measure_pool(&mut self, actors: &Actors) {
+        self.drawn.retain(|&id, drawn| {
+            let in_slot = |slot: &Slot| slot.actor.as_ref().map_or(*drawn, |it| it.hoarded_bytes());
+            let bytes = actors.get(id).map_or(0, in_slot);
+            self.pool.draw(drawn, bytes);
+            bytes > 0
+        });
+    }
+
     /// Forgets the subjects that no actor has named for a whole sweep, in which each names its own.
     pub(super) fn tidy(&mut self, actors: &Actors) {
-        self.0.retain(|_, sizes| std::mem::take(&mut sizes.is_fresh));
-        for sizes in self.0.values_mut() {
+        self.measure_pool(actors);
+        self.by_subject.retain(|_, sizes| std::mem::take(&mut sizes.is_fresh));
+        for sizes in self.by_subject.values_mut() {
             sizes.each.retain(|id, _| actors.get(*id).is_some());
             sizes.total = sizes.each.values().sum();
         }
     }
+}
+
+fn pool_bytes(cx: &Context) -> usize {
+    cx.config.access.player.kept_bytes.saturating_mul(HOARDS_PER_NODE)
 }
 
 impl Sizes {

@@ -98,7 +98,6 @@ impl Host {
             tuning: config.tuning.clone(),
             session_backlog_bytes: config.session_backlog_bytes,
             actor_backlog_bytes: config.actor_backlog_bytes,
-            letter_backlog_bytes: config.letter_backlog_bytes,
             parked_letter_bytes: config.parked_letter_bytes,
             parked_letter_timeout: config.parked_letter_timeout,
             sweeps_to_expire: sweep::sweeps_in(config, config.session_timeout),
@@ -147,6 +146,8 @@ impl Host {
     pub(crate) fn tick(&mut self, cx: &mut Context, log: &mut Log) {
         self.resends.resend_all(parts!(self, cx, log), Resend::Tick);
         self.ring_overdue_alarms();
+        self.actors.renew_credit(cx, log, &self.shards);
+        self.hoards.tick(cx, &self.actors);
         self.sweep.tick(cx, self.actors.len());
         self.scheduler.resume_postponed(parts!(self, cx, log));
         self.moves

@@ -2,13 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::actor::{Actor, WaitingLine};
 use crate::api::tuning::turns::QUEUE_BYTES;
 use crate::cluster::records::ShardRecord;
 use crate::context::Context;
 use crate::ids::{ActorId, Index, NodeId, Range};
 use crate::log::Copier;
-use crate::mail::{Envelope, Mail, SessionMail};
+use crate::mail::Envelope;
 use crate::peer::Traffic;
 use crate::time::Instant;
 
@@ -46,46 +45,13 @@ pub(super) enum Gate {
 pub(crate) struct Queue {
     envelopes: Vec<Envelope>,
     bytes: usize,
-    /// The part of that which is clients' messages. Inquiries and attaches must not crowd those out.
-    message_bytes: usize,
-    /// Few queues are ever full.
-    line: Option<Box<WaitingLine>>,
 }
 
 impl Queue {
     pub(crate) fn push(&mut self, envelope: Envelope) {
         if self.bytes < QUEUE_BYTES || !envelope.mail.is_kept_by_its_sender() {
             self.bytes += envelope.weight();
-            if let Mail::Session(.., SessionMail::Send { .. }) = envelope.mail {
-                self.message_bytes += envelope.weight();
-            }
             self.envelopes.push(envelope);
-        }
-    }
-
-    /// Beyond so many bytes, a client's message makes way for an inquiry, whose answer has its
-    /// gateway send it again.
-    pub(super) fn push_within(&mut self, bytes: usize, mut envelope: Envelope) {
-        let (weight, fits) = (envelope.weight(), self.message_bytes <= bytes);
-        if let Mail::Session(session, _, mail) = &mut envelope.mail
-            && let SessionMail::Send { seq, .. } = *mail
-            && (!fits || self.line.is_some())
-            && !self.line.get_or_insert_default().admits(*session, seq, weight, fits)
-        {
-            let last = self.envelopes.last().map(|it| &it.mail);
-            if matches!(last, Some(Mail::Session(other, _, SessionMail::Inquire)) if other == session)
-            {
-                return;
-            }
-            *mail = SessionMail::Inquire;
-        }
-        self.push(envelope);
-    }
-
-    /// Sets room aside for those that were turned away, before the actor asks them again.
-    pub(super) fn set_aside(&mut self, room: usize, actor: &Actor) {
-        if let Some(line) = &mut self.line {
-            line.set_aside(room, |id, seq| actor.awaited_since(id, seq));
         }
     }
 
@@ -100,7 +66,7 @@ impl Queue {
     }
 
     pub(super) fn take(&mut self) -> Vec<Envelope> {
-        (self.bytes, self.message_bytes) = (0, 0);
+        self.bytes = 0;
         std::mem::take(&mut self.envelopes)
     }
 }

@@ -155,7 +155,7 @@ impl Host {
         if slot.is_lost() {
             self.storage.ask_for(id, slot);
         } else if self.shards.is_at_home(id) {
-            if slot.idle_actor().is_some_and(|actor| actor.is_blank()) && !slot.has_work() {
+            if slot.idle_actor().is_some_and(|actor| actor.is_blank()) && !slot.expects_work() {
                 return self.forget(cx, log, id);
             } else if is_idle {
                 self.storage.put_to_sleep(parts!(self, cx, log), id);

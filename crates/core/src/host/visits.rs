@@ -60,6 +60,7 @@ impl Host {
         let deadline = log.lease_until().min(cx.after(START_WITHIN));
         let shard = self.shards.get(id).filter(|_| runs_turns);
         let clock = self.actors.agenda.clock_of_sleeper(id);
+        let room_for_letters = self.actors.room_for_letters(cx);
         let slot = self.actors.enter(id, State::Visited);
         let mut visit = Visit {
             setup: self.setup.clone(),
@@ -71,6 +72,7 @@ impl Host {
             followed: std::mem::take(&mut slot.followed),
             replay: Replay::OwnVersion,
             mail: Vec::new(),
+            room_for_letters,
             lease: shard.map(|shard| (shard.record().generation, deadline)),
             slice: if lane == Lane::Quick { SLICE } else { LONG_SLICE },
             chores: Chores::default(),
@@ -79,9 +81,6 @@ impl Host {
             head_start: None,
         };
         if visit.lease.is_some() {
-            if let Some(actor) = &visit.actor {
-                slot.mail.set_aside(cx.config.tuning.credit.mailbox_bytes / 2, actor);
-            }
             (visit.mail, visit.chores) = (slot.mail.take(), std::mem::take(&mut slot.chores));
             visit.remedy = slot.remedy;
         } else {
@@ -138,6 +137,7 @@ impl Host {
         self.hold_outputs(cx, log, id, report);
         self.moves.take_report(cx, &mut self.shards, id, report);
         self.storage.take_snapshot(parts!(self, cx, log), &self.setup, id, report);
+        self.actors.call_back(cx, log, &self.shards, id);
         self.hoards.review(cx, &mut self.actors, id);
         self.resends.catch_up(parts!(self, cx, log), id);
         self.actors.look_ahead(cx, &self.shards, id);

@@ -46,6 +46,26 @@ pub(crate) enum Mail {
         effect: EffectId,
         result: Message,
     },
+    /// The receiver `by` had no room for the stream's letters after this one, and has some now.
+    LettersWanted {
+        by: ActorId,
+        stream: StreamId,
+        after: u64,
+    },
+}
+
+/// A client's message or a letter, which its sender keeps until it is acknowledged.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Numbered {
+    pub(crate) origin: Origin,
+    pub(crate) seq: u64,
+    pub(crate) weight: usize,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Origin {
+    Session(SessionId),
+    Stream(StreamId),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -175,12 +195,17 @@ impl Envelope {
     /// A hash that is equal for every resend of a numbered message by one route. It is used to
     /// count that message's redirects.
     pub(crate) fn fingerprint(&self) -> Option<u64> {
-        let (sender, seq) = match &self.mail {
-            Mail::Session(session, _, SessionMail::Send { seq, .. }) => (session.0, *seq),
-            Mail::Letter { letter, .. } => (letter.stream.0.into(), letter.seq),
+        let Numbered { origin, seq, .. } = self.numbered()?;
+        Some(FxBuildHasher.hash_one((self.to, self.generation, origin, seq)))
+    }
+
+    pub(crate) fn numbered(&self) -> Option<Numbered> {
+        let (origin, seq) = match &self.mail {
+            Mail::Session(id, _, SessionMail::Send { seq, .. }) => (Origin::Session(*id), *seq),
+            Mail::Letter { letter, .. } => (Origin::Stream(letter.stream), letter.seq),
             _ => return None,
         };
-        Some(FxBuildHasher.hash_one((self.to, self.generation, sender, seq)))
+        Some(Numbered { origin, seq, weight: self.weight() })
     }
 
     /// The session that it is for, and the binding that its gateway knows, if any.
@@ -215,7 +240,7 @@ impl Mail {
         match self {
             Self::Join { .. } | Self::Session(..) | Self::Letter { .. } => true,
             // The letters come again, and are acknowledged again.
-            Self::LettersRan { .. } => true,
+            Self::LettersRan { .. } | Self::LettersWanted { .. } => true,
             Self::EffectDone { .. } => false,
         }
     }

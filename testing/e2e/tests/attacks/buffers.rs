@@ -229,6 +229,30 @@ fn what_closed_connections_leave_in_a_mailbox_fills_no_node() -> Result<()> {
 }
 
 #[test]
+fn what_closed_connections_leave_in_many_mailboxes_fills_no_node() -> Result<()> {
+    let cluster = start(&[])?;
+    let actors = counters_on(&cluster, TARGET, 100)?;
+    let member = |number: usize| {
+        let node = ["n1", "n3", "n4"][number % 3];
+        let token = token_for(&cluster, &format!("mallory-{number}"), 600);
+        let actor = &actors[number % actors.len()];
+        attempt(|| log_in(&cluster, node, &token).and_then(|mut it| it.join(actor).map(|_| it)))
+    };
+    let mut accomplices: Vec<_> = (0..100).filter_map(member).collect();
+    let mut mob: Vec<_> = (100..400).filter_map(member).collect();
+    let siege = Siege::begin(&cluster)?;
+    for client in &mut accomplices {
+        send_all(client, (0..12).map(|_| frame(1, false, &Dawdle("/dev/null".into()))));
+    }
+    while let Some(mut client) = mob.pop() {
+        let _ = client.socket.get_mut().write_all(&tells([(CHANNEL, LARGE)]));
+        thread::sleep(Duration::from_millis(10));
+    }
+    drop(accomplices);
+    siege.end()
+}
+
+#[test]
 fn a_door_moves_though_all_its_sockets_are_full() -> Result<()> {
     let cluster = Stage::start(Plan { network: NetworkKind::Best, ..plan(&[]) })?;
     let doors = cluster.overview()?.doors;

@@ -5,7 +5,7 @@ use std::{thread, time::Duration, time::Instant};
 use anyhow::{Context, Result, ensure};
 use arcade::{chat::Say, lobby::Lobby, player::Play};
 use decant::Actor;
-use decant_e2e::pitch::{Kick, Pitch, Referee, Wait};
+use decant_e2e::pitch::{Kick, News, Pitch, Referee, Wait};
 use decant_harness::{
     check,
     cluster::{Cluster, NetworkKind, Plan},
@@ -223,6 +223,34 @@ fn pushes_whose_keys_never_repeat_count_against_their_subject() -> Result<()> {
         frame(number % CHANNELS, false, &Kick { key: number.to_string(), bytes: 1000 })
     };
     hoard(|channel| format!("pitch/{channel}"), kick).map(drop)
+}
+
+/// Each stays within its own limit. One node has all their actors, and its pool is 32 such limits.
+#[test]
+fn the_more_accounts_confirm_nothing_the_less_is_kept_for_each() -> Result<()> {
+    const ACCOUNTS: usize = 128;
+    let cluster = start(&["limits.player.kept_bytes=200000", "protocol.rebalance=false"])?;
+    let player = |number: usize| -> Result<_> {
+        let mut client = RawClient::stranger(&cluster, "n1");
+        let token = token_for(&cluster, &format!("mallory-{number}"), 600);
+        client.hello(&token, Some(&"x".repeat(32)))?;
+        join(&mut client, Channel(1), &format!("pitch/{number}"))?;
+        Ok(client)
+    };
+    let kick = |client: &mut RawClient, key: u32| {
+        let kick = frame(1, true, &Kick { key: key.to_string(), bytes: 50_000 });
+        send_all(client, [kick]);
+        client.answer().is_ok()
+    };
+    let mut open = (0..ACCOUNTS).map(player).collect::<Result<Vec<_>>>()?;
+    (0..3).for_each(|key| open.retain_mut(|client| kick(client, key)));
+    open.retain_mut(|client| client.call(&News).is_ok());
+    ensure!((16..=48).contains(&open.len()), "150 KB are kept for each of {}", open.len());
+
+    let ann = cluster.connect("ann", false)?;
+    let ann = Line::join(cluster.tasks(), &ann, &Pitch::at(ACCOUNTS))?;
+    (0..100).try_for_each(|_| ann.ask(Kick { key: "ball".into(), bytes: 1000 }).map(drop))?;
+    Ok(())
 }
 
 #[test]

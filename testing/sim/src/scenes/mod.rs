@@ -5,6 +5,7 @@ mod deadlines;
 mod garbage;
 mod handoff;
 mod inputs;
+mod memory;
 mod pacing;
 mod recovery;
 mod releases;

@@ -1,4 +1,4 @@
-//! What clients may have on their way, in each direction.
+//! What clients may have on their way, in each direction, and what actors may hold.
 
 use std::time::Duration;
 
@@ -6,14 +6,17 @@ use super::{secs, variable};
 
 variable! {
     Credit:
-    /// What a connection may have on its way in each direction without drawing on a pool.
+    /// What a connection may have on its way in each direction without drawing on a pool, and an
+    /// actor of each kind of mail.
     allowance_bytes: usize = 8 << 10;
     /// What all of a node's connections share beyond that, for unacknowledged messages.
     input_pool_bytes: usize = 16 << 20;
     /// While this much waits in an actor's mailbox, a player can add only one small message to it.
-    /// As much again waits while the actor is on a worker. Gateways are asked again for the rest,
-    /// and each queue has half as much more for those that have waited longest.
+    /// Gateways are asked again for the rest, and half as much more is set aside for those that have
+    /// waited longest.
     mailbox_bytes: usize = 4 << 20;
+    /// What all of a node's actors share for the messages and letters that wait for their turns.
+    mail_pool_bytes: usize = 16 << 20;
     /// What all of a node's connections share for deliveries that wait to be written.
     output_pool_bytes: usize = 8 << 20;
     /// What all gateways together may have on its way to one node's actors, and the least that each
@@ -39,6 +42,10 @@ pub(crate) const WINDOW: usize = 4096;
 pub(crate) const WINDOW_BYTES: usize = (2 << 20) + WINDOW * 128;
 /// What a waiting message takes beyond its weight, since it is also mail and in a mailbox.
 pub(crate) const BOOKKEEPING_BYTES: usize = 512;
+/// The pool for the unacknowledged letters of a node's actors is this many times `letter_backlog_bytes`.
+pub(crate) const LETTER_BACKLOGS_PER_NODE: usize = 16;
+/// The pool for what they keep for players is this many times a player's `kept_bytes`.
+pub(crate) const HOARDS_PER_NODE: usize = 32;
 /// A join or a resume counts as this many messages, since it may wake an actor and cause a resend.
 pub(crate) const PRICE_OF_OPENING: u64 = 10;
 /// A turn with no more deliveries of broadcasts than this is paid for by the limit on messages.

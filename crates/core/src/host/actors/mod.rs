@@ -1,6 +1,7 @@
 //! The table of the awake actors. Each has a `slot` and one `state`, and the indexes here follow from those.
 
 mod agenda;
+mod credit;
 mod slot;
 mod state;
 mod stopped;
@@ -12,6 +13,7 @@ use decant_wire::Address;
 use rustc_hash::FxHashMap;
 
 use self::agenda::Agenda;
+use self::credit::Credit;
 pub(super) use self::slot::{Slot, Stay, Twin};
 pub(super) use self::state::{Obstacle, State};
 pub(crate) use self::stopped::Stopped;
@@ -36,6 +38,7 @@ pub(super) struct Actors {
     /// Those that have runtime state but no game state: they have ended, or no handler has run.
     tombstones: BTreeSet<ActorId>,
     pub(super) agenda: Agenda,
+    credit: Credit,
 }
 
 impl Actors {
@@ -98,6 +101,7 @@ impl Actors {
         self.stopped.remove(&id);
         self.tombstones.remove(&id);
         self.agenda.note(id, &mut slot.alarm, None);
+        self.credit.close(&mut slot.account);
         slot
     }
 
@@ -205,11 +209,13 @@ impl Actors {
         slot.is_logged = actor.is_logged();
         slot.holds_ended_state = actor.holds_ended_state() && actor.halt().is_none();
         slot.actor = Some(actor);
+        self.credit.count(&cx.config.tuning.credit, self.by_id.get_mut(&id).expect("it is awake"));
     }
 
     /// Stops an actor whose image is missing or unreadable. It is never started empty.
     pub(super) fn lose(&mut self, cx: &mut Context, id: ActorId, why: DataError) {
         let address = self.enter(id, State::Blocked(Obstacle::Lost)).address.clone();
+        self.credit.close(&mut self.by_id.get_mut(&id).expect("it is awake").account);
         let stopped = Stopped { address, why: why.into() };
         if self.stopped(id).is_none() {
             cx.warn(stopped.warning(id));

@@ -2,6 +2,7 @@
 
 use decant_wire::Address;
 
+use super::credit::Account;
 use super::state::{Obstacle, State};
 use super::usage::Usage;
 use crate::actor::{Actor, Chores};
@@ -41,6 +42,7 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) stay: Stay,
     pub(in crate::host) twin: Twin,
     pub(in crate::host) usage: Usage,
+    pub(super) account: Account,
 }
 
 /// How long the actor may stay in memory. See `storage::crowding`.
@@ -93,6 +95,7 @@ impl Slot {
             stay: Stay::New,
             twin: Twin::None,
             usage: Usage::default(),
+            account: Account::default(),
         }
     }
 
@@ -121,6 +124,16 @@ impl Slot {
     /// Whether the actor was made here, and has had no visit yet.
     pub(in crate::host) fn is_new(&self) -> bool {
         self.address.is_none() && self.actor.is_some()
+    }
+
+    /// Whether mail waits for it, here or at its senders.
+    pub(in crate::host) fn is_awaited(&self) -> bool {
+        !self.mail.envelopes().is_empty() || self.account.has_turned_away()
+    }
+
+    /// Whether it must stay in memory. If it slept, it would turn the same mail away again.
+    pub(in crate::host) fn expects_work(&self) -> bool {
+        self.has_work() || self.is_awaited()
     }
 
     /// Whether a visit would have anything to do, timers aside.

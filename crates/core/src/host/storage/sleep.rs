@@ -14,7 +14,7 @@ impl Slot {
         if let Stay::Asleep(wake) = self.stay {
             return Some(wake);
         }
-        let actor = self.idle_actor().filter(|it| it.is_at_rest() && !self.has_work())?;
+        let actor = self.idle_actor().filter(|it| it.is_at_rest() && !self.expects_work())?;
         let too_soon = cx.after(cx.config.sleep_after / 4 + WAKE_EARLY);
         actor.alarm(cx.now).is_none_or(|(_, rings)| rings > too_soon).then(|| actor.wake(cx.now))
     }

@@ -47,7 +47,7 @@ impl Storage {
         if missing.is_empty() || self.fetcher.is_fetching(id) {
             return;
         }
-        let is_awaited = !slot.mail.envelopes().is_empty() || slot.remedy.is_some();
+        let is_awaited = slot.is_awaited() || slot.remedy.is_some();
         if is_awaited || self.was_awake_when_stored(id) {
             self.fetcher.fetch(id, missing);
         } else {

@@ -1,0 +1,220 @@
+//! What all of a node's actors may hold together, of mail that waits for their turns and of letters
+//! that they have written.
+//!
+//! Each is a [`Pool`]. A message or a letter that finds no room is dropped here, waits at its sender,
+//! and is called back. A letter that has been written can't be dropped, so its handler is told
+//! instead that the receiver is backlogged.
+//!
+//! No turn waits for room, and an acknowledgement needs none. So every mailbox empties by itself, and
+//! two full nodes can't block each other.
+
+use std::collections::VecDeque;
+
+use super::Actors;
+use super::slot::Slot;
+use crate::actor::{Backlog, WaitingLine};
+use crate::api::tuning::credit::{Credit as Tuning, LETTER_BACKLOGS_PER_NODE};
+use crate::context::Context;
+use crate::host::shard::Shards;
+use crate::ids::{ActorId, SessionId, StreamId};
+use crate::log::Log;
+use crate::mail::{Envelope, Mail, Numbered, Origin, Outgoing, SessionMail};
+use crate::pool::Pool;
+
+#[derive(Default)]
+pub(super) struct Credit {
+    mail: Pool,
+    letters: Pool,
+    /// The actors that have turned senders away, which each tick looks at.
+    listed: VecDeque<ActorId>,
+}
+
+/// One actor's use of credit.
+#[derive(Default)]
+pub(super) struct Account {
+    /// What waits for its turns, in its slot and its mailbox together.
+    held: [usize; Backlog::ALL.len()],
+    /// What it has drawn from the pools of mail and of letters.
+    drawn: (usize, usize),
+    /// The sessions whose messages count as postponed.
+    postponed: Box<[SessionId]>,
+    /// Present while the actor is listed.
+    lines: Option<Box<[WaitingLine<Call>; Backlog::ALL.len()]>>,
+}
+
+#[derive(Clone)]
+enum Call {
+    /// The actor's answer to this has a gateway send again.
+    Inquiry(Envelope),
+    Writer(ActorId, StreamId),
+}
+
+impl Credit {
+    /// Whether the actor has room for this mail. If not, its sender is called back later.
+    fn admits(&mut self, cx: &Context, slot: &mut Slot, envelope: &Envelope) -> bool {
+        let Some(message) = envelope.numbered() else { return true };
+        let (tuning, account) = (&cx.config.tuning.credit, &mut slot.account);
+        let backlog = account.backlog_of(message) as usize;
+        let held = account.held[backlog];
+        let is_called = account.lines.as_ref().is_some_and(|it| it[backlog].has_room_for(message));
+        // What waits for the object store may stay for long, and would keep large mail from the rest.
+        let is_next = is_called || (held == 0 && slot.image.is_loaded());
+        let admits = held + message.weight <= self.room(tuning)
+            || (is_next && self.mail.may_be_overdrawn(tuning.mail_pool_bytes));
+        if admits {
+            account.lines.iter_mut().for_each(|it| it[backlog].let_in(message));
+            account.held[backlog] += message.weight;
+            self.draw_mail(tuning, account);
+        } else {
+            self.listed.extend(account.lines.is_none().then_some(envelope.to));
+            account.lines.get_or_insert_default()[backlog]
+                .turn_away(message, Call::to(cx, envelope));
+        }
+        admits
+    }
+
+    /// How much one actor may hold of each backlog.
+    fn room(&self, tuning: &Tuning) -> usize {
+        tuning.allowance_bytes + self.mail.free(tuning.mail_pool_bytes)
+    }
+
+    fn draw_mail(&mut self, tuning: &Tuning, account: &mut Account) {
+        let beyond = account.held.iter().map(|it| it.saturating_sub(tuning.allowance_bytes));
+        self.mail.draw(&mut account.drawn.0, beyond.sum());
+    }
+
+    /// Gives back all that an actor has drawn.
+    pub(super) fn close(&mut self, account: &mut Account) {
+        self.mail.draw(&mut account.drawn.0, 0);
+        self.letters.draw(&mut account.drawn.1, 0);
+        *account = Account::default();
+    }
+
+    /// Counts anew what an actor holds, after a visit.
+    pub(super) fn count(&mut self, tuning: &Tuning, slot: &mut Slot) {
+        let (Some(actor), account) = (&slot.actor, &mut slot.account) else { return };
+        account.postponed = actor.postponed_sessions().collect();
+        account.held = Backlog::ALL.map(|it| actor.backlog_bytes(it));
+        for message in slot.mail.envelopes().iter().filter_map(Envelope::numbered) {
+            account.held[account.backlog_of(message) as usize] += message.weight;
+        }
+        self.draw_mail(tuning, account);
+        let beyond = actor.unacked_letter_bytes().saturating_sub(tuning.allowance_bytes);
+        self.letters.draw(&mut account.drawn.1, beyond);
+    }
+
+    /// Calls back those for whom the actor has room now. Returns its outputs for that.
+    fn call_back(&self, cx: &Context, slot: &mut Slot) -> Vec<Outgoing> {
+        let (tuning, mut outputs) = (&cx.config.tuning.credit, Vec::new());
+        let Some((actor, lines)) = slot.actor.as_mut().zip(slot.account.lines.as_mut()) else {
+            return outputs;
+        };
+        if actor.halt().is_some() {
+            // It would drop what they send. They try again by themselves.
+            **lines = Default::default();
+        }
+        let room = self.room(tuning);
+        let half = room.min(tuning.mailbox_bytes) / 2;
+        for (line, held) in lines.iter_mut().zip(slot.account.held).filter(|it| it.1 <= half) {
+            let may_overdraw = self.mail.may_be_overdrawn(tuning.mail_pool_bytes);
+            let offer = (half.max(1), if may_overdraw { usize::MAX } else { room - held });
+            for call in line.call(offer, cx.now.instant, |it| actor.awaited_since(it)) {
+                match call {
+                    Call::Inquiry(envelope) => slot.mail.push(envelope),
+                    Call::Writer(writer, stream) => {
+                        actor.call_back_writer(
+                            cx.view.address_key(),
+                            (writer, stream),
+                            &mut outputs,
+                        );
+                    }
+                }
+            }
+        }
+        outputs
+    }
+}
+
+impl Account {
+    pub(super) fn has_turned_away(&self) -> bool {
+        self.lines.is_some()
+    }
+
+    fn backlog_of(&self, message: Numbered) -> Backlog {
+        match message.origin {
+            Origin::Stream(_) => Backlog::Letters,
+            Origin::Session(id) if self.postponed.binary_search(&id).is_ok() => Backlog::Postponed,
+            Origin::Session(_) => Backlog::Messages,
+        }
+    }
+}
+
+impl Call {
+    fn to(cx: &Context, envelope: &Envelope) -> Self {
+        match envelope.mail {
+            Mail::Letter { ref letter, .. } => {
+                Self::Writer(cx.view.id_of(&letter.from), letter.stream)
+            }
+            Mail::Session(session, binding, _) => {
+                let mail = Mail::Session(session, binding, SessionMail::Inquire);
+                Self::Inquiry(Envelope { mail, ..*envelope })
+            }
+            _ => unreachable!("only numbered mail is turned away"),
+        }
+    }
+}
+
+impl Actors {
+    /// Gives an actor mail, if it has room for that, and has it visited.
+    pub(in crate::host) fn deliver(&mut self, cx: &Context, envelope: Envelope) {
+        let id = envelope.to;
+        let Some(slot) = self.by_id.get_mut(&id) else { return };
+        if self.credit.admits(cx, slot, &envelope) {
+            slot.mail.push(envelope);
+        }
+        self.make_ready(id);
+    }
+
+    /// How much of an actor's letters one receiver may leave unacknowledged.
+    pub(in crate::host) fn room_for_letters(&self, cx: &Context) -> usize {
+        let most = cx.config.letter_backlog_bytes;
+        let free = self.credit.letters.free(most.saturating_mul(LETTER_BACKLOGS_PER_NODE));
+        (cx.config.tuning.credit.allowance_bytes + free).max(1).min(most)
+    }
+
+    /// Calls back those who wait for room that other actors have made. A different actor goes first
+    /// each time.
+    pub(in crate::host) fn renew_credit(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        shards: &Shards,
+    ) {
+        let mut listed = std::mem::take(&mut self.credit.listed);
+        listed.retain(|&id| {
+            self.call_back(cx, log, shards, id);
+            self.look_ahead(cx, shards, id);
+            let Some(Slot { account, .. }) = self.get_mut(id) else { return false };
+            account.lines.take_if(|lines| lines.iter().all(WaitingLine::is_empty));
+            account.has_turned_away()
+        });
+        listed.rotate_left(listed.len().min(1));
+        self.credit.listed = listed;
+    }
+
+    /// Calls back those whom this actor has turned away, as far as it has room now.
+    pub(in crate::host) fn call_back(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        shards: &Shards,
+        id: ActorId,
+    ) {
+        if let Some(slot) = self.by_id.get_mut(&id).filter(|it| it.account.has_turned_away())
+            && let Some(shard) = shards.get(id).filter(|shard| shard.takes_turns())
+        {
+            let mut outputs = self.credit.call_back(cx, slot);
+            log.hold(cx, slot.last_batch.max(shard.hold()), &mut outputs);
+        }
+    }
+}

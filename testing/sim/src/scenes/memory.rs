@@ -1,0 +1,143 @@
+//! What a node holds doesn't grow with the number of its actors. The judge of each story checks that
+//! nothing was dropped for that.
+
+use std::ops::Range;
+
+use super::stage::{REPLAYED, SAVED, Seat, tell_with};
+use crate::Plan;
+use crate::agenda::{MILLISECOND, Micros, SECOND};
+use crate::check::{Verdict, Violation, ensure};
+use crate::game::Deed;
+use crate::world::{Host, Slowness, World};
+
+/// How many actors each of two nodes has.
+const EACH: u32 = 12;
+/// How many bulky messages each is sent. They fit into the window of one stream of letters.
+const MESSAGES: usize = 10;
+const MESSAGE_BYTES: usize = 20_000;
+/// The pool holds three of them, and six if it is overdrawn. A node's backlog also counts an
+/// acknowledgement and a call for each actor. Without the pool it is over 100.
+const POOL_BYTES: usize = 3 * MESSAGE_BYTES;
+const MOST_WAITING: u64 = 6 + 2 * EACH as u64;
+
+fn bulky() -> Deed {
+    Deed::Bulk(vec![0; MESSAGE_BYTES].into())
+}
+
+fn small_pool(plan: &mut Plan) {
+    (plan.actors, plan.config.workers) = (2 * EACH, 1);
+    plan.config.tuning.credit.mail_pool_bytes = POOL_BYTES;
+}
+
+impl World {
+    /// Seats a player at each of these actors, on this node.
+    fn sit_at_each(&mut self, host: Host, actors: Range<u32>) -> Result<Vec<Seat>, Violation> {
+        actors.map(|actor| self.place(actor, host).and_then(|()| self.sit_at(0, actor))).collect()
+    }
+
+    /// Makes all turns slow, and watches the backlogs of two nodes until so many more have run.
+    fn run_slow_turns(&mut self, turns: usize) -> Verdict {
+        self.plan.turn_time = Some(10 * MILLISECOND);
+        let (wanted, limit) = (self.history().len() + turns, self.now() + 10 * SECOND);
+        while self.history().len() < wanted {
+            ensure!(self.now() < limit, Progress, "the backlog doesn't run");
+            self.run_for(5 * MILLISECOND)?;
+            for host in [1, 2] {
+                let waiting = self.status(host)?.backlog;
+                ensure!(waiting <= MOST_WAITING, Progress, "{waiting} messages wait on n{host}");
+            }
+        }
+        // The last of them are yet to be committed.
+        self.run_for(SECOND)
+    }
+}
+
+#[test]
+fn messages_to_many_slow_actors_wait_at_their_gateway() {
+    tell_with(small_pool, |world| {
+        let seats = world.sit_at_each(1, 0..EACH)?;
+        for &seat in seats.iter().cycle().take(MESSAGES * seats.len()) {
+            world.send_from(seat, bulky())?;
+        }
+        world.run_slow_turns(MESSAGES * seats.len())
+    });
+}
+
+#[test]
+fn letters_between_two_full_nodes_wait_at_their_writers_and_all_run() {
+    tell_with(small_pool, |world| {
+        let mut seats = world.sit_at_each(1, 0..EACH)?;
+        seats.extend(world.sit_at_each(2, EACH..2 * EACH)?);
+        for (actor, &seat) in (0..).zip(&seats) {
+            let tell = Deed::Tell((actor + EACH) % (2 * EACH), bulky().into());
+            let both = |all: Deed, one: Deed| Deed::Both(all.into(), one.into());
+            world.send_from(seat, std::iter::repeat_n(tell, MESSAGES).fold(Deed::Nothing, both))?;
+        }
+        world.run_slow_turns((1 + MESSAGES) * seats.len())
+    });
+}
+
+#[test]
+fn the_more_actors_write_to_a_silent_one_the_less_each_may_leave_waiting() {
+    const WRITERS: u32 = 40;
+    let adjust = |plan: &mut Plan| {
+        plan.actors = WRITERS + 1;
+        plan.config.letter_backlog_bytes = 500_000;
+    };
+    tell_with(adjust, |world| {
+        world.put_to_bed(WRITERS)?;
+        let seats = world.sit_at_each(1, 0..WRITERS)?;
+        world.objects.down_until = u64::MAX;
+        let letters = 5 * u64::from(WRITERS);
+        for &seat in seats.iter().cycle().take(letters as usize) {
+            world.ask(seat, Deed::Tell(WRITERS, Deed::bulk().into()))?;
+        }
+        // The pool is sixteen times the limit for one stream.
+        let written = letters - world.history().backlogged;
+        ensure!((70..=81).contains(&written), Progress, "{written} letters of 100 KB wait");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_large_letter_reaches_an_actor_that_sleeps_as_soon_as_it_can() {
+    let adjust = |plan: &mut Plan| {
+        (plan.config.max_idle_bytes, plan.config.tuning.credit.mail_pool_bytes) = (0, 1);
+    };
+    tell_with(adjust, |world| {
+        world.place(REPLAYED, 1)?;
+        world.place(SAVED, 2)?;
+        let seat = world.sit(SAVED)?;
+        for _ in 0..2 {
+            world.put_to_bed(REPLAYED)?;
+            let before = world.history().len();
+            world.ask(seat, Deed::Tell(REPLAYED, bulky().into()))?;
+            world.until("the letter", |world| world.history().len() >= before + 2)?;
+        }
+        Ok(())
+    });
+}
+
+/// The near gateway answers each call first, and has more than enough to take all the room.
+#[test]
+fn a_distant_player_gets_its_turn_at_a_full_actor_while_a_near_one_floods() {
+    fn story(world: &mut World) -> Verdict {
+        world.place(SAVED, 1)?;
+        let (near, distant) = (world.sit_at(1, SAVED)?, world.sit_at(2, SAVED)?);
+        world.plan.turn_time = Some(10 * MILLISECOND);
+        world.machines[2].slowness =
+            Slowness { until: Micros::MAX, link: 5 * MILLISECOND, ..Slowness::default() };
+        (0..100).try_for_each(|_| world.send_from(near, bulky()))?;
+        world.run_for(SECOND / 10)?;
+        let began = world.now();
+        for _ in 0..3 {
+            world.ask(distant, bulky())?;
+        }
+        let took = world.now() - began;
+        ensure!(!world.is_answered(near), Progress, "it had to wait out the flood, for {took} µs");
+        world.machines[2].slowness = Slowness::default();
+        Ok(())
+    }
+    tell_with(small_pool, story);
+    tell_with(|plan| plan.config.tuning.credit.mailbox_bytes = POOL_BYTES, story);
+}
