@@ -279,8 +279,9 @@ a starved node's vitals are left out.
 | | 3323173320 | the same | 169,368 | 2, 0 | passed |
 | | 1898742105 | the same | 171,393 | 2, 0 | passed |
 
-19. **Letters that had waited for a halted sleeper ran 14 and 23 s after its object was put back,** though it answered others within 2 s. Probably that is because a sender
-    that the limit on resends refuses waits 4 s for its next chance, and senders that began to wait together fall due together. It is neither proved nor mended.
+19. **Letters that had waited for a halted sleeper ran 14 and 23 s after its object was put back,** though it answered others within 2 s. A sender
+    that the limit on resends refused waited 4 s for its next chance, and senders that began to wait together fall due together. Now it stays due.
+    That episode alone passes with or without the fix, so the evidence is a story in the simulator with a hundred writers.
 20. **A starved node was named after 14 to 17 s,** since rounds were counted in ticks and it had few. They now end by the clock, and it takes 4 to 6 s.
 21. **A timer fired at least 48 ms early.** The wall clock was read later than the monotonic time that it was paired with, and a stall between the two put
     an actor's clock ahead. That cause was found by reading. Both are now read together.

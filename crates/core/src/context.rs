@@ -345,14 +345,18 @@ impl Context {
         }
     }
 
-    /// Whether to send again to `actor`, which has not answered for this many ticks. A peer is also
-    /// asked where the actor is, in case it has moved and this node's view is behind.
-    pub(crate) fn should_resend(&mut self, actor: ActorId, silent_ticks: u32) -> bool {
-        if !resend::is_due(silent_ticks) {
-            return false;
+    /// Counts another tick in which `actor` hasn't answered, and says whether to send again. A peer is
+    /// also asked where the actor is, in case it has moved and this node's view is behind.
+    pub(crate) fn should_resend(&mut self, actor: ActorId, silent_ticks: &mut u32) -> bool {
+        if resend::is_due(*silent_ticks + 1) {
+            self.look_up(actor);
+            if !self.resend_limiter.grants(&mut self.random) {
+                // It stays due. Senders that began to wait together would else meet again each time.
+                return false;
+            }
         }
-        self.look_up(actor);
-        self.resend_limiter.grants(&mut self.random)
+        *silent_ticks += 1;
+        resend::is_due(*silent_ticks)
     }
 
     /// Asks some peer about an actor whose owner doesn't answer: it may be switched off.
@@ -398,6 +402,7 @@ impl Context {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::api::tuning::mail::MOST_TICKS_TO_RESEND;
     use crate::time::WallTime;
 
     #[test]
@@ -407,5 +412,22 @@ mod tests {
         cx.begin_pass(now);
         cx.wake_at(Instant(0));
         assert_eq!(cx.deadline(), now.instant);
+    }
+
+    #[test]
+    fn senders_that_began_to_wait_together_all_resend_within_the_longest_wait_and_a_little() {
+        let now = Now { instant: Instant(0), wall: WallTime(0) };
+        let mut cx = Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
+        let mut senders = [(0, 0); 100];
+        for tick in 0..1000 {
+            cx.tick();
+            for (silent_ticks, resent_at) in &mut senders {
+                let waited = tick - *resent_at;
+                assert!(waited < MOST_TICKS_TO_RESEND * 3 / 2, "one has waited for {waited} ticks");
+                if cx.should_resend(ActorId(1), silent_ticks) {
+                    *resent_at = tick;
+                }
+            }
+        }
     }
 }

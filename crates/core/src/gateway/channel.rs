@@ -260,8 +260,7 @@ impl ChannelState {
     /// Looks at a watched channel, and returns whether it still needs watching.
     pub(super) fn tick(&mut self, cx: &mut Context, epoch: Epoch) -> bool {
         self.report_received(cx);
-        self.silent_ticks += 1;
-        if self.is_waiting() && cx.should_resend(self.actor, self.silent_ticks) {
+        if self.is_waiting() && cx.should_resend(self.actor, &mut self.silent_ticks) {
             self.attach(cx, epoch);
             self.probing = true;
         }

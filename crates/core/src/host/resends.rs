@@ -57,10 +57,7 @@ impl Resends {
             actor.resend_letters(cx.view.address_key(), &mut outputs, |receiver, silent_ticks| {
                 match reason {
                     Resend::To(range) => range.contains(receiver),
-                    Resend::Tick => {
-                        *silent_ticks += 1;
-                        cx.should_resend(receiver, *silent_ticks)
-                    }
+                    Resend::Tick => cx.should_resend(receiver, silent_ticks),
                 }
             });
             log.hold(cx, slot.last_batch.max(shard.hold()), &mut outputs);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use decant_core::api::actors::{ActorName, Condition, ParkedAction};
 use decant_core::api::operator::{Command, Phase};
 
-use super::stage::{REPLAYED, SAVED, tell, tell_with};
+use super::stage::{A_ROUND, REPLAYED, SAVED, tell, tell_with};
 use crate::agenda::SECOND;
 use crate::check::{Input, Verdict, Violation, ensure};
 use crate::game::{Deed, Occasion, address};
@@ -154,6 +154,34 @@ fn a_sleeper_runs_its_parked_result_once_the_quarantine_is_lifted() {
         world.history().is_mended = true;
         world.lift_quarantines()?;
         world.until("the result", |world| world.has_run(|it| matches!(it, Input::Effect(_))))
+    });
+}
+
+/// The writers fall due together, and are more than may resend in one tick.
+#[test]
+fn all_letters_to_a_halted_actor_run_soon_after_its_object_is_put_back() {
+    const WRITERS: u32 = 100;
+    let adjust = |plan: &mut crate::Plan| plan.actors = WRITERS + 1;
+    tell_with(adjust, |world| {
+        world.put_to_bed(WRITERS)?;
+        world.run_for(A_ROUND)?;
+        let packs = world.packs();
+        let seats = (0..WRITERS).map(|actor| world.sit(actor)).collect::<Result<Vec<_>, _>>()?;
+        for pack in packs {
+            world.objects.damage(&pack, &mut world.rng);
+        }
+        let tell = Deed::Tell(WRITERS, Deed::Nothing.into());
+        seats.iter().try_for_each(|&seat| world.send_from(seat, tell.clone()))?;
+        world.run_for(10 * SECOND)?;
+        assert!(!world.has_run(is_letter));
+
+        let before = world.history().len();
+        world.objects.heal();
+        world.until("the first letter", |world| world.has_run(is_letter))?;
+        world.run_for(6 * SECOND)?;
+        let ran = world.history().len() - before;
+        ensure!(ran == WRITERS as usize, Progress, "only {ran} letters have run");
+        Ok(())
     });
 }
 
