@@ -17,7 +17,11 @@ impl Clock {
     /// Both clocks, and the wall clock first. An actor's time runs on from this pair, so a stall
     /// before a later reading of the wall clock would put it ahead, and fire its timers early.
     pub(crate) fn read(&self) -> Now {
-        let wall = Self::wall();
+        self.read_with(Self::wall)
+    }
+
+    fn read_with(&self, read_wall: impl FnOnce() -> WallTime) -> Now {
+        let wall = read_wall();
         Now { instant: self.instant(Instant::now()), wall }
     }
 
@@ -32,5 +36,22 @@ impl Clock {
     pub(crate) fn instant_of(&self, deadline: time::Instant) -> Option<Instant> {
         let span = deadline.since(time::Instant::default());
         (deadline != time::Instant::NEVER).then(|| self.origin + span)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{thread, time::Duration};
+
+    use super::*;
+
+    #[test]
+    fn a_stall_in_a_reading_does_not_put_the_wall_clock_ahead_of_the_other() {
+        let clock = Clock::new();
+        let now = clock.read_with(|| {
+            thread::sleep(Duration::from_millis(20));
+            WallTime::default() + clock.origin.elapsed()
+        });
+        assert!(now.wall.since(WallTime::default()) <= now.instant.since(time::Instant::default()));
     }
 }

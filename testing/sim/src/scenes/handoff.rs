@@ -321,6 +321,26 @@ fn the_copies_of_a_letter_that_reach_its_old_owner_together_are_redirected_once(
     });
 }
 
+#[test]
+fn a_gateway_with_many_messages_behind_a_fence_is_redirected_once() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit_at(0, SAVED)?;
+        let before = world.status(0)?.counters.redirects;
+        world.order(1, Command::Park(Phase::Fenced));
+        world.order_move(SAVED, 2)?;
+        world.until_step("fenced")?;
+        (0..50).try_for_each(|_| world.send_from(seat, Deed::Nothing))?;
+        world.run_for(SECOND / 10)?;
+        world.order(1, Command::Unpark);
+        world.until_step("handed")?;
+        world.run_for(SECOND / 10)?;
+        let redirects = world.status(0)?.counters.redirects - before;
+        ensure!(redirects <= 1, Routes, "{redirects} messages were redirected");
+        Ok(())
+    });
+}
+
 /// New actors and large turns go out like images. Here they come faster than the target can say
 /// that it has followed one, and the move must not wait for a gap between them.
 #[test]

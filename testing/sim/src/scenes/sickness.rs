@@ -141,6 +141,30 @@ fn a_node_whose_passes_take_several_ticks_is_named_in_time() {
     });
 }
 
+/// Its rounds end late, so more of its work falls into each.
+#[test]
+fn a_starved_node_with_about_its_share_of_the_work_is_not_excused_as_busy() {
+    let one_actor_each = |plan: &mut Plan| {
+        gentle(plan);
+        (plan.actors, plan.config.rebalance) = (6, false);
+    };
+    tell_with(one_actor_each, |world| {
+        let mut seats = Vec::new();
+        for host in 0..6 {
+            world.place(host as u32, host)?;
+            seats.push(world.sit_at(host, host as u32)?);
+        }
+        world.machines[0].slowness = Slowness { pass: 300 * MILLISECOND, ..STARVED };
+        let limit = world.now() + A_GOOD_WHILE;
+        while world.health(0) != Health::Emptying {
+            ensure!(world.now() < limit, Progress, "it is only {:?}", world.health(0));
+            seats.iter().try_for_each(|&seat| world.send_from(seat, Deed::Nothing))?;
+            world.run_for(SECOND / 100)?;
+        }
+        Ok(())
+    });
+}
+
 #[test]
 fn a_sick_node_keeps_what_it_has_and_gets_nothing_from_a_drain_or_a_recovery() {
     let with_a_death = |plan: &mut Plan| {
