@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use decant_wire::Address;
 
-use crate::actor::{HeadStart, Report};
+use crate::actor::Report;
 use crate::api::actors::ActorContents;
 use crate::api::backup::Part;
 use crate::api::errors::{DataError, Halt};
@@ -38,7 +38,6 @@ pub struct Done {
 pub(crate) enum JobResult {
     Visit(Box<Report>),
     Twin(Box<TwinSaved>),
-    HeadStart(Box<(ActorId, Option<HeadStart>)>),
     Fetch(Errand, Fetched),
     Inspection(Ticket, Box<Result<(Address, ActorContents), DataError>>),
     Checkpoint(Packed),

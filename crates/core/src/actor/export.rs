@@ -42,30 +42,10 @@ pub(crate) struct Mirror {
     is_behind: bool,
 }
 
-/// The mirror of an image's beginning. Reading a long image takes time, which should not be part of
-/// the actor's pause.
-#[derive(Clone)]
-pub(crate) struct HeadStart {
-    mirror: Mirror,
-    entry_bytes: usize,
-}
-
-impl HeadStart {
-    pub(crate) fn read(image: &(Snapshot, Rope)) -> Option<Self> {
-        Some(Self { mirror: Mirror::of_image(image, None).ok()?, entry_bytes: image.1.len() })
-    }
-}
-
 impl Mirror {
-    pub(super) fn of_image(
-        (snapshot, entries): &(Snapshot, Rope),
-        head_start: Option<HeadStart>,
-    ) -> Result<Self, DataError> {
-        let (mut mirror, read) = head_start
-            .map_or((Self::of_snapshot(snapshot.state.clone()), 0), |it| {
-                (it.mirror, it.entry_bytes)
-            });
-        mirror.follow(&entries.joined()[read..]).map(|()| mirror)
+    pub(super) fn of_image((snapshot, entries): &(Snapshot, Rope)) -> Result<Self, DataError> {
+        let mut mirror = Self::of_snapshot(snapshot.state.clone());
+        mirror.follow(&entries.joined()).map(|()| mirror)
     }
 
     fn of_snapshot(saved: Bytes) -> Self {

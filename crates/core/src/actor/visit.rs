@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::export::{HeadStart, Mirror};
+use super::export::Mirror;
 use super::restore::Replay;
 use super::run::Run;
 use super::sessions::Sessions;
@@ -46,7 +46,6 @@ pub(crate) struct Visit {
     pub(crate) remedy: Option<Remedy>,
     /// What the target of a move has, once there was an export.
     pub(crate) mirror: Option<Mirror>,
-    pub(crate) head_start: Option<HeadStart>,
 }
 
 /// What a visit does besides turns.
@@ -246,7 +245,7 @@ impl Visit {
         let mirror = match (self.mirror.take(), &self.image) {
             (Some(mirror), _) => report.mirror.insert(mirror),
             (None, Some(image)) if exports && actor.is_ahead() => {
-                report.mirror.insert(Mirror::of_image(image, self.head_start.take())?)
+                report.mirror.insert(Mirror::of_image(image)?)
             }
             (None, _) => return Ok(()),
         };

@@ -7,10 +7,10 @@ use bytes::Bytes;
 use super::Host;
 use super::actors::Slot;
 use super::shard::Shard;
-use crate::actor::{Exported, HeadStart};
+use crate::actor::Exported;
 use crate::api::tuning::handoff::SAVES_IN_AN_EXPORT;
 use crate::api::tuning::turns::{COST_OF_A_TURN, LONG_VISIT, LONGEST_VISIT};
-use crate::api::work::{JobId, Lane};
+use crate::api::work::Lane;
 use crate::cluster::records::ShardRecord;
 use crate::context::Context;
 use crate::ids::{ActorId, NodeId, Range};
@@ -73,12 +73,8 @@ impl Host {
             to_export.extend((exported.includes(id) && parcel.image.is_some()).then_some(id));
             Some(parcel)
         });
-        to_export.into_iter().for_each(|id| self.moves.exports.begin(cx, &mut self.actors, id));
+        to_export.into_iter().for_each(|id| self.moves.exports.begin(&mut self.actors, id));
         bytes
-    }
-
-    pub(crate) fn take_head_start(&mut self, job: JobId, read: (ActorId, Option<HeadStart>)) {
-        self.moves.exports.take_head_start(job, read);
     }
 
     /// The records that are ready to be sent to the target.

@@ -78,7 +78,6 @@ impl Host {
             chores: Chores::default(),
             remedy: None,
             mirror: None,
-            head_start: None,
         };
         if visit.lease.is_some() {
             (visit.mail, visit.chores) = (slot.mail.take(), std::mem::take(&mut slot.chores));

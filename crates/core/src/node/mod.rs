@@ -182,7 +182,6 @@ impl Node {
         match result {
             JobResult::Visit(report) => host.take_report(cx, log, job, report),
             JobResult::Twin(saved) => host.take_twin(cx, log, job, *saved),
-            JobResult::HeadStart(read) => host.take_head_start(job, *read),
             JobResult::Checkpoint(packed) => host.storage.take_packed(packed),
             JobResult::Fetch(Errand::Waking, fetched) => host.take_fetched(cx, log, fetched),
             JobResult::Fetch(Errand::Look(ticket), fetched) => {

@@ -4,12 +4,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::actor::{HeadStart, Mirror, Report, Visit};
-use crate::api::work::{JobId, Lane};
-use crate::context::Context;
+use crate::actor::{Mirror, Report, Visit};
 use crate::host::actors::{Actors, Slot};
 use crate::ids::{ActorId, Range};
-use crate::jobs::JobResult;
 
 #[derive(Default)]
 pub(in crate::host) struct Exports(BTreeMap<ActorId, Export>);
@@ -17,35 +14,16 @@ pub(in crate::host) struct Exports(BTreeMap<ActorId, Export>);
 #[derive(Default)]
 struct Export {
     mirror: Option<Mirror>,
-    /// For an actor that is exported only once: the job that reads its image in advance, and then
-    /// what that found.
-    reader: Option<JobId>,
-    head_start: Option<HeadStart>,
     /// Whether a visit has begun in this move. One from before it knows nothing of this target.
     was_visited: bool,
 }
 
 impl Exports {
     /// Begins with an actor whose image has just gone to the target.
-    pub(in crate::host) fn begin(&mut self, cx: &mut Context, actors: &mut Actors, id: ActorId) {
+    pub(in crate::host) fn begin(&mut self, actors: &mut Actors, id: ActorId) {
         self.0.insert(id, Export::default());
-        let Some(slot) = actors.get_mut(id).filter(|slot| self.is_owed(id, slot)) else { return };
-        if !slot.usage.is_slow_to_save() {
+        if actors.get(id).is_some_and(|slot| !slot.usage.is_slow_to_save()) {
             self.ask(actors, id);
-        } else if let Some((image, export)) = slot.image.contents().zip(self.0.get_mut(&id)) {
-            export.reader = Some(cx.spawn(Lane::Bulk, move |_| {
-                JobResult::HeadStart(Box::new((id, HeadStart::read(&image))))
-            }));
-        }
-    }
-
-    pub(in crate::host) fn take_head_start(
-        &mut self,
-        job: JobId,
-        (id, read): (ActorId, Option<HeadStart>),
-    ) {
-        if let Some(export) = self.0.get_mut(&id).filter(|it| it.reader == Some(job)) {
-            export.head_start = read;
         }
     }
 
@@ -90,7 +68,6 @@ impl Exports {
         if let Some(export) = self.0.get_mut(&id) {
             (visit.mirror, export.was_visited) = (export.mirror.clone(), true);
             visit.chores.export |= !slot.usage.is_slow_to_save();
-            visit.head_start = export.head_start.take_if(|_| visit.chores.export);
         }
     }
 
