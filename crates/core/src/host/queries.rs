@@ -7,7 +7,6 @@ use super::actors::{Obstacle, Slot, Stopped};
 use super::shard::Gate;
 use super::shard::Shard;
 use crate::actor::Setup;
-use crate::api::tuning::usage::SLOW_SAVE;
 use crate::api::work::Quarantined;
 use crate::context::Context;
 use crate::ids::{ActorId, Generation, Range};
@@ -113,14 +112,6 @@ impl Host {
     pub(crate) fn load(&self) -> Load {
         let ranges = self.shards().map(|it| it.record().range).chain(self.moves.arriving());
         ranges.fold(Load::default(), |sum, range| sum + self.load_in(range))
-    }
-
-    /// An actor whose state a move would have to save, which would keep its shard stopped for long.
-    pub(crate) fn slow_to_save_in(&self, range: Range) -> Option<ActorId> {
-        let mut slow =
-            self.actors.within(range).filter(|(_, slot)| slot.usage.save_time > SLOW_SAVE);
-        let replays = |address| self.setup.game.replays(address);
-        slow.find(|(_, slot)| slot.address.as_ref().is_some_and(replays)).map(|(id, _)| id)
     }
 
     pub(crate) fn setup(&self) -> &Arc<Setup> {

@@ -78,7 +78,6 @@ impl Placement {
                 false => self.balancer.next(cx, host, handoffs),
             });
             let Some(choice) = choice else { return };
-            let choice = choice.sparing_the_shard(cx, host);
             self.begin(cx, host, handoffs, choice, Duration::ZERO);
         }
     }
@@ -185,21 +184,6 @@ impl Choice {
 
     fn isolate(shard: ShardRecord, actor: ActorId) -> Self {
         Self::split(shard, shard.range.around(Range::only(actor)))
-    }
-
-    /// A move to another version stops its shard while the replayed actors are saved. So one that
-    /// is slow to save is first given a shard of its own.
-    fn sparing_the_shard(self, cx: &Context, host: &Host) -> Self {
-        if let Self::Move { range, target, .. } = self
-            && range.first != range.last
-            && let Some(target) = cx.view.member(target)
-            && target.identity().game_version != cx.me.game_version
-            && let Some(actor) = host.slow_to_save_in(range)
-            && let Some(shard) = host.shard(actor)
-        {
-            return Self::isolate(shard.record(), actor);
-        }
-        self
     }
 }
 

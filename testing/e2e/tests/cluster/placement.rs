@@ -166,29 +166,3 @@ fn a_drain_gives_its_largest_doors_to_the_nodes_with_fewest_connections() -> Res
     assert_eq!(connections(&stage), [0, 30, 30, 30, 30]);
     Ok(())
 }
-
-#[test]
-fn between_versions_an_actor_that_is_slow_to_save_moves_in_a_shard_of_its_own() -> Result<()> {
-    let stage = Stage::start(plan_of("hazards-1", 4, &[]))?;
-    for node in ["n2", "n3", "n4"] {
-        replace(&stage, node, "hazards-2")?;
-    }
-    stage.wait_settled()?;
-    let arena = actor_on::<Arena<true>>(&stage, "n1")?;
-    let line = stage.player("ann", &arena)?;
-    load(&line, 48 << 20)?;
-    // Enough turns for a snapshot, which shows how long a save takes.
-    eventually(|| {
-        (0..50).try_for_each(|_| line.ask(Play::Step).map(drop))?;
-        check!(stage.status("n1")?.state_bytes > 48 << 20, "it has no snapshot")
-    })?;
-    let steps = line.ask(Play::Step)?;
-    // A hot actor would move alone anyway.
-    eventually(|| check!(stage.status("n1")?.cpu < 0.1, "it is still hot"))?;
-
-    stage.drain("n1")?;
-    let owner = stage.status(&stage.location(&arena)?.node)?;
-    ensure!(owner.ranges.contains(&Range::only(owner.address_key.id_of(arena.address()))));
-    assert_eq!(line.ask(Play::Show)?, steps);
-    Ok(())
-}

@@ -26,7 +26,5 @@ pub(crate) const HEAVIEST: usize = 8;
 pub(crate) const LARGE_PART: u64 = 100;
 /// This many sweeps after a shard was opened, at least one sweep has measured all of it.
 pub(crate) const SWEEPS_TO_MEASURE: u32 = 3;
-/// An actor that takes longer than this to save would hold its shard up in a move.
-pub(crate) const SLOW_SAVE: Duration = super::snapshots::LONGEST_OWN_SAVE.saturating_mul(2);
 /// How many of the busiest actors a status names.
 pub(crate) const HOTTEST: usize = 8;
