@@ -3,37 +3,13 @@
 //! An *export* is a log entry with the changes to the state, which only the target gets. So the
 //! source keeps a *mirror* of the saved state that the target has.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use super::delta;
 use super::turn::Entry;
 use crate::api::errors::DataError;
 use crate::encoding::{Rope, encode_into, take};
-use crate::ids::ActorId;
 use crate::stored::Snapshot;
-
-/// Which actors of a shard are exported.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Exported {
-    /// The target is of another version, or has failed to replay the shard before.
-    All,
-    /// Saving these costs less than running their turns again.
-    Only(BTreeSet<ActorId>),
-}
-
-impl Exported {
-    pub(crate) const NONE: Self = Self::Only(BTreeSet::new());
-
-    pub(crate) fn includes(&self, actor: ActorId) -> bool {
-        match self {
-            Self::All => true,
-            Self::Only(actors) => actors.contains(&actor),
-        }
-    }
-}
 
 #[derive(Clone)]
 pub(crate) struct Mirror {

@@ -35,7 +35,7 @@ use bytes::Bytes;
 use decant_wire::Address;
 
 pub(crate) use self::clock::Clock;
-pub(crate) use self::export::{Exported, Mirror};
+pub(crate) use self::export::Mirror;
 pub(crate) use self::inspection::{ADDRESS_BYTES, address_in, inspect};
 pub(crate) use self::interruption::{interruption, time_of};
 pub(crate) use self::mailbox::Backlog;

@@ -6,9 +6,9 @@ use bytes::Bytes;
 
 use super::Host;
 use super::actors::Obstacle;
+use super::moves::Rebuild;
 use super::shard::{Queue, Shard};
 use super::writes::Then;
-use crate::actor::Exported;
 use crate::api::errors::DataError;
 use crate::api::warning::Warning;
 use crate::cluster::records::ShardRecord;
@@ -25,13 +25,13 @@ impl Host {
         cx: &mut Context,
         log: &mut Log,
         range: Range,
-        (exported, checks_states): (Exported, bool),
+        rebuild: Rebuild,
     ) {
         let mut known = self.shards().map(|it| it.record().range).chain(self.moves.arriving());
         assert!(!known.any(|other| other.overlaps(range)), "{range:?} is here already");
         drop(known);
         self.clear(cx, log, range);
-        self.moves.begin_arrival(range, exported, checks_states);
+        self.moves.begin_arrival(range, rebuild);
     }
 
     pub(crate) fn expect_load(&mut self, range: Range, load: Load) {

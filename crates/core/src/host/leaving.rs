@@ -5,11 +5,8 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 
 use super::Host;
-use super::actors::Slot;
 use super::shard::Shard;
-use crate::actor::Exported;
-use crate::api::tuning::handoff::SAVES_IN_AN_EXPORT;
-use crate::api::tuning::turns::{COST_OF_A_TURN, LONG_VISIT, LONGEST_VISIT};
+use crate::api::tuning::turns::{LONG_VISIT, LONGEST_VISIT};
 use crate::api::work::Lane;
 use crate::cluster::records::ShardRecord;
 use crate::context::Context;
@@ -25,18 +22,6 @@ impl Host {
         self.actors.stopped_in(range).map(|(id, _)| id).collect()
     }
 
-    /// The replayed actors in `range` whose turns cost clearly more than saving them does.
-    pub(crate) fn slow_to_replay(&self, range: Range) -> BTreeSet<ActorId> {
-        let is_slow = |Slot { usage, address, .. }: &Slot| {
-            // An actor that has never been saved may be of any size.
-            let is_quick_to_save = !usage.save_time.is_zero() && !usage.is_slow_to_save();
-            is_quick_to_save
-                && usage.slowness > COST_OF_A_TURN.max(usage.save_time * SAVES_IN_AN_EXPORT)
-                && address.as_ref().is_some_and(|it| self.setup.game.replays(it))
-        };
-        self.actors.within(range).filter(|(_, slot)| is_slow(slot)).map(|(id, _)| id).collect()
-    }
-
     pub(crate) fn begin_copy(&mut self, range: Range) {
         let shard = self.shards.of(range.first).expect("only a shard that is here leaves");
         shard.begin_copy();
@@ -48,16 +33,16 @@ impl Host {
 
     /// Copies about one piece of images, and returns the number of bytes.
     ///
-    /// The state of an `exported` actor follows its image, and from then on each of its visits,
+    /// If the move `exports`, an actor's state follows its image, and from then on each of its visits,
     /// unless that is slow.
-    pub(crate) fn copy(&mut self, cx: &mut Context, range: Range, exported: &Exported) -> usize {
+    pub(crate) fn copy(&mut self, cx: &mut Context, range: Range, exports: bool) -> usize {
         let Self { shards, actors, storage, .. } = self;
         let Some(copier) = shards.of(range.first).and_then(Shard::copier_mut) else {
             return 0;
         };
         // An idle actor that the store has can go as a pointer. But that needs a working store,
         // and a new version of the game gets no chance to check that it can load the actor.
-        let early_sleep = *exported != Exported::All && cx.store.trouble(cx.now.instant).is_none();
+        let early_sleep = !exports && cx.store.trouble(cx.now.instant).is_none();
         let mut to_export = Vec::new();
         let bytes = copier.copy(|left| {
             let stored = storage.catalog().within(left).next();
@@ -70,7 +55,7 @@ impl Host {
                 return Some(Parcel::pointer(id, place));
             }
             let parcel = slot.image.parcel(id);
-            to_export.extend((exported.includes(id) && parcel.image.is_some()).then_some(id));
+            to_export.extend((exports && parcel.image.is_some()).then_some(id));
             Some(parcel)
         });
         to_export.into_iter().for_each(|id| self.moves.exports.begin(&mut self.actors, id));

@@ -49,6 +49,7 @@ use self::actors::Actors;
 pub(crate) use self::actors::Stopped;
 use self::hoards::Hoards;
 use self::moves::Moves;
+pub(crate) use self::moves::Rebuild;
 use self::new_actors::NewActors;
 use self::operator::Commands;
 pub(crate) use self::queries::HeadCount;

@@ -6,7 +6,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::actor::Exported;
 use crate::cluster::records::ShardRecord;
 use crate::ids::{ActorId, NodeId};
 use crate::load::Load;
@@ -50,8 +49,8 @@ pub(crate) struct Offer {
     pub(crate) load: Load,
     /// Actors that can't run on the source either, and so are no reason to refuse.
     pub(crate) halted: BTreeSet<ActorId>,
-    /// The actors whose turns the target doesn't replay, because it gets the states that they led to.
-    pub(crate) exported: Exported,
+    /// Whether the target gets the states that turns have led to, and so replays none.
+    pub(crate) exports: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use super::state::RecoveredState;
-use crate::actor::Exported;
 use crate::api::config::Identity;
 use crate::api::errors::RecoveryError;
 use crate::cluster::records::{self, ShardRecord};
@@ -192,7 +191,7 @@ impl Reassignments {
             actors,
             load,
             halted,
-            exported: Exported::NONE,
+            exports: false,
         };
         let id = MoveId(cx.random.u64(..));
         let transfer = Transfer::offer(cx, id, target, offer);

@@ -10,7 +10,7 @@ use decant_e2e::hazards::arena::{Arena, Play};
 use decant_e2e::troublemaker::{Counter, Doze, Ponder};
 use decant_harness::cluster::{Cluster, NetworkKind, Plan};
 
-use crate::support::{Crowd, Line, RawClient, Stage, actor_on, eventually, plan, plan_of, replace};
+use crate::support::{Crowd, Line, RawClient, Stage, eventually, plan, plan_of, replace};
 
 /// Leaves the placing of heavy actors to the test and to drains.
 const NO_REBALANCING: &str = "protocol.rebalance=false";

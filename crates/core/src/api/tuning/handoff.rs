@@ -44,5 +44,3 @@ pub(crate) const LONGEST_TARGET_SILENCE: Duration = secs(2);
 /// A target that is still behind after this long can't replay as fast as the actors run. The move
 /// begins again, and sends their states instead.
 pub(crate) const CATCH_UP: Duration = secs(4);
-/// An export is saved, compared, applied and loaded.
-pub(crate) const SAVES_IN_AN_EXPORT: u32 = 4;

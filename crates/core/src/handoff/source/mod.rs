@@ -8,7 +8,6 @@ use bytes::Bytes;
 
 use super::repair::Repair;
 use super::{Parts, Transfer};
-use crate::actor::Exported;
 use crate::api::operator::{MoveStatus, Notice, Phase};
 use crate::api::tuning::handoff::{BACKLOG_SHRINKS_WITHIN, SOURCE_SIGN_OF_LIFE, TIME_TO_CLAIM};
 use crate::api::tuning::liveness::TICK;
@@ -82,7 +81,7 @@ pub(super) struct Departure {
     claim: ShardRecord,
     hold: Duration,
     urgency: Urgency,
-    exported: Exported,
+    exports: bool,
     /// The last chunk that may take the target long to follow.
     last_image: u32,
     /// While the copier is outrun: the size of its backlog, and when that must have shrunk.
@@ -107,16 +106,12 @@ impl Departure {
         let shard = host.shard(range.first).expect("only a shard that is here leaves");
         // Another version of the game may do something else in the same turn.
         let version = cx.view.member(plan.target).map(|target| target.identity().game_version);
-        let exported = if shard.replay_failed() || version != Some(cx.me.game_version) {
-            Exported::All
-        } else {
-            Exported::Only(host.slow_to_replay(range))
-        };
+        let exports = shard.replay_failed() || version != Some(cx.me.game_version);
         let (record, purpose) = (shard.record(), plan.purpose);
         let (actors, halted) = (host.awake_in(range), host.stopped_in(range));
         let load = host.load_in(range);
         cx.peers.add(plan.target, load, 0);
-        let offer = Offer { record, purpose, actors, load, halted, exported: exported.clone() };
+        let offer = Offer { record, purpose, actors, load, halted, exports };
         host.begin_copy(range);
         Self {
             before: record,
@@ -127,7 +122,7 @@ impl Departure {
                 Purpose::Balance(_) => Urgency::Routine,
                 _ => Urgency::Awaited,
             },
-            exported,
+            exports,
             last_image: 0,
             backlog: None,
             next_sign: cx.after(SOURCE_SIGN_OF_LIFE),
@@ -207,7 +202,7 @@ impl Departure {
             && self.transfer.unlogged_bytes() < cx.config.tuning.handoff.window_bytes
             && (players_wait || cx.may_do(Work::Bytes, urgency))
         {
-            bytes = host.copy(cx, range, &self.exported);
+            bytes = host.copy(cx, range, self.exports);
             cx.pace.spend(Work::Bytes, bytes as f64);
             self.copied_at = cx.now.instant;
             cx.wake_now();

@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use super::{Departure, Ended, Step};
-use crate::actor::Exported;
 use crate::api::tuning::handoff::CATCH_UP;
 use crate::cluster::records::ShardRecord;
 use crate::cluster::writes::Verdict;
@@ -32,7 +31,7 @@ impl Departure {
     pub(super) fn call_off_if_replay_is_slow(&mut self, parts: &mut Parts, ended: &mut Vec<Ended>) {
         let Step::Copying { caught_up_on_images: Some(since), .. } = self.step else { return };
         let patience = parts.cx.pressure.stretch(CATCH_UP, Duration::ZERO);
-        if parts.cx.now.instant.since(since) > patience && self.exported != Exported::All {
+        if parts.cx.now.instant.since(since) > patience && !self.exports {
             let why = "the actors' turns again as fast as they come";
             self.call_off(parts, Objection::Unfit(why.into()), ended);
         }

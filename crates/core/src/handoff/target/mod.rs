@@ -13,7 +13,7 @@ use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::{Budget, Context};
 use crate::hold_points::HoldPoints;
-use crate::host::{Queue, Shard};
+use crate::host::{Queue, Rebuild, Shard};
 use crate::ids::{Index, MoveId, NodeId};
 use crate::log::{Log, Record};
 use crate::mail::Envelope;
@@ -75,7 +75,8 @@ impl Arrival {
         // A state that another version can't read should stop the release, and stay where it runs.
         let checks_states = !offer.is_recovery() && version != Some(cx.me.game_version);
 
-        host.expect(cx, log, offer.record.range, (offer.exported.clone(), checks_states));
+        let rebuild = Rebuild { has_exports: offer.exports, checks_states };
+        host.expect(cx, log, offer.record.range, rebuild);
         host.expect_load(offer.record.range, offer.load);
         let arrival = Self {
             id,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use crate::actor::{Exported, Replay, Visit};
+use crate::actor::{Replay, Visit};
 use crate::api::errors::Halt;
 use crate::api::tuning::turns::LARGE_BYTES;
 use crate::api::warning::Warning;
@@ -14,9 +14,7 @@ use crate::log::{Assembly, Piece};
 
 pub(in crate::host) struct Arrival {
     pub(super) range: Range,
-    exported: Exported,
-    /// Whether every state is loaded, because another version of the game saved it.
-    checks_states: bool,
+    rebuild: Rebuild,
     assembly: Assembly,
     /// The chunk of the stream that records now come from.
     pub(in crate::host) chunk: u32,
@@ -25,10 +23,19 @@ pub(in crate::host) struct Arrival {
     behind: BTreeMap<ActorId, [Option<u32>; 2]>,
 }
 
+/// How the actors of an arriving shard are rebuilt.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Rebuild {
+    /// Whether their states come as exports, so that no turn is replayed.
+    pub(crate) has_exports: bool,
+    /// Whether every state is loaded, because another version of the game saved it.
+    pub(crate) checks_states: bool,
+}
+
 impl Arrival {
-    pub(super) fn new(range: Range, exported: Exported, checks_states: bool) -> Self {
+    pub(super) fn new(range: Range, rebuild: Rebuild) -> Self {
         let (assembly, behind) = Default::default();
-        Self { range, exported, checks_states, assembly, chunk: 0, behind }
+        Self { range, rebuild, assembly, chunk: 0, behind }
     }
 
     /// Returns the whole payload, if this was its last piece.
@@ -51,12 +58,12 @@ impl Arrival {
     }
 
     pub(super) fn equip(&mut self, id: ActorId, slot: &Slot, visit: &mut Visit) {
-        if self.exported.includes(id) {
+        if self.rebuild.has_exports {
             visit.replay = Replay::Nothing;
         }
         // Loading the state now proves that this version can read it, and keeps the load from
         // delaying a large actor's first turn.
-        visit.chores.load = self.checks_states || slot.image.bytes() > LARGE_BYTES / 16;
+        visit.chores.load = self.rebuild.checks_states || slot.image.bytes() > LARGE_BYTES / 16;
         if let Some([visited, next]) = self.behind.get_mut(&id) {
             *visited = visited.or(next.take());
         }
@@ -89,7 +96,7 @@ impl Arrival {
             let is_unfit = match it.why {
                 Halt::WaitsForVersion(_) => false,
                 // A source of this version can't run it either, though it may not have noticed yet.
-                Halt::WaitsForReader(_) => self.checks_states,
+                Halt::WaitsForReader(_) => self.rebuild.checks_states,
                 Halt::Unreadable(_) | Halt::Broken(_) => true,
             };
             is_unfit && actors.get(*id).is_some_and(is_followable) && !excused.contains(id)

@@ -1,4 +1,4 @@
-//! The actors of leaving shards whose states go to the target as [exports](crate::actor::Exported).
+//! The actors of leaving shards whose states go to the target as [exports](Mirror).
 //!
 //! One that is quick to save is exported after each visit. Another is exported once, when it has stopped.
 

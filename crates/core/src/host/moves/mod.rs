@@ -7,11 +7,12 @@ mod exports;
 use std::time::Duration;
 
 use self::arrival::Arrival;
+pub(crate) use self::arrival::Rebuild;
 use self::exports::Exports;
 use super::actors::Slot;
 use super::loads::Loads;
 use super::shard::{Gate, Shard, Shards};
-use crate::actor::{Exported, Report, Visit};
+use crate::actor::{Report, Visit};
 use crate::api::work::Lane;
 use crate::context::Context;
 use crate::ids::{ActorId, Generation, Range};
@@ -36,8 +37,8 @@ struct Newcomer {
 }
 
 impl Moves {
-    pub(super) fn begin_arrival(&mut self, range: Range, exported: Exported, checks_states: bool) {
-        self.arrivals.push(Arrival::new(range, exported, checks_states));
+    pub(super) fn begin_arrival(&mut self, range: Range, rebuild: Rebuild) {
+        self.arrivals.push(Arrival::new(range, rebuild));
     }
 
     pub(super) fn end_arrival(&mut self, range: Range) {
