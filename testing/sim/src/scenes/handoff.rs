@@ -6,7 +6,7 @@ use super::stage::{REPLAYED, SAVED, Seat, tell, tell_with};
 use crate::Plan;
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, Violation, ensure};
-use crate::game::Deed;
+use crate::game::{Deed, address};
 use crate::world::World;
 
 fn one_slow_worker(plan: &mut Plan) {
@@ -220,7 +220,30 @@ fn a_slow_turn_is_replayed_before_the_fence() {
     });
 }
 
-/// The same goes for a state that the source is slow to save, and the next version slow to load.
+/// A drain moves the two in one shard. The slow one stops first, so only its own players wait for its
+/// last turn and for the replay of that.
+#[test]
+fn a_slow_actor_does_not_keep_its_neighbour_waiting() {
+    const SLOW_TURN: Micros = 300 * MILLISECOND;
+    let quick_game = |plan: &mut Plan| plan.turn_time = Some(20);
+    tell_with(quick_game, |world| {
+        let key = world.status(0)?.address_key;
+        let stretch = |actor| key.id_of(&address(actor)).0 >> 118;
+        let neighbour = (REPLAYED + 1..).find(|it| stretch(*it) == stretch(REPLAYED));
+        let seats = [world.sit(REPLAYED)?, world.sit(neighbour.expect("ids are hashes"))?];
+        let source = world.owner(REPLAYED)?;
+
+        // It is slow only from now on. Once it had been measured as hot, it would move alone.
+        world.slow_actor = Some((address(REPLAYED), SLOW_TURN));
+        world.order_drain(source, Command::DrainWithin { ms: 3000 });
+        let [_, waited] = world.longest_waits(seats, 10 * SECOND)?;
+        ensure!(world.owner(REPLAYED)? != source, Progress, "the drain hasn't moved them");
+        ensure!(waited < SLOW_TURN / 3, Undisturbed, "the neighbour waited {waited} µs");
+        Ok(())
+    });
+}
+
+/// So is a state that the source is slow to save, and the next version slow to load.
 #[test]
 fn a_slow_export_is_loaded_before_the_fence() {
     tell_with(slow_game, |world| {

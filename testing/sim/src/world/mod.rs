@@ -97,6 +97,8 @@ pub(crate) struct World {
     pub(crate) lingers_until: Micros,
     /// The machine on which a move or a recovery last took a step.
     pub(crate) last_mover: Host,
+    /// An actor each of whose calls takes this long, whatever the plan says.
+    pub(crate) slow_actor: Option<(decant_wire::Address, Micros)>,
     pub(crate) totals: Totals,
     pub(crate) trace: Trace,
     flows: Vec<Flow>,
@@ -125,6 +127,7 @@ impl World {
             storming: false,
             lingers_until: 0,
             last_mover: 0,
+            slow_actor: None,
             totals: Totals::default(),
             trace,
             flows: Vec::new(),

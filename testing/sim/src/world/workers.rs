@@ -18,6 +18,7 @@ use crate::plan::pick;
 struct Thread {
     now: Micros,
     per_call: Micros,
+    slow_actor: Option<(Address, Micros)>,
     /// Whether a replay takes as long as its turn did instead. Otherwise it can take thousands of
     /// times as long, which is a slow worker, and excuses a wait.
     replays_faithfully: bool,
@@ -33,6 +34,9 @@ impl Worker for Thread {
 
     fn enter(&mut self, actor: &Address, task: &str) {
         self.inside = Some((actor.clone(), task.into()));
+        if let Some((_, time)) = self.slow_actor.as_ref().filter(|(slow, _)| slow == actor) {
+            self.per_call = *time;
+        }
         self.history.lock().expect("the history never panics").call_time = self.per_call;
     }
 
@@ -74,7 +78,9 @@ impl World {
         let per_call = self.plan.turn_time.unwrap_or(per_call);
         let (id, began, history) = (job.id, self.now() + uptime, self.history.clone());
         let replays_faithfully = self.plan.is_gentle() && !self.plan.faults.is_empty();
-        let mut thread = Thread { now: began, per_call, replays_faithfully, history, inside: None };
+        let slow_actor = self.slow_actor.clone();
+        let mut thread =
+            Thread { now: began, per_call, slow_actor, replays_faithfully, history, inside: None };
         let (event, delay) = match (catching(|| job.run(&mut thread)), thread.inside) {
             (Ok(done), _) => {
                 let ran_a_turn = !self.history().fresh.is_empty();
