@@ -9,7 +9,9 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Delivery](delivery.md): exactly once and in order, with nothing left on a drained node. *Partly superseded.*
 - [Parked inputs](parked.md): what becomes of an input whose turn can't run, and a sleeper's timers.
 - [The handoff](handoff.md): what lies inside the pause, and stop-and-copy against copying ahead. *Partly superseded.*
-- [Two stops](two-stops.md): keeping a slow actor from holding up its shard, and sending states in place of replays.
+- [Two stops](two-stops.md): keeping a slow actor from holding up its shard, and sending states in place of replays. *Partly superseded.*
+- [One remedy for slow actors](slow-actors.md): five were switched off in turn, and three were deleted.
+- [The host](host.md): one state for an actor, three owners, and no circle of imports.
 - [Saved or replayed](saved-or-replayed.md): why a state is saved after each turn by default, and what that costs.
 - [Where turns run](workers.md): workers, fair shares, and cheap turns on the loop's own thread.
 - [State at rest](checkpoints.md): checkpoints, sleeping actors and garbage in the object store.

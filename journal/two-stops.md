@@ -1,5 +1,8 @@
 # Two stops in a handoff
 
+*Partly superseded by [one remedy for slow actors](slow-actors.md). The two stops remain. Exports are now used only where a replay isn't possible, and no worker
+reads an image in advance. A shard for each slow actor, which the table calls not built, was built later and has been deleted again.*
+
 **The problem.** A shard mixes all kinds of actors, and it stopped as one. Whatever the target still had to do for the slowest of them, all the others
 waited for. The nodes' own records of stalls showed it: "a shard was fenced" for up to 1,001 ms in `stampede`, while the target replayed the turns of
 overloaded rooms, and for 71 to 76 ms in `release`, while one room of 4 MB was saved and loaded. In `stampede`, two or three moves of each drain were also
