@@ -43,6 +43,7 @@ pub(crate) fn survey(cx: &mut Context, size: Survey) {
 }
 
 pub(crate) fn ask(cx: &mut Context, node: NodeId) {
+    cx.peers.note_asked(node, cx.now.instant);
     cx.send(node, Traffic::Load(LoadMessage::Ask));
 }
 
@@ -89,6 +90,10 @@ pub(crate) fn pick_for_load(
     let is_awaited = |node: NodeId| cx.peers.is_worth_a_wait(node, Cargo::Shard, cx.now.instant);
     let awaited = able.iter().filter(|node| is_awaited(**node));
     let best = awaited.filter_map(|node| fullness(*node)).fold(f64::INFINITY, f64::min);
+    // The node that has room may be the one whose answer to the survey is still on its way.
+    if best > CROWDED && able.iter().any(|node| cx.peers.awaits_report(*node, cx.now.instant)) {
+        return None;
+    }
     let most =
         if load.cpu >= HOT || best > CROWDED { with_slack(best, DRIFT / 2.0) } else { CROWDED };
     // A node that hasn't reported declines if it would be crowded, and reports with its answer.

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Load, Report};
-use crate::api::tuning::placement::{BUSY_FOR, LONGEST_WAIT, REPORT_LASTS};
+use crate::api::tuning::placement::{BUSY_FOR, LONGEST_WAIT, REPORT_LASTS, SURVEY_TIME};
 use crate::ids::NodeId;
 use crate::time::Instant;
 
@@ -46,6 +46,8 @@ struct Refusal {
 pub(crate) struct Peers {
     /// What they have reported, plus what this node has sent them since.
     reports: BTreeMap<NodeId, (Report, Instant)>,
+    /// Those that were asked for a report and have yet to answer, with the time of the first asking.
+    asked: BTreeMap<NodeId, Instant>,
     refusals: BTreeMap<(NodeId, Cargo), Refusal>,
     /// When this node last asked for loads, and how many nodes it asked at most.
     pub(crate) surveyed: (Instant, usize),
@@ -54,10 +56,22 @@ pub(crate) struct Peers {
 impl Peers {
     pub(crate) fn forget_old(&mut self, now: Instant) {
         self.reports.retain(|_, (_, heard)| now.since(*heard) < REPORT_LASTS);
+        self.asked.retain(|_, asked| now.since(*asked) < REPORT_LASTS);
         self.refusals.retain(|_, it| now < it.until + LONGEST_WAIT);
     }
 
+    pub(crate) fn note_asked(&mut self, node: NodeId, now: Instant) {
+        self.asked.entry(node).or_insert(now);
+    }
+
+    /// Whether nothing is known of the node's load yet, but soon should be.
+    pub(crate) fn awaits_report(&self, node: NodeId, now: Instant) -> bool {
+        let is_due = self.asked.get(&node).is_some_and(|asked| now.since(*asked) < SURVEY_TIME);
+        is_due && self.report(node).is_none()
+    }
+
     pub(crate) fn note_report(&mut self, node: NodeId, report: Report, now: Instant) {
+        self.asked.remove(&node);
         self.reports.insert(node, (report, now));
     }
 

@@ -22,21 +22,32 @@ fn stay_awake(plan: &mut Plan, actors: u32) {
     plan.config.sleep_after = Duration::from_secs(600);
 }
 
-/// One node has nine actors, in whatever shards they fall into, and another has three and is full.
+#[derive(PartialEq, Eq)]
+enum Shards {
+    /// The actors are in whatever shards they fall into.
+    Any,
+    OneEach,
+}
+
+/// One node has nine actors, and another has three and is full.
 /// `leave` is given those two nodes, and empties the first.
-fn states_go_where_they_fit(leave: fn(&mut World, Host, Host) -> Verdict) {
+fn states_go_where_they_fit(shards: Shards, leave: fn(&mut World, Host, Host) -> Verdict) {
     tell_with(
         |plan| stay_awake(plan, 24),
         |world| {
             let founder = world.owner(0)?;
-            let full = (founder + 1) % 5;
+            let first = if shards == Shards::Any { founder } else { (founder + 1) % 5 };
+            let full = (first + 1) % 5;
+            if shards == Shards::OneEach {
+                ACTORS[..9].iter().try_for_each(|actor| world.place(*actor, first))?;
+            }
             ACTORS[9..].iter().try_for_each(|actor| world.place(*actor, full))?;
             for actor in ACTORS {
                 let seat = world.sit(actor)?;
                 world.ask(seat, Deed::Resize(BYTES))?;
             }
             world.run_for(3 * A_ROUND)?;
-            leave(world, founder, full)?;
+            leave(world, first, full)?;
             world.run_for(7 * A_ROUND)?;
 
             let mut sizes = Vec::new();
@@ -76,24 +87,37 @@ fn a_drain_parts_large_actors_that_share_a_shard() {
 
 #[test]
 fn a_recovery_parts_large_actors_that_share_a_shard() {
-    states_go_where_they_fit(|world, founder, _| world.power_off(founder));
+    states_go_where_they_fit(Shards::Any, |world, dying, _| world.power_off(dying));
+}
+
+/// The coordinator has read the dead node's log before it hears how full the `late` node is.
+fn die_while_one_is_late(world: &mut World, dying: Host, late: Host) -> Verdict {
+    world.power_off(dying)?;
+    world.run_for(SECOND)?;
+    let until = world.now() + 2 * SECOND;
+    world.machines[late].slowness = Slowness { until, link: SECOND / 10, ..Default::default() };
+    Ok(())
 }
 
 #[test]
 fn a_recovery_overfills_no_node_whose_report_is_late() {
-    states_go_where_they_fit(|world, founder, full| {
-        world.power_off(founder)?;
-        world.run_for(SECOND)?;
-        let until = world.now() + 2 * SECOND;
-        world.machines[full].slowness = Slowness { until, link: SECOND / 10, ..Default::default() };
-        Ok(())
+    states_go_where_they_fit(Shards::Any, die_while_one_is_late);
+}
+
+#[test]
+fn a_recovery_overfills_no_node_while_the_report_of_an_empty_one_is_late() {
+    // No split gives the report time to come. The founder has the largest share, so it is given
+    // nothing until it is known to be the only one with room.
+    states_go_where_they_fit(Shards::OneEach, |world, dying, _| {
+        let founder = world.owner(0)?;
+        die_while_one_is_late(world, dying, founder)
     });
 }
 
 #[test]
 fn a_recovery_waits_for_nodes_that_have_room_and_slow_disks() {
-    states_go_where_they_fit(|world, founder, _| {
-        world.power_off(founder)?;
+    states_go_where_they_fit(Shards::Any, |world, dying, _| {
+        world.power_off(dying)?;
         let until = world.now() + 12 * SECOND;
         let slowness = Slowness { until, sync: SECOND / 2, ..Default::default() };
         world.machines.iter_mut().for_each(|it| it.slowness = slowness);
