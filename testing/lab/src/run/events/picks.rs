@@ -30,10 +30,8 @@ impl Director<'_> {
             let mut random = self.population.draws.of(Purpose::Event, [event as u64, nth as u64]);
             let mut nodes = self.cluster.unharmed();
             nodes.retain(|node| suits(node) && Some(node) != self.options.spared.as_ref());
-            if let (Control::Elsewhere(machines), Pick::Random) = (self.cluster.control(), pick)
-                && !nodes.iter().all(|node| machines.awaits_a_fault(node))
-            {
-                nodes.retain(|node| !machines.awaits_a_fault(node));
+            if *pick == Pick::Random && !nodes.iter().all(|node| self.awaits_a_fault(node)) {
+                nodes.retain(|node| !self.awaits_a_fault(node));
             }
             let picked = match pick {
                 // The control has no moves to pick from.
@@ -47,12 +45,18 @@ impl Director<'_> {
                     random.shuffle(&mut slots);
                     let actors: Vec<_> =
                         slots.iter().map(|slot| self.backend.current(*slot).address()).collect();
-                    let mut hosts = self.cluster.locate(&actors)?.into_iter().map(|at| at.node);
-                    hosts.find(|host| nodes.contains(host))
+                    let hosts = self.cluster.locate(&actors)?.into_iter().map(|at| at.node);
+                    let suited = hosts.filter(|host| nodes.contains(host));
+                    suited.min_by_key(|host| self.awaits_a_fault(host))
                 }
             };
             picked.with_context(|| format!("no node suits {pick:?}"))
         })
+    }
+
+    /// Other machines time their own faults, and one would miss a node that is switched off just then.
+    fn awaits_a_fault(&self, node: &str) -> bool {
+        matches!(self.cluster.control(), Control::Elsewhere(machines) if machines.awaits_a_fault(node))
     }
 
     /// Parks a move at `phase`, and keeps it there until `land` has done its work.
