@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use decant_wire::Message;
 use serde::{Deserialize, Serialize};
 
+use crate::api::tuning::credit::BOOKKEEPING_BYTES;
 use crate::mail::message_weight;
 
 /// Each message has a number, which rises from one to the next. Most actors send none, so nothing
@@ -59,6 +60,7 @@ impl Newest {
     }
 }
 
+/// A small message takes several times its own weight, since it has an entry in each map.
 fn weight(key: &str, message: &Message) -> usize {
-    message_weight(message) + 2 * key.len()
+    message_weight(message) + 2 * key.len() + BOOKKEEPING_BYTES
 }

@@ -40,7 +40,7 @@ variable! {
 pub(crate) const WINDOW: usize = 4096;
 /// Nor while it has more bytes than this.
 pub(crate) const WINDOW_BYTES: usize = (2 << 20) + WINDOW * 128;
-/// What a waiting message takes beyond its weight, since it is also mail and in a mailbox.
+/// What a waiting message takes beyond its weight, since it is also mail and in a mailbox, or is kept by its key.
 pub(crate) const BOOKKEEPING_BYTES: usize = 512;
 /// The pool for the unacknowledged letters of a node's actors is this many times `letter_backlog_bytes`.
 pub(crate) const LETTER_BACKLOGS_PER_NODE: usize = 16;
