@@ -54,7 +54,7 @@ impl Node {
     }
 
     fn drain_obstacle(&self) -> Option<String> {
-        let objection = self.placement.last_objection.as_ref().map(ToString::to_string);
+        let objection = self.placement.last_objection().map(ToString::to_string);
         objection.or_else(|| self.doors.obstacle(&self.cx)).or_else(|| self.obstacle_of_clients())
     }
 

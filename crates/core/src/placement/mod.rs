@@ -45,8 +45,8 @@ pub(crate) struct Placement {
     reshaping: Option<(Write, Vec<ShardRecord>, Vec<ShardRecord>)>,
     /// Whether the drain's next step waits only for the pacer.
     is_paced: bool,
-    /// Why the last move failed, until one succeeds.
-    pub(crate) last_objection: Option<Objection>,
+    /// The last move that failed, and why, until one succeeds.
+    last_objection: Option<(Range, Objection)>,
 }
 
 impl Placement {
@@ -161,15 +161,22 @@ impl Placement {
     }
 
     fn note(&mut self, cx: &mut Context, Ended { range, target, result, .. }: Ended) {
-        match &result {
-            Ok(()) => self.last_objection = None,
-            Err(why) => {
-                cx.pace.spend(Work::Shards, -range.share());
-                why.remember(cx, target);
-                self.last_objection = Some(why.clone()).filter(|why| *why != Objection::Busy);
+        // That a small shard has found room says nothing about a large one that hasn't.
+        self.last_objection.take_if(|(refused, why)| {
+            *why != Objection::Full || !cx.is_emptying() || refused.overlaps(range)
+        });
+        if let Err(why) = &result {
+            cx.pace.spend(Work::Shards, -range.share());
+            why.remember(cx, target);
+            if *why != Objection::Busy {
+                self.last_objection = Some((range, why.clone()));
             }
         }
         self.requests.retain_mut(|request| request.goes_on_after(cx, range, &result));
+    }
+
+    pub(crate) fn last_objection(&self) -> Option<&Objection> {
+        self.last_objection.as_ref().map(|(_, why)| why)
     }
 
     pub(crate) fn is_idle(&self) -> bool {
