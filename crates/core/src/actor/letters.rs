@@ -175,7 +175,7 @@ impl Letters {
         self.inlets.get(&stream).map_or(0, |inlet| inlet.queued.max(inlet.ran))
     }
 
-    /// Tells a writer whose letters found no room which have run, and from where to send again.
+    /// Tells a writer which of its letters have run, and from where to send again.
     pub(super) fn call_back(&self, post: &mut Post, (writer, stream): (ActorId, StreamId)) {
         let by = post.key.id_of(post.me);
         let ran = self.inlets.get(&stream).map(|it| Mail::LettersRan { by, stream, upto: it.ran });
@@ -191,17 +191,27 @@ impl Letters {
         outlet.send(post, id);
     }
 
-    /// Sends again the unacknowledged letters of each stream that `wanted` picks, given its
-    /// receiver and its count of silent ticks.
-    pub(super) fn resend(
+    /// Sends again the unacknowledged letters to the receivers that `wanted` picks.
+    pub(super) fn resend(&mut self, post: &mut Post, wanted: impl Fn(ActorId) -> bool) {
+        for (&id, outlet) in self.outlets.iter_mut().filter(|(id, _)| wanted(id.0)) {
+            outlet.in_flight = (0, 0);
+            outlet.send(post, id);
+        }
+    }
+
+    /// Repeats the newest letter of each stream that `is_due` picks, given its receiver and its count
+    /// of silent ticks. Silence mostly means that the receiver is slow, so the rest go only if it asks.
+    pub(super) fn probe(
         &mut self,
         post: &mut Post,
-        mut wanted: impl FnMut(ActorId, &mut u32) -> bool,
+        mut is_due: impl FnMut(ActorId, &mut u32) -> bool,
     ) {
         for (&id, outlet) in self.outlets.iter_mut().filter(|(_, it)| !it.unacked.is_empty()) {
-            if wanted(id.0, &mut outlet.stalled_ticks) {
-                outlet.in_flight = (0, 0);
-                outlet.send(post, id);
+            if is_due(id.0, &mut outlet.stalled_ticks) {
+                match outlet.in_flight.0 {
+                    0 => outlet.send(post, id),
+                    _ => outlet.send_newest(post, id, true),
+                }
             }
         }
     }
@@ -263,18 +273,23 @@ impl Outlet {
     }
 
     /// Sends as many waiting letters as the window takes.
-    fn send(&mut self, post: &mut Post, (receiver, stream): OutletId) {
+    fn send(&mut self, post: &mut Post, id: OutletId) {
         while self.in_flight.1 < LETTER_WINDOW_BYTES
             && self.skips.first().is_none_or(|(before, _)| self.in_flight.0 < *before)
             && let Some(content) = self.unacked.get(self.in_flight.0)
         {
             self.in_flight = (self.in_flight.0 + 1, self.in_flight.1 + content.weight());
-            let (acked, seq) = (self.acked, self.acked + self.in_flight.0 as u64);
-            let (from, content) = (post.me.clone(), content.clone());
-            let letter = Letter { from, stream, seq, acked, content };
-            let mail = Mail::Letter { to: self.to.clone(), letter };
-            post.out.push(Outgoing::ToActor(receiver, mail));
+            self.send_newest(post, id, false);
         }
+    }
+
+    /// Sends the last of the letters that count as on their way.
+    fn send_newest(&self, post: &mut Post, (receiver, stream): OutletId, is_probe: bool) {
+        let (acked, seq) = (self.acked, self.acked + self.in_flight.0 as u64);
+        let (from, content) = (post.me.clone(), self.unacked[self.in_flight.0 - 1].clone());
+        let letter = Letter { from, stream, seq, acked, content };
+        let mail = Mail::Letter { to: self.to.clone(), letter, is_probe };
+        post.out.push(Outgoing::ToActor(receiver, mail));
     }
 }
 
@@ -295,7 +310,7 @@ mod tests {
     fn exchange(sender: &mut Letters, receiver: &mut Letters, names: &[&str]) -> Vec<String> {
         let (me, out) = (&"room/1".parse().unwrap(), &mut Vec::new());
         let (post, mut ran) = (&mut Post { me, key: AddressKey(0), out }, Vec::new());
-        sender.resend(post, |_, _| true);
+        sender.resend(post, |_| true);
         for &name in names {
             let content = Content::Tell(Message { name: name.into(), body: Default::default() });
             sender.write(post, me.clone(), content, &mut fastrand::Rng::with_seed(1));

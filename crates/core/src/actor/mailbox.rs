@@ -156,9 +156,11 @@ impl Actor {
             Mail::Session(id, _, mail) => {
                 self.receive_from_gateway(&setup.tuning, id, via, mail, report)
             }
-            Mail::Letter { letter, .. } => {
+            Mail::Letter { letter, is_probe, .. } => {
                 if letters.admit(&mut post, &letter) {
                     self.mailbox.from_within.push_back(Input::Letter(letter));
+                } else if is_probe && letters.taken(letter.stream) < letter.seq {
+                    letters.call_back(&mut post, (setup.key.id_of(&letter.from), letter.stream));
                 }
             }
             Mail::LettersRan { by, stream, upto } => {
@@ -177,7 +179,9 @@ impl Actor {
     /// help.
     fn takes(&self, envelope: &Envelope, report: &mut Report) -> bool {
         let Some((id, binding)) = envelope.session() else {
-            return self.halt().is_none() || matches!(envelope.mail, Mail::LettersRan { .. });
+            let is_for_writer =
+                matches!(envelope.mail, Mail::LettersRan { .. } | Mail::LettersWanted { .. });
+            return self.halt().is_none() || is_for_writer;
         };
         let known = self.runtime.sessions.get(id).filter(|it| Some(it.binding) == binding);
         let why = match self.halt() {
@@ -421,7 +425,7 @@ impl Actor {
                     (session.holder.node, Mail::Session(id, session.binding, send))
                 }
                 Input::Letter(letter) => {
-                    (me, Mail::Letter { to: self.runtime.address.clone(), letter })
+                    (me, Mail::Letter { to: self.runtime.address.clone(), letter, is_probe: false })
                 }
                 Input::EffectDone { effect, result } => (me, Mail::EffectDone { effect, result }),
                 _ => return None,

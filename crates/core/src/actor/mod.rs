@@ -55,7 +55,7 @@ use crate::api::game::Game;
 use crate::api::tuning::Tuning;
 use crate::api::work::Quarantined;
 use crate::encoding::encode;
-use crate::ids::{ActorId, AddressKey, NodeId};
+use crate::ids::{ActorId, AddressKey, NodeId, Range};
 use crate::mail::Outgoing;
 use crate::stored::{Sleep, Snapshot, Wake};
 use crate::time::{Instant, Now, WallTime};
@@ -243,16 +243,26 @@ impl Actor {
             || self.runtime.is_interrupted
     }
 
-    /// Sends again the letters of each stream that `wanted` picks, given its receiver and its count
-    /// of silent ticks.
+    /// Sends again the unacknowledged letters to the actors in `range`.
     pub(crate) fn resend_letters(
         &mut self,
         key: AddressKey,
         out: &mut Vec<Outgoing>,
-        wanted: impl FnMut(ActorId, &mut u32) -> bool,
+        range: Range,
     ) {
         let (letters, mut post) = self.runtime.post(key, out);
-        letters.resend(&mut post, wanted);
+        letters.resend(&mut post, |receiver| range.contains(receiver));
+    }
+
+    /// Asks each receiver that `is_due` picks, given its count of silent ticks, which letters it lacks.
+    pub(crate) fn probe_receivers(
+        &mut self,
+        key: AddressKey,
+        out: &mut Vec<Outgoing>,
+        is_due: impl FnMut(ActorId, &mut u32) -> bool,
+    ) {
+        let (letters, mut post) = self.runtime.post(key, out);
+        letters.probe(&mut post, is_due);
     }
 
     /// Whether the log will never again need a replay to give its state.

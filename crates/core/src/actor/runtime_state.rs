@@ -132,7 +132,7 @@ impl RuntimeState {
     /// ask.
     pub(super) fn resend(&mut self, key: AddressKey, out: &mut Vec<Outgoing>) {
         let (letters, mut post) = self.post(key, out);
-        letters.resend(&mut post, |_, _| true);
+        letters.resend(&mut post, |_| true);
         for (&effect, Effect { work, .. }) in &self.effects {
             let (address, work) = (self.address.clone(), work.clone());
             out.push(Outgoing::Effect { actor: key.id_of(&address), address, effect, work });

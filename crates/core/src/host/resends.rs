@@ -15,7 +15,7 @@ pub(super) struct Resends {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Resend {
-    /// Letters must be sent again to the receivers that have long been silent.
+    /// The receivers that have long been silent must be asked what they lack.
     Tick,
     /// Letters must be sent again to the receivers that have a new route.
     To(Range),
@@ -53,13 +53,12 @@ impl Resends {
             return drop(self.missed.remove(&id));
         };
         if let Some(actor) = &mut slot.actor {
-            let mut outputs = Vec::new();
-            actor.resend_letters(cx.view.address_key(), &mut outputs, |receiver, silent_ticks| {
-                match reason {
-                    Resend::To(range) => range.contains(receiver),
-                    Resend::Tick => cx.should_resend(receiver, silent_ticks),
-                }
-            });
+            let (key, mut outputs) = (cx.view.address_key(), Vec::new());
+            match reason {
+                Resend::To(range) => actor.resend_letters(key, &mut outputs, range),
+                Resend::Tick => actor
+                    .probe_receivers(key, &mut outputs, |to, ticks| cx.should_resend(to, ticks)),
+            }
             log.hold(cx, slot.last_batch.max(shard.hold()), &mut outputs);
             self.writing.extend(actor.has_unacked_letters().then_some(id));
         } else {

@@ -378,7 +378,11 @@ mod tests {
         let letter =
             Letter { from, stream: StreamId(1), seq: 1, acked: 0, content: Content::Goodbye };
         let batch = log.next_batch();
-        log.hold(cx, batch, &mut vec![Outgoing::ToActor(ActorId(2), Mail::Letter { to, letter })]);
+        log.hold(
+            cx,
+            batch,
+            &mut vec![Outgoing::ToActor(ActorId(2), Mail::Letter { to, letter, is_probe: false })],
+        );
         log.flush(cx, false);
         cx.facts_mut().now.instant = cx.after(stall);
         log.synced(cx, segment, batch);

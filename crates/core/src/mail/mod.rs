@@ -35,6 +35,8 @@ pub(crate) enum Mail {
     Letter {
         to: Address,
         letter: Letter,
+        /// Whether its writer has heard nothing for long, and asks which letters before it are missing.
+        is_probe: bool,
     },
     /// The receiver `by` has committed the stream's letters up to `upto`.
     LettersRan {
@@ -46,7 +48,7 @@ pub(crate) enum Mail {
         effect: EffectId,
         result: Message,
     },
-    /// The receiver `by` had no room for the stream's letters after this one, and has some now.
+    /// The receiver `by` lacks the stream's letters after this one: they were lost, or found no room.
     LettersWanted {
         by: ActorId,
         stream: StreamId,

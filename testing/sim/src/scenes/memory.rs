@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use super::stage::{REPLAYED, SAVED, Seat, tell_with};
+use super::stage::{REPLAYED, SAVED, Seat, tell, tell_with};
 use crate::Plan;
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, Violation, ensure};
@@ -74,6 +74,24 @@ fn letters_between_two_full_nodes_wait_at_their_writers_and_all_run() {
             world.send_from(seat, std::iter::repeat_n(tell, MESSAGES).fold(Deed::Nothing, both))?;
         }
         world.run_slow_turns((1 + MESSAGES) * seats.len())
+    });
+}
+
+#[test]
+fn a_writer_sends_a_slow_receiver_no_second_copy_of_its_backlog() {
+    tell(|world| {
+        world.place(REPLAYED, 1)?;
+        world.place(SAVED, 2)?;
+        let (writer, receiver) = (world.sit(SAVED)?, world.sit(REPLAYED)?);
+        world.machines[1].next_turn_takes = Some(5 * SECOND);
+        world.send_from(receiver, Deed::Nothing)?;
+        for _ in 0..30 {
+            world.ask(writer, Deed::Tell(REPLAYED, Deed::Nothing.into()))?;
+        }
+        world.run_for(3 * SECOND)?;
+        let waiting = world.status(1)?.backlog;
+        ensure!((30..45).contains(&waiting), Progress, "{waiting} copies of 30 letters wait");
+        world.run_for(3 * SECOND)
     });
 }
 
