@@ -22,6 +22,8 @@ The protocol's numbers are in `crates/core/src/api/tuning`, one short file for e
 This gathered the numbers and hardly made them fewer: four twins were merged, and two of the driver's now name the protocol's. No value
 changed: 200 seeds gave the same totals, to the step, before and after.
 
+Since then five more twins are gone, and six numbers are derived from those that they were only asserted to fit.
+
 A variable number is a field of `Tuning`, declared with its default and its range in one line, as FoundationDB's knobs are. A third of the
 seeds draw them: each keeps its default, takes an end of its range, or takes any value. Stories draw none.
 

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use crate::api::directory::Txn;
 use crate::api::tuning::liveness::{
-    MOST_TIMEOUT_STRETCH, PING_INTERVAL, ROUND_TRIPS_PER_TIMEOUT, SUSPICION_LASTS, TICK,
-    TICKS_BETWEEN_PINGS, TIMEOUTS_ALONE, TIMEOUTS_BUSY, TIMEOUTS_STARTING, WATCHERS,
+    MOST_TIMEOUT_STRETCH, PING_INTERVAL, ROUND_TRIPS_PER_TIMEOUT, TICK, TICKS_BETWEEN_PINGS,
+    TIMEOUTS_ALONE, TIMEOUTS_BUSY, TIMEOUTS_STARTING, WATCHERS,
 };
 use crate::api::warning::Warning;
 use crate::cluster::records;
@@ -78,7 +78,7 @@ impl Liveness {
             }
             LivenessMessage::Suspect(node) => {
                 if let Some(watch) = self.watches.get_mut(&node) {
-                    watch.seconded_until = cx.now.instant + SUSPICION_LASTS;
+                    watch.seconded_until = cx.now.instant + PING_INTERVAL;
                     if TICK * watch.silent_ticks() < cx.config.failure_timeout / 2 {
                         cx.send(from, Traffic::Liveness(LivenessMessage::Vouch(node)));
                     }

@@ -9,12 +9,13 @@ use std::{
     time::{Instant, SystemTime},
 };
 
+use decant_core::api::tuning::log::SLOW_REPLICA;
 use decant_core::ids::{ActorId, EffectId, NodeId};
 use decant_store::Wait;
 use serde::{Deserialize, Serialize};
 
 use crate::process;
-use crate::tuning::stopping::{LOOP_RUNS, LOOP_TIME, NAMESAKE_SHOWN, STALLED_DISK};
+use crate::tuning::stopping::{LOOP_RUNS, LOOP_TIME, NAMESAKE_SHOWN};
 
 const RUNS_FILE: &str = "runs.json";
 
@@ -111,7 +112,7 @@ impl Health {
                 failing.len()
             )
         }));
-        if self.disk.elapsed() > STALLED_DISK {
+        if self.disk.elapsed() > SLOW_REPLICA {
             problems
                 .push("its disk doesn't finish a write; drain the node, and check the disk".into());
         }

@@ -49,8 +49,6 @@ pub(crate) mod stopping {
     pub(crate) const LOOP_TIME: Duration = secs(300);
     /// How long a status tells that another node has tried to take this one's name.
     pub(crate) const NAMESAKE_SHOWN: Duration = secs(60);
-    /// As long as the other nodes wait for a replica before they replace it.
-    pub(crate) const STALLED_DISK: Duration = super::protocol::log::SLOW_REPLICA;
     /// The event loop has stalled if it was held up for longer than this.
     pub(crate) const SHORTEST_STALL: Duration = ms(10);
     /// A status has the stalls of this last while.
@@ -79,8 +77,6 @@ pub(crate) mod settings {
     pub(crate) const SHORTEST_LEASE: Duration = ms(100);
     /// A move whose claim is in doubt waits 800 ms and two commits, and promise 6 allows it 2 s.
     pub(crate) const LONGEST_COMMIT_INTERVAL: Duration = ms(500);
-    /// The protocol sends its pings and counts silence in ticks of this length.
-    pub(crate) const LONGEST_STEP: Duration = super::protocol::liveness::TICK;
     /// A sender takes an acknowledgement that is much later for a loss.
     pub(crate) const LONGEST_ACK_DELAY: Duration = ms(200);
 }
@@ -164,7 +160,7 @@ pub(crate) mod peers {
     /// What one link may read in one pass, so that bulk doesn't starve small messages on the
     /// others. It is more than a link writes in one, so that queues form at the sender, where there
     /// are lanes.
-    pub(crate) const READ_BYTES_PER_PASS: usize = 512 << 10;
+    pub(crate) const READ_BYTES_PER_PASS: usize = 2 * WRITE_BYTES_PER_PASS;
     /// The largest message between nodes.
     pub(crate) const MAX_FRAME_BYTES: usize = 64 << 20;
     /// An emptied buffer that is larger than this is freed, since a node has hundreds of links.
@@ -190,7 +186,7 @@ pub(crate) mod peers {
     /// Spaces the dials that no message waits for, because a handshake holds up the loop.
     pub(crate) const IDLE_DIAL_GAP: Duration = ms(4);
     /// The node with the higher id waits this long for the other to dial, so that few dials cross.
-    pub(crate) const HEAD_START: Duration = ms(1000);
+    pub(crate) const HEAD_START: Duration = CONNECT_TIMEOUT.saturating_mul(2);
     /// TCP would repeat a lost SYN after a second, and then ever more rarely.
     pub(crate) const CONNECT_TIMEOUT: Duration = ms(500);
     /// How long a new connection has to identify itself.
@@ -330,9 +326,7 @@ const _: () = {
 /// How they must relate to each other.
 const _: () = {
     use workers::{MOST_ABANDONED, MOST_ABANDONED_BY_PLAYERS};
-    assert!(peers::WRITE_BYTES_PER_PASS < peers::READ_BYTES_PER_PASS, "queues form at the sender");
     assert!(fits(1, peers::FIRST_BACKOFF, peers::MAX_BACKOFF), "a backoff only grows");
-    assert!(fits(1, peers::CONNECT_TIMEOUT, peers::HEAD_START), "one dial fits into a head start");
     assert!(fits(1, workers::CHEAP, event_loop::OWN_JOBS_TIME), "a cheap job fits into a pass");
     assert!(MOST_ABANDONED_BY_PLAYERS < MOST_ABANDONED, "players can't restart a node");
     assert!(

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::api::tuning::mail::CALL_LAPSES;
+use crate::api::tuning::mail::LONGEST_RESEND;
 use crate::mail::{Numbered, Origin};
 use crate::time::{Instant, WallTime};
 
@@ -79,7 +79,7 @@ impl<C: Clone> WaitingLine<C> {
             let is_awaited = awaited_since(place.awaited).is_some();
             match place.called_at {
                 None if !is_awaited => calls.push(place.call.clone()),
-                Some(at) if !is_awaited || now >= at + CALL_LAPSES => return false,
+                Some(at) if !is_awaited || now >= at + LONGEST_RESEND => return false,
                 Some(_) => room = room.saturating_sub(place.awaited.weight),
                 None => {}
             }

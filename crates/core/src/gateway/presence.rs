@@ -11,7 +11,7 @@ use decant_wire::Channel;
 use super::channel::Presence;
 use super::{Connection, Gateway, Shared};
 use crate::api::client::ClientAction;
-use crate::api::tuning::gateway::TIME_TO_REATTACH;
+use crate::api::tuning::mail::LONGEST_RESEND;
 use crate::context::Context;
 use crate::driver::Action;
 use crate::ids::ConnectionId;
@@ -25,7 +25,7 @@ impl Gateway {
     /// Keeps a closed connection whose client has either handed over or dropped out.
     pub(super) fn doubt_handover(&mut self, cx: &Context, connection: Box<Connection>) {
         if connection.asked > 0 && connection.silence.is_some() {
-            self.handed_over.push_back((cx.after(TIME_TO_REATTACH), connection));
+            self.handed_over.push_back((cx.after(LONGEST_RESEND), connection));
         }
     }
 

@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
+use decant_core::api::tuning::liveness::{PING_INTERVAL, TICK};
+
 use super::{Config, ConfigError};
 use crate::tuning::peers::SHORTEST_SESSION_TIMEOUT;
-use crate::tuning::settings::{
-    LONGEST_ACK_DELAY, LONGEST_COMMIT_INTERVAL, LONGEST_STEP, SHORTEST_LEASE,
-};
-use decant_core::api::tuning::liveness::PING_INTERVAL;
+use crate::tuning::settings::{LONGEST_ACK_DELAY, LONGEST_COMMIT_INTERVAL, SHORTEST_LEASE};
 
 impl Config {
     pub(super) fn check_relations(&self) -> Result<(), ConfigError> {
@@ -24,7 +23,7 @@ impl Config {
         let (protocol, step) = (self.protocol.settings(), self.protocol.step().unwrap_or_default());
         let why = "or a move that loses the directory can't end within 2 s";
         at_most("commit_interval_us", protocol.commit_interval, LONGEST_COMMIT_INTERVAL, why)?;
-        at_most("step_us", step, LONGEST_STEP, "or the node misses its pings")?;
+        at_most("step_us", step, TICK, "or the node misses its pings")?;
         let why = "or senders take their messages for lost";
         at_most("ack_delay_us", self.protocol.ack_delay(), LONGEST_ACK_DELAY, why)?;
         // An idle node asks for a commit after a third of its lease.

@@ -26,8 +26,6 @@ pub(crate) const BACKEND_CHANNELS: usize = 16_384;
 pub(crate) const PLAYER_JOINS: Rate = Rate { amount: 256, per: ms(12_800) };
 /// Each request brings a new pass, so this only has to cover a dial and the nodes' clocks.
 pub(crate) const PASS_LIFE: Duration = secs(120);
-/// By this long after a handover, the actors have heard from the client's new node.
-pub(crate) const TIME_TO_REATTACH: Duration = secs(4);
 /// Allows for a clock that is ahead of that of the token's issuer.
 pub(crate) const EXPIRY_LEEWAY: Duration = secs(5);
 /// How long a connection on trial has to resume its channels, or to fetch a new token.

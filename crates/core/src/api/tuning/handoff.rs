@@ -28,19 +28,17 @@ variable! {
 
 /// How long a target remembers that it renounced a move, in case the source missed the message.
 pub(crate) const RENUNCIATION_KEPT: Duration = secs(60);
-/// If what waits to go out hasn't shrunk by a quarter in this time, the actors write about as fast
-/// as the link carries, or faster.
-pub(crate) const BACKLOG_SHRINKS_WITHIN: Duration = secs(4);
 /// How long the target may take, besides the directory's time, before the source races its claim.
 pub const TIME_TO_CLAIM: Duration = ms(800);
 /// A source that has nothing to send tells the target this often that the move goes on.
 pub(crate) const SOURCE_SIGN_OF_LIFE: Duration = secs(1);
 /// A source that sends nothing for this long is given up.
-pub(crate) const LONGEST_SOURCE_SILENCE: Duration = secs(10);
+pub(crate) const LONGEST_SOURCE_SILENCE: Duration = SOURCE_SIGN_OF_LIFE.saturating_mul(10);
 /// One chunk can take long to arrive and be logged. The source hears this often that the move goes on.
 pub(crate) const TARGET_SIGN_OF_LIFE: Duration = ms(500);
 /// The deadline on each step before the fence: a target that is silent for this long is given up.
-pub(crate) const LONGEST_TARGET_SILENCE: Duration = secs(2);
+pub(crate) const LONGEST_TARGET_SILENCE: Duration = TARGET_SIGN_OF_LIFE.saturating_mul(4);
 /// A target that is still behind after this long can't replay as fast as the actors run. The move
-/// begins again, and sends their states instead.
+/// begins again, and sends their states instead. If what waits to go out hasn't shrunk by a quarter in
+/// this time, the actors write about as fast as the link carries, or faster.
 pub(crate) const CATCH_UP: Duration = secs(4);

@@ -8,7 +8,7 @@ use super::ms;
 pub const TICK: Duration = ms(100);
 /// How often a node reviews its moves and replicas while nothing in the cluster changes.
 pub(crate) const REPLAN: Duration = ms(250);
-/// How often a node is pinged by those that watch it.
+/// How often a node is pinged by those that watch it. Another watcher's suspicion counts for as long.
 pub const PING_INTERVAL: Duration = ms(300);
 /// A peer counts as running for this long after its last ping.
 pub(crate) const PING_COUNTS_FOR: Duration = PING_INTERVAL.saturating_mul(2);
@@ -16,8 +16,6 @@ pub(crate) const PING_COUNTS_FOR: Duration = PING_INTERVAL.saturating_mul(2);
 pub(crate) const WATCHERS: usize = 3;
 /// [`PING_INTERVAL`] in ticks.
 pub(crate) const TICKS_BETWEEN_PINGS: u32 = (PING_INTERVAL.as_millis() / TICK.as_millis()) as u32;
-/// How long another watcher's suspicion counts.
-pub(crate) const SUSPICION_LASTS: Duration = ms(300);
 /// How many timeouts pass before one watcher acts alone, if no other speaks: they may be dead too.
 pub(crate) const TIMEOUTS_ALONE: u32 = 5;
 /// How many timeouts are allowed to a node that sends other messages but no pong. It may be

@@ -53,8 +53,8 @@ pub(crate) const BATCH_OVERHEAD_BYTES: u64 = 64;
 /// How many batches may be on their way to one replica. The link would keep a copy of each for a
 /// replica that is slow.
 pub(crate) const MAX_IN_FLIGHT: u64 = 256;
-/// And how many bytes.
-pub(crate) const MAX_BYTES_IN_FLIGHT: usize = 8 << 20;
+/// And how many bytes: as many as may wait for a commit.
+pub(crate) const MAX_BYTES_IN_FLIGHT: usize = UNCOMMITTED_BYTES;
 /// A replica that takes this long over a batch is replaced, and then passed over for a while.
 pub const SLOW_REPLICA: Duration = secs(3);
 /// It gets this many of the writer's quickest round trips more.

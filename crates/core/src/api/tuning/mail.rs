@@ -10,8 +10,9 @@ pub(crate) const OVERHEAD_BYTES: usize = 96;
 pub const TICKS_TO_RESEND: u32 = 5;
 /// The longest that it gets.
 pub(crate) const MOST_TICKS_TO_RESEND: u32 = 40;
-/// A sender that was called back and hasn't sent by then loses the room that was set aside for it.
-pub(crate) const CALL_LAPSES: Duration = TICK.saturating_mul(MOST_TICKS_TO_RESEND);
+/// The same as a time. By then an actor has heard from a client's new node, and from any sender that
+/// it has called back.
+pub(crate) const LONGEST_RESEND: Duration = TICK.saturating_mul(MOST_TICKS_TO_RESEND);
 /// How many of a node's senders may resend in a tick, on average.
 pub(crate) const RESENDS_PER_TICK: u32 = 16;
 /// Lookups only stand in for a view that is behind, so they may be slow but must be few.

@@ -48,7 +48,7 @@ pub(crate) const GAP_BYTES: u64 = 256 << 10;
 pub(crate) const JOINED_BYTES: u64 = 4 << 20;
 /// If the store answers others this long after an object's first failure, and that object still
 /// fails, then the fault is the object's.
-pub(crate) const OUTAGE_RULED_OUT: Duration = secs(10);
+pub(crate) const OUTAGE_RULED_OUT: Duration = STORE_AWAY_AFTER.saturating_mul(2);
 /// How long the collector of garbage waits for every node to say what it uses.
 pub(crate) const ANSWERS_WITHIN: Duration = secs(5);
 /// A collector that doesn't come back within this time has failed.

@@ -2,8 +2,8 @@
 
 use super::liveness::{PING_INTERVAL, TICK};
 use super::{
-    Tuning, actors, credit, doors, drains, fits, gateway, handoff, health, limits, liveness, log,
-    mail, objects, operator, pace, placement, recovery, secs, snapshots, turns, usage,
+    Tuning, actors, credit, doors, drains, fits, gateway, handoff, health, limits, log, mail,
+    objects, operator, pace, placement, recovery, secs, snapshots, turns, usage,
 };
 
 impl Tuning {
@@ -97,12 +97,6 @@ impl Tuning {
 /// Time, and signs of life.
 const _: () = {
     assert!(PING_INTERVAL.as_millis().is_multiple_of(TICK.as_millis()), "pings go out on ticks");
-    assert!(fits(1, PING_INTERVAL, liveness::SUSPICION_LASTS), "a suspicion lasts until the next");
-    assert!(
-        fits(4, handoff::SOURCE_SIGN_OF_LIFE, handoff::LONGEST_SOURCE_SILENCE)
-            && fits(4, handoff::TARGET_SIGN_OF_LIFE, handoff::LONGEST_TARGET_SILENCE),
-        "several signs of life fit into the silence that they prevent"
-    );
     assert!(
         fits(1, turns::LONGEST_VISIT, handoff::LONGEST_SOURCE_SILENCE),
         "a target waits for the visit that the source waits for"
@@ -114,7 +108,7 @@ const _: () = {
     assert!(fits(2, handoff::TIME_TO_CLAIM, secs(2)), "promise 6 allows a pause of 2 s");
     assert!(mail::TICKS_TO_RESEND <= mail::MOST_TICKS_TO_RESEND, "resends only get rarer");
     assert!(
-        fits(mail::MOST_TICKS_TO_RESEND, TICK, actors::LONGEST_SWEEP),
+        fits(1, mail::LONGEST_RESEND, actors::LONGEST_SWEEP),
         "a gateway attaches again within a sweep, before its session counts as away"
     );
     assert!(actors::SWEEPS_TO_ATTACH < actors::LEAST_SWEEPS_TO_EXPIRE, "away comes before expired");
@@ -174,9 +168,5 @@ const _: () = {
         "loading ahead leaves room for the actors that players wait for"
     );
     assert!(objects::GAP_BYTES < objects::JOINED_BYTES, "a joined read can span a gap");
-    assert!(
-        fits(2, objects::STORE_AWAY_AFTER, objects::OUTAGE_RULED_OUT),
-        "an outage is noticed before an object is blamed"
-    );
     assert!(fits(2, objects::ANSWERS_WITHIN, objects::PIN_LASTS), "a pin outlasts a round");
 };

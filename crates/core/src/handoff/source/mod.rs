@@ -9,7 +9,7 @@ use bytes::Bytes;
 use super::repair::Repair;
 use super::{Parts, Transfer};
 use crate::api::operator::{MoveStatus, Notice, Phase};
-use crate::api::tuning::handoff::{BACKLOG_SHRINKS_WITHIN, SOURCE_SIGN_OF_LIFE, TIME_TO_CLAIM};
+use crate::api::tuning::handoff::{CATCH_UP, SOURCE_SIGN_OF_LIFE, TIME_TO_CLAIM};
 use crate::api::tuning::liveness::TICK;
 use crate::api::warning::Warning;
 use crate::cluster::records::{self, ShardRecord};
@@ -239,7 +239,7 @@ impl Departure {
                 return true;
             }
             (Some(copier), _) => {
-                self.backlog = Some((copier.backlog_bytes(), cx.after(BACKLOG_SHRINKS_WITHIN)));
+                self.backlog = Some((copier.backlog_bytes(), cx.after(CATCH_UP)));
             }
         }
         false
