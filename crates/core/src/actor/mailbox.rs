@@ -17,42 +17,30 @@ use super::waiting_line::WaitingLine;
 use super::{Actor, Report, Setup};
 use crate::api::tuning::Tuning;
 use crate::encoding::encode_into;
-use crate::ids::{ActorId, AddressKey, Generation, NodeId, SessionId, StreamId};
+use crate::ids::{ActorId, Generation, NodeId, SessionId};
 use crate::mail::{
     Envelope, Letter, Mail, News, Numbered, Origin, Outgoing, SessionMail, Wanted, message_weight,
 };
-use crate::time::{Instant, WallTime};
+use crate::time::WallTime;
 
 #[derive(Debug, Default)]
 pub(super) struct Mailbox {
-    from_clients: Inputs,
+    pub(super) from_clients: Inputs,
     pub(super) from_within: Inputs,
     /// A session's message that may not run yet, and all that the session sent after it. They
     /// stand aside, so that they hold up no other client.
-    postponed: BTreeMap<SessionId, Inputs>,
+    pub(super) postponed: BTreeMap<SessionId, Inputs>,
     /// The sessions whose next message found no room.
-    line: WaitingLine<SessionId>,
+    pub(super) line: WaitingLine<SessionId>,
     /// Timers, clients and the rest take turns at going first.
     rotation: u8,
-}
-
-/// The kinds of mail that wait for an actor's turns. One that is long holds up no other.
-#[derive(Debug, Clone, Copy)]
-pub(crate) enum Backlog {
-    Messages,
-    Letters,
-    Postponed,
-}
-
-impl Backlog {
-    pub(crate) const ALL: [Self; 3] = [Self::Messages, Self::Letters, Self::Postponed];
 }
 
 /// A queue that knows the weight of the messages and letters in it.
 #[derive(Debug, Default)]
 pub(super) struct Inputs {
     all: VecDeque<Input>,
-    bytes: usize,
+    pub(super) bytes: usize,
 }
 
 impl Inputs {
@@ -252,59 +240,6 @@ impl Actor {
                 queue.push_back(Input::Leave { session: id, why });
             }
         }
-    }
-
-    /// Has gateways send again what found no room, once there is some.
-    pub(super) fn call_back_the_turned_away(
-        &mut self,
-        setup: &Setup,
-        now: Instant,
-        report: &mut Report,
-    ) {
-        let half = setup.tuning.credit.mailbox_bytes / 2;
-        if !self.mailbox.line.is_empty() && self.mailbox.from_clients.bytes <= half {
-            let mut line = std::mem::take(&mut self.mailbox.line);
-            for id in line.call((half, usize::MAX), now, |it| self.awaited_since(it)) {
-                let out = &mut report.outputs;
-                self.runtime.sessions.with(id, |it, feed| it.tell(feed, News::Reattach, out));
-            }
-            self.mailbox.line = line;
-        }
-    }
-
-    /// If this message has yet to come and still can, when its session was last served. Streams are
-    /// all equal in that.
-    pub(crate) fn awaited_since(&self, Numbered { origin, seq, .. }: Numbered) -> Option<WallTime> {
-        let it = match origin {
-            Origin::Session(id) => self.runtime.sessions.get(id)?,
-            Origin::Stream(id) => {
-                return (self.runtime.letters.taken(id) < seq).then(WallTime::default);
-            }
-        };
-        (it.is_open() && it.away.is_none() && it.taken() < seq).then_some(it.ran_at)
-    }
-
-    pub(crate) fn call_back_writer(
-        &mut self,
-        key: AddressKey,
-        stream: (ActorId, StreamId),
-        out: &mut Vec<Outgoing>,
-    ) {
-        let (letters, mut post) = self.runtime.post(key, out);
-        letters.call_back(&mut post, stream);
-    }
-
-    pub(crate) fn backlog_bytes(&self, backlog: Backlog) -> usize {
-        match backlog {
-            Backlog::Messages => self.mailbox.from_clients.bytes,
-            Backlog::Letters => self.mailbox.from_within.bytes,
-            Backlog::Postponed => self.mailbox.postponed.values().map(|it| it.bytes).sum(),
-        }
-    }
-
-    /// In ascending order.
-    pub(crate) fn postponed_sessions(&self) -> impl Iterator<Item = SessionId> {
-        self.mailbox.postponed.keys().copied()
     }
 
     fn attach(&mut self, id: SessionId, attachment: Attachment, report: &mut Report) {

@@ -3,6 +3,7 @@
 //! Nearly all of this runs on a worker, in a `visit`. `run` runs new turns and logs them as
 //! entries, and `restore` rebuilds the actor from a snapshot and those entries.
 
+mod backlog;
 mod clock;
 mod delta;
 mod export;
@@ -34,11 +35,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use decant_wire::Address;
 
+pub(crate) use self::backlog::Backlog;
 pub(crate) use self::clock::Clock;
 pub(crate) use self::export::Mirror;
 pub(crate) use self::inspection::{ADDRESS_BYTES, address_in, inspect};
 pub(crate) use self::interruption::{interruption, time_of};
-pub(crate) use self::mailbox::Backlog;
 use self::mailbox::Mailbox;
 pub(crate) use self::restore::Replay;
 pub(crate) use self::runtime_state::RuntimeState;
