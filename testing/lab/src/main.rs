@@ -256,7 +256,8 @@ impl Common {
     }
 
     fn options(&self) -> Result<Options> {
-        let mut plan = Plan { keep_logs: self.logs.clone(), ..Plan::of_this_program() };
+        let keep_logs = self.logs.clone();
+        let mut plan = Plan { keep_logs, directory_syncs: true, ..Plan::of_this_program() };
         self.set.iter().try_for_each(|setting| cluster::set(&mut plan.settings, setting))?;
         Ok(Options {
             idle_ping: self.idle_ping_ms.map(Duration::from_millis),

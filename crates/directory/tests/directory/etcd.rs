@@ -137,6 +137,8 @@ impl Fixture for Etcd {
                 .arg(format!("--listen-peer-urls=http://{peer}"))
                 .arg(format!("--listen-client-urls={scheme}://{client}"))
                 .arg(format!("--advertise-client-urls={scheme}://{client}"))
+                // Otherwise another test's writes to the same disk would cause outages.
+                .arg("--unsafe-no-fsync")
                 .env("GOMAXPROCS", "2")
                 .stderr(Stdio::null())
                 .spawn();

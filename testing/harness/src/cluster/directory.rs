@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
 use super::{
-    DirectoryKind,
+    DirectoryKind, Plan,
     network::{DIRECTORY_PEER_PORT, DIRECTORY_PORT, MEMBERS},
     process::{Runs, Usage, log_to, tethered},
     retry,
@@ -37,13 +37,16 @@ const TUNING: [&str; 7] = [
 pub struct Directory {
     site: Arc<Site>,
     kind: DirectoryKind,
+    syncs: bool,
     members: Mutex<[Runs; MEMBERS]>,
     embedded: Mutex<Option<JoinHandle<()>>>,
 }
 
 impl Directory {
-    pub(super) fn start(site: Arc<Site>, kind: DirectoryKind) -> Result<Self> {
-        let directory = Self { site, kind, members: Mutex::default(), embedded: Mutex::default() };
+    pub(super) fn start(site: Arc<Site>, plan: &Plan) -> Result<Self> {
+        let (kind, syncs) = (plan.directory, plan.directory_syncs);
+        let (members, embedded) = Default::default();
+        let directory = Self { site, kind, syncs, members, embedded };
         directory.start_all()?;
         if kind == DirectoryKind::Etcd {
             directory.leader().with_context(|| {
@@ -163,6 +166,7 @@ impl Directory {
         let mut command = etcd_command(member, &self.hosts(), &self.site.scratch.path.join(&name));
         // With a thread for each core, it spends most of its time waking them.
         command.env("GOMAXPROCS", "4");
+        command.args((!self.syncs).then_some("--unsafe-no-fsync"));
         log_to(&mut command, &self.site.log_path(&name))?;
         Ok(command)
     }

@@ -79,6 +79,9 @@ pub struct Plan {
     pub nodes: usize,
     /// Which directory they use.
     pub directory: DirectoryKind,
+    /// Whether etcd syncs its log, as it must in a measurement. Tests share one disk, so there a
+    /// neighbour's writes would cause outages that nobody ordered. A kill loses nothing either way.
+    pub directory_syncs: bool,
     /// Which object store they use.
     pub store: StoreKind,
     /// What is added to each request to an S3 server.
@@ -145,6 +148,7 @@ impl Plan {
             arguments: Vec::new(),
             nodes: 4,
             directory: DirectoryKind::Etcd,
+            directory_syncs: false,
             store: StoreKind::Folder,
             store_delay: Duration::ZERO,
             network: NetworkKind::Best,
@@ -225,7 +229,7 @@ impl Cluster {
                 Store::on_server(site.clone(), folder, host, secret, plan.store_delay)?
             }
         };
-        let directory = Directory::start(site.clone(), plan.directory)?;
+        let directory = Directory::start(site.clone(), &plan)?;
         store.wait_until_ready()?;
         let balancer = Balancer::start(&site, &plan, &credentials)?;
         let round_trip = plan.client_round_trip;
