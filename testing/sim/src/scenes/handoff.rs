@@ -272,6 +272,23 @@ fn a_move_waits_for_an_export_of_over_a_second() {
     });
 }
 
+/// The store is away, so the log stays full. The last turn that it took is not in any saved state.
+#[test]
+fn a_move_gets_its_export_though_a_full_log_lets_no_turn_start() {
+    let small_log = |plan: &mut Plan| plan.config.log_limit_bytes = 64 << 10;
+    tell_with(small_log, |world| {
+        let seat = sit_beside_the_next_version(world)?;
+        world.ask(seat, Deed::Nothing)?;
+        world.objects.down_until = u64::MAX;
+        while world.is_answered(seat) {
+            world.send_from(seat, Deed::Bulk(vec![0; 1 << 10].into()))?;
+            world.run_for(SECOND / 10)?;
+        }
+        world.order_move(REPLAYED, 2)?;
+        world.until_step("handed")
+    });
+}
+
 /// Nothing is known of the actor's turns yet, and the move gives each of them up.
 #[test]
 fn a_move_to_the_next_version_ends_though_every_turn_takes_too_long() {
