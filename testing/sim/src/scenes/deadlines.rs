@@ -9,7 +9,8 @@ use super::stage::{REPLAYED, SAVED, tell, tell_balanced, tell_with};
 use crate::Plan;
 use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Verdict, ensure};
-use crate::world::{BALANCER, World};
+use crate::game::Deed;
+use crate::world::{BALANCER, Slowness, World};
 
 fn within(seconds: u64) -> Command {
     Command::DrainWithin { ms: seconds * 1000 }
@@ -39,6 +40,29 @@ fn a_client_that_has_vanished_is_closed_long_before_the_deadline() {
         world.stop_reading(seat.player, true);
         world.order_drain(1, Command::Drain);
         world.until_safe(1, 20 * SECOND).map(drop)
+    });
+}
+
+/// The source runs the actor faster than any target can take its turns in.
+#[test]
+fn an_actor_leaves_in_a_drain_though_its_targets_fall_ever_further_behind() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit_at(0, SAVED)?;
+        let (until, pass) = (world.now() + 60 * SECOND, 20 * MILLISECOND);
+        for host in [0, 2, 3, 4] {
+            world.machines[host].slowness =
+                Slowness { until, pass, has_no_time: true, ..Slowness::default() };
+        }
+        world.order_drain(1, Command::Drain);
+        let began = world.now();
+        while world.owner(SAVED)? == 1 {
+            ensure!(world.now() < began + 24 * SECOND, Progress, "the actor hasn't left");
+            world.send_from(seat, Deed::Nothing)?;
+            world.run_for(pass / 2)?;
+        }
+        world.machines.iter_mut().for_each(|it| it.slowness.until = 0);
+        Ok(())
     });
 }
 

@@ -13,8 +13,14 @@ use crate::game::Deed;
 use crate::world::{Host, Slowness, World};
 use crate::{Fault, Plan};
 
-const BAD_NETWORK: Slowness =
-    Slowness { until: Micros::MAX, link: 30 * MILLISECOND, resend: 0, pass: 0, sync: 0 };
+const BAD_NETWORK: Slowness = Slowness {
+    until: Micros::MAX,
+    link: 30 * MILLISECOND,
+    resend: 0,
+    pass: 0,
+    has_no_time: false,
+    sync: 0,
+};
 const SLOW_DISK: Slowness = Slowness { link: 0, sync: 80 * MILLISECOND, ..BAD_NETWORK };
 const STARVED: Slowness = Slowness { link: 0, pass: 60 * MILLISECOND, ..BAD_NETWORK };
 

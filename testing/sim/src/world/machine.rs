@@ -215,6 +215,9 @@ impl World {
             process.node.handle(now, event);
         }
         let mut turns = pick(&mut self.rng, &[1, 3, u32::MAX, u32::MAX]);
+        if self.slowness_of(host).has_no_time {
+            turns = 0;
+        }
         process.node.advance(now, &mut || turns.checked_sub(1).map(|left| turns = left).is_some());
         let actions: Vec<_> = std::iter::from_fn(|| process.node.poll_action()).collect();
         let deadline = process.node.deadline().0.saturating_sub(process.uptime);

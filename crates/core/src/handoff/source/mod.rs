@@ -82,8 +82,9 @@ pub(super) struct Departure {
     hold: Duration,
     urgency: Urgency,
     exports: bool,
-    /// The last chunk that may take the target long to follow.
-    last_image: u32,
+    /// The last chunk that may take the target long to follow: one with images, or one that it was
+    /// far behind at the fence.
+    last_heavy: u32,
     /// While the copier is outrun: the size of its backlog, and when that must have shrunk.
     backlog: Option<(usize, Instant)>,
     next_sign: Instant,
@@ -123,7 +124,7 @@ impl Departure {
                 _ => Urgency::Awaited,
             },
             exports,
-            last_image: 0,
+            last_heavy: 0,
             backlog: None,
             next_sign: cx.after(SOURCE_SIGN_OF_LIFE),
             copied_at: Instant::default(),
@@ -210,7 +211,7 @@ impl Departure {
         let sign = cx.is_past(self.next_sign).then(Bytes::new);
         if let Some(records) = host.take_copied(range).or(sign) {
             let chunk = self.transfer.flush(cx, Some(records), bytes);
-            self.last_image = if bytes > 0 { chunk } else { self.last_image };
+            self.last_heavy = if bytes > 0 { chunk } else { self.last_heavy };
             self.next_sign = cx.after(SOURCE_SIGN_OF_LIFE);
         }
     }
@@ -221,7 +222,7 @@ impl Departure {
             return false;
         };
         if host.copier(self.before.range).is_some_and(Copier::has_all)
-            && self.transfer.has_followed(*first_pass.get_or_insert(self.last_image))
+            && self.transfer.has_followed(*first_pass.get_or_insert(self.last_heavy))
         {
             caught_up_on_images.get_or_insert(cx.now.instant);
         }
@@ -231,6 +232,10 @@ impl Departure {
     /// Whether the copy can end only if the actors stop. Waiting would just lengthen their pause.
     fn is_outrun_for_good(&mut self, Parts { cx, host, .. }: &mut Parts) -> bool {
         let is_copying = matches!(self.step, Step::Copying { .. } | Step::Closing { .. });
+        // A node that is nearly empty runs its actors faster than a starved target can follow them.
+        if time_for_a_shard(cx).is_some_and(|time| self.transfer.lag(cx) > time.max(CATCH_UP)) {
+            return is_copying;
+        }
         let outrun = host.copier(self.before.range).filter(|it| is_copying && it.is_outrun());
         match (outrun, self.backlog) {
             (None, _) => self.backlog = None,
@@ -276,13 +281,16 @@ impl Departure {
             cx.notice(Notice::EarlyPause(cx.now.instant.since(since)));
         }
         host.fence(self.before.range);
+        if self.transfer.lag(cx) > TIME_TO_CLAIM / 2 {
+            self.last_heavy = self.transfer.flush(cx, host.take_copied(self.before.range), 0);
+        }
         self.fenced_at = Some(cx.now.instant);
         self.transfer.notice(cx, "fenced");
         self.step = Step::Fenced { until: cx.after(self.hold), exporting: None };
     }
 
     /// Sends what the shard's last turns did. Returns whether the target has all that is slow to
-    /// load, which must be so before the deadline of its claim starts to run.
+    /// follow, which must be so before the deadline of its claim starts to run.
     fn send_last_turns(&mut self, parts: &mut Parts) -> bool {
         let range = self.before.range;
         let Step::Fenced { until, exporting } = &mut self.step else { return false };
@@ -301,7 +309,7 @@ impl Departure {
             return false;
         }
         self.prepare(parts);
-        has_all(parts.host) && self.transfer.has_followed(self.last_image)
+        has_all(parts.host) && self.transfer.has_followed(self.last_heavy)
     }
 
     /// Step 3: tells the target that it has every turn, and sends it the mail that waits.
@@ -416,13 +424,16 @@ impl Departure {
 }
 
 /// How far behind the target may be at the fence, which has waited `since`. No target is less than
-/// a commit behind, so where commits are slow a longer pause is the best that can be had. And a
-/// drain can't spend much of its time on one shard.
+/// a commit behind, so where commits are slow a longer pause is the best that can be had.
 fn tolerated_lag(cx: &Context, since: Instant) -> Duration {
-    let (now, waited) = (cx.now.instant, cx.now.instant.since(since));
-    let time = cx.drain_deadline.and_then(|it| it.time_for(&cx.config.tuning, Work::Shards, now));
-    let overdue = time.map_or(Duration::ZERO, |time| waited.saturating_sub(time / 8));
+    let waited = cx.now.instant.since(since);
+    let overdue = time_for_a_shard(cx).map_or(Duration::ZERO, |time| waited.saturating_sub(time));
     let least = (cx.config.commit_interval + cx.config.tuning.handoff.fence_lag)
         .max(cx.pressure.usual_commit() * 2);
     least + waited / cx.config.tuning.handoff.lag_per_wait + overdue
+}
+
+/// How long a drain can afford to wait for one target.
+fn time_for_a_shard(cx: &Context) -> Option<Duration> {
+    Some(cx.drain_deadline?.time_for(&cx.config.tuning, Work::Shards, cx.now.instant)? / 8)
 }
