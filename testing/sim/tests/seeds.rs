@@ -127,6 +127,15 @@ fn no_client_is_sent_away_while_every_node_drains() {
 }
 
 #[test]
+fn moves_go_on_while_an_outage_of_the_store_fills_the_logs() {
+    keeps_every_promise(20, |seed| {
+        let mut plan = family(seed, &[Fault::Move, Fault::StoreOutage]);
+        plan.config.log_limit_bytes = 16 << 10;
+        plan
+    });
+}
+
+#[test]
 fn a_door_that_failed_to_open_moves_no_socket_until_it_has() {
     keeps_every_promise(60, |seed| family(seed, &[Fault::Drain, Fault::Join, Fault::DoorFailure]));
 }
