@@ -37,18 +37,22 @@ pub(crate) struct Excuse {
     /// The nodes that it hit.
     pub(crate) nodes: Vec<u32>,
     /// The doors that were moving to or from them.
-    pub(crate) doors: Vec<String>,
+    pub(crate) doors: Vec<MovingDoor>,
     /// If it was a cut, from whom.
     pub(crate) cut: Option<Cut>,
-    pub(crate) is_kill: bool,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct MovingDoor {
+    pub(crate) url: String,
+    pub(crate) source_was_killed: bool,
 }
 
 impl Excuse {
-    /// When the fault was over for the doors that were moving. While the directory is out, nobody
+    /// When the fault was over for a door whose source it killed. While the directory is out, nobody
     /// can take an address from a dead node, so sockets that had just left it hear but aren't heard.
-    fn end_for_doors(&self, outages: &[(Time, Time)]) -> Time {
-        let met =
-            outages.iter().filter(|(from, _)| self.is_kill && *from <= self.until + AFTERMATH);
+    fn end_without_source(&self, outages: &[(Time, Time)]) -> Time {
+        let met = outages.iter().filter(|(from, _)| *from <= self.until + AFTERMATH);
         met.map(|(_, until)| *until).fold(self.until, Time::max)
     }
 
@@ -57,8 +61,10 @@ impl Excuse {
         if self.cut == Some(Cut::Directory) {
             return false;
         }
-        let is_moving = self.doors.contains(&broken.door);
-        let end = if is_moving { self.end_for_doors(outages) } else { self.until };
+        let mut moves = self.doors.iter().filter(|door| door.url == broken.door).peekable();
+        let is_moving = moves.peek().is_some();
+        let has_no_source = moves.any(|door| door.source_was_killed);
+        let end = if has_no_source { self.end_without_source(outages) } else { self.until };
         let over = end + AFTERMATH + broken.stall;
         if broken.at < self.from || broken.last_heard > over {
             return false;

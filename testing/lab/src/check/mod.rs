@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, fmt};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
-    breaks::{Break, Excuse, FELL_SILENT, Hold, judge_breaks},
+    breaks::{Break, Excuse, FELL_SILENT, Hold, MovingDoor, judge_breaks},
     conversation::Conversation,
     deaths::{Harm, Incarnations},
     owners::Owners,

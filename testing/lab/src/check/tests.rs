@@ -275,14 +275,11 @@ fn silence(door: &str, holders: &[(u64, u32)], last_heard: u64, broke: u64) -> B
 }
 
 fn fault_at_n3(cut: Option<Cut>) -> Excuse {
-    Excuse {
-        from: at(10),
-        until: at(12),
-        nodes: vec![3],
-        doors: vec!["moving".into()],
-        cut,
-        is_kill: false,
-    }
+    Excuse { from: at(10), until: at(12), nodes: vec![3], doors: moving_door(false), cut }
+}
+
+fn moving_door(source_was_killed: bool) -> Vec<MovingDoor> {
+    vec![MovingDoor { url: "moving".into(), source_was_killed }]
 }
 
 /// The directory is out from 8 s to 50 s.
@@ -306,14 +303,14 @@ fn a_break_is_excused_only_by_a_fault_that_hit_its_socket() {
 }
 
 #[test]
-fn an_outage_lengthens_a_kill_only_for_the_doors_that_were_moving() {
-    let kill = [Excuse { is_kill: true, ..fault_at_n3(None) }];
+fn an_outage_lengthens_a_kill_only_for_the_doors_that_were_leaving_its_victim() {
+    let kill = [Excuse { doors: moving_door(true), ..fault_at_n3(None) }];
     let is_reconnect = |broken| is_counted(broken, &kill, &[]);
     let half_moved = silence("moving", &[(1, 3), (9, 4)], 20, 30);
     assert!(!is_reconnect(half_moved.clone()));
     assert!(
         is_counted(half_moved, &[fault_at_n3(None)], &[]),
-        "a paused node passes packets on again"
+        "a source that was paused, or whose target died, still gets the packets"
     );
     assert!(is_reconnect(silence("", &[(1, 3), (9, 4)], 20, 30)), "its door had moved");
     assert!(is_reconnect(silence("moving", &[(1, 3), (9, 4)], 60, 61)), "the outage was over");

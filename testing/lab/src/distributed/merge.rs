@@ -137,7 +137,6 @@ fn excuse(victim: Part, from: Time, until: Time, history: &mut History) {
             nodes: vec![node as u32],
             doors: Vec::new(),
             cut: None,
-            is_kill: false,
         }),
         Part::Store(_) => history.store_outages.push((from, until)),
         _ => {}

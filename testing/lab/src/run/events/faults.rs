@@ -7,7 +7,7 @@ use decant_core::api::operator::Command;
 
 use super::{Director, joined};
 use crate::{
-    check::Excuse,
+    check::{Excuse, MovingDoor},
     clock::{self, Time, seconds},
     cluster::{self, Disk, DiskImage},
     run::{history::MarkKind, operator::Control},
@@ -98,7 +98,7 @@ impl Director<'_> {
 
     /// Lands a fault on nodes, and returns when that began.
     fn strike(&self, action: &Action, victims: &[String]) -> Result<Time> {
-        let doors = self.doors_of(victims);
+        let doors = self.doors_of(action, victims);
         let from = clock::now();
         match action {
             Action::Pause { .. } => victims.iter().try_for_each(|node| self.here()?.pause(node))?,
@@ -121,8 +121,7 @@ impl Director<'_> {
         let nodes = victims.iter().map(|node| Ok(cluster::number(node)? as u32));
         let cut = if let Action::Cut { from, .. } = action { Some(*from) } else { None };
         let nodes = nodes.collect::<Result<_>>()?;
-        let is_kill = matches!(action, Action::Kill { .. });
-        let excuse = Excuse { from, until, nodes, doors, cut, is_kill };
+        let excuse = Excuse { from, until, nodes, doors, cut };
         self.history.lock().excuses.push(excuse);
         self.count_fault(&format!("{} {}", verb(action), victims.join(", ")), from);
         Ok(from)
@@ -137,7 +136,7 @@ impl Director<'_> {
         mut images: HashMap<String, DiskImage>,
     ) -> Result<()> {
         // A door's move may have begun just as the fault landed.
-        let doors = self.doors_of(victims);
+        let doors = self.doors_of(action, victims);
         if let Some(excuse) = self.history.lock().excuses.iter_mut().find(|e| e.from == from) {
             excuse.doors.extend(doors);
         }
@@ -245,14 +244,19 @@ impl Director<'_> {
         self.history.lock().count_fault(from);
     }
 
-    /// The URLs of the doors that are on their way to or from these nodes.
-    fn doors_of(&self, nodes: &[String]) -> Vec<String> {
+    /// The doors that are on their way to or from the nodes that this fault hits.
+    fn doors_of(&self, action: &Action, nodes: &[String]) -> Vec<MovingDoor> {
         let doors = self.cluster.overview().map(|overview| overview.doors).unwrap_or_default();
         let moving = doors.into_iter().filter(|door| door.moving_from.is_some());
         let hit = moving.filter(|door| {
             door.owner.iter().chain(&door.moving_from).any(|end| nodes.contains(end))
         });
-        hit.map(|door| door.url).collect()
+        let is_killed = |node| matches!(action, Action::Kill { .. }) && nodes.contains(&node);
+        hit.map(|door| MovingDoor {
+            url: door.url,
+            source_was_killed: door.moving_from.is_some_and(is_killed),
+        })
+        .collect()
     }
 }
 
