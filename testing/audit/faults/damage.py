@@ -38,6 +38,9 @@ def put_back(stage, originals):
     for key, body in originals.items():
         stage.cluster.store.call("PUT", f"/{BUCKET}/{key}", body=body)
     expect_none_waiting(stage)
+    # A letter that has waited for a halted actor may take 4 s more.
+    stage.promise(NODE_LOST_S)
+    stage.sleep(LOST_FOR_S)
 
 
 def kill_for_indexes(stage):
