@@ -17,6 +17,7 @@ In the lab's `sick-node.toml`, which delays both directions, it was worse. Its p
 A node's round trip is that to its *quickest* neighbour, so one sick neighbour doesn't count against it. A commit time is reported and never
 judged, because it may be a replica's fault. A slow node whose loop is late, and that has more mail than its peers or a hot actor, is named and
 doesn't empty itself: its actors would take the slowness along. Lateness is part of that rule so that a busy node with a bad cable does empty itself.
+More mail is no excuse for a loop that gets under half of the CPU time of its peers' loops: the audit starved a node that happened to have more, and it stayed.
 
 ## A drain that doesn't end
 

@@ -9,6 +9,8 @@
 //! 3. Every directory transaction gets exactly one outcome, within a second or so.
 //! 4. After [`Action::Restart`] the node is dropped, and a new one starts with a new id.
 
+use std::time::Duration;
+
 use decant_wire::{Address, Message};
 
 use crate::api::{backup, client, directory, disk, door, objects, operator, trust, work};
@@ -40,6 +42,8 @@ pub enum Event {
     Hung(work::Hung),
     /// A job is taking longer than its lane is for, and the lane has another thread in its place.
     Overdue(work::JobId),
+    /// The thread that drives the node has used this much more CPU time. A driver needn't say.
+    CpuUsed(Duration),
     /// A client connection did something.
     Client(ConnectionId, client::ClientEvent),
     /// The node has read its credentials. Until this first comes it accepts every grant, and gives

@@ -41,7 +41,9 @@ impl Checkup {
             return;
         };
         let is_hot = has_hot_actors && mine.turn_cpu > usual.turn_cpu;
-        let has_more_work = is_hot || mine.mail > usual.mail + usual.mail / 4;
+        // A loop that is late for its mail uses more CPU time than others, and not far less.
+        let is_starved = mine.loop_cpu < usual.loop_cpu / 2;
+        let has_more_work = is_hot || (!is_starved && mine.mail > usual.mail + usual.mail / 4);
         self.is_busy = (has_more_work && mine.lateness > BUSY_LATENESS)
             || mine.bytes > BUSY_BYTES.max(2 * usual.bytes);
         self.symptom = symptom;
@@ -115,6 +117,7 @@ fn usual(peers: &[Vitals]) -> Option<Vitals> {
         mail: median(peers, |it| it.mail),
         bytes: median(peers, |it| it.bytes),
         turn_cpu: median(peers, |it| it.turn_cpu),
+        loop_cpu: median(peers, |it| it.loop_cpu),
     })
 }
 
@@ -167,6 +170,14 @@ mod tests {
         let usual = Vitals { turn_cpu: SLOW, ..Vitals::default() };
         let starved = Vitals { lateness: SLOW, turn_cpu: SLOW / 8, ..usual };
         assert_eq!(after_long(starved, usual, true), Health::Emptying);
+    }
+
+    #[test]
+    fn more_mail_excuses_a_late_loop_only_if_that_gets_cpu_time() {
+        let usual = Vitals { mail: 1000, loop_cpu: SLOW, ..Vitals::default() };
+        let late = |loop_cpu| Vitals { lateness: SLOW, mail: 2000, loop_cpu, ..usual };
+        assert_eq!(after_long(late(2 * SLOW), usual, false), Health::Sick);
+        assert_eq!(after_long(late(SLOW / 4), usual, false), Health::Emptying);
     }
 
     #[test]

@@ -88,6 +88,9 @@ impl EventLoop {
         deadline: Instant,
     ) -> io::Result<()> {
         let woke = stopwatch.wake(deadline);
+        if let Some(used) = stopwatch.take_cpu_time() {
+            self.node.handle(self.clock.read(), Event::CpuUsed(used));
+        }
         self.read(woke)?;
         let now = stopwatch.lap("took events in");
         self.work(now, now - woke)?;

@@ -46,12 +46,20 @@ pub(crate) struct Stopwatch {
     lap_began: Instant,
     /// The thread's CPU time at a recent moment. Reading it is a system call, so that is rare.
     cpu: (Instant, Duration),
+    /// How much of that has been taken.
+    cpu_taken: Duration,
 }
 
 impl Stopwatch {
     pub(crate) fn new(thread: &'static str) -> Self {
-        let now = Instant::now();
-        Self { thread, lap_began: now, cpu: (now, cpu_time().unwrap_or_default()) }
+        let (now, cpu) = (Instant::now(), cpu_time().unwrap_or_default());
+        Self { thread, lap_began: now, cpu: (now, cpu), cpu_taken: cpu }
+    }
+
+    /// The CPU time that the thread is known to have used since the last call, if any.
+    pub(crate) fn take_cpu_time(&mut self) -> Option<Duration> {
+        let taken = std::mem::replace(&mut self.cpu_taken, self.cpu.1);
+        self.cpu.1.checked_sub(taken).filter(|time| !time.is_zero())
     }
 
     /// Ends a step, and returns the time.

@@ -59,22 +59,26 @@ def deadline_missed(stage):
     stage.sleep(LOST_FOR_S)
 
 
+def is_named(stage, node):
+    return (stage.cluster.get(node, "/v1/status") or {"health": {"state": "well"}})["health"]["state"] != "well"
+
+
+def well_first(stage):
+    """An earlier episode may have left a node sick."""
+    return sorted(stage.nodes, key=partial(is_named, stage))
+
+
 def starved(stage, then):
     """A node gets an eighth of the CPU time that it used. It must be named, empty itself, and lose neither its id nor a connection."""
     cluster = stage.cluster
-
-    def is_named(node):
-        return (cluster.get(node, "/v1/status") or {"health": {"state": "well"}})["health"]["state"] != "well"
-
-    # An earlier episode may have left a node sick.
-    node, other = sorted(stage.nodes, key=is_named)[:2]
+    node, other = well_first(stage)[:2]
     pid = cluster.processes[node].pid
     cores = STARVED_SHARE * quota.cores_used(pid, 3)
     stage.promise(None)
     stage.harm(f"starve {node} with {cores:.3f} cores")
     with quota.limited(pid, cores):
         since = time.time()
-        if not wait_for(lambda: is_named(node), NAMED_S, 0.5):
+        if not wait_for(lambda: is_named(stage, node), NAMED_S, 0.5):
             stage.flag("sick", f"{node} was not named within {NAMED_S} s: {(cluster.get(node, '/v1/status') or {}).get('health')}")
         stage.say(f"{time.time() - since:.1f} s have passed")
         if then == "drain":
@@ -89,6 +93,18 @@ def starved(stage, then):
             if then == "calm" and health.get("state") != "emptying":
                 stage.flag("sick", f"{node} doesn't empty itself after {STARVED_S} s: {health}")
     stage.sleep(2)
+
+
+def starved_and_busy(stage):
+    """The node passes on far more news than its peers, since one of its clients listens to every ledger. That is not why it is slow."""
+    prober = Prober(stage)
+
+    async def listen():
+        joins = ({"type": "join", "channel": number, "actor": ledger} for number, ledger in enumerate(stage.ledgers))
+        await prober.open(prober.hello(), *joins, node=well_first(stage)[0])
+        await asyncio.to_thread(starved, stage, "calm")
+
+    prober.run(listen())
 
 
 class Bursts(World):
@@ -136,5 +152,6 @@ CATALOGUE = {
     "deadline:death": partial(deadline, with_death=True),
     "deadline:missed": deadline_missed,
     **{f"starved:{then}": partial(starved, then=then) for then in ("calm", "drain", "death")},
+    "starved:busy": starved_and_busy,
     "bursts": bursts,
 }

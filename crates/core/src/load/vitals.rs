@@ -23,6 +23,8 @@ pub(crate) struct Vitals {
     pub(crate) bytes: u64,
     /// The CPU time of those turns. By the clock, a starved node's actors all look hot.
     pub(crate) turn_cpu: Duration,
+    /// The CPU time of its event loop.
+    pub(crate) loop_cpu: Duration,
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -52,6 +54,7 @@ pub(crate) struct Meter {
     pub(crate) mail: u64,
     pub(crate) bytes: u64,
     pub(crate) turn_cpu: Duration,
+    pub(crate) loop_cpu: Duration,
     sync: Mean,
     /// Of the ticks so far, and of this one.
     lateness: Mean,
@@ -92,6 +95,7 @@ impl Meter {
             mail: per_round(&mut self.mail),
             bytes: per_round(&mut self.bytes),
             turn_cpu: std::mem::take(&mut self.turn_cpu).div_f64(stretch),
+            loop_cpu: std::mem::take(&mut self.loop_cpu).div_f64(stretch),
         })
     }
 }

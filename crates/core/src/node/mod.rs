@@ -157,6 +157,7 @@ impl Node {
                 self.host.set_quarantined(self.quarantines.all(cx));
             }
             Event::Overdue(job) => self.host.handle_overdue(job),
+            Event::CpuUsed(time) => cx.meter.loop_cpu += time,
             Event::Client(id, event) => self.handle_client(id, event),
             Event::Trust(trust) => self.gateway.set_trust(cx, trust),
             Event::EntranceClosed => {
