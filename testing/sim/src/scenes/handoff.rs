@@ -220,17 +220,25 @@ fn a_slow_turn_is_replayed_before_the_fence() {
     });
 }
 
+fn quick_game(plan: &mut Plan) {
+    plan.turn_time = Some(20);
+}
+
+/// Seats a player at the replayed actor, and one at an actor that is all but sure to share its shard.
+fn sit_at_neighbours(world: &mut World) -> Result<[Seat; 2], Violation> {
+    let key = world.status(0)?.address_key;
+    let stretch = |actor| key.id_of(&address(actor)).0 >> 118;
+    let neighbour = (REPLAYED + 1..).find(|it| stretch(*it) == stretch(REPLAYED));
+    Ok([world.sit(REPLAYED)?, world.sit(neighbour.expect("ids are hashes"))?])
+}
+
 /// A drain moves the two in one shard. The slow one stops first, so only its own players wait for its
 /// last turn and for the replay of that.
 #[test]
 fn a_slow_actor_does_not_keep_its_neighbour_waiting() {
     const SLOW_TURN: Micros = 300 * MILLISECOND;
-    let quick_game = |plan: &mut Plan| plan.turn_time = Some(20);
     tell_with(quick_game, |world| {
-        let key = world.status(0)?.address_key;
-        let stretch = |actor| key.id_of(&address(actor)).0 >> 118;
-        let neighbour = (REPLAYED + 1..).find(|it| stretch(*it) == stretch(REPLAYED));
-        let seats = [world.sit(REPLAYED)?, world.sit(neighbour.expect("ids are hashes"))?];
+        let seats = sit_at_neighbours(world)?;
         let source = world.owner(REPLAYED)?;
 
         // It is slow only from now on. Once it had been measured as hot, it would move alone.
@@ -239,6 +247,32 @@ fn a_slow_actor_does_not_keep_its_neighbour_waiting() {
         let [_, waited] = world.longest_waits(seats, 10 * SECOND)?;
         ensure!(world.owner(REPLAYED)? != source, Progress, "the drain hasn't moved them");
         ensure!(waited < SLOW_TURN / 3, Undisturbed, "the neighbour waited {waited} µs");
+        Ok(())
+    });
+}
+
+/// Its turns are quick, but the next version needs its state.
+#[test]
+fn an_actor_that_is_slow_to_export_does_not_keep_its_neighbour_waiting() {
+    const SLOW_SAVE: Micros = 300 * MILLISECOND;
+    tell_with(quick_game, |world| {
+        let seats = sit_at_neighbours(world)?;
+        let source = world.owner(REPLAYED)?;
+        world.operator.upgraded = true;
+        for host in world.running().into_iter().filter(|host| *host != source) {
+            world.stop_cleanly(host);
+            world.run_for(4 * SECOND)?;
+        }
+        (world.slow_actor, world.only_saves_are_slow) =
+            (Some((address(REPLAYED), SLOW_SAVE)), true);
+        // This earns it a snapshot, which shows how long a save takes.
+        world.ask(seats[0], Deed::bulk())?;
+        world.run_for(5 * SECOND)?;
+
+        world.order_drain(source, Command::DrainWithin { ms: 3000 });
+        let [_, waited] = world.longest_waits(seats, 10 * SECOND)?;
+        ensure!(world.owner(REPLAYED)? != source, Progress, "the drain hasn't moved them");
+        ensure!(waited < SLOW_SAVE / 3, Undisturbed, "the neighbour waited {waited} µs");
         Ok(())
     });
 }

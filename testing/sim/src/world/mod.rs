@@ -99,6 +99,8 @@ pub(crate) struct World {
     pub(crate) last_mover: Host,
     /// An actor each of whose calls takes this long, whatever the plan says.
     pub(crate) slow_actor: Option<(decant_wire::Address, Micros)>,
+    /// Whether only that actor's saves take so long.
+    pub(crate) only_saves_are_slow: bool,
     pub(crate) totals: Totals,
     pub(crate) trace: Trace,
     flows: Vec<Flow>,
@@ -128,6 +130,7 @@ impl World {
             lingers_until: 0,
             last_mover: 0,
             slow_actor: None,
+            only_saves_are_slow: false,
             totals: Totals::default(),
             trace,
             flows: Vec::new(),

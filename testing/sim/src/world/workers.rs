@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use decant_core::api::game::catching;
-use decant_core::api::work::{Hung, Worker};
+use decant_core::api::work::{Hung, SAVE, Worker};
 use decant_core::driver::{Event, Job};
 use decant_core::ids::NodeId;
 use decant_core::time::Instant;
@@ -19,6 +19,7 @@ struct Thread {
     now: Micros,
     per_call: Micros,
     slow_actor: Option<(Address, Micros)>,
+    only_saves_are_slow: bool,
     /// Whether a replay takes as long as its turn did instead. Otherwise it can take thousands of
     /// times as long, which is a slow worker, and excuses a wait.
     replays_faithfully: bool,
@@ -34,7 +35,10 @@ impl Worker for Thread {
 
     fn enter(&mut self, actor: &Address, task: &str) {
         self.inside = Some((actor.clone(), task.into()));
-        if let Some((_, time)) = self.slow_actor.as_ref().filter(|(slow, _)| slow == actor) {
+        let may_be_slow = task == SAVE || !self.only_saves_are_slow;
+        if let Some((_, time)) =
+            self.slow_actor.as_ref().filter(|(slow, _)| may_be_slow && slow == actor)
+        {
             self.per_call = *time;
         }
         self.history.lock().expect("the history never panics").call_time = self.per_call;
@@ -78,9 +82,16 @@ impl World {
         let per_call = self.plan.turn_time.unwrap_or(per_call);
         let (id, began, history) = (job.id, self.now() + uptime, self.history.clone());
         let replays_faithfully = self.plan.is_gentle() && !self.plan.faults.is_empty();
-        let slow_actor = self.slow_actor.clone();
-        let mut thread =
-            Thread { now: began, per_call, slow_actor, replays_faithfully, history, inside: None };
+        let (slow_actor, only_saves_are_slow) = (self.slow_actor.clone(), self.only_saves_are_slow);
+        let mut thread = Thread {
+            now: began,
+            per_call,
+            slow_actor,
+            only_saves_are_slow,
+            replays_faithfully,
+            history,
+            inside: None,
+        };
         let (event, delay) = match (catching(|| job.run(&mut thread)), thread.inside) {
             (Ok(done), _) => {
                 let ran_a_turn = !self.history().fresh.is_empty();
