@@ -290,3 +290,22 @@ a starved node's vitals are left out.
 23. **A node at two fifths of its CPU time was not always named.** It only made larger batches, and committed within 13 ms. So the episode now leaves it an eighth.
 24. **The audit itself was wrong,** as in 23. `backlog` sent 5,000 messages a second as one player, who may now send 500, so it is a backend. An empty node that
     is sick is owed no share. And the client once gave up a connection that had spoken again, probably because Python's `wait_for` swallowed a cancellation.
+
+## Again, in full on quiet machines
+
+Another reader ran all 131 episodes, on VMs of 8 cores that did nothing else. No run lost, repeated or reordered a message, or showed a wrong state, two owners,
+a long wait or a late drain.
+
+| programs | seed | what | acknowledged | faults, drains | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 49c57e5 | 3632237630 | standard, 69 episodes | 2,529,143 | 91, 68 | passed |
+| | 3926059389 | the same | 2,639,755 | 90, 69 | **failed** (25) |
+| | 321210530 | the other 51, and damaged objects with a bound on the waits afterwards | 1,491,051 | 58, 4 | passed |
+| | 521999772 | starved with twice its share of the ledgers, twice | 170,865 | 2, 0 | passed |
+| | 77 | starved with a client that listens to all of them, twice | 172,603 | 2, 0 | **failed** (25) |
+| with 25 mended | 77 | the same | 170,514 | 2, 0 | passed |
+| | 1092194454 | starved, four times | 331,461 | 4, 0 | passed |
+
+25. **A starved node still didn't empty itself,** as in 22, since it really had more mail: it passed 3,000 frames a second to its clients, and its peers about 1,100.
+    That excused a loop that was 500 ms late. More ledgers don't bring it about, because a starved node runs few turns. Now mail excuses only a loop that gets
+    at least half of the CPU time of its peers' loops, and `starved:busy` aims at the case.
