@@ -60,6 +60,29 @@ Most were tried on 200 nodes with the same traffic and a twentieth of the player
 
 These were quick trials, one run each, and no patch of them was kept.
 
+## The hot rooms starve on the lab's machine
+
+Since turns moved to workers, the main number of `fleet-200.toml` has been tens of seconds. Nearly all of it is the backlog of the two rooms with 5,000 messages a second, whose
+200 players are a fifth of the probes. The other causes had a p99 under 0.5 s. A worker has a lower priority than its node's event loop, and on one machine it so yields to the
+loops of 200 nodes: visits that used 39 ms of CPU time took 1,400 ms. The lab weighs only a node's loop and its thread for clients.
+
+The cluster needs about 28 of the 32 cores, so each run depends on how many the host takes away. The generators lagged by over 10 ms in every run, so no time here counts as a figure.
+
+| tried | cores that the host took | main number, s | slowest drain, s | checks |
+| --- | --- | --- | --- | --- |
+| nothing | not noted | 33.5 | 56 | passed |
+| the lab weighs workers too | 4.7; 3.1 | 100; 110 | 61; 62 | passed |
+| [a control group for each node](attempts/nodes-in-control-groups.patch) | 0.1 | **2.0** | 58 | passed |
+| the same with a tenth of the weight | 3.0 | 26 | 65 | passed |
+| the same as the first, with another cluster left running by mistake | 3.6 | 30 | over 90 | **failed**: etcd starved, and moves were refused |
+| those groups inside one that yields to etcd and the generators | 4.0 | 189 | over 90 | **failed**, with 3,478 reconnects |
+
+In the runtime, eight times the slice for slow lanes gained nothing, and workers at the loop's priority showed no clear gain, both on overloaded VMs.
+
+The run of 2.0 s supports the cause. But groups starve etcd, or else the nodes, as soon as the machine is short, so the lab stays as it was. The last row also shows a limit of the
+client libraries. Nodes were silent for over 6 s before any drain, their clients dialled spare connections 929,000 times, and those handshakes took the generators 10 cores that the nodes then lacked.
+On separate machines only the nodes' half of that cost would remain, and we have not measured it there.
+
 ## What is left
 
 - **An outside reader of etcd sees 0.1 to 1.7 s at p99 during the 50 drains**, against 3 to 6 ms. The 2,040 writes are few, but each goes
