@@ -33,6 +33,25 @@ and the next begins when one completes. A slow balancer then slows the drain by 
 Where addresses can't move, the last nodes of a roll came back empty and stayed so. A node with too few clients now *invites* some from the others (`placement/invitations.rs`).
 Letting the full nodes push was not built: each would see the same empty node, and all would rush to it.
 
+## A target that falls ever further behind
+
+`starved.toml` with a share of 0.2 had passed several times, and then a drain took over 90 s. With a share of 0.14 that happened in four runs of five. A timeline of each move showed why.
+Most shards moved in 10 s, but two or three were still being sent when the squeeze ended. Their source was nearly empty by then, so it worked off their backlogs faster than a starved
+target could take the turns in. Copying ahead converges only if the target is the faster, as in the live migration of a VM. And where the move did reach its fence, the target was seconds behind, and missed the deadline of its claim.
+
+| on VMs of 8 cores, with a share of 0.14 | drains, s |
+| --- | --- |
+| as it was | over 90 four times; 60 |
+| copying several pieces in one pass of the loop | over 90 twice |
+| a deadline for the claim from the measured time to follow a chunk | over 90 |
+| both | over 90 |
+| the shard stops once its target is further behind than the drain can afford | 82, 71 |
+| **that, and the claim's time begins when the target has caught up** | **72, 89, 54, 50** |
+
+Our first two guesses were wrong because we had read the drain's last complaint, "the target didn't claim in time", and not the timeline. A healthy target is never the 4 s behind that the new rule needs at least.
+
+One of those four runs had a reconnect. A client at a moving door heard nothing for 6 s, while a batch of sockets was taken back, and its library left for another node. We have seen none at 0.2 or above.
+
 ## What failed, and wrong guesses
 
 - **Closing every silent client.** When the path to the clients is cut, they all look as if they had vanished. If more than a tenth is silent, nobody is closed before the last call.
