@@ -35,6 +35,7 @@ windows of the channels to one that is behind (`gateway/window.rs`). On `slow-ow
 | windows that double once a tick | 617, 668, 686 |
 | and only a window of bytes for a slow replica, whose link's queue had held 284 MB in a heap profile | 603 to 715 in six runs |
 | and the edge's bounds, below | 520 to 564 in seven runs |
+| and one pool for all actors, and a writer that asks a silent receiver what it lacks in place of sending all again | 410 to 472 in five runs |
 
 The replica's window didn't lower the peak, which is another node's. It stays because nothing else bounds that queue. While the slow node is starved it has at most 340 MB.
 Its peak comes in the two seconds after it gets its CPU back, and takes in all that waited: 94 MB in its links' queues, 59 from clients, 53 from peers and 64 of letters.
@@ -120,5 +121,8 @@ and now by 75 to 93 with a pool of 32 MB; it has since been halved. They use the
 
 The simulator gives a quarter of its seeds a pool of 1 byte to 4 KB. That found a livelock at once: an actor that was crowded out went back to sleep between calling for
 a letter and getting it, and turned it away again, for ever. Now it stays awake while anybody is in its line.
+
+One seed then had waits of seconds, and we guessed that busy actors took all room as soon as it was free. Letting each actor in turn overdraw the pool left 7 failures in 40 runs, of 11, and was dropped.
+A trace showed every session served within 0.6 s. The backlog had filled the gateway's pool of input too, so a socket wasn't read, and the judge had blamed the actor.
 
 One thing still grows with the number of accounts: nobody pays for a broadcast that a letter causes, such as chat that a player's own actor passes on to a room.

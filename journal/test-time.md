@@ -1,5 +1,7 @@
 # Making `make test` short and steady
 
+*The failures that this entry first left open have since been [explained and mended](#finding-the-causes).*
+
 **Problem.** On a fresh clone, `make test` failed after 1,186 s, and had not yet reached the steps after `cargo test`. Cargo runs one test
 program after another, and a program ends with its slowest test, so most cores were idle for most of the time.
 
@@ -47,3 +49,17 @@ lost one connection, 1 of 617 logins over a lossy link failed, and a drain gave 
 - `pause_source::claimed` had three reconnects at a moving door, on a machine so starved that its quiet delay was 389 ms. That is not mended.
 - `a_recovery_gives_no_node_more_state_than_it_has_room_for` put 4 MB on a node with room for 3.5. That is not mended either, and six more runs didn't show it again. We suspect that a
   target's report of its load overwrites what the coordinator has just added for an offer that is still on its way.
+
+## Finding the causes
+
+The entries above blamed a busy machine. Running each unsteady test hundreds of times, beside spinning processes, showed that most causes were the system's.
+
+| test | cause | remedy |
+| --- | --- | --- |
+| `no_distant_login_fails_because_of_a_drain` | After a lost SYN-ACK a client repeats its next lost packet only after 3.6 s. One login in 60,000 so missed the 5 s for its hello. | A hello has 15 s, and a leaving door waits 7 s for handshakes. |
+| `pause_source::claimed` | On a starved machine, libraries closed connections that were only slow. | [Silence closes nothing](silence.md) any more. It passed 48 runs of 48 with its whole cluster and three spinning processes on one core. |
+| `a_recovery_gives_no_node_more_state_than_it_has_room_for` | Five, among them the suspected race of reports, and a recovery that chose before the emptiest node had answered. | The target checks what the coordinator expected, large actors move alone, and a recovery waits for its survey. |
+| `a_folder_that_is_mounted_again_and_again…` | The library for objects removed empty folders, and so once the mount point. | No folder is removed. |
+| `kill_target::transferred` | The lab took a node that was still starting for one that had been given up, in 16 of 292 kills. | The lab waits for it. A node whose first try to join had lost also restarted needlessly, and no longer does. |
+| a drain was refused for want of nodes | The order came before the view showed a new node. | A node reads the directory afresh before it refuses. |
+| any test that orders a move | A neighbour's writes held up etcd's syncs for a second, and the move was rightly aborted. | Tests run etcd without syncs. The lab and the audit still sync. |
