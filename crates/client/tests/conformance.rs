@@ -127,6 +127,7 @@ fn describe(event: Event) -> Value {
         Event::Acked { channel, ack } => json!({"type": "acked", "channel": channel, "ack": ack}),
         Event::Delivered { channel, seq, delivery } => {
             let kind = match delivery {
+                Delivery::Rewound { .. } => todo!("RT"),
                 Delivery::Answer { .. } => "answer",
                 Delivery::Failed { .. } => "failed",
                 Delivery::Push(_) => "push",

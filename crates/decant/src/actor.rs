@@ -36,6 +36,18 @@ pub trait Actor: Default + Serialize + DeserializeOwned + Send + 'static {
     /// turn replays it.
     const REPLAY: bool = false;
 
+    /// Whether its answers and pushes leave at once, and its state is saved only a few times a second.
+    ///
+    /// Choose this for a fast match, whose players would rather lose a moment than wait for a disk. A
+    /// drain still loses nothing. After a crash the actor goes back to its last save. Its clients are
+    /// told so, and their libraries send again all that is unacknowledged. A turn that writes to another
+    /// actor or starts an effect is saved first, so neither ever sees what was taken back.
+    ///
+    /// A handler that panics is undone by running the turns since the last save again. If those
+    /// aren't deterministic, the actor goes back to that save instead. A kind can't set this and
+    /// [`REPLAY`](Self::REPLAY).
+    const REAL_TIME: bool = false;
+
     /// Whether [`on_away`](Self::on_away) is also called for a client that falls silent with its
     /// connection still open, as one does whose phone has lost its signal.
     ///

@@ -144,6 +144,10 @@ impl protocol::Game for Kinds {
         state.get(HEADER_BYTES..).unwrap_or_default()
     }
 
+    fn is_real_time(&self, address: &Address) -> bool {
+        self.0.get(address.kind()).is_some_and(|kind| kind.is_real_time())
+    }
+
     fn watches_presence(&self, address: &Address) -> bool {
         self.0.get(address.kind()).is_some_and(|kind| kind.watches_presence())
     }

@@ -15,6 +15,7 @@ pub(crate) trait Kind: Send + Sync {
     fn load(self: Arc<Self>, state: &[u8]) -> Result<Box<dyn Instance>, String>;
 
     fn replays(&self) -> bool;
+    fn is_real_time(&self) -> bool;
     fn watches_presence(&self) -> bool;
     fn version(&self) -> u32;
     fn describe(&self, schema: &mut Schema);
@@ -23,6 +24,11 @@ pub(crate) trait Kind: Send + Sync {
 impl<A: Actor> Kind for Inbox<A> {
     fn replays(&self) -> bool {
         A::REPLAY
+    }
+
+    fn is_real_time(&self) -> bool {
+        const { assert!(!(A::REAL_TIME && A::REPLAY), "a kind sets REAL_TIME or REPLAY, and not both") };
+        A::REAL_TIME
     }
 
     fn watches_presence(&self) -> bool {

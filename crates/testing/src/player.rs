@@ -74,6 +74,7 @@ impl Player {
             DoorFrame::Joined { binding, .. } => self.binding = Some(binding),
             DoorFrame::Deliver { seq, delivery, .. } => {
                 match delivery {
+                    Delivery::Rewound { .. } => todo!("RT"),
                     Delivery::Answer { to, body } => _ = self.answers.insert(to, Ok(body)),
                     Delivery::Failed { to, why } => _ = self.answers.insert(to, Err(why)),
                     Delivery::Push(message) => self.unread.push(message),

@@ -118,6 +118,9 @@ pub enum Delivery {
     Failed { to: u64, why: Failure },
     /// A push or a broadcast.
     Push(Message),
+    /// A real-time actor has gone back to its last save, which has the client's messages up to `ran`.
+    /// Later ones run again, and what the actor has shown since that save may not be so any more.
+    Rewound { ran: u64 },
 }
 
 /// Why a message, a channel or a connection failed or ended.

@@ -85,6 +85,7 @@ impl Waiters {
     pub(super) fn deliver(&mut self, delivery: Delivery) -> bool {
         let (to, outcome) = match delivery {
             Delivery::Push(push) => return self.keep(push.name.len() + push.body.len(), Ok(push)),
+            Delivery::Rewound { .. } => todo!("RT"),
             Delivery::Answer { to, body } => (to, Ok(body)),
             Delivery::Failed { to, why } => (to, Err(Error::Failed { seq: to, why })),
         };

@@ -216,6 +216,7 @@ impl ChannelState {
             Delivery::Answer { body, .. } => body.len(),
             Delivery::Failed { why, .. } => why.reason.len(),
             Delivery::Push(message) => Amount::of(message).bytes,
+            Delivery::Rewound { .. } => 0,
         };
         if let Delivery::Answer { to, .. } | Delivery::Failed { to, .. } = delivery {
             self.unanswered.remove(to);

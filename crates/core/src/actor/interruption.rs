@@ -39,7 +39,7 @@ pub(super) fn went_back() -> Failure {
 
 impl RuntimeState {
     pub(super) fn interrupt(&mut self) {
-        self.is_interrupted = true;
+        (self.is_interrupted, self.runs_ahead) = (true, false);
         for session in self.sessions.all.values_mut() {
             session.binding = VOID;
             session.away = session.is_open().then_some(AWAY_FOR_GOOD);

@@ -17,6 +17,7 @@ mod letters;
 mod mailbox;
 mod newest;
 mod parking;
+mod real_time;
 mod restore;
 mod run;
 mod runtime_state;
@@ -95,6 +96,10 @@ pub(crate) struct Actor {
     ungrouped: usize,
     /// See [`Setup::saves_all`].
     state_is_logged: bool,
+    /// Present while it runs ahead of its log, as a [`real_time`] actor does.
+    unsaved: Option<Box<real_time::Unsaved>>,
+    /// Until then it doesn't, because it has just been rewound.
+    careful_until: Instant,
 }
 
 impl Actor {
@@ -108,6 +113,8 @@ impl Actor {
             fan_out: Default::default(),
             ungrouped: 0,
             state_is_logged: false,
+            unsaved: None,
+            careful_until: Instant::default(),
         }
     }
 
@@ -179,9 +186,10 @@ impl Actor {
         self.mailbox.has_postponed()
     }
 
-    /// When its next timer is due by its own clock, and by the node's.
+    /// When its next timer or save is due by its own clock, and by the node's.
     pub(crate) fn alarm(&self, now: Now) -> Option<(WallTime, Instant)> {
-        let (due, _) = self.runtime.next_due().filter(|_| self.halt().is_none())?;
+        let timer = self.runtime.next_due().filter(|_| self.halt().is_none()).map(|(due, _)| due);
+        let due = timer.into_iter().chain(self.unsaved.as_ref().and_then(|it| it.save_at)).min()?;
         Some((due, self.clock.when(due, now)))
     }
 
@@ -200,7 +208,9 @@ impl Actor {
     }
 
     pub(crate) fn has_anything_to_age(&self) -> bool {
-        !self.runtime.sessions.all.is_empty() || !self.runtime.letters.is_empty()
+        !self.runtime.sessions.all.is_empty()
+            || !self.runtime.letters.is_empty()
+            || self.runtime.runs_ahead
     }
 
     /// Whether it could vanish without anyone noticing.
@@ -219,6 +229,7 @@ impl Actor {
             && self.halt().is_none()
             && self.waiting() == 0
             && effects.is_empty()
+            && !self.runtime.runs_ahead
             && !letters.has_outlets()
             && !sessions.any_open()
     }
@@ -237,11 +248,12 @@ impl Actor {
         self.unacked_letter_bytes() > 0
     }
 
-    /// Whether a new owner has anything to send again, or an interruption to end.
+    /// Whether a new owner has anything to send again, an interruption to end, or a rewind to make.
     pub(crate) fn has_unfinished_outputs(&self) -> bool {
         self.has_unacked_letters()
             || !self.runtime.effects.is_empty()
             || self.runtime.is_interrupted
+            || self.runtime.runs_ahead
     }
 
     /// Sends again the unacknowledged letters to the actors in `range`.

@@ -68,6 +68,9 @@ impl Actor {
                 Entry::Aged => _ = self.runtime.sessions.age_absent(),
                 Entry::Interrupted => self.runtime.interrupt(),
                 Entry::Resumed(time) => self.runtime.resume(time),
+                Entry::RunsAhead => self.runtime.runs_ahead = true,
+                Entry::CaughtUp => self.runtime.runs_ahead = false,
+                Entry::Rewound => self.runtime.rewind(&mut unseen),
             }
             unseen.clear();
         }

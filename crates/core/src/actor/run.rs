@@ -2,7 +2,8 @@
 //!
 //! By default the state is saved after a turn, and the log gets the bytes that changed. If saving
 //! takes longer than a turn, the messages that are waiting run as a *group*, which is saved once.
-//! A kind that chose replay isn't saved here: the log gets each turn's input instead.
+//! A kind that chose replay isn't saved here: the log gets each turn's input instead. Nor is an
+//! actor that runs ahead, which `real_time` saves later.
 
 use bytes::Bytes;
 use decant_wire::Failure;
@@ -41,7 +42,7 @@ impl Actor {
             && !self.state.needs_replay()
             && let Some(input) = self.next_input(run.time, run.report)
         {
-            if replays {
+            if replays || self.unsaved.is_some() {
                 self.run_replayed(run, input)
             } else {
                 self.run_group(run, input)
@@ -51,8 +52,10 @@ impl Actor {
             }
             let ended = run.runner.worker.now();
             run.report.longest_turn = run.report.longest_turn.max(ended.since(began));
-            run.report.restore_time +=
-                if replays { ended.since(began) } else { self.state.save_time };
+            if self.unsaved.is_none() {
+                run.report.restore_time +=
+                    if replays { ended.since(began) } else { self.state.save_time };
+            }
             if ended >= slice_end {
                 return;
             }
@@ -62,10 +65,10 @@ impl Actor {
 
     fn run_replayed(&mut self, run: &mut Run, input: Input) {
         let Some(mut turn) = self.run_handler(run, input) else { return };
-        if turn.ran_handler() {
-            self.state.saved = Bytes::new();
-        } else {
+        if !turn.ran_handler() {
             turn.replay = None;
+        } else if self.unsaved.is_none() {
+            self.state.saved = Bytes::new();
         }
         self.book(run, turn);
     }
@@ -177,7 +180,7 @@ impl Actor {
 
     /// Logs a turn, and lets the runtime state act on it.
     pub(super) fn book(&mut self, run: &mut Run, mut turn: TurnRecord) {
-        let Report { entries, outputs: out, turns, .. } = &mut *run.report;
+        let Report { entries, outputs: out, turns, wrote_letter, .. } = &mut *run.report;
         if let (Err(why), Input::Join { session, holder, .. }) = (&turn.result, &turn.input) {
             out.push(Outgoing::refusal(holder.node, *session, why.clone()));
         } else {
@@ -188,7 +191,9 @@ impl Actor {
             let (ends, entry) = (turn.ends_actor(), Entry::Turn(turn));
             encode_into(entries, &entry);
             let Entry::Turn(turn) = entry else { unreachable!("it was just made") };
+            let letters_before = self.runtime.letters.unacked_bytes;
             self.runtime.apply(turn, &mut Sink::new(run.runner.setup.key, out, true));
+            *wrote_letter |= self.runtime.letters.unacked_bytes > letters_before;
             *turns += 1;
             if ends {
                 self.state = State::default();

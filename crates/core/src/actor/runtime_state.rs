@@ -62,6 +62,8 @@ pub(crate) struct RuntimeState {
     pub(super) effects: BTreeMap<EffectId, Effect>,
     /// Whether it has gone back to this state, and is yet to go on from it.
     pub(super) is_interrupted: bool,
+    /// Whether its clients may have seen turns that the log lacks. See [`real_time`](super::real_time).
+    pub(super) runs_ahead: bool,
     /// Whether the actor has ended since its image's snapshot.
     #[serde(skip)]
     pub(super) holds_ended_state: bool,
@@ -104,6 +106,7 @@ impl RuntimeState {
             schedule: BTreeSet::new(),
             effects: BTreeMap::new(),
             is_interrupted: false,
+            runs_ahead: false,
             holds_ended_state: false,
             deferred: BTreeMap::new(),
             parking: Parking::default(),

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::feed::Feed;
 use super::unread::Unread;
 use crate::api::game::Client;
-use crate::api::tuning::actors::DEFERRED_ASK_BYTES;
+use crate::api::tuning::actors::{DEFERRED_ASK_BYTES, SKIPPED_BY_A_REWIND};
 use crate::ids::{NodeId, SessionId};
 use crate::mail::{Epoch, News, Outgoing, Receipt, Wanted, delivery_weight};
 use crate::time::WallTime;
@@ -128,6 +128,14 @@ impl Session {
     /// Sends a delivery, and keeps it until the client has it.
     pub(super) fn deliver(&mut self, feed: &Feed, delivery: Delivery, out: &mut Vec<Outgoing>) {
         self.unread.push(feed, delivery.clone());
+        self.tell(feed, News::Deliver(delivery), out);
+    }
+
+    /// Tells the client that the actor has gone back, under a number above all that it may have seen.
+    pub(super) fn rewind(&mut self, feed: &Feed, out: &mut Vec<Outgoing>) {
+        let delivery = Delivery::Rewound { ran: self.ran };
+        self.unread.push(feed, delivery.clone());
+        self.unread.skip_before_last(SKIPPED_BY_A_REWIND);
         self.tell(feed, News::Deliver(delivery), out);
     }
 

@@ -73,6 +73,12 @@ pub(crate) enum Entry<'a> {
     Interrupted,
     /// The actor went on at this time, after it was interrupted.
     Resumed(WallTime),
+    /// From here on, a real-time actor's clients may see turns that the log lacks.
+    RunsAhead,
+    /// The log has all that they have seen, until the next [`RunsAhead`](Self::RunsAhead).
+    CaughtUp,
+    /// The turns that the log lacked are lost, and the clients are told.
+    Rewound,
 }
 
 /// Whether these encoded entries are one [`Entry::Aged`] and nothing else.

@@ -107,6 +107,11 @@ impl Unread {
         self.add(feed, Some(delivery));
     }
 
+    /// Leaves this many numbers unused before the delivery that was just added.
+    pub(super) fn skip_before_last(&mut self, numbers: u64) {
+        self.own.back_mut().expect("one was just added").after.seq += numbers;
+    }
+
     /// Adds a push that replaces the last one of its name and key.
     pub(super) fn push_newest(&mut self, feed: &Feed, key: String, message: Message) {
         let seq = self.add(feed, None);

@@ -34,6 +34,10 @@ pub(crate) struct Visit {
     pub(crate) image: Option<(Snapshot, Rope)>,
     /// Entries from the source of a move.
     pub(crate) followed: Vec<u8>,
+    /// What a real-time actor had yet to save when its last visit was given up.
+    pub(crate) unsaved: Option<Vec<u8>>,
+    /// Whether a real-time actor may leave turns unsaved.
+    pub(crate) may_run_ahead: bool,
     pub(crate) replay: Replay,
     pub(crate) mail: Vec<Envelope>,
     /// A receiver that has left this much of its letters unacknowledged is backlogged.
@@ -82,6 +86,14 @@ pub(crate) struct Report {
     /// For the log. The outputs wait until these are committed.
     pub(crate) entries: Vec<u8>,
     pub(crate) outputs: Vec<Outgoing>,
+    /// Whether they don't, because they only show clients what a real-time actor may take back.
+    pub(crate) leaves_early: bool,
+    /// The acknowledgements that such an actor has withheld, which do wait.
+    pub(crate) acks: Vec<Outgoing>,
+    /// Set if its unsaved turns are of no use any more. Then nothing else of this visit counts.
+    pub(crate) taken_back: Option<Halt>,
+    pub(crate) was_rewound: bool,
+    pub(super) wrote_letter: bool,
     /// Refusals also wait for a commit, which proves that the node still owns the actor.
     pub(crate) refusals: Vec<Outgoing>,
     /// The actor after `entries`.
@@ -107,10 +119,12 @@ pub(crate) struct Report {
 }
 
 impl Visit {
-    /// Whether the actor, its state or its mirror must be rebuilt from the image.
+    /// Whether the actor, its state or its mirror may have to be rebuilt from the image.
     pub(crate) fn needs_image(&self) -> bool {
         let needs_state = self.lease.is_some() || self.chores.export;
-        self.actor.as_ref().is_none_or(|actor| needs_state && actor.needs_replay())
+        self.actor
+            .as_ref()
+            .is_none_or(|actor| (needs_state && actor.needs_replay()) || actor.unsaved.is_some())
             || self.remedy.is_some()
             || (self.chores.export && self.mirror.is_none())
     }
@@ -120,16 +134,12 @@ impl Visit {
         let (runner, mut report) = (&mut GameRunner { setup: &setup, worker }, Report::default());
         match self.prepare(runner) {
             Ok(mut actor) => {
-                if self.image.is_some() || !self.followed.is_empty() {
+                if actor.unsaved.is_none() && (self.image.is_some() || !self.followed.is_empty()) {
                     report.restore_time = runner.worker.now().since(began);
                 }
-                self.serve(&mut actor, runner, &mut report);
-                let exported = self.export(&mut actor, runner, &mut report);
-                if let Err(why) = exported.and_then(|()| self.save(&mut actor, runner, &mut report))
-                {
-                    actor.state.stop(why);
-                    actor.empty_mailbox();
-                    actor.ask_gateways_to_reattach(&mut report);
+                match self.serve_in_time(&mut actor, runner, &mut report) {
+                    Ok(()) => self.export_and_save(&mut actor, runner, &mut report),
+                    Err(why) => report.taken_back = Some(why),
                 }
                 report.actor = Some(actor);
             }
@@ -175,6 +185,42 @@ impl Visit {
         matches!(self.remedy, Some(Remedy::Resume | Remedy::AcceptReplay))
     }
 
+    /// Serves the actor, with the steps of [`real_time`](super::real_time) around that. An `Err` means
+    /// that it must go back to its last save.
+    fn serve_in_time(
+        &mut self,
+        actor: &mut Actor,
+        runner: &mut GameRunner,
+        report: &mut Report,
+    ) -> Result<(), Halt> {
+        let (setup, chores) = (runner.setup, self.chores);
+        if let Some(entries) = self.unsaved.take() {
+            actor.take_up_unsaved(runner, entries)?;
+        }
+        let is_idle = chores.rest || (chores.sweep && actor.has_been_idle_for_a_sweep());
+        let needs_all_logged =
+            chores.export || chores.interrupt || self.remedy.is_some() || setup.saves_all;
+        let may_run_ahead = self.may_run_ahead && !needs_all_logged && !is_idle;
+        if actor.unsaved.is_some() && !may_run_ahead {
+            actor.catch_up(runner, report)?;
+        }
+        self.serve(actor, runner, report);
+        if actor.unsaved.is_some() {
+            let image =
+                self.image.as_ref().ok_or(DataError::Inconsistent("its image is missing"))?;
+            let now = actor.clock.read(self.now);
+            actor.keep_or_save(runner, report, (now, image), chores.snapshot || chores.runtime)?;
+        } else if may_run_ahead
+            && report.handlers > 0
+            && actor.can_be_saved()
+            && actor.careful_until <= self.now.instant
+            && setup.game.is_real_time(actor.address())
+        {
+            actor.run_ahead(report);
+        }
+        Ok(())
+    }
+
     fn serve(&mut self, actor: &mut Actor, runner: &mut GameRunner, report: &mut Report) {
         let (setup, chores, now) = (runner.setup, self.chores, self.now);
         let after_sleep = self.clock.map(|clock| clock.read(now)).unwrap_or_default();
@@ -193,6 +239,7 @@ impl Visit {
             actor.interrupt(run);
         }
         actor.resume(run);
+        actor.rewind_if_need_be(run);
         run.report.was_treated = self.remedy.is_some();
         match self.remedy {
             Some(Remedy::Reset) => actor.end(run, Input::Reset),
@@ -231,6 +278,15 @@ impl Visit {
         }
         if actor.halt().is_some() && !was_halted {
             actor.ask_gateways_to_reattach(run.report);
+        }
+    }
+
+    fn export_and_save(&mut self, actor: &mut Actor, runner: &mut GameRunner, report: &mut Report) {
+        let exported = self.export(actor, runner, report);
+        if let Err(why) = exported.and_then(|()| self.save(actor, runner, report)) {
+            actor.state.stop(why);
+            actor.empty_mailbox();
+            actor.ask_gateways_to_reattach(report);
         }
     }
 

@@ -29,6 +29,11 @@ pub trait Game {
     /// after each turn, and no handler ever runs twice.
     fn replays(&self, address: &Address) -> bool;
 
+    /// Whether the actor's kind shows its turns before they are saved. It then doesn't replay.
+    fn is_real_time(&self, _address: &Address) -> bool {
+        false
+    }
+
     /// The MessagePack within a state that [`Instance::save`] wrote, to show to an operator. It
     /// must also work on a state that can't be loaded.
     fn fields<'a>(&self, state: &'a [u8]) -> &'a [u8] {

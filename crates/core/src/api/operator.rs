@@ -435,6 +435,8 @@ pub struct Counters {
     pub backfills: u64,
     /// Snapshots that a twin of the actor made.
     pub twin_saves: u64,
+    /// Times that a real-time actor went back to its last save.
+    pub rewinds: u64,
     /// States that were saved for the target of a move, so that it replays nothing.
     pub exports: u64,
 }

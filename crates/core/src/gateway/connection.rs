@@ -230,6 +230,18 @@ impl Connection {
                     state.send_from(cx, state.unacked.partition_point(|it| it.seq <= *taken));
                 }
             }
+            // A plain client's game isn't ready to see the same message run again.
+            News::Deliver(Delivery::Rewound { .. }) if self.plain => {
+                let reason = "the actor went back to its last save, after a crash; join again";
+                state.post(cx, SessionMail::Leave);
+                send(
+                    cx,
+                    id,
+                    DoorFrame::Closed { channel, ack, why: Failure::new(Code::Expired, reason) },
+                );
+                self.remove(cx, id, shared, channel);
+                return Ok(());
+            }
             News::Deliver(delivery)
                 if Some(receipt.seq) == state.delivered.checked_add(1) && !state.is_silent() =>
             {

@@ -134,6 +134,7 @@ impl Host {
         if time > census.slowest_to_save.as_ref().map_or(SAVE_TO_WARN_OF, |(_, other)| *other)
             && turns >= TURNS_TO_JUDGE
             && !self.setup.game.replays(address)
+            && !self.setup.game.is_real_time(address)
         {
             census.slowest_to_save = Some((address.clone(), time));
         }

@@ -3,9 +3,12 @@
 use super::Host;
 use super::actors::{Obstacle, State, Twin};
 use super::scheduler::Running;
+use super::shard::Gate;
 use super::writes::Then;
 use crate::actor::{Chores, Replay, Report, Visit};
+use crate::api::errors::Halt;
 use crate::api::tuning::turns::{LONG_SLICE, SLICE, START_WITHIN};
+use crate::api::warning::Warning;
 use crate::api::work::{Hung, JobId, Lane};
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
@@ -67,6 +70,8 @@ impl Host {
             now: cx.now,
             seed: cx.random.u64(..),
             clock,
+            unsaved: slot.unsaved.as_ref().filter(|_| slot.actor.is_none()).cloned(),
+            may_run_ahead: shard.is_some_and(|shard| matches!(shard.gate(), Gate::Open)),
             actor: slot.actor.take(),
             image: None,
             followed: std::mem::take(&mut slot.followed),
@@ -102,6 +107,10 @@ impl Host {
         let Some(Running { actor: id, lane, .. }) = self.scheduler.end(job) else {
             return cx.discard(report);
         };
+        if let Some(why) = report.taken_back.take() {
+            return self.take_back_unsaved(cx, id, why, report);
+        }
+        cx.counters.rewinds += u64::from(report.was_rewound);
         cx.meter.mail += u64::from(report.turns);
         cx.meter.turn_cpu += report.cpu_time;
         cx.counters.turns += u64::from(report.turns);
@@ -152,8 +161,12 @@ impl Host {
             slot.last_batch = log.next_batch();
             report.outputs.append(&mut report.refusals);
         }
+        if !report.leaves_early {
+            slot.shown_after = slot.last_batch;
+        }
         if let Some(shard) = self.shards.get(id) {
-            log.hold(cx, slot.last_batch.max(shard.hold()), &mut report.outputs);
+            log.hold(cx, slot.shown_after.max(shard.hold()), &mut report.outputs);
+            log.hold(cx, slot.last_batch.max(shard.hold()), &mut report.acks);
         }
     }
 
@@ -173,9 +186,25 @@ impl Host {
     /// Discards the result of a visit, if it ever has one.
     fn give_up(&mut self, job: JobId) {
         let Some(Running { actor: id, .. }) = self.scheduler.end(job) else { return };
+        self.actors.get_mut(id).expect("it is visited").usage.note_given_up();
+        self.restore(id);
+    }
+
+    /// Drops a real-time actor's unsaved turns, so that its next visit rewinds it.
+    fn take_back_unsaved(&mut self, cx: &mut Context, id: ActorId, why: Halt, report: Box<Report>) {
+        let slot = self.actors.get_mut(id).expect("it is visited");
+        slot.unsaved = None;
+        slot.address.iter().for_each(|actor| {
+            cx.warn(Warning::TakenBack { actor: actor.clone(), why: why.clone() })
+        });
+        cx.discard(report);
+        self.restore(id);
+    }
+
+    /// Has an actor that didn't come back from its visit rebuilt, and its mail sent again.
+    fn restore(&mut self, id: ActorId) {
         let slot = self.actors.enter(id, State::Ready);
         (slot.chores.resend, slot.chores.reattach) = (true, true);
-        slot.usage.note_given_up();
         self.moves.exports.ask(&mut self.actors, id);
     }
 

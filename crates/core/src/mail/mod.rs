@@ -281,6 +281,7 @@ pub(crate) fn delivery_weight(delivery: &Delivery) -> usize {
         Delivery::Answer { body, .. } => OVERHEAD_BYTES + body.len(),
         Delivery::Failed { why, .. } => OVERHEAD_BYTES + why.reason.len(),
         Delivery::Push(message) => message_weight(message),
+        Delivery::Rewound { .. } => OVERHEAD_BYTES,
     }
 }
 

@@ -53,6 +53,7 @@ const ALIVE: u8 = 0x91;
 const BEHIND: u8 = 0x92;
 const RESUMED: u8 = 0x93;
 const WINDOW: u8 = 0x94;
+const REWOUND: u8 = 0x95;
 
 /// Appends a client's frame.
 pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
@@ -138,6 +139,7 @@ pub fn encode_door(frame: &DoorFrame, out: &mut Vec<u8>) {
                 Delivery::Answer { to, body } => start(ANSWER).number(*to).bytes(body),
                 Delivery::Failed { to, why } => start(FAILED).number(*to).failure(why),
                 Delivery::Push(message) => start(PUSH).message(message),
+                Delivery::Rewound { ran } => start(REWOUND).number(*ran),
             }
         }
         DoorFrame::Closed { channel, ack, why } => {
@@ -174,13 +176,14 @@ pub fn decode_door(input: &mut Bytes) -> Result<DoorFrame, DecodeError> {
         },
         JOINED => DoorFrame::Joined { channel: input.channel()?, binding: input.binding()? },
         DOOR_ACK => DoorFrame::Ack { channel: input.channel()?, ack: input.number("ack")? },
-        tag @ (ANSWER | FAILED | PUSH) => DoorFrame::Deliver {
+        tag @ (ANSWER | FAILED | PUSH | REWOUND) => DoorFrame::Deliver {
             channel: input.channel()?,
             seq: input.number("seq")?,
             ack: input.number("ack")?,
             delivery: match tag {
                 ANSWER => Delivery::Answer { to: input.number("to")?, body: input.bytes("body")? },
                 FAILED => Delivery::Failed { to: input.number("to")?, why: input.failure()? },
+                REWOUND => Delivery::Rewound { ran: input.number("ran")? },
                 _ => Delivery::Push(input.message()?),
             },
         },

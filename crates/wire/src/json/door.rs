@@ -29,6 +29,12 @@ pub(super) enum Object {
         to: u64,
         body: Value,
     },
+    Rewound {
+        channel: Channel,
+        seq: u64,
+        ack: u64,
+        ran: u64,
+    },
     Failed {
         channel: Channel,
         seq: u64,
@@ -102,6 +108,7 @@ impl From<DoorFrame> for Object {
                 Delivery::Failed { to, why: Failure { code, reason } } => {
                     Self::Failed { channel, seq, ack, to, code, reason }
                 }
+                Delivery::Rewound { ran } => Self::Rewound { channel, seq, ack, ran },
                 Delivery::Push(Message { name, body }) => {
                     Self::Push { channel, seq, ack, name, body: unpack(&body) }
                 }
@@ -143,6 +150,9 @@ impl TryFrom<Object> for DoorFrame {
             Object::Failed { channel, seq, ack, to, code, reason } => {
                 let delivery = Delivery::Failed { to, why: Failure { code, reason } };
                 Self::Deliver { channel, seq, ack, delivery }
+            }
+            Object::Rewound { channel, seq, ack, ran } => {
+                Self::Deliver { channel, seq, ack, delivery: Delivery::Rewound { ran } }
             }
             Object::Push { channel, seq, ack, name, body } => {
                 let delivery = Delivery::Push(Message { name, body: pack(&body)? });

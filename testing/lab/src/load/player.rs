@@ -268,6 +268,7 @@ impl Player {
     ) -> Option<()> {
         let stay = &mut self.stays[place];
         let body = match delivery {
+            Delivery::Rewound { .. } => todo!("RT"),
             Delivery::Answer { to, body } if stay.step == Step::Opening(*to) => {
                 let count: Count = typed::decode(body).ok()?;
                 shared.records.owners.see(count.stamp);

@@ -249,6 +249,7 @@ impl World {
         ensure!(open.is_some(), OnceInOrder, "p{number} got a delivery on closed {channel:?}");
         let log = &mut self.players.logs[open.expect("just checked").log];
         let heard = match delivery {
+            Delivery::Rewound { .. } => todo!("RT"),
             Delivery::Answer { to, body } => {
                 Heard::Answer { to: log.base + to, turn: Note::read(&body).stamp }
             }

@@ -8,6 +8,12 @@ variable! {
     Turns:
     /// Bounds what it costs to keep trying messages that are postponed.
     resumed_per_tick: usize = 256, drawn from 2 => 256;
+    /// A real-time actor is saved this long after its first unsaved turn.
+    real_time_save: Duration = ms(250), drawn from ms(5) => ms(400);
+    /// It is saved sooner if its unsaved turns come to this much, so that a fast sender's window doesn't fill.
+    unsaved_bytes: usize = 64 << 10, drawn from 200 => 64 << 10;
+    /// After a rewind it is saved after each turn for so long. A turn that caused the rewind then only fails.
+    careful_for: Duration = ms(2000), drawn from ms(300) => ms(2000);
 }
 
 /// How long an actor runs turns before it lets the next one have the worker.

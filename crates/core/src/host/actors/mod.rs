@@ -207,6 +207,7 @@ impl Actors {
         slot.address.get_or_insert_with(|| actor.address().clone());
         slot.usage.note_save_time(actor.save_time());
         slot.is_logged = actor.is_logged();
+        slot.copy_unsaved(&actor);
         slot.holds_ended_state = actor.holds_ended_state() && actor.halt().is_none();
         slot.actor = Some(actor);
         self.credit.count(&cx.config.tuning.credit, self.by_id.get_mut(&id).expect("it is awake"));

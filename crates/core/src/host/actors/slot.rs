@@ -34,6 +34,10 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) holds_ended_state: bool,
     /// The batch with its last entries, which its outputs wait for.
     pub(in crate::host) last_batch: Index,
+    /// The batch that even a real-time actor's deliveries wait for, behind outputs that needed it.
+    pub(in crate::host) shown_after: Index,
+    /// A copy of what a real-time actor has yet to save, which outlasts a visit that is given up.
+    pub(in crate::host) unsaved: Option<Vec<u8>>,
     /// When its next timer is due by its own clock, and when that is on the agenda.
     pub(super) alarm: Option<(WallTime, Instant)>,
     /// The checkpoint that is to upload its changes.
@@ -89,6 +93,8 @@ impl Slot {
             remedy: None,
             holds_ended_state: false,
             last_batch: Index::default(),
+            shown_after: Index::default(),
+            unsaved: None,
             alarm: None,
             dirty_for: None,
             is_in_catalog: false,
@@ -106,6 +112,14 @@ impl Slot {
 
     pub(in crate::host) fn state(&self) -> State {
         self.state
+    }
+
+    pub(super) fn copy_unsaved(&mut self, actor: &Actor) {
+        let Some(all) = actor.unsaved() else { return self.unsaved = None };
+        // They only grow, until a save ends a visit with none.
+        let copy = self.unsaved.get_or_insert_default();
+        copy.truncate(all.len());
+        copy.extend_from_slice(&all[copy.len()..]);
     }
 
     pub(in crate::host) fn is_lost(&self) -> bool {

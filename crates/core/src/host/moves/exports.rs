@@ -1,6 +1,7 @@
 //! The actors of leaving shards whose states go to the target as [exports](Mirror).
 //!
 //! One that is quick to save is exported after each visit. Another is exported once, when it has stopped.
+//! A real-time actor that runs ahead owes the target a save, and is asked for it in the same way.
 
 use std::collections::BTreeMap;
 
@@ -37,8 +38,11 @@ impl Exports {
         self.0.contains_key(&id)
     }
 
-    /// Whether the target may have turns of the actor that it can't replay.
+    /// Whether the target lacks turns of the actor, or may have some that it can't replay.
     fn is_owed(&self, id: ActorId, slot: &Slot) -> bool {
+        if slot.unsaved.is_some() {
+            return true;
+        }
         let Some(export) = self.0.get(&id) else { return false };
         let is_ahead = slot.actor.as_ref().is_none_or(|actor| actor.is_ahead());
         !slot.is_asleep() && export.mirror.as_ref().map_or(is_ahead, Mirror::is_behind)
@@ -56,7 +60,10 @@ impl Exports {
 
     /// Asks for all exports that the target lacks, and returns the actors that owe them.
     pub(in crate::host) fn ask_all(&self, actors: &mut Actors, range: Range) -> Vec<ActorId> {
-        self.0.range(range.ids()).map(|(id, _)| *id).filter(|id| self.ask(actors, *id)).collect()
+        let owing = actors.within(range).filter(|(id, slot)| self.is_owed(*id, slot));
+        let mut owing: Vec<_> = owing.map(|(id, _)| id).collect();
+        owing.retain(|id| self.ask(actors, *id));
+        owing
     }
 
     pub(in crate::host) fn is_made(&self, id: ActorId, slot: &Slot) -> bool {

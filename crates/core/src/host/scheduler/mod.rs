@@ -152,6 +152,7 @@ fn lane_for(slot: &Slot) -> Lane {
         Lane::Bulk
     } else if slot.usage.slowness > SLOW_TURN
         || slot.usage.is_behind()
+        || (slot.unsaved.is_some() && slot.usage.is_slow_to_save())
         || (restores && slot.image.entry_bytes() > FEW_ENTRY_BYTES)
         || (!slot.followed.is_empty() && slot.usage.last_visit > SLICE)
     {

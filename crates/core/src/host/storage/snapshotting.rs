@@ -58,7 +58,8 @@ impl Storage {
         } else if let Some(actor) = slot.actor.as_ref().filter(|it| it.halt().is_none())
             && is_due_a_snapshot(slot, actor.save_time())
         {
-            let is_slow = actor.is_ahead() && actor.save_time() > LONGEST_OWN_SAVE;
+            let is_slow =
+                actor.is_ahead() && slot.unsaved.is_none() && actor.save_time() > LONGEST_OWN_SAVE;
             if is_slow && matches!(slot.twin, Twin::None | Twin::Wanted) {
                 (slot.chores.runtime, slot.twin) = (true, Twin::Wanted);
             } else {
