@@ -46,6 +46,12 @@ namespace Decant
         /// <summary>Hears that the tell with this number failed. Without a listener, Poll throws the error.</summary>
         public event Action<long, DecantException> TellFailed;
 
+        /// <summary>
+        /// Hears, before any later push, that a real-time actor went back to its last save. What it pushed or answered
+        /// just before may not be so any more. The messages after the one with this number run again by themselves.
+        /// </summary>
+        public event Action<long> Rewound;
+
         /// <summary>Hears that the channel is over, or was refused, and why.</summary>
         public event Action<DecantException> Closed;
 
@@ -66,6 +72,7 @@ namespace Decant
         public long Tell(string name, object body = null) => Send(new ClientFrame.Tell(), name, body);
 
         /// <summary>Sends a message and waits for its answer, however long a move or a recovery takes.</summary>
+        /// <remarks>If a real-time actor answers and is then rewound, the ask runs again, and its second answer is dropped.</remarks>
         /// <exception cref="AnswerException">The handler answered with an <c>Err</c>.</exception>
         public Task<Body> Ask(string name, object body = null)
         {
@@ -104,7 +111,9 @@ namespace Decant
         {
             if (news is SessionEvent.Delivered delivered)
             {
-                Deliver(delivered.Delivery);
+                // An ask that is answered again has had its first answer, and the game has been told of the rewind.
+                if (delivered.Delivery is DoorFrame.Rewound rewound) Rewound?.Invoke(rewound.Ran);
+                else if (!delivered.Again) Deliver(delivered.Delivery);
                 return;
             }
             if (news is SessionEvent.Joined) isJoined = true;

@@ -27,6 +27,11 @@ export interface Listeners<P extends Protocol> {
   onPush?(push: Push<P>): void;
   /** Hears that the tell with this number failed. Without a listener, that is logged. */
   onFailed?(seq: number, error: DecantError): void;
+  /**
+   * Hears, before any later push, that a real-time actor went back to its last save. What it pushed or
+   * answered just before may not be so any more. The messages after number `ran` run again by themselves.
+   */
+  onRewound?(ran: number): void;
 }
 
 /** A channel to one actor. */
@@ -35,7 +40,8 @@ export interface Actor<P extends Protocol = Protocol> {
   tell<N extends Name<P>>(name: N, body: Body<P, N>): number;
   /**
    * Sends a message and waits for its answer, however long a move or a recovery takes. An answer of
-   * Rust's `Err` rejects, with an `AnswerError`.
+   * Rust's `Err` rejects, with an `AnswerError`. If a real-time actor answers and is then rewound,
+   * the ask runs again, and its second answer is dropped.
    */
   ask<N extends Name<P>>(name: N, body: Body<P, N>): Promise<Answer<P, N>>;
   /** Waits while 1 MiB or 1,024 messages are unacknowledged. A fast sender awaits it before each. */
@@ -112,7 +118,8 @@ export class Channel<P extends Protocol> implements Actor<P> {
   handle(news: News & { channel: number }): void {
     switch (news.type) {
       case "delivered":
-        return this.#deliver(news.delivery);
+        // The caller has had the first answer, and has been told of the rewind.
+        return news.again ? undefined : this.#deliver(news.delivery);
       case "closed":
         return this.end(new DecantError("channel", news));
       case "joined":
@@ -151,7 +158,8 @@ export class Channel<P extends Protocol> implements Actor<P> {
   }
 
   #deliver(delivery: Delivery): void {
-    const { onPush, onFailed = logFailure } = this.listeners;
+    const { onPush, onRewound, onFailed = logFailure } = this.listeners;
+    if (delivery.type === "rewound") return onRewound?.(delivery.ran);
     if (delivery.type === "push") {
       return onPush?.({ name: delivery.name, body: decode(delivery.body) } as Push<P>);
     }

@@ -116,6 +116,8 @@ function readFrame(input: Reader): DoorFrame {
       return { type: "resumed", channel: input.channel() };
     case 0x94:
       return { type: "window", channel: input.channel(), messages: input.number() };
+    case 0x95:
+      return { type: "rewound", ...numbers(), ran: input.number() };
     default:
       throw new RangeError(`no frame from a door starts with the byte ${tag}`);
   }

@@ -58,6 +58,7 @@ export type Delivery = { channel: number; seq: number; ack: number } & (
   | { type: "answer"; to: number; body: Uint8Array }
   | ({ type: "failed"; to: number } & Failure)
   | ({ type: "push" } & Message)
+  | { type: "rewound"; ran: number }
 );
 
 export type DoorFrame =

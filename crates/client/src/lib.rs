@@ -1,7 +1,8 @@
 //! A Rust client for Decant, for players and backends.
 //!
 //! Each message runs once and in order, and each delivery arrives once and in order, through
-//! drains and crashes. The caller sees only a delay.
+//! drains and crashes. The caller sees only a delay, unless a crash [rewinds](Error::Rewound) a
+//! real-time actor.
 //!
 //! ```no_run
 //! use decant_client::{Client, Config, message};

@@ -125,14 +125,14 @@ fn describe(event: Event) -> Value {
         Event::Moved { node } => json!({"type": "moved", "node": node}),
         Event::Joined { channel } => json!({"type": "joined", "channel": channel}),
         Event::Acked { channel, ack } => json!({"type": "acked", "channel": channel, "ack": ack}),
-        Event::Delivered { channel, seq, delivery } => {
+        Event::Delivered { channel, seq, delivery, again } => {
             let kind = match delivery {
-                Delivery::Rewound { .. } => todo!("RT"),
+                Delivery::Rewound { .. } => "rewound",
                 Delivery::Answer { .. } => "answer",
                 Delivery::Failed { .. } => "failed",
                 Delivery::Push(_) => "push",
             };
-            json!({"type": "delivered", "channel": channel, "seq": seq, "kind": kind})
+            json!({"type": "delivered", "channel": channel, "seq": seq, "kind": kind, "again": again})
         }
         Event::Closed { channel, ack, why } => {
             json!({"type": "closed", "channel": channel, "ack": ack, "code": why.code})

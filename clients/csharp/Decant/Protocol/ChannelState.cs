@@ -1,5 +1,6 @@
 using System;
 using System.Collections.Generic;
+using System.Linq;
 using System.Text;
 using Decant.Wire;
 
@@ -43,6 +44,10 @@ namespace Decant.Protocol
         Leaving leaving;
         /// <summary>The asks that have no answer yet. An actor may answer them in any order.</summary>
         readonly HashSet<long> unanswered = new HashSet<long>();
+        /// <summary>The last message that the last rewind kept.</summary>
+        long kept;
+        /// <summary>The later asks that had their answers by then.</summary>
+        long[] takenBack = { };
         long reported, unreportedBytes;
 
         public ChannelState(long channel, string actor, bool subscribe)
@@ -138,12 +143,15 @@ namespace Decant.Protocol
             }
         }
 
-        /// <summary>Counts the next delivery.</summary>
-        public void Receive(DoorFrame.Delivery delivery)
+        /// <summary>Counts the next delivery. Returns whether it is for an ask that has had its answer.</summary>
+        public bool Receive(DoorFrame.Delivery delivery)
         {
             Received++;
             unreportedBytes += delivery.Bytes;
-            if (delivery is DoorFrame.Outcome outcome) unanswered.Remove(outcome.To);
+            if (delivery is DoorFrame.Rewound rewound) NoteRewind(rewound.Ran);
+            if (!(delivery is DoorFrame.Outcome outcome) || unanswered.Remove(outcome.To)) return false;
+            // A tell that a rewind kept has failed before it, if at all. A late answer may be taken back.
+            return outcome is DoorFrame.Answer || outcome.To <= kept || takenBack.Contains(outcome.To);
         }
 
         /// <summary>Counts the deliveries that newer ones have replaced.</summary>
@@ -153,6 +161,13 @@ namespace Decant.Protocol
 
         ClientFrame.Message NextMessage =>
             unacknowledged.TryGetValue(LastSent + 1, out var message) ? message : null;
+
+        /// <summary>Nothing is sent again here. The door has what is unacknowledged, and a new one gets it by Open.</summary>
+        void NoteRewind(long ran)
+        {
+            kept = ran;
+            takenBack = unacknowledged.Values.OfType<ClientFrame.Ask>().Select(ask => ask.Seq).Except(unanswered).ToArray();
+        }
 
         long Report()
         {

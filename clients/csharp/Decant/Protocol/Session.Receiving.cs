@@ -95,11 +95,11 @@ namespace Decant.Protocol
 
         void Deliver(double now, ChannelState state, DoorFrame.Delivery delivery)
         {
-            channels.Change(state, () => state.Receive(delivery));
+            var again = channels.Update(state, () => state.Receive(delivery));
             if (state.IsAckUrgent) Write(channels.Update(state, state.AckFrame));
             else ackAt = Math.Min(ackAt, now + AckDelayMs);
             silences = 0;
-            Events.Enqueue(new SessionEvent.Delivered { Channel = state.Channel, Delivery = delivery });
+            Events.Enqueue(new SessionEvent.Delivered { Channel = state.Channel, Delivery = delivery, Again = again });
         }
 
         /// <summary>Whether the same frames would be refused again on a new connection.</summary>

@@ -59,6 +59,8 @@ namespace Decant.Protocol
         public sealed class Delivered : OfChannel
         {
             public DoorFrame.Delivery Delivery;
+            /// <summary>Whether it is for an ask that has had its answer, which a rewind took back.</summary>
+            public bool Again;
         }
 
         public sealed class Closed : OfChannel

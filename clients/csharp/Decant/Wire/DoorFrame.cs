@@ -77,6 +77,14 @@ namespace Decant.Wire
             public override int Bytes => Body.Bytes.Length;
         }
 
+        /// <summary>A real-time actor went back to its last save, which has the messages up to <see cref="Ran"/>.</summary>
+        public sealed class Rewound : Delivery
+        {
+            public long Ran;
+
+            public override int Bytes => 0;
+        }
+
         public sealed class Closed : Acknowledging
         {
             public Code Code;

@@ -77,6 +77,8 @@ namespace Decant.Wire
                     return new DoorFrame.Resumed { Channel = Small() };
                 case 0x94:
                     return new DoorFrame.Window { Channel = Small(), Messages = Small() };
+                case 0x95:
+                    return new DoorFrame.Rewound { Channel = Small(), Seq = Number(), Ack = Number(), Ran = Number() };
                 default:
                     throw new FormatException($"no frame from a door starts with the byte {tag}");
             }

@@ -41,7 +41,8 @@ export type SessionEvent =
   | { type: "moved"; node: string }
   | { type: "joined"; channel: number }
   | { type: "acked"; channel: number; ack: number }
-  | { type: "delivered"; channel: number; delivery: Delivery }
+  /** After a rewind, an actor answers or fails some asks `again`, which have had their answers. */
+  | { type: "delivered"; channel: number; delivery: Delivery; again: boolean }
   | ({ type: "closed"; channel: number; ack: number } & Failure)
   | TokenNews
   | ({ type: "failed" } & Failure);

@@ -40,6 +40,9 @@ export class ChannelState {
   #leave: "no" | "wanted" | "sent" = "no";
   /** The asks that have no answer yet. An actor may answer them in any order. */
   readonly #unanswered = new Set<number>();
+  /** The last message that the last rewind kept, and the later asks that had their answers by then. */
+  #kept = 0;
+  #takenBack: number[] = [];
   #reported = 0;
   #unreportedBytes = 0;
 
@@ -136,15 +139,32 @@ export class ChannelState {
     }
   }
 
-  /** Counts the next delivery. */
-  receive(delivery: Delivery): void {
+  /** Counts the next delivery. Returns whether it is for an ask that has had its answer. */
+  receive(delivery: Delivery): boolean {
     this.received += 1;
+    if (delivery.type === "rewound") {
+      this.#noteRewind(delivery.ran);
+      return false;
+    }
     this.#unreportedBytes += (delivery.type === "failed" ? delivery.reason : delivery.body).length;
-    if (delivery.type !== "push") this.#unanswered.delete(delivery.to);
+    if (delivery.type === "push" || this.#unanswered.delete(delivery.to)) return false;
+    // A tell that a rewind kept has failed before it, if at all. A late answer may be taken back.
+    const { type, to } = delivery;
+    return type === "answer" || to <= this.#kept || this.#takenBack.includes(to);
   }
 
   ackFrame(): ClientFrame {
     return { type: "ack", channel: this.channel, received: this.#report() };
+  }
+
+  /** Nothing is sent again here. The door has what is unacknowledged, and a new one gets it by `open`. */
+  #noteRewind(ran: number): void {
+    this.#kept = ran;
+    this.#takenBack = [];
+    for (let seq = this.ack + 1; seq <= this.lastSeq; seq++) {
+      const isAsk = this.#unacknowledged.at(seq - this.ack - 1)?.type === "ask";
+      if (isAsk && !this.#unanswered.has(seq)) this.#takenBack.push(seq);
+    }
   }
 
   #report(): number {

@@ -356,12 +356,12 @@ export class Session {
 
   #deliver(now: number, state: ChannelState, delivery: Delivery): void {
     this.#channels.update(state, () => {
-      state.receive(delivery);
+      const again = state.receive(delivery);
+      this.events.push({ type: "delivered", channel: state.channel, delivery, again });
       if (state.isAckUrgent) this.#write([state.ackFrame()]);
       else this.#ackAt = Math.min(this.#ackAt, now + ACK_DELAY_MS);
     });
     this.#silences = 0;
-    this.events.push({ type: "delivered", channel: state.channel, delivery });
   }
 
   /** Without a connection nothing is kept, since the next starts every channel afresh. */

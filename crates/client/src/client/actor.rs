@@ -71,6 +71,9 @@ impl Actor {
     }
 
     /// Sends a message and waits for its answer, however long a move or a recovery takes.
+    ///
+    /// A real-time actor answers before the turn is committed. If it is then [rewound](Self::rewinds),
+    /// the ask runs again, and its second answer is dropped.
     pub async fn ask<M: Message>(&self, message: &M) -> Result<M::Reply, Error> {
         self.start_ask(message).await?.await
     }
@@ -97,13 +100,20 @@ impl Actor {
 
     /// The next push or broadcast. It is safe to cancel.
     ///
-    /// A tell that failed shows here as [`Error::Failed`], after which more may come. Any other
-    /// error is final. A channel that leaves 4 MiB unread is closed as `TooSlow`.
+    /// A tell that failed shows here as [`Error::Failed`], and a rewind as [`Error::Rewound`], before
+    /// any later push. More may come after those two, and any other error is final. A channel that
+    /// leaves 4 MiB unread is closed as `TooSlow`.
     pub async fn next_push(&self) -> Result<Push, Error> {
         match self.0.unread.lock().await.recv().await {
             Some((push, _room)) => push.map(Push).inspect_err(|failed| _ = self.is_news(failed)),
             None => Err(self.closed().await),
         }
+    }
+
+    /// How often this channel has seen a real-time actor go back to its last save, whether or not
+    /// [`Self::next_push`] has said so yet.
+    pub fn rewinds(&self) -> u64 {
+        self.0.progress.borrow().rewinds
     }
 
     /// Closes the channel, and waits until all that was sent on it has run. It fails as

@@ -158,6 +158,8 @@ impl Driver {
                     waiters.acknowledge(ack);
                 }
             }
+            // The caller has had the first answer, and has been told of the rewind.
+            Event::Delivered { again: true, .. } => {}
             Event::Delivered { channel, delivery, .. } => {
                 if state.waiters.get_mut(&channel).is_some_and(|to| !to.deliver(delivery)) {
                     state.session.leave(channel);

@@ -25,6 +25,13 @@ pub enum Error {
         /// The reason.
         why: Failure,
     },
+    /// A real-time actor went back to its last save. The channel goes on, and nothing is to be sent again.
+    /// What the actor pushed or answered just before this may not be so any more.
+    #[error("the actor went back to its last save; the messages after number {ran} run again")]
+    Rewound {
+        /// The last of this channel's messages that the save has.
+        ran: u64,
+    },
     /// The channel is over. What was unacknowledged never ran, unless the code is `Expired` or
     /// `Halted`, when that is no longer known.
     #[error("the channel is closed: {0}")]

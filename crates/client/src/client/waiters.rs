@@ -22,6 +22,7 @@ pub(super) struct Progress {
     pub(super) joined: bool,
     pub(super) sent: u64,
     pub(super) ack: u64,
+    pub(super) rewinds: u64,
     /// The last tell that failed.
     pub(super) failed_tell: Option<Error>,
     pub(super) closed: Option<Error>,
@@ -34,7 +35,7 @@ impl Progress {
     }
 }
 
-/// A push or a failed tell, and the room that it takes until it is read.
+/// A push, a failed tell or a rewind, and the room that it takes until it is read.
 pub(super) type Unread = (Result<Message, Error>, OwnedSemaphorePermit);
 
 pub(super) type AnswerSender = oneshot::Sender<Result<Bytes, Error>>;
@@ -85,7 +86,10 @@ impl Waiters {
     pub(super) fn deliver(&mut self, delivery: Delivery) -> bool {
         let (to, outcome) = match delivery {
             Delivery::Push(push) => return self.keep(push.name.len() + push.body.len(), Ok(push)),
-            Delivery::Rewound { .. } => todo!("RT"),
+            Delivery::Rewound { ran } => {
+                self.progress.send_modify(|progress| progress.rewinds += 1);
+                return self.keep(0, Err(Error::Rewound { ran }));
+            }
             Delivery::Answer { to, body } => (to, Ok(body)),
             Delivery::Failed { to, why } => (to, Err(Error::Failed { seq: to, why })),
         };

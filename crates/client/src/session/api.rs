@@ -76,8 +76,9 @@ pub enum Event {
     Joined { channel: Channel },
     /// The turns of all messages up to `ack` are committed. The answer to an ask may follow.
     Acked { channel: Channel, ack: u64 },
-    /// The channel's next delivery.
-    Delivered { channel: Channel, seq: u64, delivery: Delivery },
+    /// The channel's next delivery. A real-time actor's may come before the acknowledgement. After a
+    /// [rewind](Delivery::Rewound) it answers or fails some asks `again`, which have had their answers.
+    Delivered { channel: Channel, seq: u64, delivery: Delivery, again: bool },
     /// The channel is over. Messages after `ack` never ran, unless the code is `Expired` or
     /// `Halted`.
     Closed { channel: Channel, ack: u64, why: Failure },

@@ -69,6 +69,9 @@ pub(super) struct ChannelState {
     overlap: Option<u64>,
     /// The asks that have no answer yet. An actor may answer them in any order.
     unanswered: BTreeSet<u64>,
+    /// The last message that the last rewind kept, and the later asks that had their answers by then.
+    kept: u64,
+    taken_back: Vec<u64>,
     pub(super) received: u64,
     reported: u64,
     unreported_bytes: usize,
@@ -90,6 +93,8 @@ impl ChannelState {
             window: usize::MAX,
             overlap: None,
             unanswered: BTreeSet::new(),
+            kept: 0,
+            taken_back: Vec::new(),
             received: 0,
             reported: 0,
             unreported_bytes: 0,
@@ -209,8 +214,8 @@ impl ChannelState {
         count > 0
     }
 
-    /// Counts the next delivery.
-    pub(super) fn receive(&mut self, delivery: &Delivery) {
+    /// Counts the next delivery. Returns whether it is for an ask that has had its answer.
+    pub(super) fn receive(&mut self, delivery: &Delivery) -> bool {
         self.received += 1;
         self.unreported_bytes += match delivery {
             Delivery::Answer { body, .. } => body.len(),
@@ -218,9 +223,25 @@ impl ChannelState {
             Delivery::Push(message) => Amount::of(message).bytes,
             Delivery::Rewound { .. } => 0,
         };
-        if let Delivery::Answer { to, .. } | Delivery::Failed { to, .. } = delivery {
-            self.unanswered.remove(to);
+        match *delivery {
+            Delivery::Answer { to, .. } => !self.unanswered.remove(&to),
+            // A tell that a rewind kept has failed before it, if at all. A late answer may be taken back.
+            Delivery::Failed { to, .. } => {
+                !self.unanswered.remove(&to) && (to <= self.kept || self.taken_back.contains(&to))
+            }
+            Delivery::Push(_) => false,
+            Delivery::Rewound { ran } => {
+                self.note_rewind(ran);
+                false
+            }
         }
+    }
+
+    /// Nothing is sent again here. The door has what is unacknowledged, and a new door gets it by `open`.
+    fn note_rewind(&mut self, ran: u64) {
+        let asks = (self.ack + 1..).zip(&self.unacknowledged).filter(|(_, (_, ask))| *ask);
+        let answered = asks.map(|(seq, _)| seq).filter(|seq| !self.unanswered.contains(seq));
+        (self.kept, self.taken_back) = (ran, answered.collect());
     }
 
     /// Whether the acknowledgement shouldn't wait for a message to carry it.

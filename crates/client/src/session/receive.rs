@@ -121,9 +121,9 @@ impl Session {
             if seq <= state.received {
                 return;
             }
-            state.receive(&delivery);
+            let again = state.receive(&delivery);
             self.silences = 0;
-            self.events.push_back(Event::Delivered { channel, seq, delivery });
+            self.events.push_back(Event::Delivered { channel, seq, delivery, again });
             if state.is_ack_urgent() {
                 self.frames.push_back((link, state.ack_frame()));
             } else {

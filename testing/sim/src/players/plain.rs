@@ -42,7 +42,7 @@ impl Plain {
             DoorFrame::Joined { channel, .. } => self.events.push_back(Event::Joined { channel }),
             DoorFrame::Ack { channel, ack } => self.events.push_back(Event::Acked { channel, ack }),
             DoorFrame::Deliver { channel, seq, ack, delivery } => {
-                self.events.push_back(Event::Delivered { channel, seq, delivery });
+                self.events.push_back(Event::Delivered { channel, seq, delivery, again: false });
                 self.events.push_back(Event::Acked { channel, ack });
             }
             DoorFrame::Closed { channel, ack, why } => {
