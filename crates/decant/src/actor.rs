@@ -40,12 +40,13 @@ pub trait Actor: Default + Serialize + DeserializeOwned + Send + 'static {
     ///
     /// Choose this for a fast match, whose players would rather lose a moment than wait for a disk. A
     /// drain still loses nothing. After a crash the actor goes back to its last save. Its clients are
-    /// told so, and their libraries send again all that is unacknowledged. A turn that writes to another
-    /// actor or starts an effect is saved first, so neither ever sees what was taken back.
+    /// told of that *rewind*, their unacknowledged messages run again, and its timers fire again. A turn
+    /// that writes to another actor or starts an effect is saved first, so neither ever sees what was
+    /// taken back.
     ///
-    /// A handler that panics is undone by running the turns since the last save again. If those
-    /// aren't deterministic, the actor goes back to that save instead. A kind can't set this and
-    /// [`REPLAY`](Self::REPLAY).
+    /// Keep its handlers deterministic, as for [`REPLAY`](Self::REPLAY). One that panics is undone by
+    /// running the turns since the last save again, and if those give other outputs, the actor is
+    /// rewound instead. A game whose kind sets both this and `REPLAY` doesn't build.
     const REAL_TIME: bool = false;
 
     /// Whether [`on_away`](Self::on_away) is also called for a client that falls silent with its

@@ -23,7 +23,8 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 /// All that a turn of the actor `A` may know of the world, and all that it may do to it.
 ///
-/// What a turn does happens in order, and only once the turn is committed. A turn that makes a
+/// What a turn does happens in order, and only once the turn is committed, but for the answers and
+/// pushes of a [`REAL_TIME`](Actor::REAL_TIME) kind. A turn that makes a
 /// message of over 4 MiB is undone, and fails with [`Code::TooLarge`](crate::Code::TooLarge).
 ///
 /// # Panics

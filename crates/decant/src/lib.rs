@@ -26,8 +26,9 @@
 //! | waiting for any of these before it answers | [`HandleLater`] |
 //!
 //! A kind whose state is too large or too busy to save that often can choose
-//! [`REPLAY`](Actor::REPLAY), and its handlers must then be deterministic. The crate
-//! `decant-testing` checks each kind's rule on every turn of a unit test.
+//! [`REPLAY`](Actor::REPLAY), and its handlers must then be deterministic. A fast match can choose
+//! [`REAL_TIME`](Actor::REAL_TIME): its answers and pushes wait for no log, and a crash takes back its
+//! last moment. The crate `decant-testing` checks each kind's rule on every turn of a unit test.
 //!
 //! A handler that panics fails that one message. Its sender is told, nothing that it sent leaves,
 //! and the state is as before it. A refusal that the game expects is better off as a `Result` in
