@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::feed::Feed;
 use super::unread::Unread;
 use crate::api::game::Client;
-use crate::api::tuning::actors::{DEFERRED_ASK_BYTES, SKIPPED_BY_A_REWIND};
+use crate::api::tuning::actors::DEFERRED_ASK_BYTES;
 use crate::ids::{NodeId, SessionId};
 use crate::mail::{Epoch, News, Outgoing, Receipt, Wanted, delivery_weight};
 use crate::time::WallTime;
@@ -134,8 +134,7 @@ impl Session {
     /// Tells the client that the actor has gone back, under a number above all that it may have seen.
     pub(super) fn rewind(&mut self, feed: &Feed, out: &mut Vec<Outgoing>) {
         let delivery = Delivery::Rewound { ran: self.ran };
-        self.unread.push(feed, delivery.clone());
-        self.unread.skip_before_last(SKIPPED_BY_A_REWIND);
+        self.unread.push_rewind(feed, delivery.clone());
         self.tell(feed, News::Deliver(delivery), out);
     }
 
@@ -185,7 +184,8 @@ impl Session {
     fn resend(&self, feed: &Feed, delivered: u64, wanted: Wanted, out: &mut Vec<Outgoing>) {
         let last = self.receipt(feed);
         let mut tell = |seq, news| {
-            out.push(Outgoing::news(self.holder.node, Receipt { seq, ..last }, news));
+            let receipt = Receipt { seq, ack: last.ack_after(seq), ..last };
+            out.push(Outgoing::news(self.holder.node, receipt, news));
         };
         let (mut after, mut bytes) = (delivered.max(self.unread.forgotten()), 0);
         for (seq, delivery) in self.unread.after(feed, delivered) {

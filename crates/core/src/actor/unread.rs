@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::feed::Feed;
 use super::newest::Newest;
-use crate::api::tuning::actors::SPARE_MARKS;
+use crate::api::tuning::actors::{REWIND_NUMBERS, SPARE_MARKS};
 use crate::mail::delivery_weight;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -107,9 +107,11 @@ impl Unread {
         self.add(feed, Some(delivery));
     }
 
-    /// Leaves this many numbers unused before the delivery that was just added.
-    pub(super) fn skip_before_last(&mut self, numbers: u64) {
-        self.own.back_mut().expect("one was just added").after.seq += numbers;
+    /// Adds a delivery under a number above all that lost turns can have used.
+    pub(super) fn push_rewind(&mut self, feed: &Feed, delivery: Delivery) {
+        self.push(feed, delivery);
+        let seq = &mut self.own.back_mut().expect("one was just added").after.seq;
+        *seq = (*seq + REWIND_NUMBERS / 2).next_multiple_of(REWIND_NUMBERS);
     }
 
     /// Adds a push that replaces the last one of its name and key.

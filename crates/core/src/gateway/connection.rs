@@ -204,7 +204,7 @@ impl Connection {
         if matches!(state.stage, Stage::Bound(_)) {
             self.standing = Standing::Admitted;
         }
-        let mut owes_ack = receipt.ack > state.ack;
+        let mut owes_ack = receipt.ack_after(state.delivered) > state.ack;
         if owes_ack {
             self.account.free_unacked(state.acknowledge(cx, receipt.ack));
             if !self.plain {

@@ -10,6 +10,7 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use crate::api::game::Client;
+use crate::api::tuning::actors::REWIND_NUMBERS;
 use crate::api::tuning::mail::OVERHEAD_BYTES;
 use crate::ids::{ActorId, EffectId, Generation, NodeId, SessionId, StreamId};
 
@@ -169,6 +170,14 @@ pub(crate) struct Receipt {
     /// The number of this delivery, or else of the last one.
     pub(crate) seq: u64,
     pub(crate) ack: u64,
+}
+
+impl Receipt {
+    /// The acknowledgement for a client that has the deliveries up to this one. It gets none from beyond
+    /// a rewind, or it would take an answer for final that has been taken back.
+    pub(crate) fn ack_after(&self, delivered: u64) -> u64 {
+        if self.seq / REWIND_NUMBERS > delivered / REWIND_NUMBERS { 0 } else { self.ack }
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -31,5 +31,6 @@ pub(crate) const LEAST_SWEEPS_TO_EXPIRE: u32 = 8;
 pub(crate) const SAVE_TO_WARN_OF: Duration = ms(1);
 /// That takes this many turns, since one slow save may only mean that its thread waited for a core.
 pub(crate) const TURNS_TO_JUDGE: u32 = 3;
-/// How many numbers of deliveries a rewind leaves unused: far more than fit between two saves.
-pub(crate) const SKIPPED_BY_A_REWIND: u64 = 1 << 32;
+/// A rewind is delivered under a multiple of this, so that two numbers show whether one lies between
+/// them. It skips at least half as many, which is far more than fit between two saves.
+pub(crate) const REWIND_NUMBERS: u64 = 1 << 32;
