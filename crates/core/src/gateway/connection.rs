@@ -212,6 +212,7 @@ impl Connection {
             }
         }
         let (ack, mut starts_watching) = (state.ack, false);
+        let is_next = Some(receipt.seq) == state.delivered.checked_add(1);
         match news {
             News::Attached { epoch, .. } if epoch.connection > self.epoch.connection => {
                 return Err(superseded());
@@ -231,20 +232,13 @@ impl Connection {
                 }
             }
             // A plain client's game isn't ready to see the same message run again.
-            News::Deliver(Delivery::Rewound { .. }) if self.plain => {
-                let reason = "the actor went back to its last save, after a crash; join again";
+            News::Deliver(Delivery::Rewound { ran }) if self.plain && is_next => {
                 state.post(cx, SessionMail::Leave);
-                send(
-                    cx,
-                    id,
-                    DoorFrame::Closed { channel, ack, why: Failure::new(Code::Expired, reason) },
-                );
+                send(cx, id, DoorFrame::Closed { channel, ack: *ran, why: rewound() });
                 self.remove(cx, id, shared, channel);
                 return Ok(());
             }
-            News::Deliver(delivery)
-                if Some(receipt.seq) == state.delivered.checked_add(1) && !state.is_silent() =>
-            {
+            News::Deliver(delivery) if is_next && !state.is_silent() => {
                 owes_ack &= !self.deliver(cx, id, &mut shared.credit, (channel, delivery));
             }
             News::Replaced { after } if (*after..receipt.seq).contains(&state.delivered) => {
@@ -404,6 +398,10 @@ fn bind(
         }
     }
     true
+}
+
+fn rewound() -> Failure {
+    Failure::new(Code::Expired, "the actor went back to its last save; join again")
 }
 
 fn malformed(reason: impl Into<String>) -> Failure {
