@@ -5,6 +5,7 @@
 //!
 //! Actors with an even number choose replay. The others are not deterministic, and each version of
 //! the game names its messages differently, so a handler that wrongly runs again gives itself away.
+//! A plan may make some actors of both sorts real-time instead.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -38,12 +39,23 @@ pub(crate) fn address(number: u32) -> Address {
     Address::new(kind, &number.to_string()).expect("the address is short")
 }
 
-pub(crate) fn chooses_replay(actor: &Address) -> bool {
+pub(crate) fn is_deterministic(actor: &Address) -> bool {
     actor.key().ends_with(['0', '2', '4', '6', '8'])
 }
 
+/// Which actors are real-time: one bit for each last digit of their numbers.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct RealTime(pub u16);
+
+impl RealTime {
+    pub(crate) fn has(self, actor: &Address) -> bool {
+        let digit = actor.key().chars().last().and_then(|it| it.to_digit(10));
+        digit.is_some_and(|digit| self.0 >> digit & 1 == 1)
+    }
+}
+
 /// These actors watch presence, and of half of what they push only the newest matters.
-fn is_real_time(actor: &Address) -> bool {
+fn watches_presence(actor: &Address) -> bool {
     actor.key().ends_with(['1', '2', '5', '6'])
 }
 
@@ -152,6 +164,7 @@ impl Note {
 pub(crate) struct Witness {
     pub(crate) node: NodeId,
     pub(crate) version: u32,
+    pub(crate) real_time: RealTime,
     pub(crate) history: Arc<Mutex<History>>,
 }
 
@@ -163,11 +176,15 @@ impl Witness {
 
 impl Game for Witness {
     fn replays(&self, address: &Address) -> bool {
-        chooses_replay(address)
+        is_deterministic(address) && !self.is_real_time(address)
+    }
+
+    fn is_real_time(&self, address: &Address) -> bool {
+        self.real_time.has(address)
     }
 
     fn watches_presence(&self, address: &Address) -> bool {
-        is_real_time(address)
+        watches_presence(address)
     }
 
     fn foreign_version(&self, _: &Address, state: &[u8]) -> Option<u32> {
@@ -211,6 +228,9 @@ struct Actor {
 impl Instance for Actor {
     fn turn(&mut self, call: Call<'_>, turn: &mut Turn<'_>) -> Result<Option<Bytes>, Failure> {
         let (input, deed) = read(call);
+        if self.witness.real_time.has(turn.address) {
+            self.witness.history().excuses.note_turn(turn.address, self.witness.node);
+        }
         if deed == Deed::Refuse {
             return Err(Failure::new(Code::Denied, "refused as asked"));
         }
@@ -313,7 +333,7 @@ impl Actor {
                 return self.witness.history().backlogged += 1;
             }
             (Deed::Push, Some(_)) | (Deed::Broadcast, _)
-                if is_real_time(turn.address) && id.0.is_multiple_of(2) =>
+                if watches_presence(turn.address) && id.0.is_multiple_of(2) =>
             {
                 let session = session.filter(|_| *deed == Deed::Push);
                 Output::Newest { session, key: String::new(), message: note(&Deed::Nothing) }

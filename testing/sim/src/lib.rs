@@ -26,6 +26,7 @@ mod world;
 
 pub use check::{Promise, Violation};
 pub use faults::Fault;
+pub use game::RealTime;
 pub use plan::Plan;
 pub use report::{Failure, Totals, run, sweep};
 pub use scale::scale;

@@ -21,6 +21,9 @@ enum Command {
         /// Stop after this many have failed.
         #[arg(long, default_value_t = 10)]
         failures: usize,
+        /// Skip the seeds that have no real-time actor.
+        #[arg(long)]
+        real_time: bool,
     },
     /// Runs one seed, and prints what happens.
     Replay {
@@ -43,9 +46,15 @@ enum Command {
 
 fn main() -> ExitCode {
     let (totals, failures) = match Command::parse() {
-        Command::Sweep { count, from, threads, failures } => {
+        Command::Sweep { count, from, threads, failures, real_time } => {
             let cores = std::thread::available_parallelism().map_or(1, usize::from);
-            sweep(from..from + count, Plan::of, threads.unwrap_or(cores), failures)
+            let is_wanted = |seed: &u64| !real_time || Plan::of(*seed).real_time.0 != 0;
+            sweep(
+                (from..from + count).filter(is_wanted),
+                Plan::of,
+                threads.unwrap_or(cores),
+                failures,
+            )
         }
         Command::Scale { nodes, doors } => {
             let Err(violation) = scale(nodes.into(), doors) else { return ExitCode::SUCCESS };

@@ -11,6 +11,7 @@ use fastrand::Rng;
 
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::faults::Fault;
+use crate::game::RealTime;
 
 /// The shape of one run. Times are in microseconds.
 #[derive(Debug, Clone)]
@@ -27,6 +28,8 @@ pub struct Plan {
     pub players: usize,
     /// How many actors they play with.
     pub actors: u32,
+    /// Which of those are real-time.
+    pub real_time: RealTime,
     /// The mean time between a player's bursts of messages.
     pub think: Micros,
     /// The usual delay of a link.
@@ -76,6 +79,10 @@ impl Plan {
             credit.mail_pool_bytes = pick(rng, &[1, 200, 4 << 10]);
             credit.allowance_bytes = credit.allowance_bytes.min(pick(rng, &[0, 150]));
         }
+        let rng = &mut Rng::with_seed(seed ^ 0x7265_616c);
+        if rng.u8(..3) == 0 {
+            plan.real_time = RealTime(rng.u16(..) | 1 << rng.u8(..2));
+        }
         if plan.is_prompt(true) {
             // A full mailbox passes its size once in a commit and two round trips. One that holds
             // two messages passes fewer than the players send, and no wait could be bounded.
@@ -96,6 +103,7 @@ impl Plan {
             config: config(rng),
             players: rng.usize(2..=6),
             actors: rng.u32(2..=12),
+            real_time: RealTime::default(),
             think: pick(rng, &[40, 100, 100, 300]) * MILLISECOND,
             latency: pick(rng, &[50, 300, 1_000, 4_000]),
             sync: pick(rng, &[100, 1_000, 6_000]),

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::ops::Range;
 use std::sync::Mutex;
 
 use decant_core::api::game::catching;
@@ -48,6 +47,7 @@ impl Totals {
         self.count("backfills", counters.backfills);
         self.count("twin saves", counters.twin_saves);
         self.count("exports", counters.exports);
+        self.count("rewinds", counters.rewinds);
     }
 
     fn add(&mut self, other: Self) {
@@ -102,7 +102,7 @@ pub fn run(plan: Plan, trace: Trace) -> Result<Totals, Failure> {
 
 /// Runs the plan of each seed on some threads, until `most_failures` have failed.
 pub fn sweep(
-    seeds: Range<u64>,
+    seeds: impl Iterator<Item = u64> + Send,
     plan: fn(u64) -> Plan,
     threads: usize,
     most_failures: usize,

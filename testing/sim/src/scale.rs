@@ -47,6 +47,7 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
         early: false,
         flawed: false,
         long_timers: false,
+        real_time: Default::default(),
         turn_time: None,
     };
     let mut world = World::new(plan, Trace::Off);

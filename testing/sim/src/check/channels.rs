@@ -1,11 +1,13 @@
 //! What clients sent and got, against what their actors ran and sent.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use decant_core::api::game::Output;
 use decant_core::ids::SessionId;
 use decant_wire::{Address, Code};
 
+use super::rewinds::lasting;
 use super::{History, Input, Record, TurnId, Verdict, Violation, ensure, same_order};
 use crate::game::{Deed, Note, Stamp};
 
@@ -14,6 +16,7 @@ use crate::game::{Deed, Note, Stamp};
 pub(crate) enum Heard {
     Answer { to: u64, turn: Stamp },
     Push(Stamp),
+    Rewound { ran: u64 },
 }
 
 /// One channel, as its client saw it.
@@ -30,6 +33,20 @@ pub(crate) struct ChannelLog {
     /// The messages that it was told had failed.
     pub(crate) failed: Vec<u64>,
     pub(crate) closed: Option<Code>,
+    /// How many of its actor's excuses for a rewind are older than the channel.
+    pub(crate) spent_excuses: usize,
+}
+
+impl ChannelLog {
+    pub(crate) fn rewinds(&self) -> usize {
+        self.heard.iter().filter(|it| matches!(it, Heard::Rewound { .. })).count()
+    }
+}
+
+impl fmt::Display for ChannelLog {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "channel {} ({:?}) to {}", self.base, self.session, self.actor)
+    }
 }
 
 /// One session, from its `Join` on, as its actor saw it.
@@ -73,21 +90,19 @@ pub(crate) fn check_channels(
         let all = stays.values().flatten();
         let mut used = all.filter(|stay| stay.run.iter().any(|number| numbers.contains(number)));
         let stay = used.next();
-        ensure!(used.next().is_none(), OnceInOrder, "{} ran in two sessions", name(channel));
+        ensure!(used.next().is_none(), OnceInOrder, "{channel} ran in two sessions");
         check_messages(channel, stay.map_or(&[], |stay| &stay.run), at_rest)?;
         // A `Join` that is repeated after its session ended makes a new one.
         let candidates = channel.session.and_then(|session| stays.get(&session));
         let candidates =
             stay.map_or(candidates.map(Vec::as_slice), |s| Some(std::slice::from_ref(s)));
-        let verdicts = candidates.into_iter().flatten().map(|s| check_stay(channel, s, at_rest));
+        let heard = lasting(history, channel, at_rest)?;
+        let candidates = candidates.into_iter().flatten();
+        let verdicts = candidates.map(|stay| check_stay(channel, &heard, stay, at_rest));
         verdicts.reduce(Result::or).unwrap_or(Ok(()))?;
         checked += channel.acknowledged as usize + channel.heard.len();
     }
     Ok(checked)
-}
-
-fn name(channel: &ChannelLog) -> String {
-    format!("channel {} ({:?}) to {}", channel.base, channel.session, channel.actor)
 }
 
 fn follow(present: &mut BTreeMap<SessionId, Stay>, id: TurnId, turn: &Record) {
@@ -140,24 +155,36 @@ fn check_messages(channel: &ChannelLog, run: &[u64], at_rest: bool) -> Verdict {
         sent.filter(|(_, deed)| deed.fails() == failing).map(|(number, _)| number).collect()
     };
     let may_run = if is_final(channel) { channel.acknowledged } else { u64::MAX };
-    same_order(format_args!("turns of {}", name(channel)), &numbers(may_run, false), run, false)?;
+    same_order(format_args!("turns of {channel}"), &numbers(may_run, false), run, false)?;
     let acknowledged = numbers(channel.acknowledged, false).len();
-    let (name, run) = (name(channel), run.len());
-    ensure!(!at_rest || run >= acknowledged, NothingLost, "{name}: {run} of {acknowledged} ran");
+    let run = run.len();
+    ensure!(!at_rest || run >= acknowledged, NothingLost, "{channel}: {run} of {acknowledged} ran");
     let whole = channel.closed == Some(Code::Ended);
-    same_order(format_args!("failures of {name}"), &numbers(may_run, true), &channel.failed, whole)
+    same_order(
+        format_args!("failures of {channel}"),
+        &numbers(may_run, true),
+        &channel.failed,
+        whole,
+    )
 }
 
-fn check_stay(channel: &ChannelLog, stay: &Stay, at_rest: bool) -> Verdict {
-    let name = name(channel);
+fn check_stay(channel: &ChannelLog, heard: &[Heard], stay: &Stay, at_rest: bool) -> Verdict {
     let ended = channel.closed == Some(Code::Ended);
-    ensure!(!ended || !at_rest || stay.ended_by_actor, Undisturbed, "{name} ended for no reason");
+    ensure!(
+        !ended || !at_rest || stay.ended_by_actor,
+        Undisturbed,
+        "{channel} ended for no reason"
+    );
     let was_replaced = |it: &Heard| {
         stay.replaceable.contains(it)
-            && !channel.heard.contains(it)
+            && !heard.contains(it)
             && !(at_rest && stay.newest_push == Some(*it))
     };
     let due: Vec<_> = stay.due.iter().copied().filter(|it| !was_replaced(it)).collect();
-    // A client that leaves gives up what it hasn't read.
-    same_order(format_args!("deliveries of {name}"), &due, &channel.heard, ended)
+    // A client that leaves gives up what it hasn't read, but its library first waits for the answers.
+    same_order(format_args!("deliveries of {channel}"), &due, heard, ended)?;
+    let unanswered = due[heard.len()..].iter().find(|it| matches!(it, Heard::Answer { .. }));
+    let has_waited = channel.session.is_some() && channel.closed == Some(Code::Left);
+    ensure!(!has_waited || unanswered.is_none(), NothingLost, "{channel} lacks {unanswered:?}");
+    Ok(())
 }

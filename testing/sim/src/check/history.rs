@@ -13,9 +13,9 @@ use decant_wire::Address;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Leftovers, Verdict, Violation, ensure};
+use super::{Excuses, Leftovers, Verdict, Violation, ensure};
 use crate::agenda::Micros;
-use crate::game::{Stamp, chooses_replay};
+use crate::game::{RealTime, Stamp, is_deterministic};
 
 /// A hash of a turn and of all before it. A faithful replay gives the same one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -100,15 +100,17 @@ struct Career {
 /// Every turn of a run.
 #[derive(Default)]
 pub(crate) struct History {
+    real_time: RealTime,
+    pub(crate) excuses: Excuses,
     turns: FxHashMap<TurnId, Record>,
     actors: BTreeMap<Address, Career>,
     /// The turns since the driver last looked, for the trace.
     pub(crate) fresh: Vec<TurnId>,
     /// A handler can't report this itself: the runtime would take it for the game's failure.
     pub(crate) violation: Option<Violation>,
-    /// The version that first ran each turn and how long it took, by the hash of all that the turn
-    /// could see.
-    first_runs: FxHashMap<TurnId, (u32, Micros)>,
+    /// The node and the version that first ran each turn and how long it took, by the hash of all
+    /// that the turn could see.
+    first_runs: FxHashMap<TurnId, (NodeId, u32, Micros)>,
     /// How long the call under way takes. A replay sets it to what its turn took at first.
     pub(crate) call_time: Micros,
     /// The nodes that an operator has told to replay an older version's turns.
@@ -134,6 +136,10 @@ pub(crate) struct History {
 }
 
 impl History {
+    pub(crate) fn new(real_time: RealTime) -> Self {
+        Self { real_time, ..Self::default() }
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.turns.len()
     }
@@ -147,23 +153,30 @@ impl History {
         self.turns.values().any(is_wanted)
     }
 
+    #[cfg(test)]
+    pub(crate) fn count_turns(&self, is_wanted: impl Fn(&Record) -> bool) -> usize {
+        self.turns.values().filter(|it| is_wanted(it)).count()
+    }
+
     /// Checks that the handler may run, and gives the turn its id. `by_input` is the hash of all
     /// that the turn can see, which is the id only if its kind promises determinism.
     pub(crate) fn begin(&mut self, by_input: TurnId, actor: &Address, by: (NodeId, u32)) -> TurnId {
         if let Err(violation) = self.check_rerun(by_input, actor, by) {
             self.violation.get_or_insert(violation);
         }
-        let noise = if chooses_replay(actor) { 0 } else { self.turns.len() as u64 };
+        let noise = if is_deterministic(actor) { 0 } else { self.turns.len() as u64 };
         TurnId(by_input.0 ^ noise)
     }
 
     fn check_rerun(&mut self, id: TurnId, actor: &Address, by: (NodeId, u32)) -> Verdict {
         let (node, version) = by;
-        let Some(&(first, time)) = self.first_runs.get(&id) else {
-            self.first_runs.insert(id, (version, self.call_time));
+        let Some(&(first_node, first, time)) = self.first_runs.get(&id) else {
+            self.first_runs.insert(id, (node, version, self.call_time));
             return Ok(());
         };
-        ensure!(chooses_replay(actor), NoRerun, "{actor} is saved, yet {id:?} ran again on {node}");
+        let may_rerun =
+            if self.real_time.has(actor) { node == first_node } else { is_deterministic(actor) };
+        ensure!(may_rerun, NoRerun, "{actor} is saved, yet {id:?} ran again on {node}");
         ensure!(
             first == version || self.may_replay_others.contains(&node),
             NoRerun,
@@ -250,6 +263,10 @@ impl History {
             ensure!(base == seen, NothingLost, "{actor} forked: {id:?} and {seen:?} were seen");
         }
         Ok(())
+    }
+
+    pub(crate) fn has_seen(&self, stamp: Stamp) -> bool {
+        matches!(stamp, Stamp::Turn(id, _) if self.turns[&id].seen)
     }
 
     pub(crate) fn last_seen(&self) -> BTreeMap<Address, TurnId> {

@@ -5,11 +5,13 @@ mod channels;
 mod history;
 mod letters;
 mod parked;
+mod rewinds;
 
 pub(crate) use actors::check_actors;
 pub(crate) use channels::{ChannelLog, Heard, check_channels};
 pub(crate) use history::{History, Input, Record, TurnId};
 pub(crate) use parked::Leftovers;
+use rewinds::Excuses;
 
 /// What the system promises, as far as a simulation can tell.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,8 +23,12 @@ pub enum Promise {
     /// Each message runs or arrives once, and in its sender's order.
     OnceInOrder,
     /// A handler runs again only if its kind chose replay, and only in the version of the game that
-    /// first ran it, unless an operator accepts another.
+    /// first ran it, unless an operator accepts another. A real-time actor's runs again only on the
+    /// node that first ran it.
     NoRerun,
+    /// A real-time actor goes back only after a fault on its node, and only behind what is
+    /// unacknowledged. A client learns of it before anything that comes after.
+    Rewinds,
     /// The object store keeps all that is needed, and in the end little else.
     Garbage,
     /// No actor halts, except for want of its version of the game or of a damaged object.

@@ -3,19 +3,21 @@
 mod client;
 mod plain;
 mod play;
+mod shown;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use decant_client::session::{Event, Link, Options, Session, Timing};
 use decant_core::ids::SessionId;
-use decant_wire::{Channel, Code, Delivery, DoorFrame};
+use decant_wire::{Channel, Code, Delivery, DoorFrame, Failure};
 
 use self::client::Client;
 use self::plain::Plain;
+use self::shown::tells_of_a_rewind;
 use crate::agenda::{Micros, SECOND};
 use crate::check::{ChannelLog, Heard, Verdict, ensure};
-use crate::game::Note;
+use crate::game::{Note, Stamp};
 use crate::plan::Bottleneck;
 use crate::world::{BALANCER, FlowId, Happening, Trace, World};
 
@@ -52,6 +54,8 @@ struct Open {
     waiting: VecDeque<(Micros, bool)>,
     /// When one was last acknowledged.
     advanced_at: Micros,
+    /// The answers that a real-time actor may still take back, each with the number of its ask.
+    unsettled: Vec<(u64, Stamp)>,
 }
 
 impl Players {
@@ -195,26 +199,7 @@ impl World {
             Event::Delivered { channel, delivery, .. } => {
                 self.on_delivery(number, channel, delivery)?
             }
-            Event::Closed { channel, ack, why } => {
-                self.on_ack(number, channel, ack)?;
-                let player = &mut self.players.all[number];
-                let Some(open) = player.channels.remove(&channel) else { return Ok(()) };
-                let config = &self.plan.config;
-                let excused = match why.code {
-                    Code::Left => open.leaving,
-                    Code::Ended => true,
-                    Code::TooSlow => {
-                        config.session_backlog_bytes.min(config.actor_backlog_bytes) < 1 << 20
-                    }
-                    Code::Halted => self.objects.was_damaged || self.plan.is_ruinous(),
-                    Code::Expired => {
-                        config.session_timeout.as_secs() < 60 && !self.plan.spares_nodes()
-                    }
-                    _ => false,
-                };
-                ensure!(excused, Undisturbed, "p{number}'s {channel:?} was closed: {why}");
-                self.players.logs[open.log].closed = Some(why.code);
-            }
+            Event::Closed { channel, ack, why } => self.on_close(number, channel, ack, &why)?,
             Event::Failed(why) => ensure!(false, Undisturbed, "p{number}'s session failed: {why}"),
             Event::Connected { .. } | Event::Moved { .. } | Event::Joined { .. } => {}
             Event::Expiring { .. } | Event::Renewed | Event::RenewFailed(_) => {}
@@ -241,27 +226,61 @@ impl World {
             ensure!(is_in_time, Undisturbed, "p{number} waited {waited} us for {}", log.actor);
         }
         log.acknowledged = log.acknowledged.max(ack);
-        Ok(())
+        self.settle_answers(number, channel, ack)
     }
 
     fn on_delivery(&mut self, number: usize, channel: Channel, delivery: Delivery) -> Verdict {
         let open = self.players.all[number].channels.get(&channel);
         ensure!(open.is_some(), OnceInOrder, "p{number} got a delivery on closed {channel:?}");
         let log = &mut self.players.logs[open.expect("just checked").log];
-        let heard = match delivery {
-            Delivery::Rewound { .. } => todo!("RT"),
-            Delivery::Answer { to, body } => {
-                Heard::Answer { to: log.base + to, turn: Note::read(&body).stamp }
-            }
-            Delivery::Push(message) => Heard::Push(Note::read(&message.body).stamp),
+        let (turn, to) = match delivery {
+            Delivery::Answer { to, body } => (Note::read(&body).stamp, Some(to)),
+            Delivery::Push(message) => (Note::read(&message.body).stamp, None),
             Delivery::Failed { to, .. } => {
                 log.failed.push(log.base + to);
                 return Ok(());
             }
+            Delivery::Rewound { ran } => {
+                ensure!(log.session.is_some(), Rewinds, "a plain client's {log} was left open");
+                return self.on_rewind(number, channel, ran);
+            }
         };
-        log.heard.push(heard);
-        let (Heard::Answer { turn, .. } | Heard::Push(turn)) = heard;
-        self.history().see(turn)
+        log.heard
+            .push(to.map_or(Heard::Push(turn), |to| Heard::Answer { to: log.base + to, turn }));
+        if !self.plan.real_time.has(&log.actor) {
+            return self.history().see(turn);
+        }
+        let acknowledged = log.acknowledged;
+        let open = self.players.all[number].channels.get_mut(&channel).expect("just checked");
+        open.unsettled.extend(to.map(|to| (to, turn)));
+        self.settle_answers(number, channel, acknowledged)
+    }
+
+    fn on_close(&mut self, number: usize, channel: Channel, ack: u64, why: &Failure) -> Verdict {
+        let Some(open) = self.players.all[number].channels.get(&channel) else { return Ok(()) };
+        let (index, config) = (open.log, &self.plan.config);
+        let excused = match why.code {
+            Code::Left => open.leaving,
+            Code::Ended => true,
+            Code::TooSlow => config.session_backlog_bytes.min(config.actor_backlog_bytes) < 1 << 20,
+            Code::Halted => self.objects.was_damaged || self.plan.is_ruinous(),
+            Code::Expired if tells_of_a_rewind(why) => self.players.all[number].session.is_none(),
+            Code::Expired => config.session_timeout.as_secs() < 60 && !self.plan.spares_nodes(),
+            _ => false,
+        };
+        ensure!(excused, Undisturbed, "p{number}'s {channel:?} was closed: {why}");
+        let log = &self.players.logs[index];
+        if tells_of_a_rewind(why) {
+            self.totals.count("plain clients closed by a rewind", 1);
+            self.on_rewind(number, channel, ack)?;
+        } else if self.plan.real_time.has(&log.actor) && why.code != Code::Ended {
+            // It gives up what it hasn't read, and the news of a rewind may be among that.
+            self.forget_what_was_shown(number, channel, log.acknowledged);
+        }
+        self.on_ack(number, channel, ack)?;
+        self.players.all[number].channels.remove(&channel);
+        self.players.logs[index].closed = Some(why.code);
+        Ok(())
     }
 }
 

@@ -18,6 +18,9 @@ const CHANNEL_NUMBERS: u64 = 1_000_000;
 /// A player doesn't pile up more than this on a channel.
 const MOST_WAITING: usize = 200;
 
+/// A deed that is nested this deep writes to no other actor.
+const WITHOUT_LETTERS: u8 = 3;
+
 /// More than a piece of the log, or more than a node loads without a thread of its own.
 fn large_size(rng: &mut Rng, plan: &Plan) -> u32 {
     let has_fast_moves = plan.config.bulk_bytes_per_second > 1 << 20;
@@ -56,7 +59,7 @@ fn hanging_deed(rng: &mut Rng, plan: &Plan) -> Deed {
 fn deed(rng: &mut Rng, plan: &Plan, depth: u8) -> Deed {
     let actors = plan.actors;
     let next = |rng: &mut Rng| Box::new(deed(rng, plan, depth + 1));
-    match rng.u8(..if depth < 3 { 100 } else { 60 }) {
+    match rng.u8(..if depth < WITHOUT_LETTERS { 100 } else { 60 }) {
         0 if plan.heavy => Deed::bulk(),
         1 if plan.heavy && rng.u8(..4) == 0 => Deed::Flood(rng.u32(..actors)),
         2 if plan.heavy => Deed::Resize(large_size(rng, plan)),
@@ -111,10 +114,11 @@ impl World {
             let (actor, subscribe) = (address(self.rng.u32(..actors)), self.rng.bool());
             self.join(number, actor, subscribe);
         } else if let Some(&channel) = self.rng.choice(&usable) {
+            let depth = self.depth_of_deeds(number, channel);
             for _ in 0..pick(&mut self.rng, &[1, 1, 1, 1, 1, 2, 3, 12]) {
                 let deed = match std::mem::take(&mut self.players.next_hangs) {
                     true => hanging_deed(&mut self.rng, &self.plan),
-                    false => deed(&mut self.rng, &self.plan, 0),
+                    false => deed(&mut self.rng, &self.plan, depth),
                 };
                 let ask = self.rng.bool();
                 self.say(number, channel, deed, ask);
@@ -124,6 +128,13 @@ impl World {
             }
         }
         self.drive(number)
+    }
+
+    /// A letter has a real-time actor saved at once, so with many of them it would never be ahead.
+    fn depth_of_deeds(&mut self, number: usize, channel: Channel) -> u8 {
+        let log = &self.players.logs[self.players.all[number].channels[&channel].log];
+        let is_real_time = self.plan.real_time.has(&log.actor);
+        if is_real_time && self.rng.u8(..4) > 0 { WITHOUT_LETTERS } else { 0 }
     }
 
     /// A plain client has no timeouts, so its connection is closed for it once it is dead or done.
@@ -148,6 +159,7 @@ impl World {
     }
 
     pub(crate) fn join(&mut self, number: usize, actor: Address, subscribe: bool) -> Channel {
+        let spent_excuses = self.history().excuses.spent(&actor);
         let (player, logs) = (&mut self.players.all[number], &mut self.players.logs);
         let channel = player.client.join(actor.clone(), subscribe);
         let open = Open {
@@ -156,6 +168,7 @@ impl World {
             leaving: false,
             waiting: VecDeque::new(),
             advanced_at: 0,
+            unsettled: Vec::new(),
         };
         player.channels.insert(channel, open);
         logs.push(ChannelLog {
@@ -167,6 +180,7 @@ impl World {
             heard: Vec::new(),
             failed: Vec::new(),
             closed: None,
+            spent_excuses,
         });
         channel
     }

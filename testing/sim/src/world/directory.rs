@@ -127,6 +127,9 @@ impl World {
                 };
             }
             self.note(|| format!("directory: {:?}", txn.write).replace("\\\"", ""));
+            if txn.write.iter().any(|(key, _)| key.starts_with("live/")) {
+                self.note_deposed_nodes();
+            }
             if !txn.write.is_empty() {
                 self.directory.changes.push(txn.write);
                 (0..self.machines.len()).for_each(|host| self.stir_watch(host));
@@ -143,6 +146,16 @@ impl World {
         let heard = self.reaches_directory(self.hosts[&node]) && !self.is_flaky();
         self.answer(node, id, if heard { outcome } else { Outcome::Unknown });
         Ok(())
+    }
+
+    /// A plan that spares the nodes excuses no rewind at all.
+    fn note_deposed_nodes(&mut self) {
+        let nodes = self.running().into_iter().filter_map(|host| self.node_on(host));
+        for node in
+            nodes.filter(|node| !self.plan.spares_nodes() && self.directory.has_deposed(*node))
+        {
+            self.history().excuses.note_failure(node);
+        }
     }
 
     /// Has the watch look for news soon.

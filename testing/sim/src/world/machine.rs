@@ -18,7 +18,7 @@ use super::directory::Watch;
 use super::{Disk, Happening, Host, Slowness, Trace, World};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, ensure};
-use crate::game::{CHANGED_KIND, Note, Witness};
+use crate::game::{CHANGED_KIND, Note, Witness, is_deterministic};
 use crate::plan::pick;
 
 /// The wall clock when a run begins.
@@ -123,7 +123,8 @@ impl World {
             takes_doors: !self.plan.config.doors.doors.is_empty(),
             terms: (&self.plan.config).into(),
         };
-        let game = Arc::new(Witness { node: id, version, history: self.history.clone() });
+        let (real_time, history) = (self.plan.real_time, self.history.clone());
+        let game = Arc::new(Witness { node: id, version, real_time, history });
         let uptime = pick(&mut self.rng, &[0, 1000 * SECOND]);
         let (config, now) = (self.plan.config.clone(), self.clocks(host, uptime));
         let node = Node::new(config, identity, game, disk.inventory(), self.rng.u64(..), now);
@@ -155,6 +156,9 @@ impl World {
         machine.paused_until = 0;
         self.operator.restarted |= !machine.retired;
         machine.disk.interrupt(&mut self.rng)?;
+        if !was_saved {
+            self.history().excuses.note_failure(process.id);
+        }
         self.note(|| format!("n{host} stops: {death:?}"));
         self.drop_links(process.id, death == Death::Killed);
         self.drop_connections(host, death);
@@ -334,6 +338,11 @@ impl World {
             | Warning::BackupFailed(BackupError::Data(MissingObject(_) | DamagedObject(_))) => {
                 self.totals.count("actors without their object", u64::from(!is_deposed));
                 ensure!(may_lack_objects, Garbage, "n{host}: {warning}");
+            }
+            Warning::TakenBack { actor, .. } => {
+                ensure!(!is_deterministic(actor), Rewinds, "n{host}: {warning}");
+                self.totals.count("replays that were given up", 1);
+                self.history().excuses.note_warning(actor);
             }
             Warning::BackupFailed(BackupError::Data(BadIndex(_) | BadCopyToo(_))) => {
                 ensure!(may_lack_objects, Garbage, "n{host}: {warning}");

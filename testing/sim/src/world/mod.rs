@@ -115,6 +115,7 @@ pub(crate) struct World {
 
 impl World {
     pub(crate) fn new(plan: Plan, trace: Trace) -> Self {
+        let history = Arc::new(Mutex::new(History::new(plan.real_time)));
         Self {
             rng: Rng::with_seed(plan.seed),
             plan,
@@ -138,7 +139,7 @@ impl World {
             sockets: Vec::new(),
             doors: Default::default(),
             hosts: FxHashMap::default(),
-            history: Arc::default(),
+            history,
         }
     }
 

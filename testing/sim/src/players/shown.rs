@@ -1,0 +1,49 @@
+//! What a player makes of deliveries that a real-time actor may take back.
+
+use decant_wire::{Channel, Code, Failure};
+
+use crate::check::{Heard, Verdict, ensure};
+use crate::world::World;
+
+/// Whether a plain client's channel was closed because its actor went back to its last save.
+pub(super) fn tells_of_a_rewind(why: &Failure) -> bool {
+    why.code == Code::Expired && why.reason.contains("its last save")
+}
+
+impl World {
+    /// Holds the actor to its answers to the messages up to this one.
+    pub(super) fn settle_answers(&mut self, number: usize, channel: Channel, upto: u64) -> Verdict {
+        let Some(open) = self.players.all[number].channels.get_mut(&channel) else { return Ok(()) };
+        let settled: Vec<_> = open.unsettled.extract_if(.., |(to, _)| *to <= upto).collect();
+        settled.into_iter().try_for_each(|(_, turn)| self.history().see(turn))
+    }
+
+    /// The actor has gone back to a save that has the channel's messages up to `ran`.
+    pub(super) fn on_rewind(&mut self, number: usize, channel: Channel, ran: u64) -> Verdict {
+        let index = self.players.all[number].channels[&channel].log;
+        let log = &self.players.logs[index];
+        self.history().excuses.check_one_more(log)?;
+        let ack = log.acknowledged;
+        ensure!(ack <= ran, Rewinds, "{log} went back to {ran}, after an ack of {ack}");
+        self.totals.count("rewinds that clients heard of", 1);
+        self.settle_answers(number, channel, ran)?;
+        let taken_back = self.forget_what_was_shown(number, channel, ran);
+        self.totals.count("answers taken back", taken_back);
+        let log = &mut self.players.logs[index];
+        log.heard.push(Heard::Rewound { ran: log.base + ran });
+        Ok(())
+    }
+
+    /// Forgets how the messages after this one came out. Returns how many had answers.
+    pub(super) fn forget_what_was_shown(
+        &mut self,
+        number: usize,
+        channel: Channel,
+        after: u64,
+    ) -> u64 {
+        let open = self.players.all[number].channels.get_mut(&channel).expect("it is open");
+        let log = &mut self.players.logs[open.log];
+        log.failed.retain(|it| *it <= log.base + after);
+        open.unsettled.drain(..).count() as u64
+    }
+}
