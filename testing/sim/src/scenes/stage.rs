@@ -10,7 +10,7 @@ use decant_core::api::operator::{Command, DrainStatus, NodeStatus};
 use decant_wire::{Address, Channel};
 
 use crate::agenda::{MILLISECOND, Micros, SECOND};
-use crate::check::{Verdict, Violation, ensure};
+use crate::check::{ChannelLog, Verdict, Violation, ensure};
 use crate::game::{Deed, address};
 use crate::world::{Death, Host, World, is_index, name};
 use crate::{Fault, Plan, Trace};
@@ -160,13 +160,17 @@ impl World {
         Ok(longest)
     }
 
+    pub(super) fn log_of(&self, seat: Seat) -> &ChannelLog {
+        &self.players.logs[seat.log]
+    }
+
     pub(super) fn is_answered(&self, seat: Seat) -> bool {
-        let log = &self.players.logs[seat.log];
+        let log = self.log_of(seat);
         log.acknowledged == log.sent.len() as u64
     }
 
     pub(super) fn closing_code(&self, seat: Seat) -> Option<decant_wire::Code> {
-        self.players.logs[seat.log].closed
+        self.log_of(seat).closed
     }
 
     /// Has a player change the actor and leave, and waits until it sleeps in the object store.

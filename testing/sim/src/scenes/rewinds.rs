@@ -1,0 +1,271 @@
+//! Real-time actors take back only what they have shown, only after a fault, and never unnoticed.
+
+use std::time::Duration;
+
+use decant_wire::Code;
+
+use super::stage::{SAVED, Seat, tell_with};
+use crate::agenda::{MILLISECOND, Micros, SECOND};
+use crate::check::{Heard, Input, Verdict, Violation, ensure};
+use crate::game::{Deed, RealTime, address};
+use crate::world::{Host, World};
+use crate::{Fault, Plan};
+
+/// A real-time actor that is deterministic, and one that isn't.
+const MATCH: u32 = 2;
+const FICKLE: u32 = 3;
+const WALLET: u32 = SAVED;
+
+/// Where each story begins with its real-time actor.
+const HOME: Host = 1;
+
+/// Sweeps are far apart, so that no actor catches up for being idle.
+fn plan(plan: &mut Plan) {
+    plan.real_time = RealTime(1 << MATCH | 1 << FICKLE);
+    plan.config.sleep_after = Duration::from_secs(30);
+}
+
+fn tell(story: fn(&mut World) -> Verdict) {
+    tell_with(plan, story);
+}
+
+impl World {
+    fn sit_at_home(&mut self, actor: u32) -> Result<Seat, Violation> {
+        self.place(actor, HOME)?;
+        self.sit(actor)
+    }
+
+    fn answers(&self, seat: Seat) -> usize {
+        self.log_of(seat).heard.iter().filter(|it| matches!(it, Heard::Answer { .. })).count()
+    }
+
+    fn rewinds(&self, seat: Seat) -> usize {
+        self.log_of(seat).rewinds()
+    }
+
+    /// Asks, and runs until the answer has come, which the next save is yet to cover.
+    fn be_shown(&mut self, seat: Seat, deed: Deed) -> Verdict {
+        let before = self.answers(seat);
+        self.send_from(seat, deed)?;
+        self.until("the answer", |world| world.answers(seat) > before)?;
+        ensure!(!self.is_answered(seat), Rewinds, "the answer came with its acknowledgement");
+        Ok(())
+    }
+
+    /// Asks so often that the actor always has unsaved turns.
+    fn keep_asking(&mut self, seat: Seat, span: Micros) -> Verdict {
+        for _ in 0..span / (5 * MILLISECOND) {
+            self.send_from(seat, Deed::Push)?;
+            self.run_for(5 * MILLISECOND)?;
+        }
+        Ok(())
+    }
+
+    fn until_acknowledged(&mut self, seat: Seat) -> Verdict {
+        self.until("the acknowledgement", |world| world.is_answered(seat))
+    }
+
+    fn turns_of(&self, actor: u32, is_wanted: fn(&Input) -> bool) -> usize {
+        self.history().count_turns(|turn| turn.actor == address(actor) && is_wanted(&turn.input))
+    }
+}
+
+fn is_letter(input: &Input) -> bool {
+    matches!(input, Input::Letter { .. })
+}
+
+#[test]
+fn a_match_answers_without_its_log_and_acknowledges_only_with_it() {
+    tell(|world| {
+        world.place(MATCH, HOME)?;
+        let seat = world.sit_at(HOME, MATCH)?;
+        world.mute(HOME, 450 * MILLISECOND);
+        world.be_shown(seat, Deed::Push)?;
+        world.run_for(400 * MILLISECOND)?;
+        ensure!(!world.is_answered(seat), NothingLost, "it acknowledged what no replica has");
+        world.until_acknowledged(seat)
+    });
+}
+
+#[test]
+fn a_match_is_saved_soon_though_nothing_more_happens() {
+    tell(|world| {
+        let seat = world.sit_at_home(MATCH)?;
+        world.be_shown(seat, Deed::Nothing)?;
+        world.run_for(300 * MILLISECOND)?;
+        ensure!(world.is_answered(seat), Progress, "the save is overdue");
+        Ok(())
+    });
+}
+
+#[test]
+fn an_ask_that_a_crash_takes_back_is_answered_again_behind_the_rewind() {
+    // The rewind then comes only when it is asked for, and the ask has run again by then.
+    let adjust = |it: &mut Plan| {
+        plan(it);
+        it.config.tuning.credit.free_resend_bytes = 0;
+    };
+    tell_with(adjust, |world| {
+        let seat = world.sit_at_home(MATCH)?;
+        world.be_shown(seat, Deed::Nothing)?;
+        world.power_off(HOME)?;
+
+        world.until("the second answer", |world| world.answers(seat) == 3)?;
+        let heard = &world.log_of(seat).heard[1..];
+        let is_right = matches!(heard, [first, Heard::Rewound { .. }, second] if first != second);
+        ensure!(is_right, Rewinds, "it heard {heard:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_timer_goes_back_with_the_state_and_fires_again() {
+    tell(|world| {
+        let firings = |world: &World| world.turns_of(MATCH, |it| matches!(it, Input::Timer(_)));
+        let seat = world.sit_at_home(MATCH)?;
+        world.ask(seat, Deed::Timer { ms: 1000, repeats: false })?;
+        world.until("the timer", |world| firings(world) == 1)?;
+        world.run_for(50 * MILLISECOND)?;
+        world.power_off(HOME)?;
+        world.until("its second firing", |world| firings(world) == 2)
+    });
+}
+
+/// With some seeds the wallet's node has no replica of the match's log, which then commits nothing.
+#[test]
+fn a_match_that_dies_as_it_gives_loot_gives_it_once() {
+    tell(|world| {
+        world.place(WALLET, 0)?;
+        let seat = world.sit_at_home(MATCH)?;
+        (2..5).for_each(|other| world.cut(HOME, other, SECOND));
+        world.send_from(seat, Deed::Tell(WALLET, Deed::Nothing.into()))?;
+        world.run_for(100 * MILLISECOND)?;
+        world.power_off(HOME)?;
+
+        world.until_acknowledged(seat)?;
+        world.run_for(SECOND)?;
+        let loot = world.turns_of(WALLET, is_letter);
+        ensure!(loot == 1, OnceInOrder, "the wallet got it {loot} times");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_match_that_dies_just_after_a_letter_has_run_does_not_lose_it() {
+    tell(|world| {
+        world.place(WALLET, 0)?;
+        world.sit_at_home(MATCH)?;
+        let payer = world.sit_at(0, WALLET)?;
+        world.send_from(payer, Deed::Tell(MATCH, Deed::Nothing.into()))?;
+        world.until("the letter", |world| world.turns_of(MATCH, is_letter) == 1)?;
+        world.run_for(50 * MILLISECOND)?;
+        world.power_off(HOME)
+    });
+}
+
+#[test]
+fn no_move_or_drain_rewinds_a_busy_match() {
+    let adjust = |it: &mut Plan| {
+        plan(it);
+        it.faults = vec![Fault::Move];
+    };
+    tell_with(adjust, |world| {
+        let seat = world.sit_at_home(MATCH)?;
+        world.be_shown(seat, Deed::Push)?;
+        world.order_move(MATCH, 2)?;
+        world.keep_asking(seat, SECOND)?;
+        assert_eq!(world.owner(MATCH)?, 2);
+        world.drain(2);
+        while !world.machines[2].retired {
+            world.keep_asking(seat, SECOND / 10)?;
+        }
+        world.until_acknowledged(seat)?;
+        assert_eq!(world.rewinds(seat), 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn no_clean_stop_rewinds_a_busy_match() {
+    tell(|world| {
+        let seat = world.sit_at_home(MATCH)?;
+        world.be_shown(seat, Deed::Push)?;
+        world.stop_cleanly(HOME);
+        world.keep_asking(seat, SECOND)?;
+        world.until_acknowledged(seat)?;
+        assert_eq!((world.totals.covered["clean stops"], world.rewinds(seat)), (1, 0));
+        Ok(())
+    });
+}
+
+#[test]
+fn no_crash_rewinds_a_match_that_has_been_idle() {
+    tell(|world| {
+        let seat = world.sit_at_home(MATCH)?;
+        world.run_for(16 * SECOND)?;
+        world.power_off(HOME)?;
+        world.ask(seat, Deed::Nothing)?;
+        ensure!(world.rewinds(seat) == 0, Rewinds, "it went back for nothing");
+        Ok(())
+    });
+}
+
+/// The old owner goes on showing turns while its lease lasts, and those arrive late.
+#[test]
+fn nothing_of_an_owner_that_was_given_up_reaches_a_client_after_the_rewind() {
+    tell(|world| {
+        let seat = world.sit_at_home(MATCH)?;
+        world.keep_asking(seat, SECOND / 10)?;
+        world.machines[HOME].paused_until = world.now() + 4 * SECOND;
+        world.keep_asking(seat, 6 * SECOND)?;
+        world.until_acknowledged(seat)?;
+        assert_eq!(world.rewinds(seat), 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_plain_client_gets_what_the_save_has_for_it_and_is_then_closed() {
+    tell(|world| {
+        world.place(MATCH, HOME)?;
+        let seat = world.sit_at(0, MATCH)?;
+        world.delay_packets(HOME, 0, SECOND);
+        world.send_from(seat, Deed::Nothing)?;
+        world.run_for(400 * MILLISECOND)?;
+        world.power_off(HOME)?;
+
+        world.until("the close", |world| world.closing_code(seat) == Some(Code::Expired))?;
+        let has_all = world.answers(seat) == 2 && world.is_answered(seat);
+        ensure!(has_all, NothingLost, "it has only {:?}", world.log_of(seat));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_turn_that_panics_or_hangs_takes_back_no_other() {
+    tell(|world| {
+        let seat = world.sit_at_home(MATCH)?;
+        for flaw in [Deed::Panic, Deed::Hang] {
+            world.be_shown(seat, Deed::Push)?;
+            world.ask(seat, flaw)?;
+            world.ask(seat, Deed::Nothing)?;
+        }
+        assert_eq!((world.log_of(seat).failed.len(), world.rewinds(seat)), (2, 0));
+        Ok(())
+    });
+}
+
+#[test]
+fn turns_that_cannot_be_replayed_are_taken_back_and_the_next_panic_only_fails() {
+    tell(|world| {
+        let seat = world.sit_at_home(FICKLE)?;
+        world.keep_asking(seat, SECOND / 10)?;
+        world.ask(seat, Deed::Panic)?;
+        assert_eq!(world.rewinds(seat), 1);
+
+        world.keep_asking(seat, SECOND / 10)?;
+        world.ask(seat, Deed::Panic)?;
+        ensure!(world.rewinds(seat) == 1, Rewinds, "it went back again");
+        Ok(())
+    });
+}
