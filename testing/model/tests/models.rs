@@ -4,6 +4,7 @@
 
 use decant_model::garbage::{self, Garbage};
 use decant_model::handoff::{self, Handoff};
+use decant_model::rewinds::{self, Rewinds};
 use decant_model::sealing::{self, Sealing};
 use decant_model::sockets::{self, Sockets};
 use decant_model::{Counterexample, PROGRESS, check};
@@ -12,6 +13,8 @@ const ONE_MOVE: Handoff =
     Handoff { nodes: 3, moves: 1, deaths: 2, turns: 2, reshapes: 0, flaw: None };
 const TWO_MOVES: Handoff = Handoff { moves: 2, deaths: 1, turns: 1, ..ONE_MOVE };
 const RESHAPED: Handoff = Handoff { deaths: 1, turns: 1, reshapes: 2, ..ONE_MOVE };
+const TWO_REWINDS: Rewinds = Rewinds { asks: 2, deaths: 2, moves: 0, flaw: None };
+const REWIND_AND_MOVE: Rewinds = Rewinds { deaths: 1, moves: 1, ..TWO_REWINDS };
 const LOST: &str = "nothing acknowledged is lost";
 
 #[track_caller]
@@ -115,5 +118,31 @@ fn the_collector_needs_each_of_its_rules() {
     ] {
         let model = Garbage { moves: 1, deaths: 1, flaw: Some(flaw) };
         breaks(flaw, "nothing that is needed is deleted", check(model));
+    }
+}
+
+#[test]
+fn a_rewind_takes_back_only_what_was_shown() {
+    holds("two rewinds", check(TWO_REWINDS));
+    holds("a rewind and a move", check(REWIND_AND_MOVE));
+}
+
+#[test]
+fn a_real_time_match_needs_each_of_its_rules() {
+    use rewinds::Flaw::*;
+    const MIXED: &str = "a client never mixes two histories";
+    const FINAL: &str = "an acknowledged answer is final";
+    for (flaw, promise) in [
+        (GiveUnsaved, "the wallet has no loot that was taken back"),
+        (ConfirmUnsaved, LOST),
+        (AcknowledgeUnsaved, FINAL),
+        (MoveUnsaved, MIXED),
+        (NoRewind, MIXED),
+        (NoSkip, MIXED),
+        (ShowUnsavedRewind, MIXED),
+        (AcknowledgeBeforeRewind, FINAL),
+    ] {
+        let size = if flaw == MoveUnsaved { REWIND_AND_MOVE } else { TWO_REWINDS };
+        breaks(flaw, promise, check(Rewinds { flaw: Some(flaw), ..size }));
     }
 }
