@@ -5,7 +5,8 @@
 //!
 //! Actors with an even number choose replay. The others are not deterministic, and each version of
 //! the game names its messages differently, so a handler that wrongly runs again gives itself away.
-//! A plan may make some actors of both sorts real-time instead.
+//! A plan may make some actors of both sorts real-time instead. A replay of one that isn't
+//! deterministic has an output too many.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -263,6 +264,9 @@ impl Instance for Actor {
             self.count_firing(timer, turn);
         }
         self.act(&deed, id, session, turn);
+        if !is_deterministic(turn.address) && self.witness.history().has_run(id) {
+            self.act(&Deed::Broadcast, id, session, turn);
+        }
         self.witness.history().ran(id, self.witness.node, || Record::new(parent, input, turn));
         let asked = matches!(call, Call::Message { ask: true, .. });
         Ok(asked.then(|| Note { stamp: Stamp::Turn(id, 0), deed: Deed::Nothing }.message().body))

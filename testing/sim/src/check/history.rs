@@ -159,12 +159,13 @@ impl History {
     }
 
     /// Checks that the handler may run, and gives the turn its id. `by_input` is the hash of all
-    /// that the turn can see, which is the id only if its kind promises determinism.
+    /// that the turn can see, which is the id only if it may run again.
     pub(crate) fn begin(&mut self, by_input: TurnId, actor: &Address, by: (NodeId, u32)) -> TurnId {
         if let Err(violation) = self.check_rerun(by_input, actor, by) {
             self.violation.get_or_insert(violation);
         }
-        let noise = if is_deterministic(actor) { 0 } else { self.turns.len() as u64 };
+        let may_rerun = is_deterministic(actor) || self.real_time.has(actor);
+        let noise = if may_rerun { 0 } else { self.turns.len() as u64 };
         TurnId(by_input.0 ^ noise)
     }
 
@@ -189,7 +190,7 @@ impl History {
 
     /// Notes a turn, unless it is a replay.
     pub(crate) fn ran(&mut self, id: TurnId, node: NodeId, record: impl FnOnce() -> Record) {
-        if self.turns.contains_key(&id) {
+        if self.has_run(id) {
             return;
         }
         let mut record = record();
@@ -263,6 +264,10 @@ impl History {
             ensure!(base == seen, NothingLost, "{actor} forked: {id:?} and {seen:?} were seen");
         }
         Ok(())
+    }
+
+    pub(crate) fn has_run(&self, id: TurnId) -> bool {
+        self.turns.contains_key(&id)
     }
 
     pub(crate) fn has_seen(&self, stamp: Stamp) -> bool {
