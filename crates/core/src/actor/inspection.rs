@@ -22,8 +22,8 @@ pub(crate) fn address_in(mut runtime: &[u8]) -> Result<Address, DataError> {
     Ok(take(&mut runtime)?)
 }
 
-/// The state that results from applying an image. A replayed actor's last turns run again for that,
-/// on a copy.
+/// The state that results from applying an image. The last turns of a replayed or a real-time actor
+/// run again for that, on a copy.
 pub(crate) fn inspect(
     setup: &Setup,
     worker: &mut dyn Worker,

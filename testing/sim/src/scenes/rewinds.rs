@@ -269,3 +269,15 @@ fn turns_that_cannot_be_replayed_are_taken_back_and_the_next_panic_only_fails() 
         Ok(())
     });
 }
+
+#[test]
+fn an_operator_is_shown_the_unsaved_turns_too() {
+    tell(|world| {
+        let seat = world.sit_at_home(MATCH)?;
+        world.keep_asking(seat, SECOND / 10)?;
+        world.be_shown(seat, Deed::Timer { ms: 1000, repeats: false })?;
+        let timers = world.show(address(MATCH))?.and_then(|it| it.contents).map(|it| it.timers);
+        ensure!(timers == Some(1), Contract, "it is shown with {timers:?} timers");
+        Ok(())
+    });
+}

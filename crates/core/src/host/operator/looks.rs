@@ -150,7 +150,10 @@ impl Host {
         look.step = match (self.actors.get_mut(look.id), self.storage.catalog().get(look.id)) {
             (Some(slot), _) if slot.is_lost() => self.details(summary, None),
             (Some(slot), _) => match slot.image.contents() {
-                Some(image) => self.read(cx, look.ticket, summary, image),
+                Some((snapshot, mut entries)) => {
+                    entries.push(slot.unsaved.clone().unwrap_or_default().into());
+                    self.read(cx, look.ticket, summary, (snapshot, entries))
+                }
                 // It is waking.
                 None => return,
             },
