@@ -218,7 +218,8 @@ impl Session {
 
     /// Closes the session, and drops what the client hasn't read.
     pub(super) fn abandon(&mut self, feed: &Feed, why: Failure, out: &mut Vec<Outgoing>) {
-        (self.unread, self.closed) = (Unread::none(), None);
+        self.unread.abandon();
+        self.closed = None;
         self.close(feed, why, out);
     }
 

@@ -53,9 +53,15 @@ impl Unread {
         Self::at(feed.end(), (!subscribed).then(|| feed.end()))
     }
 
-    /// A session with nothing unread, which receives no broadcasts.
-    pub(super) fn none() -> Self {
-        Self::at(0, Some(0))
+    /// Drops all that is unread, and receives no more broadcasts. Only the rewinds stay, or the client
+    /// would take the acknowledgement of the close for one of the answers that it has.
+    pub(super) fn abandon(&mut self) {
+        let own = std::mem::replace(self, Self::at(0, Some(0))).own;
+        for Own { after, lasting } in own {
+            let Some(rewind @ Delivery::Rewound { .. }) = lasting else { continue };
+            self.own_bytes += delivery_weight(&rewind);
+            self.own.push_back(Own { after: Place { cursor: 0, ..after }, lasting: Some(rewind) });
+        }
     }
 
     fn at(cursor: u64, until: Option<u64>) -> Self {

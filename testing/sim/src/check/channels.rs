@@ -19,6 +19,13 @@ pub(crate) enum Heard {
     Rewound { ran: u64 },
 }
 
+impl Heard {
+    /// The message that this answers.
+    pub(crate) fn ask(&self) -> Option<u64> {
+        if let Self::Answer { to, .. } = self { Some(*to) } else { None }
+    }
+}
+
 /// One channel, as its client saw it.
 #[derive(Debug)]
 pub(crate) struct ChannelLog {
@@ -183,8 +190,10 @@ fn check_stay(channel: &ChannelLog, heard: &[Heard], stay: &Stay, at_rest: bool)
     let due: Vec<_> = stay.due.iter().copied().filter(|it| !was_replaced(it)).collect();
     // A client that leaves gives up what it hasn't read, but its library first waits for the answers.
     same_order(format_args!("deliveries of {channel}"), &due, heard, ended)?;
-    let unanswered = due[heard.len()..].iter().find(|it| matches!(it, Heard::Answer { .. }));
+    // It doesn't wait for a second one, after a rewind.
+    let had_answer = |ask| channel.heard.iter().any(|it| it.ask() == Some(ask));
+    let unanswered = due[heard.len()..].iter().filter_map(Heard::ask).find(|it| !had_answer(*it));
     let has_waited = channel.session.is_some() && channel.closed == Some(Code::Left);
-    ensure!(!has_waited || unanswered.is_none(), NothingLost, "{channel} lacks {unanswered:?}");
+    ensure!(!has_waited || unanswered.is_none(), NothingLost, "{channel} left {unanswered:?} open");
     Ok(())
 }

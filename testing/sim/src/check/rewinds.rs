@@ -84,14 +84,14 @@ pub(super) fn lasting(
             _ => {
                 let before = taken_back;
                 ensure!(before.is_none(), Rewinds, "{channel} got {heard:?} after lost {before:?}");
-                answered = if let Heard::Answer { to, .. } = heard { to } else { answered };
+                answered = heard.ask().unwrap_or(answered);
                 lasting.push(heard);
             }
         }
     }
     if at_rest && taken_back.is_some() {
-        // Only a client that has gone, or was sent away, may have missed the news.
-        let is_told_all = channel.closed == Some(Code::Ended);
+        // Only a client that has lost its connection or its session may have missed the news.
+        let is_told_all = matches!(channel.closed, Some(Code::Ended | Code::Left | Code::TooSlow));
         ensure!(!is_told_all, Rewinds, "{channel} never heard that {taken_back:?} was lost");
         history.excuses.check_one_more(channel)?;
     }

@@ -269,13 +269,9 @@ impl World {
             _ => false,
         };
         ensure!(excused, Undisturbed, "p{number}'s {channel:?} was closed: {why}");
-        let log = &self.players.logs[index];
         if tells_of_a_rewind(why) {
             self.totals.count("plain clients closed by a rewind", 1);
             self.on_rewind(number, channel, ack)?;
-        } else if self.plan.real_time.has(&log.actor) && why.code != Code::Ended {
-            // It gives up what it hasn't read, and the news of a rewind may be among that.
-            self.forget_what_was_shown(number, channel, log.acknowledged);
         }
         self.on_ack(number, channel, ack)?;
         self.players.all[number].channels.remove(&channel);

@@ -27,23 +27,12 @@ impl World {
         ensure!(ack <= ran, Rewinds, "{log} went back to {ran}, after an ack of {ack}");
         self.totals.count("rewinds that clients heard of", 1);
         self.settle_answers(number, channel, ran)?;
-        let taken_back = self.forget_what_was_shown(number, channel, ran);
-        self.totals.count("answers taken back", taken_back);
-        let log = &mut self.players.logs[index];
-        log.heard.push(Heard::Rewound { ran: log.base + ran });
-        Ok(())
-    }
-
-    /// Forgets how the messages after this one came out. Returns how many had answers.
-    pub(super) fn forget_what_was_shown(
-        &mut self,
-        number: usize,
-        channel: Channel,
-        after: u64,
-    ) -> u64 {
         let open = self.players.all[number].channels.get_mut(&channel).expect("it is open");
-        let log = &mut self.players.logs[open.log];
-        log.failed.retain(|it| *it <= log.base + after);
-        open.unsettled.drain(..).count() as u64
+        self.totals.count("answers taken back", open.unsettled.drain(..).count() as u64);
+        let log = &mut self.players.logs[index];
+        let ran = log.base + ran;
+        log.failed.retain(|it| *it <= ran);
+        log.heard.push(Heard::Rewound { ran });
+        Ok(())
     }
 }

@@ -36,7 +36,7 @@ impl World {
     }
 
     fn answers(&self, seat: Seat) -> usize {
-        self.log_of(seat).heard.iter().filter(|it| matches!(it, Heard::Answer { .. })).count()
+        self.log_of(seat).heard.iter().filter_map(Heard::ask).count()
     }
 
     fn rewinds(&self, seat: Seat) -> usize {
@@ -159,7 +159,11 @@ fn a_match_that_dies_just_after_a_letter_has_run_does_not_lose_it() {
         world.send_from(payer, Deed::Tell(MATCH, Deed::Nothing.into()))?;
         world.until("the letter", |world| world.turns_of(MATCH, is_letter) == 1)?;
         world.run_for(50 * MILLISECOND)?;
-        world.power_off(HOME)
+        world.power_off(HOME)?;
+
+        // Behind the next letter, it is too late for the first.
+        world.send_from(payer, Deed::Tell(MATCH, Deed::Nothing.into()))?;
+        world.until("the next letter", |world| world.turns_of(MATCH, is_letter) == 2)
     });
 }
 
@@ -278,6 +282,26 @@ fn an_operator_is_shown_the_unsaved_turns_too() {
         world.be_shown(seat, Deed::Timer { ms: 1000, repeats: false })?;
         let timers = world.show(address(MATCH))?.and_then(|it| it.contents).map(|it| it.timers);
         ensure!(timers == Some(1), Contract, "it is shown with {timers:?} timers");
+        Ok(())
+    });
+}
+
+/// Its messages run again before it has asked for the rewind, and their answers are too many.
+#[test]
+fn a_client_that_is_closed_as_too_slow_first_hears_of_the_rewind() {
+    let adjust = |it: &mut Plan| {
+        plan(it);
+        it.config.session_backlog_bytes = 2 << 10;
+        it.config.tuning.credit.free_resend_bytes = 0;
+    };
+    tell_with(adjust, |world| {
+        let seat = world.sit_at_home(MATCH)?;
+        world.be_shown(seat, Deed::Nothing)?;
+        world.power_off(HOME)?;
+        (0..40).try_for_each(|_| world.send_from(seat, Deed::Push))?;
+
+        world.until("the close", |world| world.closing_code(seat) == Some(Code::TooSlow))?;
+        ensure!(world.rewinds(seat) == 1, Rewinds, "it has only {:?}", world.log_of(seat).heard);
         Ok(())
     });
 }
