@@ -77,6 +77,7 @@ impl Node {
             Command::Uncordon if self.proof.has_failed() => return Err(Refusal::OtherStore),
             Command::Uncordon => {
                 self.checkup.keep();
+                self.cancel_drain_orders();
                 self.cancel_drain();
             }
             Command::Move { actor, to, hold_ms } => {

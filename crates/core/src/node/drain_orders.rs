@@ -55,6 +55,14 @@ impl Node {
         self.reload_for_drain_orders();
     }
 
+    /// Answers the orders that wait for a newer view, which would else begin a drain after its cancel.
+    pub(super) fn cancel_drain_orders(&mut self) {
+        for Order { ticket, .. } in std::mem::take(&mut self.drain_orders.unanswered) {
+            let refusal = Drain::refusal(&self.cx, self.host.awake_count());
+            self.cx.act(Action::Reply(ticket, refusal.map_or(Ok(Reply::Done), Err)));
+        }
+    }
+
     fn reload_for_drain_orders(&mut self) {
         let Self { cx, drain_orders: DrainOrders { unanswered, next_reload }, .. } = self;
         if unanswered.iter().any(|order| order.snapshots.is_none()) && cx.is_past(*next_reload) {

@@ -153,6 +153,24 @@ fn a_drain_is_not_refused_for_want_of_a_node_that_is_ready_already() {
     );
 }
 
+#[test]
+fn a_drain_that_is_cancelled_while_its_order_waits_for_a_newer_view_never_begins() {
+    tell_with(
+        |plan| plan.nodes = 3,
+        |world| {
+            world.machines[1].watch_lags_until = world.now() + SECOND;
+            let new = world.add_machine();
+            world.start(new);
+            world.order_drain(1, Command::Drain);
+            world.run_for(SECOND / 2)?;
+            world.order(1, Command::Uncordon);
+            world.run_for(2 * SECOND)?;
+            ensure!(world.status(1)?.drain.is_none(), Undisturbed, "it drains all the same");
+            Ok(())
+        },
+    );
+}
+
 fn behind_a_balancer(plan: &mut Plan) {
     plan.config.balancer = Some(Balancer { url: BALANCER.into(), notice: Duration::from_secs(20) });
 }
