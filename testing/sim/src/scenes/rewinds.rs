@@ -214,6 +214,25 @@ fn no_crash_rewinds_a_match_that_has_been_idle() {
     });
 }
 
+/// With some seeds the clients' node has no replica of the match's log, which then commits nothing.
+#[test]
+fn a_match_shows_nothing_early_until_its_log_says_that_it_runs_ahead() {
+    tell(|world| {
+        world.place(MATCH, HOME)?;
+        let (first, second) = (world.sit_at(0, MATCH)?, world.sit_at(0, MATCH)?);
+        world.run_for(16 * SECOND)?;
+        (2..5).for_each(|other| world.cut(HOME, other, SECOND));
+        for seat in [first, second] {
+            world.send_from(seat, Deed::Nothing)?;
+            world.run_for(20 * MILLISECOND)?;
+        }
+        world.power_off(HOME)?;
+        world.until("the end of the ask", |world| {
+            world.is_answered(second) || world.closing_code(second).is_some()
+        })
+    });
+}
+
 /// The old owner goes on showing turns while its lease lasts, and those arrive late.
 #[test]
 fn nothing_of_an_owner_that_was_given_up_reaches_a_client_after_the_rewind() {
@@ -265,7 +284,7 @@ fn turns_that_cannot_be_replayed_are_taken_back_and_the_next_panic_only_fails() 
         let seat = world.sit_at_home(FICKLE)?;
         world.keep_asking(seat, SECOND / 10)?;
         world.ask(seat, Deed::Panic)?;
-        assert_eq!(world.rewinds(seat), 1);
+        ensure!(world.rewinds(seat) == 1, Rewinds, "it went back {} times", world.rewinds(seat));
 
         world.keep_asking(seat, SECOND / 10)?;
         world.ask(seat, Deed::Panic)?;
