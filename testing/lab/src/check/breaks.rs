@@ -56,9 +56,13 @@ impl Excuse {
         met.map(|(_, until)| *until).fold(self.until, Time::max)
     }
 
+    /// Such a node still reaches its clients and its peers, so it must keep every connection and turn.
+    pub(super) fn is_harmless(&self) -> bool {
+        self.cut == Some(Cut::Directory)
+    }
+
     fn covers(&self, broken: &Break, outages: &[(Time, Time)]) -> bool {
-        // Such a node still reaches its clients and its peers, so it must keep every connection.
-        if self.cut == Some(Cut::Directory) {
+        if self.is_harmless() {
             return false;
         }
         let mut moves = self.doors.iter().filter(|door| door.url == broken.door).peekable();

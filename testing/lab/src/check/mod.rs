@@ -4,7 +4,9 @@ mod breaks;
 mod conversation;
 mod deaths;
 mod owners;
+mod rewinds;
 mod sequence;
+mod shown;
 mod summaries;
 
 use std::{collections::BTreeMap, fmt};
@@ -16,6 +18,7 @@ pub(crate) use self::{
     conversation::Conversation,
     deaths::{Harm, Incarnations},
     owners::Owners,
+    rewinds::{Crashes, Rewind},
     sequence::Sequence,
     summaries::{Plays, judge_summaries},
 };
@@ -36,11 +39,12 @@ pub enum Check {
     StateErrors,
     TimerErrors,
     OwnerErrors,
+    RewindErrors,
     Reconnects,
 }
 
 impl Check {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 10] = [
         Self::Lost,
         Self::Duplicated,
         Self::Reordered,
@@ -49,6 +53,7 @@ impl Check {
         Self::StateErrors,
         Self::TimerErrors,
         Self::OwnerErrors,
+        Self::RewindErrors,
         Self::Reconnects,
     ];
 }

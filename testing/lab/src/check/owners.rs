@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Check, Findings};
+use super::{Check, Crashes, Findings};
 use crate::game::{Key, Stamp};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -43,11 +43,14 @@ impl Owners {
     }
 
     /// Each generation must have one node, and only turns that come after all of the one before.
-    pub(crate) fn judge(self, findings: &mut Findings) {
+    /// Only a crash of a real-time actor takes turns back.
+    pub(crate) fn judge(self, crashes: &Crashes, findings: &mut Findings) {
         for (actor, mut reigns) in self.0 {
             reigns.sort();
             for (old, new) in reigns.iter().zip(&reigns[1..]) {
-                let clash = old.generation == new.generation || old.last_turn >= new.first_turn;
+                let overlaps = old.last_turn >= new.first_turn
+                    && !crashes.ended(actor, old.node, old.generation);
+                let clash = old.generation == new.generation || overlaps;
                 findings.count(Check::OwnerErrors, clash.into(), || {
                     format!("{actor:?}: {old:?}, {new:?}")
                 });

@@ -29,6 +29,11 @@ impl Sequence {
         }
     }
 
+    /// Those between the last and this one don't exist.
+    pub(crate) fn skip_to(&mut self, number: u64) {
+        self.last = self.last.map(|last| last.max(number.saturating_sub(1)));
+    }
+
     /// All up to this number should be here by now.
     pub(crate) fn reach(&mut self, number: u64) {
         /// Keeps a garbled number from using up the memory.

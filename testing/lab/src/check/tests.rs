@@ -1,6 +1,8 @@
 //! The checker has teeth: the lab's real actors play a round, an error is planted on the way in, on
 //! the way out or in an actor, and exactly the right counts must rise.
 
+mod rewinds;
+
 use std::time::Duration;
 
 use decant::{Client, Game};
@@ -52,11 +54,11 @@ fn game() -> Game {
     with_test_actors(Game::new(1))
 }
 
-fn seeded<const IS_ROOM: bool>(
+fn seeded<const KIND: u8>(
     actor: Key,
     population: &Population,
     world: &mut World,
-) -> Session<TestActor<IS_ROOM>> {
+) -> Session<TestActor<KIND>> {
     let client =
         Client { subject: "c".into(), backend: true, subscribed: true, ..Client::default() };
     let session = world.join_as(&actor.actor(), client).unwrap();
@@ -126,6 +128,7 @@ impl Round {
         }
         shouts.iter().for_each(|shout| self.conversation.hear(shout, &mut self.findings));
         let farewell = self.world.ask(room, Goodbye { client: CLIENT }).unwrap();
+        self.conversation.count(&farewell, &mut self.findings);
         self.conversation.close(self.ack, Some(farewell), &mut self.findings);
         self.world.ask(room, Stop { now: true }).unwrap();
         let inspect = Inspect { end: false };
@@ -138,7 +141,7 @@ impl Round {
         let plays =
             [Plays { from: CLIENT, to: ROOM, count: 4, via: self.via_player.then_some(CLIENT) }];
         self.findings.merge(judge_summaries(&self.population, &plays, &summaries));
-        owners.judge(&mut self.findings);
+        owners.judge(&Crashes::default(), &mut self.findings);
         self.findings.errors.into_iter().filter(|(_, errors)| *errors > 0).collect()
     }
 }

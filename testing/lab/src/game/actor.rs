@@ -12,15 +12,17 @@ use super::{
     messages::*,
     timer::{Reporters, Timer},
 };
-use crate::clock::Time;
+use crate::clock::{self, Time};
 
 /// A client's own actor, or one of a block of players.
-pub(crate) type Player = TestActor<false>;
+pub(crate) type Player = TestActor<{ Kind::Player as u8 }>;
 /// A room or a lobby.
-pub(crate) type Room = TestActor<true>;
+pub(crate) type Room = TestActor<{ Kind::Room as u8 }>;
+/// One of a block whose mode is real-time.
+pub(crate) type Match = TestActor<{ Kind::Match as u8 }>;
 
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct TestActor<const IS_ROOM: bool> {
+pub(crate) struct TestActor<const KIND: u8> {
     pub(super) traits: Traits,
     payload: Payload,
     turns: u64,
@@ -31,6 +33,8 @@ pub(crate) struct TestActor<const IS_ROOM: bool> {
     pub(super) timer: Option<Box<Timer>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) reporters: Option<Box<Reporters>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    homes: Vec<Home>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -39,9 +43,10 @@ struct Member {
     runs: u64,
 }
 
-impl<const IS_ROOM: bool> Actor for TestActor<IS_ROOM> {
-    const KIND: &str = if IS_ROOM { "test-room" } else { "test-player" };
-    const REPLAY: bool = IS_ROOM;
+impl<const KIND: u8> Actor for TestActor<KIND> {
+    const KIND: &str = ["test-player", "test-room", "test-match"][KIND as usize];
+    const REPLAY: bool = KIND == Kind::Room as u8;
+    const REAL_TIME: bool = KIND == Kind::Match as u8;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Seed>().public::<Inspect>().public::<Enter>().public::<Goodbye>();
@@ -51,11 +56,23 @@ impl<const IS_ROOM: bool> Actor for TestActor<IS_ROOM> {
     }
 }
 
-impl<const IS_ROOM: bool> TestActor<IS_ROOM> {
+impl<const KIND: u8> TestActor<KIND> {
     fn stamp(&mut self, cx: &Context<Self>) -> Stamp {
         self.turns += 1;
         let node = cx.node().trim_start_matches('n').parse().unwrap_or(0);
+        if Self::REAL_TIME {
+            self.note_home(node, cx.generation());
+        }
         Stamp { actor: self.traits.key, node, generation: cx.generation(), turn: self.turns }
+    }
+
+    /// It reads the lab's clock and not the turn's, since the lab's faults are timed by that.
+    fn note_home(&mut self, node: u32, generation: u64) {
+        let now = clock::now();
+        match self.homes.last_mut() {
+            Some(home) if home.generation == generation => home.until = now,
+            _ => self.homes.push(Home { node, generation, from: now, until: now }),
+        }
     }
 
     /// What every turn of the workload does.
@@ -85,7 +102,7 @@ impl<const IS_ROOM: bool> TestActor<IS_ROOM> {
     }
 }
 
-impl<const IS_ROOM: bool> Handle<Seed> for TestActor<IS_ROOM> {
+impl<const KIND: u8> Handle<Seed> for TestActor<KIND> {
     fn handle(&mut self, seed: Seed, cx: &mut Context<Self>) -> Stamp {
         self.payload.append(seed.shape, &seed.bytes);
         if let Some(traits) = seed.traits {
@@ -96,27 +113,27 @@ impl<const IS_ROOM: bool> Handle<Seed> for TestActor<IS_ROOM> {
     }
 }
 
-impl<const IS_ROOM: bool> Handle<Ping> for TestActor<IS_ROOM> {
+impl<const KIND: u8> Handle<Ping> for TestActor<KIND> {
     fn handle(&mut self, _: Ping, cx: &mut Context<Self>) -> Stamp {
         self.stamp(cx)
     }
 }
 
-impl<const IS_ROOM: bool> Handle<Enter> for TestActor<IS_ROOM> {
+impl<const KIND: u8> Handle<Enter> for TestActor<KIND> {
     fn handle(&mut self, Enter { client }: Enter, cx: &mut Context<Self>) -> Count {
         self.members.insert(client, Member { session: cx.session(), runs: 0 });
         self.count(0, cx)
     }
 }
 
-impl<const IS_ROOM: bool> Handle<Goodbye> for TestActor<IS_ROOM> {
+impl<const KIND: u8> Handle<Goodbye> for TestActor<KIND> {
     fn handle(&mut self, Goodbye { client }: Goodbye, cx: &mut Context<Self>) -> Count {
         let runs = self.members.remove(&client).unwrap_or_default().runs;
         self.count(runs, cx)
     }
 }
 
-impl<const IS_ROOM: bool> Handle<Play> for TestActor<IS_ROOM> {
+impl<const KIND: u8> Handle<Play> for TestActor<KIND> {
     fn handle(&mut self, play: Play, cx: &mut Context<Self>) -> Played {
         let stamp = self.work(Mark::of_play(play.from, play.number, &play.payload), cx);
         if let Some(due) = play.shout {
@@ -128,14 +145,14 @@ impl<const IS_ROOM: bool> Handle<Play> for TestActor<IS_ROOM> {
     }
 }
 
-impl<const IS_ROOM: bool> Handle<Relay> for TestActor<IS_ROOM> {
+impl<const KIND: u8> Handle<Relay> for TestActor<KIND> {
     fn handle(&mut self, Relay { to, play }: Relay, cx: &mut Context<Self>) {
         let via = self.work(Mark::of_play(play.from, play.number, &play.payload), cx);
         tell(to, Relayed { via, play }, cx);
     }
 }
 
-impl<const IS_ROOM: bool> Handle<Relayed> for TestActor<IS_ROOM> {
+impl<const KIND: u8> Handle<Relayed> for TestActor<KIND> {
     fn handle(&mut self, Relayed { via, play }: Relayed, cx: &mut Context<Self>) {
         let played = Played { via: Some(via), ..self.handle(play, cx) };
         if let Some(session) = self.members[&played.to].session {
@@ -144,7 +161,7 @@ impl<const IS_ROOM: bool> Handle<Relayed> for TestActor<IS_ROOM> {
     }
 }
 
-impl<const IS_ROOM: bool> Handle<Inspect> for TestActor<IS_ROOM> {
+impl<const KIND: u8> Handle<Inspect> for TestActor<KIND> {
     fn handle(&mut self, Inspect { end }: Inspect, cx: &mut Context<Self>) -> Summary {
         if end {
             cx.end();
@@ -159,18 +176,22 @@ impl<const IS_ROOM: bool> Handle<Inspect> for TestActor<IS_ROOM> {
                 .map(|timer| timer.reports.clone())
                 .unwrap_or_default(),
             reports: self.reporters.as_ref().map(|reporters| reporters.all).unwrap_or_default(),
+            homes: self.homes.clone(),
         }
     }
 }
 
-/// Tells a test actor of either kind.
+/// Tells a test actor of any kind.
 pub(super) fn tell<M: Message>(to: Key, message: M, cx: &mut Context<impl Actor>)
 where
     Player: Handle<M>,
     Room: Handle<M>,
+    Match: Handle<M>,
 {
-    match to.kind() {
-        Kind::Player => cx.tell(&to.actor::<Player>(), message).expect("the receiver keeps up"),
-        Kind::Room => cx.tell(&to.actor::<Room>(), message).expect("the receiver keeps up"),
-    }
+    let told = match to.kind() {
+        Kind::Player => cx.tell(&to.actor::<Player>(), message),
+        Kind::Room => cx.tell(&to.actor::<Room>(), message),
+        Kind::Match => cx.tell(&to.actor::<Match>(), message),
+    };
+    told.expect("the receiver keeps up")
 }

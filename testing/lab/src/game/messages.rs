@@ -171,6 +171,17 @@ pub(crate) struct Summary {
     pub(crate) firings: Firings,
     pub(crate) reports_sent: Vec<(Key, u64)>,
     pub(crate) reports: Reports,
+    /// Where it has run, oldest first, if it is a real-time actor.
+    pub(crate) homes: Vec<Home>,
+}
+
+/// An actor's time on one node at one generation, from its first turn to the last that was kept.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Home {
+    pub(crate) node: u32,
+    pub(crate) generation: u64,
+    pub(crate) from: Time,
+    pub(crate) until: Time,
 }
 
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]

@@ -1,5 +1,5 @@
-//! The game that workloads run, on the public API alone. It has two kinds of actor, [`Player`] and
-//! [`Room`], and both are a [`TestActor`] with the same handlers. A lobby is a room.
+//! The game that workloads run, on the public API alone. It has three kinds of actor, [`Player`],
+//! [`Room`] and [`Match`], and each is a [`TestActor`] with the same handlers. A lobby is a room.
 //!
 //! A test actor only does as it is told and says what it did. The judging is in [`crate::check`].
 
@@ -14,7 +14,7 @@ use decant::{Actor, Address, Game, Ref};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
-    actor::{Player, Room, TestActor},
+    actor::{Match, Player, Room, TestActor},
     messages::*,
     payload::{Mark, Payload, Shape, checksum},
 };
@@ -25,11 +25,11 @@ use crate::workload::Size;
 const SEED_BYTES: usize = 3900 * payload::RECORD_BYTES;
 
 /// What a token must cover for a client to play.
-pub(crate) const ALL_ACTORS: [&str; 2] = ["test-player/*", "test-room/*"];
+pub(crate) const ALL_ACTORS: [&str; 3] = ["test-player/*", "test-room/*", "test-match/*"];
 
 /// Adds the workloads' actors to a game.
 pub(crate) fn with_test_actors(game: Game) -> Game {
-    game.actor::<Player>().actor::<Room>()
+    game.actor::<Player>().actor::<Room>().actor::<Match>()
 }
 
 /// Which kind of actor a key names.
@@ -39,6 +39,9 @@ pub(crate) enum Kind {
     Player,
     #[serde(alias = "lobby")]
     Room,
+    /// A workload chooses this by its mode alone.
+    #[serde(skip)]
+    Match,
 }
 
 /// Names an actor or a client: its kind, a slot in the population, and which life in that slot.
@@ -47,11 +50,17 @@ pub(crate) struct Key(pub(crate) u64);
 
 impl Key {
     const ROOM_BIT: u64 = 1 << 63;
+    const MATCH_BIT: u64 = 1 << 62;
+    const KIND_BITS: u64 = Self::ROOM_BIT | Self::MATCH_BIT;
 
-    /// `life` has 31 bits.
+    /// `life` has 30 bits.
     pub(crate) const fn new(kind: Kind, slot: u32, life: u32) -> Self {
-        let number = ((life as u64) << 32 | slot as u64) & !Self::ROOM_BIT;
-        Self(if matches!(kind, Kind::Room) { number | Self::ROOM_BIT } else { number })
+        let number = ((life as u64) << 32 | slot as u64) & !Self::KIND_BITS;
+        Self(match kind {
+            Kind::Player => number,
+            Kind::Room => number | Self::ROOM_BIT,
+            Kind::Match => number | Self::MATCH_BIT,
+        })
     }
 
     /// The first client in a slot, and the player that it brings.
@@ -60,7 +69,11 @@ impl Key {
     }
 
     pub(crate) fn kind(self) -> Kind {
-        if self.0 & Self::ROOM_BIT == 0 { Kind::Player } else { Kind::Room }
+        match self.0 & Self::KIND_BITS {
+            0 => Kind::Player,
+            Self::MATCH_BIT => Kind::Match,
+            _ => Kind::Room,
+        }
     }
 
     pub(crate) fn slot(self) -> u32 {
@@ -68,7 +81,7 @@ impl Key {
     }
 
     pub(crate) fn life(self) -> u32 {
-        ((self.0 & !Self::ROOM_BIT) >> 32) as u32
+        ((self.0 & !Self::KIND_BITS) >> 32) as u32
     }
 
     /// The one that replaces this.
@@ -85,6 +98,7 @@ impl Key {
         match self.kind() {
             Kind::Player => self.actor::<Player>().address().clone(),
             Kind::Room => self.actor::<Room>().address().clone(),
+            Kind::Match => self.actor::<Match>().address().clone(),
         }
     }
 }

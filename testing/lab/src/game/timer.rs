@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, time::Duration};
 use decant::{Actor, Context, Failure, Handle, HandleAnswer, TimerId};
 use serde::{Deserialize, Serialize};
 
-use super::{Key, Kind, Mark, Player, Room, TestActor, TimerTraits, actor::tell, messages::*};
+use super::{
+    Key, Kind, Mark, Match, Player, Room, TestActor, TimerTraits, actor::tell, messages::*,
+};
 use crate::{
     clock::{self, Time},
     workload::Size,
@@ -54,20 +56,18 @@ impl Timer {
         cx: &mut Context<impl HandleAnswer<LastReport, Then = ()>>,
     ) {
         if let Some((to, 1..)) = self.reports.last() {
-            match to.kind() {
-                Kind::Player => cx
-                    .ask(&to.actor::<Player>(), LastReport { from }, ())
-                    .expect("the receiver keeps up"),
-                Kind::Room => cx
-                    .ask(&to.actor::<Room>(), LastReport { from }, ())
-                    .expect("the receiver keeps up"),
-            }
+            let asked = match to.kind() {
+                Kind::Player => cx.ask(&to.actor::<Player>(), LastReport { from }, ()),
+                Kind::Room => cx.ask(&to.actor::<Room>(), LastReport { from }, ()),
+                Kind::Match => cx.ask(&to.actor::<Match>(), LastReport { from }, ()),
+            };
+            asked.expect("the receiver keeps up");
             self.unconfirmed += 1;
         }
     }
 }
 
-impl<const IS_ROOM: bool> Handle<Wind> for TestActor<IS_ROOM> {
+impl<const KIND: u8> Handle<Wind> for TestActor<KIND> {
     fn handle(&mut self, _: Wind, cx: &mut Context<Self>) {
         let Some(timer) = &mut self.timer else { return };
         timer.wound_at = Some(clock::of_wall(cx.now()));
@@ -75,7 +75,7 @@ impl<const IS_ROOM: bool> Handle<Wind> for TestActor<IS_ROOM> {
     }
 }
 
-impl<const IS_ROOM: bool> Handle<Tick> for TestActor<IS_ROOM> {
+impl<const KIND: u8> Handle<Tick> for TestActor<KIND> {
     fn handle(&mut self, _: Tick, cx: &mut Context<Self>) {
         let Some(timer) = &mut self.timer else { return };
         timer.firings.count += 1;
@@ -95,7 +95,7 @@ impl<const IS_ROOM: bool> Handle<Tick> for TestActor<IS_ROOM> {
     }
 }
 
-impl<const IS_ROOM: bool> Handle<Stop> for TestActor<IS_ROOM> {
+impl<const KIND: u8> Handle<Stop> for TestActor<KIND> {
     fn handle(&mut self, Stop { now }: Stop, cx: &mut Context<Self>) -> bool {
         let Some(timer) = &mut self.timer else { return true };
         let due = timer.firings_due(cx);
@@ -108,7 +108,7 @@ impl<const IS_ROOM: bool> Handle<Stop> for TestActor<IS_ROOM> {
     }
 }
 
-impl<const IS_ROOM: bool> Handle<ReportTo> for TestActor<IS_ROOM> {
+impl<const KIND: u8> Handle<ReportTo> for TestActor<KIND> {
     fn handle(&mut self, ReportTo(to): ReportTo, cx: &mut Context<Self>) -> bool {
         let Some(timer) = &mut self.timer else { return true };
         if timer.reports.last().is_none_or(|(current, _)| *current != to) {
@@ -119,7 +119,7 @@ impl<const IS_ROOM: bool> Handle<ReportTo> for TestActor<IS_ROOM> {
     }
 }
 
-impl<const IS_ROOM: bool> Handle<Report> for TestActor<IS_ROOM> {
+impl<const KIND: u8> Handle<Report> for TestActor<KIND> {
     fn handle(&mut self, Report { from, to, number }: Report, cx: &mut Context<Self>) {
         self.work(Mark::of_report(from, number), cx);
         let reporters = self.reporters.get_or_insert_default();
@@ -131,13 +131,13 @@ impl<const IS_ROOM: bool> Handle<Report> for TestActor<IS_ROOM> {
     }
 }
 
-impl<const IS_ROOM: bool> Handle<LastReport> for TestActor<IS_ROOM> {
+impl<const KIND: u8> Handle<LastReport> for TestActor<KIND> {
     fn handle(&mut self, LastReport { from }: LastReport, _: &mut Context<Self>) {
         self.reporters.get_or_insert_default().each.remove(&from);
     }
 }
 
-impl<const IS_ROOM: bool> HandleAnswer<LastReport> for TestActor<IS_ROOM> {
+impl<const KIND: u8> HandleAnswer<LastReport> for TestActor<KIND> {
     type Then = ();
 
     fn handle_answer(&mut self, _: Result<(), Failure>, (): (), _: &mut Context<Self>) {

@@ -4,7 +4,7 @@
 use std::{net::Ipv4Addr, sync::Arc, time::Instant};
 
 use decant_client::session::{Cause, Event, Link, Session};
-use decant_wire::{Channel, DoorFrame, binary};
+use decant_wire::{Channel, Delivery, DoorFrame, binary};
 use mio::{Registry, Token, net::TcpStream};
 use rustls::ClientConfig;
 
@@ -274,15 +274,19 @@ impl Client {
 }
 
 impl Connection {
-    /// On one connection, a channel's deliveries must have neither a gap nor a repeat.
+    /// On one connection, a channel's deliveries must have neither a gap nor a repeat. Only a
+    /// rewind leaves numbers out.
     fn check(&mut self, frame: &DoorFrame, findings: &mut Findings) {
         let what = || "the deliveries on one connection".to_owned();
         let place_of = |wanted| self.deliveries.iter().position(|(channel, _)| channel == wanted);
         match frame {
-            DoorFrame::Deliver { channel, seq, .. } => {
+            DoorFrame::Deliver { channel, seq, delivery, .. } => {
                 let place = place_of(channel).unwrap_or(self.deliveries.len());
                 if place == self.deliveries.len() {
                     self.deliveries.push((*channel, Sequence::default()));
+                }
+                if let Delivery::Rewound { .. } = delivery {
+                    self.deliveries[place].1.skip_to(*seq);
                 }
                 self.deliveries[place].1.arrive(*seq, findings, what);
                 // The session hangs up over a gap, so this connection will never fill it.

@@ -5,7 +5,7 @@ use decant_wire::{Channel, Code, Delivery, Failure, typed, typed::Message};
 
 use super::{Career, Support, Tie, records::micros, shared::Shared};
 use crate::{
-    check::{Check, Conversation, Plays},
+    check::{Check, Conversation, Findings, Plays},
     clock::{self, NEVER, Time},
     game::{
         self, Count, Due, Enter, Goodbye, Inspect, Key, Ping, Play, Played, Relay, Shout, Stamp,
@@ -36,7 +36,21 @@ struct Stay {
     ack: u64,
     step: Step,
     conversation: Conversation,
-    farewell: Option<Count>,
+    /// The answer to its goodbye, and that ask's number.
+    farewell: Option<(u64, Count)>,
+    /// Whether a rewind has taken back the answer to its first ask, with which it entered.
+    enters_again: bool,
+}
+
+impl Stay {
+    /// Waits again for each answer that the actor has taken back.
+    fn rewind(&mut self, ran: u64, findings: &mut Findings) {
+        self.conversation.rewind(ran, clock::now(), findings);
+        self.enters_again = ran == 0 && !matches!(self.step, Step::Opening(_));
+        if let Some((goodbye, _)) = self.farewell.take_if(|(goodbye, _)| *goodbye > ran) {
+            self.step = Step::Closing(goodbye);
+        }
+    }
 }
 
 /// How far a channel has come. The number is that of the ask whose answer ends the step.
@@ -97,7 +111,14 @@ impl Player {
             let channel = session.join(actor.address(), true);
             let step = Step::Opening(send(session, channel, &Enter { client: self.key }, true));
             let conversation = Conversation::new(self.key, self.actor, actor);
-            self.stays.push(Stay { channel, ack: 0, step, conversation, farewell: None });
+            self.stays.push(Stay {
+                channel,
+                ack: 0,
+                step,
+                conversation,
+                farewell: None,
+                enters_again: false,
+            });
         }
     }
 
@@ -138,7 +159,10 @@ impl Player {
 
     pub(super) fn acknowledged(&mut self, channel: Channel, ack: u64) {
         match self.stay_on(channel) {
-            Some(place) => self.stays[place].ack = ack,
+            Some(place) => {
+                self.stays[place].ack = ack;
+                self.stays[place].conversation.acknowledge(ack);
+            }
             None => self.own_ack = ack,
         }
     }
@@ -268,7 +292,15 @@ impl Player {
     ) -> Option<()> {
         let stay = &mut self.stays[place];
         let body = match delivery {
-            Delivery::Rewound { .. } => todo!("RT"),
+            Delivery::Rewound { ran } => {
+                stay.rewind(*ran, &mut shared.records.findings);
+                return Some(());
+            }
+            Delivery::Answer { to: 1, body } if stay.enters_again => {
+                stay.conversation.count(&typed::decode(body).ok()?, &mut shared.records.findings);
+                stay.enters_again = false;
+                return Some(());
+            }
             Delivery::Answer { to, body } if stay.step == Step::Opening(*to) => {
                 let count: Count = typed::decode(body).ok()?;
                 shared.records.owners.see(count.stamp);
@@ -279,7 +311,10 @@ impl Player {
                 return Some(());
             }
             Delivery::Answer { to, body } if stay.step == Step::Closing(*to) => {
-                shared.records.owners.see(stay.farewell.insert(typed::decode(body).ok()?).stamp);
+                let count: Count = typed::decode(body).ok()?;
+                shared.records.owners.see(count.stamp);
+                stay.conversation.count(&count, &mut shared.records.findings);
+                stay.farewell = Some((*to, count));
                 stay.step = Step::Closed;
                 session.leave(stay.channel);
                 return Some(());
@@ -337,7 +372,9 @@ impl Player {
         let (to, via) = (conversation.actor, self.seat.via_player.then_some(self.actor));
         shared.records.plays.push(Plays { from: self.key, to, count: conversation.sent, via });
         let ack = if via.is_some() { self.own_ack } else { ack };
-        conversation.close(ack, farewell, &mut shared.records.findings);
+        let farewell = farewell.map(|(_, count)| count);
+        let rewinds = conversation.close(ack, farewell, &mut shared.records.findings);
+        shared.records.rewinds.extend(rewinds);
         self.untie(Support::Joined(to), shared);
         shared.leave(to);
         step

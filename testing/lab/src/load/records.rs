@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    check::{Break, Findings, Owners, Plays},
+    check::{Break, Findings, Owners, Plays, Rewind},
     clock::Time,
     game::{Key, Summary},
 };
@@ -17,6 +17,7 @@ pub(crate) struct Records {
     pub(crate) plays: Vec<Plays>,
     pub(crate) summaries: Vec<(Key, Summary)>,
     pub(crate) breaks: Vec<Break>,
+    pub(crate) rewinds: Vec<Rewind>,
     pub(crate) careers: Vec<Career>,
     /// Of timed clients, after the warm-up.
     pub(crate) delays: Vec<Delay>,
@@ -101,6 +102,7 @@ impl Records {
         self.plays.extend(other.plays);
         self.summaries.extend(other.summaries);
         self.breaks.extend(other.breaks);
+        self.rewinds.extend(other.rewinds);
         self.lags_us.extend(other.lags_us);
         self.logins_us.extend(other.logins_us);
         self.wakes_us.extend(other.wakes_us);

@@ -160,6 +160,8 @@ pub struct Faults {
     pub count: u64,
     pub worst_delay_max_ms: f64,
     pub false_deaths: usize,
+    pub rewinds: usize,
+    pub answers_taken_back: usize,
     pub recovered_s: Option<f64>,
     pub named_s: Option<f64>,
     pub emptied_s: Option<f64>,

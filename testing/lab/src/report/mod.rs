@@ -25,7 +25,6 @@ use crate::{
         history::{Sickness, Subject, Window},
         watch::{Read, Reading, Watch},
     },
-    workload::Mode,
 };
 
 const MB: f64 = 1e6;
@@ -98,14 +97,11 @@ impl Report {
     }
 }
 
-fn notes(Outcome { population, idle_ping, .. }: &Outcome) -> Vec<String> {
-    let blocks = population.workload.actors.iter();
-    let real_time = blocks.filter(|block| block.mode == Some(Mode::RealTime));
-    let modes = real_time.map(|block| format!("{:?} ran as replayed, not real-time", block.name));
+fn notes(Outcome { idle_ping, .. }: &Outcome) -> Vec<String> {
     let usual = decant_client::session::Timing::default().idle;
     let pings = (*idle_ping != usual)
         .then(|| format!("idle clients pinged after {idle_ping:?}, not the library's {usual:?}"));
-    modes.chain(pings).collect()
+    pings.into_iter().collect()
 }
 
 fn faults(
@@ -124,6 +120,8 @@ fn faults(
         count: history.faults,
         worst_delay_max_ms: history.first_fault.map_or(0.0, |at| delays.worst_between(at, NEVER)),
         false_deaths,
+        rewinds: records.rewinds.len(),
+        answers_taken_back: records.rewinds.iter().map(|rewind| rewind.answers).sum(),
         recovered_s: relief.and_then(|relief| delays.recovered_s(relief)),
         named_s: slowest(|sickness| sickness.named),
         emptied_s: slowest(|sickness| sickness.emptied),

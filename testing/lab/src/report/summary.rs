@@ -33,6 +33,12 @@ impl Report {
             let delay = format!("worst delay {worst_delay_max_ms:.0} ms");
             lines.push(("faults", format!("{count} landed, {delay}, {false_deaths} false deaths")));
         }
+        let Faults { rewinds, answers_taken_back, .. } = self.faults;
+        if rewinds > 0 {
+            let text =
+                format!("{rewinds} told to clients, {answers_taken_back} answers taken back");
+            lines.push(("rewinds", text));
+        }
         for Level { of, earlier_mb, last_mb, is_level } in &self.levels {
             let title = if *is_level { "level" } else { "growing" };
             lines.push((title, format!("{of}: {earlier_mb:.0} MB, then {last_mb:.0} MB")));

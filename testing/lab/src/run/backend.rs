@@ -274,10 +274,20 @@ async fn ask_until_done<M: Message<Reply = bool>>(
     message: impl Fn(u32) -> M,
 ) -> Result<()> {
     let mut asked = 0;
-    while !channel.ask(&message(asked)).await? {
+    while !says_yes_for_good(&channel, &message(asked)).await? {
         asked += 1;
         // At random, so as not to fall in step with the actor's timer.
         tokio::time::sleep(Duration::from_millis(fastrand::u64(1..30))).await;
     }
     Ok(())
+}
+
+/// A real-time actor that goes back runs the ask again, and may then say no.
+async fn says_yes_for_good(channel: &Actor, message: &impl Message<Reply = bool>) -> Result<bool> {
+    let rewinds = channel.rewinds();
+    if !channel.ask(message).await? {
+        return Ok(false);
+    }
+    channel.flush().await?;
+    Ok(channel.rewinds() == rewinds)
 }

@@ -24,7 +24,7 @@ use self::{
     watch::Watch,
 };
 use crate::{
-    check::{self, Check},
+    check::{self, Check, Crashes},
     clock::{self, Time, seconds},
     cluster::{self, Cluster, NetworkKind, Plan, StoreKind},
     load::{Brief, Generators, Instruction, Records},
@@ -422,8 +422,10 @@ impl Outcome {
             findings.merge(check::judge_summaries(&population, &records.plays, &records.summaries));
             actors_checked = records.summaries.len();
         }
-        std::mem::take(&mut records.owners).judge(findings);
         let History { excuses, holds, outages, .. } = &history;
+        let crashes = Crashes::of(&records.summaries, excuses);
+        std::mem::take(&mut records.owners).judge(&crashes, findings);
+        crashes.judge(&records.rewinds, timed.0, findings);
         check::judge_breaks(&records.breaks, excuses, holds, outages, timed.0, findings);
         Self { population, records, history, watch, census, actors_checked, timed, idle_ping }
     }

@@ -110,7 +110,8 @@ impl ActorBlock {
         match self.mode {
             None => self.kind,
             Some(Mode::Saved) => Kind::Player,
-            Some(Mode::Replayed | Mode::RealTime) => Kind::Room,
+            Some(Mode::Replayed) => Kind::Room,
+            Some(Mode::RealTime) => Kind::Match,
         }
     }
 }
@@ -306,6 +307,10 @@ impl Workload {
         ensure!(
             away.kind == Kind::Player && away.lifetime_s == 0.0,
             "returns_from needs a block of players without a lifetime_s, and {name:?} is not one"
+        );
+        ensure!(
+            away.runs_as() != Kind::Match,
+            "a client's own player can't be real-time, so give {name:?} another mode"
         );
         let returning = self.clients.iter().filter(|block| block.returns_from == name);
         let clients: u32 = returning.map(|block| block.count).sum();

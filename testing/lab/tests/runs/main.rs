@@ -2,6 +2,7 @@
 //! up.
 
 mod machines;
+mod real_time;
 mod troubles;
 
 use std::{
@@ -222,9 +223,12 @@ fn moves_go_on_when_the_node_that_they_ask_is_killed() {
     assert_eq!((report.drains.actors_moved, report.faults.count), (60, 1));
 }
 
-/// Runs the small workload, and does something that the lab doesn't know of once it is under way.
-fn meddled_with(options: &Options, meddle: impl FnOnce(&Cluster) + Send) -> Report {
-    let workload = small_with("");
+/// Runs a small workload, and does something that the lab doesn't know of once it is under way.
+fn meddled_with(
+    workload: Workload,
+    options: &Options,
+    meddle: impl FnOnce(&Cluster) + Send,
+) -> Report {
     let cluster = run::start_cluster(&workload, options).unwrap();
     thread::scope(|scope| {
         scope.spawn(|| {
@@ -244,7 +248,7 @@ fn meddled_with(options: &Options, meddle: impl FnOnce(&Cluster) + Send) -> Repo
 #[test]
 fn a_run_on_a_stuck_cluster_is_cut_short_with_a_verdict_and_the_status() {
     let options = Options { patience: Duration::from_secs(10), ..options(NetworkKind::Best) };
-    let report = meddled_with(&options, |cluster| {
+    let report = meddled_with(small_with(""), &options, |cluster| {
         ["n1", "n2", "n3"].into_iter().for_each(|node| cluster.pause(node).unwrap());
     });
     assert!(!report.passed && report.cut_short, "{report}");
@@ -269,7 +273,7 @@ fn nodes_that_cannot_start_fail_the_run_with_a_report() {
 
 #[test]
 fn a_node_that_restarts_with_no_fault_to_explain_it_is_a_false_death() {
-    let report = meddled_with(&options(NetworkKind::Best), |cluster| {
+    let report = meddled_with(small_with(""), &options(NetworkKind::Best), |cluster| {
         cluster.kill("n2").and_then(|()| cluster.restart("n2")).unwrap();
     });
     assert_eq!(report.faults.false_deaths, 1, "{report}");
@@ -293,7 +297,7 @@ fn on_loopback_and_without_tls_a_drain_hands_clients_over() {
 
 #[test]
 fn a_node_that_is_switched_off_without_a_drain_shows_as_reconnects() {
-    let report = meddled_with(&options(NetworkKind::Best), |cluster| {
+    let report = meddled_with(small_with(""), &options(NetworkKind::Best), |cluster| {
         cluster.switch_off("n2", Disk::Empty).unwrap();
     });
     assert!(!report.passed && report.checks.errors[&Check::Reconnects] > 0, "{report}");

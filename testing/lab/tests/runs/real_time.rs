@@ -1,0 +1,64 @@
+//! Real-time actors under load.
+
+use decant_harness::cluster::NetworkKind;
+use decant_lab::{report::Check, run, workload::Workload};
+
+use super::{meddled_with, options};
+
+/// Matches at 20 Hz. A few players write through their own durable actors, which causes saves.
+const SHOOTER: &str = r#"
+seed = 1
+warmup_s = 0.5
+duration_s = 3
+probes = 0
+cluster.nodes = 4
+
+[[actors]]
+name = "matches"
+kind = "room"
+mode = "real-time"
+count = 16
+state = 4000
+shape = "structs"
+timer_ms = 50
+timer_broadcast = 100
+
+[[clients]]
+name = "playing"
+count = 48
+player_state = 100
+joins = "matches"
+rate = 20
+payload = 40
+
+[[clients]]
+name = "trading"
+count = 8
+player_state = 100
+joins = "matches"
+rate = 1
+payload = 40
+via_player = 1
+broadcast = 0.5
+"#;
+
+#[test]
+fn a_shooter_loses_nothing_in_a_drain_and_only_what_was_unacknowledged_in_a_kill() {
+    let events = "[[events]]\nat_s = 0.5\ndo = 'drain'\npick = 'hosting:matches'\nthen = 'restart'
+        [[events]]\nat_s = 2\ndo = 'kill'\npick = 'hosting:matches'";
+    let workload = Workload::parse(&format!("{SHOOTER}{events}")).unwrap();
+    let report = run::run(workload, &options(NetworkKind::Best)).unwrap();
+    assert!(report.passed, "{report}");
+    assert!(report.drains.actors_moved > 0 && report.faults.rewinds > 0, "{report}");
+}
+
+#[test]
+fn a_rewind_that_no_known_fault_explains_is_an_error() {
+    let workload = Workload::parse(SHOOTER).unwrap();
+    let report = meddled_with(workload, &options(NetworkKind::Best), |cluster| {
+        let busiest = cluster.statuses().into_iter().max_by_key(|status| status.counters.turns);
+        cluster.kill(&busiest.unwrap().name).unwrap();
+    });
+    assert!(report.checks.errors[&Check::RewindErrors] > 0, "{report}");
+    assert_eq!(report.checks.errors[&Check::Lost], 0, "{report}");
+}
