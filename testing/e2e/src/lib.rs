@@ -8,6 +8,7 @@ pub mod hazards;
 pub mod lots;
 pub mod pitch;
 pub mod puppet;
+pub mod raid;
 pub mod shop;
 pub mod trader;
 pub mod troublemaker;
@@ -35,6 +36,6 @@ pub fn game(name: &str) -> Option<Game> {
     };
     let game = troublemaker::add_to(game).actor::<guest::Guest>().actor::<shop::Shop>();
     let game = game.actor::<Trader<false>>().actor::<Trader<true>>();
-    let game = game.actor::<pitch::Pitch>().effect(pitch::wait_for_gate);
+    let game = game.actor::<pitch::Pitch>().effect(pitch::wait_for_gate).actor::<raid::Raid>();
     Some(game.actor::<Ledger>().actor::<puppet::Puppet>().effect(puppet::do_chore))
 }

@@ -14,6 +14,7 @@ mod placement;
 mod realtime;
 mod releases;
 mod replicas;
+mod rewinds;
 mod schemas;
 mod support;
 mod upgrades;
