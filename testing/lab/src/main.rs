@@ -74,12 +74,12 @@ enum Command {
         #[command(flatten)]
         output: Output,
     },
-    /// Times a bare echo and a bare replicated sync, then the workload without its events, and
-    /// compares.
+    /// Times the barest servers that make each message durable and replicated, then the workload
+    /// without its events, and compares.
     Floor {
         /// The workload whose nodes, streams and rates are used.
         file: PathBuf,
-        /// How long each bare step is timed.
+        /// How long the bare servers are timed.
         #[arg(long, default_value_t = 10)]
         seconds: u64,
         #[command(flatten)]

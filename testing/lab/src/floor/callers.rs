@@ -1,4 +1,4 @@
-//! Clients of the bare servers, which send open loop and check every echo.
+//! Clients of the bare servers, which send open loop and check that each message comes back.
 
 use std::{
     cmp::Reverse,
@@ -13,10 +13,7 @@ use bytes::Bytes;
 use mio::{Events, Poll, Token};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    WARM_UP,
-    server::{DISK, ECHO},
-};
+use super::WARM_UP;
 use crate::{
     clock::{self, Time, seconds},
     load::{Alarm, Arrival, Socket, instructions, micros, tls_config},
@@ -43,8 +40,8 @@ pub(super) struct Brief {
 pub(super) type Timings = Vec<u32>;
 
 /// Streams to bare servers, and a wait for them that is finer than a millisecond.
-pub(super) struct Streams {
-    pub(super) poll: Poll,
+struct Streams {
+    poll: Poll,
     events: Events,
     alarm: Alarm,
     sockets: Vec<Socket>,
@@ -53,7 +50,7 @@ pub(super) struct Streams {
 
 impl Streams {
     /// Opens `count` streams, to the servers in turn. Each has had one echo.
-    pub(super) fn open(servers: &[String], ca: Option<&str>, count: usize) -> Result<Self> {
+    fn open(servers: &[String], ca: Option<&str>, count: usize) -> Result<Self> {
         let tls: Option<Arc<_>> = ca.map(tls_config).transpose()?;
         let poll = Poll::new()?;
         let alarm = Alarm::new(poll.registry(), ALARM)?;
@@ -62,7 +59,7 @@ impl Streams {
         let (mut echoed, mut give_up) = (0, clock::now() + PATIENCE);
         while echoed < count {
             for stream in this.sockets.len()..count.min(echoed + CONNECTING_AT_ONCE) {
-                let (url, token) = (&servers[stream % servers.len()], Token(stream + 1));
+                let (url, token) = (&servers[stream % servers.len()], Token(stream));
                 this.sockets.push(Socket::dial(
                     url,
                     None,
@@ -73,7 +70,7 @@ impl Streams {
             }
             for (stream, arrival) in this.wait(give_up)? {
                 match arrival {
-                    Arrival::Upgraded => this.send(stream, &[ECHO])?,
+                    Arrival::Upgraded => this.send(stream, &[0])?,
                     Arrival::Message(_) => {
                         (echoed, give_up) = (echoed + 1, clock::now() + PATIENCE)
                     }
@@ -84,13 +81,13 @@ impl Streams {
         Ok(this)
     }
 
-    pub(super) fn send(&mut self, stream: usize, message: &[u8]) -> Result<()> {
+    fn send(&mut self, stream: usize, message: &[u8]) -> Result<()> {
         self.sockets[stream].send(message);
         Ok(self.sockets[stream].flush()?)
     }
 
     /// What has arrived on each stream. It may return early, with nothing.
-    pub(super) fn wait(&mut self, until: Time) -> Result<Vec<(usize, Arrival)>> {
+    fn wait(&mut self, until: Time) -> Result<Vec<(usize, Arrival)>> {
         let wait = until.since(clock::now());
         if !wait.is_zero() {
             self.alarm.set(until)?;
@@ -98,8 +95,8 @@ impl Streams {
         self.poll
             .poll(&mut self.events, Some(if wait.is_zero() { wait } else { seconds(0.05) }))?;
         let (mut all, mut arrivals) = (Vec::new(), Vec::new());
-        for event in self.events.iter().filter(|event| ![ALARM, DISK].contains(&event.token())) {
-            let stream = event.token().0 - 1;
+        for event in self.events.iter().filter(|event| event.token() != ALARM) {
+            let stream = event.token().0;
             if event.is_readable() {
                 self.sockets[stream].receive(&mut self.buffer, false, &mut arrivals)?;
             }
@@ -139,8 +136,8 @@ pub(crate) fn call() -> Result<()> {
         ensure!(clock::now() < end + PATIENCE, "{unanswered} messages had no echo");
         while let Some(&Reverse((due, stream))) = agenda.peek().filter(|it| it.0.0 <= clock::now())
         {
-            let mut message = vec![ECHO; 1 + brief.streams[stream].1];
-            random.fill(&mut message[1..]);
+            let mut message = vec![0; brief.streams[stream].1];
+            random.fill(&mut message);
             streams.send(stream, &message)?;
             sent[stream].push_back((due, message.into()));
             unanswered += 1;

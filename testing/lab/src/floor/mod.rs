@@ -1,12 +1,11 @@
-//! The floor: what this machine charges for the two things that every message needs, without
-//! Decant.
+//! The floor: what this machine charges for a durable, replicated message without Decant.
 //!
-//! Bare servers take the nodes' places on the same network. First a workload's streams send at its
-//! rate and get echoes. Then one writer has batches synced on two disks of three.
+//! Bare servers take the nodes' places on the same network. A workload's streams send to them at its
+//! rate, and get each message back once it is on two disks of three.
 
 mod callers;
+mod disk;
 mod server;
-mod writer;
 
 use std::{
     fmt::{self, Display, Formatter},
@@ -33,26 +32,17 @@ pub(crate) const CALLERS_FLAG: &str = "--bare-callers";
 
 const WARM_UP: Duration = Duration::from_secs(1);
 
-/// What one bare step took.
+/// What a message took on the bare servers.
 #[derive(Debug, Clone, Copy, Serialize)]
-pub struct Step {
-    /// How often it was done, after the warm-up.
+pub struct Floor {
+    /// How many were answered, after the warm-up.
     pub per_s: f64,
-    /// From when it was due until it was done.
+    /// From when it was due until it was answered.
     pub p50_ms: f64,
     /// The same.
     pub p99_ms: f64,
     /// User and kernel time for each. As in a run's report, the clients' doesn't count.
     pub cpu_us: f64,
-}
-
-/// The floor under one workload.
-#[derive(Debug, Clone, Copy, Serialize)]
-pub struct Floor {
-    /// A message to the edge and back.
-    pub echo: Step,
-    /// A batch on two disks of three.
-    pub sync: Step,
 }
 
 /// A run without events, beside its floor.
@@ -64,16 +54,18 @@ pub struct Comparison {
     pub run: Report,
 }
 
-/// Times each step for `span`. The program of `plan` must call [`crate::play_part`].
+/// Times the bare servers for `span`. The program of `plan` must call [`crate::play_part`].
 pub fn measure(workload: Workload, plan: &Plan, span: Duration) -> Result<Floor> {
     ensure!(
         workload.cluster.nodes >= 3,
-        "a replicated sync takes a workload of three nodes or more"
+        "a replicated message takes a workload of three nodes or more"
     );
     let network = match plan.network {
         NetworkKind::Loopback => NetworkKind::Loopback,
         _ => NetworkKind::NoDoors,
     };
+    let mut settings = plan.settings.clone();
+    settings.insert(server::SERVERS.into(), (workload.cluster.nodes as i64).into());
     let cluster = Cluster::launch(Plan {
         arguments: vec![SERVER_FLAG.into()],
         nodes: workload.cluster.nodes,
@@ -81,17 +73,17 @@ pub fn measure(workload: Workload, plan: &Plan, span: Duration) -> Result<Floor>
         directory: DirectoryKind::Embedded,
         store: StoreKind::Folder,
         network,
+        settings,
         ..plan.clone()
     })?;
     for server in cluster.door_addresses() {
         retry(Duration::from_secs(30), || Ok(TcpStream::connect(server)?))
             .or_else(|error| cluster.check_processes().and(Err(error)))?;
     }
-    let echo = time_echoes(&cluster, &Population::new(workload), span)?;
-    Ok(Floor { echo, sync: writer::time_syncs(&cluster, span)? })
+    time_messages(&cluster, &Population::new(workload), span)
 }
 
-fn time_echoes(cluster: &Cluster, population: &Population, span: Duration) -> Result<Step> {
+fn time_messages(cluster: &Cluster, population: &Population, span: Duration) -> Result<Floor> {
     let processes = load::generators_needed(population, Share::ALL)?;
     let (mut callers, mut random) =
         (Vec::new(), fastrand::Rng::with_seed(population.workload.seed));
@@ -131,14 +123,14 @@ fn time_echoes(cluster: &Cluster, population: &Population, span: Duration) -> Re
     for (_, _, output) in &mut callers {
         timings.extend(instructions::read::<Timings>(output).context("the callers failed")?);
     }
-    Ok(Step::new(&timings, span, used))
+    Ok(Floor::new(&timings, span, used))
 }
 
 fn cpu(processes: impl IntoIterator<Item = Usage>) -> Duration {
     processes.into_iter().map(|usage| usage.cpu).sum()
 }
 
-impl Step {
+impl Floor {
     fn new(micros: &[u32], span: Duration, cpu: Duration) -> Self {
         Self {
             per_s: micros.len() as f64 / span.as_secs_f64(),
@@ -149,7 +141,7 @@ impl Step {
     }
 }
 
-impl Display for Step {
+impl Display for Floor {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         let Self { per_s, p50_ms, p99_ms, cpu_us } = self;
         write!(
@@ -161,15 +153,15 @@ impl Display for Step {
 
 impl Display for Comparison {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        let Self { floor: Floor { echo, sync }, run } = self;
-        writeln!(f, "{run}\n{:<12} {echo}\n{:<12} {sync}", "bare echo", "bare sync")?;
+        let Self { floor, run } = self;
+        writeln!(f, "{run}\n{:<12} {floor}", "floor")?;
         write!(
             f,
-            "{:<12} to an echo and a sync: p50 {:.1}, p99 {:.1}; to an echo's CPU: {:.1}",
+            "{:<12} p50 {:.1}, p99 {:.1}, CPU {:.1}",
             "ratio",
-            run.quiet.p50_ms / (echo.p50_ms + sync.p50_ms),
-            run.quiet.p99_ms / (echo.p99_ms + sync.p99_ms),
-            run.cost.cpu_us_per_message / echo.cpu_us,
+            run.quiet.p50_ms / floor.p50_ms,
+            run.quiet.p99_ms / floor.p99_ms,
+            run.cost.cpu_us_per_message / floor.cpu_us,
         )
     }
 }

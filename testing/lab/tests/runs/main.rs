@@ -370,12 +370,10 @@ fn a_lab_that_is_killed_leaves_no_process_and_no_file() {
 }
 
 #[test]
-fn the_floor_echoes_at_the_workloads_rate_and_commits_every_batch() {
+fn the_floor_answers_at_the_workloads_rate() {
     let floor = floor::measure(small_with(""), &Plan::new(LAB), Duration::from_secs(2)).unwrap();
-    // 100 clients at 2 a second, and 10 probes at 20 more. Both counts follow from the schedule.
-    assert!((340.0..460.0).contains(&floor.echo.per_s), "{floor:?}");
-    let interval = decant_core::api::config::Config::default().commit_interval;
-    assert!((floor.sync.per_s - 1.0 / interval.as_secs_f64()).abs() < 1.0, "{floor:?}");
+    // 100 clients at 2 a second, and 10 probes at 20 more. The count follows from the schedule.
+    assert!((340.0..460.0).contains(&floor.per_s), "{floor:?}");
 }
 
 #[test]
@@ -388,7 +386,7 @@ fn the_floor_writes_its_report_and_its_page_into_a_new_folder() {
     assert!(lab.status().unwrap().success());
 
     let report: Value = serde_json::from_slice(&fs::read(&out).unwrap()).unwrap();
-    assert!(report["floor"]["echo"].is_object() && report["run"]["passed"] == true, "{report}");
+    assert!(report["floor"]["cpu_us"].is_number() && report["run"]["passed"] == true, "{report}");
     assert!(out.with_extension("html").is_file());
 }
 
