@@ -14,6 +14,7 @@ from pathlib import Path
 from .check import verdict
 from .client.crowd import Load
 from .client.load import Plan
+from .client.matches import MatchPlan
 from .cluster import machine
 from .run import run
 
@@ -28,7 +29,8 @@ def drive(options):
     records.mkdir(parents=True, exist_ok=True)
     groups = [f"{prefix}w{worker}" for worker in range(options.workers)]
     doors, credentials = options.doors.split(","), str(options.credentials)
-    crowd = Load([Plan(doors, credentials, group, options.seed, record=f"{records}/{group}.record", **share) for group in groups])
+    plan = MatchPlan if options.matches else Plan
+    crowd = Load([plan(doors, credentials, group, options.seed, record=f"{records}/{group}.record", **share) for group in groups])
     crowd.start()
     start = time.time()
     print(f"The load runs for {options.seconds} s from {start:.1f}. Its records go to {records}.", flush=True)
@@ -104,6 +106,7 @@ def parser():
     add("--ledgers", type=int, default=24, help="for each worker, with three connections each")
     add("--idle-actors", type=int, default=0, help="in all")
     add("--plain", action="store_true", help="make half of the players plain clients")
+    add("--matches", action="store_true", help="make three quarters of the ledgers real-time")
     add("--steady", action="store_true", help="no visitors, and no clients that drop or stall on purpose")
     add("--max-delay", type=float, help="seconds that a message may wait")
     add("--patience", type=float, default=60, help="seconds to wait at the end for what is owed")

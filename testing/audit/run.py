@@ -5,18 +5,20 @@ import random
 import re
 import shutil
 import time
+from dataclasses import replace
 
 from .check import verdict
 from .check.findings import Findings
 from .client import token
 from .client.crowd import Load
 from .client.load import Plan, address_of
+from .client.matches import MatchPlan
 from .cluster import network
 from .cluster.launcher import Cluster, wait_for
-from .faults import attacks, crowds, damage, episodes, parking, phases, pressure, probes, releases, stores, writers
+from .faults import attacks, crowds, damage, episodes, parking, phases, pressure, probes, releases, rewinds, stores, writers
 from .faults.stage import Missed, Stage, Stuck
 
-FAMILIES = (episodes, phases, crowds, probes, writers, stores, attacks, releases, damage, pressure, parking)
+FAMILIES = (episodes, phases, crowds, probes, writers, stores, attacks, releases, damage, pressure, parking, rewinds)
 CATALOGUE = {name: episode for family in FAMILIES for name, episode in family.CATALOGUE.items()}
 # A standard run draws one episode from the catalogue for each of these patterns.
 STANDARD = [
@@ -29,6 +31,7 @@ STANDARD = [
 # Then it plays all of these. They are not drawn, so that a seed that once found a bug still plays the same episodes first.
 ALWAYS = [*writers.CATALOGUE, "coordinator_cut", "backlog", "directory_lost", "backlog:saved", "death_after_uncordon"]
 ALWAYS += [*stores.CATALOGUE, *attacks.CATALOGUE, *releases.CATALOGUE, *damage.CATALOGUE, *pressure.CATALOGUE, *parking.CATALOGUE]
+ALWAYS += rewinds.ALWAYS
 GROUPS = ("a", "b", "c")
 
 
@@ -42,7 +45,8 @@ def programme(options, isolated):
         if options.only:
             chosen = [name for name in possible if re.fullmatch(options.only, name)]
         else:
-            matches = ([name for name in possible if re.fullmatch(pattern, name)] for pattern in STANDARD)
+            drawn = [name for name in possible if name not in rewinds.CATALOGUE]
+            matches = ([name for name in drawn if re.fullmatch(pattern, name)] for pattern in STANDARD)
             chosen = [draw.choice(match) for match in matches if match]
         names += draw.sample(chosen, len(chosen))
     if not options.only:
@@ -88,10 +92,12 @@ def audit(options, cluster):
         for group in GROUPS
     ]
     plans[0].large_ledger = True
-    crowd, findings = Load(plans), Findings()
+    of_matches = replace(MatchPlan(**vars(plans[1])), group="d", record=str(cluster.folder / "d.record"), ledgers=16, jars=1)
+    of_matches.rate /= 2
+    crowd, findings = Load([*plans, of_matches]), Findings()
     crowd.start()
     time.sleep(2)
-    stage = Stage(cluster, findings, [address_of(key) for plan in plans for key in plan.keys()])
+    stage = Stage(cluster, findings, [address_of(key) for plan in plans for key in plan.keys()], of_matches.matches())
     first_bytes = sum(cluster.store.objects().values())
     unfinished = play(stage, names, options.seed)
     time.sleep(2)
@@ -102,7 +108,7 @@ def audit(options, cluster):
         probes.lone_tells(stage)
         damage.salvage(stage, lambda: probes.lose_too_much(stage))
         if stage.last_backup:
-            damage.restore(stage, records)
+            damage.restore(stage, [plan.record for plan in plans])
     cluster.kill(*cluster.processes)
 
     summary = verdict.judge_files(records)
@@ -111,6 +117,7 @@ def audit(options, cluster):
         verdict.judge_bounds(summary, episode)
     verdict.judge_store(summary, stage.episodes, time.time())
     verdict.judge_breaks(summary, stage.episodes)
+    verdict.judge_rewinds(summary, stage.episodes)
     verdict.judge_logs(summary, log, secrets_of(cluster), time.time())
     report = verdict.report(summary, stage.episodes)
     return {"seed": options.seed, **report, "passed": report["passed"] and not unfinished, "unfinished": unfinished}

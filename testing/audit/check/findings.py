@@ -31,6 +31,8 @@ PROMISES = {
     "access": "13",
     "backup": "14",
     "sick": "19",
+    "rewound": "20",
+    "taken_back": "20",
     "store": "the object store",
     "release": "releases",
 }

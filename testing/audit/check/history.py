@@ -3,7 +3,7 @@
 import collections
 import zlib
 
-from .record import NOTABLE_S, STORE, Wait
+from .record import LEAVE_NO_ENTRY, NOTABLE_S, STORE, Wait, is_match
 
 # The entries that each deed must lead to: their kind, and whether they belong at the note's `to` or at its own ledger.
 CONSEQUENCES = {
@@ -130,14 +130,14 @@ class Histories:
         excused = channel.client.broke or channel.closed and not channel.leaving
         for seq, sent in enumerate(channel.sent, 1):
             what = f"{channel.name}.{seq} to {channel.key}"
-            if seq <= max(channel.ack, highest) and seq not in seen and sent.deed not in ("panic", "round"):
+            if seq <= max(channel.ack, highest) and seq not in seen and sent.deed not in LEAVE_NO_ENTRY:
                 self.findings.add("lost", sent.time, f"{what} is not in the history")
             needs_reply = sent.ask or sent.deed == "panic"
             if not excused and (seq > channel.ack or needs_reply and seq not in channel.replied):
                 self.findings.add("unanswered", sent.time, f"{what}, by way of {sent.nodes}")
                 break
         last = self.ledgers[channel.key][-1].n if channel.key in self.ledgers else 0
-        if channel.subscribed and not excused and channel.last_broadcast < last:
+        if channel.subscribed and not (excused or channel.may_lack_broadcasts) and channel.last_broadcast < last:
             text = f"{channel.name} heard broadcasts of {channel.key} up to {channel.last_broadcast} of {last}"
             self.findings.add("lost", self.record.end, text)
 
@@ -171,9 +171,11 @@ class Histories:
             return self.check_timer(key, entry, cause.at + cause.value * 1000)
         if entry.kind == "number":
             return self.check_number(key, entry, cause)
+        if is_match(sender) and entry.kind != "reply" and entry.value != cause.chain:
+            self.flag("taken_back", key, entry, f"it comes of another run of {sender}'s turn than {cause}")
         if entry.kind == "result":
             self.findings.checked["effects"] += 1
-            self.effect_keys[entry.id] = entry.by
+            self.effect_keys[f"{entry.id}#{entry.value}"] = entry.by
             return self.waited(seconds(cause) + 0.1, key, entry)
         self.findings.checked["letters"] += 1
         if entry.kind in ("letter", "question"):

@@ -14,6 +14,15 @@ Sent = collections.namedtuple("Sent", "time ask deed to nodes")
 NOTABLE_S = 0.1
 # Among the nodes of a wait that may have needed the object store.
 STORE = "store"
+LEAVE_NO_ENTRY = ("panic", "round", "collect")
+
+
+def entry_of(body):
+    return Entry._make(body[name] for name in Entry._fields)
+
+
+def is_match(key):
+    return key[-1] in "mw"
 
 
 @dataclass
@@ -36,6 +45,8 @@ class Channel:
     joined: bool = False
     leaving: bool = False
     closed: bool = False
+    # Whether a rewind has come since its last broadcast.
+    may_lack_broadcasts: bool = False
     owner: str = None
     ack: int = 0
     received: int = 0
@@ -122,8 +133,10 @@ class Record:
         if kind == "joined":
             channel.joined = True
             return
-        self.acknowledge(channel, frame["ack"])
-        if kind == "closed":
+        self.acknowledge(channel, frame.get("ack", 0))
+        if kind in ("skip", "rewound"):
+            self.flag("protocol", channel, f"a ledger replaces nothing and takes nothing back: {frame}")
+        elif kind == "closed":
             channel.closed = True
             # A leave that is sent again on a new connection may find the channel gone.
             if not (channel.leaving and frame["code"] in ("left", "expired")):
@@ -147,7 +160,7 @@ class Record:
             if self.now - sent.time > NOTABLE_S:
                 self.waits.append(Wait(sent.time, self.now, f"{channel.name}.{seq} to {channel.key}", sent.nodes))
 
-    def deliver(self, channel, kind, frame):
+    def count_delivery(self, channel, frame):
         self.findings.checked["deliveries"] += 1
         if not channel.joined:
             self.flag("protocol", channel, "a delivery before joined")
@@ -155,6 +168,9 @@ class Record:
             wrong = "duplicated" if frame["seq"] <= channel.received else "lost"
             self.flag(wrong, channel, f"delivery {frame['seq']} after {channel.received}")
         channel.received = frame["seq"]
+
+    def deliver(self, channel, kind, frame):
+        self.count_delivery(channel, frame)
         if kind != "push":
             self.reply(channel, kind, frame)
         elif frame["name"] == "counted":
@@ -166,7 +182,7 @@ class Record:
             elif channel.last_broadcast and n != channel.last_broadcast + 1:
                 wrong = "duplicated" if n <= channel.last_broadcast else "lost"
                 self.flag(wrong, channel, f"broadcast {n} after {channel.last_broadcast}")
-            channel.last_broadcast = n
+            channel.last_broadcast, channel.may_lack_broadcasts = n, False
 
     def reply(self, channel, kind, frame):
         to = frame["to"]
@@ -184,20 +200,23 @@ class Record:
                 self.flag("bad_input", channel, f"a {sent.deed} was met with {frame}")
         elif not sent.ask:
             self.flag("invented", channel, f"an answer to the tell {to}")
-        elif sent.deed != "round":
-            self.learn(channel, frame["body"])
+        elif sent.deed not in LEAVE_NO_ENTRY:
+            self.learn(channel, frame["body"], to)
             if frame["body"]["id"] != f"{channel.name}.{to}":
                 self.flag("misrouted", channel, f"the answer to {to} is for {frame['body']['id']}")
 
-    def learn(self, channel, body):
-        """Adds an entry to its ledger's history. Whoever is told of a turn must be told the same."""
-        entry = Entry._make(body[name] for name in Entry._fields)
+    def learn(self, channel, body, to=None):
+        entry = entry_of(body)
         if body["actor"] != channel.key:
             self.flag("misrouted", channel, f"an entry of {body['actor']}")
         if entry.n < channel.last_entry:
             self.flag("reordered", channel, f"turn {entry.n} was delivered after turn {channel.last_entry}")
         channel.last_entry, channel.owner = entry.n, sys.intern(entry.node)
-        known = self.histories[body["actor"]].setdefault(entry.n, entry)
+        self.keep(channel, entry, to)
+        return entry.n
+
+    def keep(self, channel, entry, to):
+        """Adds an entry to its ledger's history. Whoever is told of a turn must be told the same."""
+        known = self.histories[channel.key].setdefault(entry.n, entry)
         if known != entry:
             self.flag("two_histories", channel, f"{entry}, and another client was told {known}")
-        return entry.n

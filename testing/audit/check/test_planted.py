@@ -12,12 +12,17 @@ from . import restored, verdict
 from .findings import Findings
 from .record import Break, Record, Wait
 
-LINES = lzma.decompress(Path(__file__).with_name("honest.record.xz").read_bytes()).splitlines()
+
+def lines_of(name):
+    return lzma.decompress(Path(__file__).with_name(f"{name}.record.xz").read_bytes()).splitlines()
 
 
-class Planted(unittest.TestCase):
+LINES = lines_of("honest")
+
+
+class Planting(unittest.TestCase):
     def setUp(self):
-        self.events = [json.loads(line) for line in LINES]
+        self.events = [json.loads(line) for line in self.lines]
 
     def summary(self):
         return verdict.judge_lines(map(json.dumps, self.events))
@@ -28,6 +33,10 @@ class Planted(unittest.TestCase):
 
     def got(self, kind, role=""):
         return [event for event in self.events if event[2] == "got" and event[3]["type"] == kind and role in event[1]]
+
+
+class Planted(Planting):
+    lines = LINES
 
     def bodies(self):
         return [event[3]["body"] for event in self.got("push") + self.got("answer") if "chain" in (event[3]["body"] or ())]

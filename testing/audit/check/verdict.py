@@ -6,7 +6,8 @@ import re
 
 from .findings import PROMISES, Findings
 from .history import Histories
-from .record import STORE, Record
+from .matches import MatchRecord
+from .record import STORE
 
 
 class Summary:
@@ -15,6 +16,7 @@ class Summary:
     def __init__(self):
         self.findings = Findings()
         self.client_waits, self.actor_waits, self.breaks, self.stalls = [], [], [], []
+        self.rewinds = []
         self.delays_ms = collections.Counter()
         self.effect_keys = {}
 
@@ -23,6 +25,7 @@ class Summary:
         self.client_waits += other.client_waits
         self.actor_waits += other.actor_waits
         self.breaks += other.breaks
+        self.rewinds += other.rewinds
         self.stalls += other.stalls
         self.delays_ms.update(other.delays_ms)
         self.effect_keys.update(other.effect_keys)
@@ -30,12 +33,12 @@ class Summary:
 
 def judge_lines(lines):
     summary = Summary()
-    record = Record(lines, summary.findings)
+    record = MatchRecord(lines, summary.findings)
     histories = Histories(record)
     histories.check()
     summary.client_waits, summary.actor_waits = record.waits, histories.waits
     summary.breaks, summary.stalls, summary.delays_ms = record.breaks, record.stalls, record.delays_ms
-    summary.effect_keys = histories.effect_keys
+    summary.effect_keys, summary.rewinds = histories.effect_keys, record.rewinds
     return summary
 
 
@@ -79,6 +82,14 @@ def judge_breaks(summary, episodes):
             victims.update(node for episode in during for node in episode.get("silenced", ()))
         if not (victims and broken.node in (None, *victims)):
             summary.findings.add("connection_broke", broken.end, f"{broken.client} at {broken.node}: {broken.why}")
+
+
+def judge_rewinds(summary, episodes):
+    """A match may go back only if a node that ran it was harmed meanwhile. A clean stop is no such harm."""
+    for rewind in summary.rewinds:
+        during = [each for each in episodes if each["start"] <= rewind.end and rewind.start <= each["end"]]
+        if all(episode.get("is_clean") or rewind.nodes.isdisjoint(episode["victims"]) for episode in during):
+            summary.findings.add("rewound", rewind.end, f"{rewind.what} went back, and nothing was done to {sorted(rewind.nodes)}")
 
 
 def judge_store(summary, episodes, now):

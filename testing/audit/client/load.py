@@ -22,6 +22,8 @@ DEEDS = {
 SLEEPERS = 200
 MOST_UNANSWERED = 200
 LARGE_CELLS = 1 << 20
+# The kinds, by the last letter of a key. The handlers of a match whose key ends in "w" aren't deterministic.
+KINDS = {"r": "replayed", "m": "match", "w": "match"}
 # What the slow ledgers take, by their place in a group. Those at even places are replayed.
 SLOW = {2: {"turn_ms": 4}, 3: {"turn_ms": 4}, 4: {"save_ms": 30}, 5: {"save_ms": 4}, 6: {"turn_ms": 4, "save_ms": 30}}
 
@@ -32,7 +34,7 @@ def key_of(name, index):
 
 
 def address_of(key):
-    return f"{'replayed' if key.endswith('r') else 'ledger'}/{key}"
+    return f"{KINDS.get(key[-1], 'ledger')}/{key}"
 
 
 @dataclass
@@ -51,6 +53,9 @@ class Plan:
     plain: bool = True
     quirks: bool = True
     patience_s: float = 45
+
+    def world(self):
+        return World(self)
 
     def keys(self):
         return [key_of(f"{self.group}-", index) for index in range(self.ledgers)]
@@ -119,8 +124,11 @@ class World:
         client = await self.client(ResumingClient, "witness")
         client.on_push = self.count_owed
         costs = SLOW.get(self.keys.index(key), {}) if self.plan.slow_ledgers else {"turn_ms": self.plan.turn_ms}
-        client.send(client.join(address_of(key), True), "open", {"every_ms": 250, "cells": cells, **costs})
+        client.send(client.join(address_of(key), True), "open", {"every_ms": self.tick_ms(key), "cells": cells, **costs})
         return client
+
+    def tick_ms(self, key):
+        return 250
 
     async def shelf(self):
         client = await self.client(ResumingClient, "shelf", timed=False)
@@ -128,13 +136,18 @@ class World:
         client.send(client.join(f"shelf/{self.plan.group}", False), "round", {"jars": self.plan.jars, "filling": True})
         return client
 
+    def draw_channel(self, client):
+        return self.random.choice(list(client.channels.values()))
+
+    def draw_deed(self, channel):
+        deed = self.random.choices(list(DEEDS), [weight for weight, _ in DEEDS.values()])[0]
+        return "panic" if self.random.random() < 0.0002 else deed
+
     def write_note(self, client, pad=0):
-        channel = self.random.choice(list(client.channels.values()))
+        channel = self.draw_channel(client)
         if channel.closed or len(channel.unacknowledged) + len(channel.unanswered) > MOST_UNANSWERED:
             return
-        deed = self.random.choices(list(DEEDS), [weight for weight, _ in DEEDS.values()])[0]
-        if self.random.random() < 0.0002:
-            deed = "panic"
+        deed = self.draw_deed(channel)
         sleeper = key_of(f"{self.plan.group}-s", self.random.randrange(SLEEPERS))
         body = {"deed": deed, "to": sleeper if deed in ("count", "snooze") else self.random.choice(self.keys), "pad": pad}
         client.send(channel, "note", body, ask=self.random.random() < 0.8)
@@ -174,12 +187,16 @@ class World:
         if not transport.is_closing():
             transport.resume_reading()
 
+    def look_in(self, client, key=None):
+        channel = client.join(address_of(key or key_of(f"{client.name}-", self.random.randrange(2))), True)
+        client.send(channel, "open", {"every_ms": 0, "cells": 4})
+        client.send(channel, "close", {})
+        return channel
+
     async def visit(self):
         """A new login, to an actor that never existed."""
         client = await self.client(ResumingClient, "visitor")
-        channel = client.join(address_of(key_of(f"{client.name}-", self.random.randrange(2))), True)
-        client.send(channel, "open", {"every_ms": 0, "cells": 4})
-        client.send(channel, "close", {})
+        channel = self.look_in(client)
         await self.until(lambda: not client.waiting(), 3600)
         client.leave(channel)
         await self.until(lambda: channel.closed, 3600)
@@ -208,6 +225,9 @@ class World:
     def quiet(self):
         return self.owed == 0 and not any(client.waiting() for client in self.clients)
 
+    async def wind_down(self, condition):
+        await self.until(condition, self.plan.patience_s)
+
     async def run(self, started, stop):
         clock = asyncio.create_task(self.keep_time())
         cells = [64] * len(self.keys)
@@ -221,11 +241,11 @@ class World:
         started.set()
         await self.until(stop.is_set, float("inf"))
         self.stopping = True
-        await self.until(self.quiet, self.plan.patience_s)
+        await self.wind_down(self.quiet)
         for witness in witnesses:
             witness.send(witness.channels[0], "close", {})
         shelf.send(shelf.channels[0], "round", {"jars": self.plan.jars, "filling": False})
-        await self.until(lambda: self.quiet() and self.counted == 2, self.plan.patience_s)
+        await self.wind_down(lambda: self.quiet() and self.counted == 2)
         await asyncio.sleep(1)
         for task in (clock, *players):
             task.cancel()
@@ -241,4 +261,4 @@ class World:
 def drive(plan, started, stop):
     # It warns of every write to a connection that has just broken.
     logging.getLogger("asyncio").setLevel(logging.ERROR)
-    asyncio.run(World(plan).run(started, stop))
+    asyncio.run(plan.world().run(started, stop))

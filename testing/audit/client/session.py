@@ -11,7 +11,7 @@ import time
 
 from .websocket import Socket
 
-DELIVERIES = ("answer", "failed", "push")
+DELIVERIES = ("answer", "failed", "push", "rewound", "skip")
 BUSY_S, PATIENCE_S, NEXT_DIAL_S, DIAL_S = 0.7, 1.5, 0.4, 3.0
 # The rules of "Silence": the first pause between probes, the wait after `alive`, and the longest silence.
 PROBE_S, ALIVE_S, SILENCE_S = 0.5, 3.0, 45.0
@@ -156,6 +156,8 @@ class Client:
 
     def update(self, channel, frame):
         kind = frame["type"]
+        if kind == "rewound":
+            channel.unanswered.update(it["seq"] for it in channel.unacknowledged if it["type"] == "ask" and it["seq"] > frame["ran"])
         channel.ack = max(channel.ack, frame.get("ack", 0))
         while channel.unacknowledged and channel.unacknowledged[0]["seq"] <= channel.ack:
             channel.unacknowledged.popleft()

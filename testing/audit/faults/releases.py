@@ -74,6 +74,7 @@ def clean_stop(stage):
     cluster, new = stage.cluster, current(stage) + 1
     stage.promise(None)
     stage.harm("SIGTERM, twice:", *stage.nodes)
+    stage.episode["is_clean"] = True
     for pause_s in (stage.random.uniform(0.5, 5), 0):
         cluster.signal(signal.SIGTERM, *stage.nodes)
         stage.sleep(pause_s)

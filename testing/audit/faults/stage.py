@@ -23,8 +23,8 @@ class Missed(Exception):
 
 
 class Stage:
-    def __init__(self, cluster, findings, ledgers):
-        self.cluster, self.findings, self.ledgers = cluster, findings, ledgers
+    def __init__(self, cluster, findings, ledgers, matches):
+        self.cluster, self.findings, self.ledgers, self.matches = cluster, findings, ledgers, matches
         self.episodes = []
         self.first_disks = {node: cluster.copy_disk(node) for node in cluster.names}
         self.objects, self.counters = {}, {}

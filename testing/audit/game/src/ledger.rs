@@ -10,12 +10,16 @@ use decant::{
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::sleeper::{Count, Sleeper};
-use crate::{is_replayed, version};
+use crate::{is_match, is_replayed, is_wild, version};
 
 const KEEPS_UP: &str = "the receiver keeps up";
 
+pub(crate) const SAVED: u8 = 0;
+pub(crate) const REPLAYED: u8 = 1;
+pub(crate) const REAL_TIME: u8 = 2;
+
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Ledger<const REPLAYED: bool> {
+pub(crate) struct Ledger<const MODE: u8> {
     entries: u64,
     chain: u32,
     /// State of any size. Each turn rewrites one cell, and the last entry gives their sum.
@@ -27,6 +31,8 @@ pub(crate) struct Ledger<const REPLAYED: bool> {
     restored_after: Option<(u64, u32)>,
     turn_ms: u64,
     save_ms: SaveTime,
+    /// A match's broadcasts can be lost or taken back, so it keeps its turns until they are collected.
+    uncollected: Vec<Entry>,
 }
 
 /// A restored cluster counts its generations from the time in microseconds.
@@ -45,7 +51,7 @@ impl Serialize for SaveTime {
 }
 
 /// What caused a turn. `id` names the client's message that it all began with.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Clone, Serialize, Deserialize)]
 pub(crate) struct Cause {
     kind: String,
     id: String,
@@ -54,7 +60,7 @@ pub(crate) struct Cause {
     pub(crate) value: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Entry {
     actor: String,
     n: u64,
@@ -109,16 +115,24 @@ struct Standing {
     restored_after: Option<(u64, u32)>,
 }
 
+/// Asks a match for its turns after this one, and lets it forget the others. It adds no turn.
+#[derive(Serialize, Deserialize)]
+struct Collect {
+    after: u64,
+}
+message!(Collect, "collect" => Vec<Entry>);
+
 // Letters, timers and the results of effects all arrive as a bare cause. The reply is its id.
 message!(Cause, "cause" => String);
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Work(String);
+pub(crate) struct Work(String, u64);
 message!(Work, "work" => Cause);
 
-impl<const REPLAYED: bool> Actor for Ledger<REPLAYED> {
-    const KIND: &str = if REPLAYED { "replayed" } else { "ledger" };
-    const REPLAY: bool = REPLAYED;
+impl<const MODE: u8> Actor for Ledger<MODE> {
+    const KIND: &str = ["ledger", "replayed", "match"][MODE as usize];
+    const REPLAY: bool = MODE == REPLAYED;
+    const REAL_TIME: bool = MODE == REAL_TIME;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox
@@ -126,6 +140,7 @@ impl<const REPLAYED: bool> Actor for Ledger<REPLAYED> {
             .public::<Note>()
             .public::<Close>()
             .public::<Look>()
+            .public::<Collect>()
             .internal::<Cause>()
             .answer::<Cause>();
     }
@@ -156,17 +171,21 @@ pub(crate) fn micros(cx: &Context<impl Actor>) -> u64 {
 /// Sends a letter to the ledger with this key, whichever kind it is.
 pub(crate) fn post(to: &str, cause: Cause, cx: &mut Context<impl Actor>) {
     if is_replayed(to) {
-        cx.tell(&Ledger::<true>::at(to), cause).expect(KEEPS_UP);
+        cx.tell(&Ledger::<REPLAYED>::at(to), cause).expect(KEEPS_UP);
+    } else if is_match(to) {
+        cx.tell(&Ledger::<REAL_TIME>::at(to), cause).expect(KEEPS_UP);
     } else {
-        cx.tell(&Ledger::<false>::at(to), cause).expect(KEEPS_UP);
+        cx.tell(&Ledger::<SAVED>::at(to), cause).expect(KEEPS_UP);
     }
 }
 
-impl<const REPLAYED: bool> Ledger<REPLAYED> {
+impl<const MODE: u8> Ledger<MODE> {
     /// A number that comes out otherwise if the turn is run again where it must not be: by any node
-    /// for a saved ledger, and by another version of the game for a replayed one.
+    /// for a saved ledger or a wild match, and by another version of the game for a replayed one.
     fn draw(cx: &mut Context<Self>) -> u64 {
-        let drawn = if REPLAYED { cx.random().u64(..) } else { RandomState::new().hash_one(()) };
+        let is_deterministic = MODE != SAVED && !is_wild(cx.key());
+        let drawn =
+            if is_deterministic { cx.random().u64(..) } else { RandomState::new().hash_one(()) };
         1 + (drawn % 1999 + u64::from(version())) % 1999
     }
 
@@ -191,11 +210,14 @@ impl<const REPLAYED: bool> Ledger<REPLAYED> {
         let (actor, node, pad) = (cx.key().into(), node.into(), String::new());
         let entry = Entry { actor, n, chain: self.chain, node, generation, at, cause, pad };
         cx.broadcast(&entry);
+        if MODE == REAL_TIME {
+            self.uncollected.push(entry.clone());
+        }
         entry
     }
 }
 
-impl<const REPLAYED: bool> Handle<Open> for Ledger<REPLAYED> {
+impl<const MODE: u8> Handle<Open> for Ledger<MODE> {
     fn handle(&mut self, open: Open, cx: &mut Context<Self>) -> Entry {
         self.cells = (0..open.cells).map(|index| index.wrapping_mul(2_654_435_761)).collect();
         (self.turn_ms, self.save_ms) = (open.turn_ms, SaveTime(open.save_ms));
@@ -207,22 +229,24 @@ impl<const REPLAYED: bool> Handle<Open> for Ledger<REPLAYED> {
     }
 }
 
-impl<const REPLAYED: bool> Handle<Note> for Ledger<REPLAYED> {
+impl<const MODE: u8> Handle<Note> for Ledger<MODE> {
     fn handle(&mut self, Note { id, deed, to, pad }: Note, cx: &mut Context<Self>) -> Entry {
         let (me, value) = (cx.key(), Self::draw(cx));
         let entry =
             self.enter(Cause { to: to.clone(), ..Cause::from_client(&deed, &id, value, cx) }, cx);
+        // What leaves a match names the very run of the turn, which may not be the only one.
+        let link = if MODE == REAL_TIME { u64::from(entry.chain) } else { 0 };
+        let letter = |kind| Cause { value: link, ..Cause::new(kind, &id, me) };
         match deed.as_str() {
-            "send" => post(&to, Cause::new("letter", &id, me), cx),
-            "query" if is_replayed(&to) => cx
-                .ask(&Ledger::<true>::at(to), Cause::new("question", &id, me), id)
-                .expect(KEEPS_UP),
-            "query" => cx
-                .ask(&Ledger::<false>::at(to), Cause::new("question", &id, me), id)
-                .expect(KEEPS_UP),
-            "spark" => {
-                cx.tell(&Spark::at(me), Cause { to, ..Cause::new("ash", &id, me) }).expect(KEEPS_UP)
+            "send" => post(&to, letter("letter"), cx),
+            "query" if is_replayed(&to) => {
+                cx.ask(&Ledger::<REPLAYED>::at(to), letter("question"), id).expect(KEEPS_UP)
             }
+            "query" if is_match(&to) => {
+                cx.ask(&Ledger::<REAL_TIME>::at(to), letter("question"), id).expect(KEEPS_UP)
+            }
+            "query" => cx.ask(&Ledger::<SAVED>::at(to), letter("question"), id).expect(KEEPS_UP),
+            "spark" => cx.tell(&Spark::at(me), Cause { to, ..letter("ash") }).expect(KEEPS_UP),
             "count" | "snooze" => {
                 let after_ms = if deed == "snooze" { 3 * value } else { 0 };
                 let count = Count { id, ledger: me.into(), after_ms, set_at: 0 };
@@ -232,11 +256,11 @@ impl<const REPLAYED: bool> Handle<Note> for Ledger<REPLAYED> {
                     cx.tell(&Sleeper::<false>::at(to), count).expect(KEEPS_UP);
                 }
             }
-            "work" => _ = cx.effect(Work(id)),
+            "work" => _ = cx.effect(Work(id, link)),
             "arm" => _ = cx.after(Duration::from_millis(value), Cause::new("alarm", &id, me)),
             "hang" => std::thread::sleep(Duration::MAX),
             "panic" => {
-                post(&to, Cause::new("letter", &id, me), cx);
+                post(&to, letter("letter"), cx);
                 panic!("asked to, after changing the state and sending");
             }
             _ => {}
@@ -245,7 +269,7 @@ impl<const REPLAYED: bool> Handle<Note> for Ledger<REPLAYED> {
     }
 }
 
-impl<const REPLAYED: bool> Handle<Close> for Ledger<REPLAYED> {
+impl<const MODE: u8> Handle<Close> for Ledger<MODE> {
     fn handle(&mut self, close: Close, cx: &mut Context<Self>) -> Entry {
         if let Some(ticker) = self.ticker.take() {
             cx.cancel(ticker);
@@ -255,20 +279,27 @@ impl<const REPLAYED: bool> Handle<Close> for Ledger<REPLAYED> {
     }
 }
 
-impl<const REPLAYED: bool> Handle<Look> for Ledger<REPLAYED> {
+impl<const MODE: u8> Handle<Look> for Ledger<MODE> {
     fn handle(&mut self, _: Look, cx: &mut Context<Self>) -> Standing {
         let Self { entries, ticks, restored_after, .. } = *self;
         Standing { entries, ticks, generation: cx.generation(), restored_after }
     }
 }
 
-impl<const REPLAYED: bool> Handle<Cause> for Ledger<REPLAYED> {
+impl<const MODE: u8> Handle<Collect> for Ledger<MODE> {
+    fn handle(&mut self, Collect { after }: Collect, _: &mut Context<Self>) -> Vec<Entry> {
+        self.uncollected.retain(|entry| entry.n > after);
+        self.uncollected.clone()
+    }
+}
+
+impl<const MODE: u8> Handle<Cause> for Ledger<MODE> {
     fn handle(&mut self, cause: Cause, cx: &mut Context<Self>) -> String {
         self.enter(cause, cx).cause.id
     }
 }
 
-impl<const REPLAYED: bool> HandleAnswer<Cause> for Ledger<REPLAYED> {
+impl<const MODE: u8> HandleAnswer<Cause> for Ledger<MODE> {
     type Then = String;
 
     fn handle_answer(
@@ -305,11 +336,11 @@ impl Handle<Cause> for Spark {
 
 /// Leaves a line in the node's log for each run, and takes long enough to be caught by moves and
 /// crashes.
-pub(crate) async fn work(Work(id): Work, job: Job) -> Cause {
+pub(crate) async fn work(Work(id, link): Work, job: Job) -> Cause {
     // One write, so that the node's own lines can't split it.
-    _ = std::io::stderr().write_all(format!("audit-effect {id} {}\n", job.id).as_bytes());
+    _ = std::io::stderr().write_all(format!("audit-effect {id}#{link} {}\n", job.id).as_bytes());
     tokio::time::sleep(Duration::from_millis(100)).await;
-    Cause::new("result", &id, &job.id.to_string())
+    Cause { value: link, ..Cause::new("result", &id, &job.id.to_string()) }
 }
 
 fn crc32(start: u32, text: &str) -> u32 {

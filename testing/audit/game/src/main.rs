@@ -19,15 +19,26 @@ fn version() -> u32 {
     *VERSION
 }
 
-/// Ledgers and sleepers come in both kinds, and the key says which.
+/// The last letter of a ledger's or a sleeper's key says which kind it is.
 fn is_replayed(key: &str) -> bool {
     key.ends_with('r')
 }
 
+/// A *match* is a real-time ledger.
+fn is_match(key: &str) -> bool {
+    key.ends_with('m') || is_wild(key)
+}
+
+/// A *wild* match has handlers that aren't deterministic.
+fn is_wild(key: &str) -> bool {
+    key.ends_with('w')
+}
+
 fn main() -> std::process::ExitCode {
     Game::new(version())
-        .actor::<ledger::Ledger<false>>()
-        .actor::<ledger::Ledger<true>>()
+        .actor::<ledger::Ledger<{ ledger::SAVED }>>()
+        .actor::<ledger::Ledger<{ ledger::REPLAYED }>>()
+        .actor::<ledger::Ledger<{ ledger::REAL_TIME }>>()
         .actor::<sleeper::Sleeper<false>>()
         .actor::<sleeper::Sleeper<true>>()
         .actor::<ledger::Spark>()
