@@ -46,7 +46,19 @@ pub trait Actor: Default + Serialize + DeserializeOwned + Send + 'static {
     ///
     /// Keep its handlers deterministic, as for [`REPLAY`](Self::REPLAY). One that panics is undone by
     /// running the turns since the last save again, and if those give other outputs, the actor is
-    /// rewound instead. A game whose kind sets both this and `REPLAY` doesn't build.
+    /// rewound instead. A game whose kind sets both this and `REPLAY` doesn't build:
+    ///
+    /// ```compile_fail,E0080
+    /// # use decant::{Actor, Game, Inbox};
+    /// # #[derive(Default, serde::Serialize, serde::Deserialize)] struct Duel;
+    /// impl Actor for Duel {
+    ///     const KIND: &str = "duel";
+    ///     const REAL_TIME: bool = true;
+    ///     const REPLAY: bool = true;
+    ///     fn register(_: &mut Inbox<Self>) {}
+    /// }
+    /// let game = Game::new(1).actor::<Duel>();
+    /// ```
     const REAL_TIME: bool = false;
 
     /// Whether [`on_away`](Self::on_away) is also called for a client that falls silent with its

@@ -12,7 +12,7 @@ use crate::envoy::{self, Envoy};
 
 const ADVICE: &str = "Keep all of the state in serialized fields, take time and randomness from \
                       the context, and use BTreeMap and BTreeSet rather than their hashed kin; \
-                      or take `REPLAY` off its kind.";
+                      or take `REPLAY` or `REAL_TIME` off its kind.";
 
 /// What a turn answered and did.
 type Outcome = Result<(Option<Bytes>, Vec<Output>), Failure>;
@@ -84,6 +84,10 @@ impl Game for CheckedGame {
         self.game.replays(address)
     }
 
+    fn is_real_time(&self, address: &Address) -> bool {
+        self.game.is_real_time(address)
+    }
+
     fn fields<'a>(&self, state: &'a [u8]) -> &'a [u8] {
         self.game.fields(state)
     }
@@ -94,7 +98,7 @@ impl Game for CheckedGame {
 }
 
 struct Checked {
-    /// The instance of a replayed kind stays in memory, as if it never moved, so it keeps what
+    /// The instance of a kind that may be replayed stays in memory, as if it never moved, so it keeps what
     /// saving would lose. Any other instance is reloaded after each turn, as if it moved every
     /// time.
     instance: Box<dyn Instance>,
@@ -103,7 +107,9 @@ struct Checked {
 
 impl Instance for Checked {
     fn turn(&mut self, call: Call, turn: &mut Turn) -> Result<Option<Bytes>, Failure> {
-        let (address, replays) = (turn.address, self.of.game.replays(turn.address));
+        let (address, game) = (turn.address, &self.of.game);
+        // A real-time actor's unsaved turns are replayed to undo one that has failed.
+        let replays = game.replays(address) || game.is_real_time(address);
         let backlogged = &self.of.board.backlogged(turn, replays);
         let surroundings = || {
             let random = Rng::with_seed(turn.random.get_seed());
@@ -161,7 +167,7 @@ impl Checked {
         if read_clock && replayed.is_ok() {
             Err(format!(
                 "{address} read the system's clock in {name}, and a replay would read another \
-                 time. Use `cx.now()`, or take `REPLAY` off its kind."
+                 time. Use `cx.now()`, or take `REPLAY` or `REAL_TIME` off its kind."
             ))
         } else if replayed.as_ref() != Ok(first) {
             Err(format!(

@@ -7,7 +7,6 @@ use decant::Address;
 use decant_core::Node;
 use decant_core::api::config::{Config, Identity};
 use decant_core::api::directory::{DirectoryEvent, LIVE, Outcome, Txn};
-use decant_core::api::disk::Inventory;
 use decant_core::api::game::Game;
 use decant_core::api::work::Worker;
 use decant_core::driver::{Action, Event};
@@ -44,19 +43,22 @@ impl Cluster {
         identity: Identity,
         game: Arc<dyn Game + Send + Sync>,
         seed: u64,
+        disk: Disk,
     ) {
         let id = identity.id;
-        let node = Node::new(config, identity, game, Inventory::default(), seed, self.clocks());
+        let node = Node::new(config, identity, game, disk.inventory(), seed, self.clocks());
         let first = [self.directory.snapshot(), DirectoryEvent::Reachable(true)];
         let inbox = first.map(Event::Directory).into();
-        self.machines.insert(id, Machine { node, inbox, disk: Disk::default() });
+        self.machines.insert(id, Machine { node, inbox, disk });
     }
 
     /// Switches a node off, and declares it dead at once, as its peers would after a while.
-    pub(crate) fn stop(&mut self, node: &Identity) {
-        self.machines.remove(&node.id);
+    /// Returns its disk.
+    pub(crate) fn stop(&mut self, node: &Identity) -> Disk {
+        let machine = self.machines.remove(&node.id).expect("it runs");
         let write = vec![(format!("{LIVE}{}", node.name), None)];
         self.transact(Txn { expect: Vec::new(), write });
+        machine.disk
     }
 
     pub(crate) fn post(&mut self, to: NodeId, event: Event) {

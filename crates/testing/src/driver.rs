@@ -18,6 +18,7 @@ use crate::checked::{Board, CheckedGame};
 use crate::cluster::Cluster;
 use crate::envoy;
 use crate::player::Player;
+use crate::storage::Disk;
 
 const START_OF_2030: WallTime = WallTime(1_893_456_000_000_000);
 /// How long a node may take to start, or to drain.
@@ -67,15 +68,15 @@ impl Driver {
             ticks_until: Instant(0),
             allows_warnings: false,
         };
-        driver.start_node();
+        driver.start_node(Disk::default());
         driver.advance(LONGEST_WAIT - driver.cluster.now.since(Instant(0)));
         driver
     }
 
-    fn start_node(&mut self) {
+    fn start_node(&mut self, disk: Disk) {
         let game = CheckedGame { game: self.app.game.clone(), board: self.board.clone() };
         let seed = self.seed.rotate_left(32) ^ self.node.id.0;
-        self.cluster.start(config(), self.node.clone(), std::sync::Arc::new(game), seed);
+        self.cluster.start(config(), self.node.clone(), std::sync::Arc::new(game), seed, disk);
         self.wait_for(self.node.id, |status| status.ready).expect("a node starts");
     }
 
@@ -126,6 +127,17 @@ impl Driver {
         self.settle();
     }
 
+    /// A door passes a `leave` on once all is acknowledged, so a real-time actor must be saved first.
+    #[track_caller]
+    pub(crate) fn leave(&mut self, player: usize) {
+        self.send(player, self.players[player].leave());
+        let end = self.cluster.now + config().tuning.turns.real_time_save;
+        while self.players[player].awaits_ack() && self.cluster.now < end {
+            self.cluster.now = self.cluster.next_alarm().min(end);
+            self.settle();
+        }
+    }
+
     fn say(&mut self, connection: ConnectionId, event: ClientEvent) {
         if matches!(event, ClientEvent::Closed) {
             self.connections.remove(&connection);
@@ -172,7 +184,7 @@ impl Driver {
         }
         self.app = app;
         let old = std::mem::replace(&mut self.node, node);
-        self.start_node();
+        self.start_node(Disk::default());
         for (connection, player) in self.connections.clone() {
             self.connect(player);
             self.cluster.post(old.id, Event::Client(connection, ClientEvent::Closed));
@@ -185,6 +197,18 @@ impl Driver {
         self.cluster.stop(&old);
         self.settle();
         Ok(())
+    }
+
+    /// Kills the node, starts it again on its disk, and has the clients resume.
+    #[track_caller]
+    pub(crate) fn crash(&mut self) {
+        let disk = self.cluster.stop(&self.node);
+        self.node.id = NodeId(self.node.id.0 + 1);
+        self.start_node(disk);
+        for player in std::mem::take(&mut self.connections).into_values() {
+            self.connect(player);
+        }
+        self.wait_for(self.node.id, has_all_shards).expect("a node recovers its own log");
     }
 
     /// A drain would move some actors before it found one that can't move, and no test could go on
@@ -301,6 +325,11 @@ fn config() -> Config {
     // actor goes by the clock. After a leap, the next tick is due at once.
     config.tuning.gateway.refreshes_per_timeout = 120;
     config
+}
+
+fn has_all_shards(status: &NodeStatus) -> bool {
+    let widths = status.ranges.iter().map(|range| range.last.0 - range.first.0);
+    widths.reduce(|sum, width| sum + width + 1) == Some(u128::MAX)
 }
 
 fn identity(id: NodeId, app: &App) -> Identity {

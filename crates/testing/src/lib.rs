@@ -9,10 +9,11 @@
 //!
 //! - An actor is saved and loaded after each turn, as if it moved every time. A state that doesn't
 //!   come back as it was fails the test, and a field that isn't saved is lost at once.
-//! - A kind that chose [`REPLAY`](Actor::REPLAY) runs each turn twice: on the actor, and on a copy
-//!   that was saved and loaded. If the two differ in what they send or in the state that they
-//!   reach, the test fails and names the handler. So it does if the handler reads the system's
-//!   clock at all. That takes Linux; elsewhere the two runs only see different milliseconds.
+//! - A kind that chose [`REPLAY`](Actor::REPLAY) or [`REAL_TIME`](Actor::REAL_TIME) runs each turn
+//!   twice: on the actor, and on a copy that was saved and loaded. If the two differ in what they
+//!   send or in the state that they reach, the test fails and names the handler. So it does if the
+//!   handler reads the system's clock at all. That takes Linux; elsewhere the two runs only see
+//!   different milliseconds.
 //!
 //! ```
 //! # use std::time::Duration;
@@ -132,11 +133,11 @@ impl World {
         Ok(Session { id: driver.players[player].id(), player, actor: PhantomData })
     }
 
-    /// Ends a session as its client would.
+    /// Ends a session as its client would. At a [real-time](Actor::REAL_TIME) actor that waits until
+    /// the session's messages are saved, which takes up to 250 ms of the world's time.
     #[track_caller]
     pub fn leave<A>(&mut self, session: Session<A>) {
-        let driver = self.driver.get_mut();
-        driver.send(session.player, driver.players[session.player].leave());
+        self.driver.get_mut().leave(session.player);
     }
 
     /// Has a session's client drop out, which calls [`Actor::on_away`]. It receives nothing until
@@ -237,6 +238,11 @@ impl World {
         self.driver.borrow().players[session.player].closed.clone()
     }
 
+    /// How many rewinds the session's client has been told of. See [`crash`](Self::crash).
+    pub fn rewinds<A>(&self, session: &Session<A>) -> u64 {
+        self.driver.borrow().players[session.player].rewinds
+    }
+
     /// A copy of an actor's state, unless it hasn't started or has ended.
     #[track_caller]
     pub fn state<A: Actor>(&self, actor: &Ref<A>) -> Option<A> {
@@ -281,6 +287,18 @@ impl World {
     #[track_caller]
     pub fn move_to(&mut self, game: Game) -> Result<(), String> {
         self.driver.get_mut().move_to(game)
+    }
+
+    /// Kills the node and starts it again, which takes a few seconds of the world's time. The clients
+    /// resume as the libraries do.
+    ///
+    /// A [real-time](Actor::REAL_TIME) actor goes back to its last save, which lacks up to 250 ms of
+    /// its turns. Its clients are [told](Self::rewinds), and the messages of those turns run again.
+    /// Their pushes are received again, but their asks keep their first answers. No other actor
+    /// loses anything.
+    #[track_caller]
+    pub fn crash(&mut self) {
+        self.driver.get_mut().crash();
     }
 
     #[track_caller]

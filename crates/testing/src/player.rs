@@ -1,6 +1,6 @@
 //! A test's client: its end of one channel, and all that it has been sent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use decant::{Address, Client, Failure, SessionId};
@@ -16,8 +16,11 @@ pub(crate) struct Player {
     /// How many connections it has made.
     epoch: u32,
     binding: Option<Binding>,
-    sent: u64,
+    ack: u64,
+    /// The asks after `ack`. Only a real-time actor leaves any when a call returns to the test.
+    unacknowledged: VecDeque<Message>,
     received: u64,
+    pub(crate) rewinds: u64,
     answers: BTreeMap<u64, Result<Bytes, Failure>>,
     pub(crate) unread: Vec<Message>,
     pub(crate) closed: Option<Failure>,
@@ -25,8 +28,20 @@ pub(crate) struct Player {
 
 impl Player {
     pub(crate) fn new(name: String, actor: Address, client: Client) -> Self {
-        let (epoch, binding, sent, received, answers, unread, closed) = Default::default();
-        Self { name, actor, client, epoch, binding, sent, received, answers, unread, closed }
+        Self {
+            name,
+            actor,
+            client,
+            epoch: 0,
+            binding: None,
+            ack: 0,
+            unacknowledged: VecDeque::new(),
+            received: 0,
+            rewinds: 0,
+            answers: BTreeMap::new(),
+            unread: Vec::new(),
+            closed: None,
+        }
     }
 
     pub(crate) fn id(&self) -> SessionId {
@@ -37,27 +52,39 @@ impl Player {
         self.binding.is_some()
     }
 
-    /// What it says on a new connection. It has nothing to send again, since a world runs each
-    /// message before it returns to the test.
-    pub(crate) fn greet(&mut self) -> [ClientEvent; 2] {
+    pub(crate) fn awaits_ack(&self) -> bool {
+        self.closed.is_none() && !self.unacknowledged.is_empty()
+    }
+
+    /// What it says on a new connection.
+    pub(crate) fn greet(&mut self) -> Vec<ClientEvent> {
         let Client { subject, backend, subscribed, claims } = self.client.clone();
         let grant = Grant { backend, claims, ..Grant::unrestricted(subject) };
         self.epoch += 1;
         let (session, epoch) = (Some(self.name.clone()), self.epoch);
         let (channel, actor, ack, received) =
-            (CHANNEL, self.actor.clone(), self.sent, self.received);
+            (CHANNEL, self.actor.clone(), self.ack, self.received);
         let open = match self.binding {
             None => ClientFrame::Join { channel, actor, subscribe: subscribed },
             Some(binding) => ClientFrame::Resume { channel, actor, binding, ack, received },
         };
-        [ClientEvent::Opened { grant, has_pass: false, session, epoch }, ClientEvent::Frame(open)]
+        let again = (ack + 1..).zip(&self.unacknowledged).map(|(seq, it)| self.frame(seq, it));
+        let frames = std::iter::once(open).chain(again).map(ClientEvent::Frame);
+        let opened = ClientEvent::Opened { grant, has_pass: false, session, epoch };
+        std::iter::once(opened).chain(frames).collect()
     }
 
     /// Returns the ask's number, and its frame.
     pub(crate) fn ask(&mut self, message: Message) -> (u64, ClientFrame) {
-        self.sent += 1;
-        let (seq, received) = (Some(self.sent), self.received);
-        (self.sent, ClientFrame::Send { channel: CHANNEL, seq, received, ask: true, message })
+        let seq = self.ack + self.unacknowledged.len() as u64 + 1;
+        let frame = self.frame(seq, &message);
+        self.unacknowledged.push_back(message);
+        (seq, frame)
+    }
+
+    fn frame(&self, seq: u64, message: &Message) -> ClientFrame {
+        let (seq, received, message) = (Some(seq), self.received, message.clone());
+        ClientFrame::Send { channel: CHANNEL, seq, received, ask: true, message }
     }
 
     pub(crate) fn leave(&self) -> ClientFrame {
@@ -72,11 +99,14 @@ impl Player {
     pub(crate) fn hear(&mut self, frame: DoorFrame) -> Option<ClientEvent> {
         match frame {
             DoorFrame::Joined { binding, .. } => self.binding = Some(binding),
-            DoorFrame::Deliver { seq, delivery, .. } => {
+            DoorFrame::Ack { ack, .. } => self.acknowledge(ack),
+            DoorFrame::Deliver { seq, ack, delivery, .. } => {
+                self.acknowledge(ack);
+                // As in the libraries, an ask that runs again keeps its first answer.
                 match delivery {
-                    Delivery::Rewound { .. } => todo!("RT"),
-                    Delivery::Answer { to, body } => _ = self.answers.insert(to, Ok(body)),
-                    Delivery::Failed { to, why } => _ = self.answers.insert(to, Err(why)),
+                    Delivery::Rewound { .. } => self.rewinds += 1,
+                    Delivery::Answer { to, body } => _ = self.answers.entry(to).or_insert(Ok(body)),
+                    Delivery::Failed { to, why } => _ = self.answers.entry(to).or_insert(Err(why)),
                     Delivery::Push(message) => self.unread.push(message),
                 }
                 return Some(self.confirm(seq));
@@ -89,6 +119,11 @@ impl Player {
             _ => {}
         }
         None
+    }
+
+    fn acknowledge(&mut self, ack: u64) {
+        self.unacknowledged.drain(..ack.saturating_sub(self.ack) as usize);
+        self.ack = self.ack.max(ack);
     }
 
     fn confirm(&mut self, received: u64) -> ClientEvent {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use decant_core::api::directory::{DirectoryEvent, Entry, Outcome, Txn};
-use decant_core::api::disk::{DiskEvent, DiskRequest};
+use decant_core::api::disk::{DiskEvent, DiskRequest, Inventory};
 use decant_core::api::objects::{ObjectError, ObjectReply, ObjectRequest};
 use decant_core::ids::{Index, SegmentId};
 
@@ -39,6 +39,12 @@ impl Directory {
 pub(crate) struct Disk(BTreeMap<(SegmentId, Index), Bytes>);
 
 impl Disk {
+    /// What a node finds on it when it starts.
+    pub(crate) fn inventory(&self) -> Inventory {
+        let last_of_each: BTreeMap<_, _> = self.0.keys().copied().collect();
+        Inventory { segments: last_of_each.into_iter().collect(), damaged: false }
+    }
+
     /// Does what is asked, and returns what the node is told of it.
     pub(crate) fn serve(&mut self, request: DiskRequest) -> Option<DiskEvent> {
         match request {
