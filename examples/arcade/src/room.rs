@@ -25,6 +25,8 @@ pub struct Room {
     /// The sessions whose clients have dropped out, and may yet come back.
     away: BTreeSet<SessionId>,
     pieces: BTreeMap<Ref<Player>, Piece>,
+    /// The pieces of those who have left. A rewind closes a plain client's channel, and it joins again.
+    bench: BTreeMap<Ref<Player>, Piece>,
     coins: BTreeSet<Cell>,
     seconds_left: u32,
 }
@@ -109,7 +111,7 @@ pub struct Taken {
 }
 message!(Taken, "taken");
 
-/// Broadcast when a player leaves, and so gives up its score.
+/// Broadcast when a player leaves. It gives up its score, unless it is back before the end.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Left {
     pub player: Ref<Player>,
@@ -138,8 +140,8 @@ message!(Second, "second");
 
 impl Actor for Room {
     const KIND: &str = "room";
-    // A room takes many small turns, and `clippy.toml` helps to keep them deterministic.
-    const REPLAY: bool = true;
+    // A step shouldn't wait for a disk, and an award does. `clippy.toml` helps to keep the turns deterministic.
+    const REAL_TIME: bool = true;
     const PRESENCE: bool = true;
 
     fn register(inbox: &mut Inbox<Self>) {
@@ -163,7 +165,7 @@ impl Actor for Room {
         }
         let player = Player::at(&client.subject);
         let newcomer = Piece { cell: Cell::random(cx), score: 0, away: false };
-        self.pieces.entry(player.clone()).or_insert(newcomer);
+        self.pieces.entry(player.clone()).or_insert(self.bench.remove(&player).unwrap_or(newcomer));
         self.sessions.insert(session, player.clone());
         cx.push(session, &self.board(cx));
         self.walk(player, |cell| cell, cx);
@@ -185,7 +187,7 @@ impl Actor for Room {
         if self.sessions.values().any(|other| *other == player) {
             self.walk(player, |cell| cell, cx);
         } else {
-            self.pieces.remove(&player);
+            self.bench.extend(self.pieces.remove_entry(&player));
             cx.broadcast(&Left { player });
         }
     }

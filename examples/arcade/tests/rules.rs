@@ -6,7 +6,7 @@ use arcade::chat::{LONGEST_LINE, Said, Say};
 use arcade::lobby::{FULL_MATCH, LONGEST_WAIT};
 use arcade::player::{Award, GetProfile, Matched, Play, Profile};
 use arcade::room::{
-    Board, Career, Cell, Direction, Left, Look, MATCH_SECONDS, Over, Step, Stepped, Taken,
+    Board, Career, Cell, Direction, Left, Look, MATCH_SECONDS, Over, Piece, Step, Stepped, Taken,
 };
 use arcade::{Lobby, Player, Room};
 use decant::{Actor, Code};
@@ -26,6 +26,20 @@ fn towards(from: Cell, to: Cell) -> Option<Direction> {
         (_, Ordering::Greater) => Some(Direction::Up),
         _ => None,
     }
+}
+
+/// Walks Ann, who has just joined, to each coin on the board.
+fn take_all_coins(world: &mut World, seat: &Session<Room>) -> Piece {
+    let board = world.received::<Board>(seat).remove(0);
+    let mut piece = board.players[&Player::at("ann")];
+    for &coin in &board.coins {
+        while let Some(direction) = towards(piece.cell, coin) {
+            piece = world.ask(seat, Step { direction }).unwrap().unwrap().piece;
+        }
+    }
+    assert!(piece.score > 0);
+    assert_eq!(piece.score, board.coins.len() as u64);
+    piece
 }
 
 #[test]
@@ -51,16 +65,7 @@ fn coins_from_a_match_reach_the_player_and_the_room_ends() {
     let room = world.ask(&ann, GetProfile {}).unwrap().room.unwrap();
     let seat = world.join(&room, "ann").unwrap();
 
-    let board = world.received::<Board>(&seat).remove(0);
-    let mut piece = board.players[&Player::at("ann")];
-    for &coin in &board.coins {
-        while let Some(direction) = towards(piece.cell, coin) {
-            piece = world.ask(&seat, Step { direction }).unwrap().unwrap().piece;
-        }
-    }
-    let coins = board.coins.len() as u64;
-    assert!(coins > 0);
-    assert_eq!(piece.score, coins);
+    let coins = take_all_coins(&mut world, &seat).score;
     assert_eq!(world.received::<Taken>(&seat).len() as u64, coins);
 
     world.advance(Duration::from_secs(MATCH_SECONDS.into()));
@@ -116,6 +121,34 @@ fn a_piece_stays_until_its_players_last_session_leaves() {
     world.leave(laptop);
     assert_eq!(world.received::<Left>(&bob)[0].player.key(), "ann");
     assert_eq!(world.ask(&bob, Look {}).unwrap().players.len(), 1);
+}
+
+#[test]
+fn a_player_who_joins_again_has_the_same_piece() {
+    let mut world = World::new(arcade::game());
+    let ann = world.join(&Room::at(1), "ann").unwrap();
+    let piece = take_all_coins(&mut world, &ann);
+    world.leave(ann);
+    let ann = world.join(&Room::at(1), "ann").unwrap();
+    assert_eq!(world.received::<Board>(&ann)[0].players[&Player::at("ann")], piece);
+}
+
+#[test]
+fn a_crash_rewinds_the_room_and_each_coin_still_counts_once() {
+    let mut world = World::new(arcade::game());
+    let ann = world.join(&Room::at(1), "ann").unwrap();
+    let score = take_all_coins(&mut world, &ann).score;
+    world.received::<Taken>(&ann);
+
+    world.crash();
+    assert_eq!(world.rewinds(&ann), 1);
+    assert!(!world.received::<Taken>(&ann).is_empty(), "no step ran again");
+    let score_now = world.ask(&ann, Look {}).unwrap().players[&Player::at("ann")].score;
+    assert_eq!(score_now, score);
+
+    world.advance(Duration::from_secs(MATCH_SECONDS.into()));
+    let profile = world.join(&Player::at("ann"), "ann").unwrap();
+    assert_eq!(world.ask(&profile, GetProfile {}).unwrap().coins, score);
 }
 
 #[test]

@@ -83,6 +83,11 @@ function connect() {
     delivery: ({ inOrder }) => panel.count(inOrder ? "deliveries" : "faults"),
     push: (name, body) => pushes[name]?.(body),
     closed({ code, reason }) {
+      // A crash has rewound the room. It keeps this player's piece, and greets a join with the board.
+      if (code === "expired") {
+        panel.log("The match went back a moment");
+        return own.join(ROOM);
+      }
       if (code !== "ended") banner(reason);
       setTimeout(() => own.join(ROOM), PAUSE_MS);
     },
