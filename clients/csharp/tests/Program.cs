@@ -19,7 +19,10 @@ namespace Decant.Tests
                 case "trust":
                     return RunInGame(typeof(Trust));
                 case "talker":
-                    new Talker().Obey();
+                    new Talker("lobby/main").Obey();
+                    return 0;
+                case "talker-in-match":
+                    new Talker("room/1").Obey();
                     return 0;
                 default:
                     var plain = MethodsOf(typeof(Frames), typeof(BodyTests), typeof(Platform));

@@ -8,7 +8,7 @@ using System.Threading.Tasks;
 namespace Decant.Tests
 {
     /// <summary>
-    /// Counts aloud in a lobby; see Order and Report in testing/e2e/tests/clients/talk.rs. Its thread has no
+    /// Counts aloud in a lobby or a room; see Order and Report in testing/e2e/tests/clients/talk.rs. Its thread has no
     /// synchronization context, so only the library keeps the callbacks on it.
     /// </summary>
     sealed class Talker
@@ -17,18 +17,23 @@ namespace Decant.Tests
         readonly Client client = GameLoop.Connect();
         readonly Channel lobby;
         readonly List<Task> asks = new List<Task>();
-        readonly JsonArray heard = new JsonArray(), answered = new JsonArray();
+        readonly JsonArray heard = new JsonArray(), answered = new JsonArray(), rewinds = new JsonArray();
         int said;
 
-        public Talker()
+        public Talker(string actor)
         {
-            lobby = client.Subscribe("lobby/main");
+            lobby = client.Subscribe(actor);
             lobby.Pushed += (name, body) =>
             {
                 CheckThread();
                 if (name != "said") return;
                 var line = body.As<Said>();
                 heard.Add(new JsonArray(line.From, line.Text));
+            };
+            lobby.Rewound += ran =>
+            {
+                CheckThread();
+                rewinds.Add(new JsonObject { ["ran"] = ran, ["heard"] = heard.Count });
             };
             client.StatusChanged += CheckThread;
             GameLoop.Finish(lobby.WhenJoined());
@@ -49,6 +54,7 @@ namespace Decant.Tests
                 {
                     ["name"] = GameLoop.Settings["name"], ["node"] = client.Node, ["said"] = said, ["heard"] = heard,
                     ["answered"] = answered, ["handovers"] = client.Handovers, ["resumes"] = client.Resumes,
+                    ["rewinds"] = rewinds,
                 }.ToString());
                 order = Task.Run(() => Console.ReadLine());
             }

@@ -3,16 +3,18 @@
 import { Client, type Config } from "../../src/index.js";
 import type { Lobby, Talker } from "./harness.js";
 
-export async function startTalker(config: Config): Promise<Talker> {
+export async function startTalker(config: Config, actor = "lobby/main"): Promise<Talker> {
   const record = { said: 0, heard: [] as string[][], answered: [] as number[] };
+  const rewinds: { ran: number; heard: number }[] = [];
   const asks: Promise<unknown>[] = [];
   let timer: ReturnType<typeof setInterval> | undefined;
 
   const client = await Client.connect(config);
-  const lobby = await client.subscribe<Lobby>("lobby/main", {
+  const lobby = await client.subscribe<Lobby>(actor, {
     onPush(push) {
       if (push.name === "said") record.heard.push([push.body.from, push.body.text]);
     },
+    onRewound: (ran) => rewinds.push({ ran, heard: record.heard.length }),
   });
 
   function say(): void {
@@ -28,6 +30,6 @@ export async function startTalker(config: Config): Promise<Talker> {
       clearInterval(timer);
       await Promise.all([lobby.flush(), ...asks]);
     },
-    report: () => ({ ...record, ...client.status }),
+    report: () => ({ ...record, rewinds, ...client.status }),
   };
 }

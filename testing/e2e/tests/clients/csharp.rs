@@ -18,7 +18,7 @@ use crate::{
 
 const SUBJECT: &str = "csharp";
 
-fn command(cluster: &Cluster, doors: &[String], program: &str) -> Result<Command> {
+pub(crate) fn command(cluster: &Cluster, doors: &[String], program: &str) -> Result<Command> {
     crate::build_clients();
     let short_lived = Claims::new(SUBJECT, ["lobby/*"], Duration::from_secs(15));
     let settings = json!({

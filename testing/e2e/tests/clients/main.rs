@@ -6,6 +6,7 @@ mod calls;
 mod csharp;
 mod faults;
 mod program;
+mod rewinds;
 mod rust_talker;
 mod silence;
 mod talk;

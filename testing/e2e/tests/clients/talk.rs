@@ -9,7 +9,7 @@ use serde::Deserialize;
 pub(crate) const LOBBY: &str = "lobby/main";
 
 /// Only bounds a test that has already failed. The lab measures delays.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Order {
@@ -32,6 +32,16 @@ pub(crate) struct Report {
     pub(crate) answered: Vec<u64>,
     pub(crate) handovers: u64,
     pub(crate) resumes: u64,
+    #[serde(default)]
+    pub(crate) rewinds: Vec<Rewind>,
+}
+
+#[derive(Debug, Clone, Copy, Deserialize)]
+pub(crate) struct Rewind {
+    /// The last of the client's lines that the actor kept.
+    pub(crate) ran: u64,
+    /// How many lines the client had heard by then.
+    pub(crate) heard: usize,
 }
 
 /// A client that has subscribed to [`LOBBY`].
