@@ -233,18 +233,25 @@ fn a_match_shows_nothing_early_until_its_log_says_that_it_runs_ahead() {
     });
 }
 
-/// The old owner goes on showing turns while its lease lasts, and those arrive late.
+/// It freezes with a turn that it has yet to show, or its deliveries are held up on their way.
 #[test]
 fn nothing_of_an_owner_that_was_given_up_reaches_a_client_after_the_rewind() {
-    tell(|world| {
-        let seat = world.sit_at_home(MATCH)?;
-        world.keep_asking(seat, SECOND / 10)?;
-        world.machines[HOME].paused_until = world.now() + 4 * SECOND;
-        world.keep_asking(seat, 6 * SECOND)?;
-        world.until_acknowledged(seat)?;
-        assert_eq!(world.rewinds(seat), 1);
-        Ok(())
-    });
+    let freeze = |world: &mut World| world.machines[HOME].paused_until = world.now() + 4 * SECOND;
+    let hold_up = |world: &mut World| world.mute(HOME, 4 * SECOND);
+    for trouble in [freeze as fn(&mut World), hold_up] {
+        tell_with(plan, |world| {
+            let seat = world.sit_at_home(MATCH)?;
+            world.keep_asking(seat, SECOND / 10)?;
+            let turns = world.history().len();
+            world.send_from(seat, Deed::Push)?;
+            world.until("the turn", |world| world.history().len() > turns)?;
+            trouble(world);
+            world.keep_asking(seat, 6 * SECOND)?;
+            world.until_acknowledged(seat)?;
+            assert_eq!(world.rewinds(seat), 1);
+            Ok(())
+        });
+    }
 }
 
 #[test]
