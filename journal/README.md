@@ -18,6 +18,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [One measure of load](pressure.md): one budget for bulk work, in place of four mechanisms. *Partly superseded.*
 - [Deadlines](deadlines.md): one pacer that plans back from a drain's end, and the seven mechanisms that it replaced.
 - [Real-time play](realtime.md): noticing a silent client, dropping old positions, and answering later.
+- [Real-time kinds](real-time-kinds.md): showing a turn before it is saved, and what a crash may then take back.
 - [Shards or actors](shards-or-actors.md): why the directory has a record for each range of ids.
 - [Segments](segments.md): a log whose replicas are listed in the directory. *Partly superseded.*
 - [Replication](replication.md): why plain quorum appends replaced raft-rs. *Partly superseded.*
@@ -71,7 +72,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 
 **How we know**
 
-- [The model](model.md): four arguments, checked in every reachable state.
+- [The model](model.md): five arguments, checked in every reachable state.
 - [The simulator](simulator.md): the real protocol under seeded faults.
 - [Two hundred nodes](two-hundred-nodes.md): what gave out on one machine. *Partly superseded.*
 - [A thousand nodes](thousand-nodes.md): what grows with the cluster, simulated.

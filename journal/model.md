@@ -36,6 +36,10 @@ The collector's view may be any age, and a node that was given up may still answ
 is ever deleted, and an unused object can always be. The tests check one move and one death, in 1,416,388 states, which adds about 25 s.
 Two moves and two deaths were checked once, in 18,222,107 states, when nothing was yet deleted while a node was dead. Ten weakened rules each give a counterexample.
 
+## Rewinds
+
+A fifth model has a real-time match between a client and a wallet: see [real-time kinds](real-time-kinds.md#how-we-know).
+
 ## Teeth
 
 24 flaws each break one rule (the `Flaw` enums), and a test demands a counterexample for each. Two showed that the model

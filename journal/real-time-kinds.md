@@ -1,0 +1,59 @@
+# Real-time kinds
+
+**The problem.** A position that is replaced 20 times a second was written to three disks, and its answer waited for two of them. A fast match would rather
+lose a moment in a crash. But it must not cost the rest of the game its promises: acknowledged still means exactly once, a drain still loses nothing, and
+loot that a match gives to a wallet is given once.
+
+## The design
+
+A kind sets `REAL_TIME`, and `actor/real_time.rs` has the steps. Only what a client is *shown* can be taken back.
+
+| question | answer | why |
+| --- | --- | --- |
+| What leaves early? | Answers, failures and pushes, without their acknowledgements. | A client can be told to forget them. An actor or an effect can't. |
+| When is it saved? | After 250 ms or 64 KB, and at once for any other output. | One rule covers letters both ways, effects, joins, closes and refusals, so no new sort of output is early by mistake. |
+| What does a save log? | The turns with their outputs but without their inputs, and one change of the state. | That is what a saved actor logs, so moves, recoveries and backups know nothing new, and no other node replays a turn. |
+| How does a new owner know that turns may be lost? | The log says that the actor *runs ahead*, and that is committed before anything leaves early. | A move, a stop, a sleep or an idle spell logs that it has caught up, and then nothing is rewound. |
+| How does a client know? | `rewound` is a delivery, numbered at a multiple of 2^32. | It is kept and resent like any other, and comes before all later ones. What a frozen node still sends has a lower number, and is dropped as a repeat. So no frame needed an epoch. |
+| What undoes a panic? | The unsaved turns are replayed in memory. | Otherwise one bad message would rewind everybody. If the replay differs, the node warns and rewinds. The actor is then saved after each turn for 2 s, so that the same message only fails. |
+
+## Bugs
+
+The protocol was written first, and the simulator then learnt the kind. Each bug has a story in `scenes/rewinds.rs` or a seed, and a mutant that puts it back.
+
+- **An acknowledgement overtook the rewind.** A gateway took it from any receipt, even one whose delivery it had to drop. So a client got a lost turn's answer, then the
+  acknowledgement of the turn that ran in its place, and took that answer for final. 40 of the first 224 seeds with a real-time actor failed, nearly all by this.
+  It had two paths, since the actor also resent old deliveries with its newest acknowledgement. Now none is passed on from beyond a rewind that the client lacks.
+  That is why a rewind's number is a multiple of 2^32, and not just 2^32 higher: two numbers then show whether one lies between them.
+- **A client that was closed as too slow never heard of the rewind**, which was dropped with its other deliveries. The close then acknowledged asks whose answers had been
+  taken back. It showed in one seed of 6,000. A crash brings it about, because all that is unacknowledged runs again at once. Now the rewind stays, and the close comes behind it.
+- **A plain client was closed too early**, as soon as its gateway heard of the rewind. It could lack the answers that the save had for it. Found by reading.
+- **An operator was shown the state of the last save**, and so was a game's test. Found by the test kit.
+
+The new seeds also found [a drain that began after it was cancelled](bugs.md), which has nothing to do with this kind.
+
+## Wrong guesses
+
+- **That ordering the deliveries was enough.** The design put the rewind before every later push, and forgot that an acknowledgement and a close say something too.
+- **That a move can never rewind.** A move gives up a turn that has run for a second, and the state in memory goes with it. The turns since the save are then replayed, as
+  after a panic. So a kind that isn't deterministic can be rewound by a move, with a warning. The alternative is to let one slow turn hold up a drain.
+- **That an actor runs ahead only after a turn that succeeded.** The judge excused a rewind only for a node on which it had recorded a turn, and it records no turn that
+  fails. Three seeds of 1,500 failed for that. It now notes each call of a handler.
+- **That a client that leaves has every answer.** Its library waits for the first answer to each ask, and may have left before a rewind brings the second. The libraries
+  drop a second answer anyway, so the promise now says this, and the judge demands one answer for each ask.
+- **That a story which passes tests its rule.** The mutant that confirms a letter before the save survived at first. Each story ends with a loss of power, after which the wallet
+  had forgotten the confirmation, and sent the letter again.
+
+## How we know
+
+A third of the simulator's seeds have real-time actors, some deterministic and some not, and `sweep --real-time` runs only those. For the judge, a client has *seen* such
+an actor's turn only once it is acknowledged. A turn with a letter or an effect is seen as ever, so all the older checks hold for the history that lasts. `check/rewinds.rs` adds these:
+
+- Each rewind has an excuse of its own: the node that ran the actor died or was given up, or warned of an actor that isn't deterministic.
+- A rewind names exactly the messages that lasted, and those include all that were acknowledged.
+- A client gets all deliveries of the turns that lasted. Any other is followed by a rewind, before the next that lasts and before a close.
+
+The simulator's game never answers in a later turn, so only reading and the libraries' scripts cover a deferred ask that is rewound.
+
+`model/src/rewinds.rs` has a match between a client and a wallet, with two deaths, or a death and a move. An owner that is given up goes on for ever. In every state
+the wallet has no loot that was taken back, and an acknowledged answer is final. Dropping any of eight rules gives a counterexample.
