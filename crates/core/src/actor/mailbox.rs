@@ -201,7 +201,8 @@ impl Actor {
                 let by = Holder { node: via, epoch };
                 self.attach(id, Attachment { by, delivered, wanted }, report);
             }
-            SessionMail::Send { seq, received, ask, message } => {
+            SessionMail::Send { seq, received, ask, message, is_cramped } => {
+                report.is_ack_awaited |= is_cramped;
                 sessions.with(id, |session, feed| {
                     session.hear(feed, received);
                     if seq != session.taken() + 1 {
@@ -356,7 +357,8 @@ impl Actor {
                 }
                 Input::Send { session: id, seq, ask, message } => {
                     let session = self.runtime.sessions.get(id)?;
-                    let send = SessionMail::Send { seq, received: 0, ask, message };
+                    let send =
+                        SessionMail::Send { seq, received: 0, ask, message, is_cramped: false };
                     (session.holder.node, Mail::Session(id, session.binding, send))
                 }
                 Input::Letter(letter) => {

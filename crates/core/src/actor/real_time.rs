@@ -71,7 +71,8 @@ impl Actor {
             unsaved.save_at.get_or_insert(now + tuning.real_time_save);
         }
         let is_due = unsaved.save_at.is_some_and(|at| at <= now)
-            || unsaved.entries.len() >= tuning.unsaved_bytes;
+            || unsaved.entries.len() >= tuning.unsaved_bytes
+            || report.is_ack_awaited;
         report.leaves_early = !report.wrote_letter
             && report.refusals.is_empty()
             && report.outputs.iter().all(may_be_taken_back);

@@ -94,6 +94,8 @@ pub(crate) struct Report {
     pub(crate) taken_back: Option<Halt>,
     pub(crate) was_rewound: bool,
     pub(super) wrote_letter: bool,
+    /// Whether a client is out of credit, and so can't wait for the next save.
+    pub(super) is_ack_awaited: bool,
     /// Refusals also wait for a commit, which proves that the node still owns the actor.
     pub(crate) refusals: Vec<Outgoing>,
     /// The actor after `entries`.

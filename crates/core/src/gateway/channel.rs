@@ -52,6 +52,9 @@ pub(super) struct ChannelState {
     /// Whether the actor has deliveries that didn't get through.
     #[serde(skip)]
     pub(super) behind: bool,
+    /// Whether its last message filled its window, or its connection's.
+    #[serde(skip)]
+    pub(super) is_cramped: bool,
     /// Whether it waits for credit to ask for them.
     #[serde(skip)]
     pub(super) awaits_credit: bool,
@@ -122,6 +125,7 @@ impl ChannelState {
             is_withdrawn: false,
             presence: Presence::Ignored,
             behind: false,
+            is_cramped: false,
             attaching: false,
             awaits_credit: false,
             is_owed_one: false,
@@ -206,7 +210,8 @@ impl ChannelState {
         let paid = self.unacked.len() - self.unpaid;
         for Unacked { seq, ask, message } in self.unacked.range(position.min(paid)..paid) {
             let (seq, ask, message) = (*seq, *ask, message.clone());
-            self.post(cx, SessionMail::Send { seq, received: self.received, ask, message });
+            let (received, is_cramped) = (self.received, self.is_cramped);
+            self.post(cx, SessionMail::Send { seq, received, ask, message, is_cramped });
         }
         if position < paid {
             self.note_reported();

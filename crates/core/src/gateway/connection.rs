@@ -96,8 +96,12 @@ impl Connection {
             ClientFrame::Send { channel, seq, received, ask, message } => {
                 self.note_received(channel, received);
                 self.queue(channel, seq, ask, message)?;
-                if let Some(state) = self.channels.get_mut(&channel).filter(|_| !self.plain) {
-                    shared.owners.note_message(cx, id, state);
+                let is_full = self.has_too_much_unacked(cx, &shared.credit);
+                if let Some(state) = self.channels.get_mut(&channel) {
+                    if !self.plain {
+                        shared.owners.note_message(cx, id, state);
+                    }
+                    state.is_cramped = is_full || state.has_filled_its_window();
                 }
                 self.spend(cx, id, shared);
             }

@@ -196,12 +196,15 @@ impl Connection {
     }
 
     fn is_out_of_credit(&self, cx: &Context, credit: &Credit) -> bool {
+        self.has_too_much_unacked(cx, credit) || !self.account.to_pay.is_empty()
+    }
+
+    pub(super) fn has_too_much_unacked(&self, cx: &Context, credit: &Credit) -> bool {
         let (count, bytes) = self.account.unacked;
         count > WINDOW
             || bytes > WINDOW_BYTES
             || self.account.queued()
                 > cx.config.tuning.credit.allowance_bytes + credit.free_input(cx)
-            || !self.account.to_pay.is_empty()
     }
 
     /// Sends what the connection has credit for, and reads its client only while it has more.

@@ -94,6 +94,12 @@ impl Owners {
     }
 }
 
+impl ChannelState {
+    pub(super) fn has_filled_its_window(&self) -> bool {
+        self.unacked.len() >= self.window.width()
+    }
+}
+
 impl Window {
     fn width(&self) -> usize {
         self.narrowed_to.map_or(WIDEST_WINDOW, |messages| messages as usize)

@@ -86,6 +86,8 @@ pub(crate) enum SessionMail {
         received: u64,
         ask: bool,
         message: Message,
+        /// Whether its client can send no more until something is acknowledged.
+        is_cramped: bool,
     },
     Received(u64),
     /// Asks whether the session exists, and wakes no sleeper for that. [`News::Reattach`] says yes.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use decant_core::api::tuning::credit::Credit;
 use decant_wire::Code;
 
 use super::stage::{SAVED, Seat, tell_with};
@@ -330,4 +331,23 @@ fn a_client_that_is_closed_as_too_slow_first_hears_of_the_rewind() {
         ensure!(world.rewinds(seat) == 1, Rewinds, "it has only {:?}", world.log_of(seat).heard);
         Ok(())
     });
+}
+
+#[test]
+fn a_client_with_credit_for_one_message_does_not_wait_for_the_next_save() {
+    let narrow_window = |credit: &mut Credit| credit.owner_pool_bytes = (0, 0);
+    let empty_pool = |it: &mut Credit| (it.allowance_bytes, it.input_pool_bytes) = (0, 1);
+    for cramp in [narrow_window as fn(&mut Credit), empty_pool] {
+        let adjust = |it: &mut Plan| {
+            plan(it);
+            cramp(&mut it.config.tuning.credit);
+        };
+        tell_with(adjust, |world| {
+            let seat = world.sit_at_home(MATCH)?;
+            world.keep_asking(seat, SECOND / 4)?;
+            world.run_for(SECOND)?;
+            ensure!(world.is_answered(seat), Progress, "{} ran", world.log_of(seat).acknowledged);
+            Ok(())
+        });
+    }
 }
