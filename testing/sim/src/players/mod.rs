@@ -54,6 +54,8 @@ struct Open {
     waiting: VecDeque<(Micros, bool)>,
     /// When one was last acknowledged.
     advanced_at: Micros,
+    /// When it last heard of a rewind. No acknowledgement may overtake that, however slow it is to come.
+    rewound_at: Micros,
     /// The answers that a real-time actor may still take back, each with the number of its ask.
     unsettled: Vec<(u64, Stamp)>,
 }
@@ -220,7 +222,7 @@ impl World {
         for (sent_at, was_awake) in
             open.waiting.drain(..ack.saturating_sub(log.acknowledged) as usize)
         {
-            let waited = now - sent_at.max(queued_until);
+            let waited = now - sent_at.max(queued_until).max(open.rewound_at);
             (open.advanced_at, player.advanced_at) = (now, now);
             let is_in_time = waited < GENTLE_WAIT || !self.plan.is_prompt(was_awake);
             ensure!(is_in_time, Undisturbed, "p{number} waited {waited} us for {}", log.actor);

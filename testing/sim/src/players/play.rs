@@ -168,6 +168,7 @@ impl World {
             leaving: false,
             waiting: VecDeque::new(),
             advanced_at: 0,
+            rewound_at: 0,
             unsettled: Vec::new(),
         };
         player.channels.insert(channel, open);

@@ -27,7 +27,9 @@ impl World {
         ensure!(ack <= ran, Rewinds, "{log} went back to {ran}, after an ack of {ack}");
         self.totals.count("rewinds that clients heard of", 1);
         self.settle_answers(number, channel, ran)?;
+        let now = self.now();
         let open = self.players.all[number].channels.get_mut(&channel).expect("it is open");
+        open.rewound_at = now;
         self.totals.count("answers taken back", open.unsettled.drain(..).count() as u64);
         let log = &mut self.players.logs[index];
         let ran = log.base + ran;
