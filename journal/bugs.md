@@ -68,4 +68,4 @@
 - **A move never ended if it had to give up every turn of an actor, or a long export.** It let the actor begin again each time. Now that actor stays stopped, and an export is never given up. Found by `a_replayed_leaderboard_of_250_mb_drains`; tests: `a_move_to_the_next_version_ends_though_every_turn_takes_too_long` and `a_move_waits_for_an_export_of_over_a_second`.
 - **A full mailbox starved distant players.** Its room went to whichever gateway answered first: see [credit](credit.md). Simulator: `every_player_gets_its_turn_at_a_mailbox_that_is_always_full`.
 - **A drain began after it was cancelled.** Its order was still waiting for a newer view, and `uncordon` ended only drains that had begun. It then took the room that another drain had counted on. Simulator: `a_drain_that_is_cancelled_while_its_order_waits_for_a_newer_view_never_begins`.
-- **Four bugs of real-time kinds** are in [their own entry](real-time-kinds.md#bugs).
+- **Five bugs of real-time kinds** are in [their own entry](real-time-kinds.md#bugs).

@@ -11,7 +11,7 @@ A kind sets `REAL_TIME`, and `actor/real_time.rs` has the steps. Only what a cli
 | question | answer | why |
 | --- | --- | --- |
 | What leaves early? | Answers, failures and pushes, without their acknowledgements. | A client can be told to forget them. An actor or an effect can't. |
-| When is it saved? | After 250 ms or 64 KB, and at once for any other output. | One rule covers letters both ways, effects, joins, closes and refusals, so no new sort of output is early by mistake. |
+| When is it saved? | After 250 ms or 64 KB, and at once for any other output, or for a client that is out of credit. | One rule covers letters both ways, effects, joins, closes and refusals, so no new sort of output is early by mistake. |
 | What does a save log? | The turns with their outputs but without their inputs, and one change of the state. | That is what a saved actor logs, so moves, recoveries and backups know nothing new, and no other node replays a turn. |
 | How does a new owner know that turns may be lost? | The log says that the actor *runs ahead*, and that is committed before anything leaves early. | A move, a stop, a sleep or an idle spell logs that it has caught up, and then nothing is rewound. |
 | How does a client know? | `rewound` is a delivery, numbered at a multiple of 2^32. | It is kept and resent like any other, and comes before all later ones. What a frozen node still sends has a lower number, and is dropped as a repeat. So no frame needed an epoch. |
@@ -27,6 +27,8 @@ The protocol was written first, and the simulator then learnt the kind. Each bug
   That is why a rewind's number is a multiple of 2^32, and not just 2^32 higher: two numbers then show whether one lies between them.
 - **A client that was closed as too slow never heard of the rewind**, which was dropped with its other deliveries. The close then acknowledged asks whose answers had been
   taken back. It showed in one seed of 6,000. A crash brings it about, because all that is unacknowledged runs again at once. Now the rewind stays, and the close comes behind it.
+- **A client that was short of credit could send four messages a second.** Credit comes back with acknowledgements, and those waited for the next save. A seed with credit for
+  one message never finished. Now a message says whether it filled its window, and the actor is then saved at once. So an overloaded match costs what a saved one does.
 - **A plain client was closed too early**, as soon as its gateway heard of the rewind. It could lack the answers that the save had for it. Found by reading.
 - **An operator was shown the state of the last save**, and so was a game's test. Found by the test kit.
 
@@ -41,6 +43,8 @@ The new seeds also found [a drain that began after it was cancelled](bugs.md), w
   fails. Three seeds of 1,500 failed for that. It now notes each call of a handler.
 - **That a client that leaves has every answer.** Its library waits for the first answer to each ask, and may have left before a rewind brings the second. The libraries
   drop a second answer anyway, so the promise now says this, and the judge demands one answer for each ask.
+- **That an acknowledgement never waits for a slow reader.** Behind a rewind it must. One seed with seven rewinds and almost no credit for deliveries waited 7.6 s, where a
+  run without faults allows 3. The judge now counts that wait from the channel's last rewind.
 - **That a story which passes tests its rule.** The mutant that confirms a letter before the save survived at first. Each story ends with a loss of power, after which the wallet
   had forgotten the confirmation, and sent the letter again.
 
@@ -53,7 +57,7 @@ an actor's turn only once it is acknowledged. A turn with a letter or an effect 
 - A rewind names exactly the messages that lasted, and those include all that were acknowledged.
 - A client gets all deliveries of the turns that lasted. Any other is followed by a rewind, before the next that lasts and before a close.
 
-The simulator's game never answers in a later turn, so only reading and the libraries' scripts cover a deferred ask that is rewound.
+No seed answers an ask in a later turn. Only a story has such an answer taken back.
 
 `model/src/rewinds.rs` has a match between a client and a wallet, with two deaths, or a death and a move. An owner that is given up goes on for ever. In every state
 the wallet has no loot that was taken back, and an acknowledged answer is final. Dropping any of eight rules gives a counterexample.

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use decant_core::api::game::{Call, Game, Instance, Output, Sender, Turn};
-use decant_core::ids::{EffectId, NodeId, SessionId, TimerId};
+use decant_core::ids::{AskId, EffectId, NodeId, SessionId, TimerId};
 use decant_wire::{Address, Code, Failure, Message};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -104,6 +104,12 @@ pub(crate) enum Deed {
     Later(Occasion, Box<Deed>),
     /// Panics, and has its sender do the deed when it comes back.
     Bounce(Box<Deed>),
+    /// Leaves the answer to a client's ask to a timer. Only stories do this.
+    AnswerAfter {
+        ms: u16,
+    },
+    /// What that timer does.
+    Answer(AskId),
 }
 
 /// An input that an actor brings on itself.
@@ -376,6 +382,13 @@ impl Actor {
                 let every = repeats.then_some(after);
                 Output::SetTimer { id, after, every, message: note(deed) }
             }
+            (&Deed::AnswerAfter { ms }, _) => {
+                let ask = AskId(turn.random.u64(..));
+                turn.outputs.push(Output::Defer { ask, patience: Duration::from_secs(60) });
+                let timer = Occasion::Timer { ms, repeats: false };
+                return self.act(&Deed::Later(timer, Deed::Answer(ask).into()), id, session, turn);
+            }
+            (&Deed::Answer(ask), _) => Output::Answer { ask, body: note(&Deed::Nothing).body },
             (Deed::CancelTimer, _) => match self.state.timers.pop() {
                 Some((id, _)) => Output::CancelTimer(id),
                 None => return,

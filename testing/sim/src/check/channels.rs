@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use decant_core::api::game::Output;
-use decant_core::ids::SessionId;
+use decant_core::ids::{AskId, SessionId};
 use decant_wire::{Address, Code};
 
 use super::rewinds::lasting;
@@ -66,6 +66,8 @@ struct Stay {
     replaceable: Vec<Heard>,
     /// The last of those that was a push. A broadcast can still be replaced after a close.
     newest_push: Option<Heard>,
+    /// The asks that a later turn is to answer.
+    deferred: BTreeMap<AskId, u64>,
     open: bool,
     ended_by_actor: bool,
 }
@@ -137,6 +139,10 @@ fn follow(present: &mut BTreeMap<SessionId, Stay>, id: TurnId, turn: &Record) {
                     stay.replaceable.push(heard);
                     stay.newest_push = session.map_or(stay.newest_push, |_| Some(heard));
                 }
+                Output::Answer { ask, body } => {
+                    let turn = Note::read(body).stamp;
+                    stay.due.extend(stay.deferred.remove(ask).map(|to| Heard::Answer { to, turn }));
+                }
                 Output::Close { session, .. } if session == id => stay.ended_by_actor = true,
                 Output::End => stay.ended_by_actor = true,
                 _ => {}
@@ -146,7 +152,11 @@ fn follow(present: &mut BTreeMap<SessionId, Stay>, id: TurnId, turn: &Record) {
     if let Input::Client { session, stamp: Stamp::Client(number), ask } = turn.input {
         let stay = present.entry(session).or_default();
         stay.run.push(number);
-        stay.due.extend(ask.then_some(Heard::Answer { to: number, turn: Stamp::Turn(id, 0) }));
+        if let Some(Output::Defer { ask, .. }) = turn.outputs.first() {
+            stay.deferred.insert(*ask, number);
+        } else if ask {
+            stay.due.push(Heard::Answer { to: number, turn: Stamp::Turn(id, 0) });
+        }
     }
     present.values_mut().for_each(|stay| stay.open &= !stay.ended_by_actor);
 }

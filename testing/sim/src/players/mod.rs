@@ -17,7 +17,7 @@ use self::plain::Plain;
 use self::shown::tells_of_a_rewind;
 use crate::agenda::{Micros, SECOND};
 use crate::check::{ChannelLog, Heard, Verdict, ensure};
-use crate::game::{Note, Stamp};
+use crate::game::{Deed, Note, Stamp};
 use crate::plan::Bottleneck;
 use crate::world::{BALANCER, FlowId, Happening, Trace, World};
 
@@ -252,6 +252,8 @@ impl World {
         if !self.plan.real_time.has(&log.actor) {
             return self.history().see(turn);
         }
+        // An acknowledgement says nothing of an answer that a later turn gave.
+        let to = to.filter(|to| !matches!(log.sent[*to as usize - 1], Deed::AnswerAfter { .. }));
         let acknowledged = log.acknowledged;
         let open = self.players.all[number].channels.get_mut(&channel).expect("just checked");
         open.unsettled.extend(to.map(|to| (to, turn)));

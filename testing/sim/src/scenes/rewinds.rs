@@ -132,6 +132,17 @@ fn a_timer_goes_back_with_the_state_and_fires_again() {
     });
 }
 
+#[test]
+fn an_acknowledged_ask_whose_late_answer_is_taken_back_gets_another() {
+    tell(|world| {
+        let seat = world.sit_at_home(MATCH)?;
+        world.ask(seat, Deed::AnswerAfter { ms: 1000 })?;
+        world.until("the answer", |world| world.answers(seat) == 2)?;
+        world.power_off(HOME)?;
+        world.until("the second answer", |world| world.answers(seat) == 3)
+    });
+}
+
 /// With some seeds the wallet's node has no replica of the match's log, which then commits nothing.
 #[test]
 fn a_match_that_dies_as_it_gives_loot_gives_it_once() {
