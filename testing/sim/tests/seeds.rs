@@ -8,13 +8,14 @@ use decant_core::api::tuning::credit::Credit;
 use decant_sim::{Fault, Plan, Totals, Trace, run, sweep};
 
 #[track_caller]
-fn keeps_every_promise(seeds: u64, plan: fn(u64) -> Plan) {
-    let (_, failures) = sweep(0..seeds, plan, 4, 1);
+fn keeps_every_promise(seeds: u64, plan: fn(u64) -> Plan) -> Totals {
+    let (totals, failures) = sweep(0..seeds, plan, 4, 1);
     if let Some(failure) = failures.first() {
         // The story of the run is shown with the failure.
         _ = run(plan(failure.seed), Trace::Story);
         panic!("seed {} of this family: {:?}", failure.seed, failure.violation);
     }
+    totals
 }
 
 /// A short, dense storm of a few faults.
@@ -150,11 +151,22 @@ fn no_node_is_given_up_for_being_slow() {
     });
 }
 
+/// Too few of the first seeds undo a release with its states left behind.
+#[test]
+fn an_actor_that_only_a_newer_game_can_read_waits_for_it() {
+    let totals = keeps_every_promise(200, |seed| Plan {
+        storm: 8_000_000,
+        fault_gap: 1_000_000,
+        ..family(seed, &[Fault::Move, Fault::Upgrade])
+    });
+    let waits = totals.covered.get("actors that waited for a reader");
+    assert!(waits >= Some(&10), "only {waits:?} waited");
+}
+
 /// A check proves nothing about what never happens.
 fn assert_every_rare_path_was_reached(totals: &Totals) {
     let rare = [
         "accepted replays",
-        "actors that waited for a reader",
         "answers taken back",
         "backfills",
         "clean stops",
