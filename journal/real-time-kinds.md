@@ -12,7 +12,7 @@ A kind sets `REAL_TIME`, and `actor/real_time.rs` has the steps. Only what a cli
 | --- | --- | --- |
 | What leaves early? | Answers, failures and pushes, without their acknowledgements. | A client can be told to forget them. An actor or an effect can't. |
 | When is it saved? | After 250 ms or 64 KB, and at once for any other output, or for a client that is out of credit. | One rule covers letters both ways, effects, joins, closes and refusals, so no new sort of output is early by mistake. |
-| What does a save log? | The turns with their outputs but without their inputs, and one change of the state. | That is what a saved actor logs, so moves, recoveries and backups know nothing new, and no other node replays a turn. |
+| What does a save log? | One change of the state, and the whole runtime state. If that is larger than the turns, it logs those, as a saved actor would. | The runtime state has the counters and timers, and only the deliveries that no client has confirmed. Either way, no other node replays a turn. |
 | How does a new owner know that turns may be lost? | The log says that the actor *runs ahead*, and that is committed before anything leaves early. | A move, a stop, a sleep or an idle spell logs that it has caught up, and then nothing is rewound. |
 | How does a client know? | `rewound` is a delivery, numbered at a multiple of 2^32. | It is kept and resent like any other, and comes before all later ones. What a frozen node still sends has a lower number, and is dropped as a repeat. So no frame needed an epoch. |
 | What undoes a panic? | The unsaved turns are replayed in memory. | Otherwise one bad message would rewind everybody. If the replay differs, the node warns and rewinds. The actor is then saved after each turn for 2 s, so that the same message only fails. |
@@ -36,6 +36,8 @@ The new seeds also found [a drain that began after it was cancelled](bugs.md), w
 
 ## Wrong guesses
 
+- **That saving the state less often was the gain.** At first a save logged every turn with its outputs. In the lab, a shooter then wrote 1,633 MB where a replayed one wrote 1,660:
+  the bytes were the answers and broadcasts, which clients had long confirmed. With the runtime state in their place, one player in the simulator logs an eighth of what it does at a saved actor.
 - **That ordering the deliveries was enough.** The design put the rewind before every later push, and forgot that an acknowledgement and a close say something too.
 - **That a move can never rewind.** A move gives up a turn that has run for a second, and the state in memory goes with it. The turns since the save are then replayed, as
   after a panic. So a kind that isn't deterministic can be rewound by a move, with a warning. The alternative is to let one slow turn hold up a drain.

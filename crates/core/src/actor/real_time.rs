@@ -2,9 +2,9 @@
 //!
 //! 1. Such an actor first runs as a saved one, and logs that it *runs ahead*.
 //! 2. From then on it keeps its turns to itself. Their deliveries leave at once, without acknowledgements.
-//! 3. A few times a second it is *saved*: the turns and the changes to its state go to the log, and the
-//!    acknowledgements leave once that is committed. A visit with any other output, such as a letter,
-//!    is saved at once, and all of its outputs wait.
+//! 3. A few times a second it is *saved*: the changes to its state go to the log, with its runtime state
+//!    or else its turns, and the acknowledgements leave once that is committed. A visit with any
+//!    other output, such as a letter, is saved at once, and all of its outputs wait.
 //! 4. For a move, a sleep or a stop it *catches up*: it is saved, and logs that it no longer runs ahead.
 //!
 //! Whoever finds an actor that runs ahead, and doesn't have its unsaved turns, *rewinds* it. Each
@@ -13,10 +13,13 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
+use decant_wire::Delivery;
+
 use super::run::Run;
 use super::runtime_state::RuntimeState;
 use super::state::GameRunner;
-use super::turn::{Entry, Input};
+use super::turn::Entry;
 use super::{Actor, Replay, Report, delta};
 use crate::api::errors::{DataError, Halt};
 use crate::encoding::{Rope, encode_into, take};
@@ -31,6 +34,10 @@ pub(super) struct Unsaved {
     /// These can be replayed, which undoes a turn that has left the state half changed.
     entries: Vec<u8>,
     pub(super) save_at: Option<WallTime>,
+    /// The sessions whose acknowledgements were withheld.
+    owed: BTreeSet<SessionId>,
+    /// How many bytes of turns are logged before the runtime state is tried again, since it was larger.
+    bytes_until_next_try: usize,
     /// Whether a sweep has passed, and no handler has run since.
     is_idle: bool,
 }
@@ -77,7 +84,7 @@ impl Actor {
             && report.refusals.is_empty()
             && report.outputs.iter().all(may_be_taken_back);
         if report.leaves_early {
-            withhold_acknowledgements(&mut report.outputs);
+            withhold_acknowledgements(&mut report.outputs, &mut unsaved.owed);
         }
         if has_failed {
             self.undo_failed_turn(runner, image)?;
@@ -90,10 +97,15 @@ impl Actor {
 
     /// Step 3.
     fn save_unsaved(&mut self, runner: &mut GameRunner, report: &mut Report) -> Result<(), Halt> {
+        let runtime = self.runtime_state_if_smaller();
         let unsaved = self.unsaved.as_mut().expect("it runs ahead");
-        let senders = log_without_inputs(&unsaved.entries, &mut report.entries)?;
+        match runtime {
+            Some(bytes) => encode_into(&mut report.entries, &Entry::Runtime(&bytes)),
+            None => log_without_inputs(&unsaved.entries, &mut report.entries)?,
+        }
         unsaved.entries.clear();
         unsaved.save_at = None;
+        let owed = std::mem::take(&mut unsaved.owed);
         if self.state.is_ahead {
             let state = self.state.bytes(runner, &self.runtime.address);
             let state = state.map_err(|why| Halt::Broken(why.reason))?;
@@ -104,10 +116,28 @@ impl Actor {
             self.state.set_saved(state);
             report.restore_time += self.state.save_time;
         }
-        for id in senders {
+        for id in owed {
             self.runtime.sessions.with(id, |it, feed| it.tell(feed, News::Ack, &mut report.acks));
         }
         Ok(())
+    }
+
+    /// It usually is, because it lacks the deliveries that clients have confirmed. Where it isn't, it is
+    /// encoded so seldom that this costs no more than the turns do.
+    fn runtime_state_if_smaller(&mut self) -> Option<Bytes> {
+        let unsaved = self.unsaved.as_mut()?;
+        let turns = unsaved.entries.len();
+        unsaved.bytes_until_next_try = unsaved.bytes_until_next_try.saturating_sub(turns);
+        // Only its turn says that the state was emptied by an end.
+        if turns == 0 || unsaved.bytes_until_next_try > 0 || self.runtime.holds_ended_state {
+            return None;
+        }
+        let runtime = self.encode_runtime_state();
+        if runtime.len() >= turns {
+            self.unsaved.as_mut()?.bytes_until_next_try = runtime.len();
+            return None;
+        }
+        Some(runtime)
     }
 
     /// Step 4.
@@ -136,7 +166,7 @@ impl Actor {
     ) -> Result<(), Halt> {
         self.replay_unsaved(runner, &entries)?;
         let save_at = Some(self.runtime.time);
-        self.unsaved = Some(Box::new(Unsaved { entries, save_at, is_idle: false }));
+        self.unsaved = Some(Box::new(Unsaved { entries, save_at, ..Unsaved::default() }));
         Ok(())
     }
 
@@ -173,31 +203,27 @@ fn may_be_taken_back(output: &Outgoing) -> bool {
     matches!(output, Outgoing::ToGateway(_, Dispatch { news: News::Deliver(_) | News::Ack, .. }))
 }
 
-fn withhold_acknowledgements(outputs: &mut Vec<Outgoing>) {
+fn withhold_acknowledgements(outputs: &mut Vec<Outgoing>, owed: &mut BTreeSet<SessionId>) {
     outputs.retain_mut(|output| {
         let Outgoing::ToGateway(_, Dispatch { to, news }) = output else { return true };
+        // A message also brings an answer, a failure or an acknowledgement.
+        if !matches!(news, News::Deliver(Delivery::Push(_))) {
+            owed.extend(to.iter().map(|receipt| receipt.session));
+        }
         to.iter_mut().for_each(|receipt| receipt.ack = 0);
         !matches!(news, News::Ack)
     });
 }
 
-/// Copies entries into the `log` as those of a saved actor. Returns the sessions that are owed an
-/// acknowledgement for them.
-fn log_without_inputs(
-    mut entries: &[u8],
-    log: &mut Vec<u8>,
-) -> Result<BTreeSet<SessionId>, DataError> {
-    let mut senders = BTreeSet::new();
+/// Copies entries into the `log` as those of a saved actor.
+fn log_without_inputs(mut entries: &[u8], log: &mut Vec<u8>) -> Result<(), DataError> {
     while !entries.is_empty() {
         let mut entry = take(&mut entries)?;
         if let Entry::Turn(turn) = &mut entry {
-            if let Input::Send { session, .. } | Input::Back(session) = turn.input {
-                senders.insert(session);
-            }
             turn.replay = None;
             turn.strip();
         }
         encode_into(log, &entry);
     }
-    Ok(senders)
+    Ok(())
 }

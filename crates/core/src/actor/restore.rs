@@ -71,6 +71,11 @@ impl Actor {
                 Entry::RunsAhead => self.runtime.runs_ahead = true,
                 Entry::CaughtUp => self.runtime.runs_ahead = false,
                 Entry::Rewound => self.runtime.rewind(&mut unseen),
+                Entry::Runtime(mut bytes) => {
+                    let holds_ended_state = self.runtime.holds_ended_state;
+                    self.runtime = take(&mut bytes)?;
+                    self.runtime.holds_ended_state = holds_ended_state;
+                }
             }
             unseen.clear();
         }

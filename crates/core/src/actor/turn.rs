@@ -79,6 +79,8 @@ pub(crate) enum Entry<'a> {
     CaughtUp,
     /// The turns that the log lacked are lost, and the clients are told.
     Rewound,
+    /// The whole runtime state, in place of a real-time actor's turns since its last save.
+    Runtime(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// Whether these encoded entries are one [`Entry::Aged`] and nothing else.

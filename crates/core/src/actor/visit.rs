@@ -349,7 +349,7 @@ impl Actor {
         all.values().for_each(|session| session.tell(feed, News::Reattach, &mut report.outputs));
     }
 
-    fn encode_runtime_state(&mut self) -> Bytes {
+    pub(super) fn encode_runtime_state(&mut self) -> Bytes {
         self.runtime.sessions.trim_feed();
         encode(&self.runtime)
     }

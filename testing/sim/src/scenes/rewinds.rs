@@ -89,6 +89,22 @@ fn a_match_answers_without_its_log_and_acknowledges_only_with_it() {
 }
 
 #[test]
+fn a_save_leaves_out_the_deliveries_that_clients_have_confirmed() {
+    tell(|world| {
+        let mut logged = Vec::new();
+        for actor in [SAVED, MATCH] {
+            let seat = world.sit_at_home(actor)?;
+            let before = world.status(HOME)?.counters.logged_bytes;
+            world.keep_asking(seat, 2 * SECOND)?;
+            world.until_acknowledged(seat)?;
+            logged.push(world.status(HOME)?.counters.logged_bytes - before);
+        }
+        ensure!(logged[1] < logged[0] / 5, Contract, "saved and real-time logged {logged:?}");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_match_is_saved_soon_though_nothing_more_happens() {
     tell(|world| {
         let seat = world.sit_at_home(MATCH)?;
