@@ -10,11 +10,11 @@ from .record import Record, Wait, entry_of, is_match
 
 # `to` is the ask that it answered, if any.
 Shown = collections.namedtuple("Shown", "time n chain generation at to")
-# A client was told between `start` and `end` that its match had gone back, on one of `nodes`.
+# A match went back between `start` and `end`, on one of `nodes`.
 Rewind = collections.namedtuple("Rewind", "start end what nodes")
 # An acknowledgement waits for the next save, so only longer waits are kept.
 NOTABLE_ACK_S = 0.5
-# How much later than a panic's sender another client may hear of it, or earlier.
+# How long a panic may take to run whose sender lost its connection, and so never heard of it.
 PANIC_SLACK_S = 1
 # The time between saves, a lease, and half a second for a commit.
 MOST_TAKEN_BACK_S = 0.25 + 1.2 + 0.5
@@ -187,7 +187,8 @@ class MatchRecord(Record):
         """Finds the nodes that can have lost the turns, unless a panic explains it."""
         last = next((spell.shown[-1] for spell in reversed(before) if spell.shown), None)
         first = next((spell.shown[0] for spell in after if spell.shown), None)
-        start, end = last.time if last else before[0].began, before[-1].ended
+        # By the turn's own time, since a client may read it seconds late.
+        start, end = last.at if last else before[0].began, before[-1].ended
         panics = self.panics[channel.key] if channel.key.endswith("w") else ()
         if any(sent <= end and start - PANIC_SLACK_S <= failed for sent, failed in panics):
             self.findings.checked["rewinds_after_panics"] += 1
