@@ -23,7 +23,7 @@ The protocol was written first, and the simulator then learnt the kind. Each bug
 
 - **An acknowledgement overtook the rewind.** A gateway took it from any receipt, even one whose delivery it had to drop. So a client got a lost turn's answer, then the
   acknowledgement of the turn that ran in its place, and took that answer for final. 40 of the first 224 seeds with a real-time actor failed, nearly all by this.
-  It had two paths, since the actor also resent old deliveries with its newest acknowledgement. Now none is passed on from beyond a rewind that the client lacks.
+  It had two more paths: the actor put its newest acknowledgement on old deliveries that it resent, and on its reply to an outdated attach, which showed in two seeds of 22,000. Now none is passed on from beyond a rewind that the client lacks.
   That is why a rewind's number is a multiple of 2^32, and not just 2^32 higher: two numbers then show whether one lies between them.
 - **A client that was closed as too slow never heard of the rewind**, which was dropped with its other deliveries. The close then acknowledged asks whose answers had been
   taken back. It showed in one seed of 6,000. A crash brings it about, because all that is unacknowledged runs again at once. Now the rewind stays, and the close comes behind it.

@@ -167,7 +167,7 @@ impl Session {
         out: &mut Vec<Outgoing>,
     ) -> bool {
         if by.epoch < self.holder.epoch {
-            let receipt = Receipt { seq: 0, ..self.receipt(feed) };
+            let receipt = self.receipt(feed).as_of(0);
             out.push(Outgoing::news(by.node, receipt, self.attached(watches_presence)));
             return false;
         }
@@ -184,8 +184,7 @@ impl Session {
     fn resend(&self, feed: &Feed, delivered: u64, wanted: Wanted, out: &mut Vec<Outgoing>) {
         let last = self.receipt(feed);
         let mut tell = |seq, news| {
-            let receipt = Receipt { seq, ack: last.ack_after(seq), ..last };
-            out.push(Outgoing::news(self.holder.node, receipt, news));
+            out.push(Outgoing::news(self.holder.node, last.as_of(seq), news));
         };
         let (mut after, mut bytes) = (delivered.max(self.unread.forgotten()), 0);
         for (seq, delivery) in self.unread.after(feed, delivered) {
@@ -231,5 +230,27 @@ impl Session {
 
     pub(super) fn tell(&self, feed: &Feed, news: News, out: &mut Vec<Outgoing>) {
         out.push(Outgoing::news(self.holder.node, self.receipt(feed), news));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mail::Dispatch;
+
+    /// The gateway that gets the reply may since have attached for the client's newest connection.
+    #[test]
+    fn the_reply_to_an_outdated_attach_acknowledges_nothing_from_beyond_a_rewind() {
+        let holder = |connection| Holder { node: NodeId(1), epoch: Epoch { connection, hops: 0 } };
+        let (feed, id) = (&Feed::default(), SessionId::of("ann", "phone"));
+        let mut session = Session::new(id, Client::default(), Binding(1), holder(2), feed);
+        session.rewind(feed, &mut Vec::new());
+        session.ran = 1;
+
+        let outdated = Attachment { by: holder(1), delivered: 0, wanted: Wanted::UpTo(0) };
+        let mut out = Vec::new();
+        session.attach(feed, outdated, false, &mut out);
+        let [Outgoing::ToGateway(_, Dispatch { to, .. })] = &out[..] else { panic!("no reply") };
+        assert_eq!(to[0].ack_after(0), 0);
     }
 }

@@ -180,6 +180,11 @@ impl Receipt {
     pub(crate) fn ack_after(&self, delivered: u64) -> u64 {
         if self.seq / REWIND_NUMBERS > delivered / REWIND_NUMBERS { 0 } else { self.ack }
     }
+
+    /// The same for an earlier delivery, whose number no longer shows the rewinds in between.
+    pub(crate) fn as_of(self, seq: u64) -> Self {
+        Self { seq, ack: self.ack_after(seq), ..self }
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
