@@ -42,7 +42,7 @@ The new seeds also found [a drain that began after it was cancelled](bugs.md), w
 - **That a move can never rewind.** A move gives up a turn that has run for a second, and the state in memory goes with it. The turns since the save are then replayed, as
   after a panic. So a kind that isn't deterministic can be rewound by a move, with a warning. The alternative is to let one slow turn hold up a drain.
 - **That an actor runs ahead only after a turn that succeeded.** The judge excused a rewind only for a node on which it had recorded a turn, and it records no turn that
-  fails. Three seeds of 1,500 failed for that. It now notes each call of a handler.
+  fails. Three seeds of 1,500 failed for that. Noting each call of a handler still missed one in quarantine, so it now notes each node that visits the actor as its owner.
 - **That a client that leaves has every answer.** Its library waits for the first answer to each ask, and may have left before a rewind brings the second. The libraries
   drop a second answer anyway, so the promise now says this, and the judge demands one answer for each ask.
 - **That an acknowledgement never waits for a slow reader.** Behind a rewind it must. One seed with seven rewinds and almost no credit for deliveries waited 7.6 s, where a

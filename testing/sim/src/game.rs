@@ -191,6 +191,10 @@ impl Game for Witness {
     }
 
     fn watches_presence(&self, address: &Address) -> bool {
+        // An owner asks this before any turns, even those whose handlers are in quarantine.
+        if self.real_time.has(address) {
+            self.history().excuses.note_owner(address, self.node);
+        }
         watches_presence(address)
     }
 
@@ -235,9 +239,6 @@ struct Actor {
 impl Instance for Actor {
     fn turn(&mut self, call: Call<'_>, turn: &mut Turn<'_>) -> Result<Option<Bytes>, Failure> {
         let (input, deed) = read(call);
-        if self.witness.real_time.has(turn.address) {
-            self.witness.history().excuses.note_turn(turn.address, self.witness.node);
-        }
         if deed == Deed::Refuse {
             return Err(Failure::new(Code::Denied, "refused as asked"));
         }

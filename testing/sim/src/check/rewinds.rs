@@ -18,7 +18,7 @@ pub(crate) struct Excuses {
 
 #[derive(Default)]
 struct Troubles {
-    /// Where its last turn ran.
+    /// Its last owner.
     node: Option<NodeId>,
     /// The nodes that failed while it was there.
     failed: BTreeSet<NodeId>,
@@ -27,11 +27,13 @@ struct Troubles {
 }
 
 impl Excuses {
-    /// Even a turn that fails has its actor run ahead.
-    pub(crate) fn note_turn(&mut self, actor: &Address, node: NodeId) {
+    pub(crate) fn note_owner(&mut self, actor: &Address, node: NodeId) {
         let troubles = self.actors.entry(actor.clone()).or_default();
-        troubles.node = Some(node);
-        troubles.failed.extend(self.failed.get(&node));
+        // One that was given up may go on beside the next.
+        if !troubles.failed.contains(&node) {
+            troubles.node = Some(node);
+            troubles.failed.extend(self.failed.get(&node));
+        }
     }
 
     /// The node has died with its actors on it, or the others have given it up.
