@@ -26,9 +26,8 @@ impl TurnId {
         let random = turn.random.u64(..);
         let Turn { address, time, node, generation, backlogged, .. } = *turn;
         let all = (parent, input, address, time, node, generation, backlogged, random);
-        let mut buffer = [0; 512];
-        let bytes = postcard::to_slice(&all, &mut buffer).expect("the game's names are short");
-        Self(xxhash_rust::xxh3::xxh3_64(bytes))
+        let bytes = postcard::to_extend(&all, Vec::with_capacity(256)).expect("it can be encoded");
+        Self(xxhash_rust::xxh3::xxh3_64(&bytes))
     }
 }
 
