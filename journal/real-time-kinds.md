@@ -46,7 +46,7 @@ The new seeds also found [a drain that began after it was cancelled](bugs.md), w
 - **That a client that leaves has every answer.** Its library waits for the first answer to each ask, and may have left before a rewind brings the second. The libraries
   drop a second answer anyway, so the promise now says this, and the judge demands one answer for each ask.
 - **That an acknowledgement never waits for a slow reader.** Behind a rewind it must. One seed with seven rewinds and almost no credit for deliveries waited 7.6 s, where a
-  run without faults allows 3. The judge now counts that wait from the channel's last rewind.
+  run without faults allows 3. The judge now counts that wait from the channel's last rewind, and allows no pause of 3 s between the deliveries before it.
 - **That a story which passes tests its rule.** The mutant that confirms a letter before the save survived at first. Each story ends with a loss of power, after which the wallet
   had forgotten the confirmation, and sent the letter again.
 

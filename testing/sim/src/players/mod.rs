@@ -56,6 +56,7 @@ struct Open {
     advanced_at: Micros,
     /// When it last heard of a rewind. No acknowledgement may overtake that, however slow it is to come.
     rewound_at: Micros,
+    delivered_at: Micros,
     /// The answers that a real-time actor may still take back, each with the number of its ask.
     unsettled: Vec<(u64, Stamp)>,
 }
@@ -209,14 +210,20 @@ impl World {
         Ok(())
     }
 
+    /// Until then the channel's messages may have waited behind others.
+    fn queued_until(&self, number: usize, channel: Channel) -> Micros {
+        let player = &self.players.all[number];
+        match (self.plan.bottleneck(), player.channels.get(&channel)) {
+            (Some(Bottleneck::Connection), _) => player.advanced_at,
+            (Some(Bottleneck::Channel), Some(open)) => open.advanced_at,
+            _ => 0,
+        }
+    }
+
     fn on_ack(&mut self, number: usize, channel: Channel, ack: u64) -> Verdict {
+        let queued_until = self.queued_until(number, channel);
         let (now, player) = (self.now(), &mut self.players.all[number]);
         let Some(open) = player.channels.get_mut(&channel) else { return Ok(()) };
-        let queued_until = match self.plan.bottleneck() {
-            Some(Bottleneck::Connection) => player.advanced_at,
-            Some(Bottleneck::Channel) => open.advanced_at,
-            None => 0,
-        };
         let log = &mut self.players.logs[open.log];
         ensure!(ack <= log.sent.len() as u64, OnceInOrder, "p{number} got ack {ack} too early");
         for (sent_at, was_awake) in
@@ -234,7 +241,9 @@ impl World {
     fn on_delivery(&mut self, number: usize, channel: Channel, delivery: Delivery) -> Verdict {
         let open = self.players.all[number].channels.get(&channel);
         ensure!(open.is_some(), OnceInOrder, "p{number} got a delivery on closed {channel:?}");
-        let log = &mut self.players.logs[open.expect("just checked").log];
+        let index = open.expect("just checked").log;
+        self.check_pause_in_deliveries(number, channel)?;
+        let log = &mut self.players.logs[index];
         let (turn, to) = match delivery {
             Delivery::Answer { to, body } => (Note::read(&body).stamp, Some(to)),
             Delivery::Push(message) => (Note::read(&message.body).stamp, None),

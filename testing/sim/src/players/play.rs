@@ -169,6 +169,7 @@ impl World {
             waiting: VecDeque::new(),
             advanced_at: 0,
             rewound_at: 0,
+            delivered_at: 0,
             unsettled: Vec::new(),
         };
         player.channels.insert(channel, open);

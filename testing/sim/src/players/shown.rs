@@ -2,6 +2,7 @@
 
 use decant_wire::{Channel, Code, Failure};
 
+use super::GENTLE_WAIT;
 use crate::check::{Heard, Verdict, ensure};
 use crate::world::World;
 
@@ -16,6 +17,18 @@ impl World {
         let Some(open) = self.players.all[number].channels.get_mut(&channel) else { return Ok(()) };
         let settled: Vec<_> = open.unsettled.extract_if(.., |(to, _)| *to <= upto).collect();
         settled.into_iter().try_for_each(|(_, turn)| self.history().see(turn))
+    }
+
+    /// A rewind excuses the wait for an acknowledgement only while deliveries keep coming before it.
+    pub(super) fn check_pause_in_deliveries(&mut self, number: usize, channel: Channel) -> Verdict {
+        let (now, queued_until) = (self.now(), self.queued_until(number, channel));
+        let open = self.players.all[number].channels.get_mut(&channel).expect("it is open");
+        let last = std::mem::replace(&mut open.delivered_at, now);
+        let Some(&(sent_at, was_awake)) = open.waiting.front() else { return Ok(()) };
+        let pause = now - sent_at.max(queued_until).max(last);
+        let is_in_time = pause < GENTLE_WAIT || !self.plan.is_prompt(was_awake);
+        ensure!(is_in_time, Undisturbed, "p{number} heard nothing on {channel:?} for {pause} us");
+        Ok(())
     }
 
     /// The actor has gone back to a save that has the channel's messages up to `ran`.
