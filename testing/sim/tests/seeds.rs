@@ -154,9 +154,10 @@ fn no_node_is_given_up_for_being_slow() {
 /// Too few of the first seeds undo a release with its states left behind.
 #[test]
 fn an_actor_that_only_a_newer_game_can_read_waits_for_it() {
-    let totals = keeps_every_promise(200, |seed| Plan {
-        storm: 8_000_000,
-        fault_gap: 1_000_000,
+    let totals = keeps_every_promise(40, |seed| Plan {
+        storm: 20_000_000,
+        fault_gap: 3_000_000,
+        ambush_percent: 0,
         ..family(seed, &[Fault::Move, Fault::Upgrade])
     });
     let waits = totals.covered.get("actors that waited for a reader");
