@@ -19,11 +19,11 @@ A kind sets `REAL_TIME`, and `actor/real_time.rs` has the steps. Only what a cli
 
 ## Bugs
 
-The protocol was written first, and the simulator then learnt the kind. Each bug has a story in `scenes/rewinds.rs` or a seed, and a mutant that puts it back.
+The protocol was written first, and the simulator then learnt the kind. Each bug has a mutant that puts it back, which a story in `scenes/rewinds.rs` or the seeds catch.
 
 - **An acknowledgement overtook the rewind.** A gateway took it from any receipt, even one whose delivery it had to drop. So a client got a lost turn's answer, then the
   acknowledgement of the turn that ran in its place, and took that answer for final. 40 of the first 224 seeds with a real-time actor failed, nearly all by this.
-  It had two more paths: the actor put its newest acknowledgement on old deliveries that it resent, and on its reply to an outdated attach, which showed in two seeds of 22,000. Now none is passed on from beyond a rewind that the client lacks.
+  It had two more paths: the actor put its newest acknowledgement on old deliveries that it resent, and on its reply to an outdated attach, which showed in two seeds of 22,000 and has a unit test instead. Now none is passed on from beyond a rewind that the client lacks.
   That is why a rewind's number is a multiple of 2^32, and not just 2^32 higher: two numbers then show whether one lies between them.
 - **A client that was closed as too slow never heard of the rewind**, which was dropped with its other deliveries. The close then acknowledged asks whose answers had been
   taken back. It showed in one seed of 6,000. A crash brings it about, because all that is unacknowledged runs again at once. Now the rewind stays, and the close comes behind it.
@@ -32,7 +32,9 @@ The protocol was written first, and the simulator then learnt the kind. Each bug
 - **A plain client was closed too early**, as soon as its gateway heard of the rewind. It could lack the answers that the save had for it. Found by reading.
 - **An operator was shown the state of the last save**, and so was a game's test. Found by the test kit.
 
-The new seeds also found [a drain that began after it was cancelled](bugs.md), which has nothing to do with this kind.
+The new seeds also found [a drain that began after it was cancelled](bugs.md), which has nothing to do with this kind. Nor has seed 39059, which still fails with a wait of 3.5 s.
+Its nodes have room for one message each and no allowances, so the backlog fills the gateways' pools too, and a connection isn't read for seconds. Of 60 runs of that plan, 24 fail
+without any real-time actor, and 17 with them.
 
 ## Wrong guesses
 
