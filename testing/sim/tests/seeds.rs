@@ -5,7 +5,7 @@
 
 use decant_core::api::config::Config;
 use decant_core::api::tuning::credit::Credit;
-use decant_sim::{Fault, Plan, Totals, Trace, run, sweep};
+use decant_sim::{Fault, Plan, RealTime, Totals, Trace, run, sweep};
 
 #[track_caller]
 fn keeps_every_promise(seeds: u64, plan: fn(u64) -> Plan) -> Totals {
@@ -129,11 +129,14 @@ fn no_client_is_sent_away_while_every_node_drains() {
 
 #[test]
 fn moves_go_on_while_an_outage_of_the_store_fills_the_logs() {
-    keeps_every_promise(20, |seed| {
+    fn with_a_small_log(seed: u64) -> Plan {
         let mut plan = family(seed, &[Fault::Move, Fault::StoreOutage]);
         plan.config.log_limit_bytes = 16 << 10;
         plan
-    });
+    }
+    keeps_every_promise(20, with_a_small_log);
+    // Within one version, only an actor that runs ahead owes the target anything.
+    keeps_every_promise(20, |seed| Plan { real_time: RealTime(!0), ..with_a_small_log(seed) });
 }
 
 #[test]
