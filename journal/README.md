@@ -65,7 +65,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 **What it costs**
 
 - [Benchmarks of the first design](first-design-benchmarks.md): every run from before the object store and the workers, and which commits were compared since. *Superseded.*
-- [The floor](floor.md): a bare echo and a bare sync, and our ratio to them.
+- [The floor](floor.md): what a message costs without Decant, and our ratio to that.
 - [Top rates](throughput.md): one room, eight nodes, and a drain beside Pekko. *Partly superseded.*
 - [Pekko and Restate](peers.md): one load with durable state on all three, and what made it hard to be fair.
 - [Memory](memory.md): an idle actor, a burst of them, and an idle stream. *Partly superseded.*

@@ -17,6 +17,23 @@ A kind sets `REAL_TIME`, and `actor/real_time.rs` has the steps. Only what a cli
 | How does a client know? | `rewound` is a delivery, numbered at a multiple of 2^32. | It is kept and resent like any other, and comes before all later ones. What a frozen node still sends has a lower number, and is dropped as a repeat. So no frame needed an epoch. |
 | What undoes a panic? | The unsaved turns are replayed in memory. | Otherwise one bad message would rewind everybody. If the replay differs, the node warns and rewinds. The actor is then saved after each turn for 2 s, so that the same message only fails. |
 
+## What it gains
+
+These are runs of `shooter.toml` at a sixth of its size, with 4 nodes and two drains of one node, on a VM of 8 cores whose host was busy. Each figure is the median of three
+runs in turn. *Alone* is the matches without the menus and their probes, in two short runs each.
+
+| | real-time | replayed | ratio | alone |
+| --- | --- | --- | --- | --- |
+| CPU for a message, µs | 256 | 260 | 0.98 | 0.89 |
+| written to disks, MB | 1,244 | 1,375 | 0.90 | 0.28 |
+| sent between nodes, MB | 414 | 528 | 0.78 | 0.71 |
+| quiet median, ms | 2.2 | 4.9 | 0.46 | 0.41 |
+| main number, ms | 38 | 38 | 1.0 | |
+
+- **The delay halves, but not the CPU.** The two profiles are nearly the same: a third goes to clients' sockets and TLS, and the store's writer has 6%. About half a core for each node is spent at any rate.
+- **The disks gain little beside durable actors.** Those keep each node committing in nearly every interval, and a sync writes whole blocks. In a node's first minute, half of what it writes is the zeros of new files.
+- **Much of the delay that is left is the wait until clients are read.** With `protocol.read_lead_us = 0` the median fell from 1.7 to 1.1 ms, for 8% more CPU. Leaving out the loop's rest before a commit gained nothing.
+
 ## Bugs
 
 The protocol was written first, and the simulator then learnt the kind. Each bug has a mutant that puts it back, which a story in `scenes/rewinds.rs` or the seeds catch.
