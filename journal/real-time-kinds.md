@@ -49,9 +49,7 @@ The protocol was written first, and the simulator then learnt the kind. Each bug
 - **A plain client was closed too early**, as soon as its gateway heard of the rewind. It could lack the answers that the save had for it. Found by reading.
 - **An operator was shown the state of the last save**, and so was a game's test. Found by the test kit.
 
-The new seeds also found [a drain that began after it was cancelled](bugs.md), which has nothing to do with this kind. Nor has seed 39059, which still fails with a wait of 3.5 s.
-Its nodes have room for one message each and no allowances, so the backlog fills the gateways' pools too, and a connection isn't read for seconds. Of 60 runs of that plan, 24 fail
-without any real-time actor, and 17 with them.
+The new seeds also found [a drain that began after it was cancelled](bugs.md), which has nothing to do with this kind. Nor has a failure of seed 39059, where [the judge was wrong](credit.md#one-bound-for-all-of-a-nodes-actors).
 
 ## Wrong guesses
 
