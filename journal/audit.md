@@ -293,8 +293,8 @@ a starved node's vitals are left out.
 
 ## Again, in full on quiet machines
 
-Another reader ran all 131 episodes, on VMs of 8 cores that did nothing else. No run lost, repeated or reordered a message, or showed a wrong state, two owners,
-a long wait or a late drain.
+Another reader ran all 131 episodes, on VMs of 8 cores that did nothing else. No run lost, repeated or reordered a message, or showed a wrong state, two owners
+or a late drain.
 
 | programs | seed | what | acknowledged | faults, drains | verdict |
 | --- | --- | --- | --- | --- | --- |
@@ -305,7 +305,11 @@ a long wait or a late drain.
 | | 77 | starved with a client that listens to all of them, twice | 172,603 | 2, 0 | **failed** (25) |
 | with 25 mended | 77 | the same | 170,514 | 2, 0 | passed |
 | | 1092194454 | starved, four times | 331,461 | 4, 0 | passed |
+| | 2208912313 | ten episodes, with slow ledgers | 317,624 | 4, 8 | **failed** (26) |
 
 25. **A starved node still didn't empty itself,** as in 22, since it really had more mail: it passed 3,000 frames a second to its clients, and its peers about 1,100.
     That excused a loop that was 500 ms late. More ledgers don't bring it about, because a starved node runs few turns. Now mail excuses only a loop that gets
     at least half of the CPU time of its peers' loops, and `starved:busy` aims at the case.
+26. **A message waited 6 s after a kill, at a slow ledger that the kill didn't touch.** The episode before had starved a node, and left that ledger a backlog of 13 s, which
+    it worked off without a pause. The audit begins an episode once the cluster is whole, and doesn't wait for backlogs. That is not mended. Nor is it known why the ledger ran only 108 turns
+    a second, when each takes 4 ms and a save 30.
