@@ -21,6 +21,7 @@ pub(crate) struct Checkup {
     is_sick: bool,
     /// The score that its self-emptying began with, while that lasts.
     probation: Option<u32>,
+    /// How often it has come back from that as well.
     emptyings: u32,
     /// Whether an operator has cancelled its self-emptying since it was last well.
     is_kept: bool,
@@ -77,11 +78,13 @@ impl Checkup {
 
     pub(crate) fn begin_emptying(&mut self) {
         self.score = PROBATION << self.emptyings.min(MOST_DOUBLINGS);
-        (self.probation, self.emptyings) = (Some(self.score), self.emptyings + 1);
+        self.probation = Some(self.score);
     }
 
     /// The drain was cancelled, or has got another reason.
     pub(crate) fn end_emptying(&mut self) {
+        // A node that returns only because it is needed has not fooled anybody.
+        self.emptyings += u32::from(self.is_emptying() && !self.is_sick);
         (self.probation, self.score) = (None, self.score.min(EMPTIES_AT));
     }
 
@@ -178,6 +181,15 @@ mod tests {
         let late = |loop_cpu| Vitals { lateness: SLOW, mail: 2000, loop_cpu, ..usual };
         assert_eq!(after_long(late(2 * SLOW), usual, false), Health::Sick);
         assert_eq!(after_long(late(SLOW / 4), usual, false), Health::Emptying);
+    }
+
+    #[test]
+    fn a_return_for_being_needed_makes_no_probation_longer() {
+        let mut checkup = Checkup { is_sick: true, ..Checkup::default() };
+        checkup.begin_emptying();
+        checkup.end_emptying();
+        checkup.begin_emptying();
+        assert_eq!(checkup.probation, Some(PROBATION));
     }
 
     #[test]
