@@ -322,6 +322,12 @@ impl Visit {
         report: &mut Report,
     ) -> Result<(), Halt> {
         let chores = self.chores;
+        // Otherwise an actor whose every visit ends in a panic would replay ever more for each.
+        let image = self.image.as_ref().filter(|_| chores.snapshot && actor.needs_replay());
+        if let Some((snapshot, entries)) = image.filter(|_| self.lease.is_some()) {
+            let entries = [&entries.joined()[..], &report.entries].concat();
+            actor.state = Actor::restore(runner, snapshot, &entries, self.replay)?.state;
+        }
         if chores.snapshot && actor.can_be_saved() {
             let state = actor.state.bytes(runner, &actor.runtime.address);
             let state = state.map_err(|why| Halt::Broken(why.reason))?;
