@@ -6,7 +6,8 @@ use decant_core::api::actors::{ActorName, Condition, ParkedAction};
 use decant_core::api::operator::{Command, Phase};
 
 use super::stage::{A_ROUND, REPLAYED, SAVED, tell, tell_with};
-use crate::agenda::SECOND;
+use crate::Plan;
+use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Input, Verdict, Violation, ensure};
 use crate::game::{Deed, Occasion, address};
 use crate::world::World;
@@ -34,6 +35,29 @@ impl World {
     fn parked_at(&mut self, actor: u32) -> Result<u32, Violation> {
         Ok(self.show(address(actor))?.map_or(0, |it| it.summary.parked_inputs))
     }
+}
+
+/// The log grows long during a move, when no snapshot is taken.
+#[test]
+fn panics_in_a_row_do_not_each_cost_a_long_replay() {
+    let slow_turns = |plan: &mut Plan| plan.turn_time = Some(MILLISECOND);
+    tell_with(slow_turns, |world| {
+        world.place(REPLAYED, 1)?;
+        let seat = world.sit(REPLAYED)?;
+        world.order(1, Command::Park(Phase::Prepared));
+        world.order_move(REPLAYED, 2)?;
+        world.until_step("accepted")?;
+        (0..80).try_for_each(|_| world.ask(seat, Deed::Nothing))?;
+        (0..50).try_for_each(|_| world.send_from(seat, Deed::Panic))?;
+        world.run_for(SECOND / 10)?;
+        world.order(1, Command::Unpark);
+
+        let began = world.now();
+        world.ask(seat, Deed::Nothing)?;
+        let took = world.now() - began;
+        ensure!(took < SECOND, Progress, "the panics took {took} µs");
+        Ok(())
+    });
 }
 
 fn is_timer(input: &Input) -> bool {
@@ -118,8 +142,7 @@ fn a_parked_letter_sleeps_with_its_actor_and_runs_once_that_reaches_the_new_vers
 
 #[test]
 fn a_parked_letter_goes_back_in_the_end_and_those_behind_it_go_on() {
-    let adjust =
-        |plan: &mut crate::Plan| plan.config.parked_letter_timeout = Duration::from_secs(8);
+    let adjust = |plan: &mut Plan| plan.config.parked_letter_timeout = Duration::from_secs(8);
     tell_with(adjust, |world| {
         world.ask_and_let_sleep(SAVED, new_letter_and_old(REPLAYED))?;
         world.until_asleep(REPLAYED)?;
@@ -161,7 +184,7 @@ fn a_sleeper_runs_its_parked_result_once_the_quarantine_is_lifted() {
 #[test]
 fn all_letters_to_a_halted_actor_run_soon_after_its_object_is_put_back() {
     const WRITERS: u32 = 100;
-    let adjust = |plan: &mut crate::Plan| plan.actors = WRITERS + 1;
+    let adjust = |plan: &mut Plan| plan.actors = WRITERS + 1;
     tell_with(adjust, |world| {
         world.put_to_bed(WRITERS)?;
         world.run_for(A_ROUND)?;
