@@ -80,6 +80,10 @@ pub fn divide(cuts: &BTreeMap<NodeId, Cut>) -> Result<BTreeMap<NodeId, Vec<Range
     if cuts.values().any(|cut| !cut.members.iter().eq(cuts.keys())) {
         return Err(BackupError::MembersChanged);
     }
+    // With such a node's key for addresses, a restored cluster would find none of its actors.
+    if cuts.values().any(|cut| cut.address_key == AddressKey::default()) {
+        return Err(BackupError::NotFounded);
+    }
     let mut claims = Vec::new();
     for (&node, cut) in cuts {
         claims.extend(cut.shards.iter().map(|&(range, it)| (it, Some(node), range)));
@@ -172,6 +176,7 @@ mod tests {
             members: members.clone(),
             shards: list(shards),
             departed: list(departed),
+            address_key: AddressKey(1),
             ..Cut::default()
         };
         members.iter().copied().zip(nodes.iter().map(cut)).collect()
@@ -188,6 +193,14 @@ mod tests {
         let (stale, between) = ([(Range::ALL, 1)], [(LOW, 3)]);
         assert!(divide(&cuts(&[(&stale, &[]), (&[], &between), (&[], &[])])).is_err());
         assert!(divide(&cuts(&[(&stale, &[]), (&[], &between), (&[(LOW, 5)], &[])])).is_ok());
+    }
+
+    #[test]
+    fn a_node_that_has_no_key_for_addresses_yet_fails_the_cut() {
+        let mut cuts = cuts(&[(&[(Range::ALL, 1)], &[]), (&[], &[])]);
+        assert!(divide(&cuts).is_ok());
+        cuts.entry(NodeId(1)).and_modify(|cut| cut.address_key = AddressKey::default());
+        assert!(divide(&cuts).is_err());
     }
 
     #[test]

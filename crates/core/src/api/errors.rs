@@ -78,6 +78,8 @@ pub(crate) enum RecoveryError {
 pub enum BackupError {
     #[error("a node joined, left or died while the cut was taken")]
     MembersChanged,
+    #[error("a node had yet to see that the cluster was founded")]
+    NotFounded,
     #[error("a shard was between two nodes while the cut was taken")]
     ShardInBetween,
     #[error(transparent)]
