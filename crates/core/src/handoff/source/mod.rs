@@ -233,7 +233,8 @@ impl Departure {
     fn is_outrun_for_good(&mut self, Parts { cx, host, .. }: &mut Parts) -> bool {
         let is_copying = matches!(self.step, Step::Copying { .. } | Step::Closing { .. });
         // A node that is nearly empty runs its actors faster than a starved target can follow them.
-        if time_for_a_shard(cx).is_some_and(|time| self.transfer.lag(cx) > time.max(CATCH_UP)) {
+        let most_lag = time_for_a_shard(cx).unwrap_or_default().max(CATCH_UP);
+        if cx.drain_deadline.is_some() && self.transfer.lag(cx) > most_lag {
             return is_copying;
         }
         let outrun = host.copier(self.before.range).filter(|it| is_copying && it.is_outrun());
