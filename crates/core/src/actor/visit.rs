@@ -327,6 +327,7 @@ impl Visit {
         if let Some((snapshot, entries)) = image.filter(|_| self.lease.is_some()) {
             let entries = [&entries.joined()[..], &report.entries].concat();
             actor.state = Actor::restore(runner, snapshot, &entries, self.replay)?.state;
+            actor.halt().cloned().map_or(Ok(()), Err)?;
         }
         if chores.snapshot && actor.can_be_saved() {
             let state = actor.state.bytes(runner, &actor.runtime.address);
