@@ -201,11 +201,8 @@ impl Plan {
     /// a message's wait counts from when that last made progress.
     pub(crate) fn bottleneck(&self) -> Option<Bottleneck> {
         let credit = &self.config.tuning.credit;
+        let of_connection = (credit.input_pool_bytes == 1).then_some(Bottleneck::Connection);
         let is_narrow = credit.mailbox_bytes.min(credit.mail_pool_bytes) <= 200;
-        // The backlog of a narrow channel can fill a small pool of input, and then its socket isn't read.
-        let fills_pool = is_narrow && credit.input_pool_bytes <= 1 << 20;
-        let of_connection =
-            (credit.input_pool_bytes == 1 || fills_pool).then_some(Bottleneck::Connection);
         of_connection.or(is_narrow.then_some(Bottleneck::Channel))
     }
 

@@ -43,6 +43,8 @@ struct Player {
     away: bool,
     /// When a message of any of its channels was last acknowledged.
     advanced_at: Micros,
+    /// The last such time at which its node didn't read its socket, so that all channels waited.
+    held_at: Micros,
 }
 
 /// A channel that has not been closed.
@@ -109,7 +111,16 @@ impl World {
         };
         let (links, channels) = (BTreeMap::new(), BTreeMap::new());
         let timeout_at = Micros::MAX;
-        Player { client, session, links, channels, timeout_at, away: false, advanced_at: 0 }
+        Player {
+            client,
+            session,
+            links,
+            channels,
+            timeout_at,
+            away: false,
+            advanced_at: 0,
+            held_at: 0,
+        }
     }
 
     /// Its channels are over without a word. While the storm lasts, the player dials anew.
@@ -215,13 +226,14 @@ impl World {
         let player = &self.players.all[number];
         match (self.plan.bottleneck(), player.channels.get(&channel)) {
             (Some(Bottleneck::Connection), _) => player.advanced_at,
-            (Some(Bottleneck::Channel), Some(open)) => open.advanced_at,
+            (Some(Bottleneck::Channel), Some(open)) => open.advanced_at.max(player.held_at),
             _ => 0,
         }
     }
 
     fn on_ack(&mut self, number: usize, channel: Channel, ack: u64) -> Verdict {
         let queued_until = self.queued_until(number, channel);
+        let is_held = self.players.all[number].links.values().any(|flow| self.is_unread(*flow));
         let (now, player) = (self.now(), &mut self.players.all[number]);
         let Some(open) = player.channels.get_mut(&channel) else { return Ok(()) };
         let log = &mut self.players.logs[open.log];
@@ -231,6 +243,7 @@ impl World {
         {
             let waited = now - sent_at.max(queued_until).max(open.rewound_at);
             (open.advanced_at, player.advanced_at) = (now, now);
+            player.held_at = if is_held { now } else { player.held_at };
             let is_in_time = waited < GENTLE_WAIT || !self.plan.is_prompt(was_awake);
             ensure!(is_in_time, Undisturbed, "p{number} waited {waited} us for {}", log.actor);
         }

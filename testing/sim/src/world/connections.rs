@@ -76,6 +76,11 @@ pub(super) struct Socket {
 }
 
 impl World {
+    /// Whether a node has paused its reading of this connection.
+    pub(crate) fn is_unread(&self, flow: FlowId) -> bool {
+        self.sockets_of(flow).any(|(_, socket)| socket.paused)
+    }
+
     pub(super) fn socket(&mut self, id: ConnectionId) -> &mut Socket {
         &mut self.sockets[id.0 as usize]
     }
