@@ -200,7 +200,7 @@ fn a_crash_takes_nothing_back_from_a_saved_kind() {
 }
 
 #[test]
-#[cfg(target_os = "linux")]
+#[cfg(all(target_os = "linux", feature = "linux"))]
 #[should_panic(expected = "read the system's clock")]
 fn a_real_time_handler_must_be_deterministic() {
     let (mut world, ann) = duel();
