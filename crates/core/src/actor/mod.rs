@@ -25,6 +25,7 @@ mod session;
 mod sessions;
 mod state;
 mod turn;
+mod undo_point;
 mod unread;
 mod visit;
 mod waiting_line;
@@ -100,6 +101,7 @@ pub(crate) struct Actor {
     unsaved: Option<Box<real_time::Unsaved>>,
     /// Until then it doesn't, because it has just been rewound.
     careful_until: Instant,
+    undo_point: Option<Box<undo_point::UndoPoint>>,
 }
 
 impl Actor {
@@ -112,6 +114,7 @@ impl Actor {
             clock,
             fan_out: Default::default(),
             ungrouped: 0,
+            undo_point: None,
             state_is_logged: false,
             unsaved: None,
             careful_until: Instant::default(),

@@ -143,6 +143,10 @@ impl Visit {
                     Ok(()) => self.export_and_save(&mut actor, runner, &mut report),
                     Err(why) => report.taken_back = Some(why),
                 }
+                // A real snapshot is as good, and a saved state needs no replay.
+                let is_needless = !actor.is_ahead() || report.runtime.is_some();
+                actor.undo_point.take_if(|_| is_needless);
+                actor.undo_point.iter_mut().for_each(|it| it.entries.extend(&report.entries));
                 report.actor = Some(actor);
             }
             Err(why) => report.unreadable = Some(why),
@@ -169,8 +173,13 @@ impl Visit {
             None => Box::new(restore(runner)?),
             Some(mut actor) => {
                 actor.follow(runner, &self.followed, replay)?;
-                if self.resumes() || (actor.needs_replay() && self.image.is_some()) {
-                    actor.state = restore(runner)?.state;
+                let is_ordinary =
+                    self.lease.is_some() && self.remedy.is_none() && self.followed.is_empty();
+                actor.undo_point.take_if(|_| !is_ordinary);
+                match self.image.as_ref().filter(|_| actor.needs_replay()) {
+                    Some(image) if is_ordinary => actor.undo_panic(runner, image)?,
+                    None if !self.resumes() => {}
+                    _ => actor.state = restore(runner)?.state,
                 }
                 actor
             }
@@ -322,7 +331,7 @@ impl Visit {
         report: &mut Report,
     ) -> Result<(), Halt> {
         let chores = self.chores;
-        // Otherwise an actor whose every visit ends in a panic would replay ever more for each.
+        // Otherwise an actor whose every visit ends in a panic would never get a snapshot.
         let image = self.image.as_ref().filter(|_| chores.snapshot && actor.needs_replay());
         if let Some((snapshot, entries)) = image.filter(|_| self.lease.is_some()) {
             let entries = [&entries.joined()[..], &report.entries].concat();
@@ -347,7 +356,7 @@ impl Visit {
 }
 
 impl Actor {
-    fn can_be_saved(&self) -> bool {
+    pub(super) fn can_be_saved(&self) -> bool {
         self.halt().is_none() && !self.needs_replay()
     }
 

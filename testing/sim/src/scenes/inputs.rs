@@ -49,13 +49,32 @@ fn panics_in_a_row_do_not_each_cost_a_long_replay() {
         world.until_step("accepted")?;
         (0..80).try_for_each(|_| world.ask(seat, Deed::Nothing))?;
         (0..50).try_for_each(|_| world.send_from(seat, Deed::Panic))?;
-        world.run_for(SECOND / 10)?;
-        world.order(1, Command::Unpark);
 
         let began = world.now();
         world.ask(seat, Deed::Nothing)?;
         let took = world.now() - began;
         ensure!(took < SECOND, Progress, "the panics took {took} µs");
+        world.order(1, Command::Unpark);
+        world.until_step("handed")?;
+        world.ask(seat, Deed::Nothing)
+    });
+}
+
+#[test]
+fn an_image_does_not_grow_while_every_visit_ends_in_a_panic() {
+    let short_turns = |plan: &mut Plan| plan.turn_time = Some(50);
+    tell_with(short_turns, |world| {
+        world.place(REPLAYED, 1)?;
+        let seat = world.sit(REPLAYED)?;
+        for _ in 0..1000 {
+            world.send_from(seat, Deed::Bulk(vec![0; 1 << 10].into()))?;
+            world.send_from(seat, Deed::Panic)?;
+        }
+        for _ in 0..20 {
+            world.run_for(SECOND / 10)?;
+            let bytes = world.status(1)?.state_bytes;
+            ensure!(bytes < 100_000, Progress, "its image has {bytes} bytes");
+        }
         Ok(())
     });
 }
