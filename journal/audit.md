@@ -313,3 +313,18 @@ or a late drain.
 26. **A message waited 6 s after a kill, at a slow ledger that the kill didn't touch.** The episode before had starved a node, and left that ledger a backlog of 13 s, which
     it worked off without a pause. The audit begins an episode once the cluster is whole, and doesn't wait for backlogs. That is not mended. Nor is it known why the ledger ran only 108 turns
     a second, when each takes 4 ms and a save 30.
+
+## After real-time kinds and the last fixes
+
+| seed | what | acknowledged | faults, drains | verdict |
+| --- | --- | --- | --- | --- |
+| 4142186445 | standard, 77 episodes | 3,237,270 | 97, 73 | passed |
+| 2239826915 | all episodes of matches, and faults at three phases of a move | 1,544,490 | 58, 1 | passed |
+| 2641697390 | standard | 3,398,897 | 99, 71 | **failed** (27 to 29) |
+
+None of them lost, repeated or reordered a message, or showed a wrong state or two owners. No check was changed, and all three findings are open.
+
+27. **Two joins were refused as `halted`,** each naming an object that the episode had spoiled. That is what the guarantees promise, and the checker allows no such close.
+28. **A rewind seemed to have no cause.** The match was new, and its client's `join` was answered 2.7 s later, with a rewind, in a storm that switched off a node. It had shown no turn before, so the checker knew no node to blame.
+29. **One message waited 5.28 s, where 5 s is promised.** Its client's node was switched off in mid-drain, while another was cut from the directory. The recovery began after 1.7 s. The audit's own client resumed
+    only after 5.3 s, and was answered 4 ms later. We don't know which doors it tried meanwhile.

@@ -123,6 +123,6 @@ The simulator gives a quarter of its seeds a pool of 1 byte to 4 KB. That found 
 a letter and getting it, and turned it away again, for ever. Now it stays awake while anybody is in its line.
 
 One seed then had waits of seconds, and we guessed that busy actors took all room as soon as it was free. Letting each actor in turn overdraw the pool left 7 failures in 40 runs, of 11, and was dropped.
-A trace showed every session served within 0.6 s. The backlog had filled the gateway's pool of input too, so a socket wasn't read, and the judge had blamed the actor.
+A trace showed every session served within 0.6 s. The backlog had filled the gateway's pool of input too, so a socket wasn't read, and the judge had blamed the actor. It now excuses that only while the socket is really paused.
 
 One thing still grows with the number of accounts: nobody pays for a broadcast that a letter causes, such as chat that a player's own actor passes on to a room.
