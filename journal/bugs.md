@@ -71,5 +71,5 @@
 - **Five bugs of real-time kinds** are in [their own entry](real-time-kinds.md#bugs).
 - **A backup that was begun in a cluster's first second could restore every actor as empty.** Its manifest took the key for addresses from a node that had yet to see the founding, and so had none. Such a cut now fails. Found by seed 37864 of 100,000; test: `a_node_that_has_no_key_for_addresses_yet_fails_the_cut`.
 - **A replayed actor whose every visit ended in a panic never got a snapshot,** so each panic cost a longer replay, and its other players waited 3 s. A visit that is due one now replays once more, and takes it. Found by two seeds of 100,000; test: `an_image_does_not_grow_while_every_visit_ends_in_a_panic`.
-- **The same happened during a move,** which puts snapshots off. After a long replay an actor now keeps a snapshot in memory for the next panic (`actor/undo_point.rs`). Found by seed 94901, once the first was mended; test: `panics_in_a_row_do_not_each_cost_a_long_replay`.
+- **The same happened during a move,** which puts snapshots off. After a long replay an actor now keeps a snapshot in memory for the next panic (`actor/undo_point.rs`). Found by seed 94901, once the first was mended, and by 74695, where a snapshot that the move refused had dropped that one; test: `panics_in_a_row_do_not_each_cost_a_long_replay`.
 - **A healthy node stayed empty for eight minutes.** Each time that it returned from emptying itself because it was needed, its next probation doubled. Found by seed 27338; test: `a_return_for_being_needed_makes_no_probation_longer`.

@@ -143,10 +143,7 @@ impl Visit {
                     Ok(()) => self.export_and_save(&mut actor, runner, &mut report),
                     Err(why) => report.taken_back = Some(why),
                 }
-                // A real snapshot is as good, and a saved state needs no replay.
-                let is_needless = !actor.is_ahead() || report.runtime.is_some();
-                actor.undo_point.take_if(|_| is_needless);
-                actor.undo_point.iter_mut().for_each(|it| it.entries.extend(&report.entries));
+                actor.advance_undo_point(&report);
                 report.actor = Some(actor);
             }
             Err(why) => report.unreadable = Some(why),
@@ -333,9 +330,8 @@ impl Visit {
         let chores = self.chores;
         // Otherwise an actor whose every visit ends in a panic would never get a snapshot.
         let image = self.image.as_ref().filter(|_| chores.snapshot && actor.needs_replay());
-        if let Some((snapshot, entries)) = image.filter(|_| self.lease.is_some()) {
-            let entries = [&entries.joined()[..], &report.entries].concat();
-            actor.state = Actor::restore(runner, snapshot, &entries, self.replay)?.state;
+        if let Some(image) = image.filter(|_| self.lease.is_some()) {
+            actor.rebuild_state(runner, image, &report.entries)?;
             actor.halt().cloned().map_or(Ok(()), Err)?;
         }
         if chores.snapshot && actor.can_be_saved() {
