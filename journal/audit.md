@@ -321,6 +321,7 @@ or a late drain.
 | 4142186445 | standard, 77 episodes | 3,237,270 | 97, 73 | passed |
 | 2239826915 | all episodes of matches, and faults at three phases of a move | 1,544,490 | 58, 1 | passed |
 | 2641697390 | standard | 3,398,897 | 99, 71 | **failed** (27 to 29) |
+| 2576814969 | standard, after two more small fixes | 3,570,020 | 97, 71 | passed |
 
 None of them lost, repeated or reordered a message, or showed a wrong state or two owners. No check was changed, and all three findings are open.
 
