@@ -80,3 +80,16 @@ No seed answers an ask in a later turn. Only a story has such an answer taken ba
 
 `model/src/rewinds.rs` has a match between a client and a wallet, with two deaths, or a death and a move. An owner that is given up goes on for ever. In every state
 the wallet has no loot that was taken back, and an acknowledged answer is final. Dropping any of eight rules gives a counterexample.
+
+The [audit](../testing/audit/README.md) plays twelve matches through all its episodes, on a VM of 8 cores. It found no fault of this kind.
+
+| seed | what | acknowledged | rewinds told | verdict |
+| --- | --- | --- | --- | --- |
+| 3521154192 | six episodes, while a save still logged its turns | 138,805 | 56 | passed |
+| 2085976452 | 49 episodes, likewise | 1,674,673 | 731 | **failed**: the checker missed the cause of two rewinds that a client had read late. Mended, it passes the same record. |
+| 3254376367 | standard | 2,981,912 | 641 | **failed** in episode 67 of 76: the VM's disk was full, and the S3 server took no more objects. |
+| 2542221242 | that episode, bursts, parked inputs and a backup | 273,207 | 33 | passed |
+| 813399503 | all 32 that aim at a match | 810,792 | 458 | passed |
+| 686393176 | 15, without doors and with slow matches | 455,405 | 222 | passed |
+
+With the mutant `ahead-gives-unsaved` or `rewind-untold` in real nodes, three episodes were enough to fail it.
