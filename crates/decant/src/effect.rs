@@ -1,6 +1,6 @@
 //! Outside work.
 
-use std::{collections::BTreeMap, pin::Pin, sync::Arc};
+use std::{any::TypeId, collections::BTreeMap, pin::Pin, sync::Arc};
 
 use decant_node::EffectRunner;
 use decant_schema::{Part, Reader, Schema};
@@ -21,11 +21,11 @@ pub struct Job {
 }
 
 type Attempt = Pin<Box<dyn Future<Output = decant_wire::Message> + Send>>;
-type Worker = Arc<dyn Fn(&[u8], Job) -> Result<Attempt, String> + Send + Sync>;
+type Worker = Arc<dyn Fn(&Reader, &[u8], Job) -> Result<Attempt, String> + Send + Sync>;
 
 /// The game's functions for outside work, by the name of the work.
 #[derive(Clone, Default)]
-pub(crate) struct Effects(BTreeMap<&'static str, (Worker, Arc<Reader>)>);
+pub(crate) struct Effects(BTreeMap<&'static str, (Worker, TypeId, Arc<Reader>)>);
 
 impl Effects {
     #[track_caller]
@@ -34,19 +34,23 @@ impl Effects {
         E: Message<Reply: Message>,
         F: Future<Output = E::Reply> + Send + 'static,
     {
-        let reader = Arc::new(Reader::of::<E>());
-        let described = reader.clone();
-        let worker: Worker = Arc::new(move |body, job| {
-            let reply = run(read_whole(&reader, body)?, job);
+        let worker: Worker = Arc::new(move |reader, body, job| {
+            let reply = run(read_whole(reader, body)?, job);
             Ok(Box::pin(async move { pack(&reply.await) }))
         });
-        let taken = self.0.insert(E::NAME, (worker, described));
+        let taken =
+            self.0.insert(E::NAME, (worker, TypeId::of::<E>(), Arc::new(Reader::of::<E>())));
         assert!(taken.is_none(), "two effects are named {:?}", E::NAME);
     }
 
+    /// The readers of one type.
+    pub(crate) fn readers_of(&mut self, wanted: TypeId) -> impl Iterator<Item = &mut Reader> {
+        self.0.values_mut().filter(move |it| it.1 == wanted).map(|it| Arc::make_mut(&mut it.2))
+    }
+
     pub(crate) fn describe(&self, schema: &mut Schema) {
-        for (name, (_, reader)) in &self.0 {
-            schema.insert(Part::Effect { name: name.to_string() }, reader.clone());
+        for (name, (.., reader)) in &self.0 {
+            schema.insert(Part::Effect { name: name.to_string() }, reader.shape().clone());
         }
     }
 }
@@ -55,13 +59,13 @@ impl EffectRunner for Effects {
     /// Runs the work once. Every failure is a panic inside the future, which a node answers by
     /// running it again: giving up would leave its actor waiting for ever.
     fn run(&self, actor: Address, id: EffectId, work: decant_wire::Message) -> Attempt {
-        let worker = self.0.get(&*work.name).map(|(worker, _)| worker.clone());
+        let worker = self.0.get(&*work.name).cloned();
         Box::pin(async move {
             let name = work.name;
-            let Some(worker) = worker else {
+            let Some((worker, _, reader)) = worker else {
                 panic!("the game has no effect {name:?}; add it with `Game::effect`");
             };
-            let running = worker(&work.body, Job { actor, id });
+            let running = worker(&reader, &work.body, Job { actor, id });
             running
                 .unwrap_or_else(|error| panic!("the effect {name:?} can't be read: {error}"))
                 .await

@@ -1,10 +1,11 @@
 //! A game: its kinds of actor, its effects and its version.
 
+use std::any::{TypeId, type_name};
 use std::{collections::BTreeMap, path::Path, process::ExitCode, sync::Arc};
 
 use decant_core::api::game::{self as protocol, Instance, catching};
 use decant_node::{App, Config};
-use decant_schema::Schema;
+use decant_schema::{Reader, Schema};
 
 use crate::effect::Effects;
 use crate::instance::Kind;
@@ -83,6 +84,36 @@ impl Game {
         F: Future<Output = E::Reply> + Send + 'static,
     {
         self.effects.add(run);
+        self
+    }
+
+    /// Lets this build drop a `field` that another build's `T` has. `T` is a message, an answer, an
+    /// ask's `Then` or an effect of the kinds and effects that were added before this call.
+    ///
+    /// Without it, a letter, a timer or an effect that has such a field doesn't run, and waits for
+    /// a build that has it. Name the field as that failure does, such as `items[].gems`. Never give
+    /// its name to a new field, which this build would drop too. A field of a state goes by
+    /// [`Actor::migrate`] instead.
+    ///
+    /// # Panics
+    ///
+    /// If no kind or effect reads a `T`.
+    #[track_caller]
+    pub fn retired<T: 'static>(mut self, field: &str) -> Self {
+        let (wanted, mut is_read) = (TypeId::of::<T>(), false);
+        let mut retire = |reader: &mut Reader| {
+            reader.retire(field);
+            is_read = true;
+        };
+        self.effects.readers_of(wanted).for_each(&mut retire);
+        for kind in self.kinds.0.values_mut() {
+            *kind = kind.with_shapes(&mut |it| it.readers_of(wanted).for_each(&mut retire));
+        }
+        assert!(
+            is_read,
+            "add the kinds that read a {} before retiring `{field}`",
+            type_name::<T>()
+        );
         self
     }
 

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use decant_core::api::game::{Call, Instance, Turn};
 use decant_schema::Schema;
 
+use crate::shapes::Shapes;
 use crate::state::State;
 use crate::{Actor, Code, Context, Failure, Inbox, Sender};
 
@@ -19,6 +20,9 @@ pub(crate) trait Kind: Send + Sync {
     fn watches_presence(&self) -> bool;
     fn version(&self) -> u32;
     fn describe(&self, schema: &mut Schema);
+
+    /// The same kind, with a change to how it reads.
+    fn with_shapes(&self, change: &mut dyn FnMut(&mut Shapes)) -> Arc<dyn Kind>;
 }
 
 impl<A: Actor> Kind for Inbox<A> {
@@ -41,6 +45,13 @@ impl<A: Actor> Kind for Inbox<A> {
 
     fn describe(&self, schema: &mut Schema) {
         self.shapes.describe::<A>(schema);
+    }
+
+    fn with_shapes(&self, change: &mut dyn FnMut(&mut Shapes)) -> Arc<dyn Kind> {
+        let mut inbox = Self::of_kind();
+        inbox.shapes = self.shapes.clone();
+        change(&mut inbox.shapes);
+        Arc::new(inbox)
     }
 
     fn create(self: Arc<Self>) -> Box<dyn Instance> {

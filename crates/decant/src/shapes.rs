@@ -1,6 +1,6 @@
 //! The shapes of one kind's state and messages, and reading messages without loss.
 
-use std::sync::Arc;
+use std::any::TypeId;
 
 use decant_schema::{Part, Reader, Schema};
 use decant_wire::typed;
@@ -18,24 +18,30 @@ pub(crate) enum Role {
     Undelivered,
 }
 
+#[derive(Clone)]
 pub(crate) struct Shapes {
-    pub(crate) state: Arc<Reader>,
-    messages: Vec<(Role, &'static str, Arc<Reader>)>,
+    pub(crate) state: Reader,
+    messages: Vec<(Role, &'static str, TypeId, Reader)>,
 }
 
 impl Shapes {
     pub(crate) fn of_state<A: Actor>() -> Self {
-        Self { state: Arc::new(Reader::of::<A>()), messages: Vec::new() }
+        Self { state: Reader::of::<A>(), messages: Vec::new() }
     }
 
-    pub(crate) fn add<T: DeserializeOwned>(&mut self, role: Role, name: &'static str) {
-        self.messages.push((role, name, Arc::new(Reader::of::<T>())));
+    pub(crate) fn add<T: DeserializeOwned + 'static>(&mut self, role: Role, name: &'static str) {
+        self.messages.push((role, name, TypeId::of::<T>(), Reader::of::<T>()));
+    }
+
+    /// The readers of one type.
+    pub(crate) fn readers_of(&mut self, wanted: TypeId) -> impl Iterator<Item = &mut Reader> {
+        self.messages.iter_mut().filter(move |it| it.2 == wanted).map(|it| &mut it.3)
     }
 
     pub(crate) fn describe<A: Actor>(&self, schema: &mut Schema) {
-        schema
-            .insert(Part::State { kind: A::KIND.into(), version: A::VERSION }, self.state.clone());
-        for (role, name, reader) in &self.messages {
+        let state = Part::State { kind: A::KIND.into(), version: A::VERSION };
+        schema.insert(state, self.state.shape().clone());
+        for (role, name, _, reader) in &self.messages {
             let (kind, name) = (A::KIND.into(), name.to_string());
             let part = match role {
                 Role::Message => Part::Message { kind, name },
@@ -44,7 +50,7 @@ impl Shapes {
                 Role::Then => Part::Then { kind, name },
                 Role::Undelivered => Part::Undelivered { kind, name },
             };
-            schema.insert(part, reader.clone());
+            schema.insert(part, reader.shape().clone());
         }
     }
 
@@ -61,13 +67,14 @@ impl Shapes {
     }
 }
 
-/// Fails on a field that a newer build has added. To run the message without it would lose it.
+/// Fails on a field that only another build has. To run the message without it would lose it.
 pub(crate) fn read_whole<T: Serialize + DeserializeOwned>(
     reader: &Reader,
     body: &[u8],
 ) -> Result<T, String> {
     let value = typed::decode(body).map_err(|error| error.to_string())?;
-    reader.require_whole(body, &value).map(|()| value)
+    let advise = |why| format!("{why}; run a build that has it, or name it in `Game::retired`");
+    reader.require_whole(body, &value).map(|()| value).map_err(advise)
 }
 
 impl Role {

@@ -11,7 +11,7 @@ use crate::{Field, Format, Shape, Variant};
 pub(crate) enum Demand {
     /// Each of the two reads all of what the other writes.
     Same,
-    /// It reads what the old one wrote. It may have dropped fields.
+    /// It reads what the old one wrote. Whether it may lack a field is for its `Reader` to say.
     Readable,
 }
 
@@ -54,8 +54,8 @@ impl<'a> Comparison<'a> {
             (Option(old), Option(new)) => self.compare(old, new),
             (List(old), List(new)) => self.within(Segment::Element(0), old, new),
             (Map(old_key, old), Map(new_key, new)) => {
-                self.within(Segment::Key, old_key, new_key)?;
-                self.within(Segment::Key, old, new)
+                self.within(Segment::Key(0), old_key, new_key)?;
+                self.within(Segment::Value(0), old, new)
             }
             (Tuple(old), Tuple(new)) if old.len() == new.len() => {
                 let mut pairs = old.iter().zip(new);
@@ -84,17 +84,21 @@ impl<'a> Comparison<'a> {
             true => new.name == old.name,
             false => new.is_read_from(&old.name),
         };
+        let gone = old.iter().find(|old| is_strict && !new.iter().any(|new| reads(new, old)));
         for field in new {
             match old.iter().find(|old| reads(field, old)) {
                 Some(old) => self.within(Segment::Name(&field.name), &old.format, &field.format)?,
-                None if is_strict => self.object("field", &field.name, "is new")?,
+                None if is_strict => {
+                    let also = gone.map(|it| format!(", and `{}` is gone", it.name));
+                    let change = format!("is new{}", also.unwrap_or_default());
+                    self.object("field", &field.name, &change)?
+                }
                 None if field.required => {
                     self.object("field", &field.name, "is new, and has no default")?
                 }
                 None => {}
             }
         }
-        let gone = old.iter().find(|old| is_strict && !new.iter().any(|new| reads(new, old)));
         gone.map_or(Ok(()), |field| self.object("field", &field.name, "is gone"))
     }
 

@@ -30,7 +30,8 @@ pub enum Conflict {
     /// Builds that take the two shapes for one would lose each other's fields.
     #[error(
         "{part} had another shape in version {since} of the game: {difference}. Raise its \
-         `Actor::VERSION` to {free} or more, and the version in `Game::new` with it"
+         `Actor::VERSION` to {free} or more, and the version in `Game::new` with it. A field that \
+         is renamed also needs `#[serde(alias)]`, and one that is gone needs `Actor::migrate`"
     )]
     ChangedState { part: Part, since: u32, difference: String, free: u32 },
     /// Letters, timers and effects of the earlier shape may still be waiting.
@@ -59,17 +60,6 @@ impl History {
     /// All that speaks against a build, with one conflict at most for each part.
     pub fn conflicts(&self, schema: &Schema) -> Vec<Conflict> {
         self.news(schema).filter_map(|(part, shape)| self.conflict(part, shape)).collect()
-    }
-
-    /// Tells the readers of an admitted build which shapes came before theirs. A later build may
-    /// drop a field of a message on purpose; an earlier one has just never heard of it.
-    pub fn brief(&self, schema: &Schema, game_version: u32) {
-        for (part, reader) in &schema.0 {
-            let shapes = self.of(part);
-            let mine = (game_version, shapes.iter().position(|(_, it)| *it == reader.shape));
-            let earlier = shapes.iter().enumerate().filter(|(at, it)| (it.0, Some(*at)) < mine);
-            reader.superseded.get_or_init(|| earlier.map(|(_, it)| it.1.clone()).collect());
-        }
     }
 
     fn of(&self, part: &Part) -> &[(u32, Shape)] {

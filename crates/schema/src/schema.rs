@@ -2,11 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Reader, Shape};
+use crate::Shape;
 
 /// Something of a game that is written by one build, and may be read by another.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,17 +30,17 @@ pub enum Part {
 
 /// The parts of one build.
 #[derive(Debug, Clone, Default)]
-pub struct Schema(pub(crate) BTreeMap<Part, Arc<Reader>>);
+pub struct Schema(BTreeMap<Part, Shape>);
 
 impl Schema {
     /// Adds a part.
-    pub fn insert(&mut self, part: Part, reader: Arc<Reader>) {
-        self.0.insert(part, reader);
+    pub fn insert(&mut self, part: Part, shape: Shape) {
+        self.0.insert(part, shape);
     }
 
     /// Every part, with its shape.
     pub fn parts(&self) -> impl Iterator<Item = (&Part, &Shape)> {
-        self.0.iter().map(|(part, reader)| (part, &reader.shape))
+        self.0.iter()
     }
 
     /// The kinds of actor, each with the version of its state.

@@ -273,3 +273,45 @@ fn a_letter_with_a_field_of_a_newer_build_does_not_run_but_a_clients_message_doe
     assert!(why.contains("`gems`"), "{why}");
     assert_eq!(world.state(&Jar::at(1)).unwrap().0, 1);
 }
+
+#[test]
+fn a_higher_version_alone_drops_no_field_of_a_state() {
+    thing!(
+        Renamed {
+            #[serde(default)]
+            bucks: u64
+        },
+        |this| this.bucks,
+        {
+            const VERSION: u32 = 2;
+        }
+    );
+    let mut world = poked::<Dollars>(3);
+    let refusal = world.move_to(Game::new(2).actor::<Renamed>()).unwrap_err();
+    assert!(refusal.contains("`dollars`") && refusal.contains("`Actor::migrate`"), "{refusal}");
+
+    thing!(
+        Aliased {
+            #[serde(alias = "dollars")]
+            bucks: u64,
+            #[serde(default)]
+            gems: u64
+        },
+        |this| this.bucks,
+        {
+            const VERSION: u32 = 2;
+        }
+    );
+    world.move_to(Game::new(2).actor::<Aliased>()).unwrap();
+    assert_eq!(world.ask_as_actor(&Aliased::at(1), Poke), Ok(3));
+
+    thing!(Gemless { bucks: u64 }, |this| this.bucks, {
+        const VERSION: u32 = 3;
+
+        fn migrate(saved: Saved) -> Result<Self, String> {
+            saved.decode()
+        }
+    });
+    world.move_to(Game::new(3).actor::<Gemless>()).unwrap();
+    assert_eq!(world.ask_as_actor(&Gemless::at(1), Poke), Ok(3));
+}

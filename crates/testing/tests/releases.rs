@@ -1,0 +1,93 @@
+//! What a release may drop of the messages that another build wrote.
+
+use std::time::Duration;
+
+use decant::{Actor, Context, Game, Handle, Inbox, message};
+use decant_testing::World;
+use serde::{Deserialize, Serialize};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+#[derive(Default, Serialize, Deserialize)]
+struct Hero<const GEMS: bool> {
+    gold: u32,
+    gems: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Promise;
+message!(Promise, "promise");
+
+#[derive(Serialize, Deserialize)]
+struct Plain {
+    gold: u32,
+}
+message!(Plain, "gift");
+
+#[derive(Serialize, Deserialize)]
+struct Rich {
+    gold: u32,
+    #[serde(default)]
+    gems: u32,
+}
+message!(Rich, "gift");
+
+impl<const GEMS: bool> Actor for Hero<GEMS> {
+    const KIND: &str = "hero";
+
+    fn register(inbox: &mut Inbox<Self>) {
+        if GEMS { inbox.internal::<Rich>() } else { inbox.internal::<Plain>() }.public::<Promise>();
+    }
+}
+
+impl<const GEMS: bool> Handle<Promise> for Hero<GEMS> {
+    fn handle(&mut self, _: Promise, cx: &mut Context<Self>) {
+        cx.after(HOUR, Rich { gold: 1, gems: 2 });
+    }
+}
+
+impl<const GEMS: bool> Handle<Plain> for Hero<GEMS> {
+    fn handle(&mut self, gift: Plain, _: &mut Context<Self>) {
+        self.gold += gift.gold;
+    }
+}
+
+impl<const GEMS: bool> Handle<Rich> for Hero<GEMS> {
+    fn handle(&mut self, gift: Rich, _: &mut Context<Self>) {
+        (self.gold, self.gems) = (self.gold + gift.gold, self.gems + gift.gems);
+    }
+}
+
+/// Version 2 sets a timer with gems, which comes due under `next`.
+fn due_under(next: Game) -> World {
+    let mut world = World::new(Game::new(2).actor::<Hero<true>>());
+    world.allow_warnings();
+    world.ask_as_actor(&Hero::<true>::at(1), Promise).unwrap();
+    world.move_to(next).unwrap();
+    world.advance(HOUR);
+    world
+}
+
+fn wealth(world: &World) -> (u32, u32) {
+    world.state(&Hero::<true>::at(1)).map(|it| (it.gold, it.gems)).unwrap()
+}
+
+#[test]
+fn a_timer_waits_for_a_build_that_has_its_fields() {
+    let mut world = due_under(Game::new(3).actor::<Hero<false>>());
+    assert_eq!((wealth(&world), world.parked(&Hero::<true>::at(1)).len()), ((0, 0), 1));
+    world.move_to(Game::new(4).actor::<Hero<true>>()).unwrap();
+    assert_eq!(wealth(&world), (1, 2));
+}
+
+#[test]
+fn a_timer_runs_without_a_field_that_is_retired() {
+    let world = due_under(Game::new(3).actor::<Hero<false>>().retired::<Plain>("gems"));
+    assert_eq!(wealth(&world), (1, 0));
+}
+
+#[test]
+#[should_panic(expected = "before retiring `gems`")]
+fn a_field_cannot_be_retired_from_a_type_that_nobody_reads() {
+    let _ = Game::new(3).retired::<Plain>("gems");
+}
