@@ -150,6 +150,12 @@ impl Fault {
     /// Those that excuse waits, and no death. A plan draws them apart too.
     pub(crate) const OF_SLOWNESS: &[Self] = &[Self::SlowNode, Self::SlowLink];
 
+    /// Whether it leaves all nodes, their links and their clients as they are.
+    pub(crate) fn is_gentle(self) -> bool {
+        let is_order = Self::ORDERS.contains(&self) || self == Self::Backup;
+        is_order || self.is_of_directory() || self.is_of_store()
+    }
+
     /// Whether it makes the object store slow or unavailable.
     pub(crate) fn is_of_store(self) -> bool {
         use Fault::*;
@@ -207,6 +213,7 @@ impl World {
         let (until, all) = (self.now() + span, 0..self.machines.len());
         self.note(|| format!("FAULT {fault:?} on n{host} for {} ms", span / MILLISECOND));
         *self.totals.faults.entry(fault).or_default() += 1;
+        self.excuses_absences |= !fault.is_gentle();
         match fault {
             Fault::Move => self.move_actor(host),
             Fault::Drain => self.drain(host),

@@ -184,10 +184,7 @@ impl Plan {
 
     /// Whether nothing in it excuses a failover.
     pub(crate) fn spares_nodes(&self) -> bool {
-        let is_order = |fault: &Fault| Fault::ORDERS.contains(fault) || *fault == Fault::Backup;
-        let is_of_service = |fault: &Fault| fault.is_of_directory() || fault.is_of_store();
-        let is_slowness = |fault| Fault::OF_SLOWNESS.contains(fault);
-        self.faults.iter().all(|it| is_order(it) || is_of_service(it) || is_slowness(it))
+        self.faults.iter().all(|it| it.is_gentle() || Fault::OF_SLOWNESS.contains(it))
     }
 
     /// Whether nothing excuses a long wait either. An actor that `is_awake` needs no object store,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::agenda::{MILLISECOND, Micros, SECOND};
-use crate::check::{Verdict, Violation, check_actors, check_channels, ensure};
+use crate::check::{Verdict, Violation, check_actors, check_backlogs, check_channels, ensure};
 use crate::faults::Fault;
 use crate::game::{LONG_TIMER_MS, REPEATS, address, registrar};
 use crate::world::{Death, Happening, World, is_index};
@@ -212,6 +212,7 @@ impl World {
         let history = self.history();
         let letters = check_actors(&history, at_rest, self.frees_sessions())?;
         let messages = check_channels(&history, &self.players.logs, at_rest)?;
+        check_backlogs(&history, &self.players.logs, &self.plan.config)?;
         let turns = history.len();
         let covered = [
             ("replays", history.replays),

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use decant_wire::{Code, Failure};
 
 use super::interruption::{VOID, went_back};
-use super::session::{Attachment, Holder};
+use super::session::{Attachment, Contact, Holder};
 use super::sessions::expired;
 use super::turn::{Entry, Input, TurnRecord};
 use super::waiting_line::WaitingLine;
@@ -199,6 +199,11 @@ impl Actor {
             SessionMail::Attach { epoch, delivered, received, wanted } => {
                 sessions.with(id, |session, feed| session.hear(feed, received));
                 let by = Holder { node: via, epoch };
+                sessions.with(id, |session, _| {
+                    if epoch >= session.holder.epoch {
+                        session.contact = Contact::Attached;
+                    }
+                });
                 self.attach(id, Attachment { by, delivered, wanted }, report);
             }
             SessionMail::Send { seq, received, ask, message, is_cramped } => {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::letters::{Letters, Post};
 use super::parking::{Parking, Unrun};
-use super::session::Session;
+use super::session::{Contact, Session};
 use super::sessions::Sessions;
 use super::turn::{Input, TurnRecord, TurnResult};
 use crate::api::game::{Output, ended_unanswered, never_answered};
@@ -76,6 +76,9 @@ pub(crate) struct RuntimeState {
     /// What the running version of the game says of this kind.
     #[serde(skip)]
     pub(super) watches_presence: bool,
+    /// Whether it has had a visit that may run turns since it was restored.
+    #[serde(skip)]
+    pub(super) is_taken_over: bool,
 }
 
 /// Where a turn's outputs go.
@@ -112,6 +115,17 @@ impl RuntimeState {
             parking: Parking::default(),
             parked_letter_timeout: Duration::ZERO,
             watches_presence: false,
+            is_taken_over: false,
+        }
+    }
+
+    /// Before the first turn after a restore, notes which deliveries and letters came with the image.
+    /// The log lacks their confirmations, so they count against nobody.
+    pub(super) fn take_over(&mut self) {
+        if !std::mem::replace(&mut self.is_taken_over, true) {
+            let Sessions { all, feed, .. } = &mut self.sessions;
+            all.values_mut().for_each(|session| session.await_holder(feed));
+            self.letters.doubt_all();
         }
     }
 
@@ -186,7 +200,10 @@ impl RuntimeState {
             Input::Join { session: id, ref client, holder } => {
                 let binding = Binding(sink.random.u64(1..1 << 53));
                 let mut session = Session::new(id, client.clone(), binding, holder, &sessions.feed);
-                (session.heard_here, session.ran_at) = (sink.is_live, time);
+                session.ran_at = time;
+                if sink.is_live {
+                    session.contact = Contact::Attached;
+                }
                 session.tell(&sessions.feed, session.attached(watches_presence), out);
                 sessions.all.insert(id, Box::new(session));
                 // The game must not hear that a session has left while that is open again.

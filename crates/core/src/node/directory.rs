@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::api::directory::DirectoryEvent;
-use crate::cluster::view::Changes;
+use crate::cluster::view::{Changes, Member};
 use crate::context::Facts;
 use crate::driver::{Action, RestartReason};
 use crate::ids::NodeId;
@@ -41,6 +41,10 @@ impl Node {
                 Some(ban) => setup.barred.insert_mut(subject, ban),
                 None => _ = setup.barred.remove_mut(&subject),
             });
+        }
+        if !changes.joined.is_empty() || !changes.died.is_empty() {
+            let members = cx.view.members().map(Member::id).collect();
+            self.host.change_setup(|setup| setup.members = members);
         }
         if changes.quarantines || !changes.died.is_empty() || cx.view.address_key() != key {
             self.host.change_setup(|setup| {

@@ -35,6 +35,8 @@ pub(crate) struct ChannelLog {
     /// The number of the first message is `base + 1`, so that a message names its channel.
     pub(crate) base: u64,
     pub(crate) sent: Vec<Deed>,
+    /// For each of those, how many deliveries it had heard by then. The message confirms them.
+    pub(crate) heard_before: Vec<usize>,
     pub(crate) acknowledged: u64,
     pub(crate) heard: Vec<Heard>,
     /// The messages that it was told had failed.

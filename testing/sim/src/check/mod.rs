@@ -1,6 +1,7 @@
 //! The judge. `history` checks each turn as it runs, and the rest checks the whole at the end.
 
 mod actors;
+mod backlogs;
 mod channels;
 mod history;
 mod letters;
@@ -8,6 +9,7 @@ mod parked;
 mod rewinds;
 
 pub(crate) use actors::check_actors;
+pub(crate) use backlogs::check_backlogs;
 pub(crate) use channels::{ChannelLog, Heard, check_channels};
 pub(crate) use history::{History, Input, Record, TurnId};
 pub(crate) use parked::Leftovers;

@@ -288,6 +288,7 @@ impl World {
         let excused = match why.code {
             Code::Left => open.leaving,
             Code::Ended => true,
+            // The judge checks in the end that so much really was unconfirmed.
             Code::TooSlow => config.session_backlog_bytes.min(config.actor_backlog_bytes) < 1 << 20,
             Code::Halted => self.objects.was_damaged || self.plan.is_ruinous(),
             Code::Expired if tells_of_a_rewind(why) => self.players.all[number].session.is_none(),
@@ -315,6 +316,7 @@ impl World {
     }
 
     pub(crate) fn player_hangs_up(&mut self, player: usize) -> Verdict {
+        self.excuses_absences = true;
         let links: Vec<_> = self.players.all[player].links.keys().copied().collect();
         links.into_iter().try_for_each(|link| self.player_lost(player, link))
     }

@@ -178,6 +178,7 @@ impl World {
             session: player.session.map(|session| session.with_channel(channel)),
             base: logs.len() as u64 * CHANNEL_NUMBERS,
             sent: Vec::new(),
+            heard_before: Vec::new(),
             acknowledged: 0,
             heard: Vec::new(),
             failed: Vec::new(),
@@ -193,6 +194,7 @@ impl World {
         let log = &mut self.players.logs[open.log];
         open.waiting.push_back((now, log.acknowledged > 0));
         log.sent.push(deed.clone());
+        log.heard_before.push(log.heard.len());
         let stamp = Stamp::Client(log.base + log.sent.len() as u64);
         player.client.send(channel, Note { stamp, deed }.message(), ask);
     }
@@ -263,7 +265,7 @@ impl World {
     /// Its library loses the network without a word, until the player returns.
     pub(crate) fn player_vanishes(&mut self, number: usize) {
         let (now, player) = (self.instant(), &mut self.players.all[number]);
-        player.away = true;
+        (player.away, self.excuses_absences) = (true, true);
         player.client.library().into_iter().for_each(|session| session.set_online(now, false));
         std::mem::take(&mut player.links).into_values().for_each(|id| self.abandon(id));
     }

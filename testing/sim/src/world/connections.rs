@@ -313,6 +313,7 @@ impl World {
 
     /// The player stops reading, or reads again.
     pub(crate) fn congest(&mut self, id: FlowId, congested: bool) {
+        self.excuses_absences = true;
         let changed = std::mem::replace(&mut self.flows[id].congested, congested) != congested;
         if let Some((socket, _)) = self.live_socket(id).filter(|_| changed) {
             self.report_written(socket);

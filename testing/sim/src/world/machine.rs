@@ -17,7 +17,7 @@ use decant_core::time::{Instant, Now, WallTime};
 use super::directory::Watch;
 use super::{Disk, Happening, Host, Slowness, Trace, World};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
-use crate::check::{Verdict, ensure};
+use crate::check::{Input, Record, Verdict, ensure};
 use crate::game::{CHANGED_KIND, Note, Witness, is_deterministic};
 use crate::plan::pick;
 
@@ -155,6 +155,7 @@ impl World {
         self.operator.left_new_states |= process.upgraded && !(was_saved && machine.retired);
         machine.paused_until = 0;
         self.operator.restarted |= !machine.retired;
+        self.excuses_absences |= !machine.retired;
         machine.disk.interrupt(&mut self.rng)?;
         if !was_saved {
             self.history().excuses.note_failure(process.id);
@@ -242,6 +243,9 @@ impl World {
         for id in std::mem::take(&mut history.fresh) {
             if self.trace >= Trace::Turns {
                 self.note(|| format!("n{host} runs {id:?} {:?}", history.get(id)));
+            }
+            if let Record { actor, input: Input::Away(session), .. } = history.get(id) {
+                ensure!(self.excuses_absences, Undisturbed, "{actor} took {session} for away");
             }
         }
         history.violation.take().map_or(Ok(()), Err)

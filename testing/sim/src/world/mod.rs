@@ -93,6 +93,8 @@ pub(crate) struct World {
     pub(crate) operator: Operator,
     pub(crate) backups: Backups,
     pub(crate) storming: bool,
+    /// Whether anything has happened that may make a client look as if it had dropped out.
+    pub(crate) excuses_absences: bool,
     /// When the last slow job or request to the store ends, which may be after the storm.
     pub(crate) lingers_until: Micros,
     /// The machine on which a move or a recovery last took a step.
@@ -128,6 +130,7 @@ impl World {
             operator: Operator::default(),
             backups: Backups::default(),
             storming: false,
+            excuses_absences: false,
             lingers_until: 0,
             last_mover: 0,
             slow_actor: None,

@@ -152,6 +152,7 @@ impl World {
     pub(crate) fn cut(&mut self, from: Host, to: Host, span: Micros) {
         let until = self.network.cut_until(from, to).max(self.now() + span);
         self.network.cuts.insert((from, to), until);
+        self.excuses_absences = true;
     }
 }
 

@@ -99,7 +99,7 @@ impl Credit {
             account.held[account.backlog_of(message) as usize] += message.weight;
         }
         self.draw_mail(tuning, account);
-        let beyond = actor.unacked_letter_bytes().saturating_sub(tuning.allowance_bytes);
+        let beyond = actor.letter_backlog_bytes().saturating_sub(tuning.allowance_bytes);
         self.letters.draw(&mut account.drawn.1, beyond);
     }
 
