@@ -71,7 +71,7 @@ fn objects_change_only_with_the_format() {
 fn what_peers_say_changes_only_with_their_version() {
     let layout = [layout::<PeerMessage>(), layout::<Connection>()];
     let advice = "raise PEER_VERSIONS, and go on speaking the last release's";
-    let pinned = (5, [0x68d42e6975f36d3e, 0xdebefc5481735e63]);
+    let pinned = (6, [0xf7ef5afece663879, 0x7805bf292e4588c4]);
     assert_eq!((PEER_VERSIONS.1, layout), pinned, "{advice}; it is {layout:#x?}");
 }
 

@@ -194,6 +194,8 @@ pub(crate) enum News {
     Attached {
         epoch: Epoch,
         taken: u64,
+        /// The last delivery that it can't send again, because the client has confirmed it.
+        forgotten: u64,
         /// Whether the actor wants to be told when the client falls silent.
         watches_presence: bool,
     },

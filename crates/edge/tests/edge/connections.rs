@@ -260,3 +260,13 @@ fn a_client_that_is_left_unread_is_not_told_to_wait_while_it_hears_other_things(
     });
     assert_eq!(told, [false, false, false, true]);
 }
+
+#[test]
+fn a_client_that_hangs_up_while_its_large_message_has_to_wait_is_noticed() {
+    let server = server();
+    let (mut client, id) = server.connect();
+    server.with(|edge| edge.hold_large_messages(true));
+    client.send(vec![0; 40_000].into()).unwrap();
+    drop(client);
+    assert!(matches!(server.next(), EdgeEvent::Closed(closed) if closed == id));
+}

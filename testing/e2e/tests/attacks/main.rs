@@ -14,6 +14,7 @@ mod privileges;
 #[path = "../access/provider.rs"]
 #[allow(dead_code, reason = "the tests of access use the rest")]
 mod provider;
+mod resumes;
 mod revocation;
 mod siege;
 mod support;

@@ -1,0 +1,95 @@
+//! A player resumes with numbers that are false, or resumes sessions that never existed.
+
+use std::{thread, time::Duration};
+
+use anyhow::Result;
+use decant_e2e::{
+    pitch::{Kick, Referee},
+    troublemaker::Read,
+};
+use decant_harness::{
+    check,
+    cluster::Cluster,
+    raw::{CHANNEL, RawClient},
+};
+use decant_wire::ClientFrame;
+use tungstenite::stream::MaybeTlsStream;
+
+use crate::{
+    siege::{Siege, TARGET},
+    support::{attempt, come_back, frame, log_in, send_all, start, token_for},
+};
+
+/// Ten accounts each `prepare` a session and the numbers of its resume, and then send more on it than
+/// their node has room for. They read nothing.
+fn leave_messages_behind(
+    prepare: impl Fn(&Cluster, &mut RawClient, &str) -> Result<ClientFrame>,
+) -> Result<()> {
+    let cluster = start(&["limits.player.bytes_per_second=100000000"])?;
+    let siege = Siege::begin(&cluster)?;
+    let (large, mut held) = (Read(Some("x".repeat(900_000))), Vec::new());
+    for name in (0..10).map(|number| format!("mallory-{number}")) {
+        let (token, mut first) =
+            (token_for(&cluster, &name, 600), RawClient::stranger(&cluster, TARGET));
+        first.hello(&token, Some(&name))?;
+        let resume = prepare(&cluster, &mut first, &name)?;
+        let mut client = come_back(&cluster, TARGET, &token, &name)?;
+        let MaybeTlsStream::Rustls(stream) = client.socket.get_mut() else { unreachable!() };
+        stream.sock.set_write_timeout(Some(Duration::from_secs(1)))?;
+        send_all(&mut client, [resume]);
+        let _ = (0..3).all(|_| send_all(&mut client, [frame(1, false, &large)]));
+        held.push(client);
+    }
+    thread::sleep(Duration::from_secs(1));
+
+    let mut ann = log_in(&cluster, TARGET, &token_for(&cluster, "ann", 600))?;
+    ann.join("counter/ann")?;
+    let answer = attempt(|| ann.call(&Read(Some("x".repeat(30_000)))));
+    check!(answer.is_some(), "a message of 30 KB got no answer")?;
+    drop((ann, held));
+    siege.end()
+}
+
+/// The actor drops messages whose numbers it doesn't expect, so they are never acknowledged.
+#[test]
+fn a_resume_with_a_false_ack_keeps_nobody_from_sending_a_large_message() -> Result<()> {
+    leave_messages_behind(|_, client, name| {
+        let actor = format!("counter/{name}");
+        let (binding, actor) = (client.join(&actor)?, actor.parse()?);
+        Ok(ClientFrame::Resume { channel: CHANNEL, actor, binding, ack: 9, received: 0 })
+    })
+}
+
+/// The close comes behind a delivery that the actor has forgotten.
+#[test]
+fn a_resume_that_denies_what_it_confirmed_keeps_nobody_from_sending_a_large_message() -> Result<()>
+{
+    leave_messages_behind(|_, client, name| {
+        let actor = format!("pitch/{name}");
+        let (binding, actor) = (client.join(&actor)?, actor.parse()?);
+        client.call(&Referee::Count)?;
+        let mut end = frame(1, false, &Referee::End);
+        let ClientFrame::Send { received, .. } = &mut end else { unreachable!() };
+        *received = 1;
+        client.send(&end);
+        client.failure();
+        Ok(ClientFrame::Resume { channel: CHANNEL, actor, binding, ack: 2, received: 0 })
+    })
+}
+
+/// Every number is true, but the close comes behind more than the client may be sent.
+#[test]
+fn a_client_that_never_reads_up_to_its_close_keeps_nobody_from_sending_a_large_message()
+-> Result<()> {
+    leave_messages_behind(|cluster, client, name| {
+        let actor = format!("pitch/{name}").parse()?;
+        let binding = client.subscribe(&actor)?;
+        let mut referee = log_in(cluster, "n1", &cluster.token("referee", &["*"], true))?;
+        referee.join(actor.as_str())?;
+        for key in 0..30 {
+            referee.call(&Kick { key: key.to_string(), bytes: 200_000 })?;
+        }
+        referee.call(&Referee::End)?;
+        Ok(ClientFrame::Resume { channel: CHANNEL, actor, binding, ack: 0, received: 0 })
+    })
+}
