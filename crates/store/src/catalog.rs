@@ -6,9 +6,14 @@ use decant_core::ids::{Index, SegmentId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    folder::FileId,
+    folder::{BLOCK, FileId},
     frame::{Holding, RECORD_BYTES},
+    reader::SPAN_BYTES,
 };
+
+/// The most that is read from the disk for one page. A quiet log lies thinly among the batches of
+/// busy ones, which are read along with it.
+const PAGE_REACH_BYTES: usize = 8 << 20;
 
 /// A batch on the disk.
 #[derive(Debug, Clone, Copy)]
@@ -101,10 +106,13 @@ impl Catalog {
         let rest = replica
             .and_then(|replica| replica.places.get(replica.position(from)?..))
             .unwrap_or(&[]);
-        let mut bytes = 0;
+        let (mut bytes, mut reach, mut last) = (0, 0, None::<Place>);
         let fitting = rest.iter().take_while(|place| {
+            let before = last.replace(**place).filter(|it| it.file == place.file);
+            let gap = before.and_then(|it| place.offset.checked_sub(it.end()));
             bytes += place.length;
-            bytes <= max_bytes
+            reach += place.length + gap.map_or(BLOCK, |gap| gap.min(SPAN_BYTES));
+            bytes <= max_bytes && reach <= PAGE_REACH_BYTES
         });
         &rest[..fitting.count().max(1).min(rest.len())]
     }

@@ -73,7 +73,7 @@ fn rewrite(file: &LogFile, mut batches: Vec<(SegmentId, Index, Place)>, tell: im
     let mut step = Vec::new();
     let mut step_bytes = 0;
     for ((segment, index, place), batch) in batches.into_iter().zip(contents) {
-        step.extend(batch.map(|batch| (segment, index, batch)));
+        step.extend(batch.ok().map(|batch| (segment, index, batch)));
         step_bytes += place.weight();
         if step_bytes >= STEP_BYTES {
             tell(Input::Rewrite(std::mem::take(&mut step)));

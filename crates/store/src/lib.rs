@@ -103,7 +103,8 @@ impl Store {
     /// it. Until then it may hold any batch that was ever written to it.
     ///
     /// `on_event` is called from the store's threads, and must not block. A disk that is already
-    /// full opens for reading, and reports [`DiskEvent::Failed`] before this returns.
+    /// full, or that refuses to read a file, opens for reading, and reports [`DiskEvent::Failed`]
+    /// before this returns.
     pub fn open(
         path: &Path,
         file_life: Duration,

@@ -1,6 +1,9 @@
 //! Reads batches back, on a thread of its own so that no sync waits for a read.
 
-use std::sync::{Arc, mpsc::Receiver};
+use std::{
+    io::ErrorKind,
+    sync::{Arc, mpsc::Receiver},
+};
 
 use bytes::Bytes;
 use decant_core::api::disk::{DiskEvent, ReadId};
@@ -12,7 +15,16 @@ use crate::{
 };
 
 /// Batches that lie this close together are fetched with one read.
-const SPAN_BYTES: usize = 512 << 10;
+pub(crate) const SPAN_BYTES: usize = 512 << 10;
+
+/// Why a batch can't be had.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Miss {
+    /// The disk gave other bytes, or the file ends before it.
+    Damaged,
+    /// The disk answered with an error, which may pass.
+    Refused,
+}
 
 /// The batches of one page. Holding their files keeps those from being reused meanwhile.
 pub(crate) struct Read {
@@ -24,8 +36,11 @@ pub(crate) fn run(shared: &Shared, reads: Receiver<Read>) {
     let mut buffer = Buffer::default();
     for Read { id, runs } in reads {
         let batches = runs.into_iter().flat_map(|(file, run)| fetch(&file, &run, &mut buffer));
-        let page = batches.map_while(|batch| batch).collect();
-        (shared.on_event)(DiskEvent::Page(id, page));
+        let mut batches = batches.peekable();
+        (shared.on_event)(match batches.peek() {
+            Some(Err(Miss::Refused)) => DiskEvent::ReadFailed(id),
+            _ => DiskEvent::Page(id, batches.map_while(Result::ok).collect()),
+        });
     }
 }
 
@@ -34,7 +49,7 @@ pub(crate) fn fetch(
     file: &LogFile,
     mut places: &[Place],
     buffer: &mut Buffer,
-) -> Vec<Option<Bytes>> {
+) -> Vec<Result<Bytes, Miss>> {
     let mut batches = Vec::with_capacity(places.len());
     while let Some(first) = places.first() {
         let start = first.offset / BLOCK * BLOCK;
@@ -44,14 +59,16 @@ pub(crate) fn fetch(
         let blocks = buffer.blocks(span.iter().map(Place::end).fold(start, usize::max) - start);
         // After a short read the checksums tell which batches did arrive.
         let error = file.read(start, blocks).err();
+        let is_refused = error.as_ref().is_some_and(|it| it.kind() != ErrorKind::UnexpectedEof);
+        let miss = if is_refused { Miss::Refused } else { Miss::Damaged };
         for place in span {
             let batch = &blocks[place.offset - start..][..place.length];
             let good = place.holds(batch);
             if !good {
                 let (file, offset) = (file.path.display(), place.offset);
-                tracing::error!(%file, offset, ?error, "a batch is damaged; check this disk");
+                tracing::error!(%file, offset, ?error, "can't read a batch; check this disk");
             }
-            batches.push(good.then(|| Bytes::copy_from_slice(batch)));
+            batches.push(good.then(|| Bytes::copy_from_slice(batch)).ok_or(miss));
         }
     }
     batches

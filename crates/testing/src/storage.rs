@@ -42,7 +42,7 @@ impl Disk {
     /// What a node finds on it when it starts.
     pub(crate) fn inventory(&self) -> Inventory {
         let last_of_each: BTreeMap<_, _> = self.0.keys().copied().collect();
-        Inventory { segments: last_of_each.into_iter().collect(), damaged: false }
+        Inventory { segments: last_of_each.into_iter().collect(), ..Inventory::default() }
     }
 
     /// Does what is asked, and returns what the node is told of it.

@@ -102,6 +102,12 @@ pub enum Fault {
     SlowLink,
     /// A backup is taken. It is no fault, and excuses nothing.
     Backup,
+    /// The reads of most disks take seconds.
+    SlowReads,
+    /// The reads of most disks fail for a while.
+    FailReads,
+    /// A machine restarts, and its disk refuses to read some files until the next restart.
+    UnreadDisk,
 }
 
 impl Fault {
@@ -147,6 +153,9 @@ impl Fault {
     pub(crate) const OF_STORAGE: &[Self] =
         &[Self::UnreadableObject, Self::StoreCopy, Self::ShortDisk];
 
+    /// Those of disks that have lost nothing, which a plan draws apart as well.
+    pub(crate) const OF_READS: &[Self] = &[Self::SlowReads, Self::FailReads, Self::UnreadDisk];
+
     /// Those that excuse waits, and no death. A plan draws them apart too.
     pub(crate) const OF_SLOWNESS: &[Self] = &[Self::SlowNode, Self::SlowLink];
 
@@ -176,6 +185,9 @@ impl World {
         let gap = self.rng.u64(..self.plan.fault_gap);
         self.agenda.after(gap, Happening::Fault);
         self.survey_routes();
+        if self.plan.faults.iter().any(|it| Fault::OF_READS.contains(it)) {
+            self.running().into_iter().for_each(|host| self.order(host, Command::Status));
+        }
         // Half are orders, so that the rest has moves to disturb.
         let orders = self.rng.bool();
         let faults =
@@ -243,6 +255,12 @@ impl World {
                     self.report_failed_disk(host);
                 }
             }
+            Fault::SlowReads | Fault::FailReads => self.trouble_reads(fault, host, 3 * span)?,
+            Fault::UnreadDisk => {
+                self.crash(host, span)?;
+                let disk = &mut self.machines[host].disk;
+                (disk.is_unread, disk.failing) = (true, true);
+            }
             Fault::LoseDisk => self.lose_disk(host, span)?,
             Fault::Destroy => self.destroy(host)?,
             Fault::Upgrade if self.operator.upgraded && self.rng.u8(..3) == 0 => {
@@ -301,6 +319,19 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// Logs are seldom read but for a recovery, so this machine crashes.
+    fn trouble_reads(&mut self, fault: Fault, host: Host, span: Micros) -> Verdict {
+        let until = self.now() + span;
+        for machine in &mut self.machines {
+            match fault {
+                _ if self.rng.u8(..4) == 0 => {}
+                Fault::FailReads => machine.reads.fail_until = until,
+                _ => machine.reads.slow_down(until, self.rng.u64(..5 * SECOND)),
+            }
+        }
+        self.crash(host, span / 3)
     }
 
     /// It comes all at once, so it stays short of a silence that would pass for a death.
@@ -419,12 +450,13 @@ impl World {
             (machine.no_directory_until, machine.watch_lags_until) = (0, 0);
             (machine.slow_disk_until, machine.doors_fail_until, machine.wall_offset) = (0, 0, 0);
             (machine.slow_workers_until, machine.no_store_until) = (0, 0);
-            machine.slowness = Slowness::default();
+            (machine.slowness, machine.reads) = Default::default();
             if machine.disk.failing {
                 self.stop(host, Death::Killed)?;
             }
             // The disks of machines that are down are mended too.
-            self.machines[host].disk.failing = false;
+            let disk = &mut self.machines[host].disk;
+            (disk.failing, disk.is_unread, disk.is_rotten) = (false, false, false);
             self.agenda.after(SECOND / 10, Happening::Start(host));
         }
         self.restart_old_nodes()

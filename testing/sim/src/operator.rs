@@ -196,6 +196,13 @@ impl World {
             Routes,
             "{redirects} redirects for a move"
         );
+        let has_lost_data = self.plan.is_ruinous()
+            || self.operator.disk_lost
+            || self.machines.iter().any(|it| it.disk.is_rotten);
+        let tells_of_loss =
+            |it: &&String| it.contains("no replica can read") || it.contains("log are lost");
+        let claim = status.problems.iter().find(tells_of_loss);
+        ensure!(has_lost_data || claim.is_none(), Progress, "no disk lost anything: {claim:?}");
         if self.operator.stopping.contains_key(&status.id) && status.all_saved {
             return self.finish_clean_stop(host, status.id);
         }

@@ -138,6 +138,10 @@ impl Plan {
         if !plan.is_gentle() && rng.u8(..3) == 0 {
             plan.faults.extend(Fault::OF_STORAGE.iter().filter(|_| rng.bool()));
         }
+        let rng = &mut Rng::with_seed(seed ^ 0x7265_6164);
+        if !plan.is_gentle() && rng.u8(..4) == 0 {
+            plan.faults.extend(Fault::OF_READS.iter().filter(|_| rng.bool()));
+        }
         plan.add_slowness(&mut Rng::with_seed(seed ^ 0x736c_6f77));
         plan
     }

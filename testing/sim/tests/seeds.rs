@@ -178,6 +178,7 @@ fn assert_every_rare_path_was_reached(totals: &Totals) {
         "drains without the store",
         "early sleeps",
         "exports",
+        "failed reads",
         "fetches",
         "hung jobs",
         "inputs left parked",
@@ -194,6 +195,7 @@ fn assert_every_rare_path_was_reached(totals: &Totals) {
         "retries by the operator",
         "sleepers with parked inputs",
         "sleeps",
+        "slow reads",
         "twin saves",
     ];
     let missed = rare.iter().filter(|what| totals.covered.get(*what).is_none_or(|it| *it == 0));

@@ -15,6 +15,8 @@ pub struct Inventory {
     pub segments: Vec<(SegmentId, Index)>,
     /// Whether something that had been synced is known to be unreadable. A torn last write is not.
     pub damaged: bool,
+    /// Whether the disk refused to read a file. It may have more than is listed, and be whole.
+    pub unread: bool,
 }
 
 /// Matches a page with its read.
@@ -27,7 +29,7 @@ pub struct ReadId(pub u64);
 pub enum DiskRequest {
     /// Add a batch to a replica. Each replica's indexes are consecutive; its first may be any.
     Append { segment: SegmentId, index: Index, batch: Bytes },
-    /// Read consecutive batches, starting at `from`: at least one, and then up to `max_bytes`.
+    /// Read consecutive batches, starting at `from`: at least one, and at most `max_bytes`.
     Read { id: ReadId, segment: SegmentId, from: Index, max_bytes: usize },
     /// Free a replica. It may be listed again after a restart.
     Forget(SegmentId),
@@ -50,8 +52,10 @@ pub enum DiskEvent {
     Synced(Vec<(SegmentId, Index)>),
     /// The batches of a read; none if the first is missing or fails its checksum.
     Page(ReadId, Vec<Bytes>),
+    /// The disk answered a read with an error. It may well have the batches.
+    ReadFailed(ReadId),
     /// The room has changed. A disk that has reported none has ample room.
     Room(Room),
-    /// A write or a sync failed, for this reason. Nothing is synced again; reads still work.
+    /// The disk failed, for this reason. Nothing is synced again; reads still work.
     Failed(String),
 }

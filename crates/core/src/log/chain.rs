@@ -149,7 +149,7 @@ impl Chain {
         self.drive_backfill(cx, None, Leader::tick);
         if let Some(Backfill { reader, .. }) = &mut self.backfill {
             reader.tick(cx);
-            reader.retry_if_all_failed();
+            reader.retry_if_all_failed(cx);
         }
     }
 

@@ -55,11 +55,14 @@ pub(crate) struct SealResponse {
     pub(crate) checkpoint: Index,
     pub(crate) disk: DiskId,
     pub(crate) damaged: bool,
+    /// Whether its disk refused a read at its start, so that it may have more than it knows of.
+    pub(crate) unread: bool,
     /// The last synced batch of each of the writer's segments that it has, by number.
     pub(crate) ends: BTreeMap<u32, Index>,
 }
 
-/// A replica's batches from `from` on; none if it can't read them.
+/// A replica's batches from `from` on; none if it lacks them, or they are damaged. A replica whose
+/// disk fails a read sends no page at all, and is asked again.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Page {
     pub(crate) segment: SegmentId,

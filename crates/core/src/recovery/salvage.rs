@@ -40,6 +40,10 @@ impl Salvage {
         }
     }
 
+    pub(super) fn has_lost_a_source(&self, cx: &Context) -> bool {
+        matches!(&self.step, Step::Log(reading) if reading.log.has_lost_a_source(cx))
+    }
+
     /// Returns the newest state that can be had.
     pub(super) fn advance(&mut self, cx: &mut Context, budget: Budget) -> Option<RecoveredState> {
         match &mut self.step {

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::api::errors::RecoveryError;
+use crate::api::errors::{DataError, RecoveryError};
 use crate::api::tuning::recovery::{SEAL_PAUSE, WAIT_FOR_SEALS};
 use crate::cluster::records::{LogStart, MemberRecord, ReplicaRecord, SegmentRecord};
 use crate::context::Context;
@@ -15,32 +15,64 @@ use crate::time::Instant;
 
 pub(super) struct Sealing {
     begins: Instant,
+    /// Whether a reading has failed, so that the next should have every replica that runs.
+    wants_all: bool,
     /// By the replica's name, with the run of it that responded.
     heard: BTreeMap<String, (NodeId, SealResponse)>,
 }
 
 impl Sealing {
     pub(super) fn new(cx: &Context) -> Self {
-        Self { begins: cx.now.instant, heard: BTreeMap::new() }
+        Self { begins: cx.now.instant, wants_all: false, heard: BTreeMap::new() }
     }
 
-    pub(super) fn after_a_pause(cx: &Context) -> Self {
-        Self { begins: cx.after(SEAL_PAUSE), heard: BTreeMap::new() }
+    pub(super) fn after_a_failure(cx: &Context) -> Self {
+        Self { begins: cx.after(SEAL_PAUSE), wants_all: true, heard: BTreeMap::new() }
     }
 
-    /// Asks whoever now runs under each replica's name. Returns what is missing, if it is overdue.
-    pub(super) fn ask(&mut self, cx: &mut Context, dead: &MemberRecord) -> Option<RecoveryError> {
+    /// Asks whoever now runs under each replica's name.
+    pub(super) fn ask(&mut self, cx: &mut Context, dead: &MemberRecord) {
         if !cx.is_past(self.begins) {
-            return None;
+            return;
         }
         self.heard.retain(|_, (node, _)| !cx.view.is_dead(*node));
-        let replicas = dead.segments.iter().flat_map(|segment| &segment.replicas);
         let nodes: BTreeSet<_> =
-            replicas.filter_map(|replica| cx.view.live_id(&replica.name)).collect();
+            replicas_of(dead).filter_map(|replica| cx.view.live_id(&replica.name)).collect();
         for node in nodes {
             cx.send(node, Traffic::ToReplica(ToReplica::Seal(dead.identity.id)));
         }
-        self.verdict(dead).err().filter(|_| self.is_overdue(cx))
+    }
+
+    /// The replicas that run and have yet to say what their disks hold. Nothing may be called lost
+    /// while there is one.
+    pub(super) fn holdout(&self, cx: &Context, dead: &MemberRecord) -> Option<RecoveryError> {
+        let unread =
+            replicas_of(dead).filter(|it| self.heard.get(&it.name).is_some_and(|it| it.1.unread));
+        let is_awaited = |replica: &&ReplicaRecord| {
+            let heard = self.heard.get(&replica.name).map(|it| it.0);
+            cx.view.live_id(&replica.name).is_some_and(|node| Some(node) != heard)
+        };
+        let awaited = names(replicas_of(dead).filter(is_awaited));
+        names(unread)
+            .map(RecoveryError::ReplicasUnread)
+            .or(awaited.map(RecoveryError::ReplicasAwaited))
+    }
+
+    /// Whether to wait for more responses, though there may be enough.
+    pub(super) fn waits_for_more(&self, cx: &Context, dead: &MemberRecord) -> bool {
+        self.wants_all && !self.is_overdue(cx) && self.holdout(cx, dead).is_some()
+    }
+
+    /// What to tell an operator, now that the replicas which responded lack a batch.
+    pub(super) fn blame(
+        &self,
+        cx: &Context,
+        dead: &MemberRecord,
+        lack: DataError,
+    ) -> RecoveryError {
+        let is_down = |replica: &&ReplicaRecord| cx.view.live_id(&replica.name).is_none();
+        let down = names(replicas_of(dead).filter(is_down)).map(RecoveryError::ReplicasSilent);
+        self.holdout(cx, dead).or(down).unwrap_or(lack.into())
     }
 
     pub(super) fn is_overdue(&self, cx: &Context) -> bool {
@@ -81,10 +113,11 @@ impl Sealing {
     /// A committed batch is on a majority of the disks, so a minority of the replicas may be
     /// silent. A replica that has restarted can't tell whether its disk is an older one. Its
     /// response counts only once all replicas have responded, and then at most a minority of the
-    /// disks may be bad.
+    /// disks may be bad. One that couldn't read its disk counts as silent.
     fn judge(&self, segment: &SegmentRecord) -> Result<(), RecoveryError> {
         let replicas = &segment.replicas;
-        let heard = |replica: &ReplicaRecord| self.heard.get(&replica.name);
+        let heard =
+            |replica: &ReplicaRecord| self.heard.get(&replica.name).filter(|it| !it.1.unread);
         let never_restarted =
             |replica: &&ReplicaRecord| heard(replica).is_some_and(|it| it.0 == replica.id);
         let lost = |replica: &&ReplicaRecord| {
@@ -96,17 +129,19 @@ impl Sealing {
             return Ok(());
         }
         let silent = names(replicas.iter().filter(|replica| heard(replica).is_none()));
-        if replicas.iter().filter(lost).count() >= majority {
-            let lost = names(replicas.iter().filter(lost));
-            Err(RecoveryError::ReplicasLost(lost))
-        } else if !silent.is_empty() {
-            Err(RecoveryError::ReplicasSilent(silent))
-        } else {
-            Ok(())
-        }
+        let is_lost = replicas.iter().filter(lost).count() >= majority;
+        let lost = names(replicas.iter().filter(lost)).filter(|_| is_lost);
+        let problem = lost.map(RecoveryError::ReplicasLost);
+        problem.or(silent.map(RecoveryError::ReplicasSilent)).map_or(Ok(()), Err)
     }
 }
 
-fn names<'a>(replicas: impl Iterator<Item = &'a ReplicaRecord>) -> String {
-    replicas.map(|replica| replica.name.as_str()).collect::<Vec<_>>().join(", ")
+fn replicas_of(dead: &MemberRecord) -> impl Iterator<Item = &ReplicaRecord> {
+    dead.segments.iter().flat_map(|segment| &segment.replicas)
+}
+
+/// Their names, if there are any.
+fn names<'a>(replicas: impl Iterator<Item = &'a ReplicaRecord>) -> Option<String> {
+    let names: BTreeSet<_> = replicas.map(|replica| replica.name.as_str()).collect();
+    (!names.is_empty()).then(|| Vec::from_iter(names).join(", "))
 }

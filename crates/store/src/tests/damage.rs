@@ -35,7 +35,7 @@ fn flip(folder: &Path, index: u64) {
 }
 
 fn holding(last: u64, damaged: bool) -> Inventory {
-    Inventory { segments: vec![(segment(1), Index(last))], damaged }
+    Inventory { segments: vec![(segment(1), Index(last))], damaged, ..Inventory::default() }
 }
 
 #[test]
@@ -89,7 +89,10 @@ fn a_folder_of_garbage_is_another_disk() {
     let id = Disk::open(folder.path()).id;
     files(folder.path()).iter().for_each(|file| fs::write(file, [0xAB; 50_000]).unwrap());
     let mut disk = Disk::open(folder.path());
-    assert_eq!(disk.inventory, Inventory { segments: vec![], damaged: true });
+    assert_eq!(
+        disk.inventory,
+        Inventory { segments: vec![], damaged: true, ..Inventory::default() }
+    );
     assert!(disk.id != id && disk.write(1, 1, 10));
 }
 
@@ -100,6 +103,49 @@ fn a_page_ends_before_a_batch_that_has_rotted() {
     flip(folder.path(), FIRST + 7);
     assert_eq!(disk.verify(1, FIRST), FIRST + 7);
     assert_eq!(disk.verify(1, FIRST + 8), FIRST + 12);
+}
+
+/// The kernel refuses to sync `/dev/null`, which so stands in for each file in turn.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_file_that_the_disk_refuses_at_one_start_costs_nothing_at_the_next() {
+    let contents = |folder: &Path| {
+        Vec::from_iter(files(folder).into_iter().map(|file| (fs::read(&file).unwrap(), file)))
+    };
+    for index in [FIRST, FIRST + 10, FIRST + 19] {
+        let folder = written(20);
+        let id = Disk::open(folder.path()).id;
+        let (file, bytes, _) = find(folder.path(), index);
+        fs::remove_file(&file).unwrap();
+        std::os::unix::fs::symlink("/dev/null", &file).unwrap();
+        let before = contents(folder.path());
+
+        let mut disk = Disk::open(folder.path());
+        disk.store.submit(vec![DiskRequest::Forget(segment(2))]);
+        assert!(!disk.write(3, 1, 10) && disk.failures[0].contains("keep every file"));
+        assert!(disk.inventory.unread && disk.verify(1, FIRST) <= index);
+        drop(disk);
+        assert!(contents(folder.path()) == before, "the folder has changed");
+
+        fs::remove_file(&file).unwrap();
+        fs::write(&file, bytes).unwrap();
+        let mut disk = Disk::open(folder.path());
+        assert_eq!((disk.id, &disk.inventory), (id, &holding(FIRST + 19, false)));
+        assert_eq!(disk.verify(1, FIRST), FIRST + 20);
+    }
+}
+
+#[test]
+fn a_read_that_the_disk_refuses_is_no_empty_page() {
+    let folder = written(3);
+    let mut disk = Disk::open(folder.path());
+    let (file, away) = (find(folder.path(), FIRST).0, folder.path().join("away"));
+    fs::rename(&file, &away).unwrap();
+    disk.store.submit(vec![read(1, FIRST, 100_000)]);
+    disk.wait(|disk| disk.failed_reads + disk.pages.len() > 0);
+    assert_eq!(disk.failed_reads, 1);
+    fs::rename(&away, &file).unwrap();
+    assert_eq!(disk.verify(1, FIRST), FIRST + 3);
 }
 
 #[test]

@@ -44,7 +44,7 @@ fn history(rng: &mut Rng) -> (Vec<Vec<u8>>, Inventory) {
     replicas.sort_unstable();
     let begun = replicas.iter().filter(|(_, next)| *next > FIRST);
     let replicas = begun.map(|&(number, next)| (segment(number), Index(next - 1))).collect();
-    assert_eq!(inventory, Inventory { segments: replicas, damaged: false });
+    assert_eq!(inventory, Inventory { segments: replicas, ..Inventory::default() });
     (files(folder.path()).iter().map(|file| fs::read(file).unwrap()).collect(), inventory)
 }
 

@@ -62,6 +62,7 @@ struct Disk {
     events: Receiver<DiskEvent>,
     synced: BTreeMap<SegmentId, Index>,
     pages: VecDeque<Vec<Bytes>>,
+    failed_reads: usize,
     failures: Vec<String>,
 }
 
@@ -74,8 +75,8 @@ impl Disk {
         let (sender, events) = mpsc::channel();
         let on_event = Box::new(move |event| drop(sender.send(event)));
         let (store, id, inventory) = Store::open_with(folder, limits, on_event)?;
-        let (synced, pages, failures) = Default::default();
-        Ok(Self { store, id, inventory, events, synced, pages, failures })
+        let (synced, pages, failed_reads, failures) = Default::default();
+        Ok(Self { store, id, inventory, events, synced, pages, failed_reads, failures })
     }
 
     fn wait(&mut self, done: impl Fn(&Self) -> bool) {
@@ -87,6 +88,7 @@ impl Disk {
                     self.synced.extend(ends);
                 }
                 DiskEvent::Page(_, page) => self.pages.push_back(page),
+                DiskEvent::ReadFailed(_) => self.failed_reads += 1,
                 DiskEvent::Failed(why) => self.failures.push(why),
             }
         }

@@ -56,13 +56,24 @@ fn a_read_sees_just_what_was_submitted_before_it() {
 }
 
 #[test]
+fn a_page_of_a_quiet_log_takes_little_reading_among_a_busy_one() {
+    let folder = tempdir().unwrap();
+    let mut disk = Disk::open_with(folder.path(), Limits::default()).unwrap();
+    let round = |index| [append(1, index, 10), append(2, index, 100_000)];
+    disk.store.submit((FIRST..FIRST + 200).flat_map(round).collect());
+    disk.store.submit(vec![read(1, FIRST, 1 << 20)]);
+    assert!((50..100).contains(&disk.page().len()));
+    assert_eq!(disk.verify(1, FIRST), FIRST + 200);
+}
+
+#[test]
 fn closing_finishes_the_queue_and_forgotten_replicas_stay_gone() {
     let folder = tempdir().unwrap();
     let disk = Disk::open(folder.path());
     disk.store.submit((0..400).map(|n| append(n % 2, u64::from(1 + n / 2), 9000)).collect());
     disk.store.submit(vec![DiskRequest::Forget(segment(0))]);
     drop(disk);
-    let expected = Inventory { segments: vec![(segment(1), Index(200))], damaged: false };
+    let expected = Inventory { segments: vec![(segment(1), Index(200))], ..Inventory::default() };
     assert_eq!(Disk::open(folder.path()).inventory, expected);
 }
 

@@ -15,6 +15,7 @@ use decant_core::ids::NodeId;
 use decant_core::time::{Instant, Now, WallTime};
 
 use super::directory::Watch;
+use super::disk::Reads;
 use super::{Disk, Happening, Host, Slowness, Trace, World};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Input, Record, Verdict, ensure};
@@ -28,6 +29,7 @@ pub(crate) struct Machine {
     pub(crate) process: Option<Process>,
     pub(crate) disk: Disk,
     pub(crate) backup: Option<Disk>,
+    pub(crate) reads: Reads,
     /// Whether the operator switched it off.
     pub(crate) retired: bool,
     pub(crate) wall_offset: i64,
@@ -75,6 +77,7 @@ impl World {
             process: None,
             disk: Disk::empty(&mut self.rng),
             backup: None,
+            reads: Reads::default(),
             retired: false,
             wall_offset: self.rng.i64(-20_000..20_000),
             paused_until: 0,
@@ -369,7 +372,20 @@ impl World {
     pub(super) fn sync(&mut self, node: NodeId) -> Verdict {
         let Some(host) = self.host_of(node) else { return Ok(()) };
         for event in self.machines[host].disk.work(&mut self.rng)? {
-            self.post(host, Event::Disk(event));
+            let (now, reads) = (self.now(), &mut self.machines[host].reads);
+            match event {
+                DiskEvent::Page(id, _) if now < reads.fail_until => {
+                    self.totals.count("failed reads", 1);
+                    self.post(host, Event::Disk(DiskEvent::ReadFailed(id)));
+                }
+                DiskEvent::Page(..) if now < reads.slow_until => {
+                    reads.busy_until = reads.busy_until.max(now) + reads.take;
+                    let delay = reads.busy_until.min(reads.slow_until) - now;
+                    self.totals.count("slow reads", 1);
+                    self.linger(delay, Happening::Post(node, Event::Disk(event)));
+                }
+                _ => self.post(host, Event::Disk(event)),
+            }
         }
         if !self.machines[host].disk.is_idle() {
             self.spin_disk(host, node);

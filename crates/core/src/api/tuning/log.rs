@@ -62,4 +62,6 @@ pub(crate) const ROUND_TRIPS_PER_BATCH: u32 = 8;
 /// The memory that batches may take while they wait for the slowest replica.
 pub(crate) const RETAINED_BYTES: usize = 64 << 20;
 /// A reader turns from a silent replica to another after this long.
-pub(crate) const TICKS_TO_GIVE_UP: u32 = 30;
+pub(crate) const TICKS_TO_ASK_ANOTHER: u32 = 30;
+/// A reader that has had no page for this long says whom it waits for.
+pub(crate) const TICKS_TO_STALL: u32 = 100;

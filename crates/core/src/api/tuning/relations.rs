@@ -66,7 +66,7 @@ impl Tuning {
         let in_flight = it.batches_in_flight as u64;
         assert!(1 <= in_flight && in_flight < log::MAX_IN_FLIGHT, "a slow replica may lag behind");
         assert!(
-            2 * it.ticks_to_ask_again < log::TICKS_TO_GIVE_UP,
+            2 * it.ticks_to_ask_again < log::TICKS_TO_ASK_ANOTHER,
             "a reader asks before it leaves"
         );
         assert!(fits(2, it.wait_for_checkpoint, log::SLOW_REPLICA), "a new replica gets its data");

@@ -1,0 +1,155 @@
+//! Replicas that are slow, fail or lag, and have lost nothing. In each, n1 is the node that dies.
+
+use decant_core::api::operator::Command;
+use decant_core::ids::NodeId;
+
+use super::stage::{A_ROUND, SAVED, Seat, tell};
+use crate::agenda::{MILLISECOND, Micros, SECOND};
+use crate::check::{Verdict, Violation, ensure};
+use crate::game::Deed;
+use crate::world::{Disk, Host, Slowness, World};
+
+/// n1, with a player's actor on it, and the other two machines that keep its log.
+struct Writer {
+    id: NodeId,
+    replicas: [Host; 2],
+    seat: Seat,
+}
+
+impl World {
+    fn writer(&mut self) -> Result<Writer, Violation> {
+        self.place(SAVED, 1)?;
+        self.run_for(A_ROUND)?;
+        let id = self.node_on(1).expect("it runs");
+        let has_replica = |host: &Host| {
+            let segments = self.machines[*host].disk.inventory().segments;
+            *host != 1 && segments.iter().any(|(segment, _)| segment.writer == id)
+        };
+        let replicas = Vec::from_iter((0..self.machines.len()).filter(has_replica));
+        let gateway = (0..).find(|host| *host != 1 && !replicas.contains(host)).expect("five run");
+        let seat = self.sit_at(gateway, SAVED)?;
+        Ok(Writer { id, replicas: replicas.try_into().expect("a log has three replicas"), seat })
+    }
+
+    fn all_problems(&mut self) -> Result<String, Violation> {
+        self.ask_for_statuses()?;
+        let problems = self.operator.statuses.values().flat_map(|it| it.problems.clone());
+        Ok(Vec::from_iter(problems).join("; "))
+    }
+
+    fn order_salvage(&mut self, dead: NodeId) {
+        for host in self.running() {
+            self.order(host, Command::Salvage { dead, start_empty: true });
+        }
+    }
+
+    /// An operator orders a salvage all the while, which must be neither advised nor carried out.
+    fn resist_salvage(&mut self, dead: NodeId, span: Micros) -> Verdict {
+        let until = self.now() + span;
+        while self.now() < until {
+            let problems = self.all_problems()?;
+            ensure!(!problems.contains("decant salvage"), Progress, "{problems}");
+            self.order_salvage(dead);
+            self.run_for(SECOND / 5)?;
+        }
+        Ok(())
+    }
+
+    fn expect_problem(&mut self, words: &str) -> Verdict {
+        let problems = self.all_problems()?;
+        ensure!(problems.contains(words), Progress, "nobody says {words:?}, but {problems:?}");
+        Ok(())
+    }
+}
+
+#[test]
+fn a_recovery_ends_though_each_read_of_the_log_takes_seconds() {
+    tell(|world| {
+        let Writer { id, seat, .. } = world.writer()?;
+        world.machines.iter_mut().for_each(|it| it.reads.slow_down(u64::MAX, 8 * SECOND));
+        world.power_off(1)?;
+        world.resist_salvage(id, 30 * SECOND)?;
+        world.ask(seat, Deed::Nothing)
+    });
+}
+
+#[test]
+fn a_recovery_waits_for_disks_whose_reads_fail() {
+    tell(|world| {
+        let Writer { id, seat, replicas } = world.writer()?;
+        world.machines.iter_mut().for_each(|it| it.reads.fail_until = u64::MAX);
+        world.power_off(1)?;
+        world.resist_salvage(id, 20 * SECOND)?;
+        world.expect_problem("reads of its log fail or hang")?;
+
+        replicas.into_iter().for_each(|host| world.machines[host].reads.fail_until = 0);
+        world.ask(seat, Deed::Nothing)
+    });
+}
+
+#[test]
+fn a_recovery_waits_for_disks_that_refused_a_read_at_their_start() {
+    tell(|world| {
+        let Writer { id, seat, replicas } = world.writer()?;
+        for host in [1, replicas[0], replicas[1]] {
+            world.power_off(host)?;
+            let disk = &mut world.machines[host].disk;
+            (disk.is_unread, disk.failing) = (host != 1, host != 1);
+            world.start(host);
+        }
+        world.resist_salvage(id, 10 * SECOND)?;
+        world.expect_problem("refused to read a file at its start")?;
+
+        for host in replicas {
+            world.power_off(host)?;
+            world.start(host);
+        }
+        world.ask(seat, Deed::Nothing)
+    });
+}
+
+/// The store lacks the last turn, so a salvage that ends early loses it.
+#[test]
+fn a_salvage_waits_for_the_last_replica_however_slow_it_is() {
+    tell(|world| {
+        let Writer { id, seat, replicas: [lost, last] } = world.writer()?;
+        world.machines[1].no_store_until = u64::MAX;
+        world.ask(seat, Deed::Nothing)?;
+        world.stand_up(seat)?;
+        world.run_for(SECOND)?;
+        world.operator.disk_lost = true;
+        for host in [1, lost] {
+            world.power_off(host)?;
+            world.machines[host].disk = Disk::empty(&mut world.rng);
+        }
+        world.machines[last].reads.fail_until = world.now() + 25 * SECOND;
+        world.run_for(10 * SECOND)?;
+        world.expect_problem("decant salvage n1")?;
+
+        world.order_salvage(id);
+        world.run_for(13 * SECOND)?;
+        world.expect_problem("reads of its log fail or hang")?;
+        world.run_for(10 * SECOND)?;
+        world.machines[1].no_store_until = 0;
+        [1, lost].into_iter().for_each(|host| world.start(host));
+        Ok(())
+    });
+}
+
+/// One replica lags, and the other finds that its disk has rotted. The dead node is back at once
+/// with a sound disk, but its answers come a little later than theirs.
+#[test]
+fn a_recovery_reads_the_restarted_writers_disk_if_another_is_rotten() {
+    tell(|world| {
+        let Writer { seat, replicas: [lagging, rotten], .. } = world.writer()?;
+        world.cut(1, lagging, SECOND / 2);
+        world.ask(seat, Deed::Nothing)?;
+        world.power_off(1)?;
+        world.machines[rotten].disk.is_rotten = true;
+        world.objects.gets_take = 30 * MILLISECOND;
+        let link = 3 * MILLISECOND;
+        world.machines[1].slowness = Slowness { until: u64::MAX, link, ..Slowness::default() };
+        world.start(1);
+        world.ask(seat, Deed::Nothing)
+    });
+}
