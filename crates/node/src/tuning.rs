@@ -266,8 +266,6 @@ pub(crate) mod workers {
     pub(crate) const OVERDUE_PER_PLAYER: usize = 4;
     /// A handler may have two overdue turns for each core, and this many more.
     pub(crate) const SPARE_OVERDUE_PER_HANDLER: usize = 8;
-    /// A player is barred after this many hangs. An honest one may meet a bug, and try once more.
-    pub(crate) const HANGS_TO_BAR: u32 = 3;
     /// A handler is under siege once this many players have made it hang.
     pub(crate) const PLAYERS_TO_BESIEGE: usize = 4;
     /// A siege ends this long after its last hang.

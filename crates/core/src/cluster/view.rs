@@ -13,10 +13,10 @@ use super::door_record::DoorRecord;
 use super::records::{self, MemberRecord, SegmentRecord, ShardRecord, StandingRecord};
 use crate::api::access::Ban;
 use crate::api::config::Identity;
-use crate::api::directory::{BAN, Entry, LAST_LIFT, LIVE, QUARANTINE};
+use crate::api::directory::{BAN, Entry, LIVE, QUARANTINE};
 use crate::api::door::DoorId;
 use crate::api::operator::{Health, Standing};
-use crate::api::work::Quarantined;
+use crate::api::work::Quarantine;
 use crate::ids::{ActorId, AddressKey, NodeId};
 
 /// A node that the directory lists.
@@ -70,7 +70,9 @@ pub(crate) struct Changes {
     pub(crate) died: Vec<NodeId>,
     /// The subjects whose bans were written or lifted.
     pub(crate) bans: Vec<String>,
-    pub(crate) quarantines: bool,
+    /// The actors whose quarantines were.
+    pub(crate) quarantines: Vec<Address>,
+    pub(crate) is_snapshot: bool,
     /// Whether any node joined, died, or changed its standing or its log.
     pub(crate) members: bool,
 }
@@ -87,7 +89,6 @@ pub(crate) struct View {
     shards: BTreeMap<ActorId, ShardRecord>,
     holdings: BTreeMap<NodeId, Holding>,
     doors: BTreeMap<DoorId, DoorRecord>,
-    quarantined: Quarantined,
     address_key: AddressKey,
     /// Every node that was ever seen dead. Messages from these nodes are ignored.
     dead: BTreeSet<NodeId>,
@@ -101,7 +102,8 @@ impl View {
         self.holdings.clear();
         self.doors.clear();
         let old = std::mem::take(&mut self.values).into_keys().map(|key| (key, None));
-        self.apply(old.chain(snapshot.into_iter().map(|(key, value)| (key, Some(value)))))
+        let new = snapshot.into_iter().map(|(key, value)| (key, Some(value)));
+        Changes { is_snapshot: true, ..self.apply(old.chain(new)) }
     }
 
     pub(crate) fn apply(&mut self, entries: impl IntoIterator<Item = Entry>) -> Changes {
@@ -121,14 +123,9 @@ impl View {
                 changes.doors.extend(record.map(|record| record.door));
                 continue;
             }
-            if let Some(Ok(address)) = key.strip_prefix(QUARANTINE).map(str::parse) {
-                changes.quarantines = true;
-                match parse(value.as_deref()) {
-                    Some(quarantine) => self.quarantined.insert_mut(address, quarantine),
-                    None => _ = self.quarantined.remove_mut(&address),
-                }
-            }
-            changes.quarantines |= key == LAST_LIFT;
+            changes
+                .quarantines
+                .extend(key.strip_prefix(QUARANTINE).and_then(|it| it.parse::<Address>().ok()));
             changes.bans.extend(key.strip_prefix(BAN).map(str::to_owned));
             if key == records::FOUNDED {
                 self.address_key = parse(value.as_deref()).unwrap_or(self.address_key);
@@ -292,8 +289,8 @@ impl View {
         self.value(&format!("{BAN}{subject}"))
     }
 
-    pub(crate) fn quarantined(&self) -> &Quarantined {
-        &self.quarantined
+    pub(crate) fn quarantine(&self, actor: &Address) -> Option<Quarantine> {
+        self.value(&format!("{QUARANTINE}{actor}"))
     }
 }
 

@@ -7,7 +7,7 @@ use super::actors::Slot;
 use super::shard::Shard;
 use crate::actor::{Actor, expired};
 use crate::api::errors::DataError;
-use crate::api::work::Quarantined;
+use crate::api::work::Quarantine;
 use crate::context::Context;
 use crate::encoding::Rope;
 use crate::ids::{ActorId, Range};
@@ -136,14 +136,15 @@ impl Host {
         }
     }
 
-    /// Changes which handlers are in quarantine. What one that is freed couldn't run is tried again.
-    pub(crate) fn set_quarantined(&mut self, all: Quarantined) {
-        let before = self.setup.quarantined.iter();
-        let freed = before.filter(|(actor, task)| all.get(*actor) != Some(task));
-        for id in freed.map(|(actor, _)| self.setup.key.id_of(actor)).collect::<Vec<_>>() {
-            self.retry_parked_of(id);
+    /// Changes an actor's quarantine. What the old one kept from running is tried again.
+    pub(crate) fn set_quarantine(&mut self, actor: &Address, quarantine: Option<Quarantine>) {
+        if self.setup.quarantined.contains_key(actor) {
+            self.retry_parked_of(self.setup.key.id_of(actor));
         }
-        self.change_setup(|setup| setup.quarantined = all);
+        self.change_setup(|setup| match quarantine {
+            Some(quarantine) => setup.quarantined.insert_mut(actor.clone(), quarantine),
+            None => _ = setup.quarantined.remove_mut(actor),
+        });
     }
 
     /// An actor that is with a worker may be parking an input just now, so it isn't asked whether

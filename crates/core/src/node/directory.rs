@@ -34,25 +34,18 @@ impl Node {
         if changes.members || !changes.doors.is_empty() {
             self.doors.learn(cx, &mut self.gateway, &changes.doors);
         }
-        for subject in changes.bans {
-            self.gateway.enforce_ban(cx, &subject);
-            let bar = cx.view.ban(&subject).filter(|ban| !ban.handlers.is_empty());
-            self.host.change_setup(|setup| match bar {
-                Some(ban) => setup.barred.insert_mut(subject, ban),
-                None => _ = setup.barred.remove_mut(&subject),
-            });
-        }
+        changes.bans.iter().for_each(|subject| self.gateway.enforce_ban(cx, subject));
         if !changes.joined.is_empty() || !changes.died.is_empty() {
             let members = cx.view.members().map(Member::id).collect();
             self.host.change_setup(|setup| setup.members = members);
         }
-        if changes.quarantines || !changes.died.is_empty() || cx.view.address_key() != key {
+        if !changes.died.is_empty() || cx.view.address_key() != key {
             self.host.change_setup(|setup| {
                 setup.dead = cx.view.dead().clone();
                 setup.key = if cx.view.is_founded() { cx.view.address_key() } else { setup.key };
             });
-            self.host.set_quarantined(self.quarantines.all(cx));
         }
+        self.quarantines.follow(cx, &mut self.host, &changes);
         changes.shards.into_iter().for_each(|shard| cx.routes.learn(shard.into()));
         self.update_links(changes.joined, changes.died);
         if changes.members {

@@ -13,12 +13,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use decant_core::api::work::Admission;
+use decant_core::api::{tuning::operator::HANGS_TO_BAR, work::Admission};
 
 use super::thread::Notes;
 use crate::tuning::workers::{
-    HANGS_TO_BAR, MOST_ABANDONED_BY_PLAYERS, OVERDUE_PER_PLAYER, PLAYERS_TO_BESIEGE, SIEGE_HASTE,
-    SIEGE_LASTS, SPARE_OVERDUE_PER_HANDLER,
+    MOST_ABANDONED_BY_PLAYERS, OVERDUE_PER_PLAYER, PLAYERS_TO_BESIEGE, SIEGE_HASTE, SIEGE_LASTS,
+    SPARE_OVERDUE_PER_HANDLER,
 };
 
 /// A kind of actor, and the name of one of its handlers.

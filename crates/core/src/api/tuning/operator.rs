@@ -27,6 +27,10 @@ pub(crate) const ACTORS_NAMED: usize = 10;
 pub(crate) const SUBJECTS_NAMED: usize = 100;
 /// A list of connections is made in one pass of the event loop, and sent in one answer.
 pub(crate) const MOST_LISTED: usize = 10_000;
+/// A player is barred after this many hangs. An honest one may meet a bug, and try once more.
+pub const HANGS_TO_BAR: u32 = 3;
+/// How many writes of quarantines and bars a node has under way, so that they can't swamp the directory.
+pub(crate) const QUARANTINES_WRITTEN_AT_ONCE: usize = 16;
 /// A player's bar from a handler ends by itself, since the bug may be no fault of the player's.
 pub(crate) const BAR_LASTS: Duration = secs(3600);
 /// How long an ordered move may wait for its shard, or its target, to be free.
