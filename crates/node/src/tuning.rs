@@ -193,6 +193,11 @@ pub(crate) mod peers {
     pub(crate) const HANDSHAKE_TIMEOUT: Duration = secs(5);
     /// Few connections are accepted in one pass, for a handshake holds up the loop.
     pub(crate) const ACCEPTS_PER_PASS: usize = 2;
+    /// Nor are more of them read in one pass before they have identified themselves. A stranger may
+    /// open many first, and then begin all their handshakes at once.
+    pub(crate) const HANDSHAKE_READS_PER_PASS: usize = 4 * ACCEPTS_PER_PASS;
+    /// The search for a path through a peer's certificates may try every order of them.
+    pub(crate) const MOST_INTERMEDIATES: usize = 3;
     /// The pause after accepting has failed.
     pub(crate) const ACCEPT_RETRY: Duration = ms(100);
     /// The pause after a first failed dial.

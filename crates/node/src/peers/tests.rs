@@ -8,6 +8,7 @@ use std::{
 
 use decant_credentials::Credentials;
 use mio::{Events, Poll};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 
 use super::{PeerEvent::*, *};
 use crate::config::Certificates;
@@ -285,4 +286,73 @@ fn a_certificate_from_another_authority_stops_the_start() {
     let [ours, theirs] = [(); 2].map(|()| Credentials::generate(&[]).unwrap());
     let error = PeerTls::new(&certificates(&ours, &theirs)).err().unwrap();
     assert!(error.to_string().contains("credentials.peer_certificate"), "{error}");
+}
+
+/// A certificate for a key of its own, and that key.
+fn certificate(name: &str, is_authority: bool, issuer: &Issuer<KeyPair>) -> (String, String) {
+    let (key, mut params) = (KeyPair::generate().unwrap(), named(name));
+    if is_authority {
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    }
+    (params.signed_by(&key, issuer).unwrap().pem(), key.serialize_pem())
+}
+
+fn named(name: &str) -> CertificateParams {
+    let mut params = CertificateParams::new([name.to_owned()]).unwrap();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params
+}
+
+/// Has a node and a stranger dial each other, and returns why each handshake failed.
+fn refusals(ours: &Credentials, (chain, key): (String, String)) -> [String; 2] {
+    let node = PeerTls::new(&certificates(ours, ours)).unwrap();
+    let (peer_certificate, peer_key) = (chain.into(), key.into());
+    let files = Certificates { peer_certificate, peer_key, ..certificates(ours, ours) };
+    let stranger = PeerTls::build(&files).unwrap();
+    [stranger.shake_hands_with(&node), node.shake_hands_with(&stranger)]
+        .map(|outcome| outcome.expect_err("the stranger got in").to_string())
+}
+
+/// Every order of authorities with one name is a path to try, which takes seconds.
+#[test]
+fn a_long_chain_of_certificates_is_refused_unread() {
+    let issuer = |name| Issuer::new(named(name), KeyPair::generate().unwrap());
+    let (mut chain, key) = certificate("decant", false, &issuer("a"));
+    for name in ["a"; 8].into_iter().chain(["z"; 100]) {
+        chain += &certificate(name, true, &issuer(name)).0;
+    }
+    for why in refusals(&Credentials::generate(&[]).unwrap(), (chain, key)) {
+        assert!(why.contains("intermediate certificates"), "{why}");
+    }
+}
+
+#[test]
+fn a_certificate_of_the_clusters_authority_for_another_name_is_no_peers() {
+    let ours = Credentials::generate(&[]).unwrap();
+    let key = KeyPair::from_pem(&ours.ca_key).unwrap();
+    let authority = Issuer::new(named("Decant cluster authority"), key);
+    for why in refusals(&ours, certificate("play.example.com", false, &authority)) {
+        assert!(why.contains("not valid for name"), "{why}");
+    }
+}
+
+#[test]
+fn handshakes_that_come_all_at_once_take_turns_with_the_rest_of_the_loop() {
+    let [mut node, other] = pair(true);
+    let connect = |_| TcpStream::connect(node.peers.local_address().unwrap()).unwrap();
+    let mut strangers: Vec<_> = (0..100).map(connect).collect();
+    while node.peers.connections.len() < strangers.len() {
+        node.pass();
+    }
+    for stranger in &mut strangers {
+        other.peers.tls.as_ref().unwrap().dial().unwrap().write_tls(stranger).unwrap();
+        stranger.set_nonblocking(true).unwrap();
+    }
+    let answered = || strangers.iter().filter(|it| it.peek(&mut [0]).is_ok()).count();
+    let mut passes = 0;
+    while answered() < strangers.len() {
+        node.pass();
+        passes += 1;
+        assert!(answered() <= passes * HANDSHAKE_READS_PER_PASS, "{} in {passes}", answered());
+    }
 }
