@@ -7,7 +7,8 @@
 //!    that mail may fall behind all else: see [`PeerMessage::is_mail`].
 //! 2. The disk works through its requests in order, and reports `Synced` only after a real sync.
 //! 3. Every directory transaction gets exactly one outcome, within a second or so.
-//! 4. After [`Action::Restart`] the node is dropped, and a new one starts with a new id.
+//! 4. After [`Action::Restart`] the node is dropped, and a new one starts with a new id. It inherits
+//!    a [lasting cordon](crate::Node::has_lasting_cordon).
 
 use std::time::Duration;
 

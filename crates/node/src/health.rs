@@ -9,6 +9,7 @@ use std::{
     time::{Instant, SystemTime},
 };
 
+use decant_core::api::disk::Inventory;
 use decant_core::api::tuning::log::SLOW_REPLICA;
 use decant_core::ids::{ActorId, EffectId, NodeId};
 use decant_store::Wait;
@@ -39,6 +40,8 @@ impl Runs {
 pub(crate) struct Health {
     /// The run that used the data folder before this one.
     pub(crate) last_run: Option<NodeId>,
+    /// Whether that run left replicas of logs on the disk.
+    pub(crate) began_with_replicas: bool,
     runs: Runs,
     runs_path: PathBuf,
     disk: Wait,
@@ -50,7 +53,7 @@ pub(crate) struct Health {
 
 impl Health {
     /// Notes on the disk that this run has begun.
-    pub(crate) fn begin(data_dir: &Path, me: NodeId, disk: Wait) -> Self {
+    pub(crate) fn begin(data_dir: &Path, me: NodeId, disk: Wait, inventory: &Inventory) -> Self {
         let runs_path = data_dir.join(RUNS_FILE);
         let before = fs::read(&runs_path).ok().and_then(|text| serde_json::from_slice(&text).ok());
         let before: Runs = before.unwrap_or_default();
@@ -59,6 +62,7 @@ impl Health {
         let (namesake, blocked_stop, failing_effects) = Default::default();
         let health = Self {
             last_run: before.last,
+            began_with_replicas: !inventory.segments.is_empty() || inventory.damaged,
             runs,
             runs_path,
             disk,

@@ -34,6 +34,9 @@ pub(crate) mod stopping {
 
     use super::{ms, secs};
 
+    /// A cordoned node whose event loop has failed waits this long, as a supervisor would, before it
+    /// restarts itself.
+    pub(crate) const PAUSE_AFTER_A_CRASH: Duration = secs(1);
     /// How often a node that is stopping looks how far it has come.
     pub(crate) const LOOK_GAP: Duration = ms(50);
     /// A node that has had nowhere to drain to for this long is probably stopping with all the

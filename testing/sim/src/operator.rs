@@ -11,6 +11,7 @@ use decant_wire::Address;
 
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, Violation, ensure};
+use crate::faults::Fault;
 use crate::game::address;
 use crate::world::{Death, Disk, Happening, Host, World, name};
 
@@ -27,6 +28,8 @@ pub(crate) struct Operator {
     tickets: u64,
     /// The machines being drained, and since when.
     pub(crate) drains: BTreeMap<Host, Micros>,
+    /// Those of them that have said that they are safe to switch off, and when that will be done.
+    pub(crate) safe: BTreeMap<Host, Micros>,
     /// The machines whose drains a story sees to.
     pub(crate) drains_of_story: std::collections::BTreeSet<Host>,
     pub(crate) statuses: BTreeMap<Host, NodeStatus>,
@@ -101,6 +104,7 @@ impl World {
 
     pub(crate) fn cancel_drain(&mut self) {
         if let Some((host, _)) = self.operator.drains.pop_last() {
+            self.operator.safe.remove(&host);
             self.order(host, Command::Uncordon);
         }
     }
@@ -135,6 +139,9 @@ impl World {
 
     pub(crate) fn poll_drain(&mut self, host: Host) -> Verdict {
         let Some(&since) = self.operator.drains.get(&host) else { return Ok(()) };
+        if self.operator.safe.get(&host).is_some_and(|at| *at <= self.now()) {
+            return self.switch_off(host);
+        }
         if self.plan.is_gentle() {
             let drain = self.operator.statuses.get(&host).map(|status| &status.drain);
             ensure!(self.now() - since < DRAIN_LIMIT, Progress, "n{host} is overdue: {drain:?}");
@@ -206,6 +213,12 @@ impl World {
         if self.operator.stopping.contains_key(&status.id) && status.all_saved {
             return self.finish_clean_stop(host, status.id);
         }
+        if self.operator.safe.contains_key(&host) {
+            let is_empty = status.drain.as_ref().is_some_and(|it| it.replicas_left == 0);
+            let is_empty = is_empty && status.ranges.is_empty();
+            ensure!(is_empty, NothingLost, "n{host} was safe to switch off, and is {status:?}");
+            return Ok(());
+        }
         match (self.operator.drains.contains_key(&host), &status.drain) {
             (true, Some(_)) if status.health.state == Health::Emptying => {
                 self.order(host, Command::Drain)
@@ -213,7 +226,7 @@ impl World {
             (false, Some(_)) if status.health.state == Health::Emptying => {
                 self.totals.count("nodes seen emptying themselves", 1);
             }
-            (true, Some(drain)) if drain.safe => return self.switch_off(host),
+            (true, Some(drain)) if drain.safe => return self.hear_that_it_is_safe(host),
             // The order was refused, or the node has restarted since.
             (true, None) => self.order(host, self.drain_order(host)),
             (false, Some(_)) if self.operator.drains_of_story.contains(&host) => {}
@@ -224,8 +237,22 @@ impl World {
         Ok(())
     }
 
-    fn switch_off(&mut self, host: Host) -> Verdict {
+    /// A machine may stall in the very maintenance that it was drained for.
+    fn hear_that_it_is_safe(&mut self, host: Host) -> Verdict {
         self.note(|| format!("n{host} is safe to switch off"));
+        let may_stall = self.storming && self.plan.faults.contains(&Fault::Pause);
+        // A node that has only a copy of the store comes back by itself, unless it is ordered out.
+        if !may_stall || self.objects.has_copy() || self.rng.bool() {
+            return self.switch_off(host);
+        }
+        let until = self.now() + self.rng.u64(..4 * SECOND);
+        self.machines[host].paused_until = until;
+        self.operator.safe.insert(host, until + self.rng.u64(..2 * SECOND));
+        self.totals.count("stalls of nodes that were safe to switch off", 1);
+        Ok(())
+    }
+
+    fn switch_off(&mut self, host: Host) -> Verdict {
         self.totals.drains += 1;
         self.operator.saved.extend(self.node_on(host));
         self.retire(host)?;

@@ -4,7 +4,8 @@ use std::time::{Duration, Instant};
 
 use clap::Args;
 use decant_admin::{Client, ClientError};
-use decant_core::api::{config::Identity, operator::DrainStatus, tuning::Tuning};
+use decant_core::api::operator::{ClusterStatus, DrainStatus, MemberStatus, Standing};
+use decant_core::api::{config::Identity, tuning::Tuning};
 use futures_util::future::try_join_all;
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
 use serde::Serialize;
@@ -103,7 +104,7 @@ pub(crate) async fn order(
     Ok(())
 }
 
-/// Waits until every one is safe to switch off.
+/// Waits until all are safe to switch off at once.
 pub(crate) async fn follow(
     client: &Client,
     nodes: &[Identity],
@@ -119,7 +120,46 @@ pub(crate) async fn follow(
     });
     let drained = try_join_all(each).await;
     let _ = bars.clear();
-    drained
+    let drained = drained?;
+    confirm(client, nodes).await?;
+    Ok(drained)
+}
+
+/// Fails unless all these nodes, which have each been safe to switch off, still are.
+pub(crate) async fn confirm(client: &Client, nodes: &[Identity]) -> Result<(), Failure> {
+    try_join_all(nodes.iter().map(|node| confirm_one(client, node))).await.map(drop)
+}
+
+async fn confirm_one(client: &Client, node: &Identity) -> Result<(), Failure> {
+    let (name, started) = (&node.name, Instant::now());
+    let doubt = |why| Kind::Failed.because(format!("{name} was safe to switch off, but {why}"));
+    loop {
+        let why = match client.at(&node.admin_address).status().await {
+            Ok(status) => match status.drain {
+                Some(drain) if drain.safe => return Ok(()),
+                // It has restarted itself, and is still cordoned.
+                Some(drain) => format!("no longer says so: {}", printable(&progress(&drain))),
+                None => return Err(doubt("has come back; drain it again".into())),
+            },
+            // It may have been switched off already, which the others can tell.
+            Err(_) if client.cluster().await.is_ok_and(|it| can_do_without(&it, name)) => {
+                return Ok(());
+            }
+            Err(error) => format!("can't be asked again: {}", printable(&error.to_string())),
+        };
+        if started.elapsed() > MOST_SILENCE {
+            return Err(doubt(why));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn can_do_without(cluster: &ClusterStatus, name: &String) -> bool {
+    let needs = |member: &MemberStatus| {
+        let is_out = matches!(member.standing, Standing::Drained | Standing::Dead);
+        member.replicas.contains(name) || (member.identity.name == *name && !is_out)
+    };
+    cluster.directory_reachable && !cluster.members.iter().any(needs)
 }
 
 async fn follow_one(

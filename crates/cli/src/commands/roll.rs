@@ -117,6 +117,7 @@ impl Roll {
         // The last look before machines go down.
         let are_well = |now: &Fleet| check_bystanders(before, now, names).map(|()| true);
         self.wait(cluster, "the other nodes to be well", are_well).await?;
+        drain::confirm(&cluster.entry, &batch).await?;
 
         // A command that fails doesn't cut its neighbours short, since they may be half-way.
         let commands = join_all(batch.iter().map(|node| self.execute(node))).await;

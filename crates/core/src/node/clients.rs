@@ -61,6 +61,7 @@ impl Node {
         let notice = cx.config.balancer.as_ref().map_or(Duration::ZERO, |it| it.notice);
         let deadline = cx.drain_deadline.filter(|it| it.allows_notice(&cx.config.tuning, notice));
         deadline
+            .filter(|_| !placement.drain.is_inherited())
             .and(placement.drain.age(cx))
             .map_or(Duration::ZERO, |age| notice.saturating_sub(age))
     }

@@ -12,6 +12,7 @@ use crate::driver::RestartReason;
 use crate::host::{Host, Queue};
 use crate::ids::{AddressKey, Generation, Index, Range};
 use crate::log::{Log, Record};
+use crate::placement::Drain;
 
 #[derive(Debug)]
 pub(crate) enum Membership {
@@ -81,9 +82,15 @@ impl Membership {
         Some(Warning::Unrestorable(why.clone()).to_string())
     }
 
-    pub(crate) fn advance(&mut self, cx: &mut Context, log: &mut Log, host: &mut Host) {
+    pub(crate) fn advance(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        host: &mut Host,
+        drain: &mut Drain,
+    ) {
         *self = match *self {
-            Self::Outside if cx.view.snapshots > 0 => Self::Joining(join(cx)),
+            Self::Outside if cx.view.snapshots > 0 => Self::Joining(join(cx, drain)),
             Self::Joining(write) => match (cx.writes.was_repeated(write), cx.writes.verdict(write))
             {
                 (_, None) => return,
@@ -145,7 +152,7 @@ impl Membership {
     }
 }
 
-fn join(cx: &mut Context) -> Write {
+fn join(cx: &mut Context, drain: &mut Drain) -> Write {
     let (member, live) = (MemberRecord::first(cx.me.clone()).entry(), cx.guard());
     let last_run = match cx.view.live_id(&cx.me.name) {
         Some(id) => records::live(&cx.me.name, id),
@@ -153,7 +160,8 @@ fn join(cx: &mut Context) -> Write {
     };
     let expect =
         vec![last_run, (member.0.clone(), None), records::tombstone(&cx.view, &cx.me.name)];
-    cx.submit_unguarded(Txn { expect, write: vec![live, member] })
+    let write = [live, member].into_iter().chain(drain.first_standing(cx)).collect();
+    cx.submit_unguarded(Txn { expect, write })
 }
 
 fn is_founder(cx: &Context) -> bool {

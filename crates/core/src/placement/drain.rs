@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::takes_from;
-use crate::api::directory::Txn;
+use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{DrainStatus, Health, Notice, Refusal, Standing};
 use crate::api::tuning::drains::WRITERS_LAG;
 use crate::api::tuning::liveness::TICK;
@@ -49,6 +49,8 @@ struct Run {
     refusing_since: Option<Instant>,
     is_late: bool,
     safe_at: Option<Instant>,
+    /// Whether it began before the node restarted itself.
+    is_inherited: bool,
 }
 
 /// Whether new clients are accepted. An empty node waits for the last handshakes and goodbyes before
@@ -89,9 +91,28 @@ impl Drain {
                 refusing_since: None,
                 is_late: false,
                 safe_at: None,
+                is_inherited: false,
             });
             cx.notice(Notice::Info("the drain begins".into()));
         }
+    }
+
+    pub(crate) fn mark_as_inherited(&mut self) {
+        self.run.iter_mut().for_each(|run| run.is_inherited = true);
+    }
+
+    pub(crate) fn is_inherited(&self) -> bool {
+        self.run.as_ref().is_some_and(|run| run.is_inherited)
+    }
+
+    /// The standing that the node must write as it joins, if it may not be active for a moment.
+    /// Even a draining node is chosen as a replica if no other will do.
+    pub(crate) fn first_standing(&mut self, cx: &Context) -> Option<Entry> {
+        let run = self.run.as_mut().filter(|run| run.is_inherited)?;
+        run.empty = replicas_kept(cx) == 0;
+        let standing = if run.empty { Standing::Drained } else { Standing::Draining };
+        self.record = Some(StandingRecord { standing, health: Health::Well, serial: 1 });
+        Some(records::standing(cx.me.id, self.record))
     }
 
     pub(crate) fn cancel(&mut self, cx: &mut Context) {

@@ -102,3 +102,24 @@ fn a_full_disk_is_named_and_the_cluster_works_around_it() {
     cluster.switch_off("n2", Disk::Kept).unwrap();
     assert_eq!(player.ask("add"), Ok(count + 1));
 }
+
+/// Its disk may have the last replica of a log, which only the directory can tell.
+#[test]
+fn sigterm_does_not_call_a_node_safe_that_keeps_replicas_and_has_yet_to_join() {
+    let cluster = start(4, &[]);
+    let mut player = RawClient::joined(&cluster, "n1", &actor_on(&cluster, "n2"));
+    assert_eq!(player.ask("add"), Ok(1));
+    cluster.directory().kill_all().unwrap();
+    cluster.kill("n2").unwrap();
+    cluster.restart("n2").unwrap();
+    eventually("it runs", || cluster.status("n2").ok());
+    let pid = Pid::from_raw(cluster.pid("n2").unwrap() as i32).unwrap();
+    kill_process(pid, Signal::TERM).unwrap();
+    eventually("it says why it stays", || {
+        cluster.check_processes().unwrap();
+        cluster.log("n2").contains("the drain waits").then_some(())
+    });
+    cluster.directory().start_all().unwrap();
+    eventually("it has drained", || cluster.log("n2").contains("drained; safe").then_some(()));
+    assert_eq!(player.ask("add"), Ok(2));
+}

@@ -4,6 +4,7 @@ use std::{fs, path::Path, process::Child, thread::sleep, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use decant::Actor;
+use decant_core::api::operator::{Command as Order, Phase};
 use decant_e2e::troublemaker::{Counter, Hang};
 use decant_harness::{
     cluster::{Cluster, Disk, retry},
@@ -46,6 +47,23 @@ fn every_node_is_restarted_and_no_player_notices() -> Result<()> {
     }
     ensure!(roll.json(0)?["rolled"] == serde_json::json!(["n1", "n2", "n3", "n4", "n5"]));
     players.finish_undisturbed()
+}
+
+/// The command's exit code lets the operator remove all its nodes, and not only the last to finish.
+#[test]
+fn a_drain_of_two_fails_if_the_first_has_come_back_by_the_time_the_second_is_safe() -> Result<()> {
+    let cluster = Cluster::start(plan(5).with(&["protocol.hold_points=true"]))?;
+    cluster.command("n3", Order::Park(Phase::Prepared))??;
+    let drain = decant(&cluster, "drain n2 n3").spawn()?;
+    retry(PATIENCE, || {
+        cluster.status("n2")?.drain.filter(|it| it.safe).context("n2 is not yet safe")
+    })?;
+    sleep(Duration::from_secs(1));
+    cluster.kill("n2")?;
+    cluster.restart("n2")?;
+    retry(PATIENCE, || cluster.status("n2")?.ready.then_some(()).context("n2 is not back"))?;
+    cluster.command("n3", Order::Unpark)??;
+    has(&drain.exits_with(1)?, "n2 was safe to switch off, but has come back")
 }
 
 #[test]

@@ -244,3 +244,26 @@ fn a_drain_has_more_moves_at_once_if_its_deadline_needs_them() {
         Ok(())
     });
 }
+
+/// With three nodes left and one of them dead, the others would take any node as a replica.
+#[test]
+fn a_drained_node_that_restarts_itself_is_given_nothing_until_it_is_uncordoned() {
+    let four_nodes = |plan: &mut Plan| (plan.nodes, plan.config.rebalance) = (4, true);
+    tell_with(four_nodes, |world| {
+        let seat = world.sit(SAVED)?;
+        world.order_drain(1, Command::Drain);
+        world.until_safe(1, 20 * SECOND)?;
+        let run = world.node_on(1);
+        world.machines[1].paused_until = world.now() + 6 * SECOND;
+        world.power_off(2)?;
+        world.until("its restart", |world| world.node_on(1).is_some_and(|it| Some(it) != run))?;
+        for _ in 0..500 {
+            let status = world.status(1)?;
+            let is_empty = status.drain.as_ref().is_some_and(|it| it.replicas_left == 0);
+            ensure!(is_empty && status.ranges.is_empty(), NothingLost, "it is {status:?}");
+            world.run_for(4 * MILLISECOND)?;
+        }
+        ensure!(world.drain_status(1)?.safe, Progress, "it doesn't say that it is safe again");
+        world.ask(seat, Deed::Nothing)
+    });
+}

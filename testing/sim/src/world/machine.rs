@@ -32,6 +32,8 @@ pub(crate) struct Machine {
     pub(crate) reads: Reads,
     /// Whether the operator switched it off.
     pub(crate) retired: bool,
+    /// Whether its node has restarted itself while it was cordoned.
+    inherits_cordon: bool,
     pub(crate) wall_offset: i64,
     pub(crate) paused_until: Micros,
     pub(crate) slow_disk_until: Micros,
@@ -79,6 +81,7 @@ impl World {
             backup: None,
             reads: Reads::default(),
             retired: false,
+            inherits_cordon: false,
             wall_offset: self.rng.i64(-20_000..20_000),
             paused_until: 0,
             slow_disk_until: 0,
@@ -130,7 +133,10 @@ impl World {
         let game = Arc::new(Witness { node: id, version, real_time, history });
         let uptime = pick(&mut self.rng, &[0, 1000 * SECOND]);
         let (config, now) = (self.plan.config.clone(), self.clocks(host, uptime));
-        let node = Node::new(config, identity, game, disk.inventory(), self.rng.u64(..), now);
+        let mut node = Node::new(config, identity, game, disk.inventory(), self.rng.u64(..), now);
+        if std::mem::take(&mut self.machines[host].inherits_cordon) {
+            node.inherit_cordon();
+        }
         let (watch, inbox, wake_at) = (Watch::default(), VecDeque::new(), Micros::MAX);
         self.machines[host].process =
             Some(Process { id, upgraded, watch, node, uptime, inbox, wake_at, last_pass: 0 });
@@ -150,7 +156,10 @@ impl World {
 
     pub(crate) fn stop(&mut self, host: Host, death: Death) -> Verdict {
         self.collect_counters(host);
+        // Whoever starts it again wants it back.
+        self.operator.safe.remove(&host);
         let machine = &mut self.machines[host];
+        machine.inherits_cordon = false;
         let Some(process) = machine.process.take() else { return Ok(()) };
         let was_saved = self.operator.saved.remove(&process.id);
         self.operator.left_turns |= !process.upgraded && !was_saved;
@@ -322,7 +331,12 @@ impl World {
                     Undisturbed,
                     "n{host} restarted: {reason}"
                 );
+                let process = self.machines[host].process.as_ref().expect("it is running");
+                let is_cordoned = process.node.has_lasting_cordon();
+                let safe = self.operator.safe.remove_entry(&host);
                 self.stop(host, Death::Killed)?;
+                self.operator.safe.extend(safe);
+                self.machines[host].inherits_cordon = is_cordoned;
                 self.agenda.after(10 * MILLISECOND, Happening::Start(host));
             }
         }

@@ -1,0 +1,24 @@
+# A node that was "safe to switch off" took actors and replicas again
+
+**How it showed.** Five nodes of eight were drained, and then stalled for 4 s. They came back active, with their full shares. When they were
+removed, as the runbook allows, 190 of 800 actors lost an acknowledged write.
+
+**Cause.** Peers give up a drained node like any other. It restarts itself, and its cordon was only in memory.
+
+**Fix.** The cordon is handed on to the next run in the same process, also when the watchdog restarts it. A cordoned node whose event loop fails
+restarts itself too, since a supervisor would bring it back active. A drain for sickness or for a wrong store is not handed on.
+
+Starting the new run cordoned was not enough. It was listed as active until it had written its standing, and then as draining for as long as a
+load balancer is given to notice. Both can be chosen as a replica. So the write that joins now carries the standing, and no notice is given.
+
+`decant drain A B` stopped looking at A once that was safe. It now asks all its nodes again before it exits with 0, and `decant roll` does so
+before it runs its command.
+
+**What stays.** A process that is killed and then started by somebody else is active, because a roll needs that. The node can't tell such a
+start from a supervisor's, after a kill for want of memory.
+
+**Tests.** `e2e/tests/cluster/cordons.rs`; `a_drain_of_two_fails_if_the_first_has_come_back_by_the_time_the_second_is_safe`; and the story
+`a_drained_node_that_restarts_itself_is_given_nothing_until_it_is_uncordoned`. In plans with pauses, the simulator now stalls half of the nodes
+that say they are safe, and demands that they hold nothing until they are switched off.
+
+**Cost.** None on the path of messages. An operator who counted on a stall to bring a node back must uncordon it.
