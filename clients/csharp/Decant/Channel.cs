@@ -30,8 +30,10 @@ namespace Decant
         readonly List<Waiter> waiters = new List<Waiter>();
         /// <summary>The cost of each unacknowledged message.</summary>
         readonly Queue<int> costs = new Queue<int>();
-        long held, ack;
+        long held, ack, lastTell;
         bool isJoined;
+        /// <summary>Whether a task has said that the channel ended too early.</summary>
+        bool toldOfLoss;
 
         internal Channel(Driver driver, long number, string actor)
         {
@@ -64,12 +66,15 @@ namespace Decant
         /// <summary>Whether 1 MiB or 1,024 messages are unacknowledged. A fast sender should then hold back.</summary>
         public bool IsBacklogged => held >= Room;
 
+        /// <summary>Whether a tell of this closed channel never ran, and no task has said so.</summary>
+        internal bool OwesReport => ack < lastTell && !toldOfLoss;
+
         /// <summary>Waits until the actor has admitted the channel. Messages may be sent before that.</summary>
         public Task WhenJoined() => Until(() => isJoined);
 
         /// <summary>Sends a message that needs no answer, and returns its number. Without a body it has {}.</summary>
         /// <exception cref="DecantException">The message is too large, or the channel is over.</exception>
-        public long Tell(string name, object body = null) => Send(new ClientFrame.Tell(), name, body);
+        public long Tell(string name, object body = null) => lastTell = Send(new ClientFrame.Tell(), name, body);
 
         /// <summary>Sends a message and waits for its answer, however long a move or a recovery takes.</summary>
         /// <remarks>If a real-time actor answers and is then rewound, the ask runs again, and its second answer is dropped.</remarks>
@@ -91,7 +96,7 @@ namespace Decant
         /// <summary>The same, and decodes the answer, or what is inside it if it is an <c>Ok</c>.</summary>
         public Task<T> Ask<T>(string name, object body = null) => Decode<T>(Ask(name, body));
 
-        /// <summary>Waits until the turns of all messages sent so far are committed.</summary>
+        /// <summary>Waits until the turns of all messages sent so far are committed, and their failures heard.</summary>
         public Task Flush()
         {
             var last = ack + costs.Count;
@@ -178,6 +183,7 @@ namespace Decant
         {
             driver.CheckThread();
             if (isDone()) return Task.CompletedTask;
+            toldOfLoss |= Ended != null;
             if (Ended != null) return Task.FromException(Ended);
             var waiter = new Waiter { IsDone = isDone };
             waiters.Add(waiter);
@@ -192,6 +198,7 @@ namespace Decant
             {
                 var isDone = waiter.IsDone();
                 if ((!isDone && Ended == null) || !waiters.Remove(waiter)) continue;
+                toldOfLoss |= !isDone;
                 if (isDone) waiter.Result.SetResult(true);
                 else waiter.Result.SetException(Ended);
             }

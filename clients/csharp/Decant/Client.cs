@@ -24,6 +24,8 @@ namespace Decant
         readonly Driver driver;
         readonly Func<Task<string>> renewToken;
         readonly Dictionary<long, Channel> channels = new Dictionary<long, Channel>();
+        /// <summary>The closed channels that Close reports on, unless another task has.</summary>
+        readonly List<Channel> untold = new List<Channel>();
         readonly TaskCompletionSource<bool> connected = new TaskCompletionSource<bool>();
         readonly TaskCompletionSource<bool> ended = new TaskCompletionSource<bool>();
         /// <summary>The game's callbacks that are due. If one throws, the rest wait for the next poll.</summary>
@@ -108,13 +110,15 @@ namespace Decant
         /// <summary>
         /// Leaves every channel, and disconnects once all that was sent has run. Go on polling until then. If the
         /// cluster can't be reached it gives up after two minutes, and what is open ends as Expired.
-        /// The task fails unless every message of the open channels has run.
+        /// The task fails unless every message of the open channels has run. It also fails for a channel that has
+        /// ended earlier with a tell that never ran, unless another task has said so.
         /// </summary>
         public Task Close()
         {
             driver.CheckThread();
             closeBy = Math.Min(closeBy, driver.Now + LingerMs);
-            return Task.WhenAll(channels.Values.Select(channel => channel.Leave()).Concat(new[] { ended.Task }));
+            var all = channels.Values.Concat(untold.Where(channel => channel.OwesReport));
+            return Task.WhenAll(all.Select(channel => channel.Leave()).Concat(new[] { ended.Task }));
         }
 
         /// <summary>Disconnects at once, and fails the tasks that still wait. Unacknowledged messages may be lost.</summary>
@@ -176,6 +180,7 @@ namespace Decant
                 if (news is SessionEvent.Closed closed)
                 {
                     channels.Remove(closed.Channel);
+                    RememberIfUntold(channel);
                     channel.End(new DecantException(Scope.Channel, closed.Code, closed.Reason));
                 }
                 else channel.Handle(ofChannel);
@@ -228,11 +233,22 @@ namespace Decant
             }
         }
 
+        void RememberIfUntold(Channel channel)
+        {
+            if (!channel.OwesReport) return;
+            untold.RemoveAll(other => !other.OwesReport);
+            untold.Add(channel);
+        }
+
         void End(DecantException why)
         {
             Ended = why;
             Node = null;
-            foreach (var channel in channels.Values) callbacks.Enqueue(() => channel.End(why));
+            foreach (var channel in channels.Values)
+            {
+                RememberIfUntold(channel);
+                callbacks.Enqueue(() => channel.End(why));
+            }
             channels.Clear();
             callbacks.Enqueue(() => connected.TrySetException(why));
             callbacks.Enqueue(() => ended.SetResult(true));

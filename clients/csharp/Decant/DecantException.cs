@@ -36,7 +36,10 @@ namespace Decant
     /// <summary>What a failure ended, and so what became of the messages that were sent.</summary>
     public enum Scope
     {
-        /// <summary>One message failed and changed nothing. The channel goes on.</summary>
+        /// <summary>
+        /// One message failed, and the channel goes on. It changed nothing, unless it is an ask that was to be answered
+        /// in a later turn: that did run, and fails as Expired or Ended.
+        /// </summary>
         Message,
         /// <summary>What was unacknowledged never ran, unless the code is Expired or Halted.</summary>
         Channel,

@@ -64,6 +64,20 @@ namespace Decant.Tests
             await Check.Fails(client.Close(), Scope.Channel, Code.Ended);
         }
 
+        public static async Task ClosingFailsForAChannelThatHasEndedBeforeUnlessATaskHasSaidSo()
+        {
+            foreach (var flushes in new[] { false, true })
+            {
+                var client = GameLoop.Connect();
+                var shop = client.Join($"shop/csharp-ended-{flushes}");
+                shop.Tell("shut");
+                shop.Tell("buy", 1);
+                await GameLoop.Until(() => shop.Ended != null);
+                await Check.Fails(flushes ? shop.Flush() : client.Close(), Scope.Channel, Code.Ended);
+                await client.Close();
+            }
+        }
+
         public static async Task ASenderSeesItsBacklogAndClosingSendsTheRest()
         {
             var heard = new List<string>();

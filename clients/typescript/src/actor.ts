@@ -25,7 +25,10 @@ type Answer<P extends Protocol, N extends Name<P>> = ReturnType<P["messages"][N]
 export interface Listeners<P extends Protocol> {
   /** Gets each push and broadcast, once and in order. */
   onPush?(push: Push<P>): void;
-  /** Hears that the tell with this number failed. Without a listener, that is logged. */
+  /**
+   * Hears that the tell with this number failed. Without a listener, that is logged, and the next
+   * `flush`, `leave` or `close` rejects.
+   */
   onFailed?(seq: number, error: DecantError): void;
   /**
    * Hears, before any later push, that a real-time actor went back to its last save. What it pushed or
@@ -46,7 +49,7 @@ export interface Actor<P extends Protocol = Protocol> {
   ask<N extends Name<P>>(name: N, body: Body<P, N>): Promise<Answer<P, N>>;
   /** Waits while 1 MiB or 1,024 messages are unacknowledged. A fast sender awaits it before each. */
   ready(): Promise<void>;
-  /** Waits until the turns of all messages sent so far are committed. */
+  /** Waits until the turns of all messages sent so far are committed, and their failures heard. */
   flush(): Promise<void>;
   /** Closes the channel, and waits until all that was sent on it has run. */
   leave(): Promise<void>;
@@ -72,6 +75,11 @@ export class Channel<P extends Protocol> implements Actor<P> {
   #error: DecantError | undefined;
   #joined = false;
   #ack = 0;
+  #lastTell = 0;
+  /** The failure of a tell that neither a listener nor a call has reported. */
+  #untold: DecantError | undefined;
+  /** Whether a call has said that the channel ended too early. */
+  #toldOfLoss = false;
   /** The cost of each unacknowledged message, and their sum. */
   readonly #costs = new Queue<number>();
   #held = 0;
@@ -87,7 +95,7 @@ export class Channel<P extends Protocol> implements Actor<P> {
   }
 
   tell<N extends Name<P>>(name: N, body: Body<P, N>): number {
-    return this.#send("tell", name, body);
+    return (this.#lastTell = this.#send("tell", name, body));
   }
 
   ask<N extends Name<P>>(name: N, body: Body<P, N>): Promise<Answer<P, N>> {
@@ -104,9 +112,22 @@ export class Channel<P extends Protocol> implements Actor<P> {
     return this.#until(() => this.#held < ROOM);
   }
 
-  flush(): Promise<void> {
+  /** Whether a tell of this closed channel failed or never ran, and nothing has said so. */
+  get owesReport(): boolean {
+    return this.#untold !== undefined || (this.#ack < this.#lastTell && !this.#toldOfLoss);
+  }
+
+  async flush(): Promise<void> {
     const last = this.#ack + this.#costs.length;
-    return this.#until(() => this.#ack >= last);
+    try {
+      await this.#until(() => this.#ack >= last);
+    } catch (error) {
+      this.#toldOfLoss = true;
+      throw error;
+    }
+    const untold = this.#untold;
+    this.#untold = undefined;
+    if (untold) throw untold;
   }
 
   async leave(): Promise<void> {
@@ -120,8 +141,6 @@ export class Channel<P extends Protocol> implements Actor<P> {
       case "delivered":
         // The caller has had the first answer, and has been told of the rewind.
         return news.again ? undefined : this.#deliver(news.delivery);
-      case "closed":
-        return this.end(new DecantError("channel", news));
       case "joined":
         this.#joined = true;
         break;
@@ -158,7 +177,7 @@ export class Channel<P extends Protocol> implements Actor<P> {
   }
 
   #deliver(delivery: Delivery): void {
-    const { onPush, onRewound, onFailed = logFailure } = this.listeners;
+    const { onPush, onRewound, onFailed } = this.listeners;
     if (delivery.type === "rewound") return onRewound?.(delivery.ran);
     if (delivery.type === "push") {
       return onPush?.({ name: delivery.name, body: decode(delivery.body) } as Push<P>);
@@ -167,7 +186,10 @@ export class Channel<P extends Protocol> implements Actor<P> {
     this.#asks.delete(delivery.to);
     if (delivery.type === "failed") {
       const error = new DecantError("message", delivery);
-      return ask ? ask.reject(error) : onFailed(delivery.to, error);
+      if (ask) return ask.reject(error);
+      if (onFailed) return onFailed(delivery.to, error);
+      this.#untold = error;
+      return console.error(`tell number ${delivery.to} failed:`, error);
     }
     try {
       ask?.resolve(unlessErr(decode(delivery.body)));
@@ -193,8 +215,4 @@ function unlessErr(answer: unknown): unknown {
 
 function tooLarge(reason: string): DecantError {
   return new DecantError("message", { code: "too_large", reason });
-}
-
-function logFailure(seq: number, error: DecantError): void {
-  console.error(`tell number ${seq} failed:`, error);
 }

@@ -52,6 +52,8 @@ export class Client {
   #status: Status = { handovers: 0, resumes: 0, renewals: 0 };
   readonly #driver: Driver;
   readonly #channels = new Map<number, Channel<any>>();
+  /** The closed channels that `close` reports on, unless another call has. */
+  #untold: Channel<any>[] = [];
   #settle = () => {};
 
   /** Connects, and waits until a door has accepted the token. */
@@ -116,12 +118,14 @@ export class Client {
   /**
    * Leaves every channel, waits until all that was sent has run, and disconnects. If the cluster
    * can't be reached, it gives up after two minutes, and what is open ends as `expired`.
-   * It rejects unless every message of the open channels has run.
+   * It rejects as `leave` does, and also for a channel that has ended earlier with a tell that
+   * failed or never ran, unless a listener or a call has said so.
    */
   async close(): Promise<void> {
     const unconfirmed: Failure = { code: "expired", reason: "no door confirmed the close" };
     const timer = setTimeout(() => this.#fail(unconfirmed), LINGER_MS);
-    const leaves = [...this.#channels.values()].map((channel) => channel.leave());
+    const channels = [...this.#channels.values(), ...this.#untold.filter((it) => it.owesReport)];
+    const leaves = channels.map((channel) => channel.leave());
     await Promise.allSettled(leaves);
     clearTimeout(timer);
     this.#fail({ code: "left", reason: "the client was closed" });
@@ -175,14 +179,22 @@ export class Client {
         return this.#update({ renewalFailure: { code: news.code, reason: news.reason } });
       case "failed": {
         const ended = new DecantError("session", news);
-        for (const channel of this.#channels.values()) channel.end(ended);
-        this.#channels.clear();
+        for (const number of this.#channels.keys()) this.#end(number, ended);
         return this.#update({ node: undefined, ended });
       }
+      case "closed":
+        return this.#end(news.channel, new DecantError("channel", news));
       default:
         this.#channels.get(news.channel)?.handle(news);
-        if (news.type === "closed") this.#channels.delete(news.channel);
     }
+  }
+
+  #end(number: number, error: DecantError): void {
+    const channel = this.#channels.get(number);
+    this.#channels.delete(number);
+    channel?.end(error);
+    if (channel?.owesReport)
+      this.#untold = [...this.#untold.filter((it) => it.owesReport), channel];
   }
 
   async #renew(): Promise<void> {

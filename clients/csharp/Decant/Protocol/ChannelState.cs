@@ -114,8 +114,9 @@ namespace Decant.Protocol
         {
             if (Binding == null) return null;
             if (NextMessage != null) return Amount.Of(NextMessage);
-            // The actor drops what a client that leaves hasn't read, answers included.
-            return leaving == Leaving.Wanted && unanswered.Count == 0 ? new Amount() : (Amount?)null;
+            // The actor drops what a client that leaves hasn't read, answers and failures included.
+            var isOwedNothing = unanswered.Count == 0 && unacknowledged.Count == 0;
+            return leaving == Leaving.Wanted && isOwedNothing ? new Amount() : (Amount?)null;
         }
 
         /// <summary>The frame that <see cref="NextAmount"/> announced.</summary>

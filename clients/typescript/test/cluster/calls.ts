@@ -71,6 +71,25 @@ test("closing rejects if a message never ran", async () => {
   await assert.rejects(client.close(), { scope: "channel", code: "ended" });
 });
 
+test("closing rejects for a channel that has ended before, unless a call has said so", async () => {
+  for (const flushes of [false, true]) {
+    const client = await Client.connect(config);
+    const shop = await client.join(`shop/typescript-ended-${flushes}`);
+    shop.tell("shut", {});
+    shop.tell("buy", 1);
+    await shop.closed;
+    const ended = { scope: "channel", code: "ended" };
+    await assert.rejects(flushes ? shop.flush() : client.close(), ended);
+    await client.close();
+  }
+});
+
+test("closing rejects if a tell has failed and nobody listens for that", async () => {
+  const client = await Client.connect(config);
+  (await client.join("shop/typescript-failing")).tell("haggle", {});
+  await assert.rejects(client.close(), { scope: "message", code: "unknown" });
+});
+
 test("a sender that awaits ready() is held back, and closing sends the rest", async () => {
   const [speaker, listener] = await Promise.all([Client.connect(config), Client.connect(config)]);
   const heard: string[] = [];

@@ -3,10 +3,7 @@
 use std::{
     marker::PhantomData,
     pin::Pin,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::Arc,
     task::{Context, Poll, ready},
 };
 
@@ -36,8 +33,6 @@ struct Handle {
     room: Arc<Semaphore>,
     progress: watch::Receiver<Progress>,
     unread: Mutex<mpsc::UnboundedReceiver<Unread>>,
-    /// The last failed tell that the caller has been told of.
-    reported: AtomicU64,
 }
 
 impl Drop for Handle {
@@ -56,8 +51,8 @@ impl Actor {
         let progress = waiters.progress.subscribe();
         let channel = client.driver().join(actor, subscribe, waiters)?;
         let room = Arc::new(Semaphore::new(CHANNEL_ROOM));
-        let (unread, reported) = (unread.into(), AtomicU64::new(0));
-        let actor = Self(Arc::new(Handle { client, channel, room, progress, unread, reported }));
+        let unread = unread.into();
+        let actor = Self(Arc::new(Handle { client, channel, room, progress, unread }));
         actor.wait_until(|progress| progress.joined).await?;
         Ok(actor)
     }
@@ -87,15 +82,12 @@ impl Actor {
 
     /// Waits until the turns of all messages sent so far are committed.
     ///
-    /// It fails if a tell is known to have failed, and no call has said so yet. So a caller that
+    /// It fails if one of them was a tell that failed, and no call has said so yet. So a caller that
     /// never reads pushes learns of that too.
     pub async fn flush(&self) -> Result<(), Error> {
         let sent = self.0.progress.borrow().sent;
-        self.wait_until(|progress| progress.ack >= sent).await?;
-        match self.0.progress.borrow().failed_tell.clone() {
-            Some(failed) if self.is_news(&failed) => Err(failed),
-            _ => Ok(()),
-        }
+        drop(self.wait_until(|progress| progress.ack >= sent).await);
+        self.0.progress.borrow().report(sent)
     }
 
     /// The next push or broadcast. It is safe to cancel.
@@ -105,7 +97,9 @@ impl Actor {
     /// leaves 4 MiB unread is closed as `TooSlow`.
     pub async fn next_push(&self) -> Result<Push, Error> {
         match self.0.unread.lock().await.recv().await {
-            Some((push, _room)) => push.map(Push).inspect_err(|failed| _ = self.is_news(failed)),
+            Some((push, _room)) => {
+                push.map(Push).inspect_err(|it| _ = self.0.progress.borrow().is_news(it))
+            }
             None => Err(self.closed().await),
         }
     }
@@ -127,11 +121,6 @@ impl Actor {
     /// Waits until the channel is over, and says why.
     pub async fn closed(&self) -> Error {
         self.wait_until(|_| false).await.expect_err("only the end of the channel ends this wait")
-    }
-
-    /// Whether the caller has yet to be told of this failure, which it now is.
-    fn is_news(&self, error: &Error) -> bool {
-        matches!(*error, Error::Failed { seq, .. } if self.0.reported.fetch_max(seq, Relaxed) < seq)
     }
 
     async fn send(

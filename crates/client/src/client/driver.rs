@@ -15,7 +15,11 @@ use tokio::{
     sync::{Notify, Semaphore, watch},
 };
 
-use super::{Error, Status, TokenSource, socket::Socket, waiters::Waiters};
+use super::{
+    Error, Status, TokenSource,
+    socket::Socket,
+    waiters::{Progress, Waiters},
+};
 use crate::session::{Cause, Event, Link, Options, Session};
 
 /// What all channels together may hold of unacknowledged messages before callers wait.
@@ -37,6 +41,9 @@ pub(super) struct Driver {
 pub(super) struct State {
     pub(super) session: Session,
     pub(super) waiters: HashMap<Channel, Waiters>,
+    /// The closed channels with a tell that failed or never ran, which `close` reports unless another
+    /// call has.
+    pub(super) untold: Vec<watch::Receiver<Progress>>,
     pub(super) sockets: HashMap<Link, Socket>,
     pub(super) last_failure: String,
     /// When the timer task wakes by itself.
@@ -46,6 +53,16 @@ pub(super) struct State {
 }
 
 impl State {
+    fn close_channel(&mut self, waiters: Waiters, error: Error) {
+        if waiters.progress.borrow().owes_report() {
+            if self.untold.len() == self.untold.capacity() {
+                self.untold.retain(|progress| progress.borrow().owes_report());
+            }
+            self.untold.push(waiters.progress.subscribe());
+        }
+        waiters.close(error);
+    }
+
     fn deadline(&self) -> Option<Instant> {
         self.session.deadline().into_iter().chain(self.give_up_at).min()
     }
@@ -61,6 +78,7 @@ impl Driver {
             state: Mutex::new(State {
                 session: Session::new(Instant::now(), options),
                 waiters: HashMap::new(),
+                untold: Vec::new(),
                 sockets: HashMap::new(),
                 last_failure: "no answer".into(),
                 wake_at: None,
@@ -167,7 +185,7 @@ impl Driver {
             }
             Event::Closed { channel, why, .. } => {
                 if let Some(waiters) = state.waiters.remove(&channel) {
-                    waiters.close(Error::Closed(why));
+                    state.close_channel(waiters, Error::Closed(why));
                 }
             }
             Event::Expiring { .. } => drop(self.runtime.spawn(self.clone().renew())),
@@ -194,7 +212,9 @@ impl Driver {
         state.session.set_online(Instant::now(), false);
         state.sockets.clear();
         state.give_up_at = None;
-        state.waiters.drain().for_each(|(_, waiters)| waiters.close(error.clone()));
+        for waiters in std::mem::take(&mut state.waiters).into_values() {
+            state.close_channel(waiters, error.clone());
+        }
         self.status.send_modify(|status| {
             status.node = None;
             status.ended.get_or_insert(error);

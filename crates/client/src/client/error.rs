@@ -17,7 +17,8 @@ pub enum Error {
     /// The message was not sent.
     #[error("a message may have {max} bytes, and this one has {0}", max = crate::session::MAX_SEND_BYTES)]
     TooLarge(usize),
-    /// One message failed and changed nothing. The channel goes on.
+    /// One message failed, and the channel goes on. It changed nothing, unless it is an ask that was to
+    /// be answered in a later turn: that did run, and fails as `Expired` or `Ended`.
     #[error("message {seq} failed: {why}")]
     Failed {
         /// The message's number, as `tell` returned it.

@@ -92,17 +92,17 @@ impl Client {
 
     /// Leaves every channel, waits until all that was sent has run, and disconnects. If the cluster
     /// can't be reached, it gives up after two minutes, and what is open ends as `Expired`.
-    /// It fails unless every message of the open channels has run.
+    /// It fails as [`Actor::leave`] does, and also for a channel that has ended earlier with a tell that
+    /// failed or never ran, unless a call has said so.
     pub async fn close(&self) -> Result<(), Error> {
-        let open: Vec<_> = (self.driver())
-            .drive(|state| state.waiters.values().map(|it| it.progress.subscribe()).collect());
+        let channels: Vec<_> = self.driver().drive(|state| {
+            state.untold.retain(|progress| progress.borrow().owes_report());
+            let open = state.waiters.values().map(|it| it.progress.subscribe());
+            open.chain(state.untold.iter().cloned()).collect()
+        });
         self.driver().close();
         drop(self.status().wait_for(|status| status.ended.is_some()).await);
-        for mut progress in open {
-            let last = progress.wait_for(|progress| progress.closed.is_some()).await;
-            last.ok().and_then(|last| last.loss()).map_or(Ok(()), Err)?;
-        }
-        Ok(())
+        channels.iter().map(watch::Receiver::borrow).try_for_each(|it| it.report(it.sent))
     }
 
     fn driver(&self) -> &Arc<Driver> {

@@ -2,7 +2,10 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -22,16 +25,39 @@ pub(super) struct Progress {
     pub(super) joined: bool,
     pub(super) sent: u64,
     pub(super) ack: u64,
+    last_tell: u64,
     pub(super) rewinds: u64,
     /// The last tell that failed.
-    pub(super) failed_tell: Option<Error>,
+    failed_tell: Option<Error>,
     pub(super) closed: Option<Error>,
+    /// The last failed tell that the caller has been told of, and whether it has been told that the
+    /// channel ended too early.
+    told_of_failure: AtomicU64,
+    told_of_loss: AtomicBool,
 }
 
 impl Progress {
-    /// Why the channel ended, if that was before all its messages had run.
-    pub(super) fn loss(&self) -> Option<Error> {
-        self.closed.clone().filter(|_| self.ack < self.sent)
+    /// Fails if the channel has ended before the messages up to `last` had run, or if a tell has failed
+    /// and no call has said so yet.
+    pub(super) fn report(&self, last: u64) -> Result<(), Error> {
+        if let Some(closed) = self.closed.clone().filter(|_| self.ack < last) {
+            self.told_of_loss.store(true, Relaxed);
+            return Err(closed);
+        }
+        self.failed_tell.clone().filter(|it| self.is_news(it)).map_or(Ok(()), Err)
+    }
+
+    /// Whether the caller has yet to be told of this failure, which it now is.
+    pub(super) fn is_news(&self, error: &Error) -> bool {
+        matches!(*error, Error::Failed { seq, .. } if self.told_of_failure.fetch_max(seq, Relaxed) < seq)
+    }
+
+    /// Whether a tell of this closed channel failed or never ran, and no call has said so. An ask
+    /// says that by itself.
+    pub(super) fn owes_report(&self) -> bool {
+        let told = self.told_of_failure.load(Relaxed);
+        matches!(self.failed_tell, Some(Error::Failed { seq, .. }) if seq > told)
+            || (self.ack < self.last_tell && !self.told_of_loss.load(Relaxed))
     }
 }
 
@@ -69,7 +95,12 @@ impl Waiters {
         room: [OwnedSemaphorePermit; 2],
         ask: Option<AnswerSender>,
     ) {
-        self.progress.send_modify(|progress| progress.sent = seq);
+        self.progress.send_modify(|progress| {
+            progress.sent = seq;
+            if ask.is_none() {
+                progress.last_tell = seq;
+            }
+        });
         self.unacknowledged.push_back(room);
         self.asks.extend(ask.map(|ask| (seq, ask)));
     }

@@ -183,8 +183,8 @@ impl ChannelState {
         self.binding?;
         match self.unacknowledged.get(self.in_flight.messages) {
             Some((message, _)) => Some(Amount::of(message)),
-            // The actor drops what a client that leaves hasn't read, answers included.
-            None if !self.unanswered.is_empty() => None,
+            // The actor drops what a client that leaves hasn't read, answers and failures included.
+            None if !self.unanswered.is_empty() || !self.unacknowledged.is_empty() => None,
             None => (self.leave == Leave::Wanted).then(Amount::default),
         }
     }

@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use decant_wire::{Delivery, Message};
+use decant_wire::{Delivery, Failure, Message};
 use serde::{Deserialize, Serialize};
 
 use super::feed::Feed;
@@ -26,6 +26,8 @@ pub(super) struct Unread {
     own_bytes: usize,
     /// The pushes that a newer one may replace, by their numbers.
     newest: Newest,
+    /// The number of the last failure in `own`, or 0.
+    last_failure: u64,
     /// How many of `own` the last tidying left.
     #[serde(skip)]
     tidied: usize,
@@ -53,20 +55,33 @@ impl Unread {
         Self::at(feed.end(), (!subscribed).then(|| feed.end()))
     }
 
-    /// Drops all that is unread, and receives no more broadcasts. Only the rewinds stay, or the client
-    /// would take the acknowledgement of the close for one of the answers that it has.
-    pub(super) fn abandon(&mut self) {
+    /// Drops all that is unread, and receives no more broadcasts. Only the rewinds and so many `failures`
+    /// stay, or the client would take the acknowledgement of the close for one of the answers that it
+    /// has, or for the success of a tell.
+    pub(super) fn abandon(&mut self, mut failures: usize) {
         let own = std::mem::replace(self, Self::at(0, Some(0))).own;
         for Own { after, lasting } in own {
-            let Some(rewind @ Delivery::Rewound { .. }) = lasting else { continue };
-            self.own_bytes += delivery_weight(&rewind);
-            self.own.push_back(Own { after: Place { cursor: 0, ..after }, lasting: Some(rewind) });
+            let kept = match lasting {
+                Some(rewind @ Delivery::Rewound { .. }) => rewind,
+                Some(Delivery::Failed { to, why }) if failures > 0 => {
+                    (failures, self.last_failure) = (failures - 1, after.seq);
+                    let why = Failure::new(why.code, "its reason was left unread for too long");
+                    Delivery::Failed { to, why }
+                }
+                _ => continue,
+            };
+            self.own_bytes += delivery_weight(&kept);
+            self.own.push_back(Own { after: Place { cursor: 0, ..after }, lasting: Some(kept) });
         }
     }
 
     fn at(cursor: u64, until: Option<u64>) -> Self {
-        let (own, newest) = Default::default();
-        Self { read: Place { seq: 0, cursor }, until, own, own_bytes: 0, newest, tidied: 0 }
+        let (read, (own, newest)) = (Place { seq: 0, cursor }, Default::default());
+        Self { read, until, own, own_bytes: 0, newest, last_failure: 0, tidied: 0 }
+    }
+
+    pub(super) fn last_failure(&self) -> u64 {
+        self.last_failure
     }
 
     pub(super) fn is_subscribed(&self) -> bool {
@@ -110,7 +125,11 @@ impl Unread {
 
     pub(super) fn push(&mut self, feed: &Feed, delivery: Delivery) {
         self.own_bytes += delivery_weight(&delivery);
-        self.add(feed, Some(delivery));
+        let is_failure = matches!(delivery, Delivery::Failed { .. });
+        let seq = self.add(feed, Some(delivery));
+        if is_failure {
+            self.last_failure = seq;
+        }
     }
 
     /// Adds a delivery under a number above all that lost turns can have used.
@@ -171,6 +190,9 @@ impl Unread {
     pub(super) fn forget(&mut self, feed: &Feed, received: u64) {
         let (count, read) = self.place_after(feed, received);
         self.read = read;
+        if self.last_failure <= read.seq {
+            self.last_failure = 0;
+        }
         for delivery in self.own.drain(..count).filter_map(|own| own.lasting) {
             self.own_bytes -= delivery_weight(&delivery);
         }

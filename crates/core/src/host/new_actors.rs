@@ -26,7 +26,7 @@ impl NewActors {
         }
         cx.notice(Notice::Refused(Refused::NewActors));
         let reason = format!("a subject may create {amount} actors an hour on one node");
-        let receipt = Receipt { session: *session, binding: Binding(0), seq: 0, ack: 0 };
+        let receipt = Receipt::of_refusal(*session, Binding(0), 0);
         let closed = News::Closed(Failure::new(Code::Limited, reason));
         Some(Outgoing::news(envelope.via, receipt, closed))
     }

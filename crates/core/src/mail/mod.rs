@@ -172,13 +172,22 @@ pub(crate) struct Receipt {
     /// The number of this delivery, or else of the last one.
     pub(crate) seq: u64,
     pub(crate) ack: u64,
+    /// The number of the last delivery that is a failure, or 0 if the client is known to have that.
+    pub(crate) last_failure: u64,
 }
 
 impl Receipt {
+    /// One for a session that the actor refuses, after the client's message `ack`.
+    pub(crate) fn of_refusal(session: SessionId, binding: Binding, ack: u64) -> Self {
+        Self { session, binding, seq: 0, ack, last_failure: 0 }
+    }
+
     /// The acknowledgement for a client that has the deliveries up to this one. It gets none from beyond
-    /// a rewind, or it would take an answer for final that has been taken back.
+    /// a rewind, or it would take an answer for final that has been taken back. Nor does it get
+    /// one ahead of a failure, or it would take a tell that has failed for a success.
     pub(crate) fn ack_after(&self, delivered: u64) -> u64 {
-        if self.seq / REWIND_NUMBERS > delivered / REWIND_NUMBERS { 0 } else { self.ack }
+        let lacks_rewind = self.seq / REWIND_NUMBERS > delivered / REWIND_NUMBERS;
+        if lacks_rewind || self.last_failure > delivered { 0 } else { self.ack }
     }
 
     /// The same for an earlier delivery, whose number no longer shows the rewinds in between.
@@ -240,7 +249,7 @@ impl Envelope {
     /// Tells the gateway that sent it that its session is over, after the client's message `ack`.
     pub(crate) fn refusal(&self, ack: u64, why: Failure) -> Option<Outgoing> {
         let (session, binding) = self.session()?;
-        let receipt = Receipt { session, binding: binding.unwrap_or(Binding(0)), seq: 0, ack };
+        let receipt = Receipt::of_refusal(session, binding.unwrap_or(Binding(0)), ack);
         Some(Outgoing::news(self.via, receipt, News::Closed(why)))
     }
 
@@ -314,7 +323,7 @@ pub(crate) enum Outgoing {
 impl Outgoing {
     /// Tells a gateway that a join was refused.
     pub(crate) fn refusal(holder: NodeId, session: SessionId, why: Failure) -> Self {
-        let receipt = Receipt { session, binding: Binding(0), seq: 0, ack: 0 };
+        let receipt = Receipt::of_refusal(session, Binding(0), 0);
         Self::news(holder, receipt, News::Closed(why))
     }
 

@@ -92,7 +92,7 @@ fn no_failure_is_taken_for_a_success() -> Result<()> {
         assert!(matches!(shop.flush().await, Err(Error::Failed { seq: 3, .. })));
         shop.flush().await?;
 
-        // Both messages and the leave are on their way before the shop shuts.
+        // Both messages are on their way before the shop shuts.
         cluster.pause("n1")?;
         shop.tell(&Shut {}).await?;
         shop.tell(&Buy(1)).await?;
@@ -100,6 +100,35 @@ fn no_failure_is_taken_for_a_success() -> Result<()> {
             tokio::join!(biased; client.close(), async { cluster.resume("n1") });
         assert!(matches!(closed, Err(Error::Closed(Failure { code: Code::Ended, .. }))));
         resumed
+    })
+}
+
+#[test]
+fn closing_fails_for_a_channel_that_has_ended_before_unless_a_call_has_said_so() -> Result<()> {
+    with_backend(async |cluster, _| {
+        for flushes in [false, true] {
+            let token = cluster.token("backend", &["shop/*"], true);
+            let client = Client::connect(config(cluster, token)).await?;
+            let shop = client.join(format!("shop/{flushes}").parse()?).await?;
+            cluster.pause("n1")?;
+            shop.tell(&Shut {}).await?;
+            shop.tell(&Buy(1)).await?;
+            cluster.resume("n1")?;
+            shop.closed().await;
+            let told = if flushes { shop.flush().await } else { client.close().await };
+            assert!(matches!(told, Err(Error::Closed(Failure { code: Code::Ended, .. }))));
+            client.close().await?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn closing_fails_if_a_tell_has_failed() -> Result<()> {
+    with_backend(async |_, client| {
+        client.join("shop/1".parse()?).await?.tell(&GetProfile {}).await?;
+        assert!(matches!(client.close().await, Err(Error::Failed { seq: 1, .. })));
+        Ok(())
     })
 }
 

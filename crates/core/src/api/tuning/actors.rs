@@ -16,6 +16,8 @@ pub(crate) const SHIFT: usize = 256;
 pub(crate) const LETTER_WINDOW_BYTES: usize = 256 << 10;
 /// What an ask that waits for its answer counts as, with what the game is likely to keep for it.
 pub(crate) const DEFERRED_ASK_BYTES: usize = 1 << 10;
+/// A client that is closed as too slow is still told of this many failures.
+pub(crate) const LAST_FAILURES: usize = 32;
 /// Every gateway attaches again after a move. It gets at least this many sweeps for that.
 pub(crate) const SWEEPS_TO_ATTACH: u32 = 2;
 /// Looking at every session is worth it after this many bytes were delivered, and a few more for
