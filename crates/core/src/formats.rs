@@ -28,7 +28,7 @@ const WALKS: u64 = 20_000;
 fn the_log_changes_only_with_its_format() {
     let layout = [layout::<Record>(), layout::<Entry>(), layout::<RuntimeState>()];
     let advice = "raise LOG_FORMAT and PEER_VERSIONS, and go on reading the old records";
-    let pinned = (4, [0xd435aacd5fd5cc6f, 0x7f4d4080687604c1, 0xedb366d82d301d0e]);
+    let pinned = (5, [0xd435aacd5fd5cc6f, 0x7f4d4080687604c1, 0xedb366d82d301d0e]);
     assert_eq!((LOG_FORMAT, layout), pinned, "{advice}; it is {layout:#x?}");
 }
 
@@ -62,7 +62,7 @@ fn objects_change_only_with_the_format() {
     let advice = "raise LOG_FORMAT, and go on reading the old objects";
     assert_eq!(
         (LOG_FORMAT, Vec::from_iter(objects)),
-        (4, pinned.map(String::from).into()),
+        (5, pinned.map(String::from).into()),
         "{advice}"
     );
 }
