@@ -45,7 +45,8 @@ impl Player {
     }
 
     pub(crate) fn id(&self) -> SessionId {
-        SessionId::of(&self.client.subject, &self.name).with_channel(CHANNEL)
+        SessionId::of_client(&self.client.subject, self.client.backend, &self.name)
+            .with_channel(CHANNEL)
     }
 
     pub(crate) fn has_joined(&self) -> bool {

@@ -6,20 +6,22 @@
 //! its sender will send it again.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use decant_wire::{Code, Failure};
 
 use super::interruption::{VOID, went_back};
+use super::rights::revoked;
 use super::session::{Attachment, Contact, Holder};
 use super::sessions::expired;
 use super::turn::{Entry, Input, TurnRecord};
 use super::waiting_line::WaitingLine;
 use super::{Actor, Report, Setup};
-use crate::api::tuning::Tuning;
 use crate::encoding::encode_into;
 use crate::ids::{ActorId, Generation, NodeId, SessionId};
 use crate::mail::{
-    Envelope, Letter, Mail, News, Numbered, Origin, Outgoing, SessionMail, Wanted, message_weight,
+    Bearer, Envelope, Letter, Mail, News, Numbered, Origin, Outgoing, SessionMail, Wanted,
+    message_weight,
 };
 use crate::time::WallTime;
 
@@ -137,13 +139,11 @@ impl Actor {
         let Envelope { via, mail, .. } = envelope;
         let (letters, mut post) = self.runtime.post(setup.key, &mut report.outputs);
         match mail {
-            Mail::Join { session, epoch, client, .. } => {
+            Mail::Join { session, epoch, client, key, .. } => {
                 let holder = Holder { node: via, epoch };
-                self.mailbox.from_clients.push_back(Input::Join { session, client, holder });
+                self.mailbox.from_clients.push_back(Input::Join { session, client, key, holder });
             }
-            Mail::Session(id, _, mail) => {
-                self.receive_from_gateway(&setup.tuning, id, via, mail, report)
-            }
+            Mail::Session(id, _, mail) => self.receive_from_gateway(setup, id, via, mail, report),
             Mail::Letter { letter, is_probe, .. } => {
                 if letters.admit(&mut post, &letter) {
                     self.mailbox.from_within.push_back(Input::Letter(letter));
@@ -187,16 +187,16 @@ impl Actor {
 
     fn receive_from_gateway(
         &mut self,
-        tuning: &Tuning,
+        setup: &Setup,
         id: SessionId,
         via: NodeId,
         mail: SessionMail,
         report: &mut Report,
     ) {
-        let queue = &mut self.mailbox.from_clients;
+        let (tuning, queue) = (&setup.tuning, &mut self.mailbox.from_clients);
         let sessions = &mut self.runtime.sessions;
         match mail {
-            SessionMail::Attach { epoch, delivered, received, wanted } => {
+            SessionMail::Attach { epoch, delivered, received, wanted, bearer } => {
                 sessions.with(id, |session, feed| session.hear(feed, received));
                 let by = Holder { node: via, epoch };
                 sessions.with(id, |session, _| {
@@ -204,14 +204,16 @@ impl Actor {
                         session.contact = Contact::Attached;
                     }
                 });
-                self.attach(id, Attachment { by, delivered, wanted }, report);
+                self.attach(setup, id, (Attachment { by, delivered, wanted }, bearer), report);
             }
-            SessionMail::Send { seq, received, ask, message, is_cramped } => {
+            SessionMail::Send { seq, received, ask, message, is_cramped, claims } => {
                 report.is_ack_awaited |= is_cramped;
                 sessions.with(id, |session, feed| {
                     session.hear(feed, received);
-                    if seq != session.taken() + 1 {
+                    if seq != session.taken() + 1 || claims != session.rights.mark {
                         return;
+                    } else if session.is_revoked(setup) {
+                        return queue.push_back(Input::Leave { session: id, why: revoked() });
                     }
                     let weight = message_weight(&message);
                     let is_modest =
@@ -248,10 +250,23 @@ impl Actor {
         }
     }
 
-    fn attach(&mut self, id: SessionId, attachment: Attachment, report: &mut Report) {
+    fn attach(
+        &mut self,
+        setup: &Setup,
+        id: SessionId,
+        (mut attachment, bearer): (Attachment, Arc<Bearer>),
+        report: &mut Report,
+    ) {
         let (by, watches_presence) = (attachment.by, self.runtime.watches_presence);
         self.runtime.sessions.with(id, |session, feed| {
             let before = session.holder;
+            if by.epoch >= before.epoch && session.is_open() && session.follow_bearer(&bearer) {
+                encode_into(&mut report.entries, &Entry::Bearer(id, bearer));
+            }
+            if session.is_revoked(setup) {
+                attachment.wanted = Wanted::Nothing;
+                self.mailbox.from_clients.push_back(Input::Leave { session: id, why: revoked() });
+            }
             if !session.attach(feed, attachment, watches_presence, &mut report.outputs) {
                 return;
             }
@@ -268,7 +283,12 @@ impl Actor {
         });
     }
 
-    pub(super) fn next_input(&mut self, now: WallTime, report: &mut Report) -> Option<Input> {
+    pub(super) fn next_input(
+        &mut self,
+        setup: &Setup,
+        now: WallTime,
+        report: &mut Report,
+    ) -> Option<Input> {
         let retry = self.runtime.parking.next_to_try();
         // A letter that may run now isn't given up before it has been tried.
         let is_due = |(due, input): &(WallTime, Input)| {
@@ -283,7 +303,7 @@ impl Actor {
                 1 => retry.map(Input::Retry).or_else(|| mailbox.from_within.pop_front()),
                 _ => mailbox.next_from_clients(),
             })?;
-            if self.still_applies(&input, report) {
+            if self.still_applies(setup, &input, report) {
                 return Some(input);
             }
         }
@@ -311,16 +331,18 @@ impl Actor {
     }
 
     /// Whether an input is still worth a turn, after those that ran since it was queued.
-    fn still_applies(&mut self, input: &Input, report: &mut Report) -> bool {
+    fn still_applies(&mut self, setup: &Setup, input: &Input, report: &mut Report) -> bool {
         let open = |id| self.runtime.sessions.get(id).filter(|it| it.is_open());
         match *input {
-            Input::Join { session: id, holder, .. } => {
+            Input::Join { session: id, ref client, ref key, holder } => {
                 if self.runtime.sessions.get(id).is_none() {
                     return true;
                 }
                 self.runtime.sessions.with(id, |session, feed| session.hear(feed, 0));
-                let wanted = Wanted::UpTo(0);
-                self.attach(id, Attachment { by: holder, delivered: 0, wanted }, report);
+                let attachment = Attachment { by: holder, delivered: 0, wanted: Wanted::UpTo(0) };
+                let (claims, mark) = (client.claims.clone(), setup.key.mark_of(&client.claims));
+                let bearer = Arc::new(Bearer { claims, mark, key: key.clone() });
+                self.attach(setup, id, (attachment, bearer), report);
                 false
             }
             Input::Send { session, seq, .. } => open(session).is_some_and(|it| it.ran + 1 == seq),
@@ -356,14 +378,15 @@ impl Actor {
     ) -> impl Iterator<Item = Envelope> {
         let as_mail = move |input: &Input| {
             Some(match input.clone() {
-                Input::Join { session, client, holder: Holder { node, epoch } } => {
+                Input::Join { session, client, key, holder: Holder { node, epoch } } => {
                     let actor = self.runtime.address.clone();
-                    (node, Mail::Join { session, epoch, actor, client })
+                    (node, Mail::Join { session, epoch, actor, client, key })
                 }
                 Input::Send { session: id, seq, ask, message } => {
                     let session = self.runtime.sessions.get(id)?;
+                    let (is_cramped, claims) = (false, session.rights.mark);
                     let send =
-                        SessionMail::Send { seq, received: 0, ask, message, is_cramped: false };
+                        SessionMail::Send { seq, received: 0, ask, message, is_cramped, claims };
                     (session.holder.node, Mail::Session(id, session.binding, send))
                 }
                 Input::Letter(letter) => {

@@ -40,7 +40,7 @@ impl Actor {
         while began < run.deadline
             && self.state.halt().is_none()
             && !self.state.needs_replay()
-            && let Some(input) = self.next_input(run.time, run.report)
+            && let Some(input) = self.next_input(run.runner.setup, run.time, run.report)
         {
             if replays || self.unsaved.is_some() {
                 self.run_replayed(run, input)

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::letters::{Letters, Post};
 use super::parking::{Parking, Unrun};
+use super::rights::Rights;
 use super::session::{Contact, Session};
 use super::sessions::Sessions;
 use super::turn::{Input, TurnRecord, TurnResult};
@@ -197,9 +198,11 @@ impl RuntimeState {
         let (watches_presence, time) = (self.watches_presence, self.time);
         let (Self { sessions, .. }, out) = (&mut *self, &mut *sink.out);
         match *input {
-            Input::Join { session: id, ref client, holder } => {
+            Input::Join { session: id, ref client, ref key, holder } => {
                 let binding = Binding(sink.random.u64(1..1 << 53));
-                let mut session = Session::new(id, client.clone(), binding, holder, &sessions.feed);
+                let rights = Rights::new(sink.key.mark_of(&client.claims), key.clone());
+                let mut session =
+                    Session::new(id, (client.clone(), rights), binding, holder, &sessions.feed);
                 session.ran_at = time;
                 if sink.is_live {
                     session.contact = Contact::Attached;

@@ -10,9 +10,10 @@ use super::parking::Unrun;
 use super::runtime_state::RuntimeState;
 use super::session::Holder;
 use crate::api::game::{Call, Client, Output, Sender};
+use crate::api::trust::KeyName;
 use crate::encoding::take;
 use crate::ids::{ActorId, EffectId, Generation, ParkedId, SessionId, TimerId};
-use crate::mail::{Content, Letter};
+use crate::mail::{Bearer, Content, Letter};
 use crate::time::WallTime;
 
 /// The input of a turn. The mailbox has already dropped duplicates and messages that came out of
@@ -22,6 +23,7 @@ pub(crate) enum Input {
     Join {
         session: SessionId,
         client: Client,
+        key: KeyName,
         holder: Holder,
     },
     Send {
@@ -81,6 +83,8 @@ pub(crate) enum Entry<'a> {
     Rewound,
     /// The whole runtime state, in place of a real-time actor's turns since its last save.
     Runtime(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// Another token holds the session now.
+    Bearer(SessionId, Arc<Bearer>),
 }
 
 /// Whether these encoded entries are one [`Entry::Aged`] and nothing else.

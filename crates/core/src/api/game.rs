@@ -71,13 +71,13 @@ pub struct Client {
     pub backend: bool,
     /// Whether it gets the actor's broadcasts.
     pub subscribed: bool,
-    /// The other claims of the token that it joined with, as a JSON object, or empty if there are
+    /// The other claims of the token that it has now, as a JSON object, or empty if there are
     /// none. [`claim`](Self::claim) reads one.
     pub claims: String,
 }
 
 impl Client {
-    /// A claim of the token that it joined with, such as `email`. It is `None` if the token has no
+    /// A claim of the token that it has now, such as `email`. It is `None` if the token has no
     /// such claim, or if that is not a `T`.
     pub fn claim<T: serde::de::DeserializeOwned>(&self, name: &str) -> Option<T> {
         let mut claims: serde_json::Value = serde_json::from_str(&self.claims).ok()?;

@@ -31,6 +31,9 @@ impl Gateway {
                 let lasts_longer = grant.expires > connection.grant.expires;
                 (connection.grant, connection.standing) = (grant, Standing::Admitted);
                 send(cx, id, DoorFrame::Renewed);
+                if connection.update_bearer(cx) {
+                    connection.announce_bearer(cx, id, &mut self.shared.watched);
+                }
                 connection.leave_what_is_not_covered(cx, id, &mut self.shared.watched);
                 if lasts_longer {
                     self.plan_reminder(cx, id);
@@ -70,6 +73,17 @@ impl Gateway {
 }
 
 impl Connection {
+    fn announce_bearer(&mut self, cx: &mut Context, id: ConnectionId, watched: &mut Watchlist) {
+        // A new epoch, so that a late attach can't bring the old token's claims back.
+        self.epoch.hops += 1;
+        for channel in Vec::from_iter(self.channels.keys().copied()) {
+            let state = self.channels.get_mut(&channel).expect("it was just listed");
+            state.attach(cx, self.epoch);
+            state.probing = true;
+            self.watch(id, channel, watched);
+        }
+    }
+
     /// These channels take no more messages. They close as if the client had left them, so that it
     /// learns exactly which of its messages ran.
     fn leave_what_is_not_covered(

@@ -3,6 +3,7 @@
 pub(crate) mod resend;
 
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use decant_wire::{Address, Binding, Delivery, Failure, Message};
@@ -10,9 +11,10 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use crate::api::game::Client;
+use crate::api::trust::KeyName;
 use crate::api::tuning::actors::REWIND_NUMBERS;
 use crate::api::tuning::mail::OVERHEAD_BYTES;
-use crate::ids::{ActorId, EffectId, Generation, NodeId, SessionId, StreamId};
+use crate::ids::{ActorId, ClaimsMark, EffectId, Generation, NodeId, SessionId, StreamId};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Envelope {
@@ -31,6 +33,8 @@ pub(crate) enum Mail {
         epoch: Epoch,
         actor: Address,
         client: Client,
+        /// The key that signed the client's token.
+        key: KeyName,
     },
     Session(SessionId, Binding, SessionMail),
     Letter {
@@ -80,6 +84,7 @@ pub(crate) enum SessionMail {
         delivered: u64,
         received: u64,
         wanted: Wanted,
+        bearer: Arc<Bearer>,
     },
     Send {
         seq: u64,
@@ -88,6 +93,7 @@ pub(crate) enum SessionMail {
         message: Message,
         /// Whether its client can send no more until something is acknowledged.
         is_cramped: bool,
+        claims: ClaimsMark,
     },
     Received(u64),
     /// Asks whether the session exists, and wakes no sleeper for that. [`News::Reattach`] says yes.
@@ -95,6 +101,14 @@ pub(crate) enum SessionMail {
     /// The client of the holder with this epoch has dropped out, and may yet resume.
     Away(Epoch),
     Leave,
+}
+
+/// What may differ between the tokens that hold one session.
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Bearer {
+    pub(crate) claims: String,
+    pub(crate) mark: ClaimsMark,
+    pub(crate) key: KeyName,
 }
 
 /// How much of what a client lacks its gateway has room for.
@@ -120,7 +134,7 @@ impl Wanted {
 }
 
 /// Orders the holders of a session: by the client's count of its connections, then by how often
-/// the newest one has moved, fallen silent or been heard again.
+/// the newest one has moved, fallen silent, been heard again or changed its token.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Epoch {
     pub(crate) connection: u32,

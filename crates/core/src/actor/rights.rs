@@ -1,0 +1,60 @@
+//! Keeps a session's rights those of the token that holds it now.
+//!
+//! Handlers see that token's claims, which each attach brings. A message names the claims that it was
+//! sent under, so it can't run under others by overtaking its attach.
+//!
+//! The actor admitted the session on the claims of its first token. A later token with the same claims
+//! vouches for that too. One with other claims doesn't, so the session then ends if the key that did is
+//! revoked. The gateway sees to the present token's key.
+
+use decant_wire::{Code, Failure};
+use serde::{Deserialize, Serialize};
+
+use super::Setup;
+use super::session::Session;
+use crate::api::trust::KeyName;
+use crate::ids::ClaimsMark;
+use crate::mail::Bearer;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Rights {
+    /// Stands for the claims in the session's client.
+    pub(super) mark: ClaimsMark,
+    /// The key of the last token that had the claims which the actor admitted.
+    vouched_by: KeyName,
+    have_claims_changed: bool,
+}
+
+impl Rights {
+    pub(super) fn new(mark: ClaimsMark, vouched_by: KeyName) -> Self {
+        Self { mark, vouched_by, have_claims_changed: false }
+    }
+}
+
+impl Session {
+    /// Takes on what its holder's token says. Returns whether that has changed anything.
+    pub(super) fn follow_bearer(&mut self, bearer: &Bearer) -> bool {
+        let rights = &mut self.rights;
+        if bearer.mark != rights.mark {
+            (rights.mark, rights.have_claims_changed) = (bearer.mark, true);
+            self.client.claims.clone_from(&bearer.claims);
+        } else if !rights.have_claims_changed && bearer.key != rights.vouched_by {
+            rights.vouched_by.clone_from(&bearer.key);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// Whether it is open on the word of a key that is no longer trusted.
+    pub(super) fn is_revoked(&self, setup: &Setup) -> bool {
+        self.rights.have_claims_changed
+            && self.is_open()
+            && setup.trust.as_ref().is_some_and(|trust| !trust.accepts(&self.rights.vouched_by))
+    }
+}
+
+pub(super) fn revoked() -> Failure {
+    let reason = "the key of the token that opened this channel was revoked; join again";
+    Failure::new(Code::Denied, reason)
+}
