@@ -24,6 +24,8 @@ pub(crate) struct Shard {
     changed_at: Instant,
     /// Whether a target has failed to replay it, so that the next gets saved states instead.
     replay_failed: bool,
+    /// How many of its moves were called off because its actors had been stopped for too long.
+    pub(crate) overlong_pauses: u32,
 }
 
 /// What happens to a shard's mail.
@@ -74,7 +76,8 @@ impl Queue {
 impl Shard {
     pub(super) fn new(record: ShardRecord, hold: Index, changed_at: Instant) -> Self {
         let (gate, copier) = (Gate::Open, None);
-        Self { record, gate, hold, copier, busy: false, changed_at, replay_failed: false }
+        let (busy, replay_failed, overlong_pauses) = Default::default();
+        Self { record, gate, hold, copier, busy, changed_at, replay_failed, overlong_pauses }
     }
 
     pub(crate) fn record(&self) -> ShardRecord {
@@ -171,6 +174,13 @@ impl Shard {
     pub(super) fn fence(&mut self) {
         assert!(matches!(self.gate, Gate::Closing), "{:?} is fenced before it closed", self.record);
         self.gate = Gate::Fenced { queue: Queue::default(), forward_to: None };
+    }
+
+    /// Goes back to closing, and returns the mail that was queued.
+    pub(super) fn lift_fence(&mut self) -> Queue {
+        let can_be_lifted = matches!(self.gate, Gate::Fenced { forward_to: None, .. });
+        assert!(can_be_lifted, "{:?} is not fenced, or its target has been told", self.record);
+        self.change_gate(Gate::Closing)
     }
 
     /// Ends the copy. All mail that comes from now on is also sent to `target`.

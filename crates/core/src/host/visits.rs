@@ -208,9 +208,9 @@ impl Host {
         self.moves.exports.ask(&mut self.actors, id);
     }
 
-    /// Gives up these visits in `range`.
-    pub(super) fn give_up_in(&mut self, range: Range, which: impl Fn(&Running) -> bool) {
-        let old = self.scheduler.running_in(range).filter(|(_, it)| which(it));
-        old.map(|(job, _)| job).collect::<Vec<_>>().into_iter().for_each(|job| self.give_up(job));
+    /// Gives up all visits in `range`.
+    pub(super) fn give_up_in(&mut self, range: Range) {
+        let jobs: Vec<_> = self.scheduler.running_in(range).map(|(job, _)| job).collect();
+        jobs.into_iter().for_each(|job| self.give_up(job));
     }
 }

@@ -97,24 +97,6 @@ fn a_target_that_claims_after_its_source_was_recovered_loses() {
     });
 }
 
-/// The turn's result comes long after its actor has gone on elsewhere, and must be thrown away.
-#[test]
-fn a_move_gives_up_a_turn_that_takes_too_long() {
-    tell(|world| {
-        world.place(SAVED, 1)?;
-        let seat = world.sit(SAVED)?;
-        world.machines[1].next_turn_takes = Some(5 * SECOND);
-        world.send_from(seat, Deed::Nothing)?;
-        world.until("the turn", |world| world.machines[1].next_turn_takes.is_none())?;
-
-        world.order_move(SAVED, 2)?;
-        world.run_for(2 * SECOND)?;
-        assert_eq!(world.owner(SAVED)?, 2);
-        assert!(world.is_answered(seat));
-        world.run_for(4 * SECOND)
-    });
-}
-
 /// The target has only a pointer to the sleeper when mail wakes it at the source.
 #[test]
 fn a_sleeper_that_wakes_while_it_moves_arrives_with_its_new_turns() {
@@ -220,12 +202,12 @@ fn a_slow_turn_is_replayed_before_the_fence() {
     });
 }
 
-fn quick_game(plan: &mut Plan) {
+pub(super) fn quick_game(plan: &mut Plan) {
     plan.turn_time = Some(20);
 }
 
 /// Seats a player at the replayed actor, and one at an actor that is all but sure to share its shard.
-fn sit_at_neighbours(world: &mut World) -> Result<[Seat; 2], Violation> {
+pub(super) fn sit_at_neighbours(world: &mut World) -> Result<[Seat; 2], Violation> {
     let key = world.status(0)?.address_key;
     let stretch = |actor| key.id_of(&address(actor)).0 >> 118;
     let neighbour = (REPLAYED + 1..).find(|it| stretch(*it) == stretch(REPLAYED));
@@ -287,7 +269,6 @@ fn a_slow_export_is_loaded_before_the_fence() {
     });
 }
 
-/// A move gives up a turn of this length, but can't end without the export.
 #[test]
 fn a_move_waits_for_an_export_of_over_a_second() {
     tell_with(slow_game, |world| {
@@ -323,7 +304,7 @@ fn a_move_gets_its_export_though_a_full_log_lets_no_turn_start() {
     });
 }
 
-/// Nothing is known of the actor's turns yet, and the move gives each of them up.
+/// Nothing is known of the actor's turns yet, and there is never a moment between two of them.
 #[test]
 fn a_move_to_the_next_version_ends_though_every_turn_takes_too_long() {
     tell(|world| {

@@ -47,6 +47,8 @@ pub(crate) struct Machine {
     pub(crate) canary_millionths: Option<u32>,
     /// In a story, how long the next job that runs a turn takes.
     pub(crate) next_turn_takes: Option<Micros>,
+    /// In a story, how long each call of the game's code takes here, whatever the plan says.
+    pub(crate) turn_time: Option<Micros>,
 }
 
 pub(crate) struct Process {
@@ -93,6 +95,7 @@ impl World {
             slowness: Slowness::default(),
             canary_millionths: None,
             next_turn_takes: None,
+            turn_time: None,
         });
         self.machines.len() - 1
     }

@@ -42,3 +42,16 @@ pub(crate) const LONGEST_TARGET_SILENCE: Duration = TARGET_SIGN_OF_LIFE.saturati
 /// begins again, and sends their states instead. If what waits to go out hasn't shrunk by a quarter in
 /// this time, the actors write about as fast as the link carries, or faster.
 pub(crate) const CATCH_UP: Duration = secs(4);
+/// A turn that goes on for this long behind the fence has the fence lifted, so that only its own
+/// actor's players wait for it.
+pub(crate) const LONGEST_TURN_BEHIND_FENCE: Duration = ms(250);
+/// A fence is lifted at most this often in one move. Then the whole shard waits for its last turns,
+/// or long turns that keep coming would hold the move up for ever.
+pub(crate) const MOST_LIFTS: u32 = 2;
+/// For the same reason, the fence waits only for the long visits that begin this soon after the shard
+/// has begun to close.
+pub(crate) const TIME_TO_CLOSE: Duration = secs(2);
+/// How long stopped actors wait for their target to catch up, before the move is called off.
+pub(crate) const LONGEST_PAUSE: Duration = secs(5);
+/// That doubles each time that a move of the shard is called off for it, but only this often.
+pub(crate) const MOST_DOUBLED_PAUSES: u32 = 3;

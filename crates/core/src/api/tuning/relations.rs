@@ -3,7 +3,7 @@
 use super::liveness::{PING_INTERVAL, TICK};
 use super::{
     Tuning, actors, credit, doors, drains, fits, gateway, handoff, health, limits, log, mail,
-    objects, operator, pace, placement, recovery, secs, snapshots, turns, usage,
+    objects, operator, pace, placement, recovery, secs, snapshots, usage,
 };
 
 impl Tuning {
@@ -98,8 +98,8 @@ impl Tuning {
 const _: () = {
     assert!(PING_INTERVAL.as_millis().is_multiple_of(TICK.as_millis()), "pings go out on ticks");
     assert!(
-        fits(1, turns::LONGEST_VISIT, handoff::LONGEST_SOURCE_SILENCE),
-        "a target waits for the visit that the source waits for"
+        fits(1, handoff::LONGEST_TURN_BEHIND_FENCE, handoff::TIME_TO_CLAIM),
+        "a fence is lifted before an outage of the directory would call its move off"
     );
     assert!(
         fits(pace::MOST_STRETCH, handoff::LONGEST_SOURCE_SILENCE, handoff::RENUNCIATION_KEPT),

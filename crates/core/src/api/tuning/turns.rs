@@ -32,11 +32,9 @@ pub(crate) const SLOW_VISITS_TO_STOP: u32 = 2;
 pub(crate) const LARGE_BYTES: usize = 1 << 20;
 /// Replaying more than this many bytes of entries may be slow.
 pub(crate) const FEW_ENTRY_BYTES: usize = 4 << 10;
-/// A visit starts no turn later than this after it was handed out. So a visit that is abandoned
-/// after twice this time is either still in a turn that began earlier, or runs no turn at all.
+/// A visit starts no turn later than this after it was handed out. So one that has long waited for a
+/// worker doesn't keep a fenced shard waiting for its turns too.
 pub(crate) const START_WITHIN: Duration = ms(500);
-/// A move gives up a visit that has taken this long. The turn runs again at the target.
-pub(crate) const LONGEST_VISIT: Duration = START_WITHIN.saturating_mul(2);
 /// A visit that has taken longer than this may take much longer, so the fence waits for its end.
 pub(crate) const LONG_VISIT: Duration = SLICE.saturating_mul(5);
 /// Roughly what a turn costs outside the game's code: delivery, logging and the answer.

@@ -61,7 +61,7 @@ impl Usage {
         self.quickest_save = Some(self.quickest_save.map_or(time, |other| other.min(time)));
     }
 
-    /// If a move let the actor begin another turn, it would have to give that one up too, for ever.
+    /// Its next turn may hang too, so a shard that is closing lets it begin none.
     pub(in crate::host) fn note_given_up(&mut self) {
         self.was_given_up = true;
     }

@@ -1,0 +1,24 @@
+# A slow target kept a shard fenced without limit
+
+**How it showed.** In a drain, a target replayed a busy actor's turns far more slowly than they came. The whole shard stopped, and stayed stopped for over
+100 s, with nothing named in status. A shard that was fenced for a starved target also stayed so through an outage of the directory, in which its move could
+not succeed. And an ordered move whose replay took over 20 s was refused as busy, which now and then failed
+`an_actor_that_runs_faster_than_it_is_replayed_can_be_moved`.
+
+**Cause.** A target that falls seconds behind makes a draining source fence, and the wait behind the fence had no deadline. A slow replay called a move off only
+once the target had followed all images, which is the very thing that takes long. An outage called off only moves that were not fenced.
+An order's time ran out during its first try, so the quick second one was never made.
+
+**Fix.** The source now tells the lag of the target's actors from that of its log. If the actors are seconds behind, it calls the move off before it stops anybody,
+and the next try sends states. An order always gets that second try. A fenced shard waits for its target for 5 s, and the slow actors of a closing one for 10 s.
+Then the move is called off, which is safe because the target has not been told of the fence. A fixed deadline alone would never let a starved cluster drain.
+So each such try doubles the shard's next wait, up to 40 s, and has it stop at a quarter of the lag. An outage calls off a move that has been fenced for 800 ms.
+
+**Tests.** In `sim/src/scenes/pauses.rs`, each of which fails without the fix: `a_drain_fences_no_shard_for_a_target_that_replays_very_slowly` (a wait of 80 s),
+`a_move_that_keeps_its_shard_fenced_for_long_is_called_off_and_the_drain_still_ends` (19 s), `a_shard_that_is_fenced_for_a_starved_target_goes_on_when_the_directory_fails`
+(19 s), and `an_ordered_move_soon_does_without_a_replay_that_takes_long`. The unsteady test is unchanged.
+
+**What failed on the way.** Nothing.
+
+**Cost.** A try that is called off has copied its shard in vain, so a drain to starved targets can take longer. A shard whose target needs over 40 s even
+after an early stop doesn't move there, and the drain says so. No format changes.

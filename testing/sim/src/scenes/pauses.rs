@@ -1,0 +1,196 @@
+//! What a move waits for while players are stopped, and for how long. Where one actor moves, n1 is the
+//! source and n2 the target.
+
+use decant_core::api::operator::{Command, Phase};
+
+use super::handoff::{quick_game, sit_at_neighbours};
+use super::stage::{REPLAYED, SAVED, Seat, tell, tell_with};
+use crate::agenda::{MILLISECOND, Micros, SECOND};
+use crate::check::{Input, Verdict, Violation, ensure};
+use crate::game::Deed;
+use crate::world::{Host, Slowness, World};
+
+impl World {
+    fn begin_a_turn_of(&mut self, time: Micros, host: Host, seat: Seat) -> Verdict {
+        self.machines[host].next_turn_takes = Some(time);
+        self.send_from(seat, Deed::Nothing)?;
+        self.until("the turn", |world| world.machines[host].next_turn_takes.is_none())
+    }
+
+    /// How often the seat's last message has been given to a handler.
+    fn runs_of_last_message(&self, seat: Seat) -> usize {
+        let log = self.log_of(seat);
+        let last = crate::game::Stamp::Client(log.base + log.sent.len() as u64);
+        let is_last =
+            |input: &Input| matches!(input, Input::Client { stamp, .. } if *stamp == last);
+        self.history().count_turns(|turn| is_last(&turn.input))
+    }
+
+    /// Has `busy` send a message after each `gap`, until `is_over`. Returns the longest wait of `quiet`.
+    fn play_until(
+        &mut self,
+        (busy, gap): (Seat, Micros),
+        quiet: Seat,
+        mut is_over: impl FnMut(&mut Self) -> Result<bool, Violation>,
+    ) -> Result<Micros, Violation> {
+        let (limit, mut asked_at, mut longest) = (self.now() + 85 * SECOND, self.now(), 0);
+        while !is_over(self)? {
+            ensure!(self.now() < limit, Progress, "it doesn't end; one waited {longest} µs");
+            longest = longest.max(self.now() - asked_at);
+            if self.is_answered(quiet) {
+                asked_at = self.now();
+                self.send_from(quiet, Deed::Nothing)?;
+            }
+            let log = self.log_of(busy);
+            if log.sent.len() as u64 - log.acknowledged < 100 {
+                self.send_from(busy, Deed::Nothing)?;
+            }
+            self.run_for(gap)?;
+        }
+        Ok(longest)
+    }
+
+    fn has_been_drained(&mut self, host: Host) -> bool {
+        if self.rng.u8(..50) == 0 {
+            self.order(host, Command::Status);
+        }
+        self.operator.statuses[&host].drain.as_ref().is_some_and(|it| it.safe)
+    }
+
+    /// These machines take in one record in each pass, and 50 in a second.
+    fn starve(&mut self, hosts: impl IntoIterator<Item = Host>) {
+        let (until, pass) = (self.now() + 300 * SECOND, 20 * MILLISECOND);
+        let slowness = Slowness { until, pass, has_no_time: true, ..Slowness::default() };
+        hosts.into_iter().for_each(|host| self.machines[host].slowness = slowness);
+    }
+
+    fn feed_all(&mut self) {
+        self.machines.iter_mut().for_each(|it| (it.slowness.until, it.turn_time) = (0, None));
+    }
+}
+
+#[test]
+fn a_move_waits_for_a_long_turn() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit(SAVED)?;
+        world.begin_a_turn_of(4 * SECOND, 1, seat)?;
+        world.order_move(SAVED, 2)?;
+        world.until_step("handed")?;
+        world.until("the answer", |world| world.is_answered(seat))?;
+        let runs = world.runs_of_last_message(seat);
+        ensure!(runs == 1, OneOwner, "the message ran on {runs} nodes at once");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_move_ends_though_a_turn_hangs() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit(SAVED)?;
+        world.send_from(seat, Deed::Hang)?;
+        world.run_for(10 * MILLISECOND)?;
+        world.order_move(SAVED, 2)?;
+        world.until_step("handed")
+    });
+}
+
+/// The turn has only just begun when the shard is fenced, so nothing says yet that it is long.
+#[test]
+fn a_turn_that_grows_long_behind_the_fence_runs_once_and_keeps_no_neighbour_waiting() {
+    tell_with(quick_game, |world| {
+        let [seat, neighbour] = sit_at_neighbours(world)?;
+        let source = world.owner(REPLAYED)?;
+        world.order(source, Command::Park(Phase::Prepared));
+        world.ask(seat, Deed::Nothing)?;
+        world.order_drain(source, Command::Drain);
+        world.until_step("accepted")?;
+        world.run_for(SECOND / 10)?;
+        world.begin_a_turn_of(4 * SECOND, source, seat)?;
+        world.order(source, Command::Unpark);
+
+        let [waited] = world.longest_waits([neighbour], 6 * SECOND)?;
+        world.until_safe(source, 20 * SECOND)?;
+        let runs = world.runs_of_last_message(seat);
+        ensure!(runs == 1, OneOwner, "the message ran on {runs} nodes at once");
+        ensure!(waited < SECOND / 2, Undisturbed, "the neighbour waited {waited} µs");
+        Ok(())
+    });
+}
+
+/// The actor runs 200 turns a second, and each takes any other node a tenth of a second.
+#[test]
+fn a_drain_fences_no_shard_for_a_target_that_replays_very_slowly() {
+    tell_with(quick_game, |world| {
+        let [busy, neighbour] = sit_at_neighbours(world)?;
+        let source = world.owner(REPLAYED)?;
+        world.ask(busy, Deed::Resize(100_000))?;
+        world.run_for(SECOND)?;
+        for host in world.running().into_iter().filter(|host| *host != source) {
+            world.machines[host].turn_time = Some(100 * MILLISECOND);
+        }
+        (0..100).try_for_each(|_| world.ask(busy, Deed::Nothing))?;
+        world.order_drain(source, Command::Drain);
+        let is_over = |world: &mut World| Ok(world.has_been_drained(source));
+        let waited = world.play_until((busy, 5 * MILLISECOND), neighbour, is_over)?;
+        world.feed_all();
+        ensure!(waited < 2 * SECOND, Undisturbed, "the neighbour waited {waited} µs");
+        Ok(())
+    });
+}
+
+/// The replay of the image alone would take the target a minute.
+#[test]
+fn an_ordered_move_soon_does_without_a_replay_that_takes_long() {
+    tell_with(quick_game, |world| {
+        world.place(REPLAYED, 1)?;
+        let seat = world.sit(REPLAYED)?;
+        world.ask(seat, Deed::Resize(100_000))?;
+        world.run_for(SECOND)?;
+        (0..300).try_for_each(|_| world.ask(seat, Deed::Nothing))?;
+        world.machines[2].turn_time = Some(200 * MILLISECOND);
+        world.order_move(REPLAYED, 2)?;
+        world.run_for(8 * SECOND)?;
+        world.feed_all();
+        ensure!(world.owner(REPLAYED)? == 2, Progress, "the actor hasn't moved");
+        Ok(())
+    });
+}
+
+/// n1 is drained. Its actor runs 400 turns a second, and any target takes in 50.
+fn drain_to_starved_targets(world: &mut World) -> Result<((Seat, Micros), Seat), Violation> {
+    world.place(SAVED, 1)?;
+    let (busy, quiet) = (world.sit_at(0, SAVED)?, world.sit_at(0, SAVED)?);
+    world.starve([0, 2, 3, 4]);
+    world.order_drain(1, Command::Drain);
+    Ok(((busy, 5 * MILLISECOND / 2), quiet))
+}
+
+#[test]
+fn a_move_that_keeps_its_shard_fenced_for_long_is_called_off_and_the_drain_still_ends() {
+    tell(|world| {
+        let (busy, quiet) = drain_to_starved_targets(world)?;
+        let handed = world.count_steps("handed");
+        let is_over = |world: &mut World| Ok(world.count_steps("handed") > handed);
+        let waited = world.play_until(busy, quiet, is_over)?;
+        world.feed_all();
+        ensure!(waited < 11 * SECOND, Undisturbed, "a player waited {waited} µs");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_shard_that_is_fenced_for_a_starved_target_goes_on_when_the_directory_fails() {
+    tell(|world| {
+        let (busy, quiet) = drain_to_starved_targets(world)?;
+        let fenced = world.count_steps("fenced");
+        world.play_until(busy, quiet, |world| Ok(world.count_steps("fenced") > fenced))?;
+        let until = world.now() + 20 * SECOND;
+        world.running().into_iter().for_each(|host| world.cut_directory(host, until));
+        let [waited] = world.longest_waits([quiet], 20 * SECOND)?;
+        world.feed_all();
+        ensure!(waited < 2 * SECOND, Undisturbed, "its players waited {waited} µs in the outage");
+        Ok(())
+    });
+}
