@@ -155,7 +155,8 @@ pub struct Turn<'a> {
     pub generation: Generation,
     /// The receivers that have left so much unacknowledged that no more may be sent to them.
     pub backlogged: &'a [Address],
-    /// The turn's only source of randomness, ids of timers and effects included.
+    /// The turn's only source of randomness. The ids of timers and effects must come from a part of
+    /// it that the game can't seed, since an equal id replaces the earlier one.
     pub random: fastrand::Rng,
     /// What the turn does, in order, once it is committed.
     pub outputs: Vec<Output>,
