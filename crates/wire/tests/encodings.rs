@@ -141,6 +141,17 @@ fn a_json_body_is_packed_as_the_library_would_pack_it() {
 }
 
 #[test]
+fn a_number_in_a_json_body_keeps_its_last_bit() {
+    let random = &mut fastrand::Rng::with_seed(1);
+    for number in (0..1000).map(|_| random.f64() * 1000.0) {
+        let frame =
+            json::decode_client(&format!(r#"{{"type":"tell","name":"n","body":{number}}}"#));
+        let Ok(ClientFrame::Send { message, .. }) = frame else { panic!("{frame:?}") };
+        assert_eq!(rmp_serde::from_slice::<f64>(&message.body).unwrap(), number);
+    }
+}
+
+#[test]
 fn every_body_reaches_a_json_client_in_some_form() {
     let shown = |body: &[u8]| {
         let message = Message { name: "n".into(), body: Bytes::copy_from_slice(body) };
