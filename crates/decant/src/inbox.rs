@@ -173,9 +173,8 @@ fn run<A: HandleLater<M>, M: Message>(
     // state is unchanged.
     let message = match cx.sender() {
         // A client may be ahead of the game, and nothing can keep its message until the game is.
-        Sender::Session(..) => {
-            typed::decode(body).map_err(|why| Role::Message.malformed(M::NAME, &why.to_string()))?
-        }
+        Sender::Session(..) => typed::decode_from_client(body)
+            .map_err(|why| Role::Message.malformed(M::NAME, &why.to_string()))?,
         _ => cx.shapes().read_whole(Role::Message, M::NAME, body)?,
     };
     let actor = state.start(cx);

@@ -11,6 +11,7 @@ use decant_wire::{Address, Message};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::tuning::effects::{FIRST_RETRY, SLOWEST_RETRY, THREADS, WORRYING_RETRY};
+use crate::tuning::workers::STACK_BYTES;
 use crate::{
     health::Health,
     inbox::{Inbox, Input},
@@ -56,6 +57,7 @@ impl Effects {
                 Builder::new_multi_thread()
                     .worker_threads(THREADS)
                     .thread_name("effects")
+                    .thread_stack_size(STACK_BYTES)
                     .enable_all()
                     .build()?,
             ),

@@ -121,7 +121,7 @@ impl Instance for Checked {
             Some(before) => {
                 before.and_then(|it| self.check_replay(&it, call, surroundings(), &first))
             }
-            None => self.reload(address, call),
+            None => self.reload(address),
         };
         if let Err(fault) = checked {
             self.of.board.notes().fault.get_or_insert(fault);
@@ -136,17 +136,9 @@ impl Instance for Checked {
 }
 
 impl Checked {
-    fn reload(&mut self, address: &Address, call: Call) -> Result<(), String> {
-        let saved = save(&*self.instance)?;
-        self.instance = self.load(address, &saved)?;
-        if has_same_bytes(&save(&*self.instance)?, &saved) {
-            return Ok(());
-        }
-        Err(format!(
-            "the state of {address} after {} changed when it was saved and loaded, as it is in a \
-             move. Check the serde attributes of its fields.",
-            describe(call)
-        ))
+    fn reload(&mut self, address: &Address) -> Result<(), String> {
+        self.instance = self.load(address, &save(&*self.instance)?)?;
+        Ok(())
     }
 
     /// Runs the turn again, on a copy that is loaded from the state `before` it.
@@ -187,16 +179,6 @@ impl Checked {
     fn load(&self, address: &Address, saved: &[u8]) -> Result<Box<dyn Instance>, String> {
         self.of.game.load(address, saved).map_err(|why| format!("{address} couldn't move: {why}"))
     }
-}
-
-/// Whether they are the same but for their order, which a `HashMap` doesn't keep.
-fn has_same_bytes(one: &[u8], other: &[u8]) -> bool {
-    let counts = |bytes: &[u8]| {
-        let mut counts = [0_usize; 256];
-        bytes.iter().for_each(|&byte| counts[usize::from(byte)] += 1);
-        counts
-    };
-    counts(one) == counts(other)
 }
 
 fn run(instance: &mut dyn Instance, call: Call, mut turn: Turn) -> Outcome {

@@ -200,9 +200,7 @@ fn a_saved_kind_loses_a_field_that_is_not_saved_at_once() {
 }
 
 #[test]
-#[should_panic(
-    expected = "the state of thing/1 after \"poke\" changed when it was saved and loaded"
-)]
+#[should_panic(expected = "a thing can't be saved: it would be read again as another value")]
 fn the_kit_catches_a_state_that_loads_as_another() {
     thing!(
         Leaky {
@@ -215,7 +213,7 @@ fn the_kit_catches_a_state_that_loads_as_another() {
 }
 
 #[test]
-#[should_panic(expected = "thing/1 couldn't move")]
+#[should_panic(expected = "a thing can't be saved: it couldn't be read again: missing field")]
 fn the_kit_catches_a_state_that_saves_but_does_not_load() {
     thing!(
         Lopsided {

@@ -1,6 +1,7 @@
 //! A counter that misbehaves on request. Every message is answered with its value.
 
 use std::{
+    cell::Cell,
     fs, hint,
     path::PathBuf,
     sync::atomic::{AtomicBool, Ordering},
@@ -23,6 +24,11 @@ const SAVE_FAILS: u64 = 1 << 40;
 const SAVE_HANGS: u64 = 1 << 41;
 const LOAD_HANGS: u64 = 1 << 42;
 
+thread_local! {
+    /// A save writes the state, reads it back and writes the copy. Only a later load is to hang.
+    static IS_SAVING: Cell<bool> = const { Cell::new(false) };
+}
+
 const HOUR: Duration = Duration::from_secs(3600);
 
 impl<const R: bool> Serialize for CounterOf<R> {
@@ -30,6 +36,10 @@ impl<const R: bool> Serialize for CounterOf<R> {
         match self.0 {
             SAVE_FAILS => Err(S::Error::custom("as requested")),
             SAVE_HANGS => hang(),
+            LOAD_HANGS => {
+                IS_SAVING.set(!IS_SAVING.get());
+                LOAD_HANGS.serialize(serializer)
+            }
             value => value.serialize(serializer),
         }
     }
@@ -38,7 +48,7 @@ impl<const R: bool> Serialize for CounterOf<R> {
 impl<'de, const R: bool> Deserialize<'de> for CounterOf<R> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         match u64::deserialize(deserializer)? {
-            LOAD_HANGS => hang(),
+            LOAD_HANGS if !IS_SAVING.get() => hang(),
             value => Ok(Self(value)),
         }
     }

@@ -178,10 +178,6 @@ impl<'de> Deserializer<'de> for Probe<'_> {
     ) -> Result<V::Value, Stop> {
         self.meet(Some(name), Asked::Enum(variants), visitor)
     }
-
-    fn is_human_readable(&self) -> bool {
-        false
-    }
 }
 
 /// A list or a tuple that has samples before the element that is looked at.

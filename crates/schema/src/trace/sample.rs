@@ -15,8 +15,9 @@ use super::Stop;
 
 type Names = &'static [&'static str];
 
-/// A number, an actor's address, a time, a date, a URL, a UUID, a version and a mail address.
-const STRINGS: [&str; 8] = [
+/// A number, an actor's address, a time, a date, a URL, a UUID, a version, a mail address, and
+/// addresses of both versions of IP, without and with a port.
+const STRINGS: [&str; 12] = [
     "1",
     "a/1",
     "2000-01-01T00:00:00Z",
@@ -25,6 +26,10 @@ const STRINGS: [&str; 8] = [
     "00000000-0000-0000-0000-000000000000",
     "1.0.0",
     "a@a.example",
+    "0.0.0.0",
+    "::",
+    "0.0.0.0:1",
+    "[::]:1",
 ];
 
 #[derive(Default)]
@@ -155,10 +160,6 @@ impl<'de> Deserializer<'de> for Sample<'_> {
     ) -> Result<V::Value, Stop> {
         let name = variants.get(self.guess).ok_or(Stop::Other)?;
         visitor.visit_enum(Chosen { name, contents: self })
-    }
-
-    fn is_human_readable(&self) -> bool {
-        false
     }
 }
 

@@ -15,7 +15,9 @@ mod pack;
 mod unpack;
 
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
+use crate::typed::RESERVED_KEY;
 use crate::{ClientFrame, DecodeError, DoorFrame};
 
 /// An error quotes the input, which may be long.
@@ -41,9 +43,21 @@ pub fn decode_door(text: &str) -> Result<DoorFrame, DecodeError> {
     read::<door::Object>(text)?.try_into()
 }
 
-/// Any MessagePack value, as a JSON connection would show it.
-pub fn from_message_pack(bytes: &[u8]) -> serde_json::Value {
-    unpack::unpack(bytes)
+/// Any MessagePack value, as a JSON connection would show it. A key that would keep it from being
+/// read again as a `Value` gets a backslash in front.
+pub fn from_message_pack(bytes: &[u8]) -> Value {
+    escape_keys(unpack::unpack(bytes))
+}
+
+fn escape_keys(value: Value) -> Value {
+    let escape = |key: String| if key.starts_with(RESERVED_KEY) { format!("\\{key}") } else { key };
+    match value {
+        Value::Array(items) => items.into_iter().map(escape_keys).collect(),
+        Value::Object(fields) => {
+            fields.into_iter().map(|(key, value)| (escape(key), escape_keys(value))).collect()
+        }
+        other => other,
+    }
 }
 
 fn write(object: &impl Serialize) -> String {

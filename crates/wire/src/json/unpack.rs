@@ -4,6 +4,7 @@ use rmpv::Value as Packed;
 use serde_json::Value;
 
 use crate::MAX_DEPTH;
+use crate::item::SOME_NIL;
 
 fn nests_deeper(value: &Value, levels: usize) -> bool {
     match value {
@@ -28,7 +29,7 @@ pub(super) fn unpack(body: &[u8]) -> Value {
 
 fn to_json(packed: Packed) -> Value {
     match packed {
-        Packed::Nil => Value::Null,
+        Packed::Nil | Packed::Ext(SOME_NIL, _) => Value::Null,
         Packed::Boolean(flag) => flag.into(),
         Packed::Integer(n) => n.as_u64().map_or_else(|| n.as_i64().into(), Value::from),
         Packed::F32(number) => number.into(),

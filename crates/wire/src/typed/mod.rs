@@ -1,9 +1,27 @@
-//! The game's messages as Rust types, shared by its actors and its Rust clients.
+//! The game's messages and states as Rust types, shared by its actors and its Rust clients.
+//!
+//! They travel and rest as MessagePack. What the game will read again is written by [`keep`], which
+//! reads it back at once, so that nothing is acknowledged that can't be loaded.
+
+mod reader;
+mod writer;
+
+use std::{fmt::Display, marker::PhantomData};
 
 use bytes::Bytes;
-use serde::{Serialize, de::DeserializeOwned};
+use memchr::memmem;
+use serde::de::{self, DeserializeOwned, DeserializeSeed};
+use serde::{Serialize, ser};
 
-use crate::MAX_DEPTH;
+use self::reader::Reader;
+use self::writer::{For, Writer};
+
+/// How many levels of lists, maps, structs and variants a state or a message may have. Each takes
+/// stack to read. A client's body has far fewer, so a game has room to keep one or pass it on.
+pub const MAX_LEVELS: usize = 2048;
+
+/// To `serde_json::Value`, a map whose first key begins with this is no map.
+pub(crate) const RESERVED_KEY: &str = "$serde_json::private::";
 
 /// A type that can be sent to an actor, or by an actor to its clients.
 ///
@@ -49,7 +67,27 @@ macro_rules! message {
 /// A value can't be written as MessagePack, or a body is not the value that was expected.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
-pub struct BodyError(String);
+pub struct BodyError(Box<str>);
+
+impl ser::Error for BodyError {
+    #[cold]
+    fn custom<T: Display>(why: T) -> Self {
+        Self(why.to_string().into())
+    }
+}
+
+impl de::Error for BodyError {
+    #[cold]
+    fn custom<T: Display>(why: T) -> Self {
+        ser::Error::custom(why)
+    }
+}
+
+fn too_deep() -> BodyError {
+    BodyError(
+        format!("it nests over {MAX_LEVELS} levels deep; keep a long chain in a `Vec`").into(),
+    )
+}
 
 const NULL: &[u8] = &[0xc0];
 const EMPTY_MAP: &[u8] = &[0x80];
@@ -63,40 +101,81 @@ pub fn pack<M: Message>(message: &M) -> Result<crate::Message, BodyError> {
     Ok(crate::Message { name: M::NAME.into(), body: encode(message)? })
 }
 
-/// Writes a body: MessagePack, with named fields.
+/// Writes a body from or for a client: MessagePack, with named fields.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, BodyError> {
     let mut body = Vec::with_capacity(128);
-    rmp_serde::encode::write_named(&mut body, value).map_err(|e| BodyError(e.to_string()))?;
+    value.serialize(&mut Writer::new(Some(&mut body), For::Anybody))?;
     Ok(body.into())
+}
+
+/// Appends what the game will read again, and fails unless that gives the same value.
+///
+/// The same is what says the same to serde. So this can't miss a field with `#[serde(skip)]`, or
+/// tell apart two variants of an untagged enum that have the same fields of the same types.
+pub fn keep<T>(out: &mut Vec<u8>, value: &T) -> Result<(), BodyError>
+where
+    T: Serialize + DeserializeOwned,
+{
+    let start = out.len();
+    let written = value.serialize(&mut Writer::new(Some(out), For::Game))?;
+    let copy: T = read(&out[start..])
+        .map_err(|why| BodyError(format!("it couldn't be read again: {why}").into()))?;
+    if copy.serialize(&mut Writer::new(None, For::Game))? != written {
+        let why = "it would be read again as another value; look for `skip_deserializing`, or for \
+                   an earlier variant of an `untagged` enum that fits it too";
+        return Err(BodyError(why.into()));
+    }
+    Ok(())
+}
+
+/// Appends the bytes that [`keep`] would, without its check.
+pub fn write<T: Serialize + ?Sized>(out: &mut Vec<u8>, value: &T) -> Result<(), BodyError> {
+    value.serialize(&mut Writer::new(Some(out), For::Game)).map(drop)
 }
 
 /// Reads a body. For a type that needs no fields, `null` and `{}` mean the same.
 pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, BodyError> {
-    read(body)
-        .or_else(|error| match body {
-            NULL => read(EMPTY_MAP),
-            EMPTY_LIST => read(EMPTY_MAP).or_else(|_| read(NULL)).map_err(|_| error),
-            EMPTY_MAP => read(NULL).map_err(|_| error),
-            _ => Err(error),
-        })
-        .map_err(|error| BodyError(error.to_string()))
+    read(body).or_else(|error| match body {
+        NULL => read(EMPTY_MAP),
+        EMPTY_LIST => read(EMPTY_MAP).or_else(|_| read(NULL)).map_err(|_| error),
+        EMPTY_MAP => read(NULL).map_err(|_| error),
+        _ => Err(error),
+    })
+}
+
+/// The same for a client's body, which may have no text that a `serde_json::Value` can't keep.
+///
+/// A game may make a key of any text. And a kind that isn't saved after each turn would learn only
+/// after the acknowledgement that its state can't be loaded.
+pub fn decode_from_client<T: DeserializeOwned>(body: &[u8]) -> Result<T, BodyError> {
+    if memmem::find(body, RESERVED_KEY.as_bytes()).is_some() {
+        return Err(BodyError(format!("the text {RESERVED_KEY:?} is reserved").into()));
+    }
+    decode(body)
 }
 
 /// Reads what an actor wrote. It had the type in hand, so a body that only just fits is of another.
 ///
 /// In particular an `Err` is never read as a struct whose fields all have defaults.
 pub fn decode_exactly<T: Serialize + DeserializeOwned>(body: &[u8]) -> Result<T, BodyError> {
-    let value = read(body).map_err(|error| BodyError(error.to_string()))?;
+    let value = read(body)?;
     if body.starts_with(ERR) && !encode(&value)?.starts_with(ERR) {
         return Err(BodyError("the body is an `Err`, and the expected type is no `Result`".into()));
     }
     Ok(value)
 }
 
-fn read<T: DeserializeOwned>(body: &[u8]) -> Result<T, rmp_serde::decode::Error> {
-    let mut reader = rmp_serde::Deserializer::from_read_ref(body);
-    reader.set_max_depth(MAX_DEPTH);
-    T::deserialize(&mut reader)
+/// Reads a value, matching fields by name.
+pub fn read<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, BodyError> {
+    read_with(bytes, PhantomData)
+}
+
+/// Lets `seed` read a value.
+pub fn read_with<'de, S: DeserializeSeed<'de>>(
+    bytes: &'de [u8],
+    seed: S,
+) -> Result<S::Value, BodyError> {
+    seed.deserialize(&mut Reader::new(bytes))
 }
 
 #[cfg(test)]

@@ -1,0 +1,282 @@
+//! Reads what the `writer` writes, and any other MessagePack.
+
+use rmp_serde::MSGPACK_EXT_STRUCT_NAME;
+use serde::de::value::SeqDeserializer;
+use serde::de::{self, DeserializeSeed, Deserializer, Error, Unexpected, Visitor};
+use serde::forward_to_deserialize_any;
+
+use super::{BodyError, MAX_LEVELS, too_deep};
+use crate::item::{self, Item};
+
+type Names = &'static [&'static str];
+
+pub(super) struct Reader<'de> {
+    rest: &'de [u8],
+    /// An item that was taken, and is yet to be visited.
+    held: Option<Item<'de>>,
+    levels: usize,
+    /// The options and newtypes that were entered since the last item. A type that contains itself
+    /// through nothing else would take one item for ever.
+    wrappers: u8,
+}
+
+impl<'de> Reader<'de> {
+    pub(super) fn new(bytes: &'de [u8]) -> Self {
+        Self { rest: bytes, held: None, levels: 0, wrappers: 0 }
+    }
+
+    #[inline]
+    fn take(&mut self) -> Result<Item<'de>, BodyError> {
+        if let Some(item) = self.held.take() {
+            return Ok(item);
+        }
+        self.wrappers = 0;
+        item::take(&mut self.rest).ok_or_else(|| Error::custom("it is cut short"))
+    }
+
+    /// Enters an option or a newtype around `item`.
+    fn around(&mut self, item: Item<'de>) -> Result<&mut Self, BodyError> {
+        self.wrappers = self.wrappers.checked_add(1).ok_or_else(too_deep)?;
+        self.held = Some(item);
+        Ok(self)
+    }
+
+    /// Enters a list or a map, all of whose `count` entries must be read.
+    fn within<T>(
+        &mut self,
+        count: u32,
+        visit: impl FnOnce(&mut Entries<'_, 'de>) -> Result<T, BodyError>,
+    ) -> Result<T, BodyError> {
+        if self.levels == MAX_LEVELS {
+            return Err(too_deep());
+        }
+        self.levels += 1;
+        let mut entries = Entries { reader: self, left: count };
+        let (value, left) = (visit(&mut entries), entries.left);
+        self.levels -= 1;
+        match value {
+            Ok(_) if left > 0 => Err(Error::invalid_length(count as usize, &"fewer entries")),
+            value => value,
+        }
+    }
+
+    fn visit<V: Visitor<'de>>(&mut self, item: Item<'de>, to: V) -> Result<V::Value, BodyError> {
+        match item {
+            Item::List(count) => self.within(count, |entries| to.visit_seq(entries)),
+            Item::Map(count) => self.within(count, |entries| to.visit_map(entries)),
+            Item::SomeNil(1) => to.visit_some(self.around(Item::Nil)?),
+            Item::SomeNil(somes) => to.visit_some(self.around(Item::SomeNil(somes - 1))?),
+            scalar => visit_scalar(scalar, to),
+        }
+    }
+}
+
+/// This is apart so that its frame isn't on the stack at each level.
+fn visit_scalar<'de, V: Visitor<'de>>(item: Item<'de>, to: V) -> Result<V::Value, BodyError> {
+    match item {
+        Item::Nil => to.visit_unit(),
+        Item::Bool(flag) => to.visit_bool(flag),
+        Item::Unsigned(number) => to.visit_u64(number),
+        Item::Signed(number) => to.visit_i64(number),
+        Item::F32(number) => to.visit_f32(number),
+        Item::F64(number) => to.visit_f64(number),
+        Item::Text(bytes) => match str::from_utf8(bytes) {
+            Ok(text) => to.visit_borrowed_str(text),
+            Err(_) => to.visit_borrowed_bytes(bytes),
+        },
+        Item::Bytes(bytes) => to.visit_borrowed_bytes(bytes),
+        Item::Extension(bytes) => {
+            let mut extension = rmp_serde::Deserializer::from_read_ref(bytes);
+            extension.deserialize_any(to).map_err(Error::custom)
+        }
+        _ => Err(Error::invalid_type(Unexpected::Other("what is no MessagePack"), &to)),
+    }
+}
+
+macro_rules! wide {
+    ($($method:ident => $visit:ident($type:ty),)*) => {$(
+        fn $method<V: Visitor<'de>>(self, to: V) -> Result<V::Value, BodyError> {
+            match self.take()? {
+                Item::Bytes(bytes) => match bytes.try_into() {
+                    Ok(bytes) => to.$visit(<$type>::from_be_bytes(bytes)),
+                    Err(_) => Err(Error::invalid_length(bytes.len(), &"16 bytes")),
+                },
+                other => self.visit(other, to),
+            }
+        }
+    )*};
+}
+
+/// It says that it is human readable, as serde's buffer does for what is inside a type with `tag`,
+/// `untagged` or `flatten`. Otherwise a type that asks, such as `IpAddr`, couldn't be read there.
+impl<'de> Deserializer<'de> for &mut Reader<'de> {
+    type Error = BodyError;
+
+    forward_to_deserialize_any! {
+        bool u8 u16 u32 u64 i8 i16 i32 i64 f32 f64 char str string bytes byte_buf unit map
+        identifier ignored_any
+    }
+
+    wide! {
+        deserialize_u128 => visit_u128(u128),
+        deserialize_i128 => visit_i128(i128),
+    }
+
+    fn deserialize_any<V: Visitor<'de>>(self, to: V) -> Result<V::Value, BodyError> {
+        let item = self.take()?;
+        self.visit(item, to)
+    }
+
+    fn deserialize_option<V: Visitor<'de>>(self, to: V) -> Result<V::Value, BodyError> {
+        match self.take()? {
+            Item::Nil => to.visit_none(),
+            some @ Item::SomeNil(_) => self.visit(some, to),
+            other => to.visit_some(self.around(other)?),
+        }
+    }
+
+    fn deserialize_unit_struct<V: Visitor<'de>>(
+        self,
+        _: &'static str,
+        to: V,
+    ) -> Result<V::Value, BodyError> {
+        match self.take()? {
+            Item::List(0) => to.visit_unit(),
+            other => self.visit(other, to),
+        }
+    }
+
+    fn deserialize_newtype_struct<V: Visitor<'de>>(
+        self,
+        name: &'static str,
+        to: V,
+    ) -> Result<V::Value, BodyError> {
+        match self.take()? {
+            item if name == MSGPACK_EXT_STRUCT_NAME => self.visit(item, to),
+            item => to.visit_newtype_struct(self.around(item)?),
+        }
+    }
+
+    /// A client may send a list of small numbers as bytes.
+    fn deserialize_seq<V: Visitor<'de>>(self, to: V) -> Result<V::Value, BodyError> {
+        match self.take()? {
+            Item::Bytes(bytes) => SeqDeserializer::new(bytes.iter().copied()).deserialize_any(to),
+            other => self.visit(other, to),
+        }
+    }
+
+    fn deserialize_tuple<V: Visitor<'de>>(self, _: usize, to: V) -> Result<V::Value, BodyError> {
+        self.deserialize_seq(to)
+    }
+
+    fn deserialize_tuple_struct<V: Visitor<'de>>(
+        self,
+        _: &'static str,
+        _: usize,
+        to: V,
+    ) -> Result<V::Value, BodyError> {
+        self.deserialize_seq(to)
+    }
+
+    fn deserialize_struct<V: Visitor<'de>>(
+        self,
+        _: &'static str,
+        _: Names,
+        to: V,
+    ) -> Result<V::Value, BodyError> {
+        self.deserialize_any(to)
+    }
+
+    fn deserialize_enum<V: Visitor<'de>>(
+        self,
+        _: &'static str,
+        _: Names,
+        to: V,
+    ) -> Result<V::Value, BodyError> {
+        match self.take()? {
+            Item::Map(1) => self.within(0, |it| to.visit_enum(Variant(it.reader, true))),
+            Item::Map(count) => Err(Error::invalid_length(count as usize, &"one variant")),
+            name => to.visit_enum(Variant(self.around(name)?, false)),
+        }
+    }
+}
+
+struct Entries<'a, 'de> {
+    reader: &'a mut Reader<'de>,
+    left: u32,
+}
+
+impl<'de> de::SeqAccess<'de> for Entries<'_, 'de> {
+    type Error = BodyError;
+
+    fn next_element_seed<S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>, BodyError> {
+        let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
+        self.left = left;
+        seed.deserialize(&mut *self.reader).map(Some)
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        Some(self.reader.rest.len().min(self.left as usize))
+    }
+}
+
+impl<'de> de::MapAccess<'de> for Entries<'_, 'de> {
+    type Error = BodyError;
+
+    fn next_key_seed<S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>, BodyError> {
+        de::SeqAccess::next_element_seed(self, seed)
+    }
+
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, BodyError> {
+        seed.deserialize(&mut *self.reader)
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        de::SeqAccess::size_hint(self)
+    }
+}
+
+/// A variant, and whether contents follow its name.
+struct Variant<'a, 'de>(&'a mut Reader<'de>, bool);
+
+impl<'a, 'de> Variant<'a, 'de> {
+    fn contents(self) -> Result<&'a mut Reader<'de>, BodyError> {
+        let missing = || Error::invalid_type(Unexpected::UnitVariant, &"a variant with contents");
+        self.1.then_some(self.0).ok_or_else(missing)
+    }
+}
+
+impl<'de> de::EnumAccess<'de> for Variant<'_, 'de> {
+    type Error = BodyError;
+    type Variant = Self;
+
+    fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<(S::Value, Self), BodyError> {
+        Ok((seed.deserialize(&mut *self.0)?, self))
+    }
+}
+
+impl<'de> de::VariantAccess<'de> for Variant<'_, 'de> {
+    type Error = BodyError;
+
+    fn unit_variant(self) -> Result<(), BodyError> {
+        if self.1 { de::Deserialize::deserialize(self.0) } else { Ok(()) }
+    }
+
+    fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value, BodyError> {
+        seed.deserialize(self.contents()?)
+    }
+
+    fn tuple_variant<V: Visitor<'de>>(self, _: usize, to: V) -> Result<V::Value, BodyError> {
+        self.contents()?.deserialize_seq(to)
+    }
+
+    fn struct_variant<V: Visitor<'de>>(self, _: Names, to: V) -> Result<V::Value, BodyError> {
+        self.contents()?.deserialize_any(to)
+    }
+}

@@ -1,0 +1,420 @@
+//! Writes MessagePack with named fields, and takes the value's fingerprint on the way.
+//!
+//! The fingerprint has all that a value tells serde, also what the bytes leave out: the names of its
+//! types, the widths of its numbers and each `Some`. It lacks the order of lists and maps, since a
+//! hashed set or map comes back in another.
+
+use std::io;
+
+use rmp::encode;
+use rmp_serde::MSGPACK_EXT_STRUCT_NAME;
+use serde::ser::{self, Error, Serialize, Serializer};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{BodyError, MAX_LEVELS, too_deep};
+use crate::item::SOME_NIL;
+
+type Name = &'static str;
+type Written = Result<Fingerprint, BodyError>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Fingerprint(u64);
+
+/// The terms of serde's data model that have no name of their own.
+#[rustfmt::skip]
+enum Term {
+    Bool, U8, U16, U32, U64, U128, I8, I16, I32, I64, I128, F32, F64, Char, Text, Bytes, None, Some,
+    Unit, List, Tuple, Map,
+}
+
+impl Fingerprint {
+    #[inline]
+    fn of(term: Term) -> Self {
+        Self(0).and(term as u64)
+    }
+
+    #[inline]
+    fn of_name(name: &str) -> Self {
+        Self(xxh3_64(name.as_bytes()))
+    }
+
+    #[inline]
+    fn and(self, word: u64) -> Self {
+        // For any one word this maps fingerprints one to one, and for any one fingerprint words.
+        let mixed = (self.0.rotate_left(23) ^ word).wrapping_add(1).wrapping_mul(MIXER);
+        Self((mixed ^ mixed >> 32).wrapping_mul(MIXER))
+    }
+}
+
+/// An odd number whose bits look random.
+const MIXER: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// Where the bytes go, if they are wanted.
+struct Out<'a>(Option<&'a mut Vec<u8>>);
+
+impl Out<'_> {
+    #[inline]
+    fn len(&self) -> usize {
+        self.0.as_ref().map_or(0, |bytes| bytes.len())
+    }
+}
+
+impl io::Write for Out<'_> {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if let Some(out) = &mut self.0 {
+            out.extend_from_slice(bytes);
+        }
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Who will read the bytes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum For {
+    /// Any library of MessagePack, to which a nil inside `Some` is a nil.
+    Anybody,
+    /// The game itself.
+    Game,
+}
+
+pub(super) struct Writer<'a> {
+    out: Out<'a>,
+    reader: For,
+    levels: usize,
+    /// How many `Some` are around the next item.
+    somes: u8,
+}
+
+impl<'a> Writer<'a> {
+    pub(super) fn new(out: Option<&'a mut Vec<u8>>, reader: For) -> Self {
+        Self { out: Out(out), reader, levels: 0, somes: 0 }
+    }
+
+    /// Writes one item.
+    #[inline]
+    fn put<T, E>(&mut self, write: impl FnOnce(&mut Out<'a>) -> Result<T, E>) {
+        self.somes = 0;
+        assert!(write(&mut self.out).is_ok(), "writing to memory doesn't fail");
+    }
+
+    fn nil(&mut self, term: Term) -> Written {
+        match self.somes {
+            somes @ 1.. if self.reader == For::Game => {
+                self.put(|out| encode::write_ext_meta(out, 1, SOME_NIL));
+                self.put(|out| io::Write::write_all(out, &[somes]));
+            }
+            _ => self.put(encode::write_nil),
+        }
+        Ok(Fingerprint::of(term))
+    }
+
+    #[inline]
+    fn descend(&mut self) -> Result<(), BodyError> {
+        self.levels += 1;
+        if self.levels > MAX_LEVELS { Err(too_deep()) } else { Ok(()) }
+    }
+
+    /// Begins the map of one entry that a variant with contents is.
+    fn variant(&mut self, name: Name, variant: Name) -> Written {
+        self.descend()?;
+        self.put(|out| encode::write_map_len(out, 1));
+        Ok(Fingerprint::of_name(name).and(self.serialize_str(variant)?.0))
+    }
+
+    #[inline]
+    fn begin(
+        &mut self,
+        head: Head,
+        count: usize,
+        fingerprint: Fingerprint,
+    ) -> Result<Container<'_, 'a>, BodyError> {
+        self.descend()?;
+        let (start, announced) = (self.out.len(), length(count)?);
+        self.put(|out| head(out, announced));
+        let place = start..self.out.len();
+        Ok(Container { writer: self, head, place, announced, count: 0, fingerprint, sum: 0 })
+    }
+}
+
+#[inline]
+fn length(count: usize) -> Result<u32, BodyError> {
+    count.try_into().map_err(|_| Error::custom("a part of it is too long"))
+}
+
+type Head = fn(&mut Out, u32) -> io::Result<()>;
+const LIST: Head = |out, count| Ok(encode::write_array_len(out, count).map(drop)?);
+const MAP: Head = |out, count| Ok(encode::write_map_len(out, count).map(drop)?);
+
+macro_rules! numbers {
+    ($($method:ident($type:ty) => $term:ident, $write:ident, $word:expr;)*) => {$(
+        #[inline]
+        fn $method(self, number: $type) -> Written {
+            self.put(|out| encode::$write(out, number.into()));
+            Ok(Fingerprint::of(Term::$term).and($word(number) as u64))
+        }
+    )*};
+}
+
+/// It says that it is human readable, because the `reader` does.
+impl<'w, 'a> Serializer for &'w mut Writer<'a> {
+    type Ok = Fingerprint;
+    type Error = BodyError;
+    type SerializeSeq = Container<'w, 'a>;
+    type SerializeTuple = Container<'w, 'a>;
+    type SerializeTupleStruct = Container<'w, 'a>;
+    type SerializeTupleVariant = Container<'w, 'a>;
+    type SerializeMap = Container<'w, 'a>;
+    type SerializeStruct = Container<'w, 'a>;
+    type SerializeStructVariant = Container<'w, 'a>;
+
+    numbers! {
+        serialize_bool(bool) => Bool, write_bool, u64::from;
+        serialize_u8(u8) => U8, write_uint, u64::from;
+        serialize_u16(u16) => U16, write_uint, u64::from;
+        serialize_u32(u32) => U32, write_uint, u64::from;
+        serialize_u64(u64) => U64, write_uint, u64::from;
+        serialize_i8(i8) => I8, write_sint, i64::from;
+        serialize_i16(i16) => I16, write_sint, i64::from;
+        serialize_i32(i32) => I32, write_sint, i64::from;
+        serialize_i64(i64) => I64, write_sint, i64::from;
+        // What is no number may come back as another such thing.
+        serialize_f32(f32) => F32, write_f32, |it: f32| if it.is_nan() { !0 } else { it.to_bits() };
+        serialize_f64(f64) => F64, write_f64, |it: f64| if it.is_nan() { !0 } else { it.to_bits() };
+    }
+
+    fn serialize_u128(self, number: u128) -> Written {
+        Ok(Fingerprint::of(Term::U128).and(self.serialize_bytes(&number.to_be_bytes())?.0))
+    }
+
+    fn serialize_i128(self, number: i128) -> Written {
+        Ok(Fingerprint::of(Term::I128).and(self.serialize_bytes(&number.to_be_bytes())?.0))
+    }
+
+    fn serialize_char(self, letter: char) -> Written {
+        Ok(Fingerprint::of(Term::Char).and(self.serialize_str(letter.encode_utf8(&mut [0; 4]))?.0))
+    }
+
+    #[inline]
+    fn serialize_str(self, text: &str) -> Written {
+        length(text.len())?;
+        self.put(|out| encode::write_str(out, text));
+        Ok(Fingerprint::of(Term::Text).and(xxh3_64(text.as_bytes())))
+    }
+
+    fn serialize_bytes(self, bytes: &[u8]) -> Written {
+        length(bytes.len())?;
+        self.put(|out| encode::write_bin(out, bytes));
+        Ok(Fingerprint::of(Term::Bytes).and(xxh3_64(bytes)))
+    }
+
+    fn serialize_none(self) -> Written {
+        self.nil(Term::None)
+    }
+
+    fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Written {
+        self.somes = self.somes.checked_add(1).ok_or_else(too_deep)?;
+        Ok(Fingerprint::of(Term::Some).and(value.serialize(self)?.0))
+    }
+
+    fn serialize_unit(self) -> Written {
+        self.nil(Term::Unit)
+    }
+
+    fn serialize_unit_struct(self, name: Name) -> Written {
+        self.begin(LIST, 0, Fingerprint::of_name(name))?.finish(1)
+    }
+
+    fn serialize_unit_variant(self, name: Name, _: u32, variant: Name) -> Written {
+        Ok(Fingerprint::of_name(name).and(self.serialize_str(variant)?.0))
+    }
+
+    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: Name, value: &T) -> Written {
+        let contents = match name {
+            MSGPACK_EXT_STRUCT_NAME => {
+                let mut extension = rmp_serde::Serializer::new(Vec::new());
+                extension.serialize_newtype_struct(name, value).map_err(BodyError::custom)?;
+                self.put(|out| io::Write::write_all(out, extension.get_ref()));
+                xxh3_64(extension.get_ref())
+            }
+            _ => value.serialize(self)?.0,
+        };
+        Ok(Fingerprint::of_name(name).and(contents))
+    }
+
+    fn serialize_newtype_variant<T: Serialize + ?Sized>(
+        self,
+        name: Name,
+        _: u32,
+        variant: Name,
+        value: &T,
+    ) -> Written {
+        let fingerprint = self.variant(name, variant)?.and(value.serialize(&mut *self)?.0);
+        self.levels -= 1;
+        Ok(fingerprint)
+    }
+
+    fn serialize_seq(self, count: Option<usize>) -> Result<Container<'w, 'a>, BodyError> {
+        self.begin(LIST, count.unwrap_or(0), Fingerprint::of(Term::List))
+    }
+
+    fn serialize_tuple(self, count: usize) -> Result<Container<'w, 'a>, BodyError> {
+        self.begin(LIST, count, Fingerprint::of(Term::Tuple))
+    }
+
+    fn serialize_tuple_struct(
+        self,
+        name: Name,
+        count: usize,
+    ) -> Result<Container<'w, 'a>, BodyError> {
+        self.begin(LIST, count, Fingerprint::of_name(name))
+    }
+
+    fn serialize_tuple_variant(
+        self,
+        name: Name,
+        _: u32,
+        variant: Name,
+        count: usize,
+    ) -> Result<Container<'w, 'a>, BodyError> {
+        let fingerprint = self.variant(name, variant)?;
+        self.begin(LIST, count, fingerprint)
+    }
+
+    fn serialize_map(self, count: Option<usize>) -> Result<Container<'w, 'a>, BodyError> {
+        self.begin(MAP, count.unwrap_or(0), Fingerprint::of(Term::Map))
+    }
+
+    #[inline]
+    fn serialize_struct(self, name: Name, count: usize) -> Result<Container<'w, 'a>, BodyError> {
+        self.begin(MAP, count, Fingerprint::of_name(name))
+    }
+
+    fn serialize_struct_variant(
+        self,
+        name: Name,
+        _: u32,
+        variant: Name,
+        count: usize,
+    ) -> Result<Container<'w, 'a>, BodyError> {
+        let fingerprint = self.variant(name, variant)?;
+        self.begin(MAP, count, fingerprint)
+    }
+}
+
+/// A list or a map that is being written.
+pub(super) struct Container<'w, 'a> {
+    writer: &'w mut Writer<'a>,
+    head: Head,
+    /// Where its head is, which is written anew if `announced` turns out wrong.
+    place: std::ops::Range<usize>,
+    announced: u32,
+    count: usize,
+    fingerprint: Fingerprint,
+    /// Of the entries whose order doesn't count.
+    sum: u64,
+}
+
+impl Container<'_, '_> {
+    #[inline]
+    fn push<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), BodyError> {
+        self.count += 1;
+        self.fingerprint = self.fingerprint.and(value.serialize(&mut *self.writer)?.0);
+        Ok(())
+    }
+
+    #[inline]
+    fn push_named<T: Serialize + ?Sized>(&mut self, name: Name, it: &T) -> Result<(), BodyError> {
+        self.fingerprint = self.fingerprint.and(self.writer.serialize_str(name)?.0);
+        self.push(it)
+    }
+
+    /// Makes the order of the entry that was just pushed count for nothing.
+    #[inline]
+    fn end_entry(&mut self, term: Term) {
+        self.sum = self.sum.wrapping_add(self.fingerprint.and(0).0);
+        self.fingerprint = Fingerprint::of(term);
+    }
+
+    #[inline]
+    fn finish(self, levels: usize) -> Written {
+        let count = length(self.count)?;
+        if let Some(out) = self.writer.out.0.as_mut().filter(|_| count != self.announced) {
+            let mut head = Vec::new();
+            (self.head)(&mut Out(Some(&mut head)), count).map_err(BodyError::custom)?;
+            out.splice(self.place, head);
+        }
+        self.writer.levels -= levels;
+        Ok(self.fingerprint.and(self.sum))
+    }
+}
+
+/// Implements one of serde's traits for a container that takes this many levels.
+macro_rules! containers {
+    ($($trait:ident, $levels:literal: $method:ident($($name:ident)?) => $push:ident;)*) => {$(
+        impl ser::$trait for Container<'_, '_> {
+            type Ok = Fingerprint;
+            type Error = BodyError;
+
+            #[inline]
+            fn $method<T>(&mut self, $($name: Name,)? value: &T) -> Result<(), BodyError>
+            where
+                T: Serialize + ?Sized,
+            {
+                self.$push($($name,)? value)
+            }
+
+            fn end(self) -> Written {
+                self.finish($levels)
+            }
+        }
+    )*};
+}
+
+containers! {
+    SerializeTuple, 1: serialize_element() => push;
+    SerializeTupleStruct, 1: serialize_field() => push;
+    SerializeTupleVariant, 2: serialize_field() => push;
+    SerializeStruct, 1: serialize_field(name) => push_named;
+    SerializeStructVariant, 2: serialize_field(name) => push_named;
+}
+
+impl ser::SerializeSeq for Container<'_, '_> {
+    type Ok = Fingerprint;
+    type Error = BodyError;
+
+    fn serialize_element<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), BodyError> {
+        self.push(value).map(|()| self.end_entry(Term::List))
+    }
+
+    fn end(self) -> Written {
+        self.finish(1)
+    }
+}
+
+impl ser::SerializeMap for Container<'_, '_> {
+    type Ok = Fingerprint;
+    type Error = BodyError;
+
+    fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), BodyError> {
+        self.fingerprint = self.fingerprint.and(key.serialize(&mut *self.writer)?.0);
+        Ok(())
+    }
+
+    fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), BodyError> {
+        self.push(value).map(|()| self.end_entry(Term::Map))
+    }
+
+    fn end(self) -> Written {
+        self.finish(1)
+    }
+}

@@ -1,0 +1,27 @@
+# Values that were acknowledged, and didn't come back
+
+**How it showed.** A state with a `SessionId` or an `IpAddr` in a `#[serde(tag)]` enum was saved and acknowledged. At its next move it halted
+for good. So did a chain of 1,100 links. `Some(None)`, and `Some` of the asker of a told message, silently came back as `None`.
+
+**The cause.** Nothing on a node ever read what it had just written. Serde reads those enums through a buffer that always claims to be human
+readable, while rmp-serde said that it wasn't, so such types were written as bytes and expected as text. rmp-serde wrote any depth and read
+1,024 levels. And MessagePack has one nil.
+
+**The fix.** `crates/wire/src/typed` has its own writer and reader. Both say that they are human readable, both stop at 2,048 levels, and a nil inside
+`Some` is an extension, except for clients. `typed::keep` writes a value, reads it back, and compares fingerprints of all that the two tell serde.
+States, letters, timers, effects, results, `Then`s and answers to actors go through it, so any other value that wouldn't come back fails its turn.
+
+**What failed on the way.** Comparing the bytes of a second save would miss `Some(None)` and an untagged `Large(3)` that comes back as `Small(3)`, and
+would refuse every `HashMap`. Hence the fingerprint, which ignores the order of lists and maps. Refusing `Some(None)` was dropped before it was
+written: a player's `null` in an `Option<Value>` would have halted a replayed kind. The drawn values showed that serde can't read a unit struct from
+`[]` in an untagged enum, nor a `u128` in a tagged one. Both are refused.
+
+**Tests.** `crates/wire/tests/values.rs` draws values of some thirty types in each of serde's places, and demands that `keep` refuses exactly those that
+don't come back equal by `PartialEq`. `crates/testing/tests/values.rs` sends the known cases through a state, a letter, a timer, an ask and an effect.
+
+**What it costs.** A save now writes, reads, and walks the copy. For a map of small records that took 31 ms in place of 2 ms at 3.5 MB, and 4 µs
+in place of 0.4 µs at 800 bytes (the best of 15 runs, with the system's allocator). Most of that is the load. Plain writing and reading are a fifth to two thirds slower.
+Ids in a game's values are hexadecimal strings, for clients too, so their shape is that of any string. That is a new `LOG_FORMAT`.
+
+**What is left.** A replayed kind is checked only at its snapshots, so it halts there, with its turns kept. Two variants of an untagged enum with the
+same fields of the same types tell serde the same, and the first comes back.
