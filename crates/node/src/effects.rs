@@ -1,9 +1,15 @@
 //! Runs effects, which are the work that actors ask for outside the cluster. They have threads of
 //! their own, so that an effect that blocks stalls only other effects.
 
-use std::{io, pin::Pin, sync::Arc};
+use std::{
+    future::poll_fn,
+    io,
+    pin::{Pin, pin},
+    sync::Arc,
+};
 
 use decant_core::{
+    api::work::effect_task,
     driver::Event,
     ids::{ActorId, EffectId},
 };
@@ -15,6 +21,7 @@ use crate::tuning::workers::STACK_BYTES;
 use crate::{
     health::Health,
     inbox::{Inbox, Input},
+    workers::{EffectWatch, Roster},
 };
 
 /// Does the outside work that actors ask for.
@@ -35,13 +42,19 @@ pub(crate) struct Effects {
     runner: Arc<dyn EffectRunner>,
     inbox: Inbox,
     health: Health,
+    watch: EffectWatch,
     /// Started by the first effect, since many games have none.
     runtime: Option<Runtime>,
 }
 
 impl Effects {
-    pub(crate) fn new(runner: Arc<dyn EffectRunner>, inbox: Inbox, health: Health) -> Self {
-        Self { runner, inbox, health, runtime: None }
+    pub(crate) fn new(
+        runner: Arc<dyn EffectRunner>,
+        inbox: Inbox,
+        health: Health,
+        roster: &Roster,
+    ) -> Self {
+        Self { runner, inbox, health, watch: EffectWatch(roster.clone()), runtime: None }
     }
 
     pub(crate) fn start(
@@ -51,6 +64,7 @@ impl Effects {
         effect: EffectId,
         work: Message,
     ) -> io::Result<()> {
+        let watch = self.watch.clone();
         let runtime = match &self.runtime {
             Some(runtime) => runtime,
             None => self.runtime.insert(
@@ -58,12 +72,14 @@ impl Effects {
                     .worker_threads(THREADS)
                     .thread_name("effects")
                     .thread_stack_size(STACK_BYTES)
+                    .on_thread_start(move || watch.begin_thread())
+                    .on_thread_stop(EffectWatch::end_thread)
                     .enable_all()
                     .build()?,
             ),
         };
         let (runner, inbox, health) =
-            (self.runner.clone(), self.inbox.clone(), self.health.clone());
+            ((self.runner.clone(), self.watch.clone()), self.inbox.clone(), self.health.clone());
         runtime.spawn(async move {
             let report = |failure| health.note_effect((actor, effect), Some(failure));
             let result = run_until_done(runner, address, effect, work, report).await;
@@ -85,7 +101,7 @@ impl Drop for Effects {
 }
 
 async fn run_until_done(
-    runner: Arc<dyn EffectRunner>,
+    runner: (Arc<dyn EffectRunner>, EffectWatch),
     actor: Address,
     effect: EffectId,
     work: Message,
@@ -95,8 +111,10 @@ async fn run_until_done(
     loop {
         let attempt = (runner.clone(), actor.clone(), work.clone());
         let task = tokio::spawn(async move {
-            let (runner, actor, work) = attempt;
-            runner.run(actor, effect, work).await
+            let ((runner, watch), actor, work) = attempt;
+            let task = effect_task(&work.name);
+            let mut run = pin!(async { runner.run(actor.clone(), effect, work).await });
+            poll_fn(|cx| watch.run(&actor, &task, || run.as_mut().poll(cx))).await
         });
         match task.await {
             Ok(result) => return result,

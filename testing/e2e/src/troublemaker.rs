@@ -4,6 +4,7 @@ use std::{
     cell::Cell,
     fs, hint,
     path::PathBuf,
+    ptr,
     sync::atomic::{AtomicBool, Ordering},
     thread,
     time::Duration,
@@ -91,6 +92,39 @@ pub enum Peril {
     None,
     Hang,
     Spin,
+    Overflow,
+    Segfault,
+    Exit,
+}
+
+impl Peril {
+    #[allow(unsafe_code, reason = "it stands for a bug in a C library")]
+    fn happen(self) {
+        match self {
+            Self::None => {}
+            Self::Hang => hang(),
+            Self::Spin => loop {
+                hint::spin_loop();
+            },
+            Self::Overflow => _ = descend(0),
+            // SAFETY: there is none.
+            Self::Segfault => unsafe {
+                hint::black_box(ptr::dangling_mut::<u64>()).write_volatile(1)
+            },
+            Self::Exit => std::process::exit(1),
+        }
+    }
+}
+
+/// A way to a peril that is not a client's own message.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Detour {
+    /// To the counter with this key.
+    Letter(String),
+    Timer,
+    Effect,
+    /// A thread that an effect waits for.
+    TaskOfEffect,
 }
 
 messages! {
@@ -104,13 +138,16 @@ messages! {
         hint::spin_loop();
     };
     Hang "hang" (()) |_, (), _| hang();
-    // Counts, unless its body makes it hang or spin.
-    Risk "risk" (Peril) |count, peril, _| match peril {
-        Peril::None => *count += 1,
-        Peril::Hang => hang(),
-        Peril::Spin => loop {
-            hint::spin_loop();
-        },
+    // Counts, unless its peril happens.
+    Risk "risk" (Peril) |count, peril, _| {
+        peril.happen();
+        *count += 1;
+    };
+    RiskBy "risk_by" ((Detour, Peril)) |_, (detour, peril), cx| match detour {
+        Detour::Letter(key) => cx.tell(&Self::at(key), Risk(peril)).expect("the receiver keeps up"),
+        Detour::Timer => _ = cx.after(Duration::ZERO, Risk(peril)),
+        Detour::Effect => _ = cx.effect(Venture { peril, spawns: false }),
+        Detour::TaskOfEffect => _ = cx.effect(Venture { peril, spawns: true }),
     };
     // Counts, and then hangs if it is the first to make the file that the body names.
     HangOnce "hang_once" (PathBuf) |count, marker, _| {
@@ -181,13 +218,31 @@ enum Work {
 }
 message!(Work, "work" => Add);
 
+/// Work that counts, unless its peril happens.
+#[derive(Serialize, Deserialize)]
+struct Venture {
+    peril: Peril,
+    spawns: bool,
+}
+message!(Venture, "venture" => Add);
+
+async fn venture(Venture { peril, spawns }: Venture, _: Job) -> Add {
+    if spawns {
+        _ = tokio::task::spawn_blocking(move || peril.happen()).await;
+    } else {
+        peril.happen();
+    }
+    Add(None)
+}
+
 /// Work that only a later release knows.
 #[derive(Serialize, Deserialize)]
 struct Novelty;
 message!(Novelty, "novelty" => Add);
 
 pub(crate) fn add_to(game: Game) -> Game {
-    game.actor::<Counter>().actor::<ReplayedCounter>().effect(|work: Work, _: Job| async move {
+    let game = game.actor::<Counter>().actor::<ReplayedCounter>().effect(venture);
+    game.effect(|work: Work, _: Job| async move {
         static FAILED_BEFORE: AtomicBool = AtomicBool::new(false);
         if work == Work::Block {
             thread::sleep(HOUR);

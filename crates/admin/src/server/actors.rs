@@ -3,9 +3,11 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use decant_core::api::{
+    aborts::Abort,
     actors::{ActorDetails, ActorName, ActorPage, ListRequest, Remedy},
-    directory::{LAST_LIFT, Outcome, QUARANTINE, Txn},
+    directory::{ABORT, LAST_LIFT, Outcome, QUARANTINE, Txn},
     operator::{Command, Refusal, Reply, Standing},
+    work::is_effect_task,
 };
 use decant_wire::Address;
 use futures_util::future::join_all;
@@ -67,10 +69,16 @@ impl Node {
 
     pub(super) async fn treat_actor(&self, actor: ActorName, remedy: Remedy) -> Answer<()> {
         self.ask_owner(Command::Treat(actor.clone(), remedy)).await?;
-        // The quarantine applied to the actor's old state, which is now gone.
+        // The quarantine applied to the actor's old state, which is now gone. Its effects are not.
         if let (ActorName::Address(actor), Remedy::Reset | Remedy::Delete) = (actor, remedy) {
-            let key = format!("{QUARANTINE}{actor}");
-            if self.directory()?.entries(&key).iter().any(|(found, _)| *found == key) {
+            let directory = self.directory()?;
+            let value = |prefix: &str| {
+                let key = format!("{prefix}{actor}");
+                directory.entries(&key).into_iter().find(|it| it.0 == key).map(|it| it.1)
+            };
+            let aborts = value(ABORT).and_then(|it| serde_json::from_str::<Vec<Abort>>(&it).ok());
+            let holds_an_effect = aborts.iter().flatten().any(|it| is_effect_task(&it.task));
+            if value(QUARANTINE).is_some() && !holds_an_effect {
                 self.lift_quarantine(&actor).await?;
             }
         }
@@ -79,7 +87,8 @@ impl Node {
 
     pub(super) async fn lift_quarantine(&self, actor: &Address) -> Answer<()> {
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros().to_string();
-        let write = vec![(format!("{QUARANTINE}{actor}"), None), (LAST_LIFT.into(), Some(now))];
+        let [quarantine, aborts] = [QUARANTINE, ABORT].map(|it| (format!("{it}{actor}"), None));
+        let write = vec![quarantine, aborts, (LAST_LIFT.into(), Some(now))];
         match self.directory()?.transact(Txn { expect: Vec::new(), write }).await {
             Outcome::Won => Ok(()),
             Outcome::Lost(_) | Outcome::Unknown => Err(Refusal::DirectoryUnreachable.into()),

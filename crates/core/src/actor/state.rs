@@ -33,17 +33,24 @@ impl GameRunner<'_> {
         Ok(())
     }
 
-    /// Whether a new call may run now, if a player caused it. An `Err` is the result of its turn.
+    /// Whether a new call may run now. An `Err` is the result of its turn.
     pub(super) fn admits(
         &mut self,
         actor: &Address,
         call: Call,
         time: WallTime,
     ) -> Result<bool, Failure> {
-        let (handler, Some(player)) = (call.name(), call.player()) else { return Ok(true) };
-        self.check_quarantine(actor, handler, Some(player))?;
+        let (handler, player) = (call.name(), call.player());
+        self.check_quarantine(actor, handler, player)?;
+        if self.setup.closures.iter().any(|it| it.stops(actor, handler, player.is_some())) {
+            let kind = actor.kind();
+            let reason =
+                format!("{handler} is quarantined at every {kind}, since it keeps ending nodes");
+            return Err(Failure::new(Code::Halted, reason));
+        }
+        let Some(player) = player else { return Ok(true) };
         let ban = self.setup.barred.get(player).filter(|ban| ban.holds_at(time));
-        if let Some(ban) = ban.filter(|ban| ban.handlers.iter().any(|it| it == handler)) {
+        if let Some(ban) = ban.filter(|ban| ban.covers(handler)) {
             return Err(Failure::new(Code::Halted, format!("barred: {}", ban.reason)));
         }
         match self.worker.admit(actor, handler, player) {

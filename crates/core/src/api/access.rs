@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::trust::KeyName;
+use crate::api::tuning::operator::BAR_LASTS;
 use crate::time::{Instant, WallTime};
 
 /// The limits for each of the two kinds of token. Every node applies them by itself.
@@ -162,6 +163,18 @@ pub struct Ban {
 }
 
 impl Ban {
+    /// A ban that only keeps a player from these handlers.
+    pub(crate) fn bar(handlers: impl IntoIterator<Item = String>, since: WallTime) -> Self {
+        let handlers = Vec::from_iter(std::collections::BTreeSet::from_iter(handlers));
+        let reason = format!("its turns in {} never ended", handlers.join(", "));
+        Self { since, until: Some(since + BAR_LASTS), reason, handlers }
+    }
+
+    /// Whether it keeps its subject from this handler, as an operator's does from all.
+    pub(crate) fn covers(&self, handler: &str) -> bool {
+        self.handlers.is_empty() || self.handlers.iter().any(|it| it == handler)
+    }
+
     /// Whether it has yet to end.
     pub fn holds_at(&self, now: WallTime) -> bool {
         self.until.is_none_or(|until| now < until)

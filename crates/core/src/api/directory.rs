@@ -10,6 +10,9 @@ pub const MEMBER: &str = "member/";
 pub const SHARD: &str = "shard/";
 /// `quarantine/ADDRESS` holds a [`Quarantine`](super::work::Quarantine): what that actor once hung in.
 pub const QUARANTINE: &str = "quarantine/";
+/// `abort/ADDRESS` holds a list of [`Abort`](super::aborts::Abort)s: when that actor's code ended a process.
+/// It is lifted with the quarantine.
+pub const ABORT: &str = "abort/";
 /// Gets a new value whenever a quarantine is lifted. A node's write of a quarantine expects the value
 /// that the node has seen, so one that lands late can't undo a lift.
 pub const LAST_LIFT: &str = "last-lift";

@@ -1,6 +1,7 @@
 //! The words that the protocol shares with what drives it. The [`driver`](crate::driver) exchanges
 //! them as events and actions.
 
+pub mod aborts;
 pub mod access;
 pub mod actors;
 pub mod backup;

@@ -75,8 +75,20 @@ pub const LOAD: &str = "(load)";
 pub const SAVE: &str = "(save)";
 /// The task of running a logged turn again.
 pub const REPLAY: &str = "(replay)";
+/// How the task of running an effect begins.
+const EFFECT: &str = "(effect ";
 /// In a quarantine, this stands for every task of the actor.
 pub const EVERY_TASK: &str = "*";
+
+/// The task of running the effect with this name.
+pub fn effect_task(name: &str) -> String {
+    format!("{EFFECT}{name})")
+}
+
+/// Whether this is what [`effect_task`] gives.
+pub fn is_effect_task(task: &str) -> bool {
+    task.starts_with(EFFECT)
+}
 
 /// The value of a key under [`QUARANTINE`](super::directory::QUARANTINE): the task that hung.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

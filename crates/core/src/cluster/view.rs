@@ -13,7 +13,7 @@ use super::door_record::DoorRecord;
 use super::records::{self, MemberRecord, SegmentRecord, ShardRecord, StandingRecord};
 use crate::api::access::Ban;
 use crate::api::config::Identity;
-use crate::api::directory::{BAN, Entry, LIVE, QUARANTINE};
+use crate::api::directory::{ABORT, BAN, Entry, LIVE, QUARANTINE};
 use crate::api::door::DoorId;
 use crate::api::operator::{Health, Standing};
 use crate::api::work::Quarantine;
@@ -72,6 +72,7 @@ pub(crate) struct Changes {
     pub(crate) bans: Vec<String>,
     /// The actors whose quarantines were.
     pub(crate) quarantines: Vec<Address>,
+    pub(crate) aborts: Vec<Address>,
     pub(crate) is_snapshot: bool,
     /// Whether any node joined, died, or changed its standing or its log.
     pub(crate) members: bool,
@@ -123,9 +124,9 @@ impl View {
                 changes.doors.extend(record.map(|record| record.door));
                 continue;
             }
-            changes
-                .quarantines
-                .extend(key.strip_prefix(QUARANTINE).and_then(|it| it.parse::<Address>().ok()));
+            let actor_after = |prefix| key.strip_prefix(prefix)?.parse::<Address>().ok();
+            changes.quarantines.extend(actor_after(QUARANTINE));
+            changes.aborts.extend(actor_after(ABORT));
             changes.bans.extend(key.strip_prefix(BAN).map(str::to_owned));
             if key == records::FOUNDED {
                 self.address_key = parse(value.as_deref()).unwrap_or(self.address_key);

@@ -3,9 +3,10 @@
 use decant_wire::Address;
 
 use super::Host;
-use super::actors::Slot;
+use super::actors::{Slot, State};
 use super::shard::Shard;
 use crate::actor::{Actor, expired};
+use crate::api::aborts::Closure;
 use crate::api::errors::DataError;
 use crate::api::work::Quarantine;
 use crate::context::Context;
@@ -147,11 +148,25 @@ impl Host {
         });
     }
 
+    /// Changes what is closed. If anything opens, all that was kept from running is tried again.
+    pub(crate) fn set_closures(&mut self, all: Vec<Closure>) {
+        if self.setup.closures.iter().any(|it| !all.contains(it)) {
+            self.retry_parked(Range::ALL);
+            let waits = |slot: &Slot| slot.holds_back_effects || slot.state() == State::Visited;
+            let waiting = self.actors.within(Range::ALL).filter(|(_, slot)| waits(slot));
+            for id in waiting.map(|(id, _)| id).collect::<Vec<_>>() {
+                self.retry_parked_of(id);
+            }
+        }
+        self.change_setup(|setup| setup.closures = all);
+    }
+
     /// An actor that is with a worker may be parking an input just now, so it isn't asked whether
     /// it has any.
     fn retry_parked_of(&mut self, id: ActorId) {
         if let Some(slot) = self.actors.get_mut(id) {
             slot.chores.retry = true;
+            slot.chores.resend |= std::mem::take(&mut slot.holds_back_effects);
         } else if self.actors.agenda.parked(Range::only(id)).next().is_none() {
             return;
         }

@@ -7,6 +7,7 @@ use super::actors::{Obstacle, Slot, Stopped};
 use super::shard::Gate;
 use super::shard::Shard;
 use crate::actor::Setup;
+use crate::api::aborts::Closure;
 use crate::api::work::Quarantined;
 use crate::context::Context;
 use crate::ids::{ActorId, Generation, Range};
@@ -69,6 +70,10 @@ impl Host {
     /// The actors of this node's shards that can't run.
     pub(crate) fn stopped(&self) -> impl Iterator<Item = (ActorId, &Stopped)> {
         self.actors.stopped_in(Range::ALL).filter(|(id, _)| self.shard(*id).is_some())
+    }
+
+    pub(crate) fn closures(&self) -> &[Closure] {
+        &self.setup.closures
     }
 
     /// For each actor in quarantine, the task that it may not run.

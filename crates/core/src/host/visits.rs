@@ -13,6 +13,7 @@ use crate::api::work::{Hung, JobId, Lane};
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::log::Log;
+use crate::mail::Outgoing;
 
 impl Host {
     /// Hands out as many visits as the workers have room for.
@@ -155,6 +156,12 @@ impl Host {
     /// Has the log send a visit's outputs once it has committed what they depend on.
     fn hold_outputs(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, report: &mut Report) {
         let slot = self.actors.get_mut(id).expect("it was visited");
+        report.outputs.retain(|output| {
+            let Outgoing::Effect { address, work, .. } = output else { return true };
+            let is_held_back = self.setup.holds_back(address, &work.name);
+            slot.holds_back_effects |= is_held_back;
+            !is_held_back
+        });
         if !report.refusals.is_empty() {
             // A node that has lost the shard doesn't know of newer sessions. So the refusal waits
             // for a commit, which proves that this node still owns it.

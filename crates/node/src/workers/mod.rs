@@ -5,6 +5,7 @@
 
 #[cfg(linux)]
 mod aborts;
+mod effects;
 mod pool;
 #[cfg(not(linux))]
 mod portable;
@@ -23,6 +24,7 @@ use portable::{aborts, thread_state};
 pub(crate) use thread::{Roster, Runner, quieten_panics_in_turns};
 
 use self::pool::Pool;
+pub(crate) use self::{aborts::cancel_alarm, effects::EffectWatch};
 use crate::tuning::workers::{CHEAP, LOOK_GAP};
 use crate::{clock::Clock, inbox::Inbox};
 

@@ -4,8 +4,12 @@
 pub(super) mod aborts {
     pub(crate) struct SignalStack;
 
-    pub(crate) fn catch_aborts_in_turns() -> std::io::Result<SignalStack> {
+    pub(crate) fn catch_aborts(_: bool) -> std::io::Result<SignalStack> {
         Ok(SignalStack)
+    }
+
+    pub(crate) fn was_caught() -> bool {
+        false
     }
 
     pub(crate) fn was_caught_on(_: super::thread_state::Thread) -> bool {

@@ -91,6 +91,8 @@ struct Lists {
     rationing: Mutex<Rationing>,
     /// Spares turns the lock while nothing is overdue.
     rations: AtomicBool,
+    /// The effect that ran last.
+    last_effect: Mutex<Call>,
 }
 
 impl Roster {
@@ -103,6 +105,10 @@ impl Roster {
         let result = with(&mut rationing);
         self.0.rations.store(!rationing.is_calm(), Relaxed);
         result
+    }
+
+    pub(super) fn last_effect(&self) -> MutexGuard<'_, Call> {
+        self.0.last_effect.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Counts this job against its player and its handler, until it ends.
@@ -119,7 +125,29 @@ impl Roster {
     }
 }
 
-/// A thread that runs jobs. The watchdog looks at it for as long as this lives.
+/// The watchdog looks at the calling thread for as long as this lives.
+pub(super) struct Watched {
+    pub(super) notes: Arc<Notes>,
+    roster: Roster,
+    _stack: aborts::SignalStack,
+}
+
+impl Watched {
+    pub(super) fn new(roster: &Roster, is_the_games: bool) -> io::Result<Self> {
+        let notes = Arc::new(Notes { thread: Thread::current(), call: Mutex::default() });
+        let _stack = aborts::catch_aborts(is_the_games)?;
+        roster.lock().push(notes.clone());
+        Ok(Self { notes, roster: roster.clone(), _stack })
+    }
+}
+
+impl Drop for Watched {
+    fn drop(&mut self) {
+        self.roster.lock().retain(|other| !Arc::ptr_eq(other, &self.notes));
+    }
+}
+
+/// A thread that runs jobs.
 pub(crate) struct Runner {
     pub(crate) inbox: Inbox,
     notes: Arc<Notes>,
@@ -129,7 +157,7 @@ pub(crate) struct Runner {
     /// When the latest call began.
     entered: Instant,
     rounds: u64,
-    _stack: aborts::SignalStack,
+    _watched: Watched,
 }
 
 impl Runner {
@@ -138,19 +166,17 @@ impl Runner {
         #[cfg(linux)]
         crate::process::drop_capabilities()?;
         allocator::set_thread_cache(false);
-        let notes = Arc::new(Notes { thread: Thread::current(), call: Mutex::default() });
         let (inbox, roster, clock) = (pool.inbox.clone(), pool.roster.clone(), pool.clock);
-        let _stack = aborts::catch_aborts_in_turns()?;
-        roster.lock().push(notes.clone());
+        let _watched = Watched::new(&roster, false)?;
         Ok(Self {
             inbox,
-            notes,
+            notes: _watched.notes.clone(),
             roster,
             clock,
             cores: pool.cores,
             entered: Instant::default(),
             rounds: 0,
-            _stack,
+            _watched,
         })
     }
 
@@ -175,12 +201,6 @@ impl Runner {
             self.roster.rationing(|it| it.overdue.retain(|other| !Arc::ptr_eq(other, &self.notes)));
         }
         (!is_abandoned).then_some(done)
-    }
-}
-
-impl Drop for Runner {
-    fn drop(&mut self) {
-        self.roster.lock().retain(|other| !Arc::ptr_eq(other, &self.notes));
     }
 }
 

@@ -12,8 +12,9 @@ use std::{
 
 use decant_core::{
     api::{
-        directory::{LAST_LIFT, Outcome, QUARANTINE, Txn, TxnId},
-        work::{EVERY_TASK, Hung, LOAD, REPLAY, SAVE},
+        aborts::Abort,
+        directory::{Outcome, TxnId},
+        work::{Hung, LOAD, REPLAY, SAVE},
     },
     driver::Event,
 };
@@ -26,6 +27,7 @@ use super::{
     thread::{Call, Notes},
     thread_state::Thread,
 };
+use crate::clock::Clock;
 use crate::inbox::{Inbox, Input};
 use crate::tuning::workers::{LONGEST_GAP, LOOKS_PER_LIMIT, MOST_ABANDONED, SIEGE_HASTE};
 
@@ -174,7 +176,10 @@ impl Watchdog {
 
     /// The thread may have stopped inside the allocator, so the process can't go on.
     async fn handle_abort(&mut self, notes: &Notes) -> String {
-        let call = notes.call().clone();
+        let mut call = notes.call().clone();
+        if call.actor.is_none() {
+            call = self.roster.last_effect().clone();
+        }
         let (task, Some(actor)) = (call.culprit(), &call.actor) else {
             return "the game's code has aborted".into();
         };
@@ -184,31 +189,18 @@ impl Watchdog {
         );
         tracing::error!(%actor, "{text}");
         *self.report.0.lock().unwrap_or_else(PoisonError::into_inner) = Some(text);
-        self.quarantine(format!("{QUARANTINE}{actor}"), task).await;
-        aborts::cancel_alarm();
+        let (player, at) = (call.player().map(Into::into), Clock::wall());
+        let (abort, mut found) = (Abort { task: task.into(), player, at }, Vec::new());
+        while let Some(txn) = abort.write(actor, &found) {
+            self.directory.submit(TXN, txn);
+            match self.outcomes.recv().await {
+                Some(Outcome::Unknown) => {}
+                Some(Outcome::Lost(entries)) => found = entries,
+                Some(Outcome::Won) | None => break,
+            }
+        }
         format!(
             "{task:?} is in quarantine for {actor}; fix the handler, and then run `decant quarantine lift {actor}`"
         )
-    }
-
-    /// The write isn't conditional on this node's being alive, since it may be given up already.
-    /// It does expect the last lift, so that a try that lands late can't undo a later one.
-    async fn quarantine(&mut self, key: String, task: &str) {
-        let entry = |task: &str| (key.clone(), Some(serde_json::Value::from(task).to_string()));
-        let expect = vec![(LAST_LIFT.into(), None), (key.clone(), None)];
-        let mut txn = Txn { expect, write: vec![entry(task)] };
-        loop {
-            self.directory.submit(TXN, txn.clone());
-            match self.outcomes.recv().await {
-                Some(Outcome::Unknown) => {}
-                Some(Outcome::Lost(found)) if !found.contains(&entry(task)) => {
-                    // Two handlers that abort must not lift each other's quarantine.
-                    let is_first = found.contains(&(key.clone(), None));
-                    let write = vec![entry(if is_first { task } else { EVERY_TASK })];
-                    txn = Txn { expect: found, write };
-                }
-                _ => return,
-            }
-        }
     }
 }

@@ -6,6 +6,7 @@ mod claims;
 #[path = "../operator/command.rs"]
 #[allow(dead_code, reason = "the operator's tests use the rest")]
 mod command;
+mod crashes;
 mod credit;
 mod delays;
 mod expired_tokens;

@@ -37,8 +37,8 @@ fn quarantined(cluster: &Cluster) -> Vec<Quarantined> {
 fn await_quarantine(cluster: &Cluster, actor: &str, message: &str) {
     let listed =
         eventually("it is listed", || Some(quarantined(cluster)).filter(|all| !all.is_empty()));
-    // A turn that hangs stops only the player who sent it. All else stops every sender.
-    let player = ["hang", "spin", "hang_in_save"].contains(&message).then(|| "player".into());
+    // A turn stops only the player who sent it. All else stops every sender.
+    let player = (!["(save)", "(load)"].contains(&message)).then(|| "player".into());
     assert_eq!(listed, [Quarantined { actor: actor.into(), message: message.into(), player }]);
     eventually("a status names it", || {
         cluster.problems().ok()?.into_iter().find(|it| it.contains(&format!("quarantined {actor}")))
@@ -68,6 +68,9 @@ fn fails_and_is_named(cluster: &Cluster, kind: &str, message: &str, cost: usize)
     cluster.wait_settled().unwrap();
     let (admin, address) = (cluster.admin("n1"), actor.parse().unwrap());
     cluster.move_actor(&address, "n2", Duration::ZERO).unwrap();
+    // One abort also bars its player.
+    assert_eq!(cluster.tasks().block_on(admin.bans()).unwrap().len(), cost);
+    cluster.tasks().block_on(admin.lift_ban("player")).unwrap();
     cluster.tasks().block_on(admin.lift_quarantine(&address)).unwrap();
     eventually("the message runs again", || {
         assert_eq!(player.ask(message).unwrap_err().code, Code::Halted);

@@ -28,6 +28,8 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) mail: Queue,
     pub(in crate::host) followed: Vec<u8>,
     pub(in crate::host) chores: Chores,
+    /// Whether one of its effects was not started, because of a quarantine.
+    pub(in crate::host) holds_back_effects: bool,
     /// What an operator has ordered, until a visit has done it.
     pub(in crate::host) remedy: Option<Remedy>,
     /// A copy of [`Actor::holds_ended_state`], because a busy actor is usually with a worker.
@@ -90,6 +92,7 @@ impl Slot {
             mail: Queue::default(),
             followed: Vec::new(),
             chores: Chores::default(),
+            holds_back_effects: false,
             remedy: None,
             holds_ended_state: false,
             last_batch: Index::default(),

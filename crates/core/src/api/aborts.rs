@@ -1,0 +1,143 @@
+//! What the cluster remembers of game code that has ended a process.
+//!
+//! The node can't go on, so its driver writes the quarantine, and the player's bar, just before it
+//! restarts. That stops one actor and one player. But others may follow, each at the price of a
+//! restart. So code that has ended a few nodes is *closed*: no actor of its kind runs it, until an
+//! operator lifts those quarantines.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use decant_wire::Address;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::access::Ban;
+use super::directory::{ABORT, BAN, Entry, LAST_LIFT, QUARANTINE, Txn};
+use super::tuning::operator::{ABORTS_TO_CLOSE, ABORTS_WITHIN};
+use super::work::{LOAD, Quarantine, REPLAY, SAVE};
+use crate::time::WallTime;
+
+/// One end of a process.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Abort {
+    /// The handler or other task that ran.
+    pub task: String,
+    /// The player who caused the call, if one did.
+    pub player: Option<String>,
+    /// When it happened.
+    pub at: WallTime,
+}
+
+impl Abort {
+    /// The write that records it, given what the last try has found. It is `None` if that shows it.
+    ///
+    /// The write isn't conditional on the node's being alive, since it may be given up already.
+    /// It does expect the last lift, so that a try that lands late can't undo a later one.
+    pub fn write(&self, actor: &Address, found: &[Entry]) -> Option<Txn> {
+        let entry =
+            |key: String| found.iter().find(|it| it.0 == key).cloned().unwrap_or((key, None));
+        let [aborts, quarantine] = [ABORT, QUARANTINE].map(|it| entry(format!("{it}{actor}")));
+        let mut all: Vec<Self> = read(&aborts).unwrap_or_default();
+        if all.contains(self) {
+            return None;
+        }
+        all.push(self.clone());
+        let new = Quarantine::new(self.task.clone(), self.player.clone());
+        let new = read(&quarantine).map(|old: Quarantine| old.and(&new)).unwrap_or(new);
+        let mut write = vec![replace(&aborts, &all), replace(&quarantine, &new)];
+        let mut expect = vec![entry(LAST_LIFT.into()), aborts, quarantine];
+        if let Some(ban) = self.player.as_ref().map(|player| entry(format!("{BAN}{player}"))) {
+            let old = read::<Ban>(&ban).filter(|it| it.holds_at(self.at));
+            if !old.as_ref().is_some_and(|it| it.covers(&self.task)) {
+                let handlers = old.into_iter().flat_map(|it| it.handlers);
+                write.push(replace(&ban, &Ban::bar(handlers.chain([self.task.clone()]), self.at)));
+            }
+            expect.push(ban);
+        }
+        Some(Txn { expect, write })
+    }
+}
+
+fn read<T: DeserializeOwned>((_, value): &Entry) -> Option<T> {
+    serde_json::from_str(value.as_ref()?).ok()
+}
+
+fn replace((key, _): &Entry, value: &impl Serialize) -> Entry {
+    (key.clone(), Some(serde_json::to_string(value).expect("it is plain data")))
+}
+
+/// A task that no actor of a kind runs.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct Closure {
+    /// The first actor at which it aborted.
+    pub(crate) actor: Address,
+    pub(crate) task: String,
+    /// It holds either for players or for all else, so that a detour takes nothing from players.
+    pub(crate) is_for_players: bool,
+}
+
+impl Closure {
+    /// What these aborts close. That doesn't depend on the time, so all nodes agree.
+    pub(crate) fn all(aborts: &BTreeMap<Address, Vec<Abort>>) -> Vec<Self> {
+        let mut by_task = BTreeMap::<_, Vec<_>>::new();
+        for (actor, all) in aborts {
+            // Without these tasks, every actor of the kind would halt.
+            for abort in all.iter().filter(|it| ![LOAD, SAVE, REPLAY].contains(&&*it.task)) {
+                let cause = abort.player.as_deref().unwrap_or(actor.as_str());
+                let task = (actor.kind(), &abort.task, abort.player.is_some());
+                by_task.entry(task).or_default().push((abort.at, cause, actor));
+            }
+        }
+        let close = |((_, task, is_for_players), mut all): ((_, &String, _), Vec<_>)| {
+            all.sort();
+            let begins_a_series = |first: &usize| {
+                let (at, _, _): (WallTime, &str, &Address) = all[*first];
+                let series = all[*first..].iter().take_while(|it| it.0 <= at + ABORTS_WITHIN);
+                series.map(|it| it.1).collect::<BTreeSet<_>>().len() >= ABORTS_TO_CLOSE
+            };
+            let actor = all[(0..all.len()).find(begins_a_series)?].2.clone();
+            Some(Self { actor, task: task.clone(), is_for_players })
+        };
+        by_task.into_iter().filter_map(close).collect()
+    }
+
+    pub(crate) fn stops(&self, actor: &Address, task: &str, is_players: bool) -> bool {
+        self.task == task && self.is_for_players == is_players && self.actor.kind() == actor.kind()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    fn abort(task: &str, player: Option<&str>, minutes: u64) -> Abort {
+        let at = WallTime(0) + Duration::from_secs(60 * minutes);
+        Abort { task: task.into(), player: player.map(Into::into), at }
+    }
+
+    fn closes(aborts: [Abort; 3]) -> bool {
+        let at_a_room = |(key, abort)| (format!("room/{key}").parse().unwrap(), vec![abort]);
+        !Closure::all(&aborts.into_iter().enumerate().map(at_a_room).collect()).is_empty()
+    }
+
+    #[test]
+    fn it_takes_three_causes_in_a_short_time_to_close_a_task() {
+        assert!(closes(["a", "b", "c"].map(|player| abort("say", Some(player), 0))));
+        assert!(closes([0, 5, 10].map(|minutes| abort("say", None, minutes))));
+        assert!(!closes([0, 5, 11].map(|minutes| abort("say", None, minutes))));
+        assert!(!closes(["a", "a", "b"].map(|player| abort("say", Some(player), 0))));
+        assert!(!closes([Some("a"), Some("b"), None].map(|player| abort("say", player, 0))));
+        assert!(!closes([LOAD; 3].map(|task| abort(task, None, 0))));
+    }
+
+    #[test]
+    fn an_abort_is_written_once_and_leaves_an_operators_ban_as_it_is() {
+        let (abort, actor) = (abort("say", Some("eve"), 0), "room/1".parse().unwrap());
+        let bars = |txn: &Txn| txn.write.iter().any(|(key, _)| key == "ban/eve");
+        let first = abort.write(&actor, &[]).unwrap();
+        assert!(bars(&first) && abort.write(&actor, &first.write).is_none());
+        let ban = replace(&("ban/eve".into(), None), &Ban::bar([], WallTime(0)));
+        assert!(!bars(&abort.write(&actor, &[ban]).unwrap()));
+    }
+}

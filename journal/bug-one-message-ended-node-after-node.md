@@ -1,0 +1,24 @@
+# One message ended node after node
+
+**How it showed.** An effect that overflowed its stack, or a handler that segfaulted or called `exit`, ended 12 to 20 processes in 25 s.
+The effect or timer was saved, so each new owner ran it again. Status named nobody.
+
+**The cause.** `workers/aborts.rs` caught only SIGABRT, and only in turns. Core had no way to hold an effect back.
+
+**The fix.** All fatal signals are caught, and `exit` through `atexit`. The handler that was there before runs first, so Rust still names a
+stack overflow, and a library that deals with its own faults still can. The effects' threads are on the watchdog's roster, and note
+each poll (`workers/effects.rs`). An effect is quarantined as `(effect NAME)`; the host drops its start, and has the actor send its effects again
+when that is lifted. `reset` and `delete` leave such a quarantine, since the effect outlives them.
+Each abort is also recorded under `abort/ADDRESS`. Three within ten minutes close that code for the whole kind (`api/aborts.rs`), or else
+a player could go on to the next actor.
+
+**The tests.** In `attacks/crashes.rs`: `a_message_or_timer_that_segfaults_or_exits_costs_one_restart`,
+`an_effect_that_overflows_its_stack_is_held_back_until_its_quarantine_is_lifted` and `an_effect_that_has_ended_three_nodes_is_held_back_at_every_actor`.
+All failed before the fix.
+
+**What is left.** A kill for memory, and a crash on a thread that the game has started itself, leave no trace of their cause.
+For a task that an effect has spawned, the effect that ran last is blamed, which may be the wrong one.
+Aborts in loads, saves and replays close nothing, since that would halt every actor of the kind.
+
+**What it costs.** Two locks for each poll of an effect. A closed handler is lost to honest users until an operator acts.
+A lift starts the actor's other unfinished effects again too, with their keys. The directory has a new sort of key.

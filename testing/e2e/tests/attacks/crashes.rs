@@ -1,0 +1,127 @@
+//! The game's code ends its process on some input, and players have found out.
+
+use anyhow::{Result, ensure};
+use decant_e2e::troublemaker::{Add, Detour, Peril, Read, Risk, RiskBy};
+use decant_harness::{check, cluster::Cluster, eventually, raw::RawClient, stage::Stage};
+use decant_wire::Code;
+
+use crate::{
+    command::{Exits, decant, has},
+    siege::TARGET,
+    support::{is_refused, log_in, plan},
+};
+
+/// Actors stay where they are put, so that no crash hits the players' gateway.
+fn start() -> Result<Stage> {
+    Stage::start(plan(&["protocol.rebalance=false"]))
+}
+
+fn restarts(cluster: &Cluster) -> usize {
+    let count = |node: &String| cluster.log(node).matches("restarting, because").count();
+    cluster.running().iter().map(count).sum()
+}
+
+/// A player, and the name of its actor, which is on [`TARGET`] and no other player's.
+fn player(cluster: &Cluster, subject: &str, number: usize) -> Result<(RawClient, String)> {
+    let actor = format!("counter/{number}");
+    let mut client = log_in(cluster, "n1", &cluster.token(subject, &["*"], false))?;
+    client.join(&actor)?;
+    eventually(|| cluster.move_actor(&actor.parse()?, TARGET, Default::default()))?;
+    Ok((client, actor))
+}
+
+/// Waits until the cluster is whole again after this many restarts, and checks that no process ended.
+fn settles_after(cluster: &Cluster, count: usize) -> Result<()> {
+    eventually(|| check!(restarts(cluster) >= count, "no node has restarted"))?;
+    eventually(|| check!(cluster.statuses().iter().filter(|it| it.ready).count() == 4, "down"))?;
+    cluster.wait_settled()?;
+    cluster.check_processes()?;
+    check!(restarts(cluster) == count, "nodes restarted {} times", restarts(cluster))
+}
+
+fn is_named(cluster: &Cluster, words: &str) -> Result<()> {
+    eventually(|| has(&cluster.problems()?.join("\n"), words))
+}
+
+#[test]
+fn a_message_or_timer_that_segfaults_or_exits_costs_one_restart() -> Result<()> {
+    let cluster = start()?;
+    let (mut eve, _) = player(&cluster, "eve", 0)?;
+    is_refused(eve.call(&Risk(Peril::Exit)), Code::Halted, "quarantined")?;
+    settles_after(&cluster, 1)?;
+
+    let (mut eve, actor) = player(&cluster, "eve", 1)?;
+    eve.call(&RiskBy((Detour::Timer, Peril::Segfault)))?;
+    settles_after(&cluster, 2)?;
+    is_named(&cluster, &format!("quarantined {actor}: \"risk\""))?;
+    check!(eve.call(&Add(None))? == 1, "its other messages still run")
+}
+
+#[test]
+fn an_effect_that_overflows_its_stack_is_held_back_until_its_quarantine_is_lifted() -> Result<()> {
+    let cluster = start()?;
+    let (mut eve, actor) = player(&cluster, "eve", 0)?;
+    eve.call(&RiskBy((Detour::Effect, Peril::Overflow)))?;
+    settles_after(&cluster, 1)?;
+    is_named(&cluster, &format!("quarantined {actor}: \"(effect venture)\""))?;
+
+    // A deleted actor's effects still run, so their quarantine must stay.
+    decant(&cluster, &format!("actor delete {actor}")).exits_with(0)?;
+    eventually(|| cluster.move_actor(&actor.parse()?, TARGET, Default::default()))?;
+    has(&decant(&cluster, "quarantine").exits_with(0)?, &actor)?;
+    settles_after(&cluster, 1)?;
+
+    // The effect is as bad as before, which shows that it wasn't dropped.
+    decant(&cluster, &format!("quarantine lift {actor}")).exits_with(0)?;
+    settles_after(&cluster, 2)
+}
+
+#[test]
+fn an_effect_that_has_ended_three_nodes_is_held_back_at_every_actor() -> Result<()> {
+    let cluster = start()?;
+    let ways = [
+        (Detour::Effect, Peril::Segfault),
+        (Detour::Effect, Peril::Exit),
+        (Detour::TaskOfEffect, Peril::Overflow),
+    ];
+    let mut last = String::new();
+    for (number, way) in ways.into_iter().enumerate() {
+        let (mut eve, actor) = player(&cluster, "eve", number)?;
+        eve.call(&RiskBy(way))?;
+        settles_after(&cluster, number + 1)?;
+        last = actor;
+    }
+    is_named(&cluster, "quarantined \"(effect venture)\" at every counter")?;
+    let (mut ada, _) = player(&cluster, "ada", 3)?;
+    ada.call(&RiskBy((Detour::Effect, Peril::None)))?;
+    settles_after(&cluster, 3)?;
+    ensure!(ada.call(&Read(None))? == 0, "the effect ran");
+
+    eventually(|| cluster.move_actor(&last.parse()?, "n3", Default::default()))?;
+    decant(&cluster, &format!("quarantine lift {last}")).exits_with(0)?;
+    eventually(|| check!(ada.call(&Read(None))? == 1, "the effect was lost"))
+}
+
+#[test]
+fn a_player_whose_message_overflows_the_stack_is_barred_and_three_close_the_handler() -> Result<()>
+{
+    let cluster = start()?;
+    let (mut eve, actor) = player(&cluster, "eve", 0)?;
+    is_refused(eve.call(&Risk(Peril::Overflow)), Code::Halted, "quarantined")?;
+    settles_after(&cluster, 1)?;
+    is_refused(player(&cluster, "eve", 1)?.0.call(&Risk(Peril::Overflow)), Code::Halted, "barred")?;
+    let mut ada = log_in(&cluster, "n1", &cluster.token("ada", &["*"], false))?;
+    ada.join(&actor)?;
+    ensure!(ada.call(&Risk(Peril::None))? == 1, "an honest player keeps the handler");
+
+    for number in 2..=3 {
+        let (mut eve, _) = player(&cluster, &format!("eve-{number}"), number)?;
+        is_refused(eve.call(&Risk(Peril::Overflow)), Code::Halted, "quarantined")?;
+        settles_after(&cluster, number)?;
+    }
+    let (mut eve, _) = player(&cluster, "eve-4", 4)?;
+    is_refused(eve.call(&Risk(Peril::Overflow)), Code::Halted, "every counter")?;
+    settles_after(&cluster, 3)?;
+    decant(&cluster, &format!("quarantine lift {actor}")).exits_with(0)?;
+    eventually(|| Ok(ada.call(&Risk(Peril::None)).map(drop)?))
+}
