@@ -24,7 +24,8 @@ pub struct Game {
 impl Game {
     /// A game with no actors yet.
     ///
-    /// Raise `version` with each release that changes a state or what a handler does. If a release
+    /// Raise `version` with each release that changes a state or drops a kind. Builds are told apart
+    /// without it, so no changed handler ever replays an older turn. If a release
     /// raises a kind's [`VERSION`](Actor::VERSION) or adds a kind, then going back from it stops the
     /// actors of that kind that it has saved, until it returns.
     pub fn new(version: u32) -> Self {
@@ -146,7 +147,8 @@ impl Game {
 impl From<Game> for App {
     fn from(game: Game) -> Self {
         let (schema, Game { version, kinds, effects }) = (game.schema(), game);
-        Self { game: Arc::new(kinds), version, schema, effects: Arc::new(effects) }
+        let types = kinds.0.values().map(|kind| kind.type_name()).collect();
+        Self { game: Arc::new(kinds), version, types, schema, effects: Arc::new(effects) }
     }
 }
 

@@ -19,6 +19,7 @@ pub(crate) trait Kind: Send + Sync {
     fn is_real_time(&self) -> bool;
     fn watches_presence(&self) -> bool;
     fn version(&self) -> u32;
+    fn type_name(&self) -> &'static str;
     fn describe(&self, schema: &mut Schema);
 
     /// The same kind, with a change to how it reads.
@@ -41,6 +42,10 @@ impl<A: Actor> Kind for Inbox<A> {
 
     fn version(&self) -> u32 {
         A::VERSION
+    }
+
+    fn type_name(&self) -> &'static str {
+        std::any::type_name::<A>()
     }
 
     fn describe(&self, schema: &mut Schema) {

@@ -343,6 +343,7 @@ fn identity(id: NodeId, app: &App) -> Identity {
         client_url: String::new(),
         max_actors: u32::MAX.into(),
         game_version: app.version,
+        build: app.build(0),
         kinds: app.schema.kinds(),
         cores: config().workers,
         canary_millionths: None,

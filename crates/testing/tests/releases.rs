@@ -1,4 +1,4 @@
-//! What a release may drop of the messages that another build wrote.
+//! No release drops or changes, unasked, what another build has acknowledged.
 
 use std::time::Duration;
 
@@ -90,4 +90,31 @@ fn a_timer_runs_without_a_field_that_is_retired() {
 #[should_panic(expected = "before retiring `gems`")]
 fn a_field_cannot_be_retired_from_a_type_that_nobody_reads() {
     let _ = Game::new(3).retired::<Plain>("gems");
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Score<const WORTH: u32>(u32);
+
+impl<const WORTH: u32> Actor for Score<WORTH> {
+    const KIND: &str = "score";
+    const REPLAY: bool = true;
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.public::<Promise>();
+    }
+}
+
+impl<const WORTH: u32> Handle<Promise> for Score<WORTH> {
+    fn handle(&mut self, _: Promise, _: &mut Context<Self>) {
+        self.0 += WORTH;
+    }
+}
+
+#[test]
+fn a_changed_handler_replays_no_turn_though_the_version_was_not_raised() {
+    let mut world = World::new(Game::new(1).actor::<Score<1>>());
+    let ann = world.join(&Score::<1>::at(1), "ann").unwrap();
+    (0..5).for_each(|_| world.ask(&ann, Promise).unwrap());
+    world.move_to(Game::new(1).actor::<Score<2>>()).unwrap();
+    assert_eq!(world.state(&Score::<2>::at(1)).unwrap().0, 5);
 }

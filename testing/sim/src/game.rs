@@ -183,7 +183,7 @@ impl Witness {
 
 impl Game for Witness {
     fn replays(&self, address: &Address) -> bool {
-        is_deterministic(address) && !self.is_real_time(address)
+        is_deterministic(address) && !self.is_real_time(address) && !self.history().replay_is_off
     }
 
     fn is_real_time(&self, address: &Address) -> bool {

@@ -59,6 +59,8 @@ pub struct Plan {
     pub long_timers: bool,
     /// Whether the storm begins before the cluster is founded.
     pub early: bool,
+    /// Whether a release leaves the game's version as it was.
+    pub keeps_version: bool,
 }
 
 pub(crate) fn pick<T: Copy>(rng: &mut Rng, options: &[T]) -> T {
@@ -118,6 +120,7 @@ impl Plan {
             flawed: false,
             long_timers: false,
             early: false,
+            keeps_version: seed % 2 == 1,
             turn_time: None,
         };
         plan.early = !plan.is_gentle() && rng.u8(..8) == 0;

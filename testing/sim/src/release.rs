@@ -4,7 +4,7 @@
 use decant_core::api::actors::ActorName;
 use decant_core::api::errors::Halt;
 use decant_core::api::operator::Command;
-use decant_core::ids::NodeId;
+use decant_core::ids::{BuildId, NodeId};
 
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, ensure};
@@ -13,12 +13,13 @@ use crate::world::{Death, Happening, Host, Process, World};
 
 /// Whether a problem in a status names an actor that waits for the old build or the new one.
 pub(crate) fn names_a_wait(problem: &str) -> bool {
-    let mut waits = (0..=2).flat_map(|it| [Halt::WaitsForVersion(it), Halt::WaitsForReader(it)]);
+    let builds = [(1, 1), (1, 2), (2, 2)].map(|it| Halt::WaitsForBuild(it.0, BuildId(it.1)));
+    let mut waits = (0..=2).map(Halt::WaitsForReader).chain(builds);
     waits.any(|why| problem.contains(&why.to_string()))
 }
 
 fn names_a_wait_for_the_old_game(problem: &str) -> bool {
-    problem.contains(&Halt::WaitsForVersion(1).to_string())
+    problem.contains(&Halt::WaitsForBuild(1, BuildId(1)).to_string())
 }
 
 impl World {
@@ -51,10 +52,10 @@ impl World {
     ) -> Verdict {
         let operator = &self.operator;
         let (what, upgraded, was_left) = match why {
-            Halt::WaitsForVersion(1) => {
+            Halt::WaitsForBuild(_, BuildId(1)) => {
                 ("actors that waited for a version", false, operator.left_turns)
             }
-            Halt::WaitsForVersion(_) => {
+            Halt::WaitsForBuild(..) => {
                 ("actors that waited for a version", true, operator.left_new_turns)
             }
             _ => {

@@ -45,6 +45,7 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
         encode: false,
         heavy: false,
         early: false,
+        keeps_version: false,
         flawed: false,
         long_timers: false,
         real_time: Default::default(),

@@ -30,7 +30,7 @@ pub(crate) fn inspect(
     (snapshot, entries): &(Snapshot, Rope),
 ) -> Result<(Address, ActorContents), DataError> {
     let (runner, entries) = (&mut GameRunner { setup, worker }, entries.joined());
-    let mut copy = Actor::restore(runner, snapshot, &entries, Replay::OwnVersion)?;
+    let mut copy = Actor::restore(runner, snapshot, &entries, Replay::OwnBuild)?;
     let (address, mut caveat) = (copy.address().clone(), None);
     if matches!(copy.halt(), Some(Halt::Unreadable(_) | Halt::Broken(_))) {
         copy = Actor::restore(runner, snapshot, &entries, Replay::Unchecked)?;

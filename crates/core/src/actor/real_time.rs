@@ -20,7 +20,7 @@ use super::run::Run;
 use super::runtime_state::RuntimeState;
 use super::state::GameRunner;
 use super::turn::Entry;
-use super::{Actor, Replay, Report, delta};
+use super::{Actor, Replay, Report};
 use crate::api::errors::{DataError, Halt};
 use crate::encoding::{Rope, encode_into, take};
 use crate::ids::SessionId;
@@ -109,11 +109,7 @@ impl Actor {
         if self.state.is_ahead {
             let state = self.state.bytes(runner, &self.runtime.address);
             let state = state.map_err(|why| Halt::Broken(why.reason))?;
-            encode_into(
-                &mut report.entries,
-                &Entry::State(&delta::between(&self.state.saved, &state)),
-            );
-            self.state.set_saved(state);
+            encode_into(&mut report.entries, &Entry::State(&self.change_to(state)));
             report.restore_time += self.state.save_time;
         }
         for id in owed {
@@ -175,14 +171,14 @@ impl Actor {
         runner: &mut GameRunner,
         (snapshot, entries): &(Snapshot, Rope),
     ) -> Result<(), Halt> {
-        let mut copy = Self::restore(runner, snapshot, &entries.joined(), Replay::OwnVersion)?;
+        let mut copy = Self::restore(runner, snapshot, &entries.joined(), Replay::OwnBuild)?;
         copy.replay_unsaved(runner, self.unsaved().expect("it runs ahead"))?;
         self.state = copy.state;
         Ok(())
     }
 
     fn replay_unsaved(&mut self, runner: &mut GameRunner, entries: &[u8]) -> Result<(), Halt> {
-        self.follow(runner, entries, Replay::OwnVersion)?;
+        self.follow(runner, entries, Replay::OwnBuild)?;
         let why = "a turn had to be undone, and the turns before it gave other outputs when they ran again";
         self.halt().map_or(Ok(()), |_| Err(Halt::Broken(why.into())))
     }

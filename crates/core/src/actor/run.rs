@@ -127,9 +127,19 @@ impl Actor {
             run.runner.worker.blame(name, the_same(calls.map(Call::player)).flatten());
         }
         let saved = self.state.bytes(run.runner, &self.runtime.address)?;
-        let change = (saved != self.state.saved).then(|| delta::between(&self.state.saved, &saved));
-        self.state.set_saved(if change.is_some() { saved } else { self.state.saved.clone() });
-        Ok(change)
+        if saved == self.state.saved && !self.runtime.has_turns_to_replay {
+            self.state.set_saved(self.state.saved.clone());
+            return Ok(None);
+        }
+        Ok(Some(self.change_to(saved)))
+    }
+
+    /// Takes `state` as the saved one, and returns the delta that the log must get for that.
+    pub(super) fn change_to(&mut self, state: Bytes) -> Vec<u8> {
+        let is_base_unsure = std::mem::take(&mut self.runtime.has_turns_to_replay);
+        let change = delta::between(if is_base_unsure { &[] } else { &self.state.saved }, &state);
+        self.state.set_saved(state);
+        change
     }
 
     /// Runs the handler of an input, if it has one. Returns nothing if the state can't be loaded,
@@ -163,6 +173,7 @@ impl Actor {
         }
         let setting = Setting {
             game_version: setup.game_version,
+            build: setup.build,
             node: setup.node.clone(),
             generation: run.generation,
             backlogged: runtime.letters.backlogged(run.room_for_letters),

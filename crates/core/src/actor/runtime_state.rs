@@ -65,6 +65,9 @@ pub(crate) struct RuntimeState {
     pub(super) is_interrupted: bool,
     /// Whether its clients may have seen turns that the log lacks. See [`real_time`](super::real_time).
     pub(super) runs_ahead: bool,
+    /// Whether a turn was logged for a replay since the state was last logged. The log, the image
+    /// and the actor may then each have another saved state, since snapshots aren't logged.
+    pub(super) has_turns_to_replay: bool,
     /// Whether the actor has ended since its image's snapshot.
     #[serde(skip)]
     pub(super) holds_ended_state: bool,
@@ -111,6 +114,7 @@ impl RuntimeState {
             effects: BTreeMap::new(),
             is_interrupted: false,
             runs_ahead: false,
+            has_turns_to_replay: false,
             holds_ended_state: false,
             deferred: BTreeMap::new(),
             parking: Parking::default(),
@@ -160,7 +164,9 @@ impl RuntimeState {
     /// Applies a turn: first it consumes the input, then it applies the outputs, and then it
     /// answers the sender.
     pub(super) fn apply(&mut self, turn: TurnRecord, sink: &mut Sink) {
-        let TurnRecord { time, seed, input, result, .. } = turn;
+        let TurnRecord { time, seed, input, result, replay } = turn;
+        // The turns of an actor that runs ahead reach the log as saved ones.
+        self.has_turns_to_replay |= replay.is_some() && !self.runs_ahead;
         self.time = self.time.max(time);
         sink.random.seed(!seed);
         let TurnResult { handled, answer, mut outputs } = match result {

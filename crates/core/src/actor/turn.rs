@@ -12,7 +12,7 @@ use super::session::Holder;
 use crate::api::game::{Call, Client, Output, Sender};
 use crate::api::trust::KeyName;
 use crate::encoding::take;
-use crate::ids::{ActorId, EffectId, Generation, ParkedId, SessionId, TimerId};
+use crate::ids::{ActorId, BuildId, EffectId, Generation, ParkedId, SessionId, TimerId};
 use crate::mail::{Bearer, Content, Letter};
 use crate::time::WallTime;
 
@@ -108,6 +108,7 @@ pub(crate) struct TurnRecord {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Setting {
     pub(super) game_version: u32,
+    pub(super) build: BuildId,
     pub(super) node: Arc<str>,
     pub(super) generation: Generation,
     pub(super) backlogged: Vec<Address>,

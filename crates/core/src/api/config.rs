@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::access::AccessLimits;
 use super::door::DoorPool;
 use super::tuning::Tuning;
-use crate::ids::{AddressKey, DiskId, NodeId};
+use crate::ids::{AddressKey, BuildId, DiskId, NodeId};
 
 /// What the other nodes know about this one.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,8 +29,11 @@ pub struct Identity {
     pub client_url: String,
     /// The most actors that it takes from others.
     pub max_actors: u64,
-    /// The version of the game. Only the same version replays a turn.
+    /// The version of the game.
     pub game_version: u32,
+    /// Only the same build replays a turn.
+    #[serde(default)]
+    pub build: BuildId,
     /// The game's kinds of actor, each with the version of its state.
     #[serde(default)]
     pub kinds: BTreeMap<String, u32>,
@@ -65,7 +68,7 @@ impl Identity {
 
     /// Whether the two nodes can run the same actors.
     pub fn is_alike(&self, other: &Self) -> bool {
-        self.game_version == other.game_version && self.kinds == other.kinds
+        self.build == other.build && self.kinds == other.kinds
     }
 
     /// If the node is a canary, the part of all actors that it is given, from 0 to 1.
@@ -107,6 +110,7 @@ impl Identity {
             client_url: String::new(),
             max_actors: 0,
             game_version: 1,
+            build: BuildId(1),
             kinds: BTreeMap::new(),
             cores: 2,
             canary_millionths: None,

@@ -76,7 +76,7 @@ impl Host {
             actor: slot.actor.take(),
             image: None,
             followed: std::mem::take(&mut slot.followed),
-            replay: Replay::OwnVersion,
+            replay: Replay::OwnBuild,
             mail: Vec::new(),
             room_for_letters,
             lease: shard.map(|shard| (shard.record().generation, deadline)),

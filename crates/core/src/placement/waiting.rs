@@ -52,7 +52,7 @@ fn other_builds(cx: &Context) -> Vec<&Identity> {
 
 fn can_run(node: &Identity, stopped: &Stopped) -> bool {
     match (&stopped.why, &stopped.address) {
-        (Halt::WaitsForVersion(version), _) => node.game_version == *version,
+        (Halt::WaitsForBuild(_, build), _) => node.build == *build,
         (Halt::WaitsForReader(version), Some(address)) => {
             node.kinds.get(address.kind()) >= Some(version)
         }

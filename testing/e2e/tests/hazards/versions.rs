@@ -1,6 +1,6 @@
 //! Version 2 raises a price. What players paid under version 1 must stay as it was.
 
-use std::time::Duration;
+use std::{process::Command, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use decant::{Actor, Ref};
@@ -126,6 +126,28 @@ fn an_operator_can_accept_that_the_new_version_replays_the_turns_of_the_old() ->
     // A snapshot may hold some of the purchases. Each of the others is replayed once.
     let mut possible = (0..=PURCHASES).map(|replayed| PAID + replayed * (NEW_PRICE - OLD_PRICE));
     assert!(possible.any(|sum| sum == spent), "{PURCHASES} purchases can't cost {spent}");
+    await_no_problems(&stage)
+}
+
+/// The release has the same types and the same version, so only its program tells it apart.
+#[test]
+fn a_program_that_was_built_anew_replays_no_turn_of_the_old_one() -> Result<()> {
+    let stage = start(4)?;
+    let rebuilt = tempfile::tempdir()?;
+    let program = rebuilt.path().join("scenario-node");
+    // Another process writes it, since no program can be run while a child of this one has it open.
+    let copy = r#"cp "$0" "$1" && echo anew >> "$1""#;
+    ensure!(Command::new("sh").args(["-c", copy, NODE]).arg(&program).status()?.success());
+    let purse = actor_on::<Purse<true>>(&stage, "n4")?;
+    shop(&stage, &purse)?.ask(Use::KeepBusy)?;
+
+    let nodes = stage.running();
+    nodes.iter().try_for_each(|node| stage.kill(node))?;
+    nodes.iter().try_for_each(|node| stage.restart_with(node, &program, &["hazards-1"]))?;
+    eventually(|| status_names(&stage, &purse))?;
+
+    decant(&stage, "actor accept-replay --version 1").exits_with(0)?;
+    assert_eq!(eventually(|| stage.backend(&purse)?.ask(Spent))?, PAID);
     await_no_problems(&stage)
 }
 

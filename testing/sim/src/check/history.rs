@@ -114,6 +114,8 @@ pub(crate) struct History {
     pub(crate) call_time: Micros,
     /// The nodes that an operator has told to replay an older version's turns.
     pub(crate) may_replay_others: BTreeSet<NodeId>,
+    /// Whether `REPLAY` has been taken off every kind.
+    pub(crate) replay_is_off: bool,
     /// In a cluster that was founded from a backup, only this is noted: each actor's last turn
     /// before it.
     pub(crate) restored_from: Option<BTreeMap<Address, Option<TurnId>>>,

@@ -11,6 +11,7 @@ use decant_core::api::errors::{BackupError, DataError, Halt};
 use decant_core::api::operator::{Command, Notice, Reply, Ticket};
 use decant_core::api::warning::Warning;
 use decant_core::driver::{Action, Event, RestartReason};
+use decant_core::ids::BuildId;
 use decant_core::ids::NodeId;
 use decant_core::time::{Instant, Now, WallTime};
 
@@ -125,7 +126,8 @@ impl World {
             admin_address: name(host),
             client_url: name(host),
             max_actors: 1_000_000,
-            game_version: version,
+            game_version: if self.plan.keeps_version { 1 } else { version },
+            build: BuildId(version.into()),
             kinds: [(CHANGED_KIND.into(), version), ("match".into(), 1)].into(),
             cores: self.plan.config.workers,
             canary_millionths: self.machines[host].canary_millionths,

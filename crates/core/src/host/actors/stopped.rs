@@ -28,8 +28,8 @@ impl Stopped {
     pub(crate) fn advise(&self, id: ActorId) -> String {
         let name = self.name(id);
         let advice = match self.why {
-            Halt::WaitsForVersion(version) => format!(
-                "start a node of that version with `canary_share = 0`, or run `decant actor accept-replay --version {version}`"
+            Halt::WaitsForBuild(version, _) => format!(
+                "start a node of that build with `canary_share = 0`, or run `decant actor accept-replay --version {version}`"
             ),
             Halt::WaitsForReader(_) => {
                 "start a node of such a build, and it goes on by itself".into()

@@ -94,7 +94,7 @@ impl Arrival {
     ) -> Option<Warning> {
         let mut unfit = actors.stopped_in(self.range).filter(|(id, it)| {
             let is_unfit = match it.why {
-                Halt::WaitsForVersion(_) => false,
+                Halt::WaitsForBuild(..) => false,
                 // A source of this version can't run it either, though it may not have noticed yet.
                 Halt::WaitsForReader(_) => self.rebuild.checks_states,
                 Halt::Unreadable(_) | Halt::Broken(_) => true,

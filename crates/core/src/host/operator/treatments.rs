@@ -64,7 +64,8 @@ impl Host {
 
     /// Restores the actors that wait for `version` with this node's version of the game.
     pub(crate) fn accept_replay(&mut self, cx: &Context, ticket: Ticket, version: u32) {
-        let waiting = self.stopped().filter(|(_, it)| it.why == Halt::WaitsForVersion(version));
+        let waits = |why: &Halt| matches!(why, Halt::WaitsForBuild(it, _) if *it == version);
+        let waiting = self.stopped().filter(|(_, it)| waits(&it.why));
         let waiting = waiting.map(|(id, _)| id).collect();
         self.begin_treatment(cx, ticket, Remedy::AcceptReplay, waiting);
     }
