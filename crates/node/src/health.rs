@@ -24,6 +24,8 @@ const RUNS_FILE: &str = "runs.json";
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Runs {
     last: Option<NodeId>,
+    /// The [`place_of`] the folder as that run found it.
+    place: Option<String>,
     /// Whether that run has not come to a planned end.
     unfinished: bool,
     /// When runs began after one that had ended badly.
@@ -38,7 +40,8 @@ impl Runs {
 
 #[derive(Clone)]
 pub(crate) struct Health {
-    /// The run that used the data folder before this one.
+    /// The run that used this very data folder before, and so has ended. That of a folder which may
+    /// be a copy doesn't count, since it may still be running on the original.
     pub(crate) last_run: Option<NodeId>,
     /// Whether that run left replicas of logs on the disk.
     pub(crate) began_with_replicas: bool,
@@ -58,10 +61,13 @@ impl Health {
         let before = fs::read(&runs_path).ok().and_then(|text| serde_json::from_slice(&text).ok());
         let before: Runs = before.unwrap_or_default();
         let restarts = before.recent_restarts().chain(before.unfinished.then(SystemTime::now));
-        let runs = Runs { last: Some(me), unfinished: true, restarts: restarts.collect() };
+        let place = place_of(data_dir);
+        let is_original =
+            process::last_restart().is_some() || (place.is_some() && place == before.place);
+        let runs = Runs { last: Some(me), place, unfinished: true, restarts: restarts.collect() };
         let (namesake, blocked_stop, failing_effects) = Default::default();
         let health = Self {
-            last_run: before.last,
+            last_run: before.last.filter(|_| is_original),
             began_with_replicas: !inventory.segments.is_empty() || inventory.damaged,
             runs,
             runs_path,
@@ -135,6 +141,22 @@ impl Health {
     fn save(&self, runs: &Runs) {
         let _ = serde_json::to_vec(runs).map(|text| fs::write(&self.runs_path, text));
     }
+}
+
+/// Tells a folder from its copies, until the machine boots again. A copy of a whole disk has the
+/// same inode under another kernel, and a container's copy has the same kernel.
+#[cfg(linux)]
+fn place_of(folder: &Path) -> Option<String> {
+    use std::os::unix::fs::MetadataExt;
+
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    let folder = fs::metadata(folder).ok()?;
+    Some(format!("{} {} {}", boot.trim(), folder.dev(), folder.ino()))
+}
+
+#[cfg(not(linux))]
+fn place_of(_: &Path) -> Option<String> {
+    None
 }
 
 fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {

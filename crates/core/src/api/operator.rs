@@ -29,6 +29,8 @@ pub enum Command {
     Cluster,
     /// Replies with the [`Location`] of each actor, as far as this node knows it.
     Where(Vec<Address>),
+    /// Replies with [`Reply::LastAlive`], for a node that this one may be watching.
+    LastAlive(NodeId),
     /// Starts to drain this node, and replies at once. Follow it with `Status`. The drain has the
     /// default deadline, which waits while the directory is out.
     Drain,
@@ -101,6 +103,8 @@ pub enum Reply {
     Connections(ConnectionList),
     /// So many actors that waited run again.
     Resumed(u64),
+    /// How many milliseconds ago this node sent the last ping that the other has answered, if any.
+    LastAlive(Option<u64>),
 }
 
 /// Why a [`Command`] was not carried out.

@@ -30,6 +30,12 @@ impl Node {
             Command::Connections(filter) => {
                 return Ok(Some(Reply::Connections(self.gateway.list(&filter))));
             }
+            Command::LastAlive(node) => {
+                let age = self.liveness.last_alive(node).map(|at| cx.now.instant.since(at));
+                return Ok(Some(Reply::LastAlive(
+                    age.map(|it| it.as_micros().div_ceil(1000) as u64),
+                )));
+            }
             Command::Park(_) if !cx.config.hold_points => return Err(Refusal::HoldPointsOff),
             Command::Park(phase) => self.set_hold_point(Some(phase)),
             Command::Unpark => self.set_hold_point(None),

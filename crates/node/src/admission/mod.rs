@@ -88,7 +88,7 @@ impl Admission {
             return gate.inbox.post(Input::Failed(io::Error::other(error)));
         }
         gate.open();
-        members::answer_calls(directory, &me, &gate.roll_call, health).await;
+        members::answer_calls(directory, &me, (&gate.roll_call, &gate.inbox), health).await;
     }
 
     async fn check(&self, me: &Identity, schema: &Schema) -> Result<(), Error> {
