@@ -16,6 +16,8 @@ enum Fault {
     Skips(u64),
     FallsSilentAfter(u64),
     Repeats,
+    /// The first watch gives one transaction for every two that the store applies.
+    Lags,
 }
 
 /// Transaction `n` sets the key `n`. Only the test adds transactions.
@@ -23,11 +25,17 @@ enum Fault {
 struct Faulty {
     fault: Fault,
     count: Arc<Mutex<u64>>,
+    watches: Arc<Mutex<u32>>,
     /// The next read of all keys is of this count, however old.
     stale_read: Arc<Mutex<Option<u64>>>,
 }
 
 impl Faulty {
+    fn new(fault: Fault) -> Self {
+        let (count, watches, stale_read) = Default::default();
+        Self { fault, count, watches, stale_read }
+    }
+
     fn at(count: u64) -> Snapshot {
         let lineage = Lineage { cluster: 1, store: 0, ends: Vec::new(), closed: None };
         let head = Head { store: 0, count, lineage: Some(lineage.encode()) };
@@ -52,6 +60,7 @@ impl Store for Faulty {
     }
 
     async fn watch(&self, revision: u64) -> Result<Self::Watch, Error> {
+        *lock(&self.watches) += 1;
         Ok((self.clone(), revision))
     }
 }
@@ -61,6 +70,9 @@ impl Watch for (Faulty, u64) {
         let (store, sent) = self;
         while *sent == *lock(&store.count) || store.fault == Fault::FallsSilentAfter(*sent) {
             sleep(Duration::from_millis(1)).await;
+        }
+        if store.fault == Fault::Lags && *lock(&store.watches) == 1 {
+            sleep(Duration::from_millis(200)).await;
         }
         *sent += 1;
         let first = if store.fault == Fault::Repeats { 1 } else { *sent };
@@ -72,7 +84,7 @@ impl Watch for (Faulty, u64) {
 
 /// Adds five transactions, and returns after how many of them each event left the node.
 async fn follow_five(fault: Fault) -> Vec<usize> {
-    let store = Faulty { fault, count: Arc::default(), stale_read: Arc::default() };
+    let store = Faulty::new(fault);
     let (steps, seen) = std::sync::mpsc::channel();
     let mut keys = BTreeMap::new();
     let on_event = move |event| {
@@ -112,4 +124,17 @@ async fn a_watch_that_falls_silent_is_given_up() {
 #[tokio::test(start_paused = true)]
 async fn a_repeated_change_is_delivered_once() {
     assert_eq!(follow_five(Fault::Repeats).await, [0, 1, 2, 3, 4, 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_that_falls_ever_further_behind_is_given_up_though_it_is_never_silent() {
+    let store = Faulty::new(Fault::Lags);
+    let directory = Directory::on(store.clone(), None, |_| {});
+    for count in 1..=200 {
+        sleep(Duration::from_millis(100)).await;
+        let behind = count - 1 - directory.entries("").len() as u64;
+        assert!(behind < 15, "the node lacks {behind} transactions");
+        *lock(&store.count) = count;
+    }
+    assert_eq!(*lock(&store.watches), 2);
 }
