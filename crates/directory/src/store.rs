@@ -17,7 +17,13 @@ pub(crate) const LINEAGE_KEY: &str = "_lineage";
 pub(crate) trait Store: Send + Sync + 'static {
     type Watch: Watch;
 
-    /// A cheap read that succeeds only while the store has a quorum. It ends within a second.
+    /// What to add to the deadline of any call, because the store has lately been slow.
+    fn slowness(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// A cheap read that succeeds only while the store has a quorum. It ends within a second, and
+    /// the store's slowness.
     fn head(&self) -> impl Future<Output = Result<Head, Error>> + Send;
 
     /// Why the store refuses every write though it answers reads, if it says so. It ends within a

@@ -54,7 +54,7 @@ impl Failures {
 
 pub(super) async fn run<S: Store>(store: Arc<S>, shared: Arc<Shared>, txn: Txn, asker: Asker) {
     let started = Instant::now();
-    let outcome = match within(DEADLINE, commit(&*store, &shared, txn)).await {
+    let outcome = match within(DEADLINE + store.slowness(), commit(&*store, &shared, txn)).await {
         Ok(outcome) => {
             *lock(&shared.failures) = Failures::default();
             outcome

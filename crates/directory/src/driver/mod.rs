@@ -70,7 +70,7 @@ impl Directory {
         Self { txns, shared }
     }
 
-    /// Runs a transaction. Exactly one outcome follows, within 700 ms.
+    /// Runs a transaction. Exactly one outcome follows, within 700 ms unless etcd has been slow.
     pub fn submit(&self, id: TxnId, txn: Txn) {
         // This fails only once the runtime is gone, and then nobody waits for the outcome.
         let _ = self.txns.send((txn, Asker::Protocol(id)));

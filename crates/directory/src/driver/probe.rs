@@ -74,6 +74,7 @@ async fn probe<S: Store>(store: &S, shared: &Shared) -> Result<Option<Distrust>,
     loop {
         let mark = shared.memory().mark.clone();
         let head = store.head().await?;
+        let deadline = WRITE_DEADLINE + store.slowness();
         match (judge(mark.as_ref(), &head), mark) {
             (Ok(Some(lineage)), _) => {
                 trust(shared, lineage, head.count);
@@ -81,13 +82,14 @@ async fn probe<S: Store>(store: &S, shared: &Shared) -> Result<Option<Distrust>,
             }
             (Ok(None), _) => {
                 let first = Write::lineage(&head, Lineage::new(head.store).encode());
-                within(WRITE_DEADLINE, store.commit(&first)).await?;
+                within(deadline, store.commit(&first)).await?;
             }
             (
                 Err(distrust @ (Distrust::Empty | Distrust::WentBack { .. } | Distrust::OldEra)),
                 Some(mark),
             ) => {
-                if within(WRITE_DEADLINE, close(store, &head, mark, &distrust)).await? {
+                if within(deadline + store.slowness(), close(store, &head, mark, &distrust)).await?
+                {
                     return Ok(Some(distrust));
                 }
             }

@@ -20,6 +20,7 @@ use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 use super::{
     client::Client,
     messages::{Range, RangeResponse},
+    slowness::Slowness,
 };
 use crate::{Error, EtcdOptions, EtcdTls, store::within};
 
@@ -38,6 +39,7 @@ pub(super) struct Members {
     /// The member for the next watch. Nodes start at random, which spreads their watches.
     turn: AtomicUsize,
     search: Arc<Mutex<Search>>,
+    pub(super) slowness: Slowness,
 }
 
 #[derive(Default)]
@@ -117,7 +119,8 @@ impl Members {
         };
         let all: Vec<_> = options.endpoints.iter().map(member).collect::<Result<_, Error>>()?;
         let turn = fastrand::usize(..all.len()).into();
-        Ok(Self { all, preferred: Arc::default(), turn, search: Arc::default() })
+        let (preferred, search, slowness) = Default::default();
+        Ok(Self { all, preferred, turn, search, slowness })
     }
 
     pub(super) fn preferred(&self) -> Client {
@@ -130,7 +133,8 @@ impl Members {
 
     /// A linearizable read from whichever member gives it, which is then preferred.
     pub(super) async fn read_anywhere(&self, range: Range) -> Result<RangeResponse, Error> {
-        let deadline = Instant::now() + READ_DEADLINE;
+        let began = Instant::now();
+        let deadline = began + READ_DEADLINE + self.slowness.get();
         let ask = |index: usize| {
             let (member, range) = (self.all[index].clone(), range.clone());
             let get = async move |client: Client| client.range(range).await;
@@ -153,6 +157,7 @@ impl Members {
                     if index != first {
                         self.preferred.store(index, Relaxed);
                     }
+                    self.slowness.note_answer(began);
                     self.seek_leader(index, read.header.raft_term);
                     return Ok(read);
                 }
@@ -161,6 +166,11 @@ impl Members {
             }
             ended = reads.join_next().await;
             if ended.is_none() {
+                if Instant::now() >= deadline {
+                    // Nobody waits for this one. It only shows whether etcd answers at all.
+                    let (read, slowness) = (self.next().range(range), self.slowness.clone());
+                    tokio::spawn(async move { slowness.time(read).await });
+                }
                 return Err(failure);
             }
         }

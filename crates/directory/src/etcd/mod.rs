@@ -6,6 +6,7 @@
 mod client;
 mod members;
 mod messages;
+mod slowness;
 mod watch;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -105,6 +106,10 @@ impl Etcd {
 impl Store for Etcd {
     type Watch = watch::EtcdWatch;
 
+    fn slowness(&self) -> Duration {
+        self.members.slowness.get()
+    }
+
     async fn head(&self) -> Result<Head, Error> {
         // One range over both keys, because a reading transaction costs etcd 3.4 much more.
         let past_lineage = format!("{}\0", self.prefix.key(LINEAGE_KEY));
@@ -125,7 +130,8 @@ impl Store for Etcd {
     }
 
     async fn commit(&self, write: &Write) -> Result<Committed, Error> {
-        let answer = self.members.preferred().txn(self.txn(write)).await?;
+        let answer = self.members.preferred().txn(self.txn(write));
+        let answer = self.members.slowness.time(answer).await?;
         let mut pairs = Vec::new();
         collect_reads(answer.answers, &mut pairs);
         let Snapshot { head, mut entries, .. } = self.prefix.snapshot(answer.header, &pairs);

@@ -1,6 +1,6 @@
 //! What only etcd can get wrong: members, compaction, cluster ids and TLS.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, time::Duration};
 
 use decant_core::api::directory::Outcome;
 use decant_directory::{Backend, EtcdOptions, EtcdTls, recover};
@@ -61,6 +61,17 @@ async fn a_pause_of_every_member_is_an_outage() {
     etcd.members.iter().for_each(|member| member.signal("CONT"));
     node.swap(absent("shard"), is("shard", 1)).await;
     node.sees(is("shard", 1)).await;
+}
+
+#[tokio::test]
+async fn an_etcd_that_takes_a_second_for_every_answer_is_waited_for() {
+    let etcd = Etcd::start().await;
+    let relay = Relay::to(etcd.members[etcd.leader().await].client).await;
+    let mut node = Node::join(Backend::Etcd(options([relay.address])), None).await;
+    relay.set_delay(Duration::from_secs(1));
+    node.swap(absent("shard"), is("shard", 1)).await;
+    node.sees(is("shard", 1)).await;
+    node.until("it counts as reachable", |node| node.reachable).await;
 }
 
 #[tokio::test]
