@@ -1,9 +1,11 @@
 //! Replicas that are slow, fail or lag, and have lost nothing. In each, n1 is the node that dies.
 
+use std::time::Duration;
+
 use decant_core::api::operator::Command;
 use decant_core::ids::NodeId;
 
-use super::stage::{A_ROUND, SAVED, Seat, tell};
+use super::stage::{A_ROUND, SAVED, Seat, tell, tell_with};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, Violation, ensure};
 use crate::game::Deed;
@@ -29,6 +31,19 @@ impl World {
         let gateway = (0..).find(|host| *host != 1 && !replicas.contains(host)).expect("five run");
         let seat = self.sit_at(gateway, SAVED)?;
         Ok(Writer { id, replicas: replicas.try_into().expect("a log has three replicas"), seat })
+    }
+
+    /// Empties these machines' disks, and starts them again. Returns the nodes that ran on them.
+    fn lose_disks(&mut self, hosts: &[Host]) -> Result<Vec<NodeId>, Violation> {
+        let dead = hosts.iter().filter_map(|host| self.node_on(*host)).collect();
+        self.operator.disk_lost = true;
+        for &host in hosts {
+            self.power_off(host)?;
+            self.machines[host].disk = Disk::empty(&mut self.rng);
+            self.machines[host].no_store_until = 0;
+            self.start(host);
+        }
+        Ok(dead)
     }
 
     fn all_problems(&mut self) -> Result<String, Violation> {
@@ -152,4 +167,35 @@ fn a_recovery_reads_the_restarted_writers_disk_if_another_is_rotten() {
         world.start(1);
         world.ask(seat, Deed::Nothing)
     });
+}
+
+/// The store has the turn that wrote the letter, and not the goodbye. No acknowledgement is logged,
+/// so the sender comes back with the letter unsent.
+#[test]
+fn a_late_salvage_repeats_no_letter_of_a_turn_that_was_not_lost() {
+    const RECEIVER: u32 = 3;
+    tell_with(
+        |plan| {
+            plan.config.session_timeout = Duration::from_secs(10);
+            plan.config.sleep_after = Duration::from_secs(1);
+        },
+        |world| {
+            let Writer { seat, replicas: [one, other], .. } = world.writer()?;
+            let safe = (0..).find(|host| ![1, one, other].contains(host)).expect("five run");
+            world.place(RECEIVER, safe)?;
+            world.sit_at(safe, RECEIVER)?;
+            world.ask(seat, Deed::Resize(50_000))?;
+            world.run_for(SECOND / 2)?;
+            world.ask(seat, Deed::Tell(RECEIVER, Deed::Nothing.into()))?;
+            world.stand_up(seat)?;
+            world.run_for(SECOND / 2)?;
+            world.machines[1].no_store_until = u64::MAX;
+            world.run_for(5 * SECOND / 2)?;
+            let dead = world.lose_disks(&[1, one, other])?;
+            world.run_for(25 * SECOND)?;
+
+            dead.into_iter().for_each(|dead| world.order_salvage(dead));
+            world.run_for(5 * SECOND)
+        },
+    );
 }
