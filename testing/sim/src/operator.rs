@@ -41,6 +41,8 @@ pub(crate) struct Operator {
     routes: BTreeMap<(Option<NodeId>, Address), Generation>,
     /// Whether a disk has lost synced data, which the promises allow one to do.
     pub(crate) disk_lost: bool,
+    /// In a story, whether it has accepted the loss of turns.
+    pub(crate) has_salvaged: bool,
     pub(crate) destroyed: Option<Host>,
     /// Whether any node has stopped that was meant to stay.
     pub(crate) restarted: bool,

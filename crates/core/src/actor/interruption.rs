@@ -56,11 +56,6 @@ impl RuntimeState {
 }
 
 impl Actor {
-    pub(super) fn interrupt(&mut self, run: &mut Run) {
-        encode_into(&mut run.report.entries, &Entry::Interrupted);
-        self.runtime.interrupt();
-    }
-
     /// Ends the interruption, if there is one, and has the old sessions leave before a new one
     /// joins.
     pub(super) fn resume(&mut self, run: &mut Run) {

@@ -34,10 +34,10 @@ pub(crate) fn tombstone(view: &View, name: &str) -> Entry {
     }
 }
 
-/// This key exists if a shard was returned to its source because the remains of this dead node's
-/// log lacked it. The dead node may have run that shard all the same.
-pub(crate) fn salvaged(node: NodeId) -> String {
-    format!("salvaged/{node}")
+/// The key of the shards that were handed back to this source, each with its new generation, because
+/// the remains of their target's log lacked them. The target may have run them all the same.
+pub(crate) fn interrupted(source: NodeId) -> String {
+    format!("interrupted/{source}")
 }
 
 /// The entry that gives `key` this value.

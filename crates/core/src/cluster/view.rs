@@ -17,7 +17,7 @@ use crate::api::directory::{ABORT, BAN, Entry, LIVE, QUARANTINE};
 use crate::api::door::DoorId;
 use crate::api::operator::{Health, Standing};
 use crate::api::work::Quarantine;
-use crate::ids::{ActorId, AddressKey, NodeId};
+use crate::ids::{ActorId, AddressKey, Generation, NodeId, Range};
 
 /// A node that the directory lists.
 #[derive(Debug)]
@@ -218,6 +218,11 @@ impl View {
 
     pub(crate) fn standing_record(&self, node: NodeId) -> Option<StandingRecord> {
         self.value(&format!("{}{node}", records::STANDING))
+    }
+
+    /// What [`records::interrupted`] has for this source.
+    pub(crate) fn interrupted(&self, source: NodeId) -> Vec<(Range, Generation)> {
+        self.value(&records::interrupted(source)).unwrap_or_default()
     }
 
     pub(crate) fn is_dead(&self, node: NodeId) -> bool {

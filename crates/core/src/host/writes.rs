@@ -134,7 +134,7 @@ impl Host {
     }
 
     /// Notes that entries were logged, and returns the image that they must be added to.
-    fn add_entries(&mut self, log: &mut Log, id: ActorId, entries: &[u8]) -> &mut Image {
+    pub(super) fn add_entries(&mut self, log: &mut Log, id: ActorId, entries: &[u8]) -> &mut Image {
         let slot = self.actors.get_mut(id).expect("only an actor that is awake has new entries");
         self.storage.before_entries(id, slot, entries);
         slot.last_batch = log.next_batch();

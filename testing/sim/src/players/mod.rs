@@ -292,6 +292,7 @@ impl World {
             Code::TooSlow => config.session_backlog_bytes.min(config.actor_backlog_bytes) < 1 << 20,
             Code::Halted => self.objects.was_damaged || self.plan.is_ruinous(),
             Code::Expired if tells_of_a_rewind(why) => self.players.all[number].session.is_none(),
+            Code::Expired if why.reason.contains("an earlier state") => self.operator.has_salvaged,
             Code::Expired => config.session_timeout.as_secs() < 60 && !self.plan.spares_nodes(),
             _ => false,
         };

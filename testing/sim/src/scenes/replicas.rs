@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use decant_core::api::operator::Command;
+use decant_core::api::operator::{Command, Phase};
 use decant_core::ids::NodeId;
+use decant_wire::Code;
 
 use super::stage::{A_ROUND, SAVED, Seat, tell, tell_with};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
@@ -198,4 +199,47 @@ fn a_late_salvage_repeats_no_letter_of_a_turn_that_was_not_lost() {
             world.run_for(5 * SECOND)
         },
     );
+}
+
+/// The target of a move loses its log, and a salvage hands the shard back. The source can't know
+/// whether the target had answered anybody, so its sessions must end, whenever it dies.
+#[test]
+fn a_shard_that_a_salvage_hands_back_is_interrupted_though_its_source_dies() {
+    for dies_after in [None, Some(0), Some(5 * MILLISECOND), Some(SECOND)] {
+        tell_with(
+            |plan| plan.nodes = 7,
+            |world| {
+                let Writer { seat, replicas: [one, other], .. } = world.writer()?;
+                world.stand_up(seat)?;
+                let mut safe = (0..7).filter(|host| ![1, one, other].contains(host));
+                let (source, gateway) =
+                    (safe.next().expect("seven run"), safe.next().expect("seven run"));
+                world.place(SAVED, source)?;
+                let seat = world.sit_at(gateway, SAVED)?;
+                world.run_for(SECOND)?;
+                world.machines[1].no_store_until = u64::MAX;
+                world.order(1, Command::Park(Phase::Claimed));
+                world.order_move(SAVED, 1)?;
+                world.run_for(SECOND / 2)?;
+                let dead = world.lose_disks(&[1, one, other])?;
+                world.run_for(10 * SECOND)?;
+
+                dead.into_iter().for_each(|dead| world.order_salvage(dead));
+                world.operator.has_salvaged = true;
+                let is_back = |world: &World| {
+                    world.directory.keys.keys().any(|it| it.starts_with("interrupted/"))
+                };
+                world.until("the handing back", is_back)?;
+                if let Some(delay) = dies_after {
+                    world.run_for(delay)?;
+                    world.power_off(source)?;
+                    world.start(source);
+                }
+                world.run_for(10 * SECOND)?;
+                let code = world.closing_code(seat);
+                ensure!(code == Some(Code::Expired), Progress, "the old session went on: {code:?}");
+                Ok(())
+            },
+        );
+    }
 }

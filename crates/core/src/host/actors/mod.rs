@@ -62,12 +62,6 @@ impl Actors {
         self.ids(range).map(|id| (id, &*self.by_id[&id]))
     }
 
-    pub(super) fn change_all(&mut self, range: Range, mut change: impl FnMut(&mut Slot)) {
-        for id in self.order.range(range.ids()) {
-            change(self.by_id.get_mut(id).expect("it is listed"));
-        }
-    }
-
     pub(super) fn blocked_by(&self, obstacle: Obstacle) -> impl Iterator<Item = ActorId> {
         let all = (obstacle, Range::ALL.first)..=(obstacle, Range::ALL.last);
         self.blocked.range(all).map(|(_, id)| *id)
