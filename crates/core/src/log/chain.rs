@@ -98,6 +98,10 @@ impl Chain {
             if !is_due || log_start == self.record.log_start || !frees_objects(log_start.batch) {
                 return;
             }
+        } else if !cx.view.reachable && !log.has_reached_all_replicas() {
+            // Only a draining replica can make this write, and then nobody would be left to replace
+            // a new one that this node doesn't reach.
+            return;
         } else if log_start.batch < first {
             let is_backfilled = old[0].number + 1 == newest.number;
             let is_overdue = cx.is_past(self.opened_at + cx.config.tuning.log.wait_for_checkpoint);
@@ -206,11 +210,15 @@ impl Chain {
         if let Some(choice) = choice
             && let [writer, others @ ..] = &choice.replicas[..]
             && writer.id == cx.me.id
-            && others.iter().all(|it| self.linked.contains(&it.id))
-            && self.replicas().iter().any(|it| it.id == replica)
+            && self.replicas().iter().any(|it| it.id == replica || choice::was_slow(cx, it.id))
             && self.pending.is_none()
         {
-            self.extend(cx, log, choice);
+            let is_unfit = |it: &NodeId| !self.linked.contains(it) || choice::was_slow(cx, *it);
+            let unfit: Vec<_> = others.iter().map(|it| it.id).filter(is_unfit).collect();
+            match unfit.is_empty() {
+                true => self.extend(cx, log, choice),
+                false => cx.send(replica, Traffic::Proxy(ProxyMessage::Avoid(unfit))),
+            }
         }
         if let Some((id, txn)) = self.pending.as_ref().and_then(|it| cx.writes.undecided(it.0)) {
             cx.send(replica, Traffic::Proxy(ProxyMessage::Run(id, txn)));

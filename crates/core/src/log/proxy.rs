@@ -6,7 +6,7 @@
 //! on everything that it relies on, and could be delayed anyway, so it is safe for any node to send
 //! it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::choice::{self};
 use crate::api::directory::{Outcome, Txn, TxnId};
@@ -26,6 +26,8 @@ pub(crate) struct Proxy {
     next_offer: Instant,
     /// For each writer, the id that it gave the write, and this node's handle for the same write.
     running: BTreeMap<NodeId, (TxnId, Write)>,
+    /// Each writer, with each node that it has said it can't use.
+    avoided: BTreeSet<(NodeId, NodeId)>,
 }
 
 impl Proxy {
@@ -35,14 +37,22 @@ impl Proxy {
         }
         self.next_offer = cx.after(cx.config.tuning.log.between_offers);
         let offer = |writer: &Member| {
-            let stays = |it: &Member| it.standing == Standing::Active;
-            let choice = choice::best(cx, writer.identity(), stays);
+            let fits = |it: &Member| {
+                it.standing == Standing::Active && !self.avoided.contains(&(writer.id(), it.id()))
+            };
+            let choice = choice::best(cx, writer.identity(), fits);
             (writer.id(), Some(choice).filter(|it| it.replicas.len() == cx.config.replicas))
         };
         let offers: BTreeMap<_, _> = cx.view.writers_kept_by(&cx.me.name).map(offer).collect();
+        // With too few left it tries them all again, since a cut may have healed.
+        self.avoided.retain(|(writer, _)| offers.get(writer).is_some_and(Option::is_some));
         for (writer, choice) in offers {
             cx.send(writer, Traffic::Proxy(ProxyMessage::Offer(choice)));
         }
+    }
+
+    pub(crate) fn avoid(&mut self, writer: NodeId, nodes: Vec<NodeId>) {
+        self.avoided.extend(nodes.into_iter().map(|node| (writer, node)));
     }
 
     pub(crate) fn run(&mut self, cx: &mut Context, writer: NodeId, id: TxnId, txn: Txn) {

@@ -103,6 +103,13 @@ impl Log {
         self.open.len() < BULK_BATCH_BYTES && self.has_room()
     }
 
+    /// Whether each other replica of the newest segment has stored something of it.
+    pub(super) fn has_reached_all_replicas(&self) -> bool {
+        self.segment.as_ref().is_some_and(|Segment { id, first, leader, replicas, .. }| {
+            replicas.iter().all(|&it| it == id.writer || leader.stored_by(it) >= *first)
+        })
+    }
+
     /// What it has written since its last checkpoint.
     pub(super) fn untrimmable_bytes(&self) -> u64 {
         self.bytes - self.bytes_before_checkpoint

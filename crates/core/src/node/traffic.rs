@@ -102,6 +102,7 @@ impl Node {
             Traffic::Proxy(ProxyMessage::Offer(choice)) => {
                 self.chain.take_offer(cx, log, from, choice)
             }
+            Traffic::Proxy(ProxyMessage::Avoid(nodes)) => self.proxy.avoid(from, nodes),
             Traffic::Proxy(ProxyMessage::Run(id, txn)) => self.proxy.run(cx, from, id, txn),
             Traffic::Proxy(ProxyMessage::Outcome(id, outcome)) => {
                 self.handle_directory(DirectoryEvent::Outcome(id, outcome));

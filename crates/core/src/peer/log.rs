@@ -75,6 +75,8 @@ pub(crate) enum ProxyMessage {
     /// A replica tells the writer that it is draining and can reach the directory, and proposes the
     /// next replicas.
     Offer(Option<Choice>),
+    /// The writer can't use these of the proposed replicas.
+    Avoid(Vec<NodeId>),
     /// A writer that can't reach the directory asks the replica to run this change to its chain.
     Run(TxnId, Txn),
     Outcome(TxnId, Outcome),

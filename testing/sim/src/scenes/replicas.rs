@@ -243,3 +243,33 @@ fn a_shard_that_a_salvage_hands_back_is_interrupted_though_its_source_dies() {
         );
     }
 }
+
+/// Each other machine in turn is the one that n1 doesn't reach, so in one run it is the first choice.
+#[test]
+fn a_writer_without_the_directory_has_three_replicas_once_a_drain_is_safe() {
+    for which in 0..2 {
+        tell_with(
+            |_| {},
+            |world| {
+                let Writer { id, replicas: [draining, staying], .. } = world.writer()?;
+                let mut others = (0..5).filter(|host| ![1, draining, staying].contains(host));
+                let unreached = others.nth(which).expect("five run");
+                world.cut_directory(1, u64::MAX);
+                world.cut(1, unreached, 3600 * SECOND);
+                world.run_for(2 * SECOND)?;
+                world.order_drain(draining, Command::Drain);
+                world.run_for(SECOND / 10)?;
+                world.until_safe(draining, 60 * SECOND)?;
+
+                world.run_for(SECOND / 2)?;
+                let keeps = |host: &Host| {
+                    let segments = world.machines[*host].disk.inventory().segments;
+                    *host != draining && segments.iter().any(|(segment, _)| segment.writer == id)
+                };
+                let keepers = Vec::from_iter((0..5).filter(keeps));
+                ensure!(keepers.len() >= 3, Progress, "only {keepers:?} keep the log of n1");
+                Ok(())
+            },
+        );
+    }
+}
