@@ -47,7 +47,7 @@ impl World {
         Ok(dead)
     }
 
-    fn all_problems(&mut self) -> Result<String, Violation> {
+    pub(super) fn all_problems(&mut self) -> Result<String, Violation> {
         self.ask_for_statuses()?;
         let problems = self.operator.statuses.values().flat_map(|it| it.problems.clone());
         Ok(Vec::from_iter(problems).join("; "))

@@ -22,3 +22,5 @@ pub(crate) const WAIT_FOR_SEALS: Duration = secs(3);
 pub(crate) const SEAL_PAUSE: Duration = secs(1);
 /// How many records are read between two looks at the clock.
 pub(crate) const RECORDS_PER_LOOK: usize = 256;
+/// A recovery that opens no shard for this long is named as a problem.
+pub(crate) const SLOW_RECOVERY: Duration = secs(10);
