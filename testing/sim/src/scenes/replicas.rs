@@ -273,3 +273,22 @@ fn a_writer_without_the_directory_has_three_replicas_once_a_drain_is_safe() {
         );
     }
 }
+
+#[test]
+fn a_roll_from_one_replica_to_three_settles_after_each_node() {
+    tell_with(
+        |plan| (plan.nodes, plan.config.replicas) = (4, 1),
+        |world| {
+            let seat = world.sit(SAVED)?;
+            world.plan.config.replicas = 3;
+            for host in 0..4 {
+                world.drain(host);
+                world.until("the drain's end", |world| world.machines[host].retired)?;
+                world.join_machine();
+                world.wait_until("the cluster doesn't settle", World::unrest)?;
+            }
+            world.lose_disks(&[1])?;
+            world.ask(seat, Deed::Nothing)
+        },
+    );
+}
