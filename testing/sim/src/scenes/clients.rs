@@ -16,20 +16,22 @@ fn little_credit(plan: &mut Plan) {
 
 #[test]
 fn neither_an_acknowledgement_nor_a_leave_overtakes_the_failure_of_a_tell() {
-    tell_with(little_credit, |world| {
-        let seat = world.sit(SAVED)?;
-        world.stop_reading(seat.player, true);
-        world.send_from(seat, Deed::Nothing)?;
-        world.say(seat.player, seat.channel, Deed::Panic, false);
-        world.stand_up(seat)?;
-        world.run_for(SECOND / 2)?;
-        world.stop_reading(seat.player, false);
+    for is_plain in [false, true] {
+        tell_with(little_credit, |world| {
+            let seat = if is_plain { world.sit_at(0, SAVED)? } else { world.sit(SAVED)? };
+            world.stop_reading(seat.player, true);
+            world.send_from(seat, Deed::Nothing)?;
+            world.say(seat.player, seat.channel, Deed::Panic, false);
+            world.stand_up(seat)?;
+            world.run_for(SECOND / 2)?;
+            world.stop_reading(seat.player, false);
 
-        world.until("the acknowledgement", |world| world.is_answered(seat))?;
-        let log = world.log_of(seat);
-        ensure!(log.failed.len() == 1, NothingLost, "{log} takes its tell for a success");
-        world.until("the close", |world| world.closing_code(seat) == Some(Code::Left))
-    });
+            world.until("the acknowledgement", |world| world.is_answered(seat))?;
+            let log = world.log_of(seat);
+            ensure!(log.failed.len() == 1, NothingLost, "{log} takes its tell for a success");
+            world.until("the close", |world| world.closing_code(seat) == Some(Code::Left))
+        });
+    }
 }
 
 #[test]
