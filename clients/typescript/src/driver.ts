@@ -2,6 +2,7 @@
 
 import { concat, decodeFrames, encodeFrame } from "./binary.js";
 import { MAX_FRAMES_PER_MESSAGE, MAX_MESSAGE_BYTES } from "./frames.js";
+import { Queue } from "./queue.js";
 import type { SessionEvent } from "./session/api.js";
 import type { Session } from "./session/session.js";
 
@@ -24,6 +25,13 @@ export class Driver {
   #timer: ReturnType<typeof setTimeout> | undefined;
   #wakeAt = Infinity;
   #flushing = false;
+  /** What the game has yet to hear. */
+  readonly #news = new Queue<News>();
+  /**
+   * Whether an ask was settled in this task. Its caller runs only after a chain of promises of any
+   * length, and no listener may hear of a later turn before that.
+   */
+  #hasAnswered = false;
 
   constructor(
     private readonly session: Session,
@@ -44,11 +52,14 @@ export class Driver {
   }
 
   #flush(): void {
-    for (const event of this.session.events.drain()) {
-      if (event.type === "dial") this.#dial(event.link, event.url);
-      else if (event.type === "hangup") this.#hangUp(event.link);
-      else this.report(event);
-    }
+    do {
+      for (const event of this.session.events.drain()) {
+        if (event.type === "dial") this.#dial(event.link, event.url);
+        else if (event.type === "hangup") this.#hangUp(event.link);
+        else this.#news.push(event);
+      }
+      this.#reportNews();
+    } while (this.session.events.length > 0);
     this.#flushing = false;
     const now = performance.now();
     this.#write(now);
@@ -58,6 +69,17 @@ export class Driver {
       clearTimeout(this.#timer);
       this.#wakeAt = deadline;
       if (deadline < Infinity) this.#timer = setTimeout(() => this.#wake(), deadline - now + 1);
+    }
+  }
+
+  #reportNews(): void {
+    for (let news; (news = this.#news.at(0));) {
+      if (this.#hasAnswered && news.type !== "acked") return;
+      this.#news.shift();
+      this.report(news);
+      if (news.type !== "delivered" || !("to" in news.delivery)) continue;
+      this.#hasAnswered = true;
+      inNextTask(() => this.drive(() => (this.#hasAnswered = false)));
     }
   }
 
@@ -119,4 +141,16 @@ export class Driver {
     if (socket?.terminate) socket.terminate();
     else socket?.close();
   }
+}
+
+/** A timer would do, but browsers delay those: by a second in a background tab. */
+function inNextTask(call: () => void): void {
+  const { setImmediate } = globalThis as { setImmediate?(call: () => void): unknown };
+  if (setImmediate) return void setImmediate(call);
+  const { port1, port2 } = new MessageChannel();
+  port1.onmessage = () => {
+    port1.close();
+    call();
+  };
+  port2.postMessage(undefined);
 }

@@ -1,0 +1,61 @@
+// The client against a door that the test plays.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { encode } from "@msgpack/msgpack";
+import { Client, type Config, type Listeners, type Protocol } from "../src/index.js";
+
+const nextTask = () => new Promise((resolve) => setImmediate(resolve));
+const sized = (bytes: Uint8Array) => [bytes.length, ...bytes];
+const answer = (seq: number, to: number, body: Uint8Array) => [
+  0x84,
+  1,
+  seq,
+  to,
+  to,
+  ...sized(body),
+];
+const push = (seq: number, body: Uint8Array) => [0x86, 1, seq, 0, 1, 0x6d, ...sized(body)];
+
+/** A client with one channel. `say` hands it frames as Node does those of one read: in one task. */
+async function start(listeners: Listeners<Protocol>, config: Partial<Config> = {}) {
+  const events = new Map<string, (event: any) => void>();
+  const say = (...frames: number[][]) =>
+    frames.forEach((frame) => events.get("message")?.({ data: Uint8Array.from(frame).buffer }));
+  const connecting = Client.connect({
+    ...config,
+    doors: ["ws://door"],
+    token: "t",
+    openSocket: () => ({
+      binaryType: "",
+      send() {},
+      close() {},
+      addEventListener: (type: string, listener: any) => void events.set(type, listener),
+    }),
+  });
+  await nextTask();
+  events.get("open")?.({});
+  say([0x81, 1, 0x6e, 0, 8]);
+  const client = await connecting;
+  const joining = client.subscribe("room/1", listeners);
+  say([0x82, 1, 77]);
+  // An `error` with `denied` ends the session, and so its timers.
+  return { client, room: await joining, say, [Symbol.dispose]: () => say([0x8b, 3, 0]) };
+}
+
+test("an answer reaches its caller before the pushes and the rewinds that follow it", async () => {
+  const heard: unknown[] = [];
+  using door = await start({
+    onPush: ({ body }) => heard.push(body),
+    onRewound: () => heard.push("rewound"),
+  });
+  const askInDepth = async (depth: number): Promise<unknown> =>
+    depth === 0 ? door.room.ask("m", {}) : askInDepth(depth - 1);
+  for (const depth of [20, 0]) void askInDepth(depth).then((body) => heard.push(body));
+  await nextTask();
+  door.say(push(1, encode(1)), answer(2, 1, encode(2)));
+  await Promise.resolve();
+  door.say(push(3, encode(3)), answer(4, 2, encode(4)), [0x95, 1, 5, 2, 2]);
+  while (heard.length < 5) await nextTask();
+  assert.deepEqual(heard, [1, 2, 3, 4, "rewound"]);
+});
