@@ -1,6 +1,7 @@
 // A channel to one actor, with typed calls.
 
-import { decode, encode } from "@msgpack/msgpack";
+import { encode } from "@msgpack/msgpack";
+import { decodeBody } from "./body.js";
 import type { Driver, News } from "./driver.js";
 import { AnswerError, DecantError } from "./error.js";
 import type { Delivery } from "./frames.js";
@@ -180,7 +181,7 @@ export class Channel<P extends Protocol> implements Actor<P> {
     const { onPush, onRewound, onFailed } = this.listeners;
     if (delivery.type === "rewound") return onRewound?.(delivery.ran);
     if (delivery.type === "push") {
-      return onPush?.({ name: delivery.name, body: decode(delivery.body) } as Push<P>);
+      return onPush?.({ name: delivery.name, body: decodeBody(delivery.body) } as Push<P>);
     }
     const ask = this.#asks.get(delivery.to);
     this.#asks.delete(delivery.to);
@@ -192,7 +193,7 @@ export class Channel<P extends Protocol> implements Actor<P> {
       return console.error(`tell number ${delivery.to} failed:`, error);
     }
     try {
-      ask?.resolve(unlessErr(decode(delivery.body)));
+      ask?.resolve(unlessErr(decodeBody(delivery.body)));
     } catch (error) {
       ask?.reject(error);
     }

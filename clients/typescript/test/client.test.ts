@@ -7,6 +7,7 @@ import { Client, type Config, type Listeners, type Protocol } from "../src/index
 
 const nextTask = () => new Promise((resolve) => setImmediate(resolve));
 const sized = (bytes: Uint8Array) => [bytes.length, ...bytes];
+const bytes = (hex: string) => Uint8Array.from(Buffer.from(hex.replaceAll(" ", ""), "hex"));
 const answer = (seq: number, to: number, body: Uint8Array) => [
   0x84,
   1,
@@ -58,4 +59,15 @@ test("an answer reaches its caller before the pushes and the rewinds that follow
   door.say(push(3, encode(3)), answer(4, 2, encode(4)), [0x95, 1, 5, 2, 2]);
   while (heard.length < 5) await nextTask();
   assert.deepEqual(heard, [1, 2, 3, 4, "rewound"]);
+});
+
+test("a map may have any key", async () => {
+  const heard: unknown[] = [];
+  using door = await start({ onPush: ({ body }) => heard.push(body) });
+  // The keys are "__proto__", 7, true, nil and [1, "a"].
+  const map = bytes("85 a9 5f5f70726f746f5f5f 81 a1 78 01 07 02 c3 03 c0 04 92 01 a1 61 05");
+  const expected = JSON.parse('{"__proto__":{"x":1},"7":2,"true":3,"null":4,"[1,\\"a\\"]":5}');
+  const asked = door.room.ask("m", {});
+  door.say(push(1, map), answer(2, 1, map));
+  assert.deepEqual([await asked, ...heard], [expected, expected]);
 });
