@@ -86,7 +86,10 @@ namespace Decant.Tests
                 case "tell": Send(new ClientFrame.Tell(), input); break;
                 case "ask": Send(new ClientFrame.Ask(), input); break;
                 case "leave": session.Leave(Number(input, "channel")); break;
-                case "token": session.SetToken((string)input["token"]); break;
+                case "token":
+                    var filler = new string('x', (int)Number(input, "bytes"));
+                    session.SetToken(input.TryGetValue("token", out var token) ? (string)token : filler);
+                    break;
                 case "opened": session.HandleOpened(now, link); break;
                 case "broken": session.HandleBroken(now, link); break;
                 case "wait": WaitUntil(now + Number(input, "ms")); break;

@@ -61,6 +61,7 @@ export class Client {
     if (config.doors.length === 0 || !config.doors.every((door) => /^wss?:\/\//.test(door))) {
       throw new TypeError("`doors` must be one or more wss:// or ws:// URLs");
     }
+    if (typeof config.token !== "string") throw new TypeError("a token must be a string");
     if (!config.openSocket && typeof WebSocket === "undefined") {
       throw new TypeError("there is no global WebSocket; pass `openSocket`, as the README shows");
     }
@@ -112,6 +113,7 @@ export class Client {
 
   /** Replaces the token, on the open connection and for later ones. */
   setToken(token: string): void {
+    if (typeof token !== "string") throw new TypeError("a token must be a string");
     this.#driver.drive((session) => session.setToken(token));
   }
 

@@ -36,6 +36,9 @@ export const MAX_MESSAGE_BYTES = 1 << 20;
 /** The most frames that it may hold. */
 export const MAX_FRAMES_PER_MESSAGE = 16_384;
 
+/** The longest token that a door takes. */
+export const MAX_TOKEN_BYTES = 8 << 10;
+
 export type ClientFrame =
   | { type: "hello"; token: string; session?: string; epoch: number }
   | { type: "join"; channel: number; actor: string; subscribe: boolean }

@@ -71,3 +71,10 @@ test("a map may have any key", async () => {
   door.say(push(1, map), answer(2, 1, map));
   assert.deepEqual([await asked, ...heard], [expected, expected]);
 });
+
+test("a login service that gives no token costs only that renewal", async () => {
+  using door = await start({}, { renewToken: () => undefined as any });
+  door.say([0x8e, 60]);
+  await nextTask();
+  assert.match(door.client.status.renewalFailure?.reason ?? "", /a token must be a string/);
+});

@@ -89,7 +89,7 @@ class Player {
       case "leave":
         return session.leave(input.channel);
       case "token":
-        return session.setToken(input.token);
+        return session.setToken(input.token ?? "x".repeat(input.bytes));
       case "opened":
         return session.handleOpened(this.now, input.link);
       case "broken":

@@ -59,7 +59,10 @@ impl Player {
                 }
             }
             "leave" => self.session.leave(channel),
-            "token" => self.session.set_token(text("token").into()),
+            "token" => {
+                let filler = || "x".repeat(number("bytes") as usize);
+                self.session.set_token(input["token"].as_str().map_or_else(filler, Into::into));
+            }
             "opened" => self.session.handle_opened(self.now, link),
             "broken" => self.session.handle_broken(self.now, link),
             "wait" => {

@@ -16,6 +16,9 @@ pub use frame::{Binding, Channel, ClientFrame, Code, Delivery, DoorFrame, Failur
 /// The largest WebSocket message that a client may send.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
+/// The longest token that a door takes.
+pub const MAX_TOKEN_BYTES: usize = 8 << 10;
+
 /// The most frames that a client may put in one WebSocket message, which is handled in one go.
 pub const MAX_FRAMES_PER_MESSAGE: usize = 16_384;
 

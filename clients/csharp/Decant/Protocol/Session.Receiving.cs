@@ -23,12 +23,14 @@ namespace Decant.Protocol
             if (heartbeat.SilentSince != null && !MustHandOver) DropDial();
             heartbeat.Hear(now);
             if (frame is DoorFrame.Moved moved) current.Node = moved.Node;
+            if (frame is DoorFrame.Renewed) tokens.NoteRenewed();
+            if (frame is DoorFrame.RenewFailed refusal) tokens.NoteRefusedRenewal(IsFinal(refusal.Code));
             if (frame is DoorFrame.OfChannel ofChannel) HandleOnChannel(now, current.Link, ofChannel, long.MaxValue);
             else if (frame is DoorFrame.Notice notice) Events.Enqueue(new SessionEvent.Noticed { Notice = notice });
             else if (frame is DoorFrame.Handover handover) StartHandover(now, handover);
             else if (frame is DoorFrame.Pong) HearPong();
             else if (frame is DoorFrame.Behind behind) heartbeat.BehindUntil = now + behind.Seconds * 1000;
-            else if (frame is DoorFrame.Error error && IsFinal(error)) Fail(error.Code, error.Reason);
+            else if (frame is DoorFrame.Error error && IsFinal(error.Code)) Fail(error.Code, error.Reason);
             // Those two are late answers, from when this connection was the spare.
             else if (!(frame is DoorFrame.Gone || frame is DoorFrame.Alive)) HangUp(now, current.Link);
             if (!channels.HasOverlap) EndOverlap();
@@ -103,7 +105,6 @@ namespace Decant.Protocol
         }
 
         /// <summary>Whether the same frames would be refused again on a new connection.</summary>
-        static bool IsFinal(DoorFrame.Error error) =>
-            error.Code == Code.Denied || error.Code == Code.Malformed || error.Code == Code.TooLarge;
+        static bool IsFinal(Code code) => code == Code.Denied || code == Code.Malformed || code == Code.TooLarge;
     }
 }

@@ -38,16 +38,19 @@ namespace Decant.Protocol
 
         void HandleGreeting(double now, long link, DoorFrame frame)
         {
-            // While the old connection may work, a refusal ends only the new one.
-            var error = IsLost(now) ? frame as DoorFrame.Error : null;
+            var refusal = frame is DoorFrame.Error error && IsFinal(error.Code) ? error : null;
+            var hasOtherToken = refusal != null && tokens.NoteRefusedHello();
+            if (hasOtherToken) ReportRefusedToken(refusal.Code, refusal.Reason);
             if (frame is DoorFrame.Welcome welcome) HandleWelcome(now, link, welcome);
-            else if (error != null && IsFinal(error)) Fail(error.Code, error.Reason);
+            // While the old connection may work, a refusal ends only the new one.
+            else if (refusal != null && !hasOtherToken && IsLost(now)) Fail(refusal.Code, refusal.Reason);
             else HangUp(now, link);
         }
 
         void HandleWelcome(double now, long link, DoorFrame.Welcome welcome)
         {
             var tookMs = dialer.NoteWelcome(now);
+            tokens.NoteWelcome();
             if (current == null || MustHandOver || heartbeat.SilentSince == null)
             {
                 Switch(now, link, welcome, MustHandOver ? Cause.Handover : NextCause);
@@ -121,7 +124,8 @@ namespace Decant.Protocol
             current = new Connection { Link = link, Node = welcome.Node, OpenedAt = now };
             wasConnected = true;
             heartbeat.Restart(now);
-            if (tokenIsNew) Write(new ClientFrame.Renew { Token = token });
+            tokens.ForgetRenewals();
+            SendToken();
             channels.OpenAll(welcome.Window, overlapping != null).ForEach(Write);
             if (!channels.HasOverlap) EndOverlap();
             Events.Enqueue(new SessionEvent.Connected { Link = link, Node = welcome.Node, Cause = cause });

@@ -1,5 +1,6 @@
 using System;
 using System.Collections.Generic;
+using System.Text;
 using Decant.Wire;
 
 namespace Decant.Protocol
@@ -41,10 +42,8 @@ namespace Decant.Protocol
         readonly Channels channels = new Channels();
         /// <summary>Frames that don't count against the window.</summary>
         readonly List<Addressed> frames = new List<Addressed>();
+        readonly Tokens tokens;
         Connection current;
-        string token;
-        /// <summary>Whether the token was replaced after the last hello that had it.</summary>
-        bool tokenIsNew;
         /// <summary>What the last request for a handover gave, to show in the token's place.</summary>
         string pass;
         bool wasConnected, failed;
@@ -59,7 +58,7 @@ namespace Decant.Protocol
         public Session(double now, string name, Config config, Random random)
         {
             this.name = name;
-            token = config.Token;
+            tokens = new Tokens(config.Token);
             timing = config.Timing;
             dialer = new Dialer(config.Doors, timing.Dial.TotalMilliseconds, random);
             heartbeat = new Heartbeat(timing);
@@ -106,11 +105,16 @@ namespace Decant.Protocol
         }
 
         /// <summary>Replaces the token, on the open connection and for later ones.</summary>
-        public void SetToken(string newToken)
+        public void SetToken(string token)
         {
-            token = newToken;
-            tokenIsNew = true;
-            Write(new ClientFrame.Renew { Token = token });
+            // A door may close a connection over a token that is far too long, without saying why.
+            if (Encoding.UTF8.GetByteCount(token) > Tokens.MaxBytes)
+            {
+                ReportRefusedToken(Code.TooLarge, $"a token may have at most {Tokens.MaxBytes} bytes");
+                return;
+            }
+            tokens.Replace(token);
+            SendToken();
         }
 
         /// <summary>Ends the session at once.</summary>
@@ -130,9 +134,8 @@ namespace Decant.Protocol
             if (dialer.Link != link) return;
             dialer.ExpectAnswer(now);
             var showsPass = MustHandOver && !IsLost(now) && !string.IsNullOrEmpty(pass);
-            var hello = new ClientFrame.Hello { Token = showsPass ? pass : token, Session = name, Epoch = link };
+            var hello = new ClientFrame.Hello { Token = tokens.ForHello(showsPass ? pass : null), Session = name, Epoch = link };
             frames.Add(new Addressed { Link = link, Frame = hello });
-            tokenIsNew &= showsPass;
         }
 
         /// <summary>A dial failed, or a socket broke or was closed.</summary>
@@ -194,6 +197,15 @@ namespace Decant.Protocol
         {
             if (current != null) frames.Add(new Addressed { Link = current.Link, Frame = frame });
         }
+
+        void SendToken()
+        {
+            var token = current == null ? null : tokens.ForRenewal();
+            if (token != null) Write(new ClientFrame.Renew { Token = token });
+        }
+
+        void ReportRefusedToken(Code code, string reason) =>
+            Events.Enqueue(new SessionEvent.Noticed { Notice = new DoorFrame.RenewFailed { Code = code, Reason = reason } });
 
         /// <summary>How long the door has to answer a ping.</summary>
         double PatienceMs(double now) =>

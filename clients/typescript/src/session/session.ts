@@ -8,6 +8,7 @@ import {
   type DoorFrame,
   type Failure,
   MAX_MESSAGE_BYTES,
+  MAX_TOKEN_BYTES,
   type Message,
 } from "../frames.js";
 import { Queue } from "../queue.js";
@@ -17,6 +18,7 @@ import { Dialer } from "./dialer.js";
 import type { Cause, SessionEvent, SessionOptions } from "./api.js";
 import { Heartbeat } from "./heartbeat.js";
 import { Spare, type Welcome } from "./spare.js";
+import { Tokens } from "./tokens.js";
 
 /** The most bytes that a message's name and body may have together. */
 export const MAX_SEND_BYTES = MAX_MESSAGE_BYTES - 64;
@@ -41,9 +43,7 @@ type ChannelFrame = Extract<DoorFrame, { channel: number }>;
  */
 export class Session {
   readonly events = new Queue<SessionEvent>();
-  #token: string;
-  /** Whether the token was replaced after the last hello that had it. */
-  #tokenIsNew = false;
+  readonly #tokens: Tokens;
   /** What the last request for a handover gave, to show in the token's place. */
   #pass: string | undefined;
   readonly #channels = new Channels();
@@ -71,7 +71,7 @@ export class Session {
     now: number,
     private readonly options: SessionOptions,
   ) {
-    this.#token = options.token;
+    this.#tokens = new Tokens(options.token);
     this.#dialer = new Dialer(options.doors, options.timing.dialMs);
     this.#heartbeat = new Heartbeat(options.timing);
     this.#dialer.start(now);
@@ -109,9 +109,13 @@ export class Session {
 
   /** Replaces the token, on the open connection and for later ones. */
   setToken(token: string): void {
-    this.#token = token;
-    this.#tokenIsNew = true;
-    this.#write([{ type: "renew", token }]);
+    // A door may close a connection over a token that is far too long, without saying why.
+    if (byteLength(token) > MAX_TOKEN_BYTES) {
+      const reason = `a token may have at most ${MAX_TOKEN_BYTES} bytes`;
+      return this.events.push({ type: "renew_failed", code: "too_large", reason });
+    }
+    this.#tokens.replace(token);
+    this.#sendToken();
   }
 
   /** Ends the session at once. */
@@ -128,9 +132,9 @@ export class Session {
     if (this.#dialer.link !== link) return;
     this.#dialer.expectAnswer(now);
     const session = this.options.name;
-    const pass = this.#current?.mustHandOver && !this.#isLost(now) && this.#pass;
-    this.#frames.push([link, { type: "hello", token: pass || this.#token, session, epoch: link }]);
-    if (!pass) this.#tokenIsNew = false;
+    const showsPass = this.#current?.mustHandOver && !this.#isLost(now);
+    const token = this.#tokens.forHello(showsPass ? this.#pass : undefined);
+    this.#frames.push([link, { type: "hello", token, session, epoch: link }]);
   }
 
   /** A dial failed, or a socket broke or was closed. */
@@ -181,8 +185,12 @@ export class Session {
         current.node = frame.node;
         return this.events.push(frame);
       case "expiring":
+        return this.events.push(frame);
       case "renewed":
+        this.#tokens.noteRenewed();
+        return this.events.push(frame);
       case "renew_failed":
+        this.#tokens.noteRefusedRenewal(isFinal(frame));
         return this.events.push(frame);
       case "handover":
         if (frame.doors.length === 0) return;
@@ -226,10 +234,14 @@ export class Session {
   }
 
   #handleGreeting(now: number, link: number, frame: DoorFrame): void {
-    // While the old connection may work, a refusal ends only the new one.
-    if (frame.type === "error" && isFinal(frame) && this.#isLost(now)) return this.fail(frame);
+    if (frame.type === "error" && isFinal(frame)) {
+      if (this.#tokens.noteRefusedHello()) this.events.push({ ...frame, type: "renew_failed" });
+      // While the old connection may work, a refusal ends only the new one.
+      else if (this.#isLost(now)) return this.fail(frame);
+    }
     if (frame.type !== "welcome") return this.#hangUp(now, link);
     const tookMs = this.#dialer.noteWelcome(now);
+    this.#tokens.noteWelcome();
     if (this.#current?.mustHandOver) return this.#switch(now, link, frame, "handover");
     const { silentSince } = this.#heartbeat;
     if (!this.#current || silentSince === undefined) {
@@ -295,7 +307,8 @@ export class Session {
     this.#current = { link, node, openedAt: now, mustHandOver: false };
     this.#wasConnected = true;
     this.#heartbeat.restart(now);
-    if (this.#tokenIsNew) this.#write([{ type: "renew", token: this.#token }]);
+    this.#tokens.forgetRenewals();
+    this.#sendToken();
     this.#write(this.#channels.openAll(window, this.#overlap !== undefined));
     if (!this.#channels.hasOverlap) this.#endOverlap();
     this.events.push({ type: "connected", link, node, cause });
@@ -367,6 +380,11 @@ export class Session {
   /** Without a connection nothing is kept, since the next starts every channel afresh. */
   #write(frames: ClientFrame[]): void {
     if (this.#current) for (const frame of frames) this.#frames.push([this.#current.link, frame]);
+  }
+
+  #sendToken(): void {
+    const token = this.#current && this.#tokens.forRenewal();
+    if (token !== undefined) this.#write([{ type: "renew", token }]);
   }
 
   /** What a connection that is dialled now would be for. */

@@ -86,7 +86,7 @@ pub enum Event {
     Expiring { within: Duration },
     /// The door accepted a new token.
     Renewed,
-    /// The door refused a new token. The connection goes on, but the next one would use it.
+    /// A new token was refused. The session goes on with the last one that was accepted.
     RenewFailed(Failure),
     /// The session is over, and with it every channel. Unacknowledged messages may have run.
     Failed(Failure),

@@ -11,6 +11,7 @@ mod dialer;
 mod heartbeat;
 mod receive;
 mod switching;
+mod tokens;
 
 use std::{
     collections::VecDeque,
@@ -26,6 +27,7 @@ use self::{
     dialer::Dialer,
     heartbeat::{Heartbeat, Verdict},
     switching::Spare,
+    tokens::Tokens,
 };
 
 /// The most bytes that a message's name and body may have together.
@@ -48,9 +50,7 @@ struct Current {
 /// One client's channels, kept whole across any number of connections.
 pub struct Session {
     name: String,
-    token: String,
-    /// Whether the token was replaced after the last hello that had it.
-    token_is_new: bool,
+    tokens: Tokens,
     /// What the last request for a handover gave, to show in the token's place.
     pass: Option<String>,
     timing: Timing,
@@ -82,8 +82,7 @@ impl Session {
     pub fn new(now: Instant, options: Options) -> Self {
         let mut session = Self {
             name: options.name,
-            token: options.token,
-            token_is_new: false,
+            tokens: Tokens::new(options.token),
             pass: None,
             timing: options.timing,
             channels: Channels::new(),
@@ -138,8 +137,10 @@ impl Session {
     /// Replaces the token, on the open connection and for later ones. [`Event::Renewed`] or
     /// [`Event::RenewFailed`] follows if a connection is open and lasts.
     pub fn set_token(&mut self, token: String) {
-        (self.token, self.token_is_new) = (token, true);
-        self.send_token();
+        match self.tokens.replace(token) {
+            Ok(()) => self.send_token(),
+            Err(why) => self.events.push_back(Event::RenewFailed(why)),
+        }
     }
 
     /// Says whether the driver reads its sockets. While it doesn't, silence means nothing.
@@ -173,8 +174,7 @@ impl Session {
             self.dialer.expect_answer(now);
             let shows_pass = self.must_hand_over() && !self.is_lost(now);
             let pass = self.pass.clone().filter(|_| shows_pass);
-            self.token_is_new &= pass.is_some();
-            let token = pass.unwrap_or_else(|| self.token.clone());
+            let token = self.tokens.for_hello(pass);
             let session = Some(self.name.clone());
             self.frames.push_back((link, ClientFrame::Hello { token, session, epoch: link.0 }));
         }
@@ -255,8 +255,10 @@ impl Session {
     }
 
     fn send_token(&mut self) {
-        if let Some(link) = self.link().filter(|_| self.token_is_new) {
-            self.frames.push_back((link, ClientFrame::Renew { token: self.token.clone() }));
+        if let Some(link) = self.link()
+            && let Some(token) = self.tokens.for_renewal()
+        {
+            self.frames.push_back((link, ClientFrame::Renew { token }));
         }
     }
 

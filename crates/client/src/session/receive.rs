@@ -69,8 +69,14 @@ impl Session {
             // A late answer, from when this connection was the spare.
             DoorFrame::Gone | DoorFrame::Alive => {}
             DoorFrame::Expiring { seconds } => self.report_expiring(seconds),
-            DoorFrame::Renewed => self.events.push_back(Event::Renewed),
-            DoorFrame::RenewFailed { why } => self.events.push_back(Event::RenewFailed(why)),
+            DoorFrame::Renewed => {
+                self.tokens.note_renewed();
+                self.events.push_back(Event::Renewed);
+            }
+            DoorFrame::RenewFailed { why } => {
+                self.tokens.note_refused_renewal(is_final(&why));
+                self.events.push_back(Event::RenewFailed(why));
+            }
             DoorFrame::Error { why } if is_final(&why) => self.fail(why),
             DoorFrame::Error { .. } | DoorFrame::Welcome { .. } => self.hang_up(now, link),
         }

@@ -48,6 +48,10 @@ impl Session {
             DoorFrame::Welcome { node, doors, window } => {
                 self.handle_welcome(now, Welcomed { link, node, doors, window });
             }
+            DoorFrame::Error { why } if is_final(&why) && self.tokens.note_refused_hello() => {
+                self.events.push_back(Event::RenewFailed(why));
+                self.hang_up(now, link);
+            }
             // While the old connection may work, a refusal ends only the new one.
             DoorFrame::Error { why } if is_final(&why) && self.is_lost(now) => self.fail(why),
             _ => self.hang_up(now, link),
@@ -62,6 +66,7 @@ impl Session {
 
     fn handle_welcome(&mut self, now: Instant, welcomed: Welcomed) {
         let took = self.dialer.note_welcome(now);
+        self.tokens.note_welcome();
         let (Some(current), Some(silent_since)) = (&self.current, self.heartbeat.silent_since())
         else {
             return self.switch(now, welcomed, self.cause());
@@ -135,6 +140,7 @@ impl Session {
         self.frames.retain(|(to, _)| self.overlap.is_some_and(|(old, _)| *to == old));
         self.was_connected = true;
         self.heartbeat.restart(now);
+        self.tokens.forget_renewals();
         self.send_token();
         let overlaps = self.overlap.is_some();
         self.channels.open_all(window, overlaps, |frame| self.frames.push_back((link, frame)));

@@ -13,7 +13,7 @@ pub const MAX_STATE_BYTES: usize = 512 << 20;
 /// How much of a panic's message is kept. It is logged, and may quote a whole state.
 pub(crate) const PANIC_CHARS: usize = 1000;
 /// Limiting the size of a token or a pass limits what it costs to check one from a stranger.
-pub const MAX_TOKEN_BYTES: usize = 8 << 10;
+pub const MAX_TOKEN_BYTES: usize = decant_wire::MAX_TOKEN_BYTES;
 /// A timer that repeats comes no more often than this.
 pub(crate) const SHORTEST_PERIOD: Duration = ms(1);
 /// A drain's deadline is cut to this, so that sums of times can't overflow.

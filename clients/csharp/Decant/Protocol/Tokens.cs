@@ -1,0 +1,73 @@
+using System.Collections.Generic;
+
+namespace Decant.Protocol
+{
+    /// <summary>
+    /// Which token to show. A new token may be bad while the old one is still good, so that is kept until a door has
+    /// accepted another.
+    /// </summary>
+    internal sealed class Tokens
+    {
+        /// <summary>The longest token that a door takes.</summary>
+        public const int MaxBytes = 8 << 10;
+
+        /// <summary>Those of the renewals that have no answer yet.</summary>
+        readonly Queue<string> inRenewals = new Queue<string>();
+        /// <summary>The one to show next, the last that was accepted, and that of the last hello unless that had a pass.</summary>
+        string newest, accepted, inHello;
+        /// <summary>Whether the newest was replaced after the last hello that had it.</summary>
+        bool isNew;
+
+        public Tokens(string first) => newest = first;
+
+        public void Replace(string token)
+        {
+            newest = token;
+            isNew = true;
+        }
+
+        public string ForHello(string pass)
+        {
+            isNew &= pass != null;
+            inHello = pass == null ? newest : null;
+            return pass ?? newest;
+        }
+
+        /// <summary>Null if the connection has the newest.</summary>
+        public string ForRenewal()
+        {
+            if (!isNew) return null;
+            inRenewals.Enqueue(newest);
+            return newest;
+        }
+
+        public void NoteWelcome()
+        {
+            if (inHello == newest || accepted == null) accepted = inHello;
+        }
+
+        /// <summary>Returns whether another token is worth a try.</summary>
+        public bool NoteRefusedHello() => inHello != null && GiveUp(inHello);
+
+        public void NoteRenewed()
+        {
+            if (inRenewals.Count > 0) accepted = inRenewals.Dequeue();
+        }
+
+        public void NoteRefusedRenewal(bool isFinal)
+        {
+            var token = inRenewals.Count > 0 ? inRenewals.Dequeue() : null;
+            if (token != null && isFinal) GiveUp(token);
+        }
+
+        /// <summary>The connection that they were sent on is no longer heard.</summary>
+        public void ForgetRenewals() => inRenewals.Clear();
+
+        /// <summary>Returns whether the next token is another.</summary>
+        bool GiveUp(string token)
+        {
+            if (newest == token) newest = accepted ?? token;
+            return newest != token;
+        }
+    }
+}

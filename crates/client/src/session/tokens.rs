@@ -1,0 +1,81 @@
+//! Which token to show.
+//!
+//! A new token may be bad while the old one is still good, so that is kept until a door has accepted
+//! another.
+
+use std::collections::VecDeque;
+
+use decant_wire::{Code, Failure, MAX_TOKEN_BYTES};
+
+pub(super) struct Tokens {
+    /// The one to show next.
+    newest: String,
+    /// Whether it was replaced after the last hello that had it.
+    is_new: bool,
+    accepted: Option<String>,
+    /// That of the last hello, unless that had a pass, and those of the renewals that have no answer yet.
+    in_hello: Option<String>,
+    in_renewals: VecDeque<String>,
+}
+
+impl Tokens {
+    pub(super) fn new(newest: String) -> Self {
+        let in_renewals = VecDeque::new();
+        Self { newest, is_new: false, accepted: None, in_hello: None, in_renewals }
+    }
+
+    /// A door may close a connection over a token that is far too long, without saying why.
+    pub(super) fn replace(&mut self, token: String) -> Result<(), Failure> {
+        if token.len() > MAX_TOKEN_BYTES {
+            let reason = format!("a token may have at most {MAX_TOKEN_BYTES} bytes");
+            return Err(Failure::new(Code::TooLarge, reason));
+        }
+        (self.newest, self.is_new) = (token, true);
+        Ok(())
+    }
+
+    pub(super) fn for_hello(&mut self, pass: Option<String>) -> String {
+        self.is_new &= pass.is_some();
+        self.in_hello = pass.is_none().then(|| self.newest.clone());
+        pass.unwrap_or_else(|| self.newest.clone())
+    }
+
+    pub(super) fn for_renewal(&mut self) -> Option<String> {
+        let token = self.is_new.then(|| self.newest.clone());
+        self.in_renewals.extend(token.clone());
+        token
+    }
+
+    pub(super) fn note_welcome(&mut self) {
+        let is_best = |token: &String| *token == self.newest || self.accepted.is_none();
+        self.accepted = self.in_hello.take().filter(is_best).or(self.accepted.take());
+    }
+
+    /// Returns whether another token is worth a try.
+    pub(super) fn note_refused_hello(&mut self) -> bool {
+        self.in_hello.take().is_some_and(|token| self.give_up(&token))
+    }
+
+    pub(super) fn note_renewed(&mut self) {
+        self.accepted = self.in_renewals.pop_front().or(self.accepted.take());
+    }
+
+    pub(super) fn note_refused_renewal(&mut self, is_final: bool) {
+        if let Some(token) = self.in_renewals.pop_front().filter(|_| is_final) {
+            self.give_up(&token);
+        }
+    }
+
+    /// The connection that they were sent on is no longer heard.
+    pub(super) fn forget_renewals(&mut self) {
+        self.in_renewals.clear();
+    }
+
+    /// Returns whether the next token is another.
+    fn give_up(&mut self, token: &str) -> bool {
+        if let Some(accepted) = self.accepted.as_ref().filter(|_| self.newest == token) {
+            self.newest.clone_from(accepted);
+        }
+        self.newest != token
+    }
+}
