@@ -19,6 +19,9 @@ namespace Decant
         /// <summary>How long a closing client goes on trying. The actors forget its session after the same time.</summary>
         const double LingerMs = 120000;
 
+        /// <summary>Nothing is sent between two polls, so a longer pause counts only this much against a time limit.</summary>
+        const double LongestPauseMs = 250;
+
         static readonly Regex ActorName = new Regex(@"\A(?!.*[\p{Cc}\u2028\u2029])[^/]+/.+\z", RegexOptions.Singleline);
 
         readonly Driver driver;
@@ -31,7 +34,7 @@ namespace Decant
         /// <summary>The game's callbacks that are due. If one throws, the rest wait for the next poll.</summary>
         readonly Queue<Action> callbacks = new Queue<Action>();
         Task<string> renewal;
-        double connectBy, closeBy = Session.Never;
+        double polledAt, connectBy, closeBy = Session.Never;
         bool isPolling;
 
         /// <summary>Starts to connect. Channels may be joined, and messages sent, at once.</summary>
@@ -95,6 +98,7 @@ namespace Decant
             isPolling = true;
             try
             {
+                ExcusePause();
                 driver.Poll();
                 RunCallbacks();
                 if (renewal != null && renewal.IsCompleted) FinishRenewal();
@@ -116,7 +120,7 @@ namespace Decant
         public Task Close()
         {
             driver.CheckThread();
-            closeBy = Math.Min(closeBy, driver.Now + LingerMs);
+            closeBy = Math.Min(closeBy, polledAt + LingerMs);
             var all = channels.Values.Concat(untold.Where(channel => channel.OwesReport));
             return Task.WhenAll(all.Select(channel => channel.Leave()).Concat(new[] { ended.Task }));
         }
@@ -154,12 +158,21 @@ namespace Decant
             driver.Flush();
         }
 
+        void ExcusePause()
+        {
+            var now = driver.Now;
+            var excusedMs = Math.Max(0, now - polledAt - LongestPauseMs);
+            polledAt = now;
+            connectBy += excusedMs;
+            closeBy += excusedMs;
+        }
+
         void GiveUpIfDue()
         {
             if (Ended != null) return;
             if (closeBy != Session.Never && channels.Count == 0) Fail(Code.Left, "the client was closed");
-            else if (closeBy <= driver.Now) Fail(Code.Expired, "no door confirmed the close");
-            else if (connectBy <= driver.Now)
+            else if (closeBy <= polledAt) Fail(Code.Expired, "no door confirmed the close");
+            else if (connectBy <= polledAt)
                 Fail(Code.Unavailable, $"no door could be reached ({driver.LastProblem ?? "none answered"})");
         }
 

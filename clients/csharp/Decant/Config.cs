@@ -28,7 +28,7 @@ namespace Decant
         /// <summary>Opens a WebSocket, on a platform where .NET has no sockets, such as Unity's WebGL.</summary>
         public Func<string, ISocket> OpenSocket { get; set; }
 
-        /// <summary>How long the first connection may take. Later ones are tried for ever.</summary>
+        /// <summary>How long the first connection may take, while the game polls. Later ones are tried for ever.</summary>
         public TimeSpan ConnectTimeout { get; set; } = TimeSpan.FromSeconds(15);
 
         /// <summary>How quickly to notice a dead connection.</summary>

@@ -21,6 +21,14 @@ namespace Decant.Tests
             Check.Throws<ArgumentException>(() => GameLoop.Connect(config => config.Doors = new[] { "https://a" }));
         }
 
+        public static void ALoadingScreenDoesNotCountAgainstTheTimeToConnect()
+        {
+            var client = GameLoop.Connect(config => config.ConnectTimeout = TimeSpan.FromSeconds(5));
+            var answer = client.Join("lobby/loading").Ask("say", Line("hi"));
+            Thread.Sleep(5100);
+            GameLoop.Finish(answer);
+        }
+
         public static async Task AFailureCostsOnlyItsOwnMessageOrChannel()
         {
             var client = GameLoop.Connect();
