@@ -11,8 +11,13 @@ namespace Decant.Protocol
         const double StallMs = 100;
         /// <summary>A game in the background may always be late, so a ping is excused only this often.</summary>
         const int MaxExcuses = 3;
-        /// <summary>A slow answer to a ping is remembered this long, and counts for no more than that.</summary>
-        const double SlownessLastsMs = 30000, MaxSlownessMs = 5000;
+        /// <summary>A slow answer to a ping is remembered this long.</summary>
+        const double SlownessLastsMs = 30000;
+        /// <summary>
+        /// The most that the first counts for, and the most that any does. In between it can double with each, so that
+        /// dials back off from one silence to the next and don't feed an overload.
+        /// </summary>
+        const double FirstSlownessMs = 5000, MaxSlownessMs = 15000;
 
         /// <summary>The door has said that it may be silent until then.</summary>
         public double BehindUntil;
@@ -53,7 +58,9 @@ namespace Decant.Protocol
         {
             if (pingedAt != null && (excuses == 0 || SilentSince != null))
             {
-                double wait = Math.Min(now - pingedAt.Value, MaxSlownessMs), known = SlownessMs(now);
+                var known = SlownessMs(now);
+                var most = Math.Min(Math.Max(known * 2, FirstSlownessMs), MaxSlownessMs);
+                var wait = Math.Min(now - pingedAt.Value, most);
                 slownessMs = Math.Max(wait, known);
                 if (wait * 2 >= known) slownessUntil = now + SlownessLastsMs;
             }

@@ -8,9 +8,14 @@ const STALL_MS = 100;
 /** A background tab's timers are always late, so a ping is excused only this often. */
 const MAX_EXCUSES = 3;
 
-/** A slow answer to a ping is remembered this long, and counts for no more than that. */
+/** A slow answer to a ping is remembered this long. */
 const SLOWNESS_LASTS_MS = 30_000;
-const MAX_SLOWNESS_MS = 5000;
+/**
+ * The most that the first counts for, and the most that any does. In between it can double with
+ * each, so that dials back off from one silence to the next and don't feed an overload.
+ */
+const FIRST_SLOWNESS_MS = 5000;
+const MAX_SLOWNESS_MS = 15_000;
 
 export class Heartbeat {
   /** The start of the silence that counts. */
@@ -51,8 +56,9 @@ export class Heartbeat {
 
   hear(now: number): void {
     if (this.#ping && (this.#ping.excuses === 0 || this.silentSince !== undefined)) {
-      const wait = Math.min(now - this.#ping.at, MAX_SLOWNESS_MS);
       const known = this.slownessMs(now);
+      const most = Math.min(Math.max(known * 2, FIRST_SLOWNESS_MS), MAX_SLOWNESS_MS);
+      const wait = Math.min(now - this.#ping.at, most);
       if (wait * 2 >= known) {
         this.#slowness = { ms: Math.max(wait, known), until: now + SLOWNESS_LASTS_MS };
       }

@@ -11,9 +11,11 @@ const STALL: Duration = Duration::from_millis(100);
 /// limit because a background tab's timers are always late.
 const MAX_EXCUSES: u8 = 3;
 
-/// A slow answer to a ping is remembered this long, and counts for no more than that.
+/// A slow answer to a ping is remembered this long.
 const SLOWNESS_LASTS: Duration = Duration::from_secs(30);
-const MAX_SLOWNESS: Duration = Duration::from_secs(5);
+/// The most that the first counts for, and the most that any does. In between it can double with each,
+/// so that dials back off from one silence to the next and don't feed an overload.
+const MAX_SLOWNESS: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(15));
 
 pub(super) struct Heartbeat {
     /// The start of the silence that counts.
@@ -61,7 +63,8 @@ impl Heartbeat {
         if let Stage::Pinged { at: pinged, excuses: 0, .. } | Stage::Silent { since: pinged } =
             self.stage
         {
-            let (wait, known) = ((now - pinged).min(MAX_SLOWNESS), self.slowness(now));
+            let known = self.slowness(now);
+            let wait = (now - pinged).min((known * 2).clamp(MAX_SLOWNESS.0, MAX_SLOWNESS.1));
             if wait * 2 >= known {
                 self.slowness = (wait.max(known), now + SLOWNESS_LASTS);
             }
