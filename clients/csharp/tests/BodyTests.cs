@@ -137,9 +137,6 @@ namespace Decant.Tests
             Check.Throws<ArgumentException>(() => Body.From(cycle));
         }
 
-        public static void ANilInsideSomeIsNull() =>
-            Check.That(new Body(Cases.FromHex("d4 7f 01")).As<object>() == null, "it is not null");
-
         public static void BrokenBytesAreRefused()
         {
             var tooDeep = Times(100000, "91") + "00";

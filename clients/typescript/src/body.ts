@@ -2,9 +2,6 @@
 
 const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
 
-/** The extension for Rust's `Some(None)`. */
-const SOME_NIL = 127;
-
 /** A map becomes an object, and those of its keys that are no strings are written as JSON. */
 export function decodeBody(body: Uint8Array): unknown {
   const reader = new Reader(body);
@@ -71,10 +68,9 @@ class Reader {
     return length === 2 ? this.#view.getInt16(at) : this.#view.getInt8(at);
   }
 
-  #extension(length: number): Uint8Array | null {
-    const type = this.#signed(1);
-    const bytes = this.#bytes(length);
-    return type === SOME_NIL ? null : bytes;
+  /** Its bytes, without its type. */
+  #extension(length: number): Uint8Array {
+    return this.#bytes(1 + length).subarray(1);
   }
 
   #array(count: number): unknown[] {

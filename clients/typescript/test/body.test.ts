@@ -14,7 +14,7 @@ test("values of every size come back as they were written", () => {
   }
   for (const value of [...values, values]) assert.deepEqual(decodeBody(encode(value)), value);
   assert.equal(decodeBody(encode(1.5, { forceFloat32: true })), 1.5);
-  assert.equal(decodeBody(Uint8Array.of(0xd4, 127, 1)), null);
+  assert.deepEqual(decodeBody(Uint8Array.of(0xd4, 5, 1)), Uint8Array.of(1));
 });
 
 test("broken bytes are refused", () => {

@@ -9,8 +9,6 @@ namespace Decant.Bodies
     {
         /// <summary>An actor's values may nest deeper than a client's. This only protects the stack.</summary>
         const int MaxDepth = 256;
-        /// <summary>The extension for Rust's Some(None).</summary>
-        const byte SomeNil = 127;
 
         readonly ByteReader input;
 
@@ -44,16 +42,12 @@ namespace Decant.Bodies
                 case 0xd1: return (long)(short)Number(2);
                 case 0xd2: return (long)(int)Number(4);
                 case 0xd3: return Number(8);
-                case 0xd4: return Number(2) >> 8 == SomeNil ? (object)null : throw Unsupported(tag);
                 case 0xd9: case 0xda: case 0xdb: return input.Text(Number(1 << (tag - 0xd9)));
                 case 0xdc: case 0xdd: return List(Number(2 << (tag - 0xdc)), depth);
                 case 0xde: case 0xdf: return Map(Number(2 << (tag - 0xde)), depth);
-                default: throw Unsupported(tag);
+                default: throw new FormatException($"a body has the MessagePack tag {tag}, which is not supported");
             }
         }
-
-        static FormatException Unsupported(int tag) =>
-            new FormatException($"a body has the MessagePack tag {tag}, which is not supported");
 
         long Number(int bytes)
         {
