@@ -111,7 +111,7 @@ def audit(options, cluster):
             damage.restore(stage, [plan.record for plan in plans])
     cluster.kill(*cluster.processes)
 
-    summary = verdict.judge_files(records)
+    summary = verdict.judge_files(records, stage.damages)
     summary.findings.merge(findings)
     for episode in stage.episodes:
         verdict.judge_bounds(summary, episode)

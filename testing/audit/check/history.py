@@ -111,6 +111,8 @@ class Histories:
                 sent = channel and channel.sent[int(seq) - 1 : int(seq)]
                 if not sent or (sent[0].deed, sent[0].to) != (entry.kind, entry.to):
                     self.flag("invented", key, entry, "nobody sent this")
+                elif channel.is_refused:
+                    self.flag("invented", key, entry, "its channel was refused")
                 elif channel.key != key or entry.by != channel.client.name:
                     self.flag("misrouted", key, entry, f"{channel.client.name} sent this to {channel.key}")
                 else:

@@ -35,12 +35,12 @@ class Spell:
 
 
 class MatchRecord(Record):
-    def __init__(self, lines, findings):
+    def __init__(self, lines, findings, damages=()):
         self.spells, self.pages, self.failures = {}, collections.defaultdict(dict), {}
         # For each match and generation, its node and when a client first heard of it.
         self.owners = collections.defaultdict(dict)
         self.rewinds, self.joined_at = [], {}
-        super().__init__(lines, findings)
+        super().__init__(lines, findings, damages)
         channels = [channel for channel in self.channels.values() if is_match(channel.key)]
         self.panics = collections.defaultdict(list)
         for channel in channels:
@@ -113,6 +113,14 @@ class MatchRecord(Record):
             self.failures[channel.name, frame["to"]] = self.now
         elif isinstance(frame["body"], list):
             self.pages[channel.name][frame["to"]] = [entry_of(body) for body in frame["body"]]
+
+    def learn(self, channel, body, to=None):
+        """A match can lose its first node before it has shown a turn there, so its first turn says where it began."""
+        if birth := body.get("birth"):
+            node, _ = self.owners[channel.key].setdefault(birth["generation"], (birth["node"], birth["at"] / 1e6))
+            if node != birth["node"]:
+                self.flag("two_owners", channel, f"{node} had the same generation as {birth}")
+        return super().learn(channel, body, to)
 
     def keep(self, channel, entry, to):
         if not is_match(channel.key):

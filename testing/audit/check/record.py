@@ -2,6 +2,7 @@
 
 import collections
 import json
+import re
 import sys
 from dataclasses import dataclass, field
 
@@ -10,6 +11,8 @@ Entry = collections.namedtuple("Entry", "n node generation at kind id by to valu
 Wait = collections.namedtuple("Wait", "start end what nodes")
 Break = collections.namedtuple("Break", "start end client plain node why")
 Sent = collections.namedtuple("Sent", "time ask deed to nodes")
+# The objects with these keys were missing or damaged from `start` on. At `end` no actor was stopped any more.
+Damage = collections.namedtuple("Damage", "start end keys")
 # Shorter waits are only counted.
 NOTABLE_S = 0.1
 # Among the nodes of a wait that may have needed the object store.
@@ -42,7 +45,10 @@ class Channel:
     name: str
     key: str
     subscribed: bool
+    actor: str
+    asked_at: float
     joined: bool = False
+    is_refused: bool = False
     leaving: bool = False
     closed: bool = False
     # Whether a rewind has come since its last broadcast.
@@ -57,8 +63,8 @@ class Channel:
 
 
 class Record:
-    def __init__(self, lines, findings):
-        self.findings = findings
+    def __init__(self, lines, findings, damages=()):
+        self.findings, self.damages = findings, damages
         self.clients, self.channels = {}, {}
         self.histories = collections.defaultdict(dict)
         self.openings, self.rounds = {}, []
@@ -99,7 +105,7 @@ class Record:
 
     def on_join(self, name, frame):
         number, key = frame["channel"], frame["actor"].partition("/")[2]
-        self.channels[name, number] = Channel(self.clients[name], f"{name}.{number}", key, frame["subscribe"])
+        self.channels[name, number] = Channel(self.clients[name], f"{name}.{number}", key, frame["subscribe"], frame["actor"], self.now)
 
     def on_leave(self, name, frame):
         self.channels[name, frame["channel"]].leaving = True
@@ -138,11 +144,23 @@ class Record:
             self.flag("protocol", channel, f"a ledger replaces nothing and takes nothing back: {frame}")
         elif kind == "closed":
             channel.closed = True
+            if self.is_refused_for_damage(channel, frame):
+                channel.is_refused = True
+                self.findings.checked["joins_refused_for_damage"] += 1
             # A leave that is sent again on a new connection may find the channel gone.
-            if not (channel.leaving and frame["code"] in ("left", "expired")):
+            elif not (channel.leaving and frame["code"] in ("left", "expired")):
                 self.flag("closed", channel, frame)
         elif kind != "ack":
             self.deliver(channel, kind, frame)
+
+    def is_refused_for_damage(self, channel, frame):
+        """Promise 18 stops an actor whose object can't be read. Its channels wait, and only a new one is refused."""
+        pattern = f"{re.escape(channel.actor)}: the object (\\S+) (is missing from the store|in the store is damaged)"
+        named = re.fullmatch(pattern, frame.get("reason", ""))
+        if frame["code"] != "halted" or channel.joined or channel.ack or not named:
+            return False
+        meanwhile = (damage for damage in self.damages if damage.start <= self.now and channel.asked_at <= damage.end)
+        return any(key.endswith(f"/{named[1]}") for damage in meanwhile for key in damage.keys)
 
     def acknowledge(self, channel, ack):
         if ack > len(channel.sent):

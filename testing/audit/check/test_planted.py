@@ -10,7 +10,7 @@ from pathlib import Path
 
 from . import restored, verdict
 from .findings import Findings
-from .record import Break, Record, Wait
+from .record import Break, Damage, Record, Wait
 
 
 def lines_of(name):
@@ -18,14 +18,15 @@ def lines_of(name):
 
 
 LINES = lines_of("honest")
+DAMAGE = Damage(1, 9, ["snapshots/a-1"])
 
 
 class Planting(unittest.TestCase):
     def setUp(self):
         self.events = [json.loads(line) for line in self.lines]
 
-    def summary(self):
-        return verdict.judge_lines(map(json.dumps, self.events))
+    def summary(self, damages=()):
+        return verdict.judge_lines(map(json.dumps, self.events), damages)
 
     def expect(self, kind, text, summary=None):
         examples = (summary or self.summary()).findings.examples
@@ -148,6 +149,37 @@ class Planted(Planting):
     def test_a_channel_that_closes_unasked(self):
         self.got("answer", "player")[-1][3].update(type="closed", code="expired")
         self.expect("closed", "expired")
+
+    def refuse_a_join(self, before=(), **changes):
+        """Adds a client that joins a ledger and sends it a note at the time 5, and is refused at 6."""
+        key = self.history("note")[0]["actor"]
+        reason = f"ledger/{key}: the object a-1 is missing from the store"
+        refusal = {"type": "closed", "channel": 0, "ack": 0, "code": "halted", "reason": reason, **changes}
+        self.events[:0] = [
+            [5, "late", "client", {"plain": True, "timed": True}],
+            [5, "late", "join", {"channel": 0, "actor": f"ledger/{key}", "subscribe": False}],
+            [5, "late", "sent", {"type": "ask", "channel": 0, "name": "note", "body": {"deed": "note", "to": ""}}],
+            *([6, "late", "got", frame] for frame in (*before, refusal)),
+        ]
+
+    def test_a_join_is_refused_only_for_an_object_that_is_spoiled_just_then(self):
+        self.refuse_a_join()
+        self.assertEqual(self.summary([DAMAGE]).findings.violations, {})
+        for damages in ([], *([DAMAGE._replace(**it)] for it in ({"start": 7}, {"end": 4}, {"keys": ["snapshots/aa-1"]}))):
+            self.expect("closed", "halted", self.summary(damages))
+
+    def test_a_spoiled_object_excuses_no_other_close(self):
+        of_another = "ledger/another: the object a-1 is missing from the store"
+        joined = {"type": "joined", "channel": 0, "binding": 1}
+        for change in ({"code": "expired"}, {"reason": "it hangs"}, {"reason": of_another}, {"ack": 1}, {"before": [joined]}):
+            self.setUp()
+            self.refuse_a_join(**change)
+            self.expect("closed", "late.0", self.summary([DAMAGE]))
+
+    def test_a_message_runs_though_its_channel_was_refused(self):
+        self.refuse_a_join()
+        self.rewrite(self.history("note")[0], id="late.0.1", by="late", to="")
+        self.expect("invented", "its channel was refused", self.summary([DAMAGE]))
 
     def test_effects_and_secrets_in_the_logs(self):
         honest = "".join(f"audit-effect {cause} {key}\n" for cause, key in self.summary().effect_keys.items())

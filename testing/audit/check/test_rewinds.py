@@ -7,6 +7,8 @@ import copy
 import json
 
 from . import verdict
+from .findings import Findings
+from .matches import MatchRecord
 from .test_planted import Planting, lines_of
 
 MATCH, VICTIM = "d-0m", "n3"
@@ -59,6 +61,31 @@ class Rewinds(Planting):
             summary = self.summary()
             verdict.judge_rewinds(summary, [{**harm, **change}])
             self.assertEqual(summary.findings.violations["rewound"], len(summary.rewinds) * is_counted, change)
+
+    def test_a_rewind_before_the_first_turn_needs_harm_to_the_node_where_its_match_began(self):
+        def complaints(birth, victims):
+            turn = {"actor": "new-m", "n": 1, "node": "n2", "generation": 8, "at": 4e6, "kind": "open", "id": "ann.0.1"}
+            turn.update(by="ann", to="", value=0, chain=1, birth=birth)
+            events = [
+                [1, "ann", "client", {"plain": False, "timed": True}],
+                [1, "ann", "join", {"channel": 0, "actor": "match/new-m", "subscribe": True}],
+                [3, "ann", "got", {"type": "joined", "channel": 0, "binding": 1}],
+                [3, "ann", "got", {"type": "skip", "channel": 0, "seq": (1 << 32) - 1}],
+                [3, "ann", "got", {"type": "rewound", "channel": 0, "seq": 1 << 32, "ack": 0, "ran": 0}],
+                [4, "ann", "got", {"type": "push", "channel": 0, "seq": (1 << 32) + 1, "ack": 0, "name": "entry", "body": turn}],
+                [5, "", "end", {}],
+            ]
+            summary = verdict.Summary()
+            summary.rewinds = MatchRecord(map(json.dumps, events), Findings()).rewinds
+            verdict.judge_rewinds(summary, [{"start": 0, "end": 5, "victims": victims}])
+            return summary.findings.violations["rewound"]
+
+        birth = {"node": "n1", "generation": 7, "at": 1e6}
+        self.assertEqual(complaints(birth, ["n1"]), 0)
+        self.assertEqual(complaints(birth, ["n2", "n3"]), 1)
+        self.assertEqual(complaints(None, ["n1", "n2"]), 1)
+        self.assertEqual(complaints({**birth, "node": "n2", "generation": 8}, ["n1", "n2"]), 1)
+        self.assertEqual(complaints({**birth, "at": 3.5e6}, ["n1"]), 1)
 
     def test_later_turns_come_with_no_rewind(self):
         self.hide_the_rewind("witness")

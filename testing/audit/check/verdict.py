@@ -31,9 +31,9 @@ class Summary:
         self.effect_keys.update(other.effect_keys)
 
 
-def judge_lines(lines):
+def judge_lines(lines, damages=()):
     summary = Summary()
-    record = MatchRecord(lines, summary.findings)
+    record = MatchRecord(lines, summary.findings, damages)
     histories = Histories(record)
     histories.check()
     summary.client_waits, summary.actor_waits = record.waits, histories.waits
@@ -42,15 +42,15 @@ def judge_lines(lines):
     return summary
 
 
-def judge_file(path):
+def judge_file(path, damages=()):
     with open(path) as lines:
-        return judge_lines(lines)
+        return judge_lines(lines, damages)
 
 
-def judge_files(paths):
+def judge_files(paths, damages=()):
     summary = Summary()
     with multiprocessing.get_context("spawn").Pool(len(paths)) as pool:
-        for part in pool.map(judge_file, paths):
+        for part in pool.starmap(judge_file, [(path, damages) for path in paths]):
             summary.merge(part)
     return summary
 

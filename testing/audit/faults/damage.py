@@ -5,6 +5,7 @@ import re
 import time
 
 from ..check import restored
+from ..check.record import Damage
 from ..cluster.launcher import wait_for
 from ..cluster.store import BUCKET
 from .probes import Prober
@@ -33,11 +34,14 @@ def spoil(stage, keys):
     return originals
 
 
-def put_back(stage, originals):
+def put_back(stage, originals, spoiled_at=None):
+    """With `spoiled_at` these were actors' objects, so joins may have been refused since."""
     stage.say("put the objects back")
     for key, body in originals.items():
         stage.cluster.store.call("PUT", f"/{BUCKET}/{key}", body=body)
     expect_none_waiting(stage)
+    if spoiled_at:
+        stage.damages.append(Damage(spoiled_at, time.time(), list(originals)))
     # A letter that has waited for a halted actor may take 4 s more.
     stage.promise(NODE_LOST_S)
     stage.sleep(LOST_FOR_S)
@@ -76,6 +80,7 @@ def packs(stage):
     """Many actors' objects are spoiled while one node drains and another dies. No actor may wake with a wrong or empty state."""
     stage.promise(None)
     keys = [key for key in stage.cluster.store.objects() if "/proofs/" not in key and not key.endswith(("-0", "-copy"))]
+    spoiled_at = time.time()
     originals = spoil(stage, stage.random.sample(keys, len(keys) // 2))
     stage.sleep(3)
     stage.retire(stage.nodes[0], stage.drain(stage.nodes[0]))
@@ -84,7 +89,7 @@ def packs(stage):
     code, text = stage.cluster.command("status", timeout_s=20)
     if code != 6 or not re.search("missing|damaged", text):
         stage.flag("store", f"`decant status` said nothing of spoiled objects: {code} {text}")
-    put_back(stage, originals)
+    put_back(stage, originals, spoiled_at)
 
 
 def look(stage):

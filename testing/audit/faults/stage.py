@@ -25,7 +25,7 @@ class Missed(Exception):
 class Stage:
     def __init__(self, cluster, findings, ledgers, matches):
         self.cluster, self.findings, self.ledgers, self.matches = cluster, findings, ledgers, matches
-        self.episodes = []
+        self.episodes, self.damages = [], []
         self.first_disks = {node: cluster.copy_disk(node) for node in cluster.names}
         self.objects, self.counters = {}, {}
         self.last_backup = None

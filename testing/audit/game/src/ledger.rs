@@ -33,6 +33,16 @@ pub(crate) struct Ledger<const MODE: u8> {
     save_ms: SaveTime,
     /// A match's broadcasts can be lost or taken back, so it keeps its turns until they are collected.
     uncollected: Vec<Entry>,
+    /// Kept until the first turn, which may run on another node.
+    birth: Option<Birth>,
+}
+
+/// Where and when a match began.
+#[derive(Clone, Serialize, Deserialize)]
+struct Birth {
+    node: String,
+    generation: u64,
+    at: u64,
 }
 
 /// A restored cluster counts its generations from the time in microseconds.
@@ -72,6 +82,8 @@ pub(crate) struct Entry {
     cause: Cause,
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pad: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    birth: Option<Birth>,
 }
 message!(Entry, "entry");
 
@@ -145,6 +157,13 @@ impl<const MODE: u8> Actor for Ledger<MODE> {
             .answer::<Cause>();
     }
 
+    fn on_start(&mut self, cx: &mut Context<Self>) {
+        if MODE == REAL_TIME {
+            let (node, generation) = (cx.node().into(), cx.generation());
+            self.birth = Some(Birth { node, generation, at: micros(cx) });
+        }
+    }
+
     fn admit(&self, address: &Address, _: &Client) -> Result<(), String> {
         if address.to_string() == "ledger/private" {
             Err("it admits nobody".into())
@@ -208,7 +227,8 @@ impl<const MODE: u8> Ledger<MODE> {
             self.cells[cell] ^= self.chain;
         }
         let (actor, node, pad) = (cx.key().into(), node.into(), String::new());
-        let entry = Entry { actor, n, chain: self.chain, node, generation, at, cause, pad };
+        let (chain, birth) = (self.chain, self.birth.take());
+        let entry = Entry { actor, n, chain, node, generation, at, cause, pad, birth };
         cx.broadcast(&entry);
         if MODE == REAL_TIME {
             self.uncollected.push(entry.clone());
