@@ -15,11 +15,16 @@ from .client.load import Plan, address_of
 from .client.matches import MatchPlan
 from .cluster import network
 from .cluster.launcher import Cluster, wait_for
-from .faults import attacks, crowds, damage, episodes, parking, phases, pressure, probes, releases, rewinds, stores, writers
+from .faults import attacks, crowds, damage, episodes, forgeries, mishaps, parking, phases, pressure, probes, releases, rewinds
+from .faults import stores, values, writers
 from .faults.stage import Missed, Stage, Stuck
 
 FAMILIES = (episodes, phases, crowds, probes, writers, stores, attacks, releases, damage, pressure, parking, rewinds)
 CATALOGUE = {name: episode for family in FAMILIES for name, episode in family.CATALOGUE.items()}
+# Each of these aims at a bug that random faults had missed.
+# Starving several nodes comes last, since its backlog would count against the next episode's bound.
+AIMED = {**values.CATALOGUE, **forgeries.CATALOGUE, **mishaps.CATALOGUE, **pressure.TOGETHER}
+CATALOGUE.update(AIMED)
 # A standard run draws one episode from the catalogue for each of these patterns.
 STANDARD = [
     *("drain", "terminate", "moves", "kill:(kept|empty)", "kill:(old|corrupt)", "pause.*", "cut:.*", "cut_.*", "outage"),
@@ -31,7 +36,7 @@ STANDARD = [
 # Then it plays all of these. They are not drawn, so that a seed that once found a bug still plays the same episodes first.
 ALWAYS = [*writers.CATALOGUE, "coordinator_cut", "backlog", "directory_lost", "backlog:saved", "death_after_uncordon"]
 ALWAYS += [*stores.CATALOGUE, *attacks.CATALOGUE, *releases.CATALOGUE, *damage.CATALOGUE, *pressure.CATALOGUE, *parking.CATALOGUE]
-ALWAYS += rewinds.ALWAYS
+ALWAYS += [*rewinds.ALWAYS, *AIMED]
 GROUPS = ("a", "b", "c")
 
 
@@ -45,7 +50,7 @@ def programme(options, isolated):
         if options.only:
             chosen = [name for name in possible if re.fullmatch(options.only, name)]
         else:
-            drawn = [name for name in possible if name not in rewinds.CATALOGUE]
+            drawn = [name for name in possible if name not in rewinds.CATALOGUE and name not in AIMED]
             matches = ([name for name in drawn if re.fullmatch(pattern, name)] for pattern in STANDARD)
             chosen = [draw.choice(match) for match in matches if match]
         names += draw.sample(chosen, len(chosen))

@@ -15,7 +15,7 @@ def secret_in(credentials):
     return (Path(credentials) / "token.key").read_bytes().strip()
 
 
-def mint(secret, subject, actors=("ledger/*", "replayed/*", "match/*", "shelf/*"), valid_s=86400, algorithm="HS256", **more):
+def mint(secret, subject, actors=("ledger/*", "replayed/*", "match/*", "shelf/*", "chest/*"), valid_s=86400, algorithm="HS256", **more):
     claims = {"sub": subject, "exp": int(time.time() + valid_s), "actors": list(actors), **more}
     signed = ".".join(encoded(json.dumps(part).encode()) for part in ({"alg": algorithm, "typ": "JWT"}, claims))
     signature = b"" if algorithm == "none" else hmac.digest(secret, signed.encode(), "sha256")

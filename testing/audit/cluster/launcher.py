@@ -8,7 +8,7 @@ import shutil
 import signal
 import subprocess
 import time
-from contextlib import closing
+from contextlib import closing, contextmanager
 
 from . import machine
 from .admin import Admin
@@ -23,6 +23,7 @@ SETTINGS = {
     "protocol.garbage_interval_ms": "1000",
     "protocol.erase_within_ms": "60000",
 }
+CLONE = "clone"
 
 
 def wait_for(condition, patience_s, every_s=0.1):
@@ -91,16 +92,29 @@ class Cluster:
                 host, addresses, command = STORE, [self.store.address], self.store.command(self.disk(STORE))
             else:
                 host, addresses = name, [self.addresses[name]]
-                file = self.folder / f"{name}.toml"
-                text = machine.node_configuration(
-                    name, self.addresses[name], members, self.disk(name), self.credentials, self.store.url(), self.settings
-                )
-                file.write_text(text)
-                command = ["env", f"AUDIT_VERSION={self.versions[name]}", self.programs / "audit-game", "--config", file]
-            self.network.plug(host, addresses)
-            with open(self.log(name), "ab") as log:
-                command = ["setpriv", "--pdeathsig", "KILL", *self.network.inside(host), *command]
-                self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+                command = self.node_command(name, host, self.addresses[name], self.disk(name), self.settings)
+            self.spawn(name, host, addresses, command)
+
+    def node_command(self, name, host, address, disk, settings):
+        file, members = self.folder / f"{host}.toml", self.members.values()
+        file.write_text(machine.node_configuration(name, address, members, disk, self.credentials, self.store.url(), settings))
+        return ["env", f"AUDIT_VERSION={self.versions[name]}", self.programs / "audit-game", "--config", file]
+
+    def spawn(self, name, host, addresses, command):
+        self.network.plug(host, addresses)
+        with open(self.log(name), "ab") as log:
+            command = ["setpriv", "--pdeathsig", "KILL", *self.network.inside(host), *command]
+            self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+
+    @contextmanager
+    def clone(self, name):
+        """Runs a copy of a node, with its disk and the address that it gives its peers, on another machine."""
+        address, advertised = f"{self.network.prefix}.4.1", f'peers.advertise = "{self.addresses[name]}:{machine.PEER_PORT}"'
+        self.spawn(CLONE, CLONE, [address], self.node_command(name, CLONE, address, self.copy_disk(name), [*self.settings, advertised]))
+        try:
+            yield
+        finally:
+            self.switch_off(CLONE)
 
     def signal(self, number, *names):
         for name in names:
@@ -166,6 +180,9 @@ class Cluster:
 
     def move(self, through, actor, to, timeout_s=15, **more):
         return self.admin.call(self.addresses[through], "/v1/move", {"actor": actor, "to": to, **more}, timeout_s)
+
+    def delete(self, through, actor):
+        return self.admin.call(self.addresses[through], "/v1/actors/delete", {"actor": actor}, timeout_s=20)
 
     def health(self, name):
         """What `/healthz` and `/readyz` say to someone without the token."""

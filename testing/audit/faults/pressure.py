@@ -1,6 +1,7 @@
 """Episodes in which something is short: a drain's time, a node's CPU, or a slow actor's attention."""
 
 import asyncio
+import contextlib
 import threading
 import time
 from functools import partial
@@ -15,6 +16,10 @@ from .stage import DRAIN_S, LOST_FOR_S, NODE_LOST_S, Missed
 
 TIGHT_S, HOPELESS_S = 10, 0.3
 NAMED_S, STARVED_S, STARVED_SHARE = 10, 25, 0.125
+# An emptied node returns after 30 s of good times, and after twice as long each further time.
+RETURNED_S = 300
+# Starved of more, all nodes together would leave the load a backlog of minutes.
+SHARE_OF_ALL = 0.5
 BURST, TURN_MS = 2000, 2
 
 
@@ -107,6 +112,33 @@ def starved_and_busy(stage):
     prober.run(listen())
 
 
+def emptying(stage):
+    """The nodes that empty themselves, by one reading of the directory."""
+    members = (stage.cluster.get(stage.nodes[-1], "/v1/cluster") or {}).get("members", [])
+    return {it["identity"]["name"] for it in members if it["health"] == "emptying"}
+
+
+def starved_together(stage, count, share, most_emptying):
+    """Several nodes get the same, too small, part of a core. Few or none may empty themselves, and none lose its id or a connection."""
+    stage.promise(None)
+    if not wait_for(lambda: not any(is_named(stage, node) for node in stage.nodes), RETURNED_S, 1):
+        return stage.flag("sick", f"a node is still sick after {RETURNED_S} s of rest: {emptying(stage)}")
+    pids = [stage.cluster.processes[node].pid for node in stage.nodes[:count]]
+    cores = share * sum(stage.background.map(partial(quota.cores_used, seconds=3), pids)) / len(pids)
+    stage.harm(f"starve {' '.join(stage.nodes[:count])} with {cores:.3f} cores each")
+    with contextlib.ExitStack() as limits:
+        for pid in pids:
+            limits.enter_context(quota.limited(pid, cores))
+        end, most = time.time() + STARVED_S + NAMED_S, set()
+        while time.time() < end:
+            most = max(most, emptying(stage), key=len)
+            time.sleep(0.2)
+    stage.say(f"the most that emptied themselves at once: {sorted(most)}")
+    if len(most) != most_emptying:
+        stage.flag("sick", f"{sorted(most)} emptied themselves, where {most_emptying} should")
+    stage.sleep(STARVED_S)
+
+
 class Bursts(World):
     """Slow ledgers, and clients that each send one of them seconds of work at once, with more bytes than a door keeps."""
 
@@ -154,4 +186,8 @@ CATALOGUE = {
     **{f"starved:{then}": partial(starved, then=then) for then in ("calm", "drain", "death")},
     "starved:busy": starved_and_busy,
     "bursts": bursts,
+}
+TOGETHER = {
+    "starved:two": partial(starved_together, count=2, share=STARVED_SHARE, most_emptying=1),
+    "starved:all": partial(starved_together, count=None, share=SHARE_OF_ALL, most_emptying=0),
 }

@@ -27,9 +27,10 @@ class Prober:
         self.secret = token.secret_in(self.cluster.credentials)
         self.sockets = []
 
-    def hello(self, subject=None, **fields):
+    def hello(self, subject=None, backend=False, **fields):
         """By default each is a player of its own, so that none meets a subject's limits."""
-        return {"type": "hello", "token": token.mint(self.secret, subject or f"probe-{os.urandom(4).hex()}"), **fields}
+        claims = {"backend": True} if backend else {}
+        return {"type": "hello", "token": token.mint(self.secret, subject or f"probe-{os.urandom(4).hex()}", **claims), **fields}
 
     async def open(self, *frames, node=None):
         """Sends frames, or raw bytes, on a new connection. Returns a function that waits for a frame of some types."""

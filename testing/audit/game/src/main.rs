@@ -1,6 +1,7 @@
 //! The game that the audit plays. Its actors tell clients everything that they ran, so that it can
 //! be judged from outside.
 
+mod chest;
 mod courier;
 mod ledger;
 mod shelf;
@@ -43,6 +44,7 @@ fn main() -> std::process::ExitCode {
         .actor::<sleeper::Sleeper<true>>()
         .actor::<ledger::Spark>()
         .actor::<courier::Courier>()
+        .actor::<chest::Chest>()
         .actor::<shelf::Shelf>()
         .actor::<shelf::Jar>()
         .effect(ledger::work)
