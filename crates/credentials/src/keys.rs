@@ -16,6 +16,8 @@ use crate::BadToken;
 
 /// How every secret begins that `decant credentials` makes. It is part of the secret.
 pub const SECRET_PREFIX: &str = "decant-secret-";
+/// How many digits follow that.
+const SECRET_DIGITS: usize = 64;
 /// A shorter secret could be guessed from any one token.
 const MIN_SECRET_BYTES: usize = 32;
 /// Allows for a clock that is behind the issuer's.
@@ -33,6 +35,10 @@ pub enum BadKey {
     PublicAsSecret,
     #[error("a secret needs {MIN_SECRET_BYTES} bytes or more")]
     ShortSecret,
+    #[error(
+        "a secret of `decant credentials` has {SECRET_DIGITS} digits, so this one is cut short"
+    )]
+    CutSecret,
     #[error(
         "this is no public key in PEM or JWK form, and no secret of `decant credentials`; \
          if it is a secret of your own, set credentials.token_key_is_secret = true"
@@ -67,7 +73,11 @@ impl Keys {
         } else if text.starts_with('{') {
             Self::from_jwks(text.as_bytes())
         } else if !text.is_empty() && lines().all(|line| line.starts_with(SECRET_PREFIX)) {
-            let secrets = lines().map(|line| secret_key(line.as_bytes(), SECRET_PREFIX.len()));
+            // Part of a secret would be a good key too, but another.
+            if lines().any(|line| line.len() < SECRET_PREFIX.len() + SECRET_DIGITS) {
+                return Err(BadKey::CutSecret);
+            }
+            let secrets = lines().map(|line| secret_key(line.as_bytes()));
             secrets.collect::<Result<_, _>>().map(Self)
         } else if looks_public(file.as_ref()) {
             Err(BadKey::PublicAsSecret)
@@ -81,7 +91,7 @@ impl Keys {
         if looks_public(file.as_ref()) {
             return Err(BadKey::PublicAsSecret);
         }
-        Ok(Self(vec![secret_key(file.as_ref().trim_ascii(), 0)?]))
+        Ok(Self(vec![secret_key(file.as_ref().trim_ascii())?]))
     }
 
     /// Reads a JWKS or one JWK. Keys that can't check signatures are skipped, as are secrets.
@@ -94,6 +104,21 @@ impl Keys {
         }
         let keys: Vec<_> = all.iter().filter_map(jwk_key).collect();
         if keys.is_empty() { Err(BadKey::NoPublicKey) } else { Ok(Self(keys)) }
+    }
+
+    /// Reads what a provider publishes, which may be a set with no key that is of use.
+    pub fn from_provider(json: &[u8]) -> Result<Self, BadKey> {
+        let is_a_set =
+            || serde_json::from_slice::<Value>(json).is_ok_and(|it| it["keys"].is_array());
+        match Self::from_jwks(json) {
+            Err(BadKey::NoPublicKey) if is_a_set() => Ok(Self(Vec::new())),
+            keys => keys,
+        }
+    }
+
+    /// Whether there is no key, as after a provider has withdrawn its last.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// What each of the keys is called, if they are the cluster's own.
@@ -175,10 +200,9 @@ fn jwk_key(json: &Value) -> Option<Key> {
     (signs && key.family() != AlgorithmFamily::Hmac).then(|| Key::new(jwk.common.key_id, key))
 }
 
-/// The first `known` bytes of the secret are the same for everybody.
-fn secret_key(secret: &[u8], known: usize) -> Result<Key, BadKey> {
+fn secret_key(secret: &[u8]) -> Result<Key, BadKey> {
     let key = DecodingKey::from_secret(secret).ok();
-    let key = key.filter(|_| secret.len() >= known + MIN_SECRET_BYTES);
+    let key = key.filter(|_| secret.len() >= MIN_SECRET_BYTES);
     Ok(Key::new(None, key.ok_or(BadKey::ShortSecret)?))
 }
 

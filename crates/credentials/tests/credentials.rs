@@ -6,7 +6,8 @@ use decant_credentials::{BadKey, BadToken, Claims, Credentials, Keys, Minter, Ve
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use rcgen::KeyPair;
 
-const SECRET: &str = "decant-secret-0123456789abcdef0123456789abcdef";
+const SECRET: &str =
+    "decant-secret-0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef";
 
 fn claims() -> Claims {
     Claims::new("ada", ["room/*"], Duration::from_secs(60))
@@ -79,7 +80,8 @@ fn a_token_for_another_service_is_refused() {
 #[test]
 fn a_short_secret_is_refused() {
     assert_eq!(Keys::secret("hunter2").err(), Some(BadKey::ShortSecret));
-    assert_eq!(Keys::parse("decant-secret-0123456789abcdef01").err(), Some(BadKey::ShortSecret));
+    assert_eq!(Keys::parse("decant-secret-0123456789abcdef01").err(), Some(BadKey::CutSecret));
+    assert_eq!(Keys::parse(&SECRET[..SECRET.len() - 1]).err(), Some(BadKey::CutSecret));
 }
 
 #[test]

@@ -88,7 +88,7 @@ pub(crate) mod settings {
 pub(crate) mod credentials {
     use std::time::Duration;
 
-    use super::secs;
+    use super::{ms, secs};
 
     /// How often an identity provider's keys are fetched, unless a setting says.
     pub(crate) const REFRESH: Duration = secs(300);
@@ -105,8 +105,11 @@ pub(crate) mod credentials {
     /// How long before a certificate's end the warning begins. A short-lived one gets the last
     /// sixth of its life, since automatic renewal usually comes when a third is left.
     pub(crate) const NOTICE: Duration = secs(30 * 24 * 3600);
-    /// How often the files are read again.
-    pub(crate) const INTERVAL: Duration = secs(2);
+    /// How often the files are read again. Two looks must agree, and a revocation may take 2 s.
+    pub(crate) const INTERVAL: Duration = ms(500);
+    /// A key that is no longer among the revoked ones stays revoked until the file has been the
+    /// same for this long, since it may only be half written.
+    pub(crate) const TRUSTED_AGAIN_AFTER: Duration = secs(60);
     /// The life of a token that is made for development.
     pub(crate) const TOKEN_LIFE: Duration = secs(30 * 24 * 60 * 60);
 }

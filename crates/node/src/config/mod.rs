@@ -18,7 +18,7 @@ use std::{
 
 use decant_directory::{EtcdOptions, EtcdTls};
 pub(crate) use oidc::{Oidc, is_safe_for_keys};
-pub(crate) use secrets::{Certificates, Secrets};
+pub(crate) use secrets::{Certificates, Part, Secrets};
 use serde::Deserialize;
 pub(crate) use snapshots::Snapshots;
 

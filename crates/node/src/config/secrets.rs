@@ -28,7 +28,7 @@ pub(crate) struct Files {
     read_token: Option<PathBuf>,
 }
 
-#[derive(Clone, PartialEq)]
+#[derive(Clone, Default, PartialEq)]
 pub(crate) struct Secrets {
     /// Absent when TLS is off.
     pub(crate) certificates: Option<Certificates>,
@@ -49,24 +49,75 @@ pub(crate) struct Certificates {
     pub(crate) peer_key: Vec<u8>,
 }
 
+/// What some of the files hold. A running node takes each part by itself, so that a fault in one
+/// holds up no other, and least of all a revocation.
+#[derive(Clone, PartialEq)]
+pub(crate) enum Part {
+    RevokedKeys(Vec<KeyName>),
+    TokenKey(Option<Vec<u8>>),
+    AdminTokens(String, Option<String>),
+    Certificates(Option<Certificates>),
+    Door(Option<TlsIdentity>),
+}
+
+impl Part {
+    pub(crate) fn read_all(config: &Config) -> [Result<Self, ConfigError>; 5] {
+        let files = &config.credentials;
+        let token_key = match config.oidc.is_empty() {
+            true => files.read("token_key", &files.token_key, file::TOKEN_KEY).map(Some),
+            false => files.read_if_any("token_key", &files.token_key, file::TOKEN_KEY),
+        };
+        [
+            files.admin_tokens(),
+            files.revoked_keys().map(Self::RevokedKeys),
+            config.tls.then(|| files.certificates()).transpose().map(Self::Certificates),
+            config.clients_use_tls().then(|| files.door()).transpose().map(Self::Door),
+            token_key.map(Self::TokenKey),
+        ]
+    }
+}
+
 impl Secrets {
     pub(crate) fn load(config: &Config) -> Result<Self, ConfigError> {
-        let files = &config.credentials;
-        let token_key = (config.oidc.is_empty() || files.has(&files.token_key, file::TOKEN_KEY))
-            .then(|| files.read("token_key", &files.token_key, file::TOKEN_KEY));
-        let admin_token = files.read("admin_token", &files.admin_token, file::ADMIN_TOKEN)?;
-        let revoked_keys =
-            files.read_if_any("revoked_keys", &files.revoked_keys, file::REVOKED_KEYS)?;
-        Ok(Self {
-            certificates: config.tls.then(|| files.certificates()).transpose()?,
-            door: config.clients_use_tls().then(|| files.door()).transpose()?,
-            token_key: token_key.transpose()?,
-            revoked_keys: (revoked_keys.iter().flat_map(|text| text.lines()))
-                .map(|line| KeyName(line.trim().into()))
-                .collect(),
-            admin_token: String::from_utf8_lossy(admin_token.trim_ascii()).into_owned(),
-            read_token: files.read_if_any("read_token", &files.read_token, file::READ_TOKEN)?,
-        })
+        Part::read_all(config).into_iter().try_fold(Self::default(), |all, part| all.with(part?))
+    }
+
+    /// Fails if the part looks like a slip with the one that it is to replace.
+    pub(crate) fn with(mut self, part: Part) -> Result<Self, ConfigError> {
+        match part {
+            Part::RevokedKeys(keys) if keys.is_empty() && !self.revoked_keys.is_empty() => {
+                let why =
+                    "the file is empty or gone; to trust its keys again, write `none` into it";
+                return Err(bad("revoked_keys", why));
+            }
+            Part::RevokedKeys(keys) => self.revoked_keys = keys,
+            Part::TokenKey(None) if self.token_key.is_some() => {
+                return Err(bad(
+                    "token_key",
+                    "the file is gone; to be rid of its keys, revoke them",
+                ));
+            }
+            Part::TokenKey(key) => {
+                if let Some((new, old)) = key.as_ref().zip(self.token_key.as_ref()) {
+                    check_whole("token_key", new, old)?;
+                }
+                self.token_key = key;
+            }
+            Part::AdminTokens(admin, reader) => {
+                check_whole("admin_token", admin.as_bytes(), self.admin_token.as_bytes())?;
+                if let Some((new, old)) = reader.as_ref().zip(self.read_token.as_ref()) {
+                    check_whole("read_token", new.as_bytes(), old.as_bytes())?;
+                }
+                (self.admin_token, self.read_token) = (admin, reader);
+            }
+            Part::Certificates(certificates) => self.certificates = certificates,
+            Part::Door(door) => self.door = door,
+        }
+        Ok(self)
+    }
+
+    pub(crate) fn revoked_keys(&self) -> &[KeyName] {
+        &self.revoked_keys
     }
 
     /// The cluster's own keys for tokens, and all that the node trusts.
@@ -108,18 +159,30 @@ impl Secrets {
 }
 
 impl Files {
-    fn has(&self, path: &Option<PathBuf>, default: &str) -> bool {
-        path.is_some() || self.dir.as_ref().is_some_and(|folder| folder.join(default).exists())
-    }
-
     fn read_if_any(
         &self,
         key: &str,
         path: &Option<PathBuf>,
         default: &str,
-    ) -> Result<Option<String>, ConfigError> {
-        let bytes = self.has(path, default).then(|| self.read(key, path, default)).transpose()?;
-        Ok(bytes.map(|bytes| String::from_utf8_lossy(&bytes).into_owned()))
+    ) -> Result<Option<Vec<u8>>, ConfigError> {
+        // A folder that can't be read doesn't say that the file is absent.
+        let is_absent = |folder: &PathBuf| matches!(folder.join(default).try_exists(), Ok(false));
+        let is_there = path.is_some() || !self.dir.as_ref().is_none_or(is_absent);
+        is_there.then(|| self.read(key, path, default)).transpose()
+    }
+
+    fn admin_tokens(&self) -> Result<Part, ConfigError> {
+        let text = |bytes: Vec<u8>| String::from_utf8_lossy(bytes.trim_ascii()).into_owned();
+        let admin = self.read("admin_token", &self.admin_token, file::ADMIN_TOKEN)?;
+        let reader = self.read_if_any("read_token", &self.read_token, file::READ_TOKEN)?;
+        Ok(Part::AdminTokens(text(admin), reader.map(text)))
+    }
+
+    fn revoked_keys(&self) -> Result<Vec<KeyName>, ConfigError> {
+        let bytes = self.read_if_any("revoked_keys", &self.revoked_keys, file::REVOKED_KEYS)?;
+        let text = String::from_utf8_lossy(bytes.as_deref().unwrap_or_default());
+        let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
+        Ok(lines.filter(|line| !line.is_empty()).map(|line| KeyName(line.into())).collect())
     }
 
     pub(super) fn paths_mut(&mut self) -> [&mut Option<PathBuf>; 10] {
@@ -169,6 +232,9 @@ impl Files {
         let pem = self.read(key, path, default)?;
         // The parser's error may quote the file.
         T::from_pem_slice(&pem).map_err(|_| bad(key, "the file doesn't hold one in PEM form"))?;
+        if T::pem_slice_iter(&pem).any(|block| block.is_err()) {
+            return Err(bad(key, "the file is cut short or damaged after its first block"));
+        }
         Ok(pem)
     }
 
@@ -188,6 +254,15 @@ impl Files {
             (None, None) => Err(bad(key, "set this or credentials.dir")),
         }
     }
+}
+
+/// Fails if `new` is only the beginning of `old`, and ends in the middle of a line.
+fn check_whole(key: &str, new: &[u8], old: &[u8]) -> Result<(), ConfigError> {
+    let rest = old.trim_ascii().strip_prefix(new.trim_ascii()).unwrap_or_default();
+    if rest.first().is_some_and(|next| !next.is_ascii_whitespace()) {
+        return Err(bad(key, "the file is cut short"));
+    }
+    Ok(())
 }
 
 fn bad(key: &str, problem: impl ToString) -> ConfigError {

@@ -3,7 +3,7 @@
 //! The files are read at intervals, and compared with those in use. That also works where a file is
 //! swapped through a link, as Kubernetes does it, and it needs no signal.
 
-use std::fs;
+use std::{fs, time::Instant};
 
 use decant_admin::Reloader;
 use decant_core::driver::Event;
@@ -11,10 +11,10 @@ use decant_edge::Certificate;
 use tokio::sync::watch;
 
 use super::expiry;
-use crate::tuning::credentials::INTERVAL;
+use crate::tuning::credentials::{INTERVAL, TRUSTED_AGAIN_AFTER};
 use crate::{
     clients::EdgeCommand,
-    config::{Config, ConfigError, Secrets},
+    config::{Config, ConfigError, Part, Secrets},
     findings::{Finding, Findings},
     inbox::{Inbox, Input, Queue},
     peers::PeerTls,
@@ -30,41 +30,84 @@ pub(super) struct Reload {
     pub(super) findings: Findings,
 }
 
+/// A part of the credentials, and since when the looks have found just that.
+type Sighting = (Part, Instant);
+
 impl Reload {
     pub(super) async fn run(mut self) {
+        let mut last_look = Vec::new();
         loop {
             self.look_at_dates();
             tokio::time::sleep(INTERVAL).await;
-            let failure = self.reload().err().map(|why| {
-                Finding::Warning(format!(
-                    "it keeps its old credentials, and couldn't restart: {why}"
-                ))
-            });
-            self.findings.set("reload", failure);
+            last_look = self.look(&last_look);
         }
     }
 
-    /// Takes all of the files or none, so that a set that is half written changes nothing.
-    fn reload(&mut self) -> Result<(), ConfigError> {
-        let new = Secrets::load(&self.config)?;
-        if new == *self.secrets.borrow() {
+    /// Takes each part that the last look has found too. One that differs may still be being written.
+    fn look(&mut self, last_look: &[Sighting]) -> Vec<Sighting> {
+        let (before, mut sightings) = (self.secrets.borrow().clone(), Vec::new());
+        for (index, part) in Part::read_all(&self.config).into_iter().enumerate() {
+            let outcome = part.and_then(|part| {
+                let since = last_look.iter().find(|it| it.0 == part).map(|it| it.1);
+                sightings.push((part.clone(), since.unwrap_or_else(Instant::now)));
+                since.map_or(Ok(()), |since| self.take(part, since))
+            });
+            let warning =
+                |why| format!("it keeps its old credentials, and couldn't restart: {why}");
+            self.findings
+                .set(&format!("reload {index}"), outcome.err().map(warning).map(Finding::Warning));
+        }
+        if before != *self.secrets.borrow() {
+            tracing::info!("reloaded the credentials");
+        }
+        sightings
+    }
+
+    fn take(&mut self, mut part: Part, since: Instant) -> Result<(), ConfigError> {
+        let old = self.secrets.borrow().clone();
+        if let Part::RevokedKeys(keys) = &mut part
+            && !keys.is_empty()
+            && since.elapsed() < TRUSTED_AGAIN_AFTER
+        {
+            keys.retain(|key| !old.revoked_keys().contains(key));
+            *keys = [old.revoked_keys(), keys].concat();
+        }
+        let new = old.clone().with(part.clone())?;
+        if new == old {
             return Ok(());
         }
-        let (token_keys, trust) = new.trust(&self.config)?;
-        let peers = new.certificates.as_ref().map(PeerTls::new).transpose()?;
-        let door = new.door.as_ref().map(Certificate::new).transpose();
-        let door = door.map_err(|why| ConfigError::key("credentials.door_key", why))?;
-        let admin = self.admin.reload(new.admin_token()?, new.admin_tls());
-        admin.map_err(|why| ConfigError::key("credentials.peer_certificate", why))?;
+        match part {
+            Part::RevokedKeys(_) | Part::TokenKey(_) => self.trust(&new)?,
+            Part::AdminTokens(..) => {
+                self.reload_admin(&new)?;
+                self.trust(&new)?;
+            }
+            Part::Certificates(certificates) => {
+                let peers = certificates.as_ref().map(PeerTls::new).transpose()?;
+                self.reload_admin(&new)?;
+                self.inbox.post_all(peers.map(Input::PeerTls));
+            }
+            Part::Door(door) => {
+                let door = door.as_ref().map(Certificate::new).transpose();
+                let door = door.map_err(|why| ConfigError::key("credentials.door_key", why))?;
+                self.clients.post_all(door.map(EdgeCommand::Certificate));
+            }
+        }
+        self.secrets.send_replace(new);
+        Ok(())
+    }
 
-        self.inbox.post_all(peers.map(Input::PeerTls));
-        self.clients.post_all(door.map(EdgeCommand::Certificate));
+    fn trust(&self, new: &Secrets) -> Result<(), ConfigError> {
+        let (token_keys, trust) = new.trust(&self.config)?;
         // The event loop goes first, so that it knows a new key before any client shows it.
         self.inbox.post(Input::Event(Event::Trust(trust.clone())));
         self.clients.post(EdgeCommand::TokenKeys(token_keys, trust));
-        self.secrets.send_replace(new);
-        tracing::info!("reloaded the credentials");
         Ok(())
+    }
+
+    fn reload_admin(&self, new: &Secrets) -> Result<(), ConfigError> {
+        let reloaded = self.admin.reload(new.admin_token()?, new.admin_tls());
+        reloaded.map_err(|why| ConfigError::key("credentials.peer_certificate", why))
     }
 
     fn look_at_dates(&self) {
