@@ -141,6 +141,8 @@ pub(crate) struct SubjectRequest {
 pub(crate) struct OwnReport {
     pub(crate) status: NodeStatus,
     pub(crate) delays: Vec<Delay>,
+    #[serde(default)]
+    pub(crate) lacks_keys: bool,
 }
 
 /// A command that is never passed on, which is why requests can't go round in circles.

@@ -7,7 +7,11 @@ use std::{
 
 /// What is wrong with the credentials just now, by topic. Clones share it.
 #[derive(Clone, Default)]
-pub(crate) struct Findings(Arc<Mutex<BTreeMap<String, Finding>>>);
+pub(crate) struct Findings {
+    by_topic: Arc<Mutex<BTreeMap<String, Finding>>>,
+    /// Whether the node has ever fetched each provider's keys.
+    has_keys: Arc<Mutex<BTreeMap<String, bool>>>,
+}
 
 #[derive(Clone, PartialEq)]
 pub(crate) enum Finding {
@@ -32,6 +36,17 @@ impl Findings {
         self.texts(|finding| matches!(finding, Finding::Problem(_)))
     }
 
+    pub(crate) fn note_keys(&self, issuer: &str, has_them: bool) {
+        self.has_keys
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .insert(issuer.into(), has_them);
+    }
+
+    pub(crate) fn lacks_keys(&self) -> bool {
+        self.has_keys.lock().unwrap_or_else(PoisonError::into_inner).values().any(|has| !has)
+    }
+
     fn texts(&self, wanted: fn(&Finding) -> bool) -> Vec<String> {
         self.lock().values().filter(|it| wanted(it)).map(|it| it.text().to_owned()).collect()
     }
@@ -45,6 +60,6 @@ impl Findings {
     }
 
     fn lock(&self) -> MutexGuard<'_, BTreeMap<String, Finding>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.by_topic.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -6,7 +6,8 @@
 //! | the caller's | Gives the loop a new thread if one of those turns is slow after all. |
 //! | `quick`, `slow`, `bulk` | The workers: the game's turns, saves and loads. |
 //! | `clients` | Clients' sockets, with their TLS, frames and tokens. |
-//! | `services` | The directory, the admin API, signals and the watchdog. |
+//! | `services` | The directory, signals and the watchdog. |
+//! | `admin` | The admin API. |
 //! | the store's | Writes, syncs and reads of the log. |
 //! | `objects` | Requests to the object store. |
 //! | `effects` | The game's outside work, once it has any. |

@@ -1,5 +1,5 @@
-//! The second thread: the directory, the admin API, signals and the watchdog. They all go on while
-//! the loop is busy or stuck.
+//! The second thread: the directory, signals and the watchdog. They all go on while the loop is busy
+//! or stuck. So does the admin API, which has a thread of its own because strangers can reach it.
 
 use std::{
     io,
@@ -44,7 +44,7 @@ use crate::{
     },
 };
 
-/// Dropping this ends the thread.
+/// Dropping this ends the threads.
 pub(crate) struct Services {
     pub(crate) directory: Directory,
     pub(crate) objects: Objects,
@@ -58,7 +58,7 @@ pub(crate) struct Services {
     pub(crate) roster: Roster,
     pub(crate) leave: Leave,
     pub(crate) runtime: Handle,
-    _stop: oneshot::Sender<()>,
+    _stop: [oneshot::Sender<()>; 2],
 }
 
 /// Whether the process has been told to end.
@@ -91,6 +91,7 @@ impl Services {
         health: &Health,
     ) -> Result<(Self, Admission), Error> {
         let (runtime, stop) = spawn_runtime("services")?;
+        let (admin_runtime, stop_admin) = spawn_runtime("admin")?;
         runtime.block_on(async {
             let roster = Roster::default();
             let (metrics, report) = (Metrics::default(), Report::default());
@@ -109,7 +110,8 @@ impl Services {
                 directory: directory.clone(),
             };
             let (admin_address, admin) =
-                start_admin(config, secrets, files, handle, metrics.clone()).await?;
+                start_admin(&admin_runtime, config, secrets, files, handle, metrics.clone())
+                    .await?;
             let admission = Admission {
                 gate,
                 directory: directory.clone(),
@@ -161,7 +163,7 @@ impl Services {
                 roster,
                 leave,
                 runtime,
-                _stop: stop,
+                _stop: [stop, stop_admin],
             };
             Ok((services, admission))
         })
@@ -203,6 +205,7 @@ async fn start_directory(
 }
 
 async fn start_admin(
+    runtime: &Handle,
     config: &Config,
     secrets: &Secrets,
     files: FileBudget,
@@ -215,10 +218,11 @@ async fn start_admin(
         tls: secrets.admin_tls(),
         most_connections: files.admin_connections,
     };
-    let server = decant_admin::Server::bind(options, handle, metrics).await;
+    let server = runtime.spawn(decant_admin::Server::bind(options, handle, metrics)).await;
+    let server = server.expect("binding doesn't panic");
     let server = server.map_err(|why| ConfigError::key("admin.listen", why))?;
     let running = (server.address(), server.reloader());
-    tokio::spawn(server.run());
+    runtime.spawn(server.run());
     Ok(running)
 }
 
@@ -272,6 +276,10 @@ impl NodeHandle for Admin {
 
     fn problems(&self) -> Vec<String> {
         [self.health.problems(), self.findings.problems()].concat()
+    }
+
+    fn lacks_keys(&self) -> bool {
+        self.findings.lacks_keys()
     }
 
     fn checkup(&self) -> Pin<Box<dyn Future<Output = Checkup> + Send>> {

@@ -5,16 +5,22 @@ use std::{
     collections::HashMap,
     net::IpAddr,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use axum::Router;
-use decant_core::api::{access::Refused, strangers::Strangers};
+use decant_core::api::{
+    access::Refused,
+    strangers::{Source, Strangers},
+};
+use futures_util::TryFutureExt;
 use hyper::{
     Request,
     body::Incoming,
+    header::{CONNECTION, HeaderValue},
     server::conn::http1,
     service::{Service, service_fn},
 };
@@ -25,8 +31,9 @@ use hyper_util::{
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
+    sync::Mutex,
     task::{AbortHandle, Id, JoinSet},
-    time::timeout,
+    time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
 
@@ -35,6 +42,9 @@ use crate::{AdminToken, Metrics};
 
 /// The largest head of a request. Anybody can make a connection hold this much.
 const HEAD_BYTES: usize = 64 << 10;
+
+/// The pause between two handshakes from one address. A flood then leaves the thread time for others.
+const HANDSHAKE_GAP: Duration = Duration::from_millis(2);
 
 /// The first byte that a client of TLS sends.
 const TLS_HANDSHAKE: u8 = 22;
@@ -52,19 +62,23 @@ pub(super) struct Site {
 /// Whether a connection has shown the token.
 type Trust = Arc<AtomicBool>;
 
+/// Where the connections from one address wait for their handshakes.
+type Line = Mutex<()>;
+
 pub(super) struct Connections {
     most: usize,
     tasks: JoinSet<()>,
     open: HashMap<Id, (AbortHandle, Trust)>,
     /// One that has shown the token since is only taken out when its turn to go comes.
     strangers: Strangers<Id>,
+    lines: HashMap<Source, Weak<Line>>,
     metrics: Metrics,
 }
 
 impl Connections {
     pub(super) fn new(most: usize, metrics: Metrics) -> Self {
-        let (tasks, open, strangers) = Default::default();
-        Self { most, tasks, open, strangers, metrics }
+        let (tasks, open, strangers, lines) = Default::default();
+        Self { most, tasks, open, strangers, lines, metrics }
     }
 
     /// The limit may be exceeded by one connection, which then displaces one without a token.
@@ -76,10 +90,19 @@ impl Connections {
         if self.tasks.len() >= self.most {
             self.evict();
         }
-        let trust = Trust::default();
-        let task = self.tasks.spawn(greet(stream, site, trust.clone()));
+        let (trust, line) = (Trust::default(), self.line_of(Source::of(from)));
+        let task = self.tasks.spawn(greet(stream, site, trust.clone(), line));
         self.strangers.insert(task.id(), from);
         self.open.insert(task.id(), (task, trust));
+    }
+
+    fn line_of(&mut self, source: Source) -> Arc<Line> {
+        if self.lines.len() > 2 * self.most {
+            self.lines.retain(|_, line| line.strong_count() > 0);
+        }
+        let line = self.lines.get(&source).and_then(Weak::upgrade).unwrap_or_default();
+        self.lines.insert(source, Arc::downgrade(&line));
+        line
     }
 
     fn evict(&mut self) {
@@ -106,7 +129,7 @@ impl Connections {
     }
 }
 
-async fn greet(stream: TcpStream, site: Site, trust: Trust) {
+async fn greet(stream: TcpStream, site: Site, trust: Trust, line: Arc<Line>) {
     let _ = stream.set_nodelay(true);
     let Some(tls) = &site.tls else { return serve(stream, site, trust).await };
     let mut first = [0];
@@ -117,6 +140,9 @@ async fn greet(stream: TcpStream, site: Site, trust: Trust) {
         let site = Site { router: site.health_checks.clone(), ..site };
         return serve(stream, site, trust).await;
     }
+    let turn = line.lock().await;
+    sleep(HANDSHAKE_GAP).await;
+    drop(turn);
     if let Ok(Ok(stream)) = timeout(IDLE_TIMEOUT, tls.accept(stream)).await {
         serve(stream, site, trust).await;
     }
@@ -128,7 +154,14 @@ async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, site: Site, trust: T
         if token.rights(request.headers()).is_some() {
             trust.store(true, Relaxed);
         }
-        router.call(request)
+        let (is_stranger, response) = (!trust.load(Relaxed), router.call(request));
+        // Otherwise one connection could send requests as fast as they are answered.
+        response.map_ok(move |mut response| {
+            if is_stranger {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            response
+        })
     });
     let served = http1::Builder::new()
         .timer(TokioTimer::new())

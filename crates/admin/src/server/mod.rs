@@ -5,6 +5,7 @@ mod bans;
 mod connections;
 mod dashboard;
 mod node;
+mod readiness;
 mod routes;
 
 use std::{net::SocketAddr, pin::Pin, sync::Arc, time::Duration};
@@ -16,7 +17,7 @@ use decant_core::api::{
 };
 use decant_directory::Directory;
 use tokio::{
-    net::TcpListener,
+    net::{TcpListener, TcpSocket},
     sync::{oneshot, watch},
     time::sleep,
 };
@@ -62,6 +63,11 @@ pub trait NodeHandle: Send + Sync + 'static {
     /// What needs an operator, beyond what the protocol and the directory report.
     fn problems(&self) -> Vec<String> {
         Vec::new()
+    }
+
+    /// Whether it has never had the keys of some identity provider, whose users it must refuse.
+    fn lacks_keys(&self) -> bool {
+        false
     }
 
     /// Runs the node's trials for `decant doctor`.
@@ -145,6 +151,15 @@ impl Reloader {
     }
 }
 
+/// With the usual short queue, a flood would have the kernel drop a health check's first packet.
+fn listen_at(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // On Windows it would let another program take the port.
+    socket.set_reuseaddr(cfg!(unix))?;
+    socket.bind(address)?;
+    socket.listen(u16::MAX.into())
+}
+
 impl Server {
     /// Starts to listen. Nothing is answered before [`run`](Self::run).
     pub async fn bind(
@@ -152,7 +167,7 @@ impl Server {
         handle: impl NodeHandle,
         metrics: Metrics,
     ) -> Result<Self, Error> {
-        let listener = TcpListener::bind(listen).await.map_err(|e| Error::Listen(listen, e))?;
+        let listener = listen_at(listen).map_err(|e| Error::Listen(listen, e))?;
         let address = listener.local_addr().map_err(|e| Error::Listen(listen, e))?;
         let connections = Connections::new(most_connections, metrics.clone());
         let parts = Parts { address, handle: Arc::new(handle), metrics };

@@ -24,7 +24,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::{NodeHandle, extra_time};
+use super::{NodeHandle, extra_time, readiness::Readiness};
 use crate::{
     Checkup, Client, ClientError, Delay, Fleet, Metrics, Problem, Report,
     messages::{CloseBackupRequest, CommandRequest, MoveRequest, OwnReport},
@@ -43,7 +43,8 @@ const MOST_OWNERS: usize = 3;
 pub(super) type Answer<T> = Result<T, ClientError>;
 
 pub(super) struct Node {
-    handle: Arc<dyn NodeHandle>,
+    pub(super) handle: Arc<dyn NodeHandle>,
+    pub(super) readiness: Readiness,
     pub(super) metrics: Metrics,
     pub(super) peers: Client,
     name: OnceCell<String>,
@@ -56,6 +57,7 @@ impl Node {
     pub(super) fn new(handle: Arc<dyn NodeHandle>, metrics: Metrics, peers: Client) -> Self {
         Self {
             handle,
+            readiness: Readiness::default(),
             metrics,
             peers: peers.with_timeout(COMMAND_TIME * 2),
             name: OnceCell::new(),
@@ -176,7 +178,11 @@ impl Node {
     pub(super) async fn own_report(&self, seconds: u64) -> Answer<OwnReport> {
         // The shards of a thousand nodes would be most of the answer, and nobody looks at them.
         let status = NodeStatus { ranges: Vec::new(), ..self.status().await? };
-        Ok(OwnReport { status, delays: self.metrics.recent(seconds) })
+        Ok(OwnReport {
+            status,
+            delays: self.metrics.recent(seconds),
+            lacks_keys: self.handle.lacks_keys(),
+        })
     }
 
     pub(super) async fn fleet(&self, seconds: u64) -> Answer<Fleet> {

@@ -107,15 +107,10 @@ async fn readiness(State(node): Here, headers: HeaderMap) -> (StatusCode, &'stat
     if !headers.contains_key(header::AUTHORIZATION) {
         node.note_probe();
     }
-    let why_not = match node.status().await {
-        Ok(NodeStatus { drain: Some(_), .. }) => "cordoned\n",
-        Ok(NodeStatus { health, .. }) if health.is_avoided => "sick\n",
-        Ok(NodeStatus { ready: true, .. }) => return (StatusCode::OK, "ready\n"),
-        Err(ClientError::Stuck(_)) => "stuck\n",
-        Ok(NodeStatus { problems, .. }) if !problems.is_empty() => "not serving\n",
-        Ok(_) | Err(_) => "joining\n",
-    };
-    (StatusCode::SERVICE_UNAVAILABLE, why_not)
+    match node.why_not_ready().await {
+        Some(why) => (StatusCode::SERVICE_UNAVAILABLE, why),
+        None => (StatusCode::OK, "ready\n"),
+    }
 }
 
 async fn metrics(State(node): Here) -> impl IntoResponse {

@@ -19,8 +19,8 @@ pub struct Strangers<Id> {
 }
 
 /// An IPv4 address, or the /64 of an IPv6 address, since one subscriber has all of that.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Source(IpAddr);
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Source(IpAddr);
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
@@ -30,7 +30,8 @@ struct Rank {
 }
 
 impl Source {
-    fn of(address: IpAddr) -> Self {
+    /// Where a connection from this address comes from.
+    pub fn of(address: IpAddr) -> Self {
         Self(match address.to_canonical() {
             IpAddr::V6(v6) => Ipv6Addr::from_bits(v6.to_bits() >> 64 << 64).into(),
             v4 => v4,

@@ -41,6 +41,7 @@ impl Upkeep {
         let (runtime, stop) = services::spawn_runtime("credentials")?;
         let (findings, mut wishes) = (services.findings.clone(), Vec::new());
         for (index, provider) in config.oidc.iter().enumerate() {
+            findings.note_keys(&provider.issuer, false);
             let wish = Arc::new(Notify::new());
             wishes.push(wish.clone());
             runtime.spawn(Fetcher::new(index, provider)?.run(

@@ -60,9 +60,15 @@ impl Fetcher {
                     Finding::Problem(format!("{failed}, so its users can't log in"))
                 }
             });
-            findings.set(issuer, finding);
+            let has_none = fetched.as_ref().is_ok_and(Keys::is_empty);
+            let none =
+                || format!("{issuer} lists no key for signatures, so its users can't log in");
+            findings.set(issuer, finding.or(has_none.then(none).map(Finding::Problem)));
             let pause = if fetched.is_ok() { self.provider.refresh() } else { RETRY };
-            has_keys |= fetched.is_ok();
+            if fetched.is_ok() {
+                has_keys = true;
+                findings.note_keys(issuer, true);
+            }
             let keys = fetched.ok();
             clients.post(EdgeCommand::ProviderKeys(Fetched {
                 provider: self.index,
@@ -79,7 +85,7 @@ impl Fetcher {
             Some(url) => url.clone(),
             None => self.discover().await?,
         };
-        Keys::from_jwks(&self.get(&url).await?).map_err(|why| format!("{url}: {why}").into())
+        Keys::from_provider(&self.get(&url).await?).map_err(|why| format!("{url}: {why}").into())
     }
 
     async fn discover(&self) -> Result<String, Failure> {

@@ -168,6 +168,43 @@ fn a_provider_that_is_down_is_reported_and_known_keys_go_on_working() -> Result<
 }
 
 #[test]
+fn a_providers_last_key_can_be_withdrawn() -> Result<()> {
+    let key = Key::new("one")?;
+    let provider = Provider::start(vec![key.jwk()])?;
+    let table = provider.table("/", "audience = 'game', actors = ['*'], refresh_s = 1");
+    let cluster = start(1, &[&format!("oidc=[{table}]")])?;
+    let token = key.sign(json!({"iss": format!("{}/", provider.url), "aud": "game", "sub": "ada"}));
+    log_in(&cluster, "n1", &token)?;
+    provider.state().keys.clear();
+    eventually(|| has(&cluster.problems()?.join("\n"), "lists no key"))?;
+    is_refused(log_in(&cluster, "n1", &token), Code::Denied, "")
+}
+
+#[test]
+fn a_node_without_a_providers_keys_is_ready_only_while_no_other_has_them() -> Result<()> {
+    let provider = Provider::start(vec![Key::new("one")?.jwk()])?;
+    let cluster = start(
+        3,
+        &[&format!("oidc=[{}]", provider.table("/", "audience = 'game', actors = ['*']"))],
+    )?;
+    let answers =
+        |node, words| eventually(|| has(&cluster.admin_get(node, "/readyz", "none")?, words));
+    eventually(|| check!(provider.state().fetches >= 3, "the nodes have yet to ask"))?;
+    provider.state().is_down = true;
+    let restart = |node| {
+        cluster.kill(node)?;
+        cluster.restart(node)?;
+        eventually(|| check!(cluster.status(node)?.ready, "it has yet to join"))
+    };
+    restart("n1")?;
+    answers("n1", "no keys")?;
+    answers("n2", "200 OK")?;
+    // Backends with the cluster's own tokens must still get in.
+    ["n2", "n3"].into_iter().try_for_each(restart)?;
+    answers("n1", "200 OK")
+}
+
+#[test]
 fn a_bad_table_names_its_key() -> Result<()> {
     let reference = include_str!("../../../../docs/configuration.md");
     let example = |block: &str| block.split("```").next().unwrap().to_owned();

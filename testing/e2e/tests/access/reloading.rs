@@ -2,18 +2,21 @@
 
 use std::{
     fs,
+    panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
+    thread,
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Result, ensure};
-use decant_credentials::{Claims, Credentials, Minter, file};
+use anyhow::{Context, Result, ensure};
+use decant_credentials::{Claims, Credentials, Keys, Minter, file};
 use decant_harness::{
     check,
-    cluster::{Cluster, Disk},
+    cluster::{Cluster, Disk, NetworkKind, Plan},
     crowd::Crowd,
     eventually,
     raw::{RawClient, dial},
+    stage::Stage,
 };
 use decant_wire::{ClientFrame, Code, DoorFrame};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
@@ -21,7 +24,9 @@ use tungstenite::Connector;
 
 use crate::{
     command::{Exits, decant, has},
-    is_refused, log_in, player_token, start,
+    is_refused, log_in, plan, player_token,
+    provider::{Key, Provider},
+    start,
 };
 
 const DAY: Duration = Duration::from_secs(86_400);
@@ -141,4 +146,87 @@ fn a_new_door_certificate_is_shown_and_a_broken_or_fading_one_is_reported() -> R
     install_one_that_ends(SystemTime::now() - DAY)?;
     eventually(|| has(&status(6)?, "credentials.door_certificate expired at"))?;
     check!(early.ask("add")? == 1, "the connection was lost")
+}
+
+/// How `revoked.keys` names the key of these credentials.
+fn key_name(credentials: &Credentials) -> Result<String> {
+    Ok(Keys::parse(&credentials.token_key)?.fingerprints().collect())
+}
+
+fn is_warned_of(cluster: &Cluster, words: &str) -> Result<()> {
+    eventually(|| has(&cluster.status("n1")?.warnings.join("\n"), words))
+}
+
+#[test]
+fn a_key_is_revoked_whatever_else_is_wrong_with_the_credentials() -> Result<()> {
+    let cluster = start(1, &[])?;
+    let (folder, claims) = (cluster.credentials_dir(), Claims::new("ada", ["*"], DAY));
+    let [first, second] = [Credentials::generate(&[])?, Credentials::generate(&[])?];
+    let (own, others) = (&cluster.credentials().token_key, [&*first.token_key, &second.token_key]);
+    install(&cluster, &[(file::TOKEN_KEY, &[own, others[0], others[1]].join("\n"))])?;
+    let is_revoked = |key: &Credentials| {
+        eventually(|| {
+            is_refused(log_in(&cluster, "n1", &key.mint(&claims)), Code::Denied, "not signed")
+        })
+    };
+
+    fs::write(folder.join(file::DOOR_KEY), &first.door_key)?;
+    fs::remove_file(folder.join(file::PEER_KEY))?;
+    fs::write(folder.join(file::ADMIN_TOKEN), "")?;
+    is_warned_of(&cluster, "it keeps its old credentials")?;
+    install(&cluster, &[(file::TOKEN_KEY, &[own, others[1]].join("\n"))])?;
+    is_revoked(&first)?;
+
+    fs::write(folder.join(file::TOKEN_KEY), "")?;
+    install(&cluster, &[(file::REVOKED_KEYS, &key_name(&second)?)])?;
+    is_revoked(&second)?;
+    log_in(&cluster, "n1", &player_token(&cluster, "ada"))?;
+    Ok(())
+}
+
+#[test]
+fn a_file_that_is_missing_or_cut_short_ends_no_session_and_lets_no_revoked_key_in() -> Result<()> {
+    let provider = Provider::start(vec![Key::new("one")?.jwk()])?;
+    let cluster = start(
+        1,
+        &[&format!("oidc=[{}]", provider.table("/", "audience = 'game', actors = ['*']"))],
+    )?;
+    let (folder, own) = (cluster.credentials_dir(), cluster.credentials());
+    let leaked = Credentials::generate(&[])?;
+    let whole = format!("{}\n{}\n", leaked.token_key, own.token_key);
+    install(&cluster, &[(file::REVOKED_KEYS, &format!("some#other\n{}\n", key_name(&leaked)?))])?;
+    install(&cluster, &[(file::TOKEN_KEY, &whole)])?;
+    let mut early = RawClient::joined(&cluster, "n1", "counter/1");
+    let forged = leaked.mint(&Claims::new("eve", ["*"], DAY));
+
+    fs::remove_file(folder.join(file::TOKEN_KEY))?;
+    is_warned_of(&cluster, "token_key: the file is gone")?;
+    fs::write(folder.join(file::TOKEN_KEY), &whole[..whole.len() - 10])?;
+    is_warned_of(&cluster, "token_key: the file is cut short")?;
+    fs::write(folder.join(file::ADMIN_TOKEN), &own.admin_token[..20])?;
+    is_warned_of(&cluster, "admin_token: the file is cut short")?;
+    fs::write(folder.join(file::REVOKED_KEYS), "")?;
+    is_warned_of(&cluster, "revoked_keys: the file is empty or gone")?;
+    is_refused(log_in(&cluster, "n1", &forged), Code::Denied, "not signed")?;
+    install(&cluster, &[(file::REVOKED_KEYS, "some#other\nanother#one\n")])?;
+    is_refused(log_in(&cluster, "n1", &forged), Code::Denied, "not signed")?;
+    check!(early.ask("add")? == 1, "the connection was lost")
+}
+
+#[test]
+fn a_balancer_that_passes_tls_through_keeps_its_nodes_when_their_authority_changes() -> Result<()> {
+    let (network, balancer_notice_s) = (NetworkKind::HaproxyPassthrough, Some(1));
+    let cluster = Stage::start(Plan { network, balancer_notice_s, ..plan(1, &[]) })?;
+    let new = Credentials::generate(&[])?;
+    install(&cluster, &[(file::CA, &(cluster.credentials().ca.clone() + &new.ca))])?;
+    install(
+        &cluster,
+        &[(file::PEER_CERTIFICATE, &new.peer_certificate), (file::PEER_KEY, &new.peer_key)],
+    )?;
+    // The balancer checks every second, and one failure is enough.
+    thread::sleep(Duration::from_secs(3));
+    let connect = || RawClient::stranger_at(&cluster, &cluster.doors()[0]);
+    let mut client =
+        eventually(|| catch_unwind(AssertUnwindSafe(connect)).ok().context("it has no node"))?;
+    Ok(client.hello(&player_token(&cluster, "ada"), None)?)
 }

@@ -155,3 +155,32 @@ fn idle_connections_to_the_admin_port_keep_no_operator_and_no_health_check_out()
     ensure!(cluster.admin_get("n1", "/healthz", "none")?.starts_with("HTTP/1.1 200"));
     is_counted(&cluster, "admin_evicted")
 }
+
+#[test]
+fn a_stranger_on_the_admin_port_gets_one_request_and_its_handshakes_take_turns() -> Result<()> {
+    use std::io::{Read, Write};
+
+    const HANDSHAKES: u32 = 200;
+    let cluster = start(1, &[])?;
+    let address = cluster.admin_address("n1").to_string();
+    let (mut socket, mut answers) = (idlers(&address, 1).remove(0), String::new());
+    socket.write_all("GET /healthz HTTP/1.1\r\n\r\n".repeat(5).as_bytes())?;
+    socket.read_to_string(&mut answers)?;
+    ensure!(answers.matches("HTTP/1.1 200").count() == 1, "it was told {answers}");
+
+    let tls = rustls::ClientConfig::builder_with_provider(
+        rustls::crypto::aws_lc_rs::default_provider().into(),
+    );
+    let tls = tls
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(rustls::RootCertStore::empty());
+    let mut hello = Vec::new();
+    rustls::ClientConnection::new(tls.with_no_client_auth().into(), "decant".try_into()?)?
+        .write_tls(&mut hello)?;
+    let (mut strangers, began) = (idlers(&address, HANDSHAKES as usize), std::time::Instant::now());
+    strangers.iter_mut().try_for_each(|it| it.write_all(&hello))?;
+    strangers.iter_mut().try_for_each(|it| it.read_exact(&mut [0]))?;
+    let least = std::time::Duration::from_millis(2) * (HANDSHAKES - 1);
+    ensure!(began.elapsed() >= least, "all were answered in {:?}", began.elapsed());
+    Ok(())
+}

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use decant_credentials::{Credentials, file};
+use decant_credentials::Credentials;
 use parking_lot::Mutex;
 use toml::{Table, toml};
 
@@ -91,16 +91,12 @@ impl Balancer {
     fn configuration(&self, plan: &Plan) -> Result<String> {
         let (folder, network) = (&self.site.scratch.path, &self.site.network);
         let published = if self.ends_tls { END_TLS } else { PASS_TLS };
-        let is_kept = |line: &&str| {
-            !line.trim_start().starts_with("server ") && (plan.tls || !line.contains("check-ssl"))
-        };
+        let is_kept = |line: &&str| !line.trim_start().starts_with("server ");
         let certificate = format!(" ssl crt {}", folder.join("haproxy.pem").display());
-        let ca = folder.join("credentials").join(file::CA);
         let mut text = (published.lines().filter(is_kept).collect::<Vec<_>>().join("\n"))
             .replace("maxconn 100000", &format!("maxconn {MOST_PER_PROCESS}"))
             .replace("bind :443", &format!("bind {}", self.address()))
-            .replace(" ssl crt /etc/haproxy/play.pem", if plan.tls { &certificate } else { "" })
-            .replace("/etc/decant/credentials/ca.pem", &ca.to_string_lossy());
+            .replace(" ssl crt /etc/haproxy/play.pem", if plan.tls { &certificate } else { "" });
         if let Some(notice) = plan.balancer_notice_s {
             text = text.replace("inter 2s fall 3", &format!("inter 1s fall {notice}"));
         }
