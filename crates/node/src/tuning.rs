@@ -39,9 +39,9 @@ pub(crate) mod stopping {
     pub(crate) const PAUSE_AFTER_A_CRASH: Duration = secs(1);
     /// How often a node that is stopping looks how far it has come.
     pub(crate) const LOOK_GAP: Duration = ms(50);
-    /// A node that has had nowhere to drain to for this long is probably stopping with all the
-    /// others.
-    pub(crate) const NO_ROOM_FOR: Duration = secs(2);
+    /// A node that has had nowhere to drain to for this long, or no directory, is probably stopping
+    /// with all the others.
+    pub(crate) const BLOCKED_FOR: Duration = secs(2);
     /// How long it then tries to save its actors.
     pub(crate) const LONGEST_SAVE: Duration = secs(5);
     /// Other nodes that stop at the same moment need this one's disk to commit their states.

@@ -9,7 +9,7 @@ use decant_harness::{
 };
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::{GAME, actor_on, eventually, start};
+use crate::{GAME, REPLAYED, actor_of_kind_on, actor_on, eventually, start};
 
 #[test]
 fn sigterm_drains_and_then_exits() {
@@ -122,4 +122,17 @@ fn sigterm_does_not_call_a_node_safe_that_keeps_replicas_and_has_yet_to_join() {
     cluster.directory().start_all().unwrap();
     eventually("it has drained", || cluster.log("n2").contains("drained; safe").then_some(()));
     assert_eq!(player.ask("add"), Ok(2));
+}
+
+/// When a whole site is shut down, the next start may be of another build.
+#[test]
+fn a_node_that_is_told_to_stop_saves_its_replayed_actors_though_the_directory_has_stopped_too() {
+    let cluster = start(4, &[]);
+    let mut player = RawClient::joined(&cluster, "n1", &actor_of_kind_on(&cluster, REPLAYED, "n2"));
+    assert_eq!(player.ask("add"), Ok(1));
+    cluster.directory().kill_all().unwrap();
+    eventually("it notices", || cluster.log("n2").contains("unreachable").then_some(()));
+    let pid = Pid::from_raw(cluster.pid("n2").unwrap() as i32).unwrap();
+    kill_process(pid, Signal::TERM).unwrap();
+    eventually("it has saved all", || cluster.status("n2").ok().filter(|it| it.all_saved));
 }
