@@ -25,10 +25,10 @@ impl Lookups {
             if reaches_directory { LOOKUPS_PER_TICK } else { LOOKUPS_PER_TICK_IF_CUT_OFF };
     }
 
-    /// The peer to ask, unless this tick's lookups are used up.
-    pub(crate) fn choose_peer(&mut self, random: &mut fastrand::Rng) -> Option<NodeId> {
-        let peer = *random.choice(self.pinged_by.keys())?;
+    /// Begins a lookup, unless this tick's are used up. Returns one of the peers that ping this node,
+    /// if any does.
+    pub(crate) fn begin(&mut self, random: &mut fastrand::Rng) -> Option<Vec<NodeId>> {
         self.left_this_tick = self.left_this_tick.checked_sub(1)?;
-        Some(peer)
+        Some(Vec::from_iter(random.choice(self.pinged_by.keys()).copied()))
     }
 }

@@ -308,6 +308,8 @@ impl Doors {
             if owner != last.owner {
                 let now = cx.now.instant;
                 cx.peers.note_failure(last.owner, Cargo::Door, now);
+            } else {
+                cx.peers.end_streak(Cargo::Door);
             }
             self.write(cx, Some(last), DoorRecord::after(last.door, Some(last), owner, None));
         }

@@ -124,7 +124,10 @@ impl Planner {
             plan.into_iter().partition(|it| it.from == Some(cx.me.id));
         self.choose_by_size(cx, &mut given);
         plan.append(&mut given);
-        let takers = takers(cx);
+        let mut takers = takers(cx);
+        if cx.is_cordoned() {
+            placer::keep_the_least_tried(cx, Cargo::Door, &mut takers);
+        }
         let mine = plan.into_iter().filter_map(|Assignment { door, from, to }| {
             let to = match from {
                 Some(from) => self.target(&takers, from, to)?,

@@ -27,6 +27,9 @@ pub(crate) enum ToSource {
     /// The offer is taken.
     Progress(Progress),
     Opened,
+    /// The target has committed its `Hold`, and the directory doesn't answer it. Please settle the
+    /// record.
+    Settle,
     /// The target never ran the shard in this move, and never will.
     Renounced(Objection),
 }

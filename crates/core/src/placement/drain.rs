@@ -13,6 +13,7 @@ use crate::api::operator::{DrainStatus, Health, Notice, Refusal, Standing};
 use crate::api::tuning::drains::WRITERS_LAG;
 use crate::api::tuning::liveness::TICK;
 use crate::api::tuning::operator::SUBJECTS_NAMED;
+use crate::api::tuning::placement::LONGEST_IN_VAIN;
 use crate::api::warning::Warning;
 use crate::cluster::records::{self, ShardRecord, StandingRecord};
 use crate::cluster::shares;
@@ -21,7 +22,7 @@ use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::driver::Action;
 use crate::health;
-use crate::load::Deadline;
+use crate::load::{Cargo, Deadline};
 use crate::time::{Instant, TrueSince};
 
 /// What is still on the node.
@@ -80,6 +81,7 @@ impl Drain {
     pub(crate) fn begin(&mut self, cx: &mut Context, at_start: Remains, deadline: Deadline) {
         cx.drain_deadline.get_or_insert(deadline).tighten(deadline);
         if self.run.is_none() {
+            cx.peers.end_streak(Cargo::Shard);
             self.run = Some(Run {
                 began: cx.now.instant,
                 at_start,
@@ -123,6 +125,7 @@ impl Drain {
     /// Keeps an eye on the deadline.
     pub(crate) fn tick(&mut self, cx: &mut Context, remains: Remains) {
         let (now, is_directory_out) = (cx.now.instant, !cx.view.reachable);
+        let stands_still = cx.peers.in_vain_for(Cargo::Shard) >= LONGEST_IN_VAIN;
         let run = self.run.as_mut().filter(|run| run.safe_at.is_none());
         let Some((run, deadline)) = run.zip(cx.drain_deadline.as_mut()) else { return };
         if is_directory_out {
@@ -133,6 +136,7 @@ impl Drain {
         };
         let clients_since = run.refusing_since.or(remains.moves_sockets.then_some(run.began));
         let is_late = deadline.time_left(now) == Some(Duration::ZERO)
+            || (stands_still && deadline.time_left(now).is_some())
             || is_slow(run.at_start.actors, remains.actors, run.began)
             || clients_since
                 .is_some_and(|it| is_slow(run.at_start.connections, remains.connections, it));

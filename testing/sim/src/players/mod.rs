@@ -125,6 +125,8 @@ impl World {
 
     /// Its channels are over without a word. While the storm lasts, the player dials anew.
     fn forget_plain_client(&mut self, number: usize) {
+        // Its gateway tells their actors only once, and a move may lose that.
+        self.excuses_absences |= !self.players.all[number].channels.is_empty();
         self.players.all[number].channels.clear();
         if self.storming {
             self.players.all[number] = self.new_player(number, true);

@@ -26,7 +26,8 @@ variable! {
     window_bytes: usize = 1 << 20, drawn from 4 << 10 => 1 << 20;
 }
 
-/// How long a target remembers that it renounced a move, in case the source missed the message.
+/// How long a target remembers at least that it renounced a move, in case the source missed the
+/// message.
 pub(crate) const RENUNCIATION_KEPT: Duration = secs(60);
 /// How long the target may take, besides the directory's time, before the source races its claim.
 pub const TIME_TO_CLAIM: Duration = ms(800);
@@ -55,3 +56,5 @@ pub(crate) const TIME_TO_CLOSE: Duration = secs(2);
 pub(crate) const LONGEST_PAUSE: Duration = secs(5);
 /// That doubles each time that a move of the shard is called off for it, but only this often.
 pub(crate) const MOST_DOUBLED_PAUSES: u32 = 3;
+/// A move that hasn't settled this long after its shard was opened is named as what holds a drain up.
+pub(crate) const SLOW_SETTLING: Duration = secs(3);

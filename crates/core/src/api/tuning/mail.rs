@@ -19,6 +19,8 @@ pub(crate) const RESENDS_PER_TICK: u32 = 16;
 pub(crate) const LOOKUPS_PER_TICK: u32 = 4;
 /// Without the directory they are the only way to find an actor that has moved.
 pub(crate) const LOOKUPS_PER_TICK_IF_CUT_OFF: u32 = 32;
+/// Each of those also asks this many members at random.
+pub(crate) const OTHERS_ASKED_IF_CUT_OFF: usize = 3;
 /// Redirects are counted for this many messages, which is enough for a drain. Then the count starts
 /// again.
 pub(crate) const REDIRECTS_REMEMBERED: usize = 1 << 14;

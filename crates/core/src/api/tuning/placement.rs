@@ -51,3 +51,9 @@ pub(crate) const REPORT_LASTS: Duration = secs(3);
 pub(crate) const BUSY_FOR: Duration = ms(50);
 /// How long the best target is waited for while it keeps refusing.
 pub(crate) const LONGEST_WAIT: Duration = secs(1);
+/// Refusals count as in a row if each comes this soon after the last node could be asked again.
+pub(crate) const STREAK_LASTS: Duration = secs(10);
+/// A drain whose offers have all been refused for this long names the nodes.
+pub(crate) const IN_VAIN_TO_NAME: Duration = secs(3);
+/// After this long it counts as late, and turns to nodes that a shard would crowd.
+pub(crate) const LONGEST_IN_VAIN: Duration = secs(10);

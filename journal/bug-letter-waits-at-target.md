@@ -1,0 +1,18 @@
+# A letter ran twice after a long move
+
+**How it showed.** In the simulator, a letter to a real-time actor ran once before a move and once more after it. It took a shard that returned to an earlier
+owner, a sender that had missed the first move, and a move that stayed open for longer than `session_timeout`.
+
+**Cause.** The target queued the shard's mail from the moment of the offer, while the source still ran the actors. A letter that came by the stale route waited there.
+Its sender found the source, the letter ran, and the stream ended and was forgotten. A real-time actor logs its runtime state, so the target's copy forgot the
+stream too. At the opening, the queued letter looked like the first of a new stream.
+
+**Fix.** The target queues mail only once the `Fence` has come, and redirects it before that. From then on no actor runs or ages anywhere, so nothing can be forgotten.
+The mail that the source sends on never overtakes the `Fence`. A recovery's target queues from the offer on, as before, since a dead node runs nothing.
+
+**Tests.** `a_letter_that_waits_at_the_target_of_a_long_copy_runs_once` and `a_letter_that_waits_at_the_target_of_a_stalled_move_runs_once`, in
+`sim/src/scenes/long_moves.rs`. Without the fix the judge fails both with `OnceInOrder`.
+
+**What failed on the way.** Nothing.
+
+**Cost.** None that is known. Mail that comes by a stale route is redirected at once, where it used to wait. No format changes.
