@@ -15,11 +15,21 @@ pub(crate) struct Lineage {
     pub(crate) ends: Vec<u64>,
     /// Why no node may use this directory until it is recovered.
     pub(crate) closed: Option<String>,
+    /// While a recovery goes on from the backup that the store holds, that backup's count. The
+    /// recovery's own writes raise the store's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) backup_count: Option<u64>,
 }
 
 impl Lineage {
     pub(crate) fn new(store: u64) -> Self {
-        Self { cluster: fastrand::u64(..), store, ends: Vec::new(), closed: None }
+        Self {
+            cluster: fastrand::u64(..),
+            store,
+            ends: Vec::new(),
+            closed: None,
+            backup_count: None,
+        }
     }
 
     pub(crate) fn of(head: &Head) -> Result<Option<Self>, Distrust> {
@@ -98,7 +108,7 @@ mod tests {
     use super::*;
 
     fn lineage(ends: &[u64]) -> Lineage {
-        Lineage { cluster: 1, store: 7, ends: ends.to_vec(), closed: None }
+        Lineage { cluster: 1, store: 7, ends: ends.to_vec(), closed: None, backup_count: None }
     }
 
     fn head(lineage: &Lineage, count: u64) -> Head {

@@ -26,6 +26,9 @@ pub struct Memory {
     pub(crate) view: Option<View>,
     /// What outcomes have shown and the watch has not yet.
     pub(crate) glimpses: Vec<Glimpse>,
+    /// An earlier run of the node saw the directory come this far, and saved only the count.
+    #[serde(default)]
+    pub(crate) forgotten: u64,
     /// Whether this run of the node has used the directory, rather than read of it on its disk.
     pub(crate) first_hand: bool,
     /// Whether the node is using a directory just now.
@@ -54,7 +57,11 @@ impl Memory {
         let saved: Self = read(&folder.join(MEMORY_FILE)).unwrap_or_default();
         let mut memory = Self { first_hand: false, reachable: false, ..saved };
         if let Some(mark) = mark.filter(|mark| memory.era() <= Some(mark.lineage.era())) {
+            let saved = memory.mark.clone();
             memory.adopt(mark.lineage, mark.count);
+            if memory.mark != saved {
+                memory.forgotten = mark.count;
+            }
         }
         memory
     }
@@ -69,7 +76,7 @@ impl Memory {
             self.raise(count);
         } else {
             self.mark = Some(Mark { lineage, count });
-            self.view = None;
+            (self.view, self.forgotten) = (None, 0);
             self.glimpses.clear();
         }
     }

@@ -16,6 +16,8 @@ pub(crate) mod startup {
     pub(crate) const LOOK_GAP: Duration = ms(5);
     /// A schema is written in pieces well below the 1.5 MiB that etcd takes in one request.
     pub(crate) const RECORD_BYTES: usize = 256 << 10;
+    /// One shape is never split, and must fit into that request along with such a piece.
+    pub(crate) const MAX_SHAPE_BYTES: usize = 1 << 20;
     /// The pause before the directory or the object store is asked again.
     pub(crate) const RETRY: Duration = ms(250);
     /// How long a new node keeps trying a store that fails, which may be starting too.

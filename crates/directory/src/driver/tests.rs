@@ -37,7 +37,8 @@ impl Faulty {
     }
 
     fn at(count: u64) -> Snapshot {
-        let lineage = Lineage { cluster: 1, store: 0, ends: Vec::new(), closed: None };
+        let lineage =
+            Lineage { cluster: 1, store: 0, ends: Vec::new(), closed: None, backup_count: None };
         let head = Head { store: 0, count, lineage: Some(lineage.encode()) };
         let entries = (1..=count).map(|n| (n.to_string(), String::new())).collect();
         Snapshot { head, revision: count, entries }

@@ -41,4 +41,6 @@ on_both_stores![
     a_restored_backup_lets_no_stale_claim_win,
     a_restarted_node_notices_a_lost_directory,
     recovery_brings_back_the_newest_of_every_key,
+    a_directory_that_the_nodes_have_outlived_is_not_recovered,
+    recovery_brings_back_megabytes_of_large_values,
 ];

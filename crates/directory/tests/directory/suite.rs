@@ -163,3 +163,43 @@ pub(crate) async fn recovery_brings_back_the_newest_of_every_key<F: Fixture>() {
     }
     assert!(!nodes[1].keys.contains_key("gone"));
 }
+
+/// The node saves all keys in one outage, goes on, and later dies together with the store.
+pub(crate) async fn a_directory_that_the_nodes_have_outlived_is_not_recovered<F: Fixture>() {
+    let (mut store, folder) = (F::start().await, tempfile::tempdir().unwrap());
+    let read = |name: &str| fs::read_to_string(folder.path().join(name)).unwrap_or_default();
+    let mut node = Node::join(store.backend(), Some(folder.path())).await;
+    node.swap(absent("shard"), is("shard", 1)).await;
+    store.stop().await;
+    node.until("its memory is saved", |_| read("directory-memory.json").contains("shard")).await;
+    let stalled = read("directory-memory.json");
+    store.restart().await;
+    for generation in 1..5 {
+        let mark = read("directory-mark.json");
+        node.swap(is("shard", generation), is("shard", generation + 1)).await;
+        node.until("its mark is saved", |_| read("directory-mark.json") != mark).await;
+    }
+    drop(node);
+    store.lose().await;
+    // A busy machine may have brought a second outage.
+    fs::write(folder.path().join("directory-memory.json"), stalled).unwrap();
+
+    let mut node = Node::start(store.backend(), Some(folder.path()));
+    node.complains("it is empty").await;
+    let recovered = recover(&store.backend(), &[node.directory.memory()], |_| Ok(())).await;
+    let is_refused = matches!(&recovered, Err(Error::Unsafe(why)) if why.contains("has restarted"));
+    assert!(is_refused, "{recovered:?}");
+}
+
+pub(crate) async fn recovery_brings_back_megabytes_of_large_values<F: Fixture>() {
+    let (mut store, large) = (F::start().await, "x".repeat(300 << 10));
+    let mut node = Node::join(store.backend(), None).await;
+    for number in 0..6 {
+        node.settle(&[], &[is(&format!("schema/{number}"), &large)]).await;
+    }
+    store.lose().await;
+    node.complains("it is empty").await;
+
+    recover(&store.backend(), &[node.directory.memory()], |_| Ok(())).await.unwrap();
+    assert_eq!(Node::join(store.backend(), None).await.keys.len(), 6);
+}

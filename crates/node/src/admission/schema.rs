@@ -10,7 +10,7 @@ use decant_schema::{History, Record, Schema};
 use tokio::time::sleep;
 
 use crate::config::{ConfigError, Mode};
-use crate::tuning::startup::{RECORD_BYTES, RETRY};
+use crate::tuning::startup::{MAX_SHAPE_BYTES, RECORD_BYTES, RETRY};
 
 pub(super) async fn admit(
     directory: &Directory,
@@ -18,6 +18,7 @@ pub(super) async fn admit(
     game_version: u32,
     mode: Mode,
 ) -> Result<(), ConfigError> {
+    require_small_shapes(schema)?;
     let mut records: Vec<_> = directory.entries(SCHEMA).into_iter().map(|it| it.1).collect();
     loop {
         let history = add_up(&records)?;
@@ -31,6 +32,16 @@ pub(super) async fn admit(
             Outcome::Unknown => sleep(RETRY).await,
         }
     }
+}
+
+/// The directory would refuse its record each time, and the node would try for ever.
+fn require_small_shapes(schema: &Schema) -> Result<(), ConfigError> {
+    let mut sizes = schema.parts().map(|(part, shape)| (part, encode(shape).len()));
+    let Some((part, bytes)) = sizes.find(|it| it.1 > MAX_SHAPE_BYTES) else { return Ok(()) };
+    Err(ConfigError::Release(format!(
+        "this build can't join the cluster: the shape of {part} takes {bytes} bytes, and \
+         {MAX_SHAPE_BYTES} is the limit. Use a `Vec` in place of a long array"
+    )))
 }
 
 fn add_up(records: &[String]) -> Result<History, ConfigError> {
@@ -71,4 +82,19 @@ fn next_record(history: &History, schema: &Schema, game_version: u32) -> Option<
 
 fn encode(value: &impl serde::Serialize) -> String {
     serde_json::to_string(value).expect("shapes are plain data")
+}
+
+#[cfg(test)]
+mod tests {
+    use decant_schema::{Format, Part, Shape};
+
+    use super::*;
+
+    #[test]
+    fn a_shape_that_the_directory_could_never_take_is_refused() {
+        let (mut schema, root) = (Schema::default(), Format::Tuple(vec![Format::Bool; 300_000]));
+        schema.insert(Part::Effect { name: "draw".into() }, Shape { root, types: Vec::new() });
+        let refusal = require_small_shapes(&schema).unwrap_err().to_string();
+        assert!(refusal.contains("the shape of the effect \"draw\""), "{refusal}");
+    }
 }

@@ -122,15 +122,13 @@ impl Tracer {
     }
 
     fn elements(&mut self, length: usize, depth: usize) -> Vec<Format> {
-        let mut last: Option<(Option<Finding>, Format)> = None;
         let element = |index| {
-            self.within(Step::Element(index), |tracer, finding| {
-                // Tracing each element of an array of arrays would take long.
-                let is_array = |it: &Finding| matches!(it.asked, Asked::Tuple(_));
-                let known = last.take().filter(|(it, _)| *it == finding && it.iter().any(is_array));
-                let format = known.map(|(_, format)| format);
-                let format = format.unwrap_or_else(|| tracer.format(finding.clone(), depth + 1));
-                last.insert((finding, format)).1.clone()
+            self.within(Step::Element(index), |tracer, mut finding| {
+                // With a name it is traced and written once. An array of arrays would be huge.
+                if let Some(Finding { asked: Asked::Tuple(_), name, .. }) = &mut finding {
+                    name.get_or_insert("");
+                }
+                tracer.format(finding, depth + 1)
             })
         };
         (0..length).map(element).collect()
