@@ -48,9 +48,15 @@ struct Kept {
     first: Index,
     places: Vec<Place>,
     damaged: bool,
+    trimmed: bool,
 }
 
 impl Kept {
+    fn holding(&self) -> Holding {
+        let Self { first, damaged, trimmed, .. } = *self;
+        Holding { first, count: self.places.len() as u64, damaged, trimmed }
+    }
+
     fn position(&self, index: Index) -> Option<usize> {
         index.0.checked_sub(self.first.0).map(|position| position as usize)
     }
@@ -68,12 +74,13 @@ impl Catalog {
     pub(crate) fn restore(&mut self, segment: SegmentId, held: Holding, places: Vec<Place>) {
         places.iter().for_each(|place| self.needed.add(place));
         let damaged = held.damaged || (places.len() as u64) < held.count;
-        self.replicas.insert(segment, Kept { first: held.first, places, damaged });
+        self.replicas
+            .insert(segment, Kept { first: held.first, places, damaged, trimmed: held.trimmed });
     }
 
     /// Returns false, and does nothing, unless `index` is the replica's next.
     pub(crate) fn append(&mut self, segment: SegmentId, index: Index, place: Place) -> bool {
-        let new = Kept { first: index, places: Vec::new(), damaged: false };
+        let new = Kept { first: index, places: Vec::new(), damaged: false, trimmed: false };
         let replica = self.replicas.entry(segment).or_insert(new);
         let is_next = replica.position(index) == Some(replica.places.len());
         if is_next {
@@ -92,6 +99,14 @@ impl Catalog {
         self.needed.remove(old);
         self.needed.add(&place);
         *old = place;
+    }
+
+    pub(crate) fn trim(&mut self, segment: SegmentId, checkpoint: Index) {
+        let Some(replica) = self.replicas.get_mut(&segment) else { return };
+        let Some(left) = replica.holding().trim(checkpoint) else { return };
+        let freed = replica.places.drain(..replica.places.len() - left.count as usize);
+        freed.for_each(|place| self.needed.remove(&place));
+        (replica.first, replica.trimmed) = (left.first, left.trimmed);
     }
 
     pub(crate) fn forget(&mut self, segment: SegmentId) {
@@ -118,10 +133,7 @@ impl Catalog {
     }
 
     pub(crate) fn holdings(&self) -> impl ExactSizeIterator<Item = (SegmentId, Holding)> {
-        self.replicas.iter().map(|(&segment, replica)| {
-            let count = replica.places.len() as u64;
-            (segment, Holding { first: replica.first, count, damaged: replica.damaged })
-        })
+        self.replicas.iter().map(|(&segment, replica)| (segment, replica.holding()))
     }
 
     /// The batches that are in `file`.

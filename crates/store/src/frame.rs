@@ -31,6 +31,20 @@ pub(crate) struct Holding {
     pub(crate) count: u64,
     /// Whether batches may have been lost. It is stored so that a second restart doesn't hide that.
     pub(crate) damaged: bool,
+    /// Whether `first` is a checkpoint, and the batches before it were freed.
+    pub(crate) trimmed: bool,
+}
+
+impl Holding {
+    pub(crate) fn empty(first: Index) -> Self {
+        Self { first, count: 0, damaged: false, trimmed: false }
+    }
+
+    /// What is left without the batches before `checkpoint`, if it has that one.
+    pub(crate) fn trim(self, checkpoint: Index) -> Option<Self> {
+        let freed = checkpoint.0.checked_sub(self.first.0).filter(|freed| *freed < self.count)?;
+        Some(Self { first: checkpoint, count: self.count - freed, trimmed: true, ..self })
+    }
 }
 
 /// Encoded with postcard. A batch of `length` bytes follows those that have one.
@@ -49,6 +63,7 @@ pub(crate) enum Record {
         length: usize,
     },
     Forget(SegmentId),
+    Trim(SegmentId, Index),
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -146,7 +161,7 @@ fn decode(frame: &[u8], offset: usize) -> Option<Frame<'_>> {
         let (record, after) = postcard::take_from_bytes(rest).ok()?;
         let length = match record {
             Record::Append { length, .. } | Record::Rewrite { length, .. } => length,
-            Record::Holding(..) | Record::Forget(_) => 0,
+            Record::Holding(..) | Record::Forget(_) | Record::Trim(..) => 0,
         };
         let batch;
         (batch, rest) = after.split_at_checked(length)?;

@@ -1,5 +1,6 @@
 //! One segment of a log: a writer that may not know that it is dead, three replicas that restart
-//! with good, old or empty disks, and a coordinator that seals their replicas.
+//! with good, old or empty disks, and a coordinator that seals their replicas. Each replica may
+//! free the batches that a checkpoint covers, without the directory.
 
 use stateright::{Model, Property};
 
@@ -10,6 +11,8 @@ use crate::Recovers;
 pub struct Sealing {
     /// How many batches the writer appends.
     pub batches: u8,
+    /// Whether it takes checkpoints, so that replicas free batches.
+    pub trims: bool,
     /// The rule that is broken, if any.
     pub flaw: Option<Flaw>,
 }
@@ -27,6 +30,10 @@ pub enum Flaw {
     TrustRestarted,
     /// Two disks lose what they had synced.
     TwoBadDisks,
+    /// A replica that has freed batches forgets the checkpoint when it restarts.
+    FreeWithoutRecord,
+    /// The writer tells of a checkpoint that the object store doesn't have yet.
+    FreeBeforeUpload,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -39,8 +46,18 @@ struct Replica {
     sent: u8,
     restarted: bool,
     sealed: bool,
-    /// The length that the coordinator heard, and whether the replica had restarted by then.
-    answer: Option<(u8, bool)>,
+    /// How many batches the last checkpoint that it knows of covers, and how many it has freed.
+    told: u8,
+    freed: u8,
+    answer: Option<Answer>,
+}
+
+/// What the coordinator heard from a replica.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+struct Answer {
+    length: u8,
+    checkpoint: u8,
+    is_trusted: bool,
 }
 
 /// The replicas, of which the first is the writer, and the coordinator.
@@ -49,6 +66,8 @@ pub struct State {
     replicas: [Replica; 3],
     appended: u8,
     committed: u8,
+    /// How many batches the newest checkpoint in the object store covers.
+    uploaded: u8,
     bad_disks: u8,
     recovered: Option<u8>,
 }
@@ -64,6 +83,12 @@ pub enum Step {
     Sync(usize),
     /// The writer hears the replica's acknowledgement.
     Hear(usize),
+    /// The object store takes a checkpoint of all that is committed.
+    Upload,
+    /// The replica hears of the last checkpoint.
+    Tell(usize),
+    /// The replica frees what that covers.
+    Free(usize),
     /// The replica restarts, and finds this many batches on its disk.
     Restart(usize, u8),
     /// The replica is sealed, and answers the coordinator.
@@ -103,27 +128,48 @@ impl Sealing {
                 heard.sort_unstable();
                 state.committed = heard[1];
             }
+            Step::Upload => {
+                state.uploaded = (self.trims && writer_runs).then_some(state.committed)?
+            }
+            Step::Tell(number) => {
+                let replica = &mut state.replicas[number];
+                let early = self.has(Flaw::FreeBeforeUpload);
+                let checkpoint = if early { state.committed } else { state.uploaded };
+                replica.told = (!replica.restarted && !replica.sealed).then_some(checkpoint)?;
+            }
+            Step::Free(number) => {
+                let replica = &mut state.replicas[number];
+                replica.freed = Some(replica.told).filter(|told| *told <= replica.synced)?;
+            }
             Step::Restart(number, found) => {
                 let replica = &mut state.replicas[number];
                 state.bad_disks += u8::from(found < replica.synced);
                 (state.bad_disks <= 1 + u8::from(self.has(Flaw::TwoBadDisks))).then_some(())?;
                 (replica.written, replica.synced) = (found, found);
+                // A disk that ends before what it had freed is from an earlier time.
+                replica.freed = if found < replica.freed { 0 } else { replica.freed };
+                replica.told = if self.has(Flaw::FreeWithoutRecord) { 0 } else { replica.freed };
                 (replica.restarted, replica.sealed) = (true, false);
             }
             Step::Seal(number) => {
                 let replica = &mut state.replicas[number];
                 (replica.synced == replica.written || self.has(Flaw::AnswerBeforeSync))
                     .then_some(())?;
-                (replica.sealed, replica.answer) =
-                    (true, Some((replica.synced, replica.restarted)));
+                let is_trusted = !replica.restarted || self.has(Flaw::TrustRestarted);
+                let answer =
+                    Answer { length: replica.synced, checkpoint: replica.told, is_trusted };
+                (replica.sealed, replica.answer) = (true, Some(answer));
             }
             Step::Read(number) => {
                 let answers: Vec<_> = state.replicas.iter().filter_map(|k| k.answer).collect();
-                let trusted = answers.iter().filter(|a| !a.1 || self.has(Flaw::TrustRestarted));
+                let trusted = answers.iter().filter(|answer| answer.is_trusted);
                 (trusted.count() >= 2 || answers.len() == 3).then_some(())?;
-                let longest = answers.iter().map(|answer| answer.0).max()?;
-                (state.replicas[number].written >= longest).then_some(())?;
-                state.recovered.get_or_insert(longest);
+                let longest = answers.iter().map(|answer| answer.length).max()?;
+                let start = answers.iter().map(|answer| answer.checkpoint).max()?;
+                let replica = &state.replicas[number];
+                (replica.written >= longest && replica.freed <= start).then_some(())?;
+                let recovered = if start <= state.uploaded { longest.max(start) } else { 0 };
+                state.recovered.get_or_insert(recovered);
             }
         }
         Some(())
@@ -139,9 +185,17 @@ impl Model for Sealing {
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
-        steps.push(Step::Append);
+        steps.extend([Step::Append, Step::Upload]);
         for (number, replica) in state.replicas.iter().enumerate() {
-            let own = [Step::Write, Step::Sync, Step::Hear, Step::Seal, Step::Read];
+            let own = [
+                Step::Write,
+                Step::Sync,
+                Step::Hear,
+                Step::Tell,
+                Step::Free,
+                Step::Seal,
+                Step::Read,
+            ];
             steps.extend(own.map(|step| step(number)));
             steps.extend((0..=replica.written).map(|found| Step::Restart(number, found)));
         }

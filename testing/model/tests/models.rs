@@ -67,14 +67,24 @@ fn the_handoff_needs_each_of_its_rules() {
 
 #[test]
 fn sealing_finds_every_committed_batch() {
-    holds("sealing", check(Sealing { batches: 2, flaw: None }));
+    holds("sealing", check(Sealing { batches: 2, trims: false, flaw: None }));
+    holds("sealing with trims", check(Sealing { batches: 1, trims: true, flaw: None }));
+}
+
+#[test]
+#[ignore = "takes two minutes"]
+fn sealing_finds_every_committed_batch_of_a_longer_log_that_is_trimmed() {
+    holds("sealing with trims", check(Sealing { batches: 2, trims: true, flaw: None }));
 }
 
 #[test]
 fn sealing_needs_each_of_its_rules() {
     use sealing::Flaw::*;
     for flaw in [NoSync, AppendAfterSeal, AnswerBeforeSync, TrustRestarted, TwoBadDisks] {
-        breaks(flaw, LOST, check(Sealing { batches: 1, flaw: Some(flaw) }));
+        breaks(flaw, LOST, check(Sealing { batches: 1, trims: false, flaw: Some(flaw) }));
+    }
+    for (flaw, promise) in [(FreeWithoutRecord, PROGRESS), (FreeBeforeUpload, LOST)] {
+        breaks(flaw, promise, check(Sealing { batches: 1, trims: true, flaw: Some(flaw) }));
     }
 }
 

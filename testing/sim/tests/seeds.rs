@@ -196,6 +196,7 @@ fn assert_every_rare_path_was_reached(totals: &Totals) {
         "sleepers with parked inputs",
         "sleeps",
         "slow reads",
+        "trims without the directory",
         "twin saves",
     ];
     let missed = rare.iter().filter(|what| totals.covered.get(*what).is_none_or(|it| *it == 0));

@@ -13,6 +13,8 @@ pub const LOG_FORMAT: u32 = 5;
 pub struct Inventory {
     /// Each replica, with the last index of its unbroken run of good batches.
     pub segments: Vec<(SegmentId, Index)>,
+    /// The replicas that were trimmed, each with the checkpoint that it now begins with.
+    pub checkpoints: Vec<(SegmentId, Index)>,
     /// Whether something that had been synced is known to be unreadable. A torn last write is not.
     pub damaged: bool,
     /// Whether the disk refused to read a file. It may have more than is listed, and be whole.
@@ -31,6 +33,9 @@ pub enum DiskRequest {
     Append { segment: SegmentId, index: Index, batch: Bytes },
     /// Read consecutive batches, starting at `from`: at least one, and at most `max_bytes`.
     Read { id: ReadId, segment: SegmentId, from: Index, max_bytes: usize },
+    /// Free a replica's batches before the synced one `checkpoint`. None goes until every later
+    /// [`Inventory`] is sure to name that checkpoint.
+    Trim { segment: SegmentId, checkpoint: Index },
     /// Free a replica. It may be listed again after a restart.
     Forget(SegmentId),
 }

@@ -3,6 +3,9 @@
 //! A segment's replicas never change. To replace one that is dead, slow or draining, and to trim
 //! the log, the node opens a new segment, and drops the older ones after its next checkpoint. The
 //! directory lists a segment before it is written to, and until it is no longer needed.
+//!
+//! Without the directory no segment can be opened or dropped. The replicas then free the batches of
+//! the newest one that each checkpoint covers: see `replica`.
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
@@ -189,6 +192,9 @@ impl Chain {
             }
             Some(_) => {}
             None => (log.segment, self.backfill) = (None, None),
+        }
+        if let (Some(segment), Some(oldest)) = (&mut log.segment, record.segments.first()) {
+            segment.needed.segment = oldest.number;
         }
         if record.segments.len() <= 1 {
             log.older_bytes = 0;

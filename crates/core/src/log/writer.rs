@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 
 use crate::driver::Action;
-use crate::peer::log::{ToLeader, ToReplica};
+use crate::peer::log::{Needed, ToLeader, ToReplica};
 use crate::stored::ObjectId;
 
 use super::record::{Pieces, Record};
@@ -36,6 +36,7 @@ pub(super) struct Segment {
     replicas: Vec<NodeId>,
     /// What the replicas are told of the last checkpoint.
     checkpoint: Index,
+    pub(super) needed: Needed,
 }
 
 #[derive(Default)]
@@ -65,6 +66,8 @@ pub(crate) struct Log {
     bytes_before_checkpoint: u64,
     /// The size of the segments before the newest, until they are dropped.
     pub(super) older_bytes: u64,
+    /// Whether its replicas free what each checkpoint covers, since no segment can be dropped.
+    frees_in_place: bool,
     /// The nodes whose disks were short of room when they last said.
     short_of_room: BTreeSet<NodeId>,
 }
@@ -136,8 +139,26 @@ impl Log {
     /// that is small goes on, so a disk that other logs have filled stops nobody for good.
     pub(crate) fn lacks_disk_room(&self, cx: &Context) -> bool {
         let sent = self.older_bytes + self.segment.as_ref().map_or(0, |segment| segment.bytes);
-        let size = sent + self.open.len() as u64;
+        let kept = if self.is_freed_in_place() { self.untrimmable_bytes() } else { sent };
+        let size = kept + self.open.len() as u64;
         self.short_replicas().next().is_some() && size > cx.config.small_log_bytes()
+    }
+
+    /// Says whether the replicas may free what the last checkpoint covers, and tells them so.
+    pub(crate) fn free_in_place(&mut self, may: bool) {
+        self.frees_in_place = may;
+        if self.is_freed_in_place() {
+            self.segment.iter_mut().for_each(|segment| segment.needed.checkpoint = self.checkpoint);
+        }
+    }
+
+    fn is_freed_in_place(&self) -> bool {
+        self.frees_in_place && self.segment.as_ref().is_some_and(|it| it.first <= self.checkpoint)
+    }
+
+    /// The newest segment, and what its replicas are told that the log needs.
+    pub(crate) fn needed(&self) -> Option<(SegmentId, Needed)> {
+        self.segment.as_ref().map(|segment| (segment.id, segment.needed))
     }
 
     /// Why no turn may add to it, for an operator.
@@ -146,7 +167,7 @@ impl Log {
             let nodes = Vec::from_iter(self.short_replicas().map(|it| cx.view.name(it))).join(", ");
             return Some(format!(
                 "the disk of {nodes} is nearly full of logs, so no turn runs until this node's log \
-                 is trimmed, which takes the object store and the directory; delete nothing there"
+                 is trimmed, which takes the object store; delete nothing there"
             ));
         }
         self.is_over_its_limit(cx).then(|| {
@@ -154,9 +175,11 @@ impl Log {
         })
     }
 
-    /// Whether it should have a checkpoint now, so that it never reaches that limit.
+    /// Whether it should have a checkpoint now, so that it never reaches that limit, or so that
+    /// its replicas get room back.
     pub(crate) fn nears_its_limit(&self, cx: &Context) -> bool {
         self.untrimmable_bytes() > cx.config.log_limit_bytes / 2
+            || (self.frees_in_place && self.lacks_disk_room(cx))
     }
 
     /// Adds a record, and says which batch it is in.
@@ -343,7 +366,15 @@ fn release(cx: &mut Context, since: Instant, outputs: Vec<Outgoing>) {
 impl Segment {
     pub(super) fn new(id: SegmentId, first: Index, replicas: Vec<NodeId>) -> Self {
         let leader = Leader::new(id.writer, &replicas, first);
-        Self { id, first, bytes: 0, leader, replicas, checkpoint: Index(0) }
+        Self {
+            id,
+            first,
+            bytes: 0,
+            leader,
+            replicas,
+            checkpoint: Index(0),
+            needed: Needed::default(),
+        }
     }
 
     pub(super) fn propose(&mut self, cx: &mut Context, index: Index, batch: Bytes) {
@@ -357,8 +388,9 @@ impl Segment {
     pub(super) fn send(&mut self, cx: &mut Context) {
         while let Some((replica, message)) = self.leader.poll_message() {
             let (segment, first, replicas) = (self.id, self.first, self.replicas.clone());
-            let checkpoint = self.checkpoint;
-            let append = ToReplica::Append { segment, first, replicas, checkpoint, message };
+            let (checkpoint, needed) = (self.checkpoint, self.needed);
+            let append =
+                ToReplica::Append { segment, first, replicas, checkpoint, needed, message };
             cx.send(replica, Traffic::ToReplica(append));
         }
     }

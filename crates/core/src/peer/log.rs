@@ -17,6 +17,7 @@ pub(crate) enum ToReplica {
         replicas: Vec<NodeId>,
         /// The last batch at which a recovery may start, or 0.
         checkpoint: Index,
+        needed: Needed,
         message: ToFollower,
     },
     /// Asks the replica to accept nothing more from this dead writer, and to report what it has.
@@ -25,6 +26,15 @@ pub(crate) enum ToReplica {
         segment: SegmentId,
         from: Index,
     },
+}
+
+/// What a log still needs of its replicas, so that they can free the rest without the directory.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Needed {
+    /// The number of the oldest segment that the directory lists.
+    pub(crate) segment: u32,
+    /// The checkpoint in the newest segment before which nobody will read, or 0.
+    pub(crate) checkpoint: Index,
 }
 
 /// From the writer of a segment to another replica.

@@ -119,6 +119,33 @@ fn a_quiet_log_does_not_keep_the_files_that_a_busy_one_filled() {
 }
 
 #[test]
+fn a_replica_that_is_trimmed_stays_small_and_knows_its_checkpoint_after_a_restart() {
+    let folder = tempdir().unwrap();
+    let size = |file: &PathBuf| fs::metadata(file).map_or(0, |metadata| metadata.len());
+    // The counts put the last trim at each place in a file.
+    let mut next = FIRST;
+    for count in 60..66 {
+        let mut disk = Disk::open(folder.path());
+        assert!((next..next + count).all(|index| disk.write(1, index, 10_000)));
+        next += count;
+        let checkpoint = Index(next - 3);
+        disk.store.submit(vec![DiskRequest::Trim { segment: segment(1), checkpoint }]);
+        assert_eq!(disk.verify(1, checkpoint.0 - 1), checkpoint.0 - 1);
+        let began = Instant::now();
+        while files(folder.path()).iter().map(size).sum::<u64>() > 650_000 {
+            assert!(began.elapsed() < PATIENCE, "three batches are needed");
+            thread::sleep(Duration::from_millis(10));
+        }
+        drop(disk);
+        for _ in 0..2 {
+            let mut disk = Disk::open(folder.path());
+            assert_eq!(disk.inventory.checkpoints, [(segment(1), checkpoint)]);
+            assert!(!disk.inventory.damaged && disk.verify(1, checkpoint.0) == next);
+        }
+    }
+}
+
+#[test]
 fn a_folder_that_was_copied_while_in_use_opens() {
     let folder = tempdir().unwrap();
     let mut disk = Disk::open(folder.path());

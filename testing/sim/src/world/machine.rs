@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use decant_core::Node;
 use decant_core::api::config::Identity;
-use decant_core::api::disk::DiskEvent;
+use decant_core::api::disk::{DiskEvent, DiskRequest};
 use decant_core::api::door::DoorAction::{Freeze, Release, Restore, Wake, Yield};
 use decant_core::api::errors::{BackupError, DataError, Halt};
 use decant_core::api::operator::{Command, Notice, Reply, Ticket};
@@ -280,6 +280,8 @@ impl World {
                 self.stir_watch(host);
             }
             Action::Disk(request) => {
+                let is_trim = matches!(request, DiskRequest::Trim { .. });
+                self.totals.count("trims without the directory", u64::from(is_trim));
                 if self.machines[host].disk.submit(request) {
                     self.spin_disk(host, id);
                 }
