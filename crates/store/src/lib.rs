@@ -34,7 +34,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
         mpsc,
     },
     thread::{self, JoinHandle},
@@ -86,6 +86,9 @@ struct Shared {
     folder: Folder,
     on_event: Box<dyn Fn(DiskEvent) + Send + Sync>,
     closing: AtomicBool,
+    /// The bytes of the batches that wait to be written, and whether they were ever too many.
+    backlog: AtomicUsize,
+    is_overrun: AtomicBool,
     wait: Wait,
 }
 
@@ -94,6 +97,7 @@ pub struct Store {
     shared: Arc<Shared>,
     writer: mpsc::Sender<Input>,
     threads: Vec<JoinHandle<()>>,
+    most_backlog: usize,
 }
 
 impl Store {
@@ -102,7 +106,7 @@ impl Store {
     /// A file that is older than `file_life` gets no more batches, and is deleted once no replica needs
     /// it. Until then it may hold any batch that was ever written to it.
     ///
-    /// `on_event` is called from the store's threads, and must not block. A disk that is already
+    /// `on_event` is called from any thread, and must not block. A disk that is already
     /// full, or that refuses to read a file, opens for reading, and reports [`DiskEvent::Failed`]
     /// before this returns.
     pub fn open(
@@ -126,6 +130,8 @@ impl Store {
             folder,
             on_event,
             closing: AtomicBool::default(),
+            backlog: AtomicUsize::default(),
+            is_overrun: AtomicBool::default(),
             wait: Wait::default(),
         });
         let (to_writer, inputs) = mpsc::channel();
@@ -134,7 +140,12 @@ impl Store {
         let space = Space::new(limits, files, to_janitor);
         let writer = Writer::start(shared.clone(), found, space, to_reader);
 
-        let mut store = Self { shared, writer: to_writer.clone(), threads: Vec::new() };
+        let mut store = Self {
+            shared,
+            writer: to_writer.clone(),
+            threads: Vec::new(),
+            most_backlog: limits.backlog_bytes,
+        };
         store.spawn("store-writer", move |_| writer.run(&inputs))?;
         store.spawn("store-reader", move |shared| reader::run(shared, reads))?;
         store.spawn("store-janitor", move |shared| janitor::run(shared, chores, &to_writer))?;
@@ -154,11 +165,25 @@ impl Store {
     }
 
     /// Queues work, and never blocks. Appends that are submitted together share a sync, unless they
-    /// are very large. The caller bounds the queue, by waiting for [`DiskEvent::Synced`].
+    /// are very large. A log commits without its writer's own disk, so nothing waits for that one. A
+    /// disk that falls too far behind therefore counts as failed, and takes no more batches.
     ///
     /// # Panics
     /// If the store's own thread has panicked.
-    pub fn submit(&self, requests: Vec<DiskRequest>) {
+    pub fn submit(&self, mut requests: Vec<DiskRequest>) {
+        let Shared { backlog, is_overrun, .. } = &*self.shared;
+        if backlog.load(Relaxed) > self.most_backlog && !is_overrun.swap(true, Relaxed) {
+            let (folder, megabytes) =
+                (self.shared.folder.path().display(), self.most_backlog >> 20);
+            (self.shared.on_event)(DiskEvent::Failed(format!(
+                "writes to {folder} are over {megabytes} MB behind; repair or replace the disk, \
+                 then restart the node"
+            )));
+        }
+        if is_overrun.load(Relaxed) {
+            requests.retain(|request| !matches!(request, DiskRequest::Append { .. }));
+        }
+        backlog.fetch_add(requests.iter().map(batch_bytes).sum(), Relaxed);
         self.shared.wait.begin();
         self.writer.send(Input::Requests(requests)).expect("the store's writer has panicked");
     }
@@ -167,6 +192,10 @@ impl Store {
     pub fn wait(&self) -> Wait {
         self.shared.wait.clone()
     }
+}
+
+fn batch_bytes(request: &DiskRequest) -> usize {
+    if let DiskRequest::Append { batch, .. } = request { batch.len() } else { 0 }
 }
 
 impl Drop for Store {

@@ -61,6 +61,6 @@ pub enum DiskEvent {
     ReadFailed(ReadId),
     /// The room has changed. A disk that has reported none has ample room.
     Room(Room),
-    /// The disk failed, for this reason. Nothing is synced again; reads still work.
+    /// The disk failed, for this reason. No later write is synced; reads still work.
     Failed(String),
 }

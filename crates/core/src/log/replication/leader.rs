@@ -13,6 +13,8 @@ pub(crate) struct Leader {
     writer: NodeId,
     /// The last batch that the writer's own disk has synced.
     synced: Index,
+    /// Whether that disk is written off, so that no batch is kept for it.
+    is_written_off: bool,
     followers: Vec<Progress>,
     /// The last batch that is no longer kept. `batches` are those after it.
     released: Index,
@@ -58,6 +60,7 @@ impl Leader {
         Self {
             writer,
             synced: start,
+            is_written_off: false,
             followers: others.into_iter().map(progress).collect(),
             released: start,
             batches: VecDeque::new(),
@@ -132,6 +135,7 @@ impl Leader {
         for follower in self.followers.iter_mut().filter(|it| it.stored < horizon) {
             follower.served = false;
         }
+        self.is_written_off |= self.synced < horizon;
         self.advance();
     }
 
@@ -172,7 +176,7 @@ impl Leader {
     /// Sends what may be sent, and releases the batches that every replica has.
     fn advance(&mut self) {
         let proposed = self.last();
-        let mut everywhere = self.synced;
+        let mut everywhere = if self.is_written_off { proposed } else { self.synced };
         for follower in self.followers.iter_mut().filter(|it| it.served) {
             let position = |index: Index| (index.0 - self.released.0) as usize;
             let in_flight = self.batches.range(position(follower.stored)..position(follower.sent));

@@ -275,3 +275,17 @@ fn a_replica_that_falls_behind_is_sent_only_a_window_of_bytes_and_then_the_rest(
     leader.handle(slow, ToLeader::Stored(after(5)));
     assert_eq!(sent_to_slow(&mut leader), 5);
 }
+
+#[test]
+fn no_batch_is_kept_for_the_writers_own_disk_once_that_is_written_off() {
+    let replicas = [NodeId(1), NodeId(2), NodeId(3)];
+    let mut leader = Leader::new(replicas[0], &replicas, Index(1));
+    for index in (1..10).map(Index) {
+        leader.propose("batch".into());
+        replicas[1..].iter().for_each(|&it| leader.handle(it, ToLeader::Stored(index)));
+        if index == Index(5) {
+            leader.write_off(index);
+        }
+    }
+    assert_eq!((leader.committed(), leader.retained_bytes()), (Index(9), 0));
+}
