@@ -29,6 +29,9 @@ pub enum Event {
     LinkUp(NodeId),
     /// A part of a long message came from this node, which shows that it is alive.
     Receiving(NodeId),
+    /// From now on the links to these nodes have much mail waiting, and are working it off. A driver
+    /// needn't say.
+    SlowLinks(Vec<NodeId>),
     /// The directory changed or answered.
     Directory(directory::DirectoryEvent),
     /// The disk finished something.

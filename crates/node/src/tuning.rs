@@ -177,6 +177,10 @@ pub(crate) mod peers {
     pub(crate) const MAX_HELLO_BYTES: usize = 1024;
     /// A peer that falls this far behind loses its link, and the protocol sends again what matters.
     pub(crate) const MAX_OUTPUT_BYTES: usize = 4 * MAX_FRAME_BYTES;
+    /// While this much mail waits for a link, the actors that deliver much over it wait too.
+    pub(crate) const SLOW_LINK_BYTES: usize = 4 << 20;
+    /// Unless the link has taken nothing for this long. Its peer may be gone, and must hold up nobody.
+    pub(crate) const STALLED_LINK: Duration = Duration::from_secs(3);
     /// What may wait for a link that isn't up yet. Beyond it messages are dropped.
     pub(crate) const MAX_WAITING_BYTES: usize = 4 << 20;
     /// Once this many bytes wait, they are sent without waiting for more.

@@ -1,7 +1,7 @@
 //! How much waits in an actor's mailbox, and the calls to those who found no room.
 
 use super::{Actor, Report, Setup};
-use crate::ids::{ActorId, AddressKey, SessionId, StreamId};
+use crate::ids::{ActorId, AddressKey, StreamId};
 use crate::mail::{News, Numbered, Origin, Outgoing};
 use crate::time::{Instant, WallTime};
 
@@ -67,7 +67,7 @@ impl Actor {
     }
 
     /// In ascending order.
-    pub(crate) fn postponed_sessions(&self) -> impl Iterator<Item = SessionId> {
+    pub(crate) fn postponed_origins(&self) -> impl Iterator<Item = Origin> {
         self.mailbox.postponed.keys().copied()
     }
 }

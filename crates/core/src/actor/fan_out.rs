@@ -1,11 +1,16 @@
-//! Has a player pay for the broadcasts that its messages cause.
+//! Has a sender pay for the deliveries that its messages cause.
 //!
 //! A broadcast is kept and logged once, but every member's gateway has to be told of it. So one small
-//! message to a large room is far more work than the limit on messages assumes. While a player is in
-//! debt for that, its messages to this actor are postponed, and other players' go ahead.
+//! message to a large room is far more work than the limit on messages assumes. While a sender is in
+//! debt for that, its messages to this actor are postponed, and those of others go ahead.
+//!
+//! A player always pays. An actor may pass on a player's chat, but may as well feed a match to its
+//! spectators. So it pays only while its receiver's node can't send all that its actors deliver.
 
+use super::sessions::Sessions;
+use super::turn::Input;
 use crate::api::access::{Buckets, Rate, SubjectId};
-use crate::api::game::Output;
+use crate::api::game::{Call, Output};
 use crate::api::tuning::Tuning;
 use crate::api::tuning::credit::FREE_FAN_OUT;
 use crate::time::Instant;
@@ -14,27 +19,53 @@ use crate::time::Instant;
 #[derive(Default)]
 pub(super) struct FanOut(Option<Box<Buckets>>);
 
+/// A player's subject, or the address of a letter's sender.
+#[derive(Clone, Copy)]
+pub(super) struct Payer<'a>(&'a str);
+
 impl FanOut {
-    pub(super) fn is_in_debt(&self, tuning: &Tuning, player: &str, now: Instant) -> bool {
-        self.0.as_ref().is_some_and(|it| it.is_overdrawn(SubjectId::of(player), rate(tuning), now))
+    pub(super) fn is_in_debt(&self, tuning: &Tuning, Payer(name): Payer, now: Instant) -> bool {
+        self.0.as_ref().is_some_and(|it| it.is_overdrawn(SubjectId::of(name), rate(tuning), now))
     }
 
     pub(super) fn charge(
         &mut self,
         tuning: &Tuning,
-        player: &str,
-        (outputs, members): (&[Output], usize),
+        Payer(name): Payer,
+        deliveries: usize,
         now: Instant,
     ) {
-        let is_for_all = |it: &&Output| {
-            matches!(it, Output::Broadcast(_) | Output::Newest { session: None, .. })
-        };
-        let deliveries = outputs.iter().filter(is_for_all).count() * members;
         if deliveries > FREE_FAN_OUT {
             let buckets = self.0.get_or_insert_default();
-            buckets.take(SubjectId::of(player), deliveries as u64, rate(tuning), now);
+            buckets.take(SubjectId::of(name), deliveries as u64, rate(tuning), now);
         }
     }
+}
+
+pub(super) fn payer_of<'a>(
+    input: &'a Input,
+    call: Call<'a>,
+    is_outflow_short: bool,
+) -> Option<Payer<'a>> {
+    match input {
+        Input::Send { .. } => call.player().map(Payer),
+        Input::Letter(letter) if is_outflow_short => Some(Payer(letter.from.as_str())),
+        _ => None,
+    }
+}
+
+/// Only the sessions that listen count, since anybody can leave closed ones behind.
+pub(super) fn deliveries_of(outputs: &[Output], sessions: &Sessions) -> usize {
+    let mut listeners = None;
+    let count = || sessions.all.values().filter(|it| it.is_listening()).count();
+    let each = outputs.iter().map(|output| match output {
+        Output::Broadcast(_) | Output::Newest { session: None, .. } => {
+            *listeners.get_or_insert_with(count)
+        }
+        Output::Push { .. } | Output::Newest { .. } => 1,
+        _ => 0,
+    });
+    each.sum()
 }
 
 fn rate(tuning: &Tuning) -> Rate {

@@ -17,6 +17,7 @@ use super::sessions::expired;
 use super::turn::{Entry, Input, TurnRecord};
 use super::waiting_line::WaitingLine;
 use super::{Actor, Report, Setup};
+use crate::api::tuning::credit::RESENDS_PER_VISIT;
 use crate::encoding::encode_into;
 use crate::ids::{ActorId, Generation, NodeId, SessionId};
 use crate::mail::{
@@ -29,9 +30,9 @@ use crate::time::WallTime;
 pub(super) struct Mailbox {
     pub(super) from_clients: Inputs,
     pub(super) from_within: Inputs,
-    /// A session's message that may not run yet, and all that the session sent after it. They
-    /// stand aside, so that they hold up no other client.
-    pub(super) postponed: BTreeMap<SessionId, Inputs>,
+    /// A message or a letter that may not run yet, and all that came after it from its session or on its
+    /// stream. They stand aside, so that they hold up no other sender.
+    pub(super) postponed: BTreeMap<Origin, Inputs>,
     /// The sessions whose next message found no room.
     pub(super) line: WaitingLine<SessionId>,
     /// Timers, clients and the rest take turns at going first.
@@ -100,15 +101,15 @@ impl Mailbox {
 
     /// A join is dropped instead, since its gateway repeats it until it is answered.
     pub(super) fn postpone(&mut self, input: Input) {
-        if let Input::Send { session, .. } = input {
-            self.postponed.entry(session).or_default().push_back(input);
+        if let Some(origin) = input.origin() {
+            self.postponed.entry(origin).or_default().push_back(input);
         }
     }
 
-    /// Gives the postponed messages their places back.
+    /// Gives the postponed messages and letters their places back.
     pub(super) fn resume_postponed(&mut self) {
         let inputs = std::mem::take(&mut self.postponed).into_values().flat_map(|it| it.all);
-        inputs.rev().for_each(|input| self.from_clients.push_front(input));
+        inputs.rev().for_each(|input| self.put_back(input));
     }
 
     /// The next input of a client that has no message postponed.
@@ -118,7 +119,18 @@ impl Mailbox {
             let (Input::Send { session, .. } | Input::Leave { session, .. }) = input else {
                 return Some(input);
             };
-            match self.postponed.get_mut(&session) {
+            match self.postponed.get_mut(&Origin::Session(session)) {
+                Some(earlier) => earlier.push_back(input),
+                None => return Some(input),
+            }
+        }
+    }
+
+    /// The next input from within that doesn't follow a postponed letter.
+    fn next_from_within(&mut self) -> Option<Input> {
+        loop {
+            let input = self.from_within.pop_front()?;
+            match input.origin().and_then(|origin| self.postponed.get_mut(&origin)) {
                 Some(earlier) => earlier.push_back(input),
                 None => return Some(input),
             }
@@ -267,6 +279,9 @@ impl Actor {
                 attachment.wanted = Wanted::Nothing;
                 self.mailbox.from_clients.push_back(Input::Leave { session: id, why: revoked() });
             }
+            if report.outputs.len() >= RESENDS_PER_VISIT {
+                attachment.wanted = attachment.wanted.least();
+            }
             if !session.attach(feed, attachment, watches_presence, &mut report.outputs) {
                 return;
             }
@@ -300,7 +315,7 @@ impl Actor {
             mailbox.rotation = (mailbox.rotation + 1) % 3;
             let input = (0..3).find_map(|step| match (mailbox.rotation + step) % 3 {
                 0 => due.take(),
-                1 => retry.map(Input::Retry).or_else(|| mailbox.from_within.pop_front()),
+                1 => retry.map(Input::Retry).or_else(|| mailbox.next_from_within()),
                 _ => mailbox.next_from_clients(),
             })?;
             if self.still_applies(setup, &input, report) {
@@ -312,6 +327,7 @@ impl Actor {
     /// The next message, if it can run before the turns in `group` are applied to the runtime
     /// state.
     pub(super) fn next_in_group(&mut self, group: &[TurnRecord]) -> Option<Input> {
+        let Mailbox { from_clients, from_within, postponed, .. } = &mut self.mailbox;
         let can_run = |input: &Input| match *input {
             Input::Send { session: id, seq, .. } => {
                 let last_in_group = group.iter().rev().find_map(|turn| match turn.input {
@@ -321,10 +337,11 @@ impl Actor {
                 let session = self.runtime.sessions.get(id).filter(|it| it.is_open());
                 session.is_some_and(|it| last_in_group.unwrap_or(it.ran) + 1 == seq)
             }
-            Input::Letter(Letter { ref content, .. }) => content.can_go_back(),
+            Input::Letter(Letter { ref content, stream, .. }) => {
+                content.can_go_back() && !postponed.contains_key(&Origin::Stream(stream))
+            }
             _ => false,
         };
-        let Mailbox { from_clients, from_within, .. } = &mut self.mailbox;
         let mut queues = [from_clients, from_within];
         queues.rotate_left(group.len() % 2);
         queues.into_iter().find(|queue| queue.all.front().is_some_and(can_run))?.pop_front()

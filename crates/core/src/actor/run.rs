@@ -8,12 +8,14 @@
 use bytes::Bytes;
 use decant_wire::Failure;
 
+use super::fan_out::{deliveries_of, payer_of};
 use super::runtime_state::Sink;
 use super::state::{GameRunner, State};
 use super::turn::{Entry, Input, Setting, TurnRecord, TurnResult};
 use super::{Actor, Report, delta};
 use crate::api::actors::{ParkedAction, ParkedOrder};
 use crate::api::game::{Call, Output};
+use crate::api::tuning::credit::DELIVERIES_PER_VISIT;
 use crate::encoding::encode_into;
 use crate::ids::{Generation, ParkedId};
 use crate::mail::Outgoing;
@@ -30,6 +32,7 @@ pub(super) struct Run<'a, 'b> {
     /// No turn starts from then on, because the node may no longer own the actor.
     pub(super) deadline: Instant,
     pub(super) room_for_letters: usize,
+    pub(super) is_outflow_short: bool,
 }
 
 impl Actor {
@@ -56,7 +59,7 @@ impl Actor {
                 run.report.restore_time +=
                     if replays { ended.since(began) } else { self.state.save_time };
             }
-            if ended >= slice_end {
+            if ended >= slice_end || run.report.deliveries >= DELIVERIES_PER_VISIT {
                 return;
             }
             began = ended;
@@ -81,6 +84,7 @@ impl Actor {
         while self.ungrouped == 0
             && group.last().is_some_and(may_be_followed)
             && self.mailbox.len() > 0
+            && run.report.deliveries < DELIVERIES_PER_VISIT
             && run.runner.worker.now() < until
             && let Some(input) = self.next_in_group(&group)
         {
@@ -152,7 +156,7 @@ impl Actor {
             let result = obstacle.map_or(Ok(TurnResult::default()), Err);
             return Some(TurnRecord { time, seed, input, result, replay: None });
         };
-        let payer = call.player().filter(|_| matches!(input, Input::Send { .. }));
+        let payer = payer_of(&input, call, run.is_outflow_short);
         if payer.is_some_and(|it| fan_out.is_in_debt(&setup.tuning, it, run.now)) {
             mailbox.postpone(input);
             return None;
@@ -182,8 +186,10 @@ impl Actor {
         run.runner.worker.blame(call.name(), call.player());
         let result = state.run_handler(run.runner, task, call, (time, seed, &setting));
         state.is_ahead |= result.is_ok();
-        if let (Some(player), Ok(turn)) = (payer, &result) {
-            fan_out.charge(&setup.tuning, player, (&turn.outputs, runtime.sessions.len()), run.now);
+        if let Ok(turn) = &result {
+            let deliveries = deliveries_of(&turn.outputs, &runtime.sessions);
+            run.report.deliveries += deliveries;
+            payer.into_iter().for_each(|it| fan_out.charge(&setup.tuning, it, deliveries, run.now));
         }
         run.report.handlers += 1;
         Some(TurnRecord { time, seed, input, result, replay: Some(setting) })

@@ -13,7 +13,7 @@ use crate::api::game::{Call, Client, Output, Sender};
 use crate::api::trust::KeyName;
 use crate::encoding::take;
 use crate::ids::{ActorId, BuildId, EffectId, Generation, ParkedId, SessionId, TimerId};
-use crate::mail::{Bearer, Content, Letter};
+use crate::mail::{Bearer, Content, Letter, Origin};
 use crate::time::WallTime;
 
 /// The input of a turn. The mailbox has already dropped duplicates and messages that came out of
@@ -58,6 +58,17 @@ pub(crate) enum Input {
     Reset,
     /// The same, and nothing is kept for its clients.
     Delete,
+}
+
+impl Input {
+    /// Whose numbers it has, if it is a client's message or a letter.
+    pub(super) fn origin(&self) -> Option<Origin> {
+        match self {
+            Self::Send { session, .. } => Some(Origin::Session(*session)),
+            Self::Letter(letter) => Some(Origin::Stream(letter.stream)),
+            _ => None,
+        }
+    }
 }
 
 /// One change to an actor, as the log keeps it. An actor is its snapshot and the entries since.

@@ -22,6 +22,9 @@ impl Host {
         if log_is_ready {
             self.actors.unblock(Obstacle::Log, Range::ALL);
         }
+        if self.outflow.release(log.committed()) {
+            self.actors.unblock(Obstacle::Outflow, Range::ALL);
+        }
         self.scheduler.queue_ready(&mut self.actors, |id| self.moves.arrival(id).is_some());
         for lane in Lane::ALL {
             while log.has_room()
@@ -31,7 +34,10 @@ impl Host {
                 let exports = || self.actors.get(id).is_some_and(|slot| slot.chores.export);
                 match self.obstacle(cx, id, lane, log_is_ready) {
                     Some(obstacle) if !exports() => {
-                        _ = self.actors.enter(id, State::Blocked(obstacle))
+                        if obstacle == Obstacle::Outflow {
+                            self.outflow.note_shortage(cx);
+                        }
+                        self.actors.enter(id, State::Blocked(obstacle));
                     }
                     obstacle => self.visit(cx, log, id, lane, obstacle.is_none()),
                 }
@@ -55,6 +61,8 @@ impl Host {
             Some(Obstacle::Log)
         } else if slot.is_new() && self.storage.is_overcrowded(cx) && self.shards.is_at_home(id) {
             Some(Obstacle::Crowding)
+        } else if self.outflow.holds_up(&slot.audience) && !self.shards.is_closing(id) {
+            Some(Obstacle::Outflow)
         } else {
             None
         }
@@ -79,6 +87,7 @@ impl Host {
             replay: Replay::OwnBuild,
             mail: Vec::new(),
             room_for_letters,
+            is_outflow_short: self.outflow.is_short(cx),
             lease: shard.map(|shard| (shard.record().generation, deadline)),
             slice: if lane == Lane::Quick { SLICE } else { LONG_SLICE },
             chores: Chores::default(),
@@ -172,7 +181,9 @@ impl Host {
             slot.shown_after = slot.last_batch;
         }
         if let Some(shard) = self.shards.get(id) {
-            log.hold(cx, slot.shown_after.max(shard.hold()), &mut report.outputs);
+            let batch = slot.shown_after.max(shard.hold());
+            slot.audience = self.outflow.hold(batch, &report.outputs);
+            log.hold(cx, batch, &mut report.outputs);
             log.hold(cx, slot.last_batch.max(shard.hold()), &mut report.acks);
         }
     }

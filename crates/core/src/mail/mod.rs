@@ -123,6 +123,15 @@ pub(crate) enum Wanted {
 }
 
 impl Wanted {
+    /// The least that answers this. The gateway then asks for the rest.
+    pub(crate) fn least(self) -> Self {
+        match self {
+            Self::Nothing => Self::Nothing,
+            Self::UpTo(_) => Self::UpTo(0),
+            Self::OneOrUpTo(_) => Self::OneOrUpTo(0),
+        }
+    }
+
     /// Whether a resend may go on after `sent` bytes, with a delivery of this weight.
     pub(crate) fn has_room(self, sent: usize, weight: usize) -> bool {
         match self {

@@ -14,7 +14,9 @@ use super::{
     Lane, Patience,
     frames::{Frames, invalid},
 };
-use crate::tuning::peers::{SHORT_QUEUE_BYTES, WRITE_BYTES_PER_PASS};
+use crate::tuning::peers::{
+    SHORT_QUEUE_BYTES, SLOW_LINK_BYTES, STALLED_LINK, WRITE_BYTES_PER_PASS,
+};
 
 #[cfg(linux)]
 fn tune(socket: &TcpStream, patience: Patience) -> io::Result<()> {
@@ -48,6 +50,7 @@ pub(super) struct Connection {
     /// What is left of the mail that was there at the last look, and when that was.
     old_mail: (usize, Instant),
     between_looks: Duration,
+    wrote_at: Instant,
     tls: Option<Box<rustls::Connection>>,
     connected: bool,
     readable: bool,
@@ -77,6 +80,7 @@ impl Connection {
             slow_lane: Frames::default(),
             old_mail: (0, now),
             between_looks: patience.between_looks,
+            wrote_at: now,
             tls: tls.map(Box::new),
             connected: false,
             readable: false,
@@ -118,6 +122,14 @@ impl Connection {
 
     pub(super) fn queued_bytes(&self) -> usize {
         self.output.bytes().len() + self.slow_lane.bytes().len()
+    }
+
+    pub(super) fn has_much_mail(&self) -> bool {
+        self.slow_lane.bytes().len() > SLOW_LINK_BYTES
+    }
+
+    pub(super) fn is_stalled(&self, now: Instant) -> bool {
+        now > self.wrote_at + STALLED_LINK
     }
 
     pub(super) fn is_connected(&self) -> bool {
@@ -182,7 +194,7 @@ impl Connection {
         let mut written = 0;
         while self.can_write() && written < WRITE_BYTES_PER_PASS {
             match self.write_once() {
-                Ok(count) => written += count.max(1),
+                Ok(count) => (written, self.wrote_at) = (written + count.max(1), now),
                 Err(why) if why.kind() == ErrorKind::WouldBlock => self.writable = false,
                 Err(why) => return Err(why),
             }

@@ -8,9 +8,15 @@ use std::{
 
 use anyhow::Result;
 use arcade::chat::Say;
-use decant_e2e::troublemaker::{Add, Dawdle};
+use decant::Actor;
+use decant_e2e::{
+    puppet::{Order, Puppet},
+    troublemaker::{Add, Dawdle},
+};
 use decant_harness::{
+    check,
     cluster::{Cluster, NetworkKind, Plan},
+    eventually,
     raw::{CHANNEL, RawClient},
     stage::Stage,
 };
@@ -22,7 +28,8 @@ use crate::{
     credit::line,
     siege::{Siege, TARGET},
     support::{
-        allow_many_files, attempt, counters_on, frame, log_in, plan, send_all, start, token_for,
+        actors_on, allow_many_files, attempt, counters_on, frame, join, log_in, plan, send_all,
+        start, token_for,
     },
 };
 
@@ -190,22 +197,92 @@ fn deliveries_that_are_six_times_as_long_in_json_fill_no_node() -> Result<()> {
     siege.end()
 }
 
+/// Each of these subjects says so many lines at once, to a room on `home` whose members are all on
+/// [`TARGET`].
+fn shout(home: &str, subjects: &[String], lines: usize) -> Result<()> {
+    let cluster = start(&[])?;
+    let room = actors_on(&cluster, home, "lobby", 1)?.remove(0);
+    let mob = mob(&cluster, &cluster.client_url(TARGET), &room)?;
+    let siege = Siege::begin(&cluster)?;
+    let shout = |(subject, node): (&String, &&str)| -> Result<_> {
+        let mut client = log_in(&cluster, node, &token_for(&cluster, subject, 600))?;
+        client.join(&room)?;
+        send_all(&mut client, (0..lines).map(|_| frame(1, false, &Say { text: "x".into() })));
+        Ok(client)
+    };
+    let shouters = subjects.iter().zip(["n1", "n3", "n4"].iter().cycle());
+    let _shouters = shouters.map(shout).collect::<Result<Vec<_>>>()?;
+    thread::sleep(Duration::from_secs(5));
+    drop(mob);
+    siege.end()
+}
+
+fn thirty_accounts() -> Vec<String> {
+    (0..30).map(|number| format!("shouter-{number}")).collect()
+}
+
 #[test]
 fn a_burst_of_chat_in_a_large_room_fills_no_node() -> Result<()> {
+    shout("n1", &vec!["mallory".to_owned(); 3], 900)
+}
+
+#[test]
+fn a_burst_of_chat_in_a_large_room_on_its_members_node_fills_no_node() -> Result<()> {
+    shout(TARGET, &vec!["mallory".to_owned(); 3], 900)
+}
+
+#[test]
+fn a_burst_of_chat_from_thirty_accounts_in_a_large_room_fills_no_node() -> Result<()> {
+    shout("n1", &thirty_accounts(), 400)
+}
+
+#[test]
+fn a_burst_of_chat_from_thirty_accounts_on_the_members_node_fills_no_node() -> Result<()> {
+    shout(TARGET, &thirty_accounts(), 400)
+}
+
+#[test]
+fn chat_that_a_players_own_actor_passes_on_fills_no_node_and_all_of_it_runs() -> Result<()> {
+    const LINES: u64 = 2000;
     let cluster = start(&[])?;
-    let mob = mob(&cluster, &cluster.client_url(TARGET), "lobby/loud")?;
+    let room = actors_on(&cluster, "n1", "puppet", 1)?.remove(0);
+    let mob = mob(&cluster, &cluster.client_url(TARGET), &room)?;
     let siege = Siege::begin(&cluster)?;
-    let token = token_for(&cluster, "mallory", 600);
+    let key = room.trim_start_matches("puppet/");
+    let pass_on = Order::Tell(Puppet::at(key), Order::Shout(1).into());
     let shout = |node: &&str| -> Result<_> {
-        let mut client = log_in(&cluster, node, &token)?;
-        client.join("lobby/loud")?;
-        send_all(&mut client, (0..900).map(|_| frame(1, false, &Say { text: "x".into() })));
+        let mut client = log_in(&cluster, node, &token_for(&cluster, "mallory", 600))?;
+        client.join("puppet/mallory")?;
+        send_all(&mut client, (0..LINES).map(|_| frame(1, false, &pass_on)));
         Ok(client)
     };
     let _shouters = ["n1", "n3", "n4"].iter().map(shout).collect::<Result<Vec<_>>>()?;
     thread::sleep(Duration::from_secs(5));
     drop(mob);
+    let mut ann = RawClient::joined(&cluster, "n1", &room);
+    eventually(|| check!(ann.call(&Order::Show)?.count == 3 * LINES, "some lines have not run"))?;
     siege.end()
+}
+
+#[test]
+fn the_sessions_that_one_player_has_closed_slow_nobody_else_in_a_room() -> Result<()> {
+    let cluster = start(&[])?;
+    for node in cluster.running() {
+        let mut mallory = log_in(&cluster, &node, &token_for(&cluster, "mallory", 600))?;
+        for channel in 0..250 {
+            join(&mut mallory, channel, "lobby/main")?;
+            mallory.send(&ClientFrame::Leave { channel: Channel(channel) });
+            mallory.failure();
+        }
+    }
+    let (mut ada, began) = (RawClient::joined(&cluster, "n1", "lobby/main"), Instant::now());
+    // At 100,000 deliveries a second, these would take 18 s if the closed sessions counted.
+    send_all(
+        &mut ada,
+        (1..=2000).map(|number| frame(1, number == 2000, &Say { text: "x".into() })),
+    );
+    ada.wait_for(|it| matches!(it, DoorFrame::Deliver { .. }).then_some(()))?;
+    check!(began.elapsed() < Duration::from_secs(12), "2,000 lines took {:?}", began.elapsed())
 }
 
 #[test]

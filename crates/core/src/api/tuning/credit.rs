@@ -30,7 +30,7 @@ variable! {
     free_resend_bytes: u32 = 16 << 10;
     /// What it sends again for an attach that a connection has paid for.
     paid_resend_bytes: u32 = 128 << 10;
-    /// How many deliveries of broadcasts one player may cause in a second, at one actor.
+    /// How many deliveries of broadcasts one player, or one sender of letters, may cause in a second, at one actor.
     fan_out_per_second: u64 = 100_000;
     /// While the pool of output is empty, a client that has read nothing for this long is closed.
     longest_stall: Duration = secs(5);
@@ -50,6 +50,17 @@ pub(crate) const HOARDS_PER_NODE: usize = 32;
 pub(crate) const PRICE_OF_OPENING: u64 = 10;
 /// A turn with no more deliveries of broadcasts than this is paid for by the limit on messages.
 pub(crate) const FREE_FAN_OUT: usize = 100;
+/// While more deliveries than this wait for a node's commits, the actors that make many wait too.
+pub(crate) const HELD_DELIVERIES: usize = 32 << 10;
+/// A visit that makes no more than this doesn't count for that.
+pub(crate) const FEW_DELIVERIES: usize = 16;
+/// A visit starts no more turns once they have made this many.
+pub(crate) const DELIVERIES_PER_VISIT: usize = HELD_DELIVERIES / 4;
+/// Once a visit has this many outputs, it sends again as little as it can. Each such delivery travels
+/// alone, and takes several times the memory of a broadcast's.
+pub(crate) const RESENDS_PER_VISIT: usize = DELIVERIES_PER_VISIT / 2;
+/// For this long after an actor had to wait so, the senders of letters pay for their broadcasts.
+pub(crate) const SHORTAGE_LASTS: Duration = secs(10);
 /// What a library gives one channel unless it is told otherwise.
 pub(crate) const WIDEST_WINDOW: usize = WINDOW / 2;
 /// An actor is told what its client has received once that comes to this much.

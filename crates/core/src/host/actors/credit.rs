@@ -16,7 +16,7 @@ use crate::actor::{Backlog, WaitingLine};
 use crate::api::tuning::credit::{Credit as Tuning, LETTER_BACKLOGS_PER_NODE};
 use crate::context::Context;
 use crate::host::shard::Shards;
-use crate::ids::{ActorId, SessionId, StreamId};
+use crate::ids::{ActorId, StreamId};
 use crate::log::Log;
 use crate::mail::{Envelope, Mail, Numbered, Origin, Outgoing, SessionMail};
 use crate::pool::Pool;
@@ -36,8 +36,8 @@ pub(super) struct Account {
     held: [usize; Backlog::ALL.len()],
     /// What it has drawn from the pools of mail and of letters.
     drawn: (usize, usize),
-    /// The sessions whose messages count as postponed.
-    postponed: Box<[SessionId]>,
+    /// The sessions and streams whose mail counts as postponed.
+    postponed: Box<[Origin]>,
     /// Present while the actor is listed.
     lines: Option<Box<[WaitingLine<Call>; Backlog::ALL.len()]>>,
 }
@@ -93,7 +93,7 @@ impl Credit {
     /// Counts anew what an actor holds, after a visit.
     pub(super) fn count(&mut self, tuning: &Tuning, slot: &mut Slot) {
         let (Some(actor), account) = (&slot.actor, &mut slot.account) else { return };
-        account.postponed = actor.postponed_sessions().collect();
+        account.postponed = actor.postponed_origins().collect();
         account.held = Backlog::ALL.map(|it| actor.backlog_bytes(it));
         for message in slot.mail.envelopes().iter().filter_map(Envelope::numbered) {
             account.held[account.backlog_of(message) as usize] += message.weight;
@@ -142,8 +142,8 @@ impl Account {
 
     fn backlog_of(&self, message: Numbered) -> Backlog {
         match message.origin {
+            origin if self.postponed.binary_search(&origin).is_ok() => Backlog::Postponed,
             Origin::Stream(_) => Backlog::Letters,
-            Origin::Session(id) if self.postponed.binary_search(&id).is_ok() => Backlog::Postponed,
             Origin::Session(_) => Backlog::Messages,
         }
     }

@@ -8,6 +8,7 @@ use super::usage::Usage;
 use crate::actor::{Actor, Chores};
 use crate::api::actors::Remedy;
 use crate::api::work::JobId;
+use crate::host::outflow::Audience;
 use crate::host::shard::Queue;
 use crate::ids::Index;
 use crate::stored::{Image, Snapshot, Wake};
@@ -48,6 +49,7 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) stay: Stay,
     pub(in crate::host) twin: Twin,
     pub(in crate::host) usage: Usage,
+    pub(in crate::host) audience: Audience,
     pub(super) account: Account,
 }
 
@@ -104,6 +106,7 @@ impl Slot {
             stay: Stay::New,
             twin: Twin::None,
             usage: Usage::default(),
+            audience: Audience::default(),
             account: Account::default(),
         }
     }

@@ -41,13 +41,15 @@ pub(in crate::host) enum Obstacle {
     Log,
     /// It is new, and the object store has yet to take the idle actors before it.
     Crowding,
+    /// It makes many deliveries, and too many have yet to leave the node.
+    Outflow,
 }
 
 impl State {
     /// Whether new work has the scheduler look at the actor. Without an image it has nothing to run.
     pub(super) fn heeds_work(self) -> bool {
-        use Obstacle::{Crowding, Halted, Log, Move};
-        matches!(self, Self::Idle | Self::Blocked(Halted | Move | Log | Crowding))
+        use Obstacle::{Crowding, Halted, Log, Move, Outflow};
+        matches!(self, Self::Idle | Self::Blocked(Halted | Move | Log | Crowding | Outflow))
     }
 
     pub(in crate::host) fn is_in_a_visit(self) -> bool {
@@ -66,6 +68,7 @@ impl fmt::Display for Obstacle {
             Self::Move => "the actor is in a move that doesn't end",
             Self::Log => "the actor's node runs no turns",
             Self::Crowding => "the object store is too slow for more new actors",
+            Self::Outflow => "the actor delivers more than its clients' nodes can take",
         })
     }
 }

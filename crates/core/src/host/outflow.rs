@@ -1,0 +1,110 @@
+//! The bound on the deliveries that a node's actors have made, and that have yet to leave it.
+//!
+//! One small input to a large room makes a delivery for each member, far faster than gateways take them.
+//! They wait for their commit, and then on the links. While too many do, the actors that make many get no
+//! visit, whatever has caused their turns. So their mail waits, and then its senders do.
+
+use std::collections::BTreeMap;
+
+use crate::api::tuning::credit::{FEW_DELIVERIES, HELD_DELIVERIES, SHORTAGE_LASTS};
+use crate::context::Context;
+use crate::ids::{Index, NodeId};
+use crate::mail::Outgoing;
+use crate::time::Instant;
+
+#[derive(Default)]
+pub(super) struct Outflow {
+    /// How many wait for each batch of the log, and for all.
+    held: BTreeMap<Index, usize>,
+    all_held: usize,
+    /// The nodes whose links have much mail waiting.
+    slow_links: Vec<NodeId>,
+    has_eased: bool,
+    short_until: Instant,
+}
+
+/// The nodes that an actor's last visit made many deliveries for.
+#[derive(Default)]
+pub(super) struct Audience(Box<[NodeId]>);
+
+impl Outflow {
+    /// Counts the outputs of a visit, which leave once this batch is committed.
+    pub(super) fn hold(&mut self, batch: Index, outputs: &[Outgoing]) -> Audience {
+        let dispatches = outputs.iter().filter_map(|output| match output {
+            Outgoing::ToGateway(node, dispatch) => Some((*node, dispatch.to.len())),
+            _ => None,
+        });
+        let count: usize = dispatches.clone().map(|(_, count)| count).sum();
+        if count <= FEW_DELIVERIES {
+            return Audience::default();
+        }
+        *self.held.entry(batch).or_default() += count;
+        self.all_held += count;
+        let mut nodes = Vec::from_iter(dispatches.map(|(node, _)| node));
+        nodes.sort_unstable();
+        nodes.dedup();
+        Audience(nodes.into())
+    }
+
+    pub(super) fn set_slow_links(&mut self, nodes: Vec<NodeId>) {
+        (self.slow_links, self.has_eased) = (nodes, true);
+    }
+
+    /// Forgets what is committed. Returns whether an actor that had to wait may go on now.
+    pub(super) fn release(&mut self, committed: Index) -> bool {
+        let was_full = self.is_full();
+        while let Some(first) = self.held.first_entry().filter(|it| *it.key() <= committed) {
+            self.all_held -= first.remove();
+        }
+        std::mem::take(&mut self.has_eased) || (was_full && !self.is_full())
+    }
+
+    fn is_full(&self) -> bool {
+        self.all_held > HELD_DELIVERIES
+    }
+
+    pub(super) fn holds_up(&self, Audience(nodes): &Audience) -> bool {
+        (self.is_full() && !nodes.is_empty())
+            || self.slow_links.iter().any(|node| nodes.contains(node))
+    }
+
+    pub(super) fn note_shortage(&mut self, cx: &Context) {
+        self.short_until = cx.after(SHORTAGE_LASTS);
+    }
+
+    /// Whether an actor has lately had to wait.
+    pub(super) fn is_short(&self, cx: &Context) -> bool {
+        !cx.is_past(self.short_until)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use decant_wire::{Code, Failure};
+
+    use super::*;
+    use crate::ids::SessionId;
+
+    fn deliveries(node: u64, count: usize) -> Vec<Outgoing> {
+        let why = Failure::new(Code::Ended, "");
+        (0..count).map(|_| Outgoing::refusal(NodeId(node), SessionId(1), why.clone())).collect()
+    }
+
+    #[test]
+    fn only_actors_that_deliver_much_wait_and_only_for_their_own_links() {
+        let mut outflow = Outflow::default();
+        let small = outflow.hold(Index(1), &deliveries(1, FEW_DELIVERIES));
+        let elsewhere = outflow.hold(Index(1), &deliveries(2, 100));
+        let large = outflow.hold(Index(2), &deliveries(1, HELD_DELIVERIES + 1));
+        let held_up =
+            |outflow: &Outflow| [&small, &elsewhere, &large].map(|it| outflow.holds_up(it));
+        assert!(!outflow.release(Index(1)));
+        assert_eq!(held_up(&outflow), [false, true, true]);
+        assert!(outflow.release(Index(2)));
+        outflow.set_slow_links(vec![NodeId(1)]);
+        assert_eq!(held_up(&outflow), [false, false, true]);
+        outflow.set_slow_links(Vec::new());
+        assert!(outflow.release(Index(2)));
+        assert_eq!(held_up(&outflow), [false; 3]);
+    }
+}
