@@ -14,6 +14,7 @@ mod actor;
 mod backup;
 mod cluster;
 mod context;
+mod detours;
 mod doors;
 mod encoding;
 #[cfg(test)]

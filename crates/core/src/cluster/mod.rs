@@ -3,6 +3,7 @@
 pub(crate) mod door_record;
 pub(crate) mod drains;
 pub(crate) mod lookups;
+pub(crate) mod paths;
 pub(crate) mod records;
 pub(crate) mod routes;
 pub(crate) mod shares;

@@ -27,11 +27,27 @@ pub(super) struct Arrival {
     batch: Option<SilentBatch>,
     /// How many `Restore`s the driver has yet to answer. Only the last one counts.
     restoring: usize,
+    /// The last batch that has come. One that the source took back may come later, by another way.
+    newest: BatchNumber,
+    /// Whether another node has said that the source is dead.
+    is_orphaned: bool,
 }
 
 impl Arrival {
     pub(super) fn new(ownership: Ownership, source: NodeId) -> Self {
-        Self { ownership, source, batch: None, restoring: 0 }
+        let newest = BatchNumber(0);
+        Self { ownership, source, batch: None, restoring: 0, newest, is_orphaned: false }
+    }
+
+    /// Serves the door in place of a source that has died, as it would once the record said so. It
+    /// announces the move's own generation, which any later claim outranks.
+    pub(super) fn take_over(&mut self, cx: &mut Context, address: &mut DoorAddress) {
+        if !std::mem::replace(&mut self.is_orphaned, true) {
+            if self.batch.take().is_some() {
+                address.open(cx, self.ownership);
+            }
+            address.take();
+        }
     }
 
     pub(super) fn hear(
@@ -42,12 +58,17 @@ impl Arrival {
         released: BatchNumber,
         request: Request,
     ) {
+        if self.is_orphaned {
+            return;
+        }
         if let Some(batch) = self.batch.take_if(|batch| batch.number == released) {
             self.wake(cx, gateway, batch);
         }
         match request {
             Request::Ping => self.report_ready(cx, address),
+            Request::Restore(number, _) if number <= self.newest => {}
             Request::Restore(number, frozen) => {
+                self.newest = number;
                 let (sockets, sessions) =
                     frozen.into_iter().map(|it| (it.socket, it.session)).unzip();
                 self.batch = Some(SilentBatch { number, sessions, connections: None });

@@ -2,7 +2,8 @@
 //!
 //! A door's record gives every node its role. The source of a move writes `(target, source)`, moves
 //! the sockets in batches and then the address, and writes `(target)`. If one of the two dies, the
-//! other writes itself as the only owner. If every node in a record is dead, any node may claim the
+//! other writes itself as the only owner. A target that lacks the directory is told of that death.
+//! If every node in a record is dead, any node may claim the
 //! door. Between its two writes a move needs no directory. See `docs/doors.md`.
 
 mod address;
@@ -67,7 +68,7 @@ struct Door {
 #[derive(Debug, Default)]
 pub(crate) struct Doors {
     here: BTreeMap<DoorId, Door>,
-    /// This node's writes that won, which the view may not show yet.
+    /// This node's writes that won, and the records that it was told of. The view may not show them yet.
     won: BTreeMap<DoorId, DoorRecord>,
     writing: BTreeMap<DoorId, (Write, DoorRecord)>,
     /// Doors whose last write lost. They wait for a tick, by which the view may say why.
@@ -221,6 +222,14 @@ impl Doors {
         ownership: Ownership,
         message: DoorMessage,
     ) {
+        if let DoorMessage::Orphaned { source } = message {
+            let Ownership { door, generation } = ownership;
+            if self.record(cx, door).is_none_or(|known| known.generation < generation) {
+                let record = DoorRecord { door, owner: cx.me.id, generation, source: Some(source) };
+                self.won.insert(door, record);
+                self.follow_record(cx, gateway, door);
+            }
+        }
         let door =
             self.here.get_mut(&ownership.door).filter(|door| door.record.ownership() == ownership);
         let Some(Door { role, address, .. }) = door else { return };
@@ -236,6 +245,9 @@ impl Doors {
             {
                 arrival.hear(cx, gateway, address, released, request);
             }
+            (Role::Arriving(arrival), DoorMessage::Orphaned { .. }) => {
+                arrival.take_over(cx, address)
+            }
             _ => {}
         }
     }
@@ -243,6 +255,7 @@ impl Doors {
     /// Starts this node's part of the plan: claims, and moves of its own doors.
     pub(crate) fn tick(&mut self, cx: &mut Context, drains: Drains, connections: u64) {
         self.lost.clear();
+        self.planner.tell_the_heirs(cx);
         if !cx.me.takes_doors || !cx.view.reachable || !cx.view.is_founded() {
             return;
         }

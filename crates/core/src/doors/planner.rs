@@ -7,10 +7,13 @@ use super::plan::{self, Assignment, Place};
 use super::sizes::Sizes;
 use crate::api::door::DoorId;
 use crate::api::operator::DoorStatus;
+use crate::api::tuning::liveness::WATCHERS;
 use crate::cluster::door_record::{DoorRecord, is_gone};
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::load::Cargo;
+use crate::peer::Traffic;
+use crate::peer::door::DoorMessage;
 use crate::placer;
 use crate::time::Instant;
 
@@ -75,6 +78,8 @@ pub(super) struct Planner {
     is_done: bool,
     /// Since when each door has waited to be claimed.
     unclaimed: BTreeMap<DoorId, Instant>,
+    /// The moves whose source is dead and whose target lives, each with the time that was first seen.
+    orphans: BTreeMap<DoorId, (DoorRecord, Instant)>,
     pub(super) sizes: Sizes,
 }
 
@@ -89,6 +94,33 @@ impl Planner {
             .then(|| "every other node has failed to take a door; this node's log says why".into())
     }
 
+    fn find_orphans(&mut self, cx: &Context) {
+        let records = cx.config.doors.doors.iter().filter_map(|door| cx.view.door(*door));
+        let orphans = records.filter(|it| {
+            it.source.is_some_and(|source| is_gone(&cx.view, source))
+                && !is_gone(&cx.view, it.owner)
+        });
+        let seen = |record: DoorRecord| {
+            let known = self.orphans.get(&record.door).filter(|(known, _)| *known == record);
+            (record.door, known.copied().unwrap_or((record, cx.now.instant)))
+        };
+        self.orphans = orphans.map(seen).collect();
+    }
+
+    /// A target that is slow to write itself as the only owner may lack the directory, and know of
+    /// neither the move nor the death. Nobody else may claim its door, so a few nodes tell it.
+    pub(super) fn tell_the_heirs(&self, cx: &mut Context) {
+        for (record, since) in self.orphans.values() {
+            if let Some(source) = record.source
+                && cx.is_past(*since + cx.config.tuning.doors.claim_timeout)
+                && cx.random.usize(..cx.view.member_count().max(1)) < WATCHERS
+            {
+                let news = DoorMessage::Orphaned { source };
+                cx.send(record.owner, Traffic::Door(record.ownership(), news));
+            }
+        }
+    }
+
     /// The records that this node should replace, each with its replacement.
     pub(super) fn own_writes(
         &mut self,
@@ -98,6 +130,7 @@ impl Planner {
         if self.is_done {
             return Vec::new();
         }
+        self.find_orphans(cx);
         if !eligible_nodes(cx).eq(self.eligible.iter().copied()) {
             (self.eligible, self.stable_at) =
                 (eligible_nodes(cx).collect(), cx.after(cx.config.tuning.doors.stable_for));

@@ -2,6 +2,7 @@
 
 use super::Node;
 use crate::api::directory::DirectoryEvent;
+use crate::detours;
 use crate::handoff::Parts;
 use crate::ids::NodeId;
 use crate::load::{Load, LoadMessage, Report};
@@ -89,6 +90,11 @@ impl Node {
             }
             Traffic::Door(ownership, message) => {
                 self.doors.hear(cx, &mut self.gateway, from, ownership, message)
+            }
+            Traffic::Detour(message) => {
+                if let Some((sender, traffic)) = detours::handle(cx, from, message) {
+                    self.handle_traffic(sender, traffic);
+                }
             }
             Traffic::Proof(message) => self.proof.handle(cx, from, message),
             Traffic::Liveness(message) => self.liveness.handle(cx, from, message),

@@ -3,8 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::ids::NodeId;
+
 /// Counts the batches of one move, from 1. A batch that is given back never has its number again.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct BatchNumber(pub(crate) u32);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -16,6 +18,10 @@ pub(crate) enum DoorMessage {
         request: Request,
     },
     ToSource(Answer),
+    /// From any node to the target: the directory has this move, and its source has died.
+    Orphaned {
+        source: NodeId,
+    },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -272,7 +272,7 @@ fn a_damaged_index_holds_up_no_actor() {
             world.objects.damage(&key, &mut world.rng);
         }
 
-        [SAVED, REPLAYED].into_iter().try_for_each(|actor| world.sit(actor).map(drop))
+        [SAVED, REPLAYED].into_iter().try_for_each(|actor| world.sit_at(2, actor).map(drop))
     });
 }
 

@@ -14,6 +14,7 @@
 pub mod actors;
 pub mod backups;
 pub mod credit;
+pub(crate) mod detours;
 pub mod doors;
 pub mod drains;
 pub mod gateway;

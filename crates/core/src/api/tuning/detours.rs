@@ -1,0 +1,18 @@
+//! Sending mail through a third node, between two that have lost only each other.
+
+use std::time::Duration;
+
+use super::{ms, secs};
+
+/// A link is tried if its peer has said nothing for this long after it was sent mail.
+pub(crate) const SILENCE_TO_DOUBT: Duration = ms(800);
+/// The link has this long to answer before a detour is tried too. A peer that is only slow then
+/// answers over the link first. Both times together stay well below what makes a client leave.
+pub(crate) const HEAD_START: Duration = ms(600);
+/// How often each way is tried meanwhile.
+pub(crate) const KNOCK_EVERY: Duration = ms(200);
+/// Another detour is looked for if this one hasn't answered for so long.
+pub(crate) const DETOUR_LASTS: Duration = secs(1);
+/// Mail that has found no way for this long is a problem. A peer for which there has been none for
+/// as long is no longer tried.
+pub(crate) const NO_WAY_FOR: Duration = secs(10);

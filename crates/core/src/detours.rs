@@ -1,0 +1,136 @@
+//! Finds a way through a third node, between two that have lost only each other.
+//!
+//! Neither is declared dead, since the rest reach both. So a node whose mail gets no answer *knocks*
+//! over the link, and a moment later also through a random third node. If that brings an answer first,
+//! mail and the moves of doors take this *detour*, both ways, until a knock over the link is answered.
+//! Each change of the way is like a new link: what is unacknowledged is sent again.
+//!
+//! Logs and handoffs take no detour. They choose another node.
+
+use crate::api::tuning::detours::{HEAD_START, KNOCK_EVERY, NO_WAY_FOR};
+use crate::cluster::view::Member;
+use crate::context::Context;
+use crate::ids::NodeId;
+use crate::peer::Traffic;
+use crate::peer::detour::{DetourMessage, Freight};
+use crate::time::Instant;
+
+#[derive(Debug, Default)]
+pub(crate) struct Detours {
+    next_knock: Instant,
+}
+
+impl Detours {
+    pub(crate) fn tick(&mut self, cx: &mut Context) {
+        let now = cx.now.instant;
+        cx.paths.doubt_the_silent(now);
+        if !cx.is_past(self.next_knock) {
+            return;
+        }
+        self.next_knock = cx.after(KNOCK_EVERY);
+        for node in Vec::from_iter(cx.paths.doubts.keys().copied()) {
+            let doubt = &cx.paths.doubts[&node];
+            let (since, detour) = (doubt.since, doubt.working_detour(now));
+            if cx.view.is_dead(node)
+                || (detour.is_none() && cx.is_past(doubt.needed_at + NO_WAY_FOR))
+            {
+                cx.paths.doubts.remove(&node);
+                continue;
+            }
+            cx.send(node, Traffic::Detour(DetourMessage::Knock));
+            if cx.is_past(since + HEAD_START) {
+                let via = detour.filter(|via| stays(cx, *via)).or_else(|| draw_a_third(cx, node));
+                via.into_iter().for_each(|via| cx.send(via, Freight::Knock.to(node)));
+            }
+        }
+    }
+}
+
+/// Returns the traffic that has come by a detour, with its sender.
+pub(crate) fn handle(
+    cx: &mut Context,
+    peer: NodeId,
+    message: DetourMessage,
+) -> Option<(NodeId, Traffic)> {
+    match message {
+        DetourMessage::Knock => cx.send(peer, Traffic::Detour(DetourMessage::Answer)),
+        DetourMessage::Answer => {
+            if cx.paths.doubts.remove(&peer).is_some_and(|it| it.detour.is_some()) {
+                cx.routes.link_reset(peer);
+            }
+        }
+        DetourMessage::To(to, freight) => {
+            cx.send(to, Traffic::Detour(DetourMessage::From(peer, freight)))
+        }
+        DetourMessage::From(from, _) if cx.view.is_dead(from) => {}
+        DetourMessage::From(from, freight) => {
+            return unpack(cx, from, peer, *freight).map(|traffic| (from, traffic));
+        }
+    }
+    None
+}
+
+fn unpack(cx: &mut Context, from: NodeId, via: NodeId, freight: Freight) -> Option<Traffic> {
+    match freight {
+        Freight::ToActor(envelope) => return Some(Traffic::ToActor(envelope)),
+        Freight::ToGateway(dispatch) => return Some(Traffic::ToGateway(dispatch)),
+        Freight::Redirect(route, mail) => return Some(Traffic::Redirect(route, mail)),
+        Freight::Door(ownership, message) => return Some(Traffic::Door(ownership, message)),
+        Freight::Knock => {
+            cx.send(via, Freight::Answer.to(from));
+            take_detour(cx, from, via);
+        }
+        // The link may have answered since.
+        Freight::Answer if !cx.paths.doubts.contains_key(&from) => {}
+        Freight::Answer => take_detour(cx, from, via),
+    }
+    None
+}
+
+/// Keeps to a detour that works, since each change has all mail sent again.
+fn take_detour(cx: &mut Context, to: NodeId, via: NodeId) {
+    let now = cx.now.instant;
+    let current = cx.paths.doubt(to, now).working_detour(now);
+    if current.is_some_and(|it| it != via && stays(cx, it)) {
+        return;
+    }
+    let last = cx.paths.doubt(to, now).detour.replace((via, now));
+    if last.is_none_or(|(last, _)| last != via) {
+        cx.routes.link_reset(to);
+    }
+}
+
+fn stays(cx: &Context, node: NodeId) -> bool {
+    cx.view.member(node).is_some_and(Member::takes_actors)
+}
+
+fn draw_a_third(cx: &mut Context, to: NodeId) -> Option<NodeId> {
+    let others = cx.view.active().map(Member::id).filter(|node| ![cx.me.id, to].contains(node));
+    let others: Vec<_> = others.collect();
+    cx.random.choice(others)
+}
+
+/// Names the links that mail has to go around.
+pub(crate) fn warnings(cx: &Context) -> impl Iterator<Item = String> {
+    cx.paths.doubts.iter().filter_map(|(node, doubt)| {
+        let (node, via) = (cx.view.name(*node), cx.view.name(doubt.working_detour(cx.now.instant)?));
+        Some(format!(
+            "it can't reach {node}, and sends its mail through {via}; look at the network between the two"
+        ))
+    })
+}
+
+/// Names the nodes to which mail has long found no way.
+pub(crate) fn problem(cx: &Context) -> Option<String> {
+    let lost = cx.paths.doubts.iter().filter(|(_, it)| {
+        cx.is_past(it.detour.map_or(it.since, |(_, worked_at)| worked_at) + NO_WAY_FOR)
+    });
+    let names: Vec<_> = lost.map(|(node, _)| cx.view.name(*node)).take(5).collect();
+    (!names.is_empty()).then(|| {
+        format!(
+            "its mail for {} waits, since no answer comes from there, directly or through another \
+             node; look at the network, and whether the directory is there to declare a death",
+            names.join(", ")
+        )
+    })
+}

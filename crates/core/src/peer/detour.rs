@@ -1,0 +1,64 @@
+//! What goes through a third node, between two that have lost only each other.
+
+use serde::{Deserialize, Serialize};
+
+use super::Traffic;
+use super::door::DoorMessage;
+use crate::api::door::Ownership;
+use crate::cluster::routes::Route;
+use crate::ids::NodeId;
+use crate::mail::{Dispatch, Envelope};
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum DetourMessage {
+    /// Asks for an [`Answer`](Self::Answer) over the link itself.
+    Knock,
+    Answer,
+    /// Please send this on, over your own link to that node.
+    To(NodeId, Box<Freight>),
+    /// That node has sent this.
+    From(NodeId, Box<Freight>),
+}
+
+/// The traffic that players wait for. It may be lost, and overtaken by what comes the other way.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Freight {
+    ToActor(Envelope),
+    ToGateway(Dispatch),
+    Redirect(Route, Option<u64>),
+    Door(Ownership, DoorMessage),
+    /// The sender gets no answer over its link, and asks for one this way.
+    Knock,
+    Answer,
+}
+
+impl Traffic {
+    pub(crate) fn may_take_a_detour(&self) -> bool {
+        matches!(self, Self::ToActor(_) | Self::ToGateway(_) | Self::Redirect(..) | Self::Door(..))
+    }
+
+    /// The same traffic, for a third node to send on.
+    pub(crate) fn for_detour(self, to: NodeId) -> Self {
+        let freight = match self {
+            Self::ToActor(envelope) => Freight::ToActor(envelope),
+            Self::ToGateway(dispatch) => Freight::ToGateway(dispatch),
+            Self::Redirect(route, fingerprint) => Freight::Redirect(route, fingerprint),
+            Self::Door(ownership, message) => Freight::Door(ownership, message),
+            other => unreachable!("{other:?} takes no detour"),
+        };
+        freight.to(to)
+    }
+}
+
+impl Freight {
+    pub(crate) fn to(self, node: NodeId) -> Traffic {
+        Traffic::Detour(DetourMessage::To(node, Box::new(self)))
+    }
+}
+
+impl DetourMessage {
+    pub(super) fn is_mail(&self) -> bool {
+        let (Self::To(_, freight) | Self::From(_, freight)) = self else { return false };
+        matches!(**freight, Freight::ToActor(_) | Freight::ToGateway(_))
+    }
+}

@@ -1,0 +1,20 @@
+# A door stayed dead if its source died while its target lacked the directory
+
+**How it showed.** A draining node offered a door to a node that was cut from the directory, and then died. Nobody served that address for as long as the cut lasted,
+though all other nodes reached the directory.
+
+**Cause.** The record named a live owner, so no other node could claim the door. That owner had seen neither the record nor the death.
+
+**Fix.** If such a record stands for longer than `claim_timeout`, a few random nodes tell its owner of the move and of the death, and go on doing so. The owner opens the door
+if it hasn't, stops listening to the source, and takes the address. That is safe because the teller's view shows the source dead and the record unchanged, so only the owner can
+write it next. It announces the move's own generation, so a later claim by another node still outranks it. It writes the record when it reaches the directory again.
+Letting another node claim the door would have cost the sockets that had moved, and two nodes could have answered ARP for it.
+
+**Tests.** `a_door_is_served_though_its_source_dies_and_its_target_has_never_seen_the_record` and `moved_sockets_go_on_though_their_source_dies_and_their_target_lacks_the_directory`,
+in `sim/src/scenes/cuts.rs`. Both fail without the fix.
+
+**What failed on the way.** Nothing.
+
+**What is left.** If no node reaches the directory, no death is declared, and the door's moved connections stall. `known_issue_moved_sockets_stall_if_their_source_dies_in_an_outage_of_the_directory` shows that.
+
+**Cost.** One more message in the peer protocol, of which about thirty a second go to such an owner until it has written the record.

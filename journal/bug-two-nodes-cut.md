@@ -1,0 +1,21 @@
+# Mail between two nodes that had lost only each other waited for ever
+
+**How it showed.** Two nodes could not reach each other, and all others reached both. Messages and letters between them waited, until sessions expired.
+No status said so. If the cut came during a door's move, the drain never ended, and every player whose socket had moved reconnected.
+
+**Cause.** Other nodes vouch for both, so neither is given up, which is right. But mail and a door's packets had no way but the one link.
+
+**Fix.** A node whose mail gets no answer knocks over the link, and 600 ms later also through a random third node. If that answers first, mail, redirects and the messages
+of doors take this detour, both ways, until a knock over the link is answered. Each change of the way has unacknowledged mail sent again, as a new link does.
+A peer that is only slow answers over the link first, so overload starts no detours. Mail may already be lost, repeated and overtaken. A door's messages could not be
+overtaken before, so a target now ignores a batch that is older than one it has had. Status warns of each detour, and has a problem if mail has found no way for 10 s.
+
+**Tests.** In `sim/src/scenes/cuts.rs`: a cut of 150 s both ways and each way alone, a client that only listens, a door's move in which any reconnect fails the story,
+and the status. Each fails without the fix. The seeds' cuts of up to 6 s take detours too.
+
+**What failed on the way.** `a_damaged_index_holds_up_no_actor` failed in one seed, since the random numbers had shifted and its player dialled the dead machine three times
+in a row. The actors had been recovered in time. Its players now dial a live node.
+
+**Cost.** One look into a small table for each message between nodes. A knock and its answer about once a second to a peer that is sent mail and says nothing.
+Mail on a detour crosses two links, each of which may hold it for three eighths of `session_timeout`. The peer protocol has new messages.
+Logs, handoffs and the garbage collector take no detour.

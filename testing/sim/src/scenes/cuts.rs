@@ -1,0 +1,234 @@
+//! A node has lost one peer, or the directory, for good. It reaches all else, and so isn't given up.
+
+use std::net::SocketAddrV4;
+
+use decant_core::api::door::DoorId;
+use decant_core::api::operator::{Command, Phase};
+
+use super::stage::{REPLAYED, SAVED, Seat, tell, tell_with};
+use crate::agenda::{MILLISECOND, Micros, SECOND};
+use crate::check::{Input, Verdict, Violation, ensure};
+use crate::game::{Deed, address};
+use crate::world::{Host, World};
+use crate::{Fault, Plan};
+
+const HOUR: Micros = 3600 * SECOND;
+
+impl World {
+    fn part(&mut self, one: Host, other: Host) {
+        self.cut(one, other, HOUR);
+        self.cut(other, one, HOUR);
+    }
+
+    /// Runs until a door of this node is on its way and `is_far_enough`. Returns its target.
+    fn until_a_door_moves(
+        &mut self,
+        source: Host,
+        is_far_enough: impl Fn(u64, &str) -> bool,
+    ) -> Result<Host, Violation> {
+        let limit = self.now() + 10 * SECOND;
+        loop {
+            let status = self.status(source)?;
+            let moved = status.counters.sockets_moved;
+            let mut doors = status.moves.iter().filter(|it| it.step.starts_with("door"));
+            if let Some(door) = doors.find(|it| is_far_enough(moved, &it.step)) {
+                return Ok(door.peer[1..].parse().expect("a name has its number"));
+            }
+            ensure!(self.now() < limit, Progress, "no door moves");
+        }
+    }
+}
+
+fn send_across(world: &mut World, cut: fn(&mut World)) -> Verdict {
+    world.place(SAVED, 2)?;
+    world.place(REPLAYED, 1)?;
+    let (player, writer) = (world.sit_at(1, SAVED)?, world.sit_at(3, REPLAYED)?);
+    cut(world);
+    world.ask(writer, Deed::Tell(SAVED, Deed::Nothing.into()))?;
+    let [waited] = world.longest_waits([player], 150 * SECOND)?;
+    ensure!(waited < 3 * SECOND, Progress, "the player waited {waited} µs");
+    let letters = world.history().count_turns(|turn| matches!(turn.input, Input::Letter { .. }));
+    ensure!(letters == 1, Progress, "the letter hasn't run");
+    let warnings = world.status(1)?.warnings;
+    let is_named = warnings.iter().any(|it| it.contains("can't reach n2"));
+    ensure!(is_named, Progress, "its warnings are {warnings:?}");
+
+    world.network.heal();
+    world.run_for(2 * SECOND)?;
+    let warnings = world.status(1)?.warnings;
+    ensure!(warnings.is_empty(), Progress, "after the cut its warnings are {warnings:?}");
+    Ok(())
+}
+
+#[test]
+fn mail_between_two_nodes_that_have_lost_only_each_other_arrives() {
+    tell(|world| send_across(world, |world| world.part(1, 2)));
+}
+
+#[test]
+fn mail_arrives_though_a_link_carries_nothing_one_way() {
+    tell(|world| send_across(world, |world| world.delay_packets(1, 2, HOUR)));
+    tell(|world| send_across(world, |world| world.delay_packets(2, 1, HOUR)));
+}
+
+/// Its gateway waits for nothing, so only the actor's node can notice the cut.
+#[test]
+fn a_client_that_only_listens_hears_an_actor_across_a_cut() {
+    let usual_sweeps = |plan: &mut Plan| plan.config.sleep_after *= 150;
+    tell_with(usual_sweeps, |world| {
+        world.place(SAVED, 2)?;
+        let (player, log) = (world.add_plain_player_at(1), world.players.logs.len());
+        let listener = Seat { player, channel: world.join(player, address(SAVED), true), log };
+        world.ask(listener, Deed::Nothing)?;
+        let speaker = world.sit_at(3, SAVED)?;
+        world.part(1, 2);
+        world.ask(speaker, Deed::Broadcast)?;
+        world.run_for(3 * SECOND)?;
+        let heard = world.log_of(listener).heard.len();
+        ensure!(heard == 2, Progress, "the broadcast hasn't come");
+        Ok(())
+    });
+}
+
+/// Nobody is declared dead in an outage.
+#[test]
+fn mail_that_finds_no_way_is_named_in_the_status() {
+    tell(|world| {
+        world.place(SAVED, 2)?;
+        let seat = world.sit_at(1, SAVED)?;
+        (0..5).for_each(|host| world.cut_directory(host, world.now() + HOUR));
+        world.run_for(SECOND)?;
+        world.isolate(2);
+        world.send_from(seat, Deed::Nothing)?;
+        world.run_for(11 * SECOND)?;
+        let problems = world.status(1)?.problems;
+        let is_named = problems.iter().any(|it| it.contains("mail for n2"));
+        ensure!(is_named, Progress, "its problems are {problems:?}");
+        Ok(())
+    });
+}
+
+/// Each node has one door.
+fn with_doors(plan: &mut Plan) {
+    let door = |number| DoorId(SocketAddrV4::new([10, 0, 0, number].into(), 443));
+    plan.config.doors.doors = (0..5).map(door).collect();
+}
+
+/// Seats players at every door, and drains n1 until some sockets of its door are at their target.
+fn begin_to_move_a_door(world: &mut World) -> Result<(Vec<Seat>, Host), Violation> {
+    world.place(SAVED, 0)?;
+    let seats = (0..100).map(|_| world.sit(SAVED)).collect::<Result<Vec<_>, _>>()?;
+    world.order_drain(1, Command::Drain);
+    let target =
+        world.until_a_door_moves(1, |moved, step| moved > 0 && step.ends_with("sockets"))?;
+    Ok((seats, target))
+}
+
+#[test]
+fn a_drain_ends_and_nobody_reconnects_though_its_node_is_cut_from_the_target_of_a_door() {
+    tell_with(with_doors, |world| {
+        let (seats, target) = begin_to_move_a_door(world)?;
+        // In a plan without faults, a reconnect fails the story, and so does a wait of 3 s.
+        world.plan.faults.clear();
+        world.part(1, target);
+        seats.iter().try_for_each(|seat| world.send_from(*seat, Deed::Nothing))?;
+        world.until_safe(1, 30 * SECOND)?;
+        world.until("the answers", |world| seats.iter().all(|seat| world.is_answered(*seat)))?;
+        world.plan.faults.push(Fault::Crash);
+        Ok(())
+    });
+}
+
+/// Returns how many players at all doors get no answer within ten seconds.
+fn dial_every_door(world: &mut World) -> Result<usize, Violation> {
+    let sit = |_| {
+        let player = world.add_player(true);
+        let seat = world.try_to_sit(player, SAVED)?;
+        world.send_from(seat, Deed::Nothing).map(|()| seat)
+    };
+    let seats = (0..40).map(sit).collect::<Result<Vec<_>, Violation>>()?;
+    world.run_for(10 * SECOND)?;
+    Ok(seats.iter().filter(|seat| !world.is_answered(**seat)).count())
+}
+
+#[test]
+fn a_door_is_served_though_its_source_dies_and_its_target_has_never_seen_the_record() {
+    tell_with(with_doors, |world| {
+        world.place(SAVED, 0)?;
+        world.run_for(SECOND)?;
+        world.order_drain(1, Command::Drain);
+        [0, 2, 3, 4].into_iter().for_each(|host| world.cut_directory(host, world.now() + HOUR));
+        let target = world.until_a_door_moves(1, |_, _| true)?;
+        world.power_off(1)?;
+        for host in [0, 2, 3, 4].into_iter().filter(|host| *host != target) {
+            world.cut_directory(host, 0);
+        }
+        world.run_for(5 * SECOND)?;
+        let unanswered = dial_every_door(world)?;
+        ensure!(unanswered == 0, Progress, "{unanswered} of 40 players found their door dead");
+        Ok(())
+    });
+}
+
+#[test]
+fn moved_sockets_go_on_though_their_source_dies_and_their_target_lacks_the_directory() {
+    tell_with(with_doors, |world| {
+        let (_, target) = begin_to_move_a_door(world)?;
+        world.cut_directory(target, world.now() + HOUR);
+        world.directory.delays_writes_of = Some(target);
+        world.power_off(1)?;
+        world.run_for(5 * SECOND)?;
+        let unanswered = dial_every_door(world)?;
+        world.directory.delays_writes_of = None;
+        ensure!(unanswered == 0, Progress, "{unanswered} of 40 players found their door dead");
+        Ok(())
+    });
+}
+
+/// Only the directory knows whether the target's claim has won.
+#[test]
+#[should_panic(expected = "waits for the directory, though its source lives")]
+fn known_issue_an_actor_waits_out_an_outage_in_which_the_target_of_its_move_dies() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit_at(3, SAVED)?;
+        world.order(2, Command::Park(Phase::Transferred));
+        world.order_move(SAVED, 2)?;
+        world.until_step("fenced")?;
+        world.run_for(100 * MILLISECOND)?;
+        (0..5).for_each(|host| world.cut_directory(host, world.now() + HOUR));
+        world.power_off(2)?;
+        world.send_from(seat, Deed::Nothing)?;
+        world.run_for(30 * SECOND)?;
+        let is_answered = world.is_answered(seat);
+        ensure!(is_answered, Undisturbed, "it waits for the directory, though its source lives");
+        Ok(())
+    });
+}
+
+/// The target can't tell a dead source from a paused one, so it doesn't take the address.
+#[test]
+#[should_panic(expected = "at a live node get no answer")]
+fn known_issue_moved_sockets_stall_if_their_source_dies_in_an_outage_of_the_directory() {
+    tell_with(with_doors, |world| {
+        world.place(SAVED, 0)?;
+        let players: Vec<_> = (0..100).map(|_| world.add_player(true)).collect();
+        let seats = players.into_iter().map(|player| world.try_to_sit(player, SAVED));
+        let seats = seats.collect::<Result<Vec<_>, _>>()?;
+        world.run_for(SECOND)?;
+        world.order_drain(1, Command::Drain);
+        world.until_a_door_moves(1, |moved, step| moved > 2 && step.ends_with("sockets"))?;
+        (0..5).for_each(|host| world.cut_directory(host, world.now() + HOUR));
+        world.power_off(1)?;
+        world.run_for(SECOND)?;
+        let mut alive = 0;
+        for host in world.running() {
+            alive += world.status(host)?.connections as usize;
+        }
+        seats.iter().try_for_each(|seat| world.send_from(*seat, Deed::Nothing))?;
+        world.run_for(15 * SECOND)?;
+        let stalled = alive - seats.iter().filter(|seat| world.is_answered(**seat)).count();
+        ensure!(stalled == 0, Undisturbed, "{stalled} connections at a live node get no answer");
+        Ok(())
+    });
+}
