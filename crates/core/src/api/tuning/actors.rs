@@ -12,6 +12,9 @@ pub(crate) const SLEW: u32 = 16;
 pub(crate) const ANCHOR: usize = 32;
 /// How far an anchor may have shifted, beyond what the lengths of the states explain.
 pub(crate) const SHIFT: usize = 256;
+/// If a state has shrunk, one delta's searches for a match further on may pass over the old state
+/// this many times in vain. After that the delta may be larger than it need be.
+pub(crate) const FAR_SEARCHES: usize = 8;
 /// What one stream of letters may have on its way, and so in its receiver's mailbox.
 pub(crate) const LETTER_WINDOW_BYTES: usize = 256 << 10;
 /// What an ask that waits for its answer counts as, with what the game is likely to keep for it.
