@@ -57,7 +57,8 @@ pub enum Event {
     EntranceClosed,
     /// A door reports.
     Door(door::Ownership, door::DoorEvent),
-    /// An effect finished, and `result` is the message for its actor.
+    /// An effect finished, and `result` is the message for its actor. Its body has at most
+    /// [`MAX_BODY_BYTES`](crate::api::tuning::limits::MAX_BODY_BYTES).
     EffectDone { actor: ActorId, effect: EffectId, result: Message },
     /// An operator asked for something. One [`Action::Reply`] will carry the same ticket.
     Command(operator::Ticket, operator::Command),

@@ -2,6 +2,7 @@
 
 use std::{any::TypeId, collections::BTreeMap, pin::Pin, sync::Arc};
 
+use decant_core::api::tuning::limits::MAX_BODY_BYTES;
 use decant_node::EffectRunner;
 use decant_schema::{Part, Reader, Schema};
 
@@ -36,7 +37,7 @@ impl Effects {
     {
         let worker: Worker = Arc::new(move |reader, body, job| {
             let reply = run(read_whole(reader, body)?, job);
-            Ok(Box::pin(async move { pack(&reply.await) }))
+            Ok(Box::pin(async move { pack_result(&reply.await) }))
         });
         let taken =
             self.0.insert(E::NAME, (worker, TypeId::of::<E>(), Arc::new(Reader::of::<E>())));
@@ -53,6 +54,18 @@ impl Effects {
             schema.insert(Part::Effect { name: name.to_string() }, reader.shape().clone());
         }
     }
+}
+
+/// A result that is too large is a panic too. So the work stays unfinished and is named, until a
+/// release gives a smaller one.
+fn pack_result<M: Message>(result: &M) -> decant_wire::Message {
+    let message = pack(result);
+    let (name, bytes) = (M::NAME, message.body.len());
+    assert!(
+        bytes <= MAX_BODY_BYTES,
+        "the effect's result {name:?} has {bytes} bytes; return {MAX_BODY_BYTES} at most"
+    );
+    message
 }
 
 impl EffectRunner for Effects {

@@ -55,8 +55,8 @@ impl Game {
     /// Adds the function that carries out [`Context::effect`](crate::Context::effect) for one type
     /// of work. It runs on Tokio, away from the turns.
     ///
-    /// If it panics it is run again, after ever longer pauses, until it returns. Put a
-    /// failure that the actor should know about in the reply.
+    /// If it panics it is run again, after ever longer pauses, until it returns. So it is if its
+    /// reply has over 4 MiB. Put a failure that the actor should know about in the reply.
     ///
     /// ```
     /// # use decant::{Game, Job, message};

@@ -206,6 +206,7 @@ messages! {
     };
     BlockingEffect "blocking_effect" (()) |_, (), cx| _ = cx.effect(Work::Block);
     UnknownEffect "unknown_effect" (()) |_, (), cx| _ = cx.effect(Novelty);
+    BloatedEffect "bloated_effect" (()) |_, (), cx| _ = cx.effect(Work::BloatOnce);
     FlakyEffect "flaky_effect" (()) |_, (), cx| _ = cx.effect(Work::FailOnce);
 }
 
@@ -215,6 +216,8 @@ enum Work {
     Block,
     /// Panics if it is the first work that the process does.
     FailOnce,
+    /// Gives a result that is too large if it is that.
+    BloatOnce,
 }
 message!(Work, "work" => Add);
 
@@ -247,7 +250,10 @@ pub(crate) fn add_to(game: Game) -> Game {
         if work == Work::Block {
             thread::sleep(HOUR);
         }
-        assert!(FAILED_BEFORE.swap(true, Ordering::Relaxed), "the first attempt fails");
+        if !FAILED_BEFORE.swap(true, Ordering::Relaxed) {
+            assert!(work == Work::BloatOnce, "the first attempt fails");
+            return padded_add(5 << 20);
+        }
         Add(None)
     })
 }

@@ -8,7 +8,6 @@ use super::actors::ActorName;
 use super::door::DoorId;
 use super::errors::{BackupError, DataError};
 use super::operator::Loss;
-use super::tuning::limits::MAX_BODY_BYTES;
 use super::work::Quarantine;
 use crate::api::errors::Halt;
 use crate::ids::{ActorId, MoveId};
@@ -37,8 +36,6 @@ pub enum Warning {
     Quarantined { actor: Address, quarantine: Quarantine },
     #[error("{player:?} is barred for an hour, since {reason}; see `decant bans`")]
     Barred { player: String, reason: String },
-    #[error("{message} fails, since an effect may return at most {MAX_BODY_BYTES} bytes")]
-    ResultTooLarge { message: String },
 
     #[error("move {id} was aborted: {why}")]
     MoveAborted { id: MoveId, why: String },

@@ -222,6 +222,14 @@ fn an_effect_that_panics_runs_again_and_ones_that_block_stall_no_move() {
     assert_eq!(player.ask("add"), Ok(2));
 }
 
+#[test]
+fn an_effect_whose_result_is_too_large_runs_again() {
+    let cluster = start(3, &["protocol.rebalance=false"]);
+    let mut player = RawClient::joined(&cluster, "n1", "counter/1");
+    player.ask("bloated_effect").unwrap();
+    eventually("the result comes", || (player.ask("read") == Ok(1)).then_some(()));
+}
+
 /// Enough to make a replayed actor due a snapshot.
 fn fill_the_log(player: &mut RawClient) -> Result<u64, Failure> {
     player.post(None, "read", "x".repeat(64 << 10));
