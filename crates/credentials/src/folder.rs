@@ -112,8 +112,13 @@ impl Credentials {
         })
     }
 
-    /// Writes the files, for their owner's eyes only. Fails rather than replace one.
+    /// Writes the files, for their owner's eyes only. Fails rather than replace one. Once it has
+    /// returned, they outlast a loss of power.
     pub fn write(&self, folder: &Path) -> Result<(), CredentialsError> {
+        // The folders that get a new entry: those that are made, and the one that they are made in.
+        let way = Vec::from_iter(folder.ancestors().map(|it| Path::new(".").join(it)));
+        let made = way.iter().take_while(|it| !it.exists()).count();
+        let changed = way.into_iter().take(made + 1);
         fs::create_dir_all(folder).map_err(|why| CredentialsError::File(folder.into(), why))?;
         let files = [
             (file::CA, &self.ca),
@@ -136,8 +141,13 @@ impl Credentials {
             #[cfg(unix)]
             std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
             let new = options.write(true).create_new(true).open(&path);
-            new.and_then(|mut file| file.write_all(text.as_bytes()))
+            new.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
                 .map_err(|why| CredentialsError::File(path, why))?;
+        }
+        // Windows can't open a folder as a file.
+        for folder in changed.filter(|_| cfg!(unix)) {
+            let synced = fs::File::open(&folder).and_then(|it| it.sync_all());
+            synced.map_err(|why| CredentialsError::File(folder, why))?;
         }
         Ok(())
     }
