@@ -41,6 +41,11 @@ pub(crate) fn encode(value: &impl Serialize) -> Bytes {
     out.into_boxed_slice().into()
 }
 
+pub(crate) fn encoded_len(value: &impl Serialize) -> usize {
+    let size = postcard::ser_flavors::Size::default();
+    postcard::serialize_with_flavor(value, size).expect("plain data can always be encoded")
+}
+
 /// Takes the first value off `bytes`.
 pub(crate) fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> postcard::Result<T> {
     let (value, rest) = postcard::take_from_bytes(bytes)?;

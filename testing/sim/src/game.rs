@@ -110,6 +110,8 @@ pub(crate) enum Deed {
     },
     /// What that timer does.
     Answer(AskId),
+    /// Sets timers of over 1 GiB in all. Only stories do this.
+    Hoard,
 }
 
 /// An input that an actor brings on itself.
@@ -127,7 +129,7 @@ impl Deed {
     }
 
     pub(crate) fn fails(&self) -> bool {
-        matches!(self, Self::Refuse | Self::Panic | Self::Hang)
+        matches!(self, Self::Refuse | Self::Hoard | Self::Panic | Self::Hang)
     }
 
     /// Whether it fails even when the bugs are mended, and every node runs this version.
@@ -253,6 +255,15 @@ impl Instance for Actor {
             // The damage must not outlive the panic. This way of panicking prints nothing.
             self.state.last = Some(TurnId(0));
             std::panic::resume_unwind(Box::new("panicked as asked"));
+        }
+        if deed == Deed::Hoard {
+            self.state.last = Some(TurnId(0));
+            let message = Message { name: "hoard".into(), body: vec![0; 4 << 20].into() };
+            turn.outputs.extend((0..257).map(|id| {
+                let (after, message) = (Duration::from_secs(3600), message.clone());
+                Output::SetTimer { id: TimerId(id), after, every: None, message }
+            }));
+            return Ok(None);
         }
         if deed == Deed::Hang && !is_mended {
             self.witness.history().hangs = true;

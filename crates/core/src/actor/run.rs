@@ -149,7 +149,7 @@ impl Actor {
     /// Runs the handler of an input, if it has one. Returns nothing if the state can't be loaded,
     /// or if the input has to wait.
     fn run_handler(&mut self, run: &mut Run, input: Input) -> Option<TurnRecord> {
-        let (Self { runtime, state, mailbox, fan_out, .. }, setup) = (self, run.runner.setup);
+        let (Self { runtime, state, mailbox, fan_out, room, .. }, setup) = (self, run.runner.setup);
         let (time, seed) = (run.time.max(runtime.time), run.random.u64(..));
         let obstacle = runtime.obstacle(&input);
         let Some(call) = runtime.call_for(&input).filter(|_| obstacle.is_none()) else {
@@ -185,6 +185,9 @@ impl Actor {
         let task = (&runtime.address, call.name());
         run.runner.worker.blame(call.name(), call.player());
         let result = state.run_handler(run.runner, task, call, (time, seed, &setting));
+        let result = result.and_then(|turn| {
+            room.take(runtime, &input, &turn).inspect_err(|_| state.unload()).map(|()| turn)
+        });
         state.is_ahead |= result.is_ok();
         if let Ok(turn) = &result {
             let deliveries = deliveries_of(&turn.outputs, &runtime.sessions);

@@ -10,6 +10,11 @@ pub const MAX_BODY_BYTES: usize = 4 << 20;
 /// The largest state that an actor may have, as saved. A turn that makes a larger one is undone. A
 /// replayed actor isn't saved after each turn, so it halts instead, at its next snapshot.
 pub const MAX_STATE_BYTES: usize = 512 << 20;
+/// How much the runtime may keep for one actor: its timers, effects, letters and parked inputs. A
+/// turn that would add more is undone. With a state and a log's entries, an image stays under 4 GiB.
+pub(crate) const MAX_RUNTIME_BYTES: usize = 1 << 30;
+/// About the most that keeping a turn's output takes besides the output itself.
+pub(crate) const KEEPING_BYTES: usize = 64;
 /// How much of a panic's message is kept. It is logged, and may quote a whole state.
 pub(crate) const PANIC_CHARS: usize = 1000;
 /// Limiting the size of a token or a pass limits what it costs to check one from a stranger.
