@@ -106,6 +106,12 @@ impl Requests {
         self.open.get(&id)?.failure.as_deref()
     }
 
+    /// Whether requests fail or can't be sent, and none has been answered for a while.
+    pub(crate) fn is_down(&self, now: Instant) -> bool {
+        let is_stuck = |it: &Open| it.failure.is_some() || (it.needs_proof && !self.is_proven);
+        now > self.answered_at + STORE_AWAY_AFTER && self.open.values().any(is_stuck)
+    }
+
     /// When the store last answered any request.
     pub(crate) fn answered_at(&self) -> Instant {
         self.answered_at

@@ -134,6 +134,10 @@ impl Writer {
         Ok(())
     }
 
+    pub(super) fn is_fetching(&self) -> bool {
+        self.fetcher.waiting() > 0
+    }
+
     pub(super) fn waits_for(&self, job: JobId) -> bool {
         self.job == Some(job)
     }

@@ -52,6 +52,11 @@ impl IndexRead {
         }
     }
 
+    /// Whether both copies were asked for in vain.
+    pub(super) fn is_failing(&self, cx: &Context) -> bool {
+        self.unasked.is_none() && self.asked.iter().all(|(_, get)| cx.store.is_failing(*get))
+    }
+
     pub(super) fn stop(&self, cx: &mut Context) {
         self.asked.iter().for_each(|(_, get)| cx.store.abandon(*get));
     }
