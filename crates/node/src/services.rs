@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use decant_admin::{Checkup, Metrics, NodeHandle, Reloader};
+use decant_admin::{Checkup, ClientError, Metrics, NodeHandle, Reloader};
 use decant_core::api::backup::Manifest;
 use decant_core::api::{
     directory::{DirectoryEvent, Outcome},
@@ -290,7 +290,7 @@ impl NodeHandle for Admin {
         &self,
         url: String,
         manifest: Option<Manifest>,
-    ) -> Pin<Box<dyn Future<Output = Result<(), String>> + Send>> {
+    ) -> Pin<Box<dyn Future<Output = Result<(), ClientError>> + Send>> {
         Box::pin(self.backups.clone().close(url, manifest))
     }
 

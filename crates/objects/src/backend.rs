@@ -3,13 +3,14 @@
 use std::{ops::Range, path::PathBuf};
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{
-    GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, aws::AmazonS3,
-    local::LocalFileSystem, path::Path,
+    GetOptions, GetResult, GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt,
+    aws::AmazonS3, local::LocalFileSystem, path::Path,
 };
 
-use crate::{Error, Options, bucket, folder, lanes::promptly};
+use crate::lanes::{Deadline, promptly};
+use crate::{Error, Options, bucket, folder};
 
 /// S3 takes a thousand, but some servers delete one after the other, at milliseconds for each.
 const KEYS_IN_A_DELETE: usize = 100;
@@ -80,7 +81,7 @@ impl Backend {
         let whole = format!("{}{prefix}", self.prefix);
         let found = match &self.kind {
             Kind::Bucket(store) => bucket::list(store, &whole).await?,
-            Kind::Folder(store, _) => folder::list(store, &whole).await?,
+            Kind::Folder(store, _) => folder::list(store, &self.prefix, prefix).await?,
         };
         let entry = |object: ObjectMeta| {
             let key = object.location.as_ref().strip_prefix(&self.prefix)?;
@@ -127,4 +128,18 @@ impl Backend {
     fn path(&self, key: &str) -> Result<Path, Error> {
         Path::parse(format!("{}{key}", self.prefix)).map_err(|why| Error::Options(why.to_string()))
     }
+}
+
+/// The bytes of an object that was [opened](Backend::open).
+pub(crate) async fn read(object: GetResult, deadline: &Deadline) -> Result<Bytes, Error> {
+    let mut pieces = match object.payload {
+        GetResultPayload::File(file, _) => return folder::read(file, object.range, deadline).await,
+        GetResultPayload::Stream(pieces) => pieces,
+    };
+    let mut bytes = Vec::with_capacity((object.range.end - object.range.start) as usize);
+    while let Some(piece) = pieces.try_next().await? {
+        bytes.extend_from_slice(&piece);
+        deadline.note_progress();
+    }
+    Ok(bytes.into())
 }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use object_store::{
     ClientConfigKey, ObjectMeta, RetryConfig, StaticCredentialProvider,
-    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key, AwsCredential},
+    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key, AwsCredential, Checksum},
     list::{PaginatedListOptions, PaginatedListStore},
 };
 
@@ -20,7 +20,8 @@ const NO_TIMEOUT: &str = "24h";
 
 /// Also returns the bucket's address.
 pub(crate) fn open(options: &BucketOptions) -> Result<(String, AmazonS3), Error> {
-    let BucketOptions { bucket, prefix, endpoint, region, access_key } = options.clone();
+    let BucketOptions { bucket, prefix, endpoint, region, access_key, omits_checksums } =
+        options.clone();
     let mut builder = AmazonS3Builder::from_env()
         .with_bucket_name(&bucket)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
@@ -39,6 +40,10 @@ pub(crate) fn open(options: &BucketOptions) -> Result<(String, AmazonS3), Error>
             needs_no_tls.to_string(),
         );
         builder = builder.with_config(Key::S3Endpoint, endpoint);
+    }
+    // Not every server checks a body against its signature, and the log is trimmed after an upload.
+    if !omits_checksums {
+        builder = builder.with_checksum_algorithm(Checksum::SHA256);
     }
     if let Some(region) = region {
         builder = builder.with_region(region);

@@ -52,6 +52,8 @@ pub struct BucketOptions {
     pub region: Option<String>,
     /// With none here or in the environment, the instance's or the pod's own credentials are used.
     pub access_key: Option<AccessKey>,
+    /// Whether uploads go without a checksum, for a server that refuses one.
+    pub omits_checksums: bool,
 }
 
 /// An access key for a bucket.
@@ -140,8 +142,8 @@ impl Objects {
     }
 
     /// Starts a request. It is tried once, and ends within three seconds, plus a second for each
-    /// 4 MB that it moves. Uploads get up to sixteen times that after others were late.
-    /// A list gets three seconds for each thousand keys that it finds, and a
+    /// 4 MB that it moves. Uploads get up to sixteen times that after others were late, and a read
+    /// up to sixty-four times that while its bytes keep coming. A list gets three seconds for each thousand keys that it finds, and a
     /// delete for each hundred keys.
     pub fn submit(&self, id: RequestId, request: ObjectRequest) {
         let (service, on_finished) = (self.service.clone(), self.on_finished.clone());

@@ -26,7 +26,7 @@ use self::{
     connections::{Connections, Site},
     node::Node,
 };
-use crate::{AdminToken, Checkup, Client, Error, Metrics, Tls, tls};
+use crate::{AdminToken, Checkup, Client, ClientError, Error, Metrics, Tls, tls};
 
 /// How long a connection may go without a whole request.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -80,8 +80,8 @@ pub trait NodeHandle: Send + Sync + 'static {
         &self,
         _url: String,
         _manifest: Option<Manifest>,
-    ) -> Pin<Box<dyn Future<Output = Result<(), String>> + Send>> {
-        Box::pin(async { Err("this node takes no backups".into()) })
+    ) -> Pin<Box<dyn Future<Output = Result<(), ClientError>> + Send>> {
+        Box::pin(async { Err(Refusal::BadBackup("this node takes no backups".into()).into()) })
     }
 
     /// The directory that the node uses now.
@@ -135,7 +135,7 @@ impl Parts {
         let tls = tls.as_ref().map(tls::server_config).transpose()?;
         let node = Arc::new(Node::new(self.handle.clone(), self.metrics.clone(), peers));
         let why = "this port needs TLS for all but health checks".into();
-        let refusal = crate::ClientError::Unreachable { address: self.address.to_string(), why };
+        let refusal = ClientError::Unreachable { address: self.address.to_string(), why };
         let refuse = async move || (axum::http::StatusCode::NOT_FOUND, axum::Json(refusal));
         let health_checks = routes::health_checks(node.clone()).fallback(refuse);
         let router = routes::router(node, token.clone());

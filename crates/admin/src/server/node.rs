@@ -83,8 +83,7 @@ impl Node {
         let directory = self.directory()?;
         let (bans, schemas) = (directory.entries(BAN), directory.entries(SCHEMA));
         let manifest = request.manifest.map(|manifest| Manifest { bans, schemas, ..manifest });
-        let closed = self.handle.close_backup(request.url, manifest).await;
-        Ok(closed.map_err(Refusal::BadBackup)?)
+        self.handle.close_backup(request.url, manifest).await
     }
 
     pub(super) fn check_loop(&self) -> Answer<()> {

@@ -49,9 +49,9 @@ impl Backup {
     }
 
     async fn keep_trying(&self, cluster: &Cluster) -> Result<Manifest, Failure> {
-        let mut ours = None;
+        let (mut ours, mut written) = (None, None);
         for attempt in 1..=self.attempts {
-            match self.attempt(cluster, &mut ours).await {
+            match self.attempt(cluster, &mut ours, &mut written).await {
                 Ok(manifest) => return Ok(manifest),
                 Err(failure) if failure.kind == Kind::Refused => return Err(failure),
                 Err(failure) => {
@@ -61,11 +61,27 @@ impl Backup {
             }
             sleep(PAUSE).await;
         }
-        Err(Kind::Failed.because(format!("every attempt failed, so {} is no backup", self.url)))
+        Err(Kind::Failed.because(format!("every attempt failed, so don't count on {}", self.url)))
+    }
+
+    /// Once all parts are `written`, only the closing is tried again. It may have taken effect
+    /// though it failed, and then no other manifest would be taken.
+    async fn attempt(
+        &self,
+        cluster: &Cluster,
+        ours: &mut Option<CutNumber>,
+        written: &mut Option<Manifest>,
+    ) -> Result<Manifest, Failure> {
+        let manifest = match written {
+            Some(manifest) => manifest,
+            None => written.insert(self.cut_and_write(cluster, ours).await?),
+        };
+        cluster.ready_node().await?.close_backup(&self.url, Some(manifest)).await?;
+        Ok(manifest.clone())
     }
 
     /// `ours` is the last cut that this command has ordered.
-    async fn attempt(
+    async fn cut_and_write(
         &self,
         cluster: &Cluster,
         ours: &mut Option<CutNumber>,
@@ -80,14 +96,7 @@ impl Backup {
         *ours = Some(number);
         let written = self.write(&nodes, number).await;
         join_all(nodes.iter().map(|node| node.obey(BackupOrder::End(number)))).await;
-        let manifest = written?;
-        cluster
-            .ready_node()
-            .await
-            .map_err(Failure::from)?
-            .close_backup(&self.url, Some(&manifest))
-            .await?;
-        Ok(manifest)
+        written
     }
 
     async fn write(&self, nodes: &[Node], number: CutNumber) -> Result<Manifest, Failure> {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
 
 use super::errors::BackupError;
 use crate::ids::{AddressKey, Generation, NodeId, Range};
@@ -110,6 +111,8 @@ pub struct Part {
     pub objects: u32,
     /// Their size.
     pub bytes: u64,
+    /// The [`checksum`] of each, by its number.
+    pub checksums: Vec<u64>,
     /// How many actors are in them.
     pub actors: u64,
     /// Some of the actors whose last turns could not be replayed, each with the reason. They are
@@ -122,6 +125,13 @@ impl Part {
     pub fn keys(&self) -> impl Iterator<Item = String> {
         (0..self.objects).map(|number| format!("{}{number}", self.prefix))
     }
+}
+
+/// Of one object of a backup, which is given in pieces.
+pub fn checksum<'a>(pieces: impl IntoIterator<Item = &'a [u8]>) -> u64 {
+    let mut checksum = Xxh3::new();
+    pieces.into_iter().for_each(|piece| checksum.update(piece));
+    checksum.digest()
 }
 
 /// Describes a backup. It is written last, so a backup that has one is complete.

@@ -27,6 +27,8 @@ pub const FOUNDED: &str = "founded";
 /// Holds the [`Manifest`](super::backup::Manifest) of the backup that the cluster is founded from,
 /// once the store has that backup's objects.
 pub const RESTORED: &str = "restored";
+/// Says which backup that is. It is written before anything else of the backup.
+pub const RESTORED_FROM: &str = "restored-from";
 
 /// A key and its value; `None` means that the key is absent. Values are JSON, for operators' sake.
 pub type Entry = (String, Option<String>);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::actor::{Setup, address_in, interruption, save_twin};
 use crate::api::actors::ActorName;
-use crate::api::backup::{Export, Part};
+use crate::api::backup::{Export, Part, checksum};
 use crate::api::errors::DataError;
 use crate::api::tuning::backups::{BATCH_ACTORS, BATCH_BYTES};
 use crate::api::tuning::operator::ACTORS_NAMED;
@@ -186,6 +186,12 @@ impl BackupSoFar {
             let mut index = Object::new(self.index);
             index.seal(INDEX_SEAL, &bytes::Bytes::from(std::mem::take(&mut self.records)).into());
             self.packer.objects.push(index);
+        }
+        // All of these are exported before the next batch, so none of them grows any more.
+        for object in &self.packer.objects {
+            let (checksums, number) = (&mut self.part.checksums, object.id.part as usize);
+            checksums.resize(checksums.len().max(number + 1), 0);
+            checksums[number] = checksum(object.pieces());
         }
         Ok(self)
     }

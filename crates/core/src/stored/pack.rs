@@ -52,6 +52,10 @@ impl Object {
         Extent { object: self.id, offset: offset as u32, len: len as u32 }
     }
 
+    pub(crate) fn pieces(&self) -> impl Iterator<Item = &[u8]> {
+        self.parts.iter().map(|part| &part[..]).chain([&self.newest[..]])
+    }
+
     pub(crate) fn into_parts(mut self) -> Vec<Bytes> {
         self.parts.push(self.newest.into());
         self.parts.retain(|part| !part.is_empty());

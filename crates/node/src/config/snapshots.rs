@@ -15,6 +15,7 @@ pub(crate) struct Snapshots {
     region: Option<String>,
     access_key_id: Option<String>,
     pub(super) secret_access_key_file: Option<PathBuf>,
+    checksums: Option<bool>,
 }
 
 impl Snapshots {
@@ -46,6 +47,7 @@ impl Snapshots {
             bucket.endpoint = self.endpoint()?;
             bucket.region = self.region.clone();
             bucket.access_key = self.access_key()?;
+            bucket.omits_checksums = self.checksums == Some(false);
         }
         Ok(options)
     }
@@ -56,6 +58,7 @@ impl Snapshots {
             ("region", self.region.is_some()),
             ("access_key_id", self.access_key_id.is_some()),
             ("secret_access_key_file", self.secret_access_key_file.is_some()),
+            ("checksums", self.checksums.is_some()),
         ];
         match keys.into_iter().find(|&(_, is_set)| is_set) {
             Some((key, _)) => Err(bad(key, "leave it out, since snapshots.url names a folder")),

@@ -1,6 +1,12 @@
 //! A real S3 server, and nodes that use it.
 
-use std::fs;
+use std::{
+    fs,
+    io::{Read, Write},
+    net::{Shutdown, TcpListener, TcpStream},
+    sync::{Arc, Mutex},
+    thread,
+};
 
 use decant_harness::{
     check,
@@ -89,6 +95,86 @@ fn a_frozen_or_dead_server_fails_every_request_once_and_in_time() {
     cluster.store().restart().unwrap();
     eventually(|| check!(client.ask(get("key", None)) == data("old"), "it is not back")).unwrap();
     assert!(client.finished.try_recv().is_err(), "a request got a second reply");
+}
+
+/// What happens to the bytes between a node and the server, in either direction.
+#[derive(Default)]
+struct Faults {
+    /// The next time that this text passes, a bit of it is flipped.
+    flips: Option<&'static str>,
+    pause_per_64_kb: Duration,
+}
+
+/// The same place, reached through a proxy that has these faults.
+fn by_way_of(faults: &Arc<Mutex<Faults>>, options: Options) -> Options {
+    let Options::Bucket(bucket) = options else { panic!("no S3") };
+    let server = bucket.endpoint.as_ref().unwrap().trim_start_matches("http://").to_owned();
+    let (listener, faults) = (TcpListener::bind("127.0.0.1:0").unwrap(), faults.clone());
+    let endpoint = Some(format!("http://{}", listener.local_addr().unwrap()));
+    thread::spawn(move || {
+        for node in listener.incoming().flatten() {
+            let server = TcpStream::connect(&server).unwrap();
+            for (from, to) in [(&node, &server), (&server, &node)] {
+                let (from, to, faults) = (from.try_clone(), to.try_clone(), faults.clone());
+                thread::spawn(move || pass_on(from.unwrap(), to.unwrap(), &faults));
+            }
+        }
+    });
+    Options::Bucket(BucketOptions { endpoint, ..bucket })
+}
+
+fn pass_on(mut from: TcpStream, mut to: TcpStream, faults: &Mutex<Faults>) {
+    let mut bytes = vec![0; 64 << 10];
+    while let Ok(count @ 1..) = from.read(&mut bytes) {
+        let mut faults = faults.lock().unwrap();
+        let find = |text: &str| memchr::memmem::find(&bytes[..count], text.as_bytes());
+        if let Some(place) = faults.flips.and_then(find) {
+            (bytes[place], faults.flips) = (bytes[place] ^ 1, None);
+        }
+        let pause = faults.pause_per_64_kb * count as u32 / bytes.len() as u32;
+        drop(faults);
+        thread::sleep(pause);
+        _ = to.write_all(&bytes[..count]);
+    }
+    _ = to.shutdown(Shutdown::Write);
+}
+
+#[test]
+fn an_upload_that_is_damaged_on_its_way_is_not_taken_as_stored() {
+    let (cluster, faults) = (start(1), Arc::default());
+    let client = Client::founder(by_way_of(&faults, options(&cluster, "uploads")));
+    faults.lock().unwrap().flips = Some("treasure");
+    assert_unavailable(&client.ask_all([put("key", "treasure")]), "");
+    assert_eq!(client.ask(get("key", None)), Err(ObjectError::Missing));
+    client.ask(put("key", "treasure")).unwrap();
+    assert_eq!(client.ask(get("key", None)), data("treasure"));
+}
+
+#[test]
+fn a_restore_reads_again_what_was_damaged_on_its_way() {
+    let (cluster, faults) = (start(1), Arc::default());
+    let (old, place) = (Client::founder(options(&cluster, "old")), options(&cluster, "backup"));
+    let manifest = backups::write_part(&old, &place, 1, "treasure");
+    wait(old.objects.close_backup(place.clone(), Some(manifest.clone()))).unwrap();
+
+    let (new, place) = (Client::founder(options(&cluster, "new")), by_way_of(&faults, place));
+    faults.lock().unwrap().flips = Some("777777");
+    assert_eq!(wait(new.objects.read_backup(place.clone())).as_ref(), Ok(&manifest));
+    assert_eq!(faults.lock().unwrap().flips.replace("treasure"), None);
+    assert_eq!(backups::restore(&new, &place), Ok("treasure".into()));
+    assert_eq!(faults.lock().unwrap().flips, None);
+}
+
+/// This takes five seconds, where a read of its size usually gets three and a half.
+#[test]
+fn a_slow_read_ends_as_long_as_its_bytes_keep_coming() {
+    let (cluster, faults) = (start(1), Arc::default());
+    let client = Client::founder(by_way_of(&faults, options(&cluster, "slow")));
+    let object = Bytes::from(vec![7; 32 * (64 << 10)]);
+    client.ask(put("key", object.clone())).unwrap();
+    faults.lock().unwrap().pause_per_64_kb = Duration::from_secs(5) / 32;
+    let answer = client.ask(get("key", Some(0..object.len() as u64)));
+    assert!(answer == data(object), "{:?}", answer.err());
 }
 
 /// Starts the stopped node `n4` with one setting changed. Returns its exit code and last words.

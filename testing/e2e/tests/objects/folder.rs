@@ -11,7 +11,7 @@ use tempfile::tempdir;
 
 use crate::*;
 
-fn options(root: &Path, prefix: &str) -> Options {
+pub(crate) fn options(root: &Path, prefix: &str) -> Options {
     let folder = root.join("a folder").join(prefix);
     fs::create_dir_all(&folder).unwrap();
     Options::from_url(&format!("file://{}", folder.display())).unwrap()

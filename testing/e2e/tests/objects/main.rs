@@ -1,5 +1,6 @@
 //! The object store's driver. One suite runs against a folder and against a real S3 server.
 
+mod backups;
 mod bucket;
 mod folder;
 mod suite;

@@ -258,6 +258,29 @@ fn a_backup_that_lacks_an_object_is_refused() -> Result<()> {
 }
 
 #[test]
+fn a_restore_is_not_begun_anew_from_another_backup_and_needs_its_own_only_once() -> Result<()> {
+    let mut cluster = Cluster::start(plan(3))?;
+    let [monday, tuesday, store] = ["monday", "tuesday", "store"].map(|name| url(&cluster, name));
+    for backup in [&monday, &tuesday] {
+        ask_each(&cluster, AWAKE, |_| Mint(1))?;
+        decant(&cluster, &format!("backup {backup}")).exits_with(0)?;
+    }
+    start_anew(&mut cluster, &store, &monday)?;
+    cluster.wait_settled()?;
+
+    cluster.kill("n1")?;
+    cluster.change_settings(&[&format!("restore_from={tuesday}")]);
+    cluster.restart("n1")?;
+    eventually(|| has(&cluster.log("n1"), &format!("this cluster is restored from {monday}")))?;
+
+    cluster.kill("n1")?;
+    fs::remove_dir_all(folder(&cluster, "monday"))?;
+    cluster.change_settings(&[&format!("restore_from={monday}")]);
+    cluster.restart("n1")?;
+    eventually(|| check!(cluster.status("n1")?.ready, "n1 has not joined"))
+}
+
+#[test]
 fn a_restored_cluster_still_knows_the_shapes_of_its_states() -> Result<()> {
     let mut cluster = Cluster::start(Plan { arguments: vec!["lots-1".into()], ..plan(3) })?;
     cluster.player("ann", &<Lot>::at(1))?.ask(Bid(1))?;
