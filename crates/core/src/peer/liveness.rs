@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{ConnectionId, NodeId, SessionId};
 use crate::load::Vitals;
+use crate::time::WallTime;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum LivenessMessage {
@@ -24,6 +25,7 @@ pub(crate) struct Bulletin {
     pub(crate) vitals: Option<Vitals>,
     /// A node that can't reach the directory doesn't learn of other nodes' deaths.
     pub(crate) reaches_directory: bool,
+    pub(crate) wall: WallTime,
 }
 
 /// Between the node that a client asked, over the connection `spare`, and the one that it asked about.

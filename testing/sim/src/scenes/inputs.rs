@@ -119,13 +119,39 @@ fn a_sleepers_timer_fires_though_it_was_due_behind_the_fence_of_a_move_that_was_
 }
 
 #[test]
+fn no_timer_fires_early_because_one_nodes_clock_is_ahead() {
+    for was_ahead_at_its_start in [false, true] {
+        tell_with(
+            |_| {},
+            |world| {
+                let seat = world.sit(SAVED)?;
+                world.place(SAVED, 1)?;
+                let began = world.now();
+                world.ask(seat, Deed::Timer { ms: 10_000, repeats: false })?;
+                let wrong = if was_ahead_at_its_start { world.add_machine() } else { 1 };
+                world.machines[wrong].wall_offset = 3600 * SECOND as i64;
+                world.start(wrong);
+                world.place(SAVED, wrong)?;
+                world.until("the timer", |world| world.has_run(is_timer))?;
+                let took = world.now() - began;
+                let on_time = 9900 * MILLISECOND..11 * SECOND;
+                ensure!(on_time.contains(&took), Timers, "it fired after {took} µs");
+                Ok(())
+            },
+        );
+    }
+}
+
+#[test]
 fn a_sleepers_timer_fires_after_a_clock_that_was_an_hour_ahead() {
     tell(|world| {
         world.place(SAVED, 1)?;
-        world.machines[1].wall_offset = 3600 * SECOND as i64;
+        // One clock alone would be overruled, and the actor's time would never be ahead.
+        world.machines.iter_mut().for_each(|it| it.wall_offset = 3600 * SECOND as i64);
+        world.run_for(SECOND)?;
         let (seat, began) = (world.sit(SAVED)?, world.now());
         world.ask(seat, Deed::Timer { ms: 10_000, repeats: false })?;
-        world.machines[1].wall_offset = 0;
+        world.machines.iter_mut().for_each(|it| it.wall_offset = 0);
         world.stand_up(seat)?;
         world.until_asleep(SAVED)?;
         world.place(SAVED, 2)?;

@@ -1,0 +1,101 @@
+//! Keeps a node whose wall clock is ahead from firing timers early.
+//!
+//! Each pong says what its sender's wall clock reads. That is noted against this node's monotonic
+//! clock, so a jump of its own wall clock shows at once. A clock that is behind only makes timers
+//! late, and is left alone.
+
+use std::collections::BTreeMap;
+
+use crate::api::tuning::liveness::{CLOCK_TOLERANCE, CLOCKS_TO_OVERRULE, READING_COUNTS_FOR};
+use crate::ids::NodeId;
+use crate::time::{Instant, Now, WallTime};
+
+/// How many microseconds a wall clock is ahead of this node's monotonic one.
+#[derive(Debug, Clone, Copy)]
+struct Lead {
+    least: i128,
+    most: i128,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Clocks {
+    /// This node's wall clock as it was last read, right or wrong.
+    pub(crate) own: WallTime,
+    peers: BTreeMap<NodeId, (Lead, Instant)>,
+    /// That of the peer whose clock is furthest ahead, if enough peers are known.
+    furthest: Option<Lead>,
+}
+
+impl Clocks {
+    /// The time to go by: this node's own, unless that is ahead of every peer's.
+    pub(crate) fn correct(&mut self, now: Now) -> Now {
+        self.own = now.wall;
+        let tolerated = |peers: &Lead| peers.most + CLOCK_TOLERANCE.as_micros() as i128;
+        match self.furthest.filter(|peers| lead(now.wall, now.instant) > tolerated(peers)) {
+            Some(peers) => {
+                let wall = (i128::from(now.instant.0) + peers.least).max(0);
+                Now { wall: WallTime(wall as u64), ..now }
+            }
+            None => now,
+        }
+    }
+
+    /// Notes that the peer's clock read `wall` at some moment between `asked` and `now`.
+    pub(crate) fn note(&mut self, peer: NodeId, wall: WallTime, asked: Instant, now: Instant) {
+        let new = Lead { least: lead(wall, now), most: lead(wall, asked) };
+        // A slow pong says little, so an earlier one counts too, unless they contradict each other.
+        let both = self
+            .peers
+            .get(&peer)
+            .map(|(old, _)| Lead { least: old.least.max(new.least), most: old.most.min(new.most) });
+        self.peers.insert(peer, (both.filter(|it| it.least <= it.most).unwrap_or(new), now));
+        self.peers.retain(|_, (_, heard)| now.since(*heard) < READING_COUNTS_FOR);
+        let leads = self.peers.values().map(|(lead, _)| *lead);
+        let furthest =
+            leads.reduce(|a, b| Lead { least: a.least.max(b.least), most: a.most.max(b.most) });
+        // After a freeze all readings are old, and the first new one must do for a moment.
+        if self.peers.len() >= CLOCKS_TO_OVERRULE || self.furthest.is_some() {
+            self.furthest = furthest;
+        }
+    }
+
+    /// Whether enough peers have told the time.
+    pub(crate) fn are_known(&self) -> bool {
+        self.furthest.is_some()
+    }
+}
+
+fn lead(wall: WallTime, instant: Instant) -> i128 {
+    i128::from(wall.0) - i128::from(instant.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: u64 = 1_000_000;
+    const NOON: u64 = 1_800_000_000 * SECOND;
+    const HOUR: u64 = 3600 * SECOND;
+
+    /// What a node whose clock says `own` goes by, after pongs that took `took` to come.
+    fn time(own: u64, peers: &[u64], took: u64) -> u64 {
+        let mut clocks = Clocks::default();
+        for (peer, wall) in (0..).zip(peers) {
+            clocks.note(NodeId(peer), WallTime(*wall), Instant(0), Instant(took));
+        }
+        clocks.correct(Now { instant: Instant(took), wall: WallTime(own + took) }).wall.0 - took
+    }
+
+    #[test]
+    fn only_a_clock_that_is_ahead_of_all_others_is_overruled() {
+        assert_eq!(time(NOON + HOUR, &[NOON, NOON], 0), NOON);
+        assert_eq!(time(NOON - HOUR, &[NOON, NOON], 0), NOON - HOUR);
+        assert_eq!(time(NOON, &[NOON - HOUR, NOON - HOUR, NOON], 0), NOON);
+        assert_eq!(time(NOON, &[NOON - HOUR], 0), NOON);
+    }
+
+    #[test]
+    fn slow_pongs_do_not_set_a_right_clock_back() {
+        assert_eq!(time(NOON, &[NOON, NOON], 5 * SECOND), NOON);
+    }
+}

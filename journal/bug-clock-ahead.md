@@ -1,0 +1,22 @@
+# One wall clock that was ahead fired timers early
+
+**How it showed.** It was a documented limit. In the story, a timer of 10 s fired after 0.1 s, when its node's clock jumped an hour ahead. The
+actors' time then stayed ahead for sixteen hours.
+
+**Cause.** A node believed its own wall clock.
+
+**Fix.** Each pong now says what its sender's wall clock reads. A node keeps that against its own monotonic clock, so a jump of its wall clock
+shows in the very next reading, and not only with the next pong. If its clock is over 0.1 s ahead of those of all the peers that it hears, and
+they are at least two, it goes by the furthest of theirs. A new node asks its first peers before it has a log.
+
+A pong was sent at some time between the ping and its arrival. The clock is overruled only if it is ahead even by the earliest such time, so
+slow pongs never set a right clock back. Pongs carry the raw clock, or one wrong correction could keep itself alive. A median was rejected: two
+neighbours whose clocks are behind would then make a right node accept tokens that have expired.
+
+**What stays.** A clock that is ahead together with a neighbour's is believed, and so is that of a node with fewer than two peers. No node can
+tell such clocks from right ones.
+
+**Tests.** The story `no_timer_fires_early_because_one_nodes_clock_is_ahead`, and the unit tests in `core/src/cluster/clocks.rs`. The story of a
+sleeper's timer after such a clock now sets all clocks ahead, since one alone would no longer reach its case.
+
+**Cost.** A pong is some 8 bytes longer, in the peer protocol's new version. Each event costs one more comparison.
