@@ -64,6 +64,7 @@ pub(crate) struct Pace {
     sharers: f64,
     /// Whether the floors were last set for a deadline that was still ahead.
     is_timed: bool,
+    is_draining: bool,
     /// How many ticks have passed since the pace last delayed work that somebody waits for.
     idle_ticks: u32,
 }
@@ -81,6 +82,7 @@ impl Pace {
             halvings: FIRST_HALVINGS,
             sharers: 1.0,
             is_timed: false,
+            is_draining: false,
             idle_ticks: u32::MAX,
         }
     }
@@ -163,7 +165,11 @@ impl Pace {
         (bytes.floor, bytes.burst) = (bytes.floor.max(LEAST_BYTES_PER_SECOND), BURST_BYTES);
         if drain.is_none() {
             *shards = Bucket::default();
+        } else if !self.is_draining {
+            // The share may have shrunk since the tick before the drain.
+            shards.top = 0.0;
         }
+        self.is_draining = drain.is_some();
         // What a drain has moved already is still part of its work.
         shards.top = shards.top.max(share.max(LEAST_SHARE) / QUICKEST_DRAIN.as_secs_f64());
         self.sharers = drain.map_or(1, |(_, count)| count.max(1)) as f64;

@@ -196,8 +196,11 @@ fn a_drain_waits_for_its_load_balancer_only_if_it_has_the_time() {
 fn a_directory_that_fails_under_a_claim_costs_its_players_a_moment_and_stops_no_other_shard() {
     tell(|world| {
         let seats = [world.sit_at(0, SAVED)?, world.sit_at(0, REPLAYED)?];
-        world.place(SAVED, 1)?;
-        world.place(REPLAYED, 1)?;
+        // A first move gives each a shard of its own, or the directory would be slow before the claim.
+        for host in [3, 1] {
+            world.place(SAVED, host)?;
+            world.place(REPLAYED, host)?;
+        }
         world.directory.slow_for_all_but = Some((4, 5 * SECOND));
         world.order_move(SAVED, 2)?;
         world.until_step("claiming")?;

@@ -333,6 +333,9 @@ fn an_operator_is_shown_the_unsaved_turns_too() {
     tell(|world| {
         let seat = world.sit_at_home(MATCH)?;
         world.keep_asking(seat, SECOND / 10)?;
+        // Otherwise one of those answers could pass for that of the next turn.
+        let asked = world.log_of(seat).sent.len();
+        world.until("their answers", |world| world.answers(seat) == asked)?;
         world.be_shown(seat, Deed::Timer { ms: 1000, repeats: false })?;
         let timers = world.show(address(MATCH))?.and_then(|it| it.contents).map(|it| it.timers);
         ensure!(timers == Some(1), Contract, "it is shown with {timers:?} timers");

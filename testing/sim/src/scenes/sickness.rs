@@ -433,12 +433,16 @@ fn a_node_whose_own_network_is_slow_keeps_its_replicas() {
     tell_with(without_self_emptying, |world| {
         world.wait_until("the cluster doesn't come to rest", World::unrest)?;
         let key = format!("member/{}", world.node_on(0).expect("it is running"));
-        let before = world.directory.keys[&key].clone();
+        // The record also says where the log starts, which a checkpoint may change.
+        let segments = |world: &World| {
+            world.directory.keys[&key].split_once("segments").expect("it has a log").1.to_owned()
+        };
+        let before = segments(world);
         for step in 1..=24 {
             world.machines[0].slowness = Slowness { link: step * 100 * MILLISECOND, ..BAD_NETWORK };
             world.run_for(2 * SECOND)?;
         }
-        let after = world.directory.keys[&key].clone();
+        let after = segments(world);
         world.mend(0);
         ensure!(after == before, Progress, "{before} became {after}");
         world.run_for(10 * SECOND)
